@@ -1,0 +1,1 @@
+//! Judges a history against the promises, sharing no logic with the product.

@@ -1,0 +1,163 @@
+//! The time, as protocol logic is given it.
+//!
+//! Protocol logic never reads a clock: the daemon or the simulator passes it a [`Now`].
+
+use std::fmt;
+use std::ops::{Add, AddAssign, Sub};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+/// How far two members' wall clocks may differ.
+pub const MAX_SKEW: Duration = Duration::from_secs(2);
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// For timeouts and ages.
+    pub mono: Mono,
+    /// For expiry and validity.
+    pub wall: Wall,
+}
+
+impl Add<Duration> for Now {
+    type Output = Now;
+    fn add(self, by: Duration) -> Now {
+        Now { mono: self.mono + by, wall: self.wall + by }
+    }
+}
+
+macro_rules! instant {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        ///
+        /// Arithmetic saturates.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub u64);
+
+        impl $name {
+            /// Later than every real time.
+            pub const NEVER: Self = Self(u64::MAX);
+        }
+
+        impl Add<Duration> for $name {
+            type Output = Self;
+            #[inline]
+            fn add(self, by: Duration) -> Self {
+                Self(self.0.saturating_add(nanos(by)))
+            }
+        }
+
+        impl AddAssign<Duration> for $name {
+            #[inline]
+            fn add_assign(&mut self, by: Duration) {
+                *self = *self + by;
+            }
+        }
+
+        impl Sub<Duration> for $name {
+            type Output = Self;
+            #[inline]
+            fn sub(self, by: Duration) -> Self {
+                Self(self.0.saturating_sub(nanos(by)))
+            }
+        }
+
+        impl Sub for $name {
+            type Output = Duration;
+            #[inline]
+            fn sub(self, earlier: Self) -> Duration {
+                Duration::from_nanos(self.0.saturating_sub(earlier.0))
+            }
+        }
+    };
+}
+
+instant! {
+    /// Nanoseconds on one process's monotonic clock.
+    Mono
+}
+
+instant! {
+    /// Nanoseconds since the Unix epoch.
+    Wall
+}
+
+#[inline]
+fn nanos(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
+}
+
+impl Wall {
+    /// The time `secs` after the Unix epoch.
+    pub const fn from_secs(secs: u64) -> Wall {
+        Wall(secs.saturating_mul(1_000_000_000))
+    }
+
+    /// Whole seconds since the Unix epoch.
+    pub const fn as_secs(self) -> u64 {
+        self.0 / 1_000_000_000
+    }
+}
+
+/// RFC 3339, to the second.
+impl fmt::Display for Wall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_nanos(self.0)).fmt(f)
+    }
+}
+
+/// Where a daemon reads the time. Clones share one monotonic origin.
+#[derive(Clone)]
+pub struct Clock {
+    origin: Instant,
+    offset_ns: Option<Arc<dyn Fn() -> i64 + Send + Sync>>,
+}
+
+impl Clock {
+    /// The machine's clocks.
+    pub fn system() -> Clock {
+        Clock { origin: Instant::now(), offset_ns: None }
+    }
+
+    /// The machine's clocks, with the wall clock shifted by what `offset_ns` returns.
+    pub fn skewed(offset_ns: impl Fn() -> i64 + Send + Sync + 'static) -> Clock {
+        Clock { origin: Instant::now(), offset_ns: Some(Arc::new(offset_ns)) }
+    }
+
+    /// Reads both clocks.
+    pub fn now(&self) -> Now {
+        let unix = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, nanos);
+        let offset = self.offset_ns.as_ref().map_or(0, |offset| offset());
+        Now { mono: self.mono(), wall: Wall(unix.saturating_add_signed(offset)) }
+    }
+
+    /// Reads the monotonic clock alone.
+    #[inline]
+    pub fn mono(&self) -> Mono {
+        Mono(nanos(self.origin.elapsed()))
+    }
+
+    /// `at` as the standard library's type, for sleeping. Capped at a day from now.
+    pub fn instant(&self, at: Mono) -> Instant {
+        let latest = self.mono() + Duration::from_secs(86_400);
+        self.origin + Duration::from_nanos(at.min(latest).0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arithmetic_saturates() {
+        assert_eq!(Mono::NEVER + Duration::from_secs(1), Mono::NEVER);
+        assert_eq!(Mono(5) - Mono(9), Duration::ZERO);
+        assert_eq!(Wall(5) - Duration::MAX, Wall(0));
+    }
+
+    #[test]
+    fn skew_shifts_the_wall_clock() {
+        let ahead = Clock::skewed(|| 3_600_000_000_000).now().wall;
+        assert!((3_590..=3_600).contains(&(ahead - Clock::system().now().wall).as_secs()));
+    }
+}

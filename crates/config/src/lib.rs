@@ -1,0 +1,1 @@
+//! A member's folder: topology, settings, and where keys lie.

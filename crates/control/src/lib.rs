@@ -1,0 +1,1 @@
+//! The control replica: beaconing, registration, lookup, revocation and renewal.

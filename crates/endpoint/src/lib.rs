@@ -1,0 +1,1 @@
+//! What applications link: paths, sessions, messages and failover.

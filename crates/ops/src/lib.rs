@@ -1,0 +1,1 @@
+//! What every daemon shows its operator: metrics, health and logs.

@@ -1,0 +1,1 @@
+//! Segments, link states, combining and path policy.

@@ -1,0 +1,1 @@
+//! Connections between replicas, members and hosts.

@@ -1,0 +1,1 @@
+//! The durable, replicated set of segments, link states and trust material.

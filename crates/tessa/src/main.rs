@@ -1,0 +1,3 @@
+//! The `tessa` command line.
+
+fn main() {}

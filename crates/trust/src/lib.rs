@@ -1,0 +1,1 @@
+//! TRCs, certificates, signing, verifying and issuing.
