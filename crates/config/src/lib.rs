@@ -1,1 +1,67 @@
 //! A member's folder: topology, settings, and where keys lie.
+//!
+//! ```text
+//! NETDIR/
+//!   topology.json        SCION's description of this network
+//!   tessa.json           our settings (optional)
+//!   certs/               TRCs
+//!   crypto/as/           the member's key and certificate chain
+//!   keys/master0.key     the forwarding key
+//!   keys/master1.key     a second forwarding key that routers accept (optional)
+//!   keys/internal.key    the secret by which the member's own processes know each other
+//! ```
+
+mod files;
+mod netdir;
+mod ports;
+mod settings;
+mod topology;
+mod topology_json;
+
+use std::path::{Path, PathBuf};
+
+pub use files::{Error, MAX_TEXT_BYTES, read_json, read_text, write_private, write_public};
+pub use netdir::{NetDir, Secret};
+pub use ports::PortRange;
+pub use settings::{NodeSettings, Settings};
+pub use topology::{Bfd, Interface, Router, Service, Topology};
+
+/// One member's configuration.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Member {
+    /// Where its files lie.
+    pub dir: NetDir,
+    /// Its routers, replicas and links.
+    pub topology: Topology,
+    /// What SCION's topology has no place for.
+    pub settings: Settings,
+}
+
+impl Member {
+    /// Reads and checks `topology.json` and, if there is one, `tessa.json`.
+    pub fn load(dir: impl AsRef<Path>) -> Result<Member, Error> {
+        let dir = NetDir::new(dir.as_ref());
+        let topology = read_json(&dir.topology())?;
+        let path = dir.settings();
+        let settings = if path.exists() { read_json(&path)? } else { Settings::default() };
+        settings.check(&topology).map_err(|problem| Error::Invalid { path, problem })?;
+        Ok(Member { dir, topology, settings })
+    }
+
+    /// Writes both files, creating the folder if need be.
+    pub fn save(&self) -> Result<(), Error> {
+        files::write_json(&self.dir.topology(), &self.topology)?;
+        files::write_json(&self.dir.settings(), &self.settings)
+    }
+
+    /// Where the node called `name` keeps its data: `data/NAME` unless the settings name a folder.
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        let chosen = self.settings.nodes.get(name).and_then(|node| node.data_dir.clone());
+        self.dir.root().join(chosen.unwrap_or_else(|| Path::new("data").join(name)))
+    }
+
+    /// Where the node called `name` serves metrics, health and status.
+    pub fn metrics_addr(&self, name: &str) -> Option<std::net::SocketAddr> {
+        self.settings.nodes.get(name)?.metrics
+    }
+}

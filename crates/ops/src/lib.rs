@@ -1,1 +1,22 @@
 //! What every daemon shows its operator: metrics, health and logs.
+
+mod http;
+mod snapshot;
+
+pub use http::{get, serve};
+pub use snapshot::{Snapshot, metric_sum};
+
+use tracing::level_filters::LevelFilter;
+
+/// Sends this process's logs to standard error, one JSON object a line.
+///
+/// `TESSA_LOG` names the least level shown; the default is `info`.
+pub fn init_logs() {
+    let level = std::env::var("TESSA_LOG").ok().and_then(|level| level.parse().ok());
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_writer(std::io::stderr)
+        .with_max_level(level.unwrap_or(LevelFilter::INFO))
+        .init();
+}

@@ -1,3 +1,22 @@
-//! The `tessa` command line.
+//! The `tessa` command line. Each command's arguments and output are in `commands/`.
 
-fn main() {}
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A SCION-compatible, path-aware network for settlement messages.
+#[derive(Parser)]
+#[command(name = "tessa", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    Cli::parse().command.run().unwrap_or_else(|error| {
+        eprintln!("tessa: {error:#}");
+        ExitCode::from(2)
+    })
+}

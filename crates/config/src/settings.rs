@@ -1,0 +1,100 @@
+//! `tessa.json`: what SCION's topology has no place for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessa_wire::IfId;
+
+use crate::Topology;
+
+const VERSION: u32 = 1;
+
+/// A member's settings. Every key is optional.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The file format's version.
+    pub version: u32,
+    /// Whether to put several packets in one datagram where the other end agrees.
+    pub bundles: bool,
+    /// The largest IP packet that the underlay carries whole. Bundles stay within it.
+    pub underlay_mtu: u16,
+    /// How long the segments that this member originates last.
+    pub segment_lifetime_s: f64,
+    /// Each link's one-way delay, which beacons announce.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub latency_ms: BTreeMap<IfId, f64>,
+    /// Interfaces to announce as down while they still forward.
+    pub drained: BTreeSet<IfId>,
+    /// The address that hosts bind. By default, the one that leads to the first router.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host_ip: Option<IpAddr>,
+    /// Per router or replica, by its name in the topology.
+    pub nodes: BTreeMap<String, NodeSettings>,
+}
+
+/// The settings of one router or replica.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeSettings {
+    /// Where it serves metrics, health and status.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metrics: Option<SocketAddr>,
+    /// Where it keeps its data, absolute or relative to the member's folder.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<PathBuf>,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            version: VERSION,
+            bundles: true,
+            underlay_mtu: 1500,
+            segment_lifetime_s: 21_600.0,
+            latency_ms: BTreeMap::new(),
+            drained: BTreeSet::new(),
+            host_ip: None,
+            nodes: BTreeMap::new(),
+        }
+    }
+}
+
+impl Settings {
+    /// `segment_lifetime_s` as a duration.
+    pub fn segment_lifetime(&self) -> Duration {
+        Duration::from_secs_f64(self.segment_lifetime_s)
+    }
+
+    /// The announced delay of the link at `interface`; zero if none is set.
+    pub fn latency(&self, interface: IfId) -> Duration {
+        Duration::from_secs_f64(self.latency_ms.get(&interface).map_or(0.0, |ms| ms / 1e3))
+    }
+
+    pub(crate) fn check(&self, topology: &Topology) -> Result<(), String> {
+        if self.version != VERSION {
+            return Err(format!("has version {}; this release reads {VERSION}", self.version));
+        }
+        if self.underlay_mtu < 1280 {
+            return Err(format!("underlay_mtu is {}; the least is 1280", self.underlay_mtu));
+        }
+        if !(10.0..=86_400.0).contains(&self.segment_lifetime_s) {
+            return Err("segment_lifetime_s must be from 10 to 86400".to_owned());
+        }
+        if let Some((id, _)) = self.latency_ms.iter().find(|(_, ms)| !(0.0..=6e4).contains(*ms)) {
+            return Err(format!("latency_ms of interface {id} must be from 0 to 60000"));
+        }
+        if let Some(id) = self.drained.iter().find(|id| topology.interface(**id).is_none()) {
+            return Err(format!("drained names interface {id}, which topology.json lacks"));
+        }
+        let known =
+            |name| topology.router(name).is_some() || topology.replica_index(name).is_some();
+        match self.nodes.keys().find(|name| !known(name.as_str())) {
+            Some(name) => Err(format!("nodes names {name:?}, which topology.json lacks")),
+            None => Ok(()),
+        }
+    }
+}

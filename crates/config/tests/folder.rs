@@ -1,0 +1,79 @@
+//! A member's folder as operators write it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use tessa_config::{Member, NetDir, Secret};
+use tessa_wire::LinkTo;
+
+const TOPOLOGY: &str = r#"{
+  "isd_as": "1-ff00:0:111", "mtu": 1472, "attributes": [], "dispatched_ports": "31000-32767",
+  "control_service": {"control-1": {"addr": "127.0.0.2:31000"}},
+  "discovery_service": {"control-1": {"addr": "127.0.0.2:31000"}},
+  "border_routers": {"router-A": {"internal_addr": "127.0.0.3:31002", "interfaces": {"41": {
+    "underlay": {"provider": "udpip", "local": ":50000", "remote": "127.0.0.5:50000"},
+    "isd_as": "1-ff00:0:110", "link_to": "PARENT", "mtu": 1280,
+    "bfd": {"desired_min_tx_interval": "10ms"}}}}}
+}"#;
+
+fn load(topology: &str, settings: &str) -> Result<Member, String> {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("topology.json"), topology).unwrap();
+    fs::write(dir.path().join("tessa.json"), settings).unwrap();
+    Member::load(dir.path()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_stock_topology_loads_and_survives_saving() {
+    let mut member = load(TOPOLOGY, r#"{"latency_ms": {"41": 2.5}}"#).unwrap();
+    let interface = member.topology.interface(41).unwrap();
+    assert_eq!(interface.link_to, LinkTo::Parent);
+    assert_eq!(interface.local.to_string(), "0.0.0.0:50000");
+    assert_eq!(interface.bfd.desired_min_tx_interval, Some(Duration::from_millis(10)));
+    assert_eq!(member.settings.latency(41), Duration::from_micros(2_500));
+
+    let dir = tempfile::tempdir().unwrap();
+    member.dir = NetDir::new(dir.path());
+    member.save().unwrap();
+    assert_eq!(Member::load(dir.path()).unwrap(), member);
+}
+
+#[test]
+fn a_file_saved_on_windows_reads_the_same() {
+    let windows = format!("\u{feff}{}", TOPOLOGY.replace('\n', "\r\n"));
+    assert_eq!(load(&windows, "{}").unwrap().topology, load(TOPOLOGY, "{}").unwrap().topology);
+}
+
+#[test]
+fn mistakes_are_named() {
+    for (from, to, expected) in [
+        ("\"link_to\"", "\"linkto\"", "line 7"),
+        ("PARENT", "core", "interface 41 is a core link"),
+        ("PARENT", "peer", "needs remote_interface_id"),
+        ("31000-32767", "9-1", "not a port range"),
+    ] {
+        let error = load(&TOPOLOGY.replace(from, to), "{}").unwrap_err();
+        assert!(error.contains("topology.json") && error.contains(expected), "{error}");
+    }
+    for (settings, expected) in [
+        (r#"{"version": 2}"#, "has version 2"),
+        (r#"{"drained": [7]}"#, "interface 7"),
+        (r#"{"nodes": {"router-B": {}}}"#, "router-B"),
+        (r#"{"bundle": false}"#, "unknown field `bundle`"),
+    ] {
+        let error = load(TOPOLOGY, settings).unwrap_err();
+        assert!(error.contains("tessa.json") && error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn keys_are_private_and_read_back() {
+    let temp = tempfile::tempdir().unwrap();
+    let dir = NetDir::new(temp.path());
+    let key = Secret::generate();
+    key.write(&dir.master0_path()).unwrap();
+    assert_eq!(fs::metadata(dir.master0_path()).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(dir.master0().unwrap(), key);
+    assert_eq!(dir.master1().unwrap(), None);
+}

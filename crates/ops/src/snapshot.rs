@@ -1,0 +1,115 @@
+//! A daemon's state at one moment.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use serde_json::{Map, Value};
+
+/// Metrics, alarms and status, gathered when an operator asks.
+#[derive(Clone, Debug, Default)]
+pub struct Snapshot {
+    families: BTreeMap<&'static str, Family>,
+    alarms: Vec<String>,
+    status: Map<String, Value>,
+}
+
+#[derive(Clone, Debug)]
+struct Family {
+    kind: &'static str,
+    samples: String,
+}
+
+impl Snapshot {
+    /// Adds a count that only grows. Its name ends in `_total`.
+    pub fn counter(&mut self, name: &'static str, labels: &[(&str, &str)], value: u64) {
+        self.sample("counter", name, labels, value as f64);
+    }
+
+    /// Adds a value that goes up and down.
+    pub fn gauge(&mut self, name: &'static str, labels: &[(&str, &str)], value: f64) {
+        self.sample("gauge", name, labels, value);
+    }
+
+    /// Adds something that an operator must see to. Any alarm makes `/health` answer 503.
+    pub fn alarm(&mut self, text: impl Into<String>) {
+        self.alarms.push(text.into());
+    }
+
+    /// Sets one key of the `/status` object.
+    pub fn status(&mut self, key: &str, value: impl Into<Value>) {
+        self.status.insert(key.to_owned(), value.into());
+    }
+
+    /// The alarms raised.
+    pub fn alarms(&self) -> &[String] {
+        &self.alarms
+    }
+
+    /// The metrics in Prometheus's text format.
+    pub fn metrics_text(&self) -> String {
+        let mut text = format!("# TYPE tessa_alarms gauge\ntessa_alarms {}\n", self.alarms.len());
+        for (name, Family { kind, samples }) in &self.families {
+            let _ = write!(text, "# TYPE {name} {kind}\n{samples}");
+        }
+        text
+    }
+
+    /// The status object, with the alarms under `alarms`.
+    pub fn into_status(mut self) -> Value {
+        self.status.insert("alarms".to_owned(), self.alarms.into());
+        Value::Object(self.status)
+    }
+
+    fn sample(
+        &mut self,
+        kind: &'static str,
+        name: &'static str,
+        labels: &[(&str, &str)],
+        value: f64,
+    ) {
+        let family = self.families.entry(name).or_insert(Family { kind, samples: String::new() });
+        let labels: Vec<_> = labels
+            .iter()
+            .map(|(key, text)| {
+                let text = text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+                format!("{key}=\"{text}\"")
+            })
+            .collect();
+        let _ = if labels.is_empty() {
+            writeln!(family.samples, "{name} {value}")
+        } else {
+            writeln!(family.samples, "{name}{{{}}} {value}", labels.join(","))
+        };
+    }
+}
+
+/// Adds up the samples in `metrics_text` that belong to `series`: a metric's name, alone or
+/// with all its labels as they are printed.
+pub fn metric_sum(metrics_text: &str, series: &str) -> f64 {
+    metrics_text
+        .lines()
+        .filter_map(|line| line.strip_prefix(series))
+        .filter(|rest| rest.starts_with([' ', '{']))
+        .filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok())
+        .fold(0.0, |sum, value| sum + value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn samples_group_by_name_and_labels_stay_text() {
+        let mut snapshot = Snapshot::default();
+        snapshot.counter("drops_total", &[("reason", "a\"\n")], 2);
+        snapshot.gauge("drops_total_age", &[], 0.5);
+        snapshot.counter("drops_total", &[("reason", "b")], 3);
+        let text = snapshot.metrics_text();
+        assert!(
+            text.contains("counter\ndrops_total{reason=\"a\\\"\\n\"} 2\ndrops_total{"),
+            "{text}"
+        );
+        assert_eq!(metric_sum(&text, "drops_total"), 5.0);
+        assert_eq!(metric_sum(&text, "drops_total{reason=\"b\"}"), 3.0);
+    }
+}

@@ -1,0 +1,109 @@
+//! Envelopes on a byte stream: a four-byte big-endian length, then the protobuf.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use prost::Message;
+use tessa_proto::tessa::Envelope;
+use tessa_proto::tessa::envelope::Body;
+
+/// The largest envelope. Senders split what is larger.
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
+
+/// What a host sends first. The last byte is the protocol's version.
+pub const HOST_PREFACE: &[u8; 6] = b"tessa\x01";
+
+const HEADER_BYTES: usize = 4;
+
+/// A stream that cannot be read on. The connection is closed.
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    /// A frame is over [`MAX_FRAME_BYTES`].
+    #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    TooLarge(usize),
+    /// A frame is not an envelope.
+    #[error("a frame is malformed: {0}")]
+    Malformed(#[from] prost::DecodeError),
+}
+
+/// One whole frame.
+pub fn encode(body: Body) -> Bytes {
+    let envelope = Envelope { body: Some(body) };
+    let length = envelope.encoded_len();
+    let mut frame = BytesMut::with_capacity(HEADER_BYTES + length);
+    frame.put_u32(u32::try_from(length).unwrap_or(u32::MAX));
+    envelope.encode_raw(&mut frame);
+    frame.freeze()
+}
+
+/// Collects a stream's bytes and cuts them into messages.
+#[derive(Debug, Default)]
+pub struct Decoder {
+    buffer: BytesMut,
+}
+
+impl Decoder {
+    /// Appends bytes from the stream.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// The next whole message. Kinds that this release does not know are skipped.
+    ///
+    /// Each `bytes` field gets an allocation of its own, so keeping one does not keep the frame.
+    pub fn pop(&mut self) -> Result<Option<Body>, FrameError> {
+        while let Some(header) = self.buffer.first_chunk::<HEADER_BYTES>() {
+            let length = u32::from_be_bytes(*header) as usize;
+            if length > MAX_FRAME_BYTES {
+                return Err(FrameError::TooLarge(length));
+            }
+            let Some(frame) = self.buffer.get(HEADER_BYTES..HEADER_BYTES + length) else { break };
+            let envelope = Envelope::decode(frame)?;
+            self.buffer.advance(HEADER_BYTES + length);
+            if self.buffer.is_empty() {
+                self.buffer = BytesMut::new();
+            }
+            if envelope.body.is_some() {
+                return Ok(envelope.body);
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tessa_proto::tessa::Heartbeat;
+
+    use super::*;
+
+    #[test]
+    fn an_oversize_frame_is_refused_from_its_header() {
+        let mut decoder = Decoder::default();
+        decoder.push(&[0xff; 4]);
+        assert!(matches!(decoder.pop(), Err(FrameError::TooLarge(_))));
+    }
+
+    proptest! {
+        #[test]
+        fn messages_survive_any_split(flags: Vec<bool>, step in 1..20usize) {
+            let sent: Vec<_> = flags.iter().map(|&able| Body::Heartbeat(Heartbeat { able })).collect();
+            let stream: Vec<u8> = sent.iter().cloned().flat_map(encode).collect();
+            let (mut decoder, mut received) = (Decoder::default(), Vec::new());
+            for piece in stream.chunks(step) {
+                decoder.push(piece);
+                while let Some(body) = decoder.pop().unwrap() {
+                    received.push(body);
+                }
+            }
+            prop_assert_eq!(received, sent);
+        }
+
+        #[test]
+        fn any_whole_frame_is_consumed_or_refused(payload: Vec<u8>) {
+            let mut decoder = Decoder::default();
+            decoder.push(&(payload.len() as u32).to_be_bytes());
+            decoder.push(&payload);
+            prop_assert!(decoder.pop().is_err() || decoder.buffer.is_empty());
+        }
+    }
+}
