@@ -1,0 +1,279 @@
+//! Reading a packet in place.
+
+use crate::checksum::checksum;
+use crate::{Host, IsdAs, PathType, RawPath, ScionAddr, ScionPath, Scmp, array};
+
+/// The traffic class of control traffic, which routers send first.
+pub const CONTROL_CLASS: u8 = 0xc0;
+
+pub(crate) const COMMON_LEN: usize = 12;
+pub(crate) const HOSTS_AT: usize = COMMON_LEN + 16;
+pub(crate) const UDP_LEN: usize = 8;
+
+/// The values of a header's "next header" field.
+pub mod protocol {
+    /// TCP over SCION.
+    pub const TCP: u8 = 6;
+    /// UDP over SCION.
+    pub const UDP: u8 = 17;
+    /// The hop-by-hop extension.
+    pub const HOP_BY_HOP: u8 = 200;
+    /// The end-to-end extension.
+    pub const END_TO_END: u8 = 201;
+    /// SCION's control messages.
+    pub const SCMP: u8 = 202;
+    /// Keepalives between routers.
+    pub const BFD: u8 = 203;
+}
+
+/// Why bytes could not be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// They end too soon.
+    #[error("the packet is truncated")]
+    Truncated,
+    /// The version is not one that we know.
+    #[error("unknown version")]
+    Version,
+    /// The path is not empty, one-hop or SCION.
+    #[error("unknown path type")]
+    PathType,
+    /// The path's lengths or position are inconsistent.
+    #[error("the path is malformed")]
+    Path,
+    /// A host is not IPv4, IPv6 or a service.
+    #[error("unknown address type")]
+    AddressType,
+    /// A length field disagrees with the bytes that are there.
+    #[error("a length field is wrong")]
+    Length,
+    /// The packet carries another protocol or kind of message.
+    #[error("unexpected protocol")]
+    Protocol,
+    /// A field holds a value that its protocol forbids.
+    #[error("a field is out of range")]
+    Field,
+    /// The authenticator does not match.
+    #[error("the authenticator is wrong")]
+    Authenticator,
+}
+
+/// A view of a SCION packet whose header is all there.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet<B> {
+    bytes: B,
+    common: [u8; COMMON_LEN],
+    path_type: PathType,
+    dst_isd_as: IsdAs,
+    src_isd_as: IsdAs,
+    path_at: usize,
+    header_len: usize,
+}
+
+impl<B: AsRef<[u8]>> Packet<B> {
+    /// Checks the common and address headers. The payload may be short, as in an SCMP quote.
+    #[inline]
+    pub fn parse(bytes: B) -> Result<Packet<B>, Malformed> {
+        let all = bytes.as_ref();
+        let common: [u8; COMMON_LEN] = array(all, 0)?;
+        if common[0] >> 4 != 0 {
+            return Err(Malformed::Version);
+        }
+        let path_type = PathType::try_from(common[8])?;
+        let header_len = usize::from(common[5]) * 4;
+        let path_at = HOSTS_AT + Host::len_of(common[9] >> 4) + Host::len_of(common[9]);
+        if header_len < path_at {
+            return Err(Malformed::Length);
+        }
+        if all.len() < header_len {
+            return Err(Malformed::Truncated);
+        }
+        let dst_isd_as = IsdAs(u64::from_be_bytes(array(all, COMMON_LEN)?));
+        let src_isd_as = IsdAs(u64::from_be_bytes(array(all, COMMON_LEN + 8)?));
+        Ok(Packet { bytes, common, path_type, dst_isd_as, src_isd_as, path_at, header_len })
+    }
+
+    /// The whole packet.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        self.bytes.as_ref()
+    }
+
+    /// The traffic class.
+    #[inline]
+    pub fn traffic_class(&self) -> u8 {
+        self.common[0] << 4 | self.common[1] >> 4
+    }
+
+    /// The 20-bit flow label.
+    #[inline]
+    pub fn flow_id(&self) -> u32 {
+        u32::from_be_bytes([0, self.common[1] & 15, self.common[2], self.common[3]])
+    }
+
+    /// What follows the header: one of [`protocol`].
+    #[inline]
+    pub fn next_header(&self) -> u8 {
+        self.common[4]
+    }
+
+    /// Whether the payload is as long as the header says.
+    #[inline]
+    pub fn length_is_exact(&self) -> bool {
+        let stated = u16::from_be_bytes([self.common[6], self.common[7]]);
+        self.header_len + usize::from(stated) == self.as_bytes().len()
+    }
+
+    /// The destination network.
+    #[inline]
+    pub fn dst_isd_as(&self) -> IsdAs {
+        self.dst_isd_as
+    }
+
+    /// The source network.
+    #[inline]
+    pub fn src_isd_as(&self) -> IsdAs {
+        self.src_isd_as
+    }
+
+    /// The destination host.
+    #[inline]
+    pub fn dst_host(&self) -> Result<Host, Malformed> {
+        Host::read(self.common[9] >> 4, self.as_bytes(), HOSTS_AT)
+    }
+
+    /// The source host.
+    #[inline]
+    pub fn src_host(&self) -> Result<Host, Malformed> {
+        let at = HOSTS_AT + Host::len_of(self.common[9] >> 4);
+        Host::read(self.common[9] & 15, self.as_bytes(), at)
+    }
+
+    /// The source and the destination, with port 0.
+    #[inline]
+    pub fn addresses(&self) -> Result<(ScionAddr, ScionAddr), Malformed> {
+        Ok((
+            ScionAddr { isd_as: self.src_isd_as, host: self.src_host()?, port: 0 },
+            ScionAddr { isd_as: self.dst_isd_as, host: self.dst_host()?, port: 0 },
+        ))
+    }
+
+    /// The kind of path.
+    #[inline]
+    pub fn path_type(&self) -> PathType {
+        self.path_type
+    }
+
+    /// Where the path begins.
+    #[inline]
+    pub fn path_offset(&self) -> usize {
+        self.path_at
+    }
+
+    /// The path's bytes, unchecked.
+    #[inline]
+    pub fn path_bytes(&self) -> &[u8] {
+        &self.as_bytes()[self.path_at..self.header_len]
+    }
+
+    /// The path's fields, if it is a path of segments.
+    #[inline]
+    pub fn scion_path(&self) -> Result<ScionPath<&[u8]>, Malformed> {
+        match self.path_type {
+            PathType::Scion => ScionPath::parse(self.path_bytes()),
+            _ => Err(Malformed::PathType),
+        }
+    }
+
+    /// A copy of the path.
+    pub fn path(&self) -> Result<RawPath, Malformed> {
+        RawPath::from_bytes(self.path_type, self.path_bytes())
+    }
+
+    /// The path back to the sender of a packet that has arrived.
+    pub fn reply_path(&self) -> Result<RawPath, Malformed> {
+        self.path()?.reversed()
+    }
+
+    /// Everything after the header, extensions included. Routers never change it.
+    #[inline]
+    pub fn payload(&self) -> &[u8] {
+        &self.as_bytes()[self.header_len..]
+    }
+
+    /// The [`protocol`] and bytes that follow any extension headers.
+    #[inline]
+    pub fn transport(&self) -> Result<(u8, &[u8]), Malformed> {
+        skip_extensions(self.next_header(), self.payload())
+    }
+
+    /// Whether the UDP or SCMP checksum is right.
+    pub fn checksum_is_right(&self) -> bool {
+        let addresses = &self.as_bytes()[COMMON_LEN..self.path_at];
+        self.transport().is_ok_and(|(protocol, bytes)| checksum(addresses, protocol, bytes) == 0)
+    }
+}
+
+impl<B: AsRef<[u8]> + AsMut<[u8]>> Packet<B> {
+    /// The path's bytes, for changing in place.
+    #[inline]
+    pub fn path_bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes.as_mut()[self.path_at..self.header_len]
+    }
+}
+
+impl<'a> Packet<&'a [u8]> {
+    /// The UDP datagram that the packet carries. Its checksum is not checked.
+    #[inline]
+    pub fn udp(&self) -> Result<Udp<'a>, Malformed> {
+        let bytes = self.whole(protocol::UDP)?;
+        let [s0, s1, d0, d1, l0, l1, _, _] = array(bytes, 0)?;
+        if usize::from(u16::from_be_bytes([l0, l1])) != bytes.len() {
+            return Err(Malformed::Length);
+        }
+        let (mut src, mut dst) = self.addresses()?;
+        (src.port, dst.port) = (u16::from_be_bytes([s0, s1]), u16::from_be_bytes([d0, d1]));
+        Ok(Udp { src, dst, payload: &bytes[UDP_LEN..] })
+    }
+
+    /// The SCMP message that the packet carries. Its checksum is not checked.
+    pub fn scmp(&self) -> Result<Scmp<'a>, Malformed> {
+        Scmp::parse(self.whole(protocol::SCMP)?)
+    }
+
+    #[inline]
+    fn whole(&self, wanted: u8) -> Result<&'a [u8], Malformed> {
+        match skip_extensions(self.next_header(), &self.bytes[self.header_len..])? {
+            _ if !self.length_is_exact() => Err(Malformed::Length),
+            (protocol, bytes) if protocol == wanted => Ok(bytes),
+            _ => Err(Malformed::Protocol),
+        }
+    }
+}
+
+/// Each extension may appear once, hop-by-hop first.
+#[inline]
+fn skip_extensions(mut next: u8, mut rest: &[u8]) -> Result<(u8, &[u8]), Malformed> {
+    for extension in [protocol::HOP_BY_HOP, protocol::END_TO_END] {
+        if next == extension {
+            let [following, words] = array(rest, 0)?;
+            next = following;
+            rest = rest.get((usize::from(words) + 1) * 4..).ok_or(Malformed::Truncated)?;
+        }
+    }
+    match next {
+        protocol::HOP_BY_HOP | protocol::END_TO_END => Err(Malformed::Protocol),
+        _ => Ok((next, rest)),
+    }
+}
+
+/// A UDP datagram within a SCION packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Udp<'a> {
+    /// The sender.
+    pub src: ScionAddr,
+    /// The receiver.
+    pub dst: ScionAddr,
+    /// The contents.
+    pub payload: &'a [u8],
+}
