@@ -1,13 +1,20 @@
 //! One module per command.
 
+mod lab;
+
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Start whole networks, load them, break them and check the promises.
+    Lab(lab::Args),
+}
 
 impl Command {
     /// An error means bad input or no start, and becomes exit code 2.
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {}
+        match self {
+            Command::Lab(args) => lab::run(args),
+        }
     }
 }

@@ -1,0 +1,141 @@
+//! Reading the YAML that people write, with errors that give the file, the line and a likely fix.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::path::Path;
+
+use serde::de::{DeserializeOwned, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+pub(crate) use serde_saphyr::Spanned;
+
+/// A topology, scenario or event that was refused.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub struct InputError {
+    /// Where the text came from.
+    pub file: String,
+    /// The line, from 1, if one is to blame.
+    pub line: Option<u64>,
+    /// What is wrong, and the likely fix.
+    pub message: String,
+}
+
+impl fmt::Display for InputError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.line {
+            Some(line) => write!(f, "{}, line {line}: {}", self.file, self.message),
+            None => write!(f, "{}: {}", self.file, self.message),
+        }
+    }
+}
+
+/// The name of the text being read, for making errors about it.
+#[derive(Clone, Copy)]
+pub(crate) struct Source<'a>(pub &'a str);
+
+impl Source<'_> {
+    pub fn parse<T: DeserializeOwned>(self, text: &str) -> Result<T, InputError> {
+        serde_saphyr::from_str(text).map_err(|error| {
+            let message = error.without_snippet().to_string();
+            let message = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
+            InputError {
+                file: self.0.to_owned(),
+                line: error.location().map(|at| at.line()).filter(|line| *line > 0),
+                message: with_likely_key(message),
+            }
+        })
+    }
+
+    /// An error about the value `at`.
+    pub fn at<T>(self, at: &Spanned<T>, message: impl fmt::Display) -> InputError {
+        InputError { line: Some(at.referenced.line()), ..self.whole(message) }
+    }
+
+    /// An error that no one line is to blame for.
+    pub fn whole(self, message: impl fmt::Display) -> InputError {
+        InputError { file: self.0.to_owned(), line: None, message: message.to_string() }
+    }
+
+    /// The value of the key `name`, if it lies in `min..=max`.
+    pub fn within<T: PartialOrd + Copy + fmt::Display>(
+        self,
+        name: &str,
+        value: &Spanned<T>,
+        min: T,
+        max: T,
+    ) -> Result<T, InputError> {
+        if (min..=max).contains(&value.value) {
+            return Ok(value.value);
+        }
+        Err(self.at(value, format!("{name} is {}, but must be from {min} to {max}", value.value)))
+    }
+
+    /// As [`Source::within`], for a key that may be left out.
+    pub fn optional<T: PartialOrd + Copy + fmt::Display>(
+        self,
+        name: &str,
+        value: &Option<Spanned<T>>,
+        min: T,
+        max: T,
+    ) -> Result<Option<T>, InputError> {
+        value.as_ref().map(|value| self.within(name, value, min, max)).transpose()
+    }
+}
+
+/// Reads a file that a person wrote.
+pub(crate) fn read(path: &Path) -> Result<String, InputError> {
+    tessa_config::read_text(path).map_err(|error| {
+        let cause = match error {
+            tessa_config::Error::Io { cause, .. } => cause.to_string(),
+            tessa_config::Error::Invalid { problem, .. } => problem,
+        };
+        Source(&path.to_string_lossy()).whole(cause)
+    })
+}
+
+/// `; did you mean …?` with the candidate nearest to `typed`, or nothing if none is near.
+pub(crate) fn likely<S: AsRef<str>>(typed: &str, known: impl IntoIterator<Item = S>) -> String {
+    let typed = typed.to_lowercase();
+    let likeness = |name: &S| strsim::jaro_winkler(&typed, &name.as_ref().to_lowercase());
+    known
+        .into_iter()
+        .map(|name| (likeness(&name), name))
+        .filter(|(likeness, _)| *likeness > 0.8)
+        .reduce(|best, next| if next.0 > best.0 { next } else { best })
+        .map_or_else(String::new, |(_, name)| format!("; did you mean `{}`?", name.as_ref()))
+}
+
+/// Adds the nearest known name to serde's complaint about an unknown one.
+fn with_likely_key(message: &str) -> String {
+    let hint = message.split_once("`, expected ").map(|(before, known)| {
+        let typed = before.rsplit('`').next().unwrap_or_default();
+        likely(typed, known.split([' ', ',', '`']).filter(|word| !["one", "of"].contains(word)))
+    });
+    format!("{}{}", message.replacen("unknown field", "unknown key", 1), hint.unwrap_or_default())
+}
+
+/// A mapping's entries in the file's order.
+pub(crate) struct Entries<K, V>(pub Vec<(K, V)>);
+
+impl<'de, K: Deserialize<'de>, V: Deserialize<'de>> Deserialize<'de> for Entries<K, V> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct InOrder<K, V>(PhantomData<(K, V)>);
+
+        impl<'de, K: Deserialize<'de>, V: Deserialize<'de>> Visitor<'de> for InOrder<K, V> {
+            type Value = Entries<K, V>;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("a mapping")
+            }
+
+            fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+                let mut entries = Vec::new();
+                while let Some(entry) = map.next_entry()? {
+                    entries.push(entry);
+                }
+                Ok(Entries(entries))
+            }
+        }
+
+        deserializer.deserialize_map(InOrder(PhantomData))
+    }
+}

@@ -1,0 +1,141 @@
+//! Where things lie in a lab's folder.
+//!
+//! ```text
+//! lab.json                 what runs, for outside scripts
+//! layout.json              the whole layout
+//! scenario.json            the scenario being played
+//! faults                   the fault table
+//! keeper.sock, keeper.log  the process that starts and stops the nodes
+//! authorities/             the domains' voting, root and CA keys
+//! networks/NETWORK/        each member's folder
+//! nodes/NETWORK/NAME/      spec.json, pid, log, data/
+//! run/                     what the load and its hosts exchange
+//! ```
+//!
+//! Only `lab.json` holds absolute paths, and it is written again at each start, so the folder can
+//! be copied to other machines.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tessa_wire::IsdAs;
+
+use super::{Layout, Node, NodeSpec};
+use crate::scenario::Scenario;
+
+/// The version of the folder's own JSON files.
+const VERSION: u32 = 1;
+
+/// A lab's folder.
+#[derive(Clone, Debug)]
+pub struct LabDir(PathBuf);
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    content: T,
+}
+
+impl LabDir {
+    /// The lab at `path`, which need not exist yet.
+    pub fn new(path: &Path) -> Result<LabDir> {
+        let absolute = std::path::absolute(path);
+        absolute.map(LabDir).with_context(|| format!("{path:?} cannot be a lab's folder"))
+    }
+
+    /// The folder itself, as an absolute path.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// A member's folder.
+    pub fn network(&self, isd_as: IsdAs) -> PathBuf {
+        self.0.join("networks").join(folder_name(isd_as))
+    }
+
+    /// The domains' voting, root and CA keys, which no node reads.
+    pub fn authorities(&self) -> PathBuf {
+        self.0.join("authorities")
+    }
+
+    /// Emptied before each run; the load and its hosts keep their files here.
+    pub fn run(&self) -> PathBuf {
+        self.0.join("run")
+    }
+
+    /// The fault table.
+    pub fn faults(&self) -> PathBuf {
+        self.0.join("faults")
+    }
+
+    /// A node's own folder.
+    pub fn node(&self, node: &Node) -> PathBuf {
+        self.0.join("nodes").join(folder_name(node.network)).join(node.local_name())
+    }
+
+    /// What a node keeps across restarts.
+    pub fn data(&self, node: &Node) -> PathBuf {
+        self.node(node).join("data")
+    }
+
+    /// Holds a node's process id while it runs.
+    pub fn pid_file(&self, node: &Node) -> PathBuf {
+        self.node(node).join("pid")
+    }
+
+    /// A node's standard output and error.
+    pub fn log(&self, node: &Node) -> PathBuf {
+        self.node(node).join("log")
+    }
+
+    /// Reads the layout.
+    pub fn layout(&self) -> Result<Layout> {
+        let path = self.0.join("layout.json");
+        ensure!(path.exists(), "{} holds no lab; start one with `tessa lab up`", self.0.display());
+        read(&path)
+    }
+
+    /// Writes the layout and each node's part of it.
+    pub fn save_layout(&self, layout: &Layout) -> Result<()> {
+        for spec in layout.specs() {
+            fs::create_dir_all(self.data(&spec.node))?;
+            write(&self.node(&spec.node).join("spec.json"), &spec)?;
+        }
+        write(&self.0.join("layout.json"), layout)
+    }
+
+    /// Reads the part of the layout of the node with this name.
+    pub fn spec(&self, name: &str) -> Result<NodeSpec> {
+        read(&self.0.join("nodes").join(name.replace(':', "_")).join("spec.json"))
+    }
+
+    /// Reads the scenario being played.
+    pub fn scenario(&self) -> Result<Scenario> {
+        read(&self.0.join("scenario.json"))
+    }
+
+    /// Writes the scenario to be played.
+    pub fn save_scenario(&self, scenario: &Scenario) -> Result<()> {
+        write(&self.0.join("scenario.json"), scenario)
+    }
+}
+
+fn folder_name(isd_as: IsdAs) -> String {
+    isd_as.to_string().replace(':', "_")
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let file: Versioned<T> = serde_json::from_slice(&bytes)
+        .with_context(|| format!("{} is damaged, or from another version", path.display()))?;
+    ensure!(file.version == VERSION, "{} has the unknown version {}", path.display(), file.version);
+    Ok(file.content)
+}
+
+fn write<T: Serialize>(path: &Path, content: &T) -> Result<()> {
+    let bytes = serde_json::to_vec(&Versioned { version: VERSION, content })?;
+    fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}

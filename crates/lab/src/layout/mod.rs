@@ -1,0 +1,222 @@
+//! Every process of a lab: its name, its machine and its addresses.
+
+mod dir;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+pub use dir::LabDir;
+use serde::{Deserialize, Serialize};
+use tessa_wire::{IfId, IsdAs};
+
+use crate::topology::Topology;
+
+/// The most endpoints that share a host process.
+pub const ENDPOINTS_PER_HOST: u32 = 100;
+
+/// A topology, turned into processes and addresses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    /// What it was made from.
+    pub topology: Topology,
+    /// One, unless it was planned for many.
+    pub machines: Vec<Machine>,
+    /// Network by network: routers, replicas, hosts.
+    pub nodes: Vec<Node>,
+    /// Each link end's address, by slot (see [`Topology::slot`]).
+    pub end_addrs: Vec<SocketAddr>,
+    /// The index of each link end's router, by slot.
+    pub end_routers: Vec<usize>,
+    /// How packets travel.
+    pub underlay: Underlay,
+    /// How long a segment lives.
+    pub segment_lifetime_s: u32,
+}
+
+/// A machine that runs some of the nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machine {
+    /// As given to `--machine`.
+    pub name: String,
+    /// Where other machines reach it.
+    pub ip: IpAddr,
+}
+
+/// How packets travel between the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Underlay {
+    /// One SCION packet per datagram.
+    pub plain: bool,
+    /// The largest IP packet.
+    pub mtu: u16,
+}
+
+/// One process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// As in `1-ff00:0:110/control-1`.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// Whose it is.
+    pub network: IsdAs,
+    /// Index into [`Layout::machines`].
+    pub machine: usize,
+    /// A router's internal address, a replica's one address, or where a host binds.
+    pub addr: SocketAddr,
+    /// Where it serves metrics and health.
+    pub metrics: SocketAddr,
+    /// How many endpoints a host runs; 0 for the other roles.
+    pub endpoints: u32,
+}
+
+/// What a process does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Forwards packets.
+    Router,
+    /// A control replica.
+    Control,
+    /// Runs endpoints.
+    Host,
+}
+
+/// What one process needs of the layout. It is small, so thousands can start at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSpec {
+    /// Its place in [`Layout::nodes`] and in the fault table.
+    pub index: usize,
+    /// The node.
+    pub node: Node,
+    /// A router's link ends.
+    pub ends: Vec<EndSpec>,
+}
+
+/// One end of an emulated link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EndSpec {
+    /// The interface.
+    pub id: IfId,
+    /// Its place in the fault table. The far end's is `slot ^ 1`.
+    pub slot: usize,
+    /// The network at the far end.
+    pub neighbour: IsdAs,
+    /// This end's address.
+    pub local: SocketAddr,
+    /// The far end's.
+    pub remote: SocketAddr,
+    /// One way.
+    pub latency_ms: f64,
+}
+
+impl Layout {
+    /// The index of the node with this name.
+    pub fn node_index(&self, name: &str) -> Option<usize> {
+        self.nodes.iter().position(|node| node.name == name)
+    }
+
+    /// The nodes of one role on one machine, with their indices.
+    pub fn nodes_on(&self, machine: usize, role: Role) -> impl Iterator<Item = (usize, &Node)> {
+        self.nodes.iter().enumerate().filter(move |(_, n)| n.machine == machine && n.role == role)
+    }
+
+    /// Every node's own view, by index.
+    pub fn specs(&self) -> Vec<NodeSpec> {
+        let mut specs: Vec<NodeSpec> = (self.nodes.iter().cloned().enumerate())
+            .map(|(index, node)| NodeSpec { index, node, ends: Vec::new() })
+            .collect();
+        for (slot, end) in self.topology.ends() {
+            specs[self.end_routers[slot]].ends.push(EndSpec {
+                id: end.id,
+                slot,
+                neighbour: self.topology.end(slot ^ 1).isd_as,
+                local: self.end_addrs[slot],
+                remote: self.end_addrs[slot ^ 1],
+                latency_ms: self.topology.links[slot / 2].latency_ms,
+            });
+        }
+        specs
+    }
+}
+
+impl Node {
+    /// Its name within its network, as in `control-1`.
+    pub fn local_name(&self) -> &str {
+        self.name.split_once('/').map_or(&self.name, |(_, name)| name)
+    }
+
+    /// Whether `pattern`, in which `*` stands for any text, is its name.
+    pub fn matches(&self, pattern: &str) -> bool {
+        let Some((head, pattern)) = pattern.split_once('*') else { return pattern == self.name };
+        let (middle, tail) = pattern.rsplit_once('*').unwrap_or(("", pattern));
+        let rest = self.name.strip_prefix(head).and_then(|rest| rest.strip_suffix(tail));
+        rest.and_then(|rest| middle.split('*').try_fold(rest, |rest, part| Some(rest.split_once(part)?.1)))
+            .is_some()
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Role::Router => "router",
+            Role::Control => "control",
+            Role::Host => "host",
+        })
+    }
+}
+
+/// The nodes of `topology` in the layout's order, all on machine 0 and with no addresses yet.
+pub fn nodes(topology: &Topology) -> Vec<Node> {
+    let mut tags: BTreeMap<IsdAs, Vec<&str>> = BTreeMap::new();
+    for (_, end) in topology.ends() {
+        tags.entry(end.isd_as).or_default().push(&end.router);
+    }
+    let nowhere = SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), 0);
+    let mut nodes = Vec::new();
+    for network in &topology.networks {
+        let mut add = |role, tag: &dyn fmt::Display, endpoints| {
+            nodes.push(Node {
+                name: format!("{}/{role}-{tag}", network.isd_as),
+                role,
+                network: network.isd_as,
+                machine: 0,
+                addr: nowhere,
+                metrics: nowhere,
+                endpoints,
+            });
+        };
+        let mut tags = tags.remove(&network.isd_as).unwrap_or_default();
+        tags.sort_unstable();
+        tags.dedup();
+        tags.iter().for_each(|tag| add(Role::Router, tag, 0));
+        (1..=network.replicas).for_each(|number| add(Role::Control, &number, 0));
+        let hosts = network.endpoints.div_ceil(ENDPOINTS_PER_HOST);
+        for host in 0..hosts {
+            let extra = u32::from(host < network.endpoints % hosts);
+            add(Role::Host, &(host + 1), network.endpoints / hosts + extra);
+        }
+    }
+    nodes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_are_named_and_matched() {
+        let text = "ASes: {1-1: {core: true, replicas: 1, endpoints: 201}, 1-2: {endpoints: 0}}\n\
+                    links: [{a: 1-1-A, b: 1-2#4, linkAtoB: CHILD}, {a: 1-1-A, b: 1-2#5, linkAtoB: CHILD}]";
+        let nodes = nodes(&Topology::parse("t", text).unwrap());
+        let matching = |pattern| -> Vec<&str> {
+            nodes.iter().filter(|node| node.matches(pattern)).map(|node| &*node.name).collect()
+        };
+        assert_eq!(matching("*/router-*"), ["1-1/router-A", "1-2/router-4", "1-2/router-5"]);
+        assert_eq!(matching("1-*/c*l-1"), ["1-1/control-1", "1-2/control-1"]);
+        assert_eq!(matching("1-1/host-3"), ["1-1/host-3"]);
+        assert!(matching("1-1/host").is_empty() && matching("*-2/host-*").is_empty());
+        assert_eq!(nodes.iter().map(|node| node.endpoints).sum::<u32>(), 201);
+    }
+}

@@ -1,0 +1,161 @@
+//! The events of a scenario.
+
+use serde::{Deserialize, Serialize};
+use tessa_wire::{Isd, IsdAs};
+
+use super::parse_event::RawEvent;
+use crate::input::{InputError, Source};
+use crate::topology::{LinkEnd, Topology};
+
+/// Something that happens during a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Seconds after time 0.
+    pub at_s: f64,
+    /// When it is undone. Without this it lasts.
+    pub for_s: Option<f64>,
+    /// What happens.
+    pub action: Action,
+}
+
+/// What an event does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Drops everything on a link, and on the next busiest until `min_endpoints` senders are hit.
+    Cut { link: LinkChoice, one_way: bool, min_endpoints: Option<u32> },
+    /// Mistreats a link's packets.
+    Degrade { link: LinkChoice, one_way: bool, how: Degradation },
+    /// SIGKILL, and after `for_s` a restart on `disk`.
+    Kill { nodes: NodeChoice, disk: Disk },
+    /// SIGSTOP, then SIGCONT.
+    Pause { nodes: NodeChoice },
+    /// Cuts the nodes off from every other router and replica.
+    Isolate { nodes: NodeChoice },
+    /// Shifts the nodes' wall clocks.
+    SkewClock { nodes: NodeChoice, offset_s: f64 },
+    /// So many endpoints each look up every peer afresh, at once.
+    Stampede { endpoints: u32 },
+    /// The replicas put bad segments into their answers.
+    Lie { nodes: NodeChoice },
+    /// A member offers distinct segments as beacons and registrations.
+    Flood { from: IsdAs, segments_per_s: f64, kind: FloodKind },
+    /// A new TRC replaces a domain's roots.
+    Rollover { isd: Isd, grace_s: u32, new_keys: bool },
+}
+
+/// Which link an event hits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkChoice {
+    /// The link with this end.
+    End(LinkEnd),
+    /// The link that the most endpoints sent over in the last 5 s.
+    Busiest { core_only: bool },
+    /// One drawn from the links in use.
+    Any { core_only: bool },
+}
+
+/// Which nodes an event hits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeChoice {
+    /// Names, with `*` as a wildcard.
+    Named(Vec<String>),
+    /// The router that the most endpoints sent through in the last 5 s.
+    BusiestRouter,
+}
+
+/// What a degraded link does. The first five are shares of its packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Degradation {
+    /// Dropped.
+    pub loss: f64,
+    /// Damaged.
+    pub corrupt: f64,
+    /// Sent twice.
+    pub duplicate: f64,
+    /// Held back.
+    pub reorder: f64,
+    /// With a later hop field altered.
+    pub bad_hop: f64,
+    /// Added to the link's latency.
+    pub delay_ms: f64,
+    /// Larger packets vanish.
+    pub mtu: Option<u16>,
+    /// Spares BFD, SCMP and control traffic.
+    pub hostile: bool,
+}
+
+/// What a killed node finds on its disk when it starts again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disk {
+    /// What it left.
+    #[default]
+    Kept,
+    /// Nothing.
+    Empty,
+    /// What was there at time 0.
+    Old,
+}
+
+/// What a flood offers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FloodKind {
+    /// Properly signed segments.
+    #[default]
+    Valid,
+    /// Signed with a key that nobody certified.
+    Forged,
+    /// Changed after signing.
+    Tampered,
+    /// Past their expiry.
+    Expired,
+}
+
+impl Event {
+    /// Checks one event, such as `{do: cut, link: "1-ff00:0:110#1"}`, that is to be played now.
+    pub fn parse(text: &str, topology: &Topology) -> Result<Event, InputError> {
+        let source = Source("the event");
+        source.parse::<RawEvent>(text)?.check(source, topology, None)
+    }
+}
+
+impl Action {
+    /// The word after `do`.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Action::Cut { .. } => "cut",
+            Action::Degrade { .. } => "degrade",
+            Action::Kill { .. } => "kill",
+            Action::Pause { .. } => "pause",
+            Action::Isolate { .. } => "isolate",
+            Action::SkewClock { .. } => "skew_clock",
+            Action::Stampede { .. } => "stampede",
+            Action::Lie { .. } => "lie",
+            Action::Flood { .. } => "flood",
+            Action::Rollover { .. } => "rollover",
+        }
+    }
+
+    /// The link that it hits, if it hits one.
+    pub fn link(&self) -> Option<LinkChoice> {
+        match self {
+            Action::Cut { link, .. } | Action::Degrade { link, .. } => Some(*link),
+            _ => None,
+        }
+    }
+
+    /// The nodes that it hits, if it hits any.
+    pub fn nodes(&self) -> Option<&NodeChoice> {
+        match self {
+            Action::Kill { nodes, .. }
+            | Action::Pause { nodes }
+            | Action::Isolate { nodes }
+            | Action::SkewClock { nodes, .. }
+            | Action::Lie { nodes } => Some(nodes),
+            _ => None,
+        }
+    }
+}
+

@@ -1,0 +1,140 @@
+//! What a run does: the load, the senders' policies and the events.
+
+mod event;
+mod parse;
+mod parse_event;
+
+use std::path::Path;
+
+pub use event::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice};
+use serde::{Deserialize, Serialize};
+use tessa_wire::IsdAs;
+
+use crate::input::{self, InputError, Source};
+use crate::topology::Topology;
+
+/// A checked scenario: every name in it matches something in its topology.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scenario {
+    /// The network to play it on.
+    pub topology: Topology,
+    /// Fixes flows, sizes, send times and every "any".
+    pub seed: u64,
+    /// How long messages are offered.
+    pub duration_s: f64,
+    /// How long a segment lives.
+    pub segment_lifetime_s: u32,
+    /// What the endpoints send.
+    pub load: LoadSpec,
+    /// The first that matches a sender's network applies.
+    pub policies: Vec<PolicyRule>,
+    /// In the file's order, which need not be the order in time.
+    pub events: Vec<Event>,
+}
+
+/// What the endpoints send.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoadSpec {
+    /// Over all endpoints, open loop.
+    pub messages_per_s: f64,
+    /// Changes of that rate, in order of time.
+    pub steps: Vec<RateStep>,
+    /// How many peers in other networks each endpoint sends to.
+    pub peers_per_endpoint: u32,
+    /// Zipf exponent, for how much an endpoint sends and how often it is a peer.
+    pub skew: f64,
+    /// The share of peers drawn from the sender's own domain.
+    pub same_domain: f64,
+    /// Sizes in bytes, with shares that add up to 1.
+    pub sizes: Vec<(u32, f64)>,
+    /// Uncached lookups by random endpoints.
+    pub lookups_per_s: f64,
+    /// Flows on top of the rest.
+    pub flows: Vec<FlowSpec>,
+}
+
+/// From `at_s` on, the rate is `factor` times `messages_per_s`. Before the first step it is 1.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RateStep {
+    /// Seconds after time 0.
+    pub at_s: f64,
+    /// At least 0.
+    pub factor: f64,
+}
+
+/// A flow from the first endpoint of one network to the first of another.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FlowSpec {
+    /// The sender's network.
+    pub from: IsdAs,
+    /// The receiver's.
+    pub to: IsdAs,
+    /// Its own rate.
+    pub messages_per_s: f64,
+}
+
+/// The path policy of the senders in some networks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PolicyRule {
+    /// A zero ISD or AS is a wildcard.
+    pub networks: Vec<IsdAs>,
+    /// SCION's `acl`; empty allows all.
+    pub acl: Vec<String>,
+    /// SCION's `sequence`.
+    pub sequence: Option<String>,
+}
+
+impl Scenario {
+    /// Reads and checks a scenario and the topology that it names.
+    pub fn load(path: &Path) -> Result<Scenario, InputError> {
+        let folder = path.parent().unwrap_or(Path::new(""));
+        parse::scenario(Source(&path.to_string_lossy()), &input::read(path)?, |name| {
+            Topology::load(&folder.join(name))
+        })
+    }
+
+    /// Reads a scenario, or a topology as a scenario in which nothing happens.
+    pub fn load_either(path: &Path) -> Result<Scenario, InputError> {
+        let (file, text) = (path.to_string_lossy(), input::read(path)?);
+        if parse::is_topology(Source(&file), &text)? {
+            Topology::parse(&file, &text).map(Scenario::idle)
+        } else {
+            Scenario::load(path)
+        }
+    }
+
+    /// The scenario that `tessa lab run` plays when it is given none. It fits two cores.
+    pub fn built_in() -> Scenario {
+        parse::scenario(Source("built-in.yaml"), include_str!("built-in.yaml"), |name| {
+            Topology::parse(name, include_str!("built-in.topo"))
+        })
+        .expect("the built-in scenario is valid")
+    }
+
+    /// No load and no events.
+    pub fn idle(topology: Topology) -> Scenario {
+        Scenario {
+            topology,
+            seed: 1,
+            duration_s: 0.0,
+            segment_lifetime_s: 21_600,
+            load: LoadSpec {
+                messages_per_s: 0.0,
+                steps: Vec::new(),
+                peers_per_endpoint: 8,
+                skew: 0.0,
+                same_domain: 0.0,
+                sizes: vec![(256, 1.0)],
+                lookups_per_s: 0.0,
+                flows: Vec::new(),
+            },
+            policies: Vec::new(),
+            events: Vec::new(),
+        }
+    }
+
+    /// The index of the policy that applies to senders in `network`.
+    pub fn policy_of(&self, network: IsdAs) -> Option<usize> {
+        self.policies.iter().position(|rule| rule.networks.iter().any(|n| n.matches(network)))
+    }
+}

@@ -1,0 +1,266 @@
+//! From the text of an event to a checked [`Event`].
+
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use tessa_wire::{Isd, IsdAs};
+
+use super::parse::{self, MAX_RATE, MAX_SECONDS};
+use super::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice};
+use crate::input::{InputError, Source, Spanned, likely};
+use crate::layout::{self, Role};
+use crate::topology::{LinkEnd, Topology};
+
+type Key<T> = Option<Spanned<T>>;
+
+/// Every key of every event, so that one in the wrong event gets a message of its own.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RawEvent {
+    at_s: Key<f64>,
+    #[serde(rename = "do")]
+    verb: Spanned<Verb>,
+    for_s: Key<f64>,
+    link: Key<String>,
+    one_way: Key<bool>,
+    min_endpoints: Key<u32>,
+    loss: Key<f64>,
+    corrupt: Key<f64>,
+    duplicate: Key<f64>,
+    reorder: Key<f64>,
+    bad_hop: Key<f64>,
+    delay_ms: Key<f64>,
+    mtu: Key<u16>,
+    hostile: Key<bool>,
+    nodes: Key<Names>,
+    disk: Key<Disk>,
+    offset_s: Key<f64>,
+    endpoints: Key<u32>,
+    from: Key<IsdAs>,
+    segments_per_s: Key<f64>,
+    kind: Key<FloodKind>,
+    isd: Key<Isd>,
+    grace_s: Key<u32>,
+    new_keys: Key<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Verb {
+    Cut,
+    Degrade,
+    Kill,
+    Pause,
+    Isolate,
+    SkewClock,
+    Stampede,
+    Lie,
+    Flood,
+    Rollover,
+}
+
+/// A list of names, or one name on its own.
+struct Names(Vec<String>);
+
+impl RawEvent {
+    /// With a `duration_s` the event is part of a scenario, and needs its time.
+    pub fn check(
+        &self,
+        source: Source,
+        topology: &Topology,
+        duration_s: Option<f64>,
+    ) -> Result<Event, InputError> {
+        self.refuse_stray_keys(source)?;
+        let at_s = match duration_s {
+            Some(end) => source.within("at_s", self.need(source, "at_s", &self.at_s)?, 0.0, end)?,
+            None => 0.0,
+        };
+        let for_s = source.optional("for_s", &self.for_s, 0.001, MAX_SECONDS)?;
+        Ok(Event { at_s, for_s, action: self.action(source, topology)? })
+    }
+
+    fn action(&self, source: Source, topology: &Topology) -> Result<Action, InputError> {
+        let link = || link(source, self.need(source, "link", &self.link)?, topology);
+        let nodes = || {
+            let names = self.need(source, "nodes", &self.nodes)?;
+            nodes(source, names, topology, self.verb.value == Verb::Lie)
+        };
+        let one_way = or_default(&self.one_way);
+        Ok(match self.verb.value {
+            Verb::Cut => {
+                let min_endpoints = self.min_endpoints.as_ref().map(|count| count.value);
+                Action::Cut { link: link()?, one_way, min_endpoints }
+            }
+            Verb::Degrade => Action::Degrade { link: link()?, one_way, how: self.how(source)? },
+            Verb::Kill => Action::Kill { nodes: nodes()?, disk: or_default(&self.disk) },
+            Verb::Pause => Action::Pause { nodes: nodes()? },
+            Verb::Isolate => Action::Isolate { nodes: nodes()? },
+            Verb::Lie => Action::Lie { nodes: nodes()? },
+            Verb::SkewClock => {
+                let offset = self.need(source, "offset_s", &self.offset_s)?;
+                let offset_s = source.within("offset_s", offset, -1e9, 1e9)?;
+                Action::SkewClock { nodes: nodes()?, offset_s }
+            }
+            Verb::Stampede => {
+                let all = topology.networks.iter().map(|network| network.endpoints).sum();
+                let count = self.need(source, "endpoints", &self.endpoints)?;
+                Action::Stampede { endpoints: source.within("endpoints", count, 1, all)? }
+            }
+            Verb::Flood => {
+                let from = self.need(source, "from", &self.from)?;
+                let rate = self.need(source, "segments_per_s", &self.segments_per_s)?;
+                Action::Flood {
+                    from: parse::network(source, from, topology)?.isd_as,
+                    segments_per_s: source.within("segments_per_s", rate, 1.0, MAX_RATE)?,
+                    kind: or_default(&self.kind),
+                }
+            }
+            Verb::Rollover => {
+                let isd = self.need(source, "isd", &self.isd)?;
+                let domains = topology.domains();
+                if !domains.contains(&isd.value) {
+                    let message = format!("there is no domain {}, only {domains:?}", isd.value);
+                    return Err(source.at(isd, message));
+                }
+                let grace_s = self.need(source, "grace_s", &self.grace_s)?.value;
+                Action::Rollover { isd: isd.value, grace_s, new_keys: or_default(&self.new_keys) }
+            }
+        })
+    }
+
+    fn how(&self, source: Source) -> Result<Degradation, InputError> {
+        let share = |name, value| Ok(source.optional(name, value, 0.0, 1.0)?.unwrap_or(0.0));
+        Ok(Degradation {
+            loss: share("loss", &self.loss)?,
+            corrupt: share("corrupt", &self.corrupt)?,
+            duplicate: share("duplicate", &self.duplicate)?,
+            reorder: share("reorder", &self.reorder)?,
+            bad_hop: share("bad_hop", &self.bad_hop)?,
+            delay_ms: source.optional("delay_ms", &self.delay_ms, 0.0, 60_000.0)?.unwrap_or(0.0),
+            mtu: source.optional("mtu", &self.mtu, 1, u16::MAX)?,
+            hostile: or_default(&self.hostile),
+        })
+    }
+
+    fn need<'a, T>(
+        &self,
+        source: Source,
+        name: &str,
+        key: &'a Key<T>,
+    ) -> Result<&'a Spanned<T>, InputError> {
+        key.as_ref().ok_or_else(|| source.at(&self.verb, format!("this event needs `{name}`")))
+    }
+
+    fn refuse_stray_keys(&self, source: Source) -> Result<(), InputError> {
+        let own = match self.verb.value {
+            Verb::Cut => "link, one_way, min_endpoints, for_s",
+            Verb::Degrade => {
+                "link, one_way, loss, corrupt, duplicate, reorder, bad_hop, delay_ms, mtu, \
+                 hostile, for_s"
+            }
+            Verb::Kill => "nodes, disk, for_s",
+            Verb::Pause | Verb::Isolate | Verb::Lie => "nodes, for_s",
+            Verb::SkewClock => "nodes, offset_s, for_s",
+            Verb::Stampede => "endpoints",
+            Verb::Flood => "from, segments_per_s, kind, for_s",
+            Verb::Rollover => "isd, grace_s, new_keys",
+        };
+        macro_rules! refuse_unless_own {
+            ($($key:ident)*) => {$(
+                let name = stringify!($key);
+                if let Some(value) = &self.$key && !own.split(", ").any(|key| key == name) {
+                    let message = format!("`{name}` does not go with this event, which takes {own}");
+                    return Err(source.at(value, message));
+                }
+            )*};
+        }
+        refuse_unless_own!(
+            for_s link one_way min_endpoints loss corrupt duplicate reorder bad_hop delay_ms mtu
+            hostile nodes disk offset_s endpoints from segments_per_s kind isd grace_s new_keys
+        );
+        Ok(())
+    }
+}
+
+fn or_default<T: Copy + Default>(key: &Key<T>) -> T {
+    key.as_ref().map(|key| key.value).unwrap_or_default()
+}
+
+fn link(source: Source, text: &Spanned<String>, topology: &Topology) -> Result<LinkChoice, InputError> {
+    let words = [
+        ("busiest-core", LinkChoice::Busiest { core_only: true }),
+        ("busiest", LinkChoice::Busiest { core_only: false }),
+        ("any-core", LinkChoice::Any { core_only: true }),
+        ("any", LinkChoice::Any { core_only: false }),
+    ];
+    if let Some((word, choice)) = words.into_iter().find(|(word, _)| *word == text.value) {
+        let core_only = word.ends_with("-core");
+        if !topology.links.iter().any(|link| !core_only || link.kind == tessa_wire::LinkTo::Core) {
+            return Err(source.at(text, format!("`{word}` matches no link in the topology")));
+        }
+        return Ok(choice);
+    }
+    let end: LinkEnd = text.value.parse().map_err(|message| {
+        source.at(text, format!("{message}{}", likely(&text.value, words.map(|(word, _)| word))))
+    })?;
+    parse::network(source, &Spanned::new(end.isd_as, text.referenced, text.defined), topology)?;
+    if topology.slot(end).is_none() {
+        let own = topology.ends().filter(|(_, other)| other.isd_as == end.isd_as);
+        let ids = own.map(|(_, other)| other.id.to_string()).collect::<Vec<_>>().join(", ");
+        let message = format!("no link ends at {end}; {} has the interfaces {ids}", end.isd_as);
+        return Err(source.at(text, message));
+    }
+    Ok(LinkChoice::End(end))
+}
+
+fn nodes(
+    source: Source,
+    names: &Spanned<Names>,
+    topology: &Topology,
+    only_replicas: bool,
+) -> Result<NodeChoice, InputError> {
+    let patterns = &names.value.0;
+    if patterns.is_empty() {
+        return Err(source.at(names, "`nodes` is empty; name some, as in [\"1-*/control-2\"]"));
+    }
+    if patterns == &["busiest-router"] && !only_replicas {
+        return Ok(NodeChoice::BusiestRouter);
+    }
+    let all = layout::nodes(topology);
+    for pattern in patterns {
+        let mut matched = all.iter().filter(|node| node.matches(pattern)).peekable();
+        if matched.peek().is_none() {
+            let known = all.iter().map(|node| node.name.as_str()).chain(["busiest-router"]);
+            let message = format!("{pattern:?} matches no node{}", likely(pattern, known));
+            return Err(source.at(names, message));
+        }
+        if only_replicas && !matched.any(|node| node.role == Role::Control) {
+            let message = format!("only replicas can lie, and {pattern:?} matches none");
+            return Err(source.at(names, message));
+        }
+    }
+    Ok(NodeChoice::Named(patterns.clone()))
+}
+
+impl<'de> Deserialize<'de> for Names {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Names, D::Error> {
+        struct OneOrMany;
+
+        impl<'de> Visitor<'de> for OneOrMany {
+            type Value = Names;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str("a list of node names, or busiest-router")
+            }
+
+            fn visit_str<E: de::Error>(self, name: &str) -> Result<Names, E> {
+                Ok(Names(vec![name.to_owned()]))
+            }
+
+            fn visit_seq<S: SeqAccess<'de>>(self, names: S) -> Result<Names, S::Error> {
+                Vec::deserialize(de::value::SeqAccessDeserializer::new(names)).map(Names)
+            }
+        }
+
+        deserializer.deserialize_any(OneOrMany)
+    }
+}

@@ -1,0 +1,55 @@
+//! `tessa lab`: whole networks for tests and measurements.
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use tessa_lab::topology::Shape;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print a made-up topology.
+    Topology(TopologyArgs),
+}
+
+#[derive(clap::Args)]
+struct TopologyArgs {
+    /// Member networks in all.
+    #[arg(long, value_name = "N")]
+    networks: usize,
+    /// Trust domains.
+    #[arg(long, value_name = "D")]
+    domains: usize,
+    /// Links per network, on average.
+    #[arg(long, value_name = "K")]
+    neighbours: usize,
+    /// Endpoints in all [default: 60 a network].
+    #[arg(long, value_name = "N")]
+    endpoints: Option<usize>,
+    /// Multiply the core and parent links.
+    #[arg(long, value_name = "F", default_value_t = 1)]
+    link_factor: usize,
+    /// Fixes every choice.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.command {
+        Command::Topology(args) => topology(args)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn topology(args: TopologyArgs) -> Result<()> {
+    let usual = Shape::new(args.networks, args.domains, args.neighbours);
+    let endpoints = args.endpoints.unwrap_or(usual.endpoints);
+    let shape = Shape { endpoints, link_factor: args.link_factor, seed: args.seed, ..usual };
+    Ok(std::io::stdout().write_all(shape.generate()?.to_string().as_bytes())?)
+}
