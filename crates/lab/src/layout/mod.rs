@@ -152,8 +152,10 @@ impl Node {
         let Some((head, pattern)) = pattern.split_once('*') else { return pattern == self.name };
         let (middle, tail) = pattern.rsplit_once('*').unwrap_or(("", pattern));
         let rest = self.name.strip_prefix(head).and_then(|rest| rest.strip_suffix(tail));
-        rest.and_then(|rest| middle.split('*').try_fold(rest, |rest, part| Some(rest.split_once(part)?.1)))
-            .is_some()
+        rest.and_then(|rest| {
+            middle.split('*').try_fold(rest, |rest, part| Some(rest.split_once(part)?.1))
+        })
+        .is_some()
     }
 }
 

@@ -206,10 +206,14 @@ mod tests {
 
     #[test]
     fn the_first_matching_policy_applies() {
-        let rules = "policies: [{networks: [1-ff00:1:2], acl: ['+']}, {networks: [1-0], acl: ['-']}]";
+        let rules =
+            "policies: [{networks: [1-ff00:1:2], acl: ['+']}, {networks: [1-0], acl: ['-']}]";
         let scenario = parse(rules).unwrap();
         let of = |name: &str| scenario.policy_of(name.parse().unwrap());
-        assert_eq!([of("1-ff00:1:2"), of("1-ff00:1:1"), of("2-ff00:2:1")], [Some(0), Some(1), None]);
+        assert_eq!(
+            [of("1-ff00:1:2"), of("1-ff00:1:1"), of("2-ff00:2:1")],
+            [Some(0), Some(1), None]
+        );
     }
 
     #[test]

@@ -185,7 +185,11 @@ fn or_default<T: Copy + Default>(key: &Key<T>) -> T {
     key.as_ref().map(|key| key.value).unwrap_or_default()
 }
 
-fn link(source: Source, text: &Spanned<String>, topology: &Topology) -> Result<LinkChoice, InputError> {
+fn link(
+    source: Source,
+    text: &Spanned<String>,
+    topology: &Topology,
+) -> Result<LinkChoice, InputError> {
     let words = [
         ("busiest-core", LinkChoice::Busiest { core_only: true }),
         ("busiest", LinkChoice::Busiest { core_only: false }),

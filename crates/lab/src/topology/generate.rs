@@ -44,10 +44,19 @@ impl Shape {
 
     /// The same shape always gives the same topology.
     pub fn generate(&self) -> Result<Topology> {
-        ensure!((1..=MAX_NETWORKS).contains(&self.networks), "networks must be from 1 to {MAX_NETWORKS}");
-        ensure!((1..=self.networks).contains(&self.domains), "domains must be from 1 to the number of networks");
+        ensure!(
+            (1..=MAX_NETWORKS).contains(&self.networks),
+            "networks must be from 1 to {MAX_NETWORKS}"
+        );
+        ensure!(
+            (1..=self.networks).contains(&self.domains),
+            "domains must be from 1 to the number of networks"
+        );
         ensure!((1..=8).contains(&self.link_factor), "the link factor must be from 1 to 8");
-        ensure!(self.endpoints <= 1000 * self.networks, "endpoints must be at most 1,000 a network");
+        ensure!(
+            self.endpoints <= 1000 * self.networks,
+            "endpoints must be at most 1,000 a network"
+        );
         let links = self.networks.saturating_mul(self.neighbours) / 2;
         ensure!(links <= MAX_LINKS, "that makes {links} links, and the limit is {MAX_LINKS}");
 
@@ -98,7 +107,9 @@ impl Builder {
             let cores = cores.min(size);
             let carriers = (size - cores).div_ceil(6);
             domains.push(Domain { first: networks.len(), cores, carriers, size });
-            let name = |i: usize| IsdAs::new(d as u16 + 1, 0xff00 << 32 | (d as u64 + 1) << 16 | (i as u64 + 1));
+            let name = |i: usize| {
+                IsdAs::new(d as u16 + 1, 0xff00 << 32 | (d as u64 + 1) << 16 | (i as u64 + 1))
+            };
             let angle = std::f64::consts::TAU * d as f64 / shape.domains as f64;
             let radius = 12.0 + 12.0 * rng.f64();
             for i in 0..size {
@@ -168,11 +179,16 @@ impl Builder {
         for (d, here) in domains.iter().enumerate() {
             for a in 0..here.cores {
                 for step in 1..here.cores.min(5) {
-                    self.link_once(here.first + a, here.first + (a + step) % here.cores, LinkTo::Core);
+                    self.link_once(
+                        here.first + a,
+                        here.first + (a + step) % here.cores,
+                        LinkTo::Core,
+                    );
                 }
             }
             // Up to seven domains form a full mesh; more are joined at growing distances.
-            let steps = [1, 2, 3, 8, 21, 55, 144].into_iter().filter(|step| *step <= domains.len() / 2);
+            let steps =
+                [1, 2, 3, 8, 21, 55, 144].into_iter().filter(|step| *step <= domains.len() / 2);
             for step in steps.filter(|step| 2 * step < domains.len() || d < *step) {
                 let there = domains[(d + step) % domains.len()];
                 let offset = self.rng.usize(..there.cores);

@@ -169,10 +169,14 @@ fn network(
     })
 }
 
-fn port_range(source: Source, range: &Option<Spanned<PortRange>>) -> Result<Option<PortRange>, InputError> {
+fn port_range(
+    source: Source,
+    range: &Option<Spanned<PortRange>>,
+) -> Result<Option<PortRange>, InputError> {
     match range {
         Some(range) if range.value.ports().filter(|port| *port >= 1024).count() < MIN_PORTS => {
-            let message = format!("dispatched_ports must hold {MIN_PORTS} ports above 1023; try \"all\"");
+            let message =
+                format!("dispatched_ports must hold {MIN_PORTS} ports above 1023; try \"all\"");
             Err(source.at(range, message))
         }
         range => Ok(range.as_ref().map(|range| range.value)),
@@ -295,9 +299,11 @@ mod tests {
 
     #[test]
     fn ends_get_routers_and_numbers() {
-        let links = "- {a: 1-1-A, b: 1-2#7, linkAtoB: CHILD}\n- {a: 1-2, b: 1-1-A#1, linkAtoB: PARENT}";
+        let links =
+            "- {a: 1-1-A, b: 1-2#7, linkAtoB: CHILD}\n- {a: 1-2, b: 1-1-A#1, linkAtoB: PARENT}";
         let topology = Topology::parse("t", &format!("{TWO}{links}")).unwrap();
-        let ends: Vec<_> = topology.ends().map(|(_, e)| format!("{} {}", e.name(), e.router)).collect();
+        let ends: Vec<_> =
+            topology.ends().map(|(_, e)| format!("{} {}", e.name(), e.router)).collect();
         assert_eq!(ends, ["1-1#2 A", "1-2#7 7", "1-1#1 A", "1-2#1 1"]);
         assert!(topology.links.iter().all(|link| link.kind == LinkTo::Child));
         assert_eq!(topology.networks[1].cert_issuer, topology.networks[0].isd_as);
@@ -324,13 +330,13 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn no_end_panics(text in "[0-9a-f:#é-]{0,20}") {
-            if let Ok((isd_as, _, id)) = end(&text) {
-                let name = isd_as.to_string();
-prop_assert_eq!(end(&name), Ok((isd_as, None, None)));
-                prop_assert_ne!(id, Some(0));
+            #[test]
+            fn no_end_panics(text in "[0-9a-f:#é-]{0,20}") {
+                if let Ok((isd_as, _, id)) = end(&text) {
+                    let name = isd_as.to_string();
+    prop_assert_eq!(end(&name), Ok((isd_as, None, None)));
+                    prop_assert_ne!(id, Some(0));
+                }
             }
         }
-    }
 }
