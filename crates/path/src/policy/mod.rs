@@ -1,0 +1,191 @@
+//! SCION's path policy: an access list and a sequence, both of which a path must satisfy.
+//!
+//! A policy fails closed. One that cannot be read whole is refused, never partly applied.
+
+mod acl;
+mod predicate;
+mod sequence;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use serde::Deserialize;
+use tessa_wire::{IfId, IsdAs};
+
+use self::acl::Acl;
+pub(crate) use self::acl::Direction;
+use self::sequence::Sequence;
+use crate::PathHop;
+
+/// The longest policy text that is read.
+const MAX_TEXT_BYTES: usize = 1 << 20;
+
+/// Which paths a sender may use. The default allows all. Cheap to clone.
+///
+/// ```
+/// # use tessa_path::Policy;
+/// let policy = Policy::parse("acl: ['- 3', '+']\nsequence: '1-ff00:0:110 0*'")?;
+/// # Ok::<(), tessa_path::PolicyError>(())
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Policy {
+    acl: Option<Arc<Acl>>,
+    sequence: Option<Arc<Sequence>>,
+}
+
+/// Why a policy forbids a path.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// The first access list entry that matches one of its interfaces is a denial.
+    #[error("acl entry \"{entry}\" denies {isd_as}#{interface}")]
+    Denied {
+        /// The entry as it was written.
+        entry: String,
+        /// The network that it matched.
+        isd_as: IsdAs,
+        /// The interface that it matched.
+        interface: IfId,
+    },
+    /// The access list denies every interface of the source or the destination.
+    #[error("acl entry \"{entry}\" denies {isd_as}")]
+    EndDenied {
+        /// The entry as it was written.
+        entry: String,
+        /// The source or the destination.
+        isd_as: IsdAs,
+    },
+    /// Its hops do not match the sequence.
+    #[error("the hops do not match the sequence \"{0}\"")]
+    Sequence(String),
+}
+
+/// Why a policy was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PolicyError {
+    /// The text is not a policy in YAML or JSON. The message names the line.
+    #[error("{0}")]
+    Syntax(String),
+    /// The text sets no rule, as when a file was cut short.
+    #[error("the policy has neither acl nor sequence; to allow every path, write acl: [\"+\"]")]
+    Empty,
+    /// The text, the access list or the sequence is over its limit.
+    #[error("{what} is over the limit of {limit}")]
+    TooLarge {
+        /// What was counted.
+        what: &'static str,
+        /// The most that is allowed.
+        limit: usize,
+    },
+    /// An access list entry does not start with `+` or `-`.
+    #[error("acl entry {0:?} must be a quoted \"+\" or \"-\" and a predicate, as in \"- 3\"")]
+    Action(String),
+    /// A hop predicate is malformed.
+    #[error("{0:?} is not a hop predicate such as 1, 1-ff00:0:110 or 1-ff00:0:110#2,5")]
+    Predicate(String),
+    /// An access list entry names an interface of no particular network.
+    #[error("acl entry {0:?} names an interface, so it must name an AS too")]
+    InterfaceWithoutAs(String),
+    /// The access list does not say what happens to hops that no entry matches.
+    #[error("the acl has no default; end it with \"+\" or \"-\"")]
+    NoDefault,
+    /// An access list entry follows one that matches everything.
+    #[error("acl entry {0:?} follows the default and would never apply; move the default last")]
+    AfterDefault(String),
+    /// The sequence is malformed.
+    #[error("the sequence has {found} at character {column}, where a hop or \"(\" belongs")]
+    Sequence {
+        /// What stands there.
+        found: String,
+        /// Where, counted from 1.
+        column: usize,
+    },
+    /// The sequence's parentheses do not pair up.
+    #[error("the sequence has an unmatched parenthesis at character {0}")]
+    Parenthesis(usize),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a policy with the keys acl and sequence")]
+struct PolicyFile {
+    #[serde(default, deserialize_with = "present")]
+    acl: Option<Acl>,
+    #[serde(default, deserialize_with = "present")]
+    sequence: Option<Sequence>,
+}
+
+/// A key that is written must have a value: `acl:` alone does not mean "allow all".
+fn present<'de, D, T>(deserializer: D) -> Result<Option<T>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    T::deserialize(deserializer).map(Some)
+}
+
+impl Policy {
+    /// Builds a policy from access list entries (none: no access list) and a sequence.
+    pub fn new<S: AsRef<str>>(acl: &[S], sequence: Option<&str>) -> Result<Policy, PolicyError> {
+        let entries = acl.iter().map(|entry| entry.as_ref().parse());
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        let acl = (!entries.is_empty()).then(|| Acl::try_from(entries)).transpose()?;
+        Ok(Policy::of(acl, sequence.map(str::parse).transpose()?))
+    }
+
+    /// Reads a policy file's text, in YAML or JSON.
+    pub fn parse(text: &str) -> Result<Policy, PolicyError> {
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(PolicyError::TooLarge { what: "the size in bytes", limit: MAX_TEXT_BYTES });
+        }
+        let file: Option<PolicyFile> = serde_saphyr::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| PolicyError::Syntax(error.to_string()))?;
+        match file {
+            None | Some(PolicyFile { acl: None, sequence: None }) => Err(PolicyError::Empty),
+            Some(PolicyFile { acl, sequence }) => Ok(Policy::of(acl, sequence)),
+        }
+    }
+
+    fn of(acl: Option<Acl>, sequence: Option<Sequence>) -> Policy {
+        let sequence = sequence.filter(|sequence| !sequence.is_blank());
+        Policy { acl: acl.map(Arc::new), sequence: sequence.map(Arc::new) }
+    }
+
+    /// Whether a path with these hops is allowed, and if not, why.
+    pub fn check(&self, hops: &[PathHop]) -> Result<(), Rejection> {
+        for hop in hops {
+            for (interface, direction) in
+                [(hop.ingress, Direction::In), (hop.egress, Direction::Out)]
+            {
+                if let Some(entry) = self.denial(hop.isd_as, interface, direction) {
+                    let entry = entry.to_owned();
+                    return Err(Rejection::Denied { entry, isd_as: hop.isd_as, interface });
+                }
+            }
+        }
+        match &self.sequence {
+            Some(sequence) if !sequence.matches(hops) => {
+                Err(Rejection::Sequence(sequence.text().to_owned()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the access list rules out every path between two networks, whatever lies between.
+    pub fn check_ends(&self, src: IsdAs, dst: IsdAs) -> Result<(), Rejection> {
+        let Some(acl) = self.acl.as_ref().filter(|_| src != dst) else { return Ok(()) };
+        [src, dst].into_iter().try_for_each(|isd_as| match acl.denial_of_network(isd_as) {
+            Some(entry) => Err(Rejection::EndDenied { entry: entry.to_owned(), isd_as }),
+            None => Ok(()),
+        })
+    }
+
+    /// The access list entry that forbids crossing this interface in this direction.
+    pub(crate) fn denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
+        self.acl.as_ref().filter(|_| id != 0)?.denial(isd_as, id, direction)
+    }
+
+    /// The part of [`Policy::check`] that needs the whole path.
+    pub(crate) fn sequence_matches(&self, hops: &[PathHop]) -> bool {
+        self.sequence.as_ref().is_none_or(|sequence| sequence.matches(hops))
+    }
+}

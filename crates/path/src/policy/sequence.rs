@@ -1,0 +1,175 @@
+//! The sequence: a regular expression over a path's hops.
+//!
+//! It is compiled to a position automaton: one state per predicate, each with the set of states
+//! that may follow it. Matching takes one pass, however the operators are nested.
+
+use std::str::FromStr;
+
+use serde::Deserialize;
+
+use super::PolicyError;
+use super::predicate::Predicate;
+use crate::PathHop;
+
+/// One bit per predicate.
+type States = u128;
+
+const MAX_DEPTH: usize = 32;
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct Sequence {
+    text: String,
+    states: Vec<(Predicate, States)>,
+    whole: Part,
+}
+
+/// A subexpression: where a match of it may start and end, and whether it may be empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Part {
+    first: States,
+    last: States,
+    optional: bool,
+}
+
+impl Sequence {
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// A blank sequence sets no rule, as in SCION.
+    pub fn is_blank(&self) -> bool {
+        self.states.is_empty()
+    }
+
+    pub fn matches(&self, hops: &[PathHop]) -> bool {
+        let (mut expected, mut accepted) = (self.whole.first, self.whole.optional);
+        for hop in hops {
+            let candidates = std::mem::take(&mut expected);
+            accepted = false;
+            for (index, (predicate, followers)) in self.states.iter().enumerate() {
+                if candidates >> index & 1 == 1 && predicate.matches_hop(hop) {
+                    expected |= followers;
+                    accepted |= self.whole.last >> index & 1 == 1;
+                }
+            }
+        }
+        accepted
+    }
+}
+
+impl FromStr for Sequence {
+    type Err = PolicyError;
+    fn from_str(text: &str) -> Result<Sequence, PolicyError> {
+        let mut parser = Parser { text, rest: text, states: Vec::new() };
+        let whole = match parser.peek() {
+            Some(_) => parser.concatenation(0)?,
+            None => Part::default(),
+        };
+        match parser.peek() {
+            Some(_) => Err(PolicyError::Parenthesis(parser.column())),
+            None => Ok(Sequence { text: text.trim().to_owned(), states: parser.states, whole }),
+        }
+    }
+}
+
+impl TryFrom<String> for Sequence {
+    type Error = PolicyError;
+    fn try_from(text: String) -> Result<Sequence, PolicyError> {
+        text.parse()
+    }
+}
+
+/// From loosest to tightest: concatenation, `|`, then `?`, `+` and `*`.
+struct Parser<'a> {
+    text: &'a str,
+    rest: &'a str,
+    states: Vec<(Predicate, States)>,
+}
+
+impl Parser<'_> {
+    fn concatenation(&mut self, depth: usize) -> Result<Part, PolicyError> {
+        let mut left = self.alternatives(depth)?;
+        while self.peek().is_some_and(|next| next != ')') {
+            let right = self.alternatives(depth)?;
+            self.connect(left.last, right.first);
+            left = Part {
+                first: left.first | if left.optional { right.first } else { 0 },
+                last: right.last | if right.optional { left.last } else { 0 },
+                optional: left.optional && right.optional,
+            };
+        }
+        Ok(left)
+    }
+
+    fn alternatives(&mut self, depth: usize) -> Result<Part, PolicyError> {
+        let mut any = self.repetition(depth)?;
+        while self.eat("|").is_some() {
+            let other = self.repetition(depth)?;
+            any.first |= other.first;
+            any.last |= other.last;
+            any.optional |= other.optional;
+        }
+        Ok(any)
+    }
+
+    fn repetition(&mut self, depth: usize) -> Result<Part, PolicyError> {
+        let mut part = self.atom(depth)?;
+        while let Some(operator) = self.eat("?+*") {
+            part.optional |= operator != '+';
+            if operator != '?' {
+                self.connect(part.last, part.first);
+            }
+        }
+        Ok(part)
+    }
+
+    fn atom(&mut self, depth: usize) -> Result<Part, PolicyError> {
+        if self.eat("(").is_some() {
+            if depth == MAX_DEPTH {
+                let what = "the sequence's nesting";
+                return Err(PolicyError::TooLarge { what, limit: MAX_DEPTH });
+            }
+            let opened = self.column() - 1;
+            let part = self.concatenation(depth + 1)?;
+            return self.eat(")").map(|_| part).ok_or(PolicyError::Parenthesis(opened));
+        }
+        let end = self.rest.find(|c: char| c.is_whitespace() || "?+*|()".contains(c));
+        let (word, rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
+        if word.is_empty() {
+            let found = self.peek().map_or("its end".to_owned(), |next| format!("\"{next}\""));
+            return Err(PolicyError::Sequence { found, column: self.column() });
+        }
+        let limit = States::BITS as usize;
+        if self.states.len() == limit {
+            return Err(PolicyError::TooLarge { what: "the sequence's number of hops", limit });
+        }
+        let state = 1 << self.states.len();
+        self.states.push((word.parse()?, 0));
+        self.rest = rest;
+        Ok(Part { first: state, last: state, optional: false })
+    }
+
+    fn connect(&mut self, from: States, to: States) {
+        for (index, (_, followers)) in self.states.iter_mut().enumerate() {
+            if from >> index & 1 == 1 {
+                *followers |= to;
+            }
+        }
+    }
+
+    fn peek(&mut self) -> Option<char> {
+        self.rest = self.rest.trim_start();
+        self.rest.chars().next()
+    }
+
+    fn eat(&mut self, any_of: &str) -> Option<char> {
+        let next = self.peek().filter(|next| any_of.contains(*next))?;
+        self.rest = &self.rest[next.len_utf8()..];
+        Some(next)
+    }
+
+    fn column(&self) -> usize {
+        self.text[..self.text.len() - self.rest.len()].chars().count() + 1
+    }
+}

@@ -1,0 +1,140 @@
+use proptest::prelude::*;
+
+use super::*;
+
+/// A path through these networks, entering each by interface 1 and leaving by 2.
+fn through(networks: &str) -> Vec<PathHop> {
+    let hop = |name: &str| PathHop { isd_as: name.parse().unwrap(), ingress: 1, egress: 2 };
+    let mut hops: Vec<PathHop> = networks.split_whitespace().map(hop).collect();
+    hops.first_mut().unwrap().ingress = 0;
+    hops.last_mut().unwrap().egress = 0;
+    hops
+}
+
+fn acl(entries: &[&str]) -> Policy {
+    Policy::new(entries, None).unwrap()
+}
+
+fn sequence(text: &str) -> Result<Policy, PolicyError> {
+    Policy::new::<&str>(&[], Some(text))
+}
+
+#[test]
+fn a_denied_domain_is_rejected_at_every_position() {
+    let policy = acl(&["+ 2", "- 1", "-"]);
+    assert_eq!(policy.check(&through("2-1 2-2 2-3 2-4")), Ok(()));
+    for position in 0..4 {
+        let mut hops = through("2-1 2-2 2-3 2-4");
+        hops[position].isd_as = "1-9".parse().unwrap();
+        let reason = policy.check(&hops).unwrap_err().to_string();
+        assert!(reason.starts_with("acl entry \"- 1\" denies 1-9#"), "{reason}");
+    }
+}
+
+#[test]
+fn interfaces_match_by_direction() {
+    let path = through("1-1 1-2 1-3");
+    for (entry, allowed) in [
+        ("- 1-2#1", false),
+        ("- 1-2#2", false),
+        ("- 1-2#3", true),
+        ("- 1-2#1,9", false),
+        ("- 1-2#9,2", false),
+        ("- 1-2#2,1", true),
+        ("- 1-1#1", true),
+    ] {
+        assert_eq!(acl(&[entry, "+"]).check(&path).is_ok(), allowed, "{entry}");
+    }
+}
+
+#[test]
+fn ends_are_denied_only_when_no_interface_is_left() {
+    let (src, dst) = ("1-1".parse().unwrap(), "2-1".parse().unwrap());
+    assert!(acl(&["- 2", "+"]).check_ends(src, dst).is_err());
+    assert!(acl(&["- 2-1#4", "+ 1", "-"]).check_ends(src, dst).is_err());
+    assert!(acl(&["+ 2-1#4", "- 2", "+"]).check_ends(src, dst).is_ok());
+    assert!(acl(&["- 2-1#4", "+"]).check_ends(src, dst).is_ok());
+}
+
+#[test]
+fn sequences_match_whole_paths() {
+    let path = through("1-1 1-ff00:0:a 2-3 2-4");
+    for (text, allowed) in [
+        ("", true),
+        ("0*", true),
+        ("0 0 0", false),
+        ("1+ 2+", true),
+        ("1+ 3? 2*", true),
+        ("1-1#0,2 1-ff00:0:a#1,2 2-3#2 2-4#1", true),
+        ("1-1#1 0*", false),
+        ("0 1-ff00:0:a#2,1 0*", false),
+        ("1 1 3|2 2", true),
+        ("1 1 2 2|3 3", false),
+        ("(1 1 2 2)|(3 3)", true),
+        ("((0?)*)+ 2-4", true),
+        ("0* 3 0*", false),
+    ] {
+        assert_eq!(sequence(text).unwrap().check(&path).is_ok(), allowed, "{text}");
+    }
+}
+
+#[test]
+fn malformed_sequences_name_the_place() {
+    assert_eq!(sequence("1 (2 3"), Err(PolicyError::Parenthesis(3)));
+    assert_eq!(sequence("1 2)"), Err(PolicyError::Parenthesis(4)));
+    assert!(matches!(sequence("1 | * 2"), Err(PolicyError::Sequence { column: 5, .. })));
+    assert_eq!(sequence("1#2"), Err(PolicyError::Predicate("1#2".into())));
+    assert!(matches!(sequence(&"(".repeat(9999)), Err(PolicyError::TooLarge { .. })));
+    assert!(matches!(sequence(&"0 ".repeat(129)), Err(PolicyError::TooLarge { .. })));
+}
+
+#[test]
+fn files_are_read_as_people_save_them() {
+    let expected = Policy::new(&["- 3", "+"], Some("0* 2")).unwrap();
+    for text in [
+        "acl: ['- 3', '+']\nsequence: 0* 2",
+        "\u{feff}# Not through 3\r\nacl:\r\n  - \"- 3\"  # why\r\n  - +\r\nsequence: '0* 2'\r\n",
+        "{\n\t\"acl\": [\"- 3\", \"+\"],\n\t\"sequence\": \"0* 2\"\n}",
+    ] {
+        assert_eq!(Policy::parse(text).as_ref(), Ok(&expected), "{text}");
+    }
+}
+
+#[test]
+fn files_that_might_allow_too_much_are_refused() {
+    for (text, cause) in [
+        ("", "neither acl nor sequence"),
+        ("# nothing\n", "neither acl nor sequence"),
+        ("{}", "neither acl nor sequence"),
+        ("acl:\n", "line 1"),
+        ("acl: []", "no default"),
+        ("acl: ['- 3']", "no default"),
+        ("acl: ['+', '- 3']", "follows the default"),
+        ("acl:\n  - 3\n  - +", "must be a quoted"),
+        ("acl: ['- 3-0#1', '+']", "must name an AS"),
+        ("acl: ['+']\nsequnce: '1*'", "line 2"),
+        ("acl: ['-']\nacl: ['+']", "line 2"),
+        ("sequence:\n", "line 1"),
+    ] {
+        let error = Policy::parse(text).unwrap_err().to_string();
+        assert!(error.contains(cause), "{text:?}: {error}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn any_sequence_is_refused_or_unchanged_by_parentheses(text in "[0-2 ()|?+*#,é-]{1,24}") {
+        let path = through("1-1 1-2 2-1");
+        if let Ok(policy) = sequence(&text) && !text.trim().is_empty() {
+            let wrapped = sequence(&format!("({text})")).unwrap();
+            prop_assert_eq!(policy.check(&path).is_ok(), wrapped.check(&path).is_ok());
+        }
+    }
+
+    #[test]
+    fn any_entry_is_refused_or_cannot_widen_a_denial(entry in "[+é-]? ?[0-2f:#,-]{0,12}") {
+        if let Ok(policy) = Policy::new(&["- 2", &entry, "+"], None) {
+            prop_assert!(policy.check(&through("1-1 2-1 1-2")).is_err());
+        }
+    }
+}
