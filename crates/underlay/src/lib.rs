@@ -1,1 +1,26 @@
 //! Batched UDP and bundles.
+//!
+//! A datagram costs far more than the bytes in it, so packets are queued per next hop and sent
+//! together: as [bundles](bundle) where the other end has agreed, and otherwise one packet per
+//! datagram with as few system calls as the kernel allows. Hosts and replicas use a
+//! [`HostSocket`]; routers use an [`Underlay`] over many sockets.
+
+mod agreement;
+pub mod bundle;
+mod host;
+mod outbox;
+mod pacer;
+mod seam;
+mod socket;
+#[allow(unsafe_code)]
+mod sys;
+mod transmit;
+mod underlay;
+
+pub use agreement::{Agreements, Bundling};
+pub use host::HostSocket;
+pub use outbox::{Outbox, Route};
+pub use pacer::Pacer;
+pub use seam::{Arrival, Seam};
+pub use socket::Socket;
+pub use underlay::{Batch, Traffic, Underlay};

@@ -1,0 +1,124 @@
+//! The socket of a host or a replica.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::Arc;
+
+use crate::{Agreements, Batch, Bundling, Route, Socket, Traffic, Underlay};
+
+/// One non-blocking UDP socket that sends and receives packets in batches.
+///
+/// Queue packets, [`flush`](Self::flush), poll the descriptor, [`receive`](Self::receive).
+pub struct HostSocket {
+    underlay: Underlay,
+}
+
+impl HostSocket {
+    /// Binds `addr`; port 0 picks a free one.
+    pub fn bind(addr: SocketAddr, bundling: Bundling) -> io::Result<HostSocket> {
+        let sockets = vec![Arc::new(Socket::bind(addr)?)];
+        let underlay = Underlay::new(sockets, Arc::new(Agreements::new(bundling)), |_| true);
+        Ok(HostSocket { underlay })
+    }
+
+    /// The address that it is bound to.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.underlay.sockets()[0].local_addr()
+    }
+
+    /// Queues for `next_hop` the packet that `fill` appends to the buffer that it is given. The
+    /// buffer may already hold other packets. A large backlog is sent without waiting for a flush.
+    #[inline]
+    pub fn queue(&mut self, next_hop: SocketAddr, fill: impl FnOnce(&mut Vec<u8>)) {
+        self.underlay.outbox().queue(Route { socket: 0, remote: next_hop }, fill);
+        self.underlay.flush_if_full();
+    }
+
+    /// Sends what is queued. What the kernel has no room for is dropped and counted.
+    pub fn flush(&mut self) {
+        self.underlay.flush();
+    }
+
+    /// Hands `each` waiting packets, with the underlay address that they came from. Never blocks.
+    /// If [`Batch::more`] is set, call it again before sleeping on an edge-triggered poll.
+    pub fn receive(&mut self, mut each: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<Batch> {
+        self.underlay.receive(0, |route, packet, _| each(route.remote, packet))
+    }
+
+    /// Running totals.
+    pub fn traffic(&self) -> Traffic {
+        self.underlay.traffic()
+    }
+}
+
+impl AsFd for HostSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.underlay.sockets()[0].as_fd()
+    }
+}
+
+impl AsRawFd for HostSocket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.as_fd().as_raw_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::poll::{PollFd, PollFlags, poll};
+
+    use super::*;
+
+    fn socket(ip: &str, enabled: bool, mtu: u16) -> HostSocket {
+        HostSocket::bind(
+            (ip.parse::<std::net::IpAddr>().unwrap(), 0).into(),
+            Bundling { enabled, mtu },
+        )
+        .unwrap()
+    }
+
+    /// Sends 100 packets of assorted sizes, checks them, and returns the datagrams that it took.
+    fn exchange(from: &mut HostSocket, to: &mut HostSocket) -> u64 {
+        let sent: Vec<_> = (0..100).map(|n| vec![n as u8; 100 + n / 10 % 3 * 200]).collect();
+        let before = from.traffic().datagrams_sent;
+        sent.iter().for_each(|packet| from.queue(to.local_addr(), |out| out.extend(packet)));
+        from.flush();
+        let mut got = Vec::new();
+        while poll(&mut [PollFd::new(to.as_fd(), PollFlags::POLLIN)], 50u8).unwrap() > 0 {
+            to.receive(|sender, packet| got.push((sender, packet.to_vec()))).unwrap();
+        }
+        let expected: Vec<_> = sent.into_iter().map(|packet| (from.local_addr(), packet)).collect();
+        assert_eq!(got, expected);
+        to.flush();
+        poll(&mut [PollFd::new(from.as_fd(), PollFlags::POLLIN)], 50u8).unwrap();
+        from.receive(|_, _| panic!("an offer is not a packet")).unwrap();
+        from.traffic().datagrams_sent - before
+    }
+
+    #[test]
+    fn bundles_start_once_both_ends_agree_and_fit_the_smaller_mtu() {
+        let (mut a, mut b) = (socket("127.0.0.1", true, 65_535), socket("127.0.0.1", true, 9000));
+        assert_eq!(exchange(&mut a, &mut b), 101, "plain packets and a question");
+        assert_eq!(exchange(&mut a, &mut b), 4);
+        assert_eq!(exchange(&mut b, &mut a), 4);
+    }
+
+    #[test]
+    fn a_peer_that_makes_no_offer_gets_plain_packets() {
+        let (mut a, mut b) = (socket("127.0.0.1", true, 9000), socket("127.0.0.1", false, 9000));
+        exchange(&mut a, &mut b);
+        assert!(exchange(&mut a, &mut b) >= 100);
+        assert_eq!(exchange(&mut b, &mut a), 100);
+    }
+
+    #[test]
+    fn ipv6_works_alike() {
+        if std::net::UdpSocket::bind("[::1]:0").is_err() {
+            return eprintln!("skipped: this machine has no IPv6 loopback");
+        }
+        let (mut a, mut b) = (socket("::1", true, 65_535), socket("::1", true, 65_535));
+        exchange(&mut a, &mut b);
+        assert_eq!(exchange(&mut a, &mut b), 1);
+    }
+}

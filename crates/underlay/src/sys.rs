@@ -1,0 +1,163 @@
+//! `recvmmsg` and `sendmmsg`, with segmentation offload and arrival times.
+
+use std::io::{self, IoSlice};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV6};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
+use std::{mem, ptr};
+
+use socket2::SockAddr;
+
+/// Datagrams per `recvmmsg`.
+pub const SLOTS: usize = 32;
+/// Datagrams per `sendmmsg`.
+pub const SEND_BATCH: usize = 64;
+/// Holds any datagram. The odd size keeps the slots' first bytes in different cache sets.
+const SLOT_BYTES: usize = 65_536 + 320;
+
+/// Room for two control messages, aligned for `cmsghdr`.
+type Ancillary = [usize; 64 / size_of::<usize>()];
+
+/// Receive buffers. Only the pages that datagrams reach take up memory.
+pub struct Inbox {
+    bytes: Box<[u8]>,
+}
+
+/// What the kernel says about one filled slot.
+pub struct Received<'a> {
+    pub from: SocketAddr,
+    pub bytes: &'a mut [u8],
+    /// If the kernel joined datagrams, the length of each but the last.
+    pub segment_len: Option<usize>,
+    /// Since the Unix epoch.
+    pub arrived: Option<Duration>,
+}
+
+impl Inbox {
+    pub fn new() -> Inbox {
+        Inbox { bytes: vec![0; SLOTS * SLOT_BYTES].into() }
+    }
+
+    /// Reads up to [`SLOTS`] waiting datagrams and returns how many there were.
+    pub fn receive(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        mut each: impl FnMut(Received<'_>),
+    ) -> io::Result<usize> {
+        // SAFETY: all of these are plain C structures, for which zero bytes are valid.
+        let (mut headers, mut vectors, mut names, mut ancillary): (
+            [libc::mmsghdr; SLOTS],
+            [libc::iovec; SLOTS],
+            [libc::sockaddr_in6; SLOTS],
+            [Ancillary; SLOTS],
+        ) = unsafe { mem::zeroed() };
+        let slots = self.bytes.chunks_mut(SLOT_BYTES).zip(&mut vectors);
+        let extras = names.iter_mut().zip(&mut ancillary);
+        for ((header, (slot, vector)), (name, extra)) in headers.iter_mut().zip(slots).zip(extras) {
+            *vector = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
+            let header = &mut header.msg_hdr;
+            (header.msg_iov, header.msg_iovlen) = (vector, 1);
+            (header.msg_namelen, header.msg_name) =
+                (size_of_val(name) as _, (&raw mut *name).cast());
+            header.msg_controllen = size_of::<Ancillary>() as _;
+            header.msg_control = extra.as_mut_ptr().cast();
+        }
+        // SAFETY: each header points at live buffers of the stated sizes, which no one else uses.
+        let count = unsafe {
+            libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), SLOTS as _, 0, ptr::null_mut())
+        };
+        let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;
+        let filled = headers[..count].iter().zip(&names).zip(self.bytes.chunks_mut(SLOT_BYTES));
+        for ((header, name), slot) in filled {
+            let (segment_len, arrived) = read_ancillary(&header.msg_hdr);
+            let bytes = &mut slot[..header.msg_len as usize];
+            each(Received { from: read_name(name), bytes, segment_len, arrived });
+        }
+        Ok(count)
+    }
+}
+
+/// An IPv4 address has its port, and then its four bytes, where IPv6 has port and flow label.
+fn read_name(name: &libc::sockaddr_in6) -> SocketAddr {
+    let port = u16::from_be(name.sin6_port);
+    match libc::c_int::from(name.sin6_family) {
+        libc::AF_INET => (Ipv4Addr::from(name.sin6_flowinfo.to_ne_bytes()), port).into(),
+        _ => SocketAddrV6::new(name.sin6_addr.s6_addr.into(), port, 0, name.sin6_scope_id).into(),
+    }
+}
+
+fn read_ancillary(header: &libc::msghdr) -> (Option<usize>, Option<Duration>) {
+    let (mut segment_len, mut arrived) = (None, None);
+    // SAFETY: the kernel filled the live, aligned buffer that `header` points at. The macros stay
+    // within it, and each message's level and type give the type of its data.
+    unsafe {
+        let mut next = libc::CMSG_FIRSTHDR(header);
+        while let Some(message) = next.as_ref() {
+            let data = libc::CMSG_DATA(next);
+            match (message.cmsg_level, message.cmsg_type) {
+                (libc::SOL_UDP, libc::UDP_GRO) => {
+                    segment_len = usize::try_from(data.cast::<libc::c_int>().read_unaligned()).ok();
+                }
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                    let time = data.cast::<libc::timespec>().read_unaligned();
+                    arrived = Some(Duration::new(time.tv_sec as u64, time.tv_nsec as u32));
+                }
+                _ => {}
+            }
+            next = libc::CMSG_NXTHDR(header, next);
+        }
+    }
+    (segment_len.filter(|len| *len > 0), arrived)
+}
+
+/// One buffer to send, which is one datagram unless the kernel is to split it.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    /// Its parts, as a range of the slices given to [`send`].
+    pub parts: Range<usize>,
+    /// The length of each datagram but the last; 0 for a single datagram.
+    pub segment_len: u16,
+}
+
+/// Sends the first of `transmits` and perhaps more, and returns how many went.
+pub fn send(
+    socket: BorrowedFd<'_>,
+    to: Option<SocketAddr>,
+    parts: &[IoSlice<'_>],
+    transmits: &[Transmit],
+) -> io::Result<usize> {
+    #[repr(C)]
+    struct Segmenting {
+        header: libc::cmsghdr,
+        len: u16,
+    }
+    let to = to.map(SockAddr::from);
+    let count = transmits.len().min(SEND_BATCH);
+    let mut headers = [const { mem::MaybeUninit::<libc::mmsghdr>::uninit() }; SEND_BATCH];
+    let mut options = [const { mem::MaybeUninit::<Segmenting>::uninit() }; SEND_BATCH];
+    for ((transmit, header), option) in transmits.iter().zip(&mut headers).zip(&mut options) {
+        // SAFETY: both are plain C structures, for which zero bytes are valid.
+        let (header, option) =
+            unsafe { (header.write(mem::zeroed()), option.write(mem::zeroed())) };
+        let (header, parts) = (&mut header.msg_hdr, &parts[transmit.parts.clone()]);
+        // `IoSlice` is guaranteed to have the layout of `iovec`.
+        (header.msg_iov, header.msg_iovlen) = (parts.as_ptr().cast_mut().cast(), parts.len() as _);
+        if let Some(to) = &to {
+            (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
+        }
+        if transmit.segment_len > 0 {
+            option.len = transmit.segment_len;
+            (option.header.cmsg_level, option.header.cmsg_type) =
+                (libc::SOL_UDP, libc::UDP_SEGMENT);
+            option.header.cmsg_len = (mem::offset_of!(Segmenting, len) + size_of::<u16>()) as _;
+            header.msg_controllen = size_of::<Segmenting>() as _;
+            header.msg_control = (&raw mut *option).cast();
+        }
+    }
+    // SAFETY: the first `count` headers are initialised, and point at live buffers of the stated
+    // sizes. The kernel only reads those.
+    let sent =
+        unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr().cast(), count as _, 0) };
+    usize::try_from(sent).map_err(|_| io::Error::last_os_error())
+}
