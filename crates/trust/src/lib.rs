@@ -1,1 +1,42 @@
-//! TRCs, certificates, signing, verifying and issuing.
+//! Who may sign for whom: SCION's control-plane PKI.
+//!
+//! A domain's voters sign a [`Trc`], which lists its roots. A root certifies a CA, and the CA a
+//! member's key; those two certificates are a [`Chain`]. A [`TrustStore`] holds all of these and
+//! says whether a key is trusted at a given time. A member signs with its [`Signer`].
+//!
+//! Only [`folder`] touches the disk, and nothing reads a clock.
+
+mod asn1;
+mod authority;
+mod ban;
+mod cert;
+mod chain;
+mod credentials;
+mod domain;
+mod error;
+pub mod feed;
+pub mod folder;
+mod key;
+mod material;
+mod register;
+mod signed;
+mod signer;
+mod store;
+mod trc;
+mod validity;
+
+pub use authority::{Authority, BACKDATE, CannotIssue};
+pub use ban::Ban;
+pub use cert::{Certificate, Identity, Kind};
+pub use chain::Chain;
+pub use credentials::Credentials;
+pub use domain::{Domain, Handover, MemberPlan, PlanError};
+pub use error::{FormatError, TrcError, TrustError};
+pub use key::{Hash, PrivateKey, PublicKey};
+pub use material::{Material, MaterialId};
+pub use register::{Enrolment, Register};
+pub use signed::Signed;
+pub use signer::Signer;
+pub use store::{CHANGEOVER, TrustStore};
+pub use trc::{Payload, Trc, TrcId, Update};
+pub use validity::Validity;

@@ -1,0 +1,118 @@
+//! An issuing member's CA: certifies the keys in its register, and is itself certified by a root.
+
+use std::time::Duration;
+
+use tessa_clock::Wall;
+use tessa_wire::IsdAs;
+
+use crate::{
+    Ban, Certificate, Chain, FormatError, Identity, Kind, PrivateKey, Register, Trc, TrcId,
+    Validity,
+};
+
+/// Certificates start this long before they are issued: a segment's longest life, and a margin.
+/// A new certificate for the same key thus covers every live segment that the key has signed.
+pub const BACKDATE: Duration = Duration::from_secs(24 * 3600 + 600);
+
+/// With the backdating, this stays within the 15 days that SCION recommends.
+const CA_LIFETIME: Duration = Duration::from_secs(13 * 86_400);
+
+/// The keys and register of an issuing member.
+#[derive(Clone, Debug)]
+pub struct Authority {
+    /// The issuing member.
+    pub isd_as: IsdAs,
+    /// The key that signs members' certificates.
+    pub key: PrivateKey,
+    /// Certificates for that key.
+    pub certs: Vec<Certificate>,
+    /// The member's root keys. With none of them at hand, the operator renews `certs`.
+    pub root_keys: Vec<PrivateKey>,
+    /// Whom it certifies.
+    pub register: Register,
+}
+
+/// Why a CA cannot sign.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CannotIssue {
+    /// The member has no key in the register.
+    #[error("{0} is not in this CA's register")]
+    NotEnrolled(IsdAs),
+    /// The TRC holds none of this member's roots.
+    #[error("none of this member's root keys is in TRC {0}, nor has it a CA certificate by one")]
+    NoRoot(TrcId),
+    /// The result would break a rule.
+    #[error(transparent)]
+    Format(#[from] FormatError),
+}
+
+impl Authority {
+    /// A CA with a new key and an empty register.
+    pub fn new(isd_as: IsdAs, root_key: PrivateKey) -> Authority {
+        let (key, register) = (PrivateKey::generate(), Register::new());
+        Authority { isd_as, key, certs: Vec::new(), root_keys: vec![root_key], register }
+    }
+
+    /// A new chain under `trc` for the member's current key. Renews the CA's own certificate first
+    /// if that would not span it.
+    pub fn issue(&mut self, member: IsdAs, trc: &Trc, now: Wall) -> Result<Chain, CannotIssue> {
+        let enrolled = self.register.get(&member);
+        let (key, lifetime_s) = enrolled
+            .and_then(|entry| Some((entry.keys.first()?.clone(), entry.lifetime_s)))
+            .ok_or(CannotIssue::NotEnrolled(member))?;
+        let wanted = Validity::around(now, BACKDATE, Duration::from_secs(lifetime_s.into()));
+        let ca = Identity { cert: self.certificate(wanted, trc, now)?, key: self.key.clone() };
+        let cert = ca.certify(Kind::Member, member, &key, wanted.within(ca.cert.validity()))?;
+        Ok(Chain::new(cert, ca.cert)?)
+    }
+
+    /// Signs a ban, or its lifting, with this member's root in `trc`.
+    pub fn ban(
+        &self,
+        member: IsdAs,
+        lifted: bool,
+        at: Wall,
+        trc: &Trc,
+    ) -> Result<Ban, CannotIssue> {
+        let root = self.root(trc).ok_or(CannotIssue::NoRoot(trc.id()))?;
+        Ok(Ban::sign(member, lifted, at, &root, trc.id())?)
+    }
+
+    /// This member's root in `trc`, if its key is at hand.
+    pub fn root(&self, trc: &Trc) -> Option<Identity> {
+        trc.payload().of_kind(Kind::Root).find_map(|cert| {
+            let key = self.root_keys.iter().find(|key| key.public() == cert.key())?;
+            Some(Identity { cert: cert.clone(), key: key.clone() })
+        })
+    }
+
+    /// A CA certificate under `trc` that spans `wanted`, or as much of it as can be had.
+    fn certificate(
+        &mut self,
+        wanted: Validity,
+        trc: &Trc,
+        now: Wall,
+    ) -> Result<Certificate, CannotIssue> {
+        self.certs.retain(|cert| now < cert.validity().until);
+        let usable = self.certs.iter().filter(|cert| {
+            cert.key() == self.key.public()
+                && cert.validity().contains(now)
+                && trc.payload().of_kind(Kind::Root).any(|root| cert.names_as_issuer(root))
+        });
+        let best =
+            usable.max_by_key(|cert| (cert.validity().covers(wanted), cert.validity().until));
+        match (best, self.root(trc)) {
+            (Some(cert), root) if root.is_none() || cert.validity().covers(wanted) => {
+                Ok(cert.clone())
+            }
+            (_, Some(root)) => {
+                let mut valid = Validity::around(now, BACKDATE, CA_LIFETIME);
+                valid.until = valid.until.max(wanted.until);
+                let cert = root.certify(Kind::Ca, self.isd_as, self.key.public(), valid)?;
+                self.certs.push(cert.clone());
+                Ok(cert)
+            }
+            (_, None) => Err(CannotIssue::NoRoot(trc.id())),
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! How a host gets trust material from its member's replicas.
+//!
+//! The host subscribes when it connects. The replica then sends all that the host lacks, and each
+//! new piece ahead of any answer that depends on it. The host verifies every piece itself.
+
+use tessa_clock::Wall;
+use tessa_proto::tessa::trust::TrustMessage;
+use tessa_proto::tessa::trust::trust_message::Kind;
+
+use crate::{Material, MaterialId, TrustError, TrustStore};
+
+/// The first message on a connection to a replica.
+pub fn subscribe(store: &TrustStore) -> TrustMessage {
+    let held = MaterialId::join(store.since(0).map(|(id, _)| id));
+    TrustMessage { kind: Some(Kind::Subscribe(held)) }
+}
+
+/// Adds what a replica sent to `store`, and returns why pieces were refused.
+pub fn receive(store: &mut TrustStore, message: TrustMessage, now: Wall) -> Vec<TrustError> {
+    let Some(Kind::Batch(batch)) = message.kind else { return Vec::new() };
+    let mut add = |piece: Result<Material, _>| store.add(piece?, now);
+    Material::unpack(&batch).filter_map(|piece| add(piece).err()).collect()
+}

@@ -1,0 +1,126 @@
+//! The three kinds of trust material as one type, and how they travel.
+
+use bytes::Bytes;
+use prost::Message;
+use tessa_proto::tessa::trust::{Batch, Issued};
+
+use crate::{Ban, Certificate, Chain, FormatError, Hash, Trc};
+
+/// A batch is closed once it passes this size.
+const BATCH_BYTES: usize = 48 * 1024;
+
+/// A TRC, a chain or a ban. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Material {
+    /// A domain's roots.
+    Trc(Trc),
+    /// A member's certificates.
+    Chain(Chain),
+    /// A ban or its lifting.
+    Ban(Ban),
+}
+
+impl Material {
+    /// Its id.
+    pub fn id(&self) -> MaterialId {
+        match self {
+            Material::Trc(trc) => trc.material_id(),
+            Material::Chain(chain) => chain.id(),
+            Material::Ban(ban) => ban.id(),
+        }
+    }
+
+    /// Material verifies when it is added in the order of this number: TRCs from the oldest on,
+    /// then the rest.
+    pub fn rank(&self) -> u64 {
+        match self {
+            Material::Trc(trc) => trc.id().serial,
+            _ => u64::MAX,
+        }
+    }
+
+    /// One piece, for storing.
+    pub fn encode(&self) -> Bytes {
+        let mut batch = Batch::default();
+        self.append_to(&mut batch);
+        batch.encode_to_vec().into()
+    }
+
+    /// Reads what [`Material::encode`] wrote.
+    pub fn decode(raw: &[u8]) -> Result<Material, FormatError> {
+        let batch = Batch::decode(raw)?;
+        let first = Material::unpack(&batch).next();
+        first.unwrap_or(Err(FormatError::Rule("the trust record is empty")))
+    }
+
+    /// Many pieces in the same order, for sending. A batch holds each CA certificate once.
+    pub fn pack<'a>(pieces: impl IntoIterator<Item = &'a Material>) -> Vec<Batch> {
+        let (mut batches, mut open, mut bytes) = (Vec::new(), Batch::default(), 0);
+        for piece in pieces {
+            bytes += piece.append_to(&mut open);
+            if bytes >= BATCH_BYTES {
+                batches.push(std::mem::take(&mut open));
+                bytes = 0;
+            }
+        }
+        batches.extend((bytes > 0).then_some(open));
+        batches
+    }
+
+    /// The pieces of a batch, each parsed when it is reached.
+    pub fn unpack(batch: &Batch) -> impl Iterator<Item = Result<Material, FormatError>> {
+        let trcs = batch.trcs.iter().map(|raw| Trc::parse(raw).map(Material::Trc));
+        let bans = batch.bans.iter().map(|raw| Ban::parse(raw).map(Material::Ban));
+        let chains = batch.issued.iter().flat_map(|issued| {
+            let ca = Certificate::parse(&issued.ca);
+            let chain = move |raw: &Bytes| Chain::new(Certificate::parse(raw)?, ca.clone()?);
+            issued.members.iter().map(chain).map(|chain| chain.map(Material::Chain))
+        });
+        trcs.chain(bans).chain(chains)
+    }
+
+    /// Returns the bytes added.
+    fn append_to(&self, batch: &mut Batch) -> usize {
+        let mut added = 0;
+        let (list, raw) = match self {
+            Material::Trc(trc) => (&mut batch.trcs, trc.raw().clone()),
+            Material::Ban(ban) => (&mut batch.bans, ban.encode()),
+            Material::Chain(chain) => {
+                let ca = chain.ca().raw();
+                let group = batch.issued.iter().position(|issued| issued.ca == ca);
+                let group = group.unwrap_or_else(|| {
+                    added = ca.len();
+                    batch.issued.push(Issued { ca: ca.clone(), members: Vec::new() });
+                    batch.issued.len() - 1
+                });
+                (&mut batch.issued[group].members, chain.member().raw().clone())
+            }
+        };
+        added += raw.len();
+        list.push(raw);
+        added
+    }
+}
+
+/// Names a piece of trust material by a hash of what was signed. Signatures are left out, since
+/// anybody can turn a valid one into another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MaterialId(pub [u8; 16]);
+
+impl MaterialId {
+    pub(crate) fn of<'a>(signed: impl IntoIterator<Item = &'a [u8]>) -> MaterialId {
+        let mut id = [0; 16];
+        id.copy_from_slice(&Hash::Sha256.of(signed).as_ref()[..16]);
+        MaterialId(id)
+    }
+
+    /// A list of ids as it travels.
+    pub fn join(ids: impl IntoIterator<Item = MaterialId>) -> Bytes {
+        ids.into_iter().flat_map(|id| id.0).collect()
+    }
+
+    /// The ids in a received list.
+    pub fn split(list: &[u8]) -> impl Iterator<Item = MaterialId> {
+        list.as_chunks().0.iter().copied().map(MaterialId)
+    }
+}

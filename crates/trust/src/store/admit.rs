@@ -1,0 +1,219 @@
+//! What enters the store, and when it leaves.
+//!
+//! Past a limit, the new piece is refused; a member's chains make room for a longer-lived one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessa_clock::Wall;
+use tessa_wire::{Isd, IsdAs};
+
+use super::{Member, Roots, TrustStore};
+use crate::{Ban, Chain, Kind, Material, Trc, TrcError, TrustError, Validity};
+
+const MAX_DOMAINS: usize = 256;
+const MAX_TRCS_PER_DOMAIN: usize = 1024;
+const MAX_CAS_PER_DOMAIN: usize = 1024;
+const MAX_MEMBERS_PER_DOMAIN: usize = 16_384;
+const MAX_CHAINS_PER_MEMBER: usize = 8;
+
+/// A chain stays this long after it lost trust, so that a refusal can name the cause.
+const LINGER: Duration = Duration::from_secs(60);
+const MOMENT: Duration = Duration::from_nanos(1);
+
+impl TrustStore {
+    /// Verifies and adds a piece of any kind. Returns whether it was news.
+    pub fn add(&mut self, piece: Material, now: Wall) -> Result<bool, TrustError> {
+        match piece {
+            Material::Trc(trc) => self.add_trc(trc, now),
+            Material::Chain(chain) => self.add_chain(chain, now),
+            Material::Ban(ban) => self.add_ban(ban, now),
+        }
+    }
+
+    /// Adds the next update of a known domain, or the base TRC of an unknown one. Nothing vouches
+    /// for the latter, so the caller must trust where it came from.
+    pub fn add_trc(&mut self, trc: Trc, now: Wall) -> Result<bool, TrustError> {
+        let (id, held) = (trc.id(), self.trcs(trc.id().isd));
+        if let (Some(oldest), Some(newest)) = (held.first(), held.last()) {
+            match self.trc(id) {
+                Some(same) if *same == trc => return Ok(false),
+                None if id < oldest.id() => return Ok(false),
+                None if id.base == newest.id().base => {}
+                _ => return Err(TrustError::Conflict(id)),
+            }
+        }
+        if held.len() >= MAX_TRCS_PER_DOMAIN {
+            return Err(TrustError::Full("TRCs of one domain"));
+        }
+        if held.is_empty() && self.domains.len() >= MAX_DOMAINS {
+            return Err(TrustError::Full("domains"));
+        }
+        let update = trc.verify(held.last()).map_err(|error| TrustError::Trc(id, error))?;
+        self.signatures_checked += update.signers.len() as u64;
+        self.accept_trc(trc, now);
+        Ok(true)
+    }
+
+    /// Trusts `trc` on the operator's word, in place of whatever contradicts it.
+    pub fn pin(&mut self, trc: Trc, now: Wall) -> Result<(), TrustError> {
+        let id = trc.id();
+        match trc.verify(None) {
+            Ok(_) | Err(TrcError::NeedsPredecessor(_)) => {}
+            Err(error) => return Err(TrustError::Trc(id, error)),
+        }
+        if self.trc(id) != Some(&trc) {
+            self.forget_domain(id.isd);
+            self.accept_trc(trc, now);
+        }
+        Ok(())
+    }
+
+    fn accept_trc(&mut self, trc: Trc, now: Wall) {
+        let isd = trc.id().isd;
+        match self.domains.get_mut(&isd) {
+            Some(roots) => {
+                roots.push(trc.clone());
+                self.losses += 1;
+            }
+            None => drop(self.domains.insert(isd, Roots::new(trc.clone()))),
+        }
+        self.record(Material::Trc(trc));
+        self.schedule(now);
+    }
+
+    fn forget_domain(&mut self, isd: Isd) {
+        let Some(roots) = self.domains.remove(&isd) else { return };
+        roots.trcs().iter().for_each(|trc| self.log.remove(trc.material_id()));
+        for (_, member) in self.members.extract_if(.., |isd_as, _| isd_as.isd() == isd) {
+            let ids = member.chains.iter().map(Chain::id).chain(member.ban.as_ref().map(Ban::id));
+            ids.for_each(|id| self.log.remove(id));
+        }
+        self.losses += 1;
+    }
+
+    /// Adds a chain that is trusted now or will be.
+    pub fn add_chain(&mut self, chain: Chain, now: Wall) -> Result<bool, TrustError> {
+        let isd_as = chain.isd_as();
+        if self.holds(chain.id()) {
+            return Ok(false);
+        }
+        if chain.validity().until < now {
+            return Err(TrustError::NotValidNow(isd_as, chain.validity(), now));
+        }
+        let roots = self.roots(isd_as.isd())?;
+        let new_ca = roots.known_ca(&chain).is_none();
+        if new_ca && roots.ca_count() >= MAX_CAS_PER_DOMAIN {
+            return Err(TrustError::Full("CA certificates of one domain"));
+        }
+        self.signatures_checked += 1 + u64::from(new_ca);
+        let ca = self.check_signatures(&chain)?;
+        let until = ca.vouched_until().min(chain.validity().until);
+        if until < now {
+            return Err(TrustError::NoActiveTrc(isd_as));
+        }
+        self.make_room(isd_as, until)?;
+        let chain = chain.sharing(&ca.cert);
+        self.member(isd_as)?.chains.push(chain.clone());
+        self.domains.entry(isd_as.isd()).and_modify(|roots| roots.keep_ca(ca));
+        self.wake_for(Validity { from: chain.validity().from, until }, now);
+        self.record(Material::Chain(chain));
+        Ok(true)
+    }
+
+    /// Makes room among the member's chains for one that is trusted `until` then.
+    fn make_room(&mut self, isd_as: IsdAs, until: Wall) -> Result<(), TrustError> {
+        let chains = self.chains(isd_as);
+        if chains.len() < MAX_CHAINS_PER_MEMBER {
+            return Ok(());
+        }
+        let ends = chains.iter().map(|chain| self.trusted_until(chain)).zip(0..);
+        let (_, first_to_end) = (ends.min().filter(|&(end, _)| end < until))
+            .ok_or(TrustError::Full("chains of one member"))?;
+        let dropped = self.member(isd_as)?.chains.remove(first_to_end);
+        self.log.remove(dropped.id());
+        self.losses += 1;
+        Ok(())
+    }
+
+    /// Adds a ban, or its lifting, that an active root signed. It then stays until overridden.
+    pub fn add_ban(&mut self, ban: Ban, now: Wall) -> Result<bool, TrustError> {
+        let isd_as = ban.isd_as;
+        if self.ban(isd_as).is_some_and(|held| !ban.overrides(held)) {
+            return Ok(false);
+        }
+        let roots = self.roots(isd_as.isd())?;
+        let trc = self.trc(ban.trc()).map(Trc::payload);
+        let root = trc.and_then(|trc| trc.of_kind(Kind::Root).find(|root| ban.names(root)));
+        let root = root.ok_or(TrustError::UnknownRoot(isd_as))?;
+        if !roots.holding(root).iter().any(|(_, active)| now <= active.until) {
+            return Err(TrustError::NoActiveTrc(isd_as));
+        }
+        ban.verify(root)?;
+        self.signatures_checked += 1;
+        if let Some(overridden) = self.member(isd_as)?.ban.replace(ban.clone()) {
+            self.log.remove(overridden.id());
+        }
+        self.losses += 1;
+        self.record(Material::Ban(ban));
+        Ok(true)
+    }
+
+    /// Notices TRCs and chains that have started or ended, and drops dead chains. Returns whether
+    /// anything may have changed. Costs nothing before [`TrustStore::next_change`].
+    pub fn tick(&mut self, now: Wall) -> bool {
+        if now < self.next_change() {
+            return false;
+        }
+        let chains = self.members.values().flat_map(|member| &member.chains);
+        let dead = chains.filter(|chain| self.trusted_until(chain) + LINGER < now);
+        for chain in dead.cloned().collect::<Vec<_>>() {
+            self.log.remove(chain.id());
+            let member = self.members.entry(chain.isd_as());
+            member.and_modify(|member| member.chains.retain(|held| *held != chain));
+        }
+        self.members.retain(|_, member| !member.chains.is_empty() || member.ban.is_some());
+        let chains = self.members.values().flat_map(|member| &member.chains);
+        let used: BTreeSet<_> = chains.map(|chain| chain.ca().raw().as_ptr()).collect();
+        for roots in self.domains.values_mut() {
+            roots.retain_cas(|ca| used.contains(&ca.raw().as_ptr()));
+        }
+        self.generation += 1;
+        self.losses += 1;
+        self.schedule(now);
+        true
+    }
+
+    /// Finds the next change that time will bring.
+    fn schedule(&mut self, now: Wall) {
+        let trcs = self.domains.values().flat_map(Roots::periods).map(|(_, active)| active);
+        let chains = self.members.values().flat_map(|member| &member.chains);
+        let chains = chains.map(|c| Validity { until: self.trusted_until(c), ..c.validity() });
+        self.next_change = trcs.chain(chains).filter_map(|span| next_edge(span, now)).min();
+    }
+
+    fn wake_for(&mut self, span: Validity, now: Wall) {
+        self.next_change = self.next_change.into_iter().chain(next_edge(span, now)).min();
+    }
+
+    fn member(&mut self, isd_as: IsdAs) -> Result<&mut Member, TrustError> {
+        if self.members.len() >= MAX_MEMBERS_PER_DOMAIN
+            && !self.members.contains_key(&isd_as)
+            && self.members(isd_as.isd()).count() >= MAX_MEMBERS_PER_DOMAIN
+        {
+            return Err(TrustError::Full("members of one domain"));
+        }
+        Ok(self.members.entry(isd_as).or_default())
+    }
+
+    fn record(&mut self, piece: Material) {
+        self.generation += 1;
+        self.log.insert(self.generation, piece);
+    }
+}
+
+/// When something that is trusted during `span` next starts, ends or can be dropped.
+fn next_edge(span: Validity, now: Wall) -> Option<Wall> {
+    let ended = span.until + MOMENT;
+    [span.from, ended, ended + LINGER].into_iter().filter(|&edge| now < edge).min()
+}

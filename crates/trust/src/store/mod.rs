@@ -1,0 +1,217 @@
+//! Everything that one process trusts.
+
+mod admit;
+mod log;
+mod roots;
+
+use std::collections::BTreeMap;
+
+use tessa_clock::Wall;
+use tessa_proto::proto::crypto::v1::SignedMessage;
+use tessa_wire::{Isd, IsdAs};
+
+pub use roots::CHANGEOVER;
+
+use crate::{
+    Ban, Chain, Material, MaterialId, PublicKey, Signed, Trc, TrcId, TrustError, Validity,
+};
+use log::Log;
+use roots::Roots;
+
+/// Verified TRCs, chains and bans.
+///
+/// Signatures on these are checked once, when they are added. Whether they are in force is
+/// judged at each question, for the time given.
+#[derive(Clone, Debug, Default)]
+pub struct TrustStore {
+    domains: BTreeMap<Isd, Roots>,
+    members: BTreeMap<IsdAs, Member>,
+    log: Log,
+    generation: u64,
+    losses: u64,
+    signatures_checked: u64,
+    next_change: Option<Wall>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Member {
+    chains: Vec<Chain>,
+    ban: Option<Ban>,
+}
+
+impl TrustStore {
+    /// A store that trusts nothing.
+    pub fn new() -> TrustStore {
+        TrustStore::default()
+    }
+
+    /// The member's key, if a chain that is trusted `now` certifies it for all of `covering`.
+    pub fn key(
+        &self,
+        isd_as: IsdAs,
+        key_id: &[u8],
+        covering: Validity,
+        now: Wall,
+    ) -> Result<PublicKey, TrustError> {
+        if self.is_banned(isd_as) {
+            return Err(TrustError::Banned(isd_as));
+        }
+        let mut refusal = TrustError::UnknownKey(isd_as);
+        for chain in self.chains(isd_as).iter().filter(|chain| chain.key_id() == key_id) {
+            refusal = match self.standing(chain, now) {
+                Ok(_) if chain.validity().covers(covering) => return Ok(chain.key().clone()),
+                Ok(_) => TrustError::NotCovered(isd_as, covering),
+                Err(error) => error,
+            };
+        }
+        Err(refusal)
+    }
+
+    /// Checks a message whose signer's key must be trusted `now`.
+    pub fn verify(
+        &self,
+        message: &SignedMessage,
+        associated: &[&[u8]],
+        now: Wall,
+    ) -> Result<Signed, TrustError> {
+        let signed = Signed::parse(message)?;
+        let key = self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?;
+        signed.verify(&key, associated)?;
+        Ok(signed)
+    }
+
+    /// Checks a chain that need not be held, such as a TLS peer's.
+    pub fn verify_chain(&self, chain: &Chain, now: Wall) -> Result<(), TrustError> {
+        let isd_as = chain.isd_as();
+        if self.is_banned(isd_as) {
+            return Err(TrustError::Banned(isd_as));
+        }
+        let ca = self.check_signatures(chain)?;
+        in_force(chain, Some(&ca), now).map(drop)
+    }
+
+    /// Whether a held chain that is trusted `now` certifies the same key for the same member.
+    /// It checks no signature, and so suits a TLS peer at each use.
+    pub fn vouches_for(&self, chain: &Chain, now: Wall) -> bool {
+        let key = self.key(chain.isd_as(), chain.key_id(), Validity::at(now), now);
+        key.is_ok_and(|key| key == *chain.key())
+    }
+
+    /// The newest active TRC that vouches for a held chain, bans aside.
+    pub fn standing(&self, chain: &Chain, now: Wall) -> Result<TrcId, TrustError> {
+        in_force(chain, self.roots(chain.isd_as().isd())?.known_ca(chain), now)
+    }
+
+    /// The newest active TRC that vouches for the member's key.
+    pub fn vouching_trc(&self, isd_as: IsdAs, key_id: &[u8], now: Wall) -> Option<TrcId> {
+        let chains = self.chains(isd_as).iter().filter(|chain| chain.key_id() == key_id);
+        let newest = chains.filter_map(|chain| self.standing(chain, now).ok()).max();
+        newest.filter(|_| !self.is_banned(isd_as))
+    }
+
+    /// The last moment at which a held chain can be trusted, as far as is known.
+    pub fn trusted_until(&self, chain: &Chain) -> Wall {
+        let ca = self.roots(chain.isd_as().isd()).ok().and_then(|roots| roots.known_ca(chain));
+        ca.map_or(Wall(0), |ca| ca.vouched_until().min(chain.validity().until))
+    }
+
+    /// The member's chains, in the order they came. Some may no longer be trusted.
+    pub fn chains(&self, isd_as: IsdAs) -> &[Chain] {
+        self.members.get(&isd_as).map_or(&[], |member| &member.chains)
+    }
+
+    /// The members of a domain that have a chain or a ban.
+    pub fn members(&self, isd: Isd) -> impl Iterator<Item = IsdAs> {
+        self.members.range(IsdAs::new(isd, 0)..=IsdAs::new(isd, u64::MAX)).map(|(&ia, _)| ia)
+    }
+
+    /// The latest decision to ban the member or to let it back in.
+    pub fn ban(&self, isd_as: IsdAs) -> Option<&Ban> {
+        self.members.get(&isd_as)?.ban.as_ref()
+    }
+
+    /// Whether the member is banned.
+    pub fn is_banned(&self, isd_as: IsdAs) -> bool {
+        self.ban(isd_as).is_some_and(|ban| !ban.lifted)
+    }
+
+    /// The known domains.
+    pub fn domains(&self) -> impl Iterator<Item = Isd> {
+        self.domains.keys().copied()
+    }
+
+    /// A domain's TRCs, oldest first.
+    pub fn trcs(&self, isd: Isd) -> &[Trc] {
+        self.domains.get(&isd).map_or(&[], Roots::trcs)
+    }
+
+    /// The TRC of this name.
+    pub fn trc(&self, id: TrcId) -> Option<&Trc> {
+        self.trcs(id.isd).iter().find(|trc| trc.id() == id)
+    }
+
+    /// A domain's newest TRC that has started.
+    pub fn latest(&self, isd: Isd, now: Wall) -> Option<&Trc> {
+        Some(self.domains.get(&isd)?.latest(now))
+    }
+
+    /// A domain's cores, by its latest TRC.
+    pub fn cores(&self, isd: Isd, now: Wall) -> &[IsdAs] {
+        self.latest(isd, now).map_or(&[], |trc| &trc.payload().cores)
+    }
+
+    /// Whether this piece is held.
+    pub fn holds(&self, id: MaterialId) -> bool {
+        self.log.position(id).is_some()
+    }
+
+    /// The held pieces among `ids`, in an order in which they verify.
+    pub fn select(&self, ids: impl IntoIterator<Item = MaterialId>) -> Vec<&Material> {
+        self.log.select(ids)
+    }
+
+    /// The pieces added after the store was at `generation`, in an order in which they verify.
+    pub fn since(&self, generation: u64) -> impl Iterator<Item = (MaterialId, &Material)> {
+        self.log.after(generation)
+    }
+
+    /// Grows with every change, also one that time brings and [`TrustStore::tick`] notices.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Grows with those changes that may have ended the trust in some key.
+    pub fn losses(&self) -> u64 {
+        self.losses
+    }
+
+    /// How many signatures adding material has cost.
+    pub fn signatures_checked(&self) -> u64 {
+        self.signatures_checked
+    }
+
+    /// When [`TrustStore::tick`] next has something to do.
+    pub fn next_change(&self) -> Wall {
+        self.next_change.unwrap_or(Wall::NEVER)
+    }
+
+    fn roots(&self, isd: Isd) -> Result<&Roots, TrustError> {
+        self.domains.get(&isd).ok_or(TrustError::UnknownDomain(isd))
+    }
+
+    fn check_signatures(&self, chain: &Chain) -> Result<roots::Ca, TrustError> {
+        let isd_as = chain.isd_as();
+        let ca = self.roots(isd_as.isd())?.check_ca(chain)?;
+        match self.chains(isd_as).contains(chain) || chain.member().is_issued_by(&ca.cert) {
+            true => Ok(ca),
+            false => Err(TrustError::BadSignature(isd_as)),
+        }
+    }
+}
+
+fn in_force(chain: &Chain, ca: Option<&roots::Ca>, now: Wall) -> Result<TrcId, TrustError> {
+    if !chain.validity().contains(now) {
+        return Err(TrustError::NotValidNow(chain.isd_as(), chain.validity(), now));
+    }
+    ca.and_then(|ca| ca.vouching_trc(now)).ok_or(TrustError::NoActiveTrc(chain.isd_as()))
+}

@@ -1,0 +1,123 @@
+//! One domain's TRCs, and when each of its CAs is vouched for.
+
+use std::time::Duration;
+
+use tessa_clock::{MAX_SKEW, Wall};
+
+use crate::{Certificate, Chain, Kind, Trc, TrcId, TrustError, Validity};
+
+/// A replaced TRC stays active this long after its successor starts, even with no grace period.
+/// Start times are whole seconds and clocks differ by two, so a member could otherwise drop the
+/// old roots before the CAs have seen the new TRC start.
+pub const CHANGEOVER: Duration = Duration::from_secs(3);
+
+/// A domain's unbroken line of TRCs, oldest first and never empty.
+#[derive(Clone, Debug)]
+pub struct Roots {
+    trcs: Vec<Trc>,
+    cas: Vec<Ca>,
+}
+
+/// A CA certificate whose signature is checked.
+#[derive(Clone, Debug)]
+pub struct Ca {
+    pub cert: Certificate,
+    root: Certificate,
+    /// The TRCs that hold its root, oldest first, and when each is active.
+    vouched: Vec<(TrcId, Validity)>,
+}
+
+impl Ca {
+    /// The newest active TRC that vouches for it.
+    pub fn vouching_trc(&self, now: Wall) -> Option<TrcId> {
+        self.vouched.iter().rev().find(|(_, active)| active.contains(now)).map(|&(id, _)| id)
+    }
+
+    /// The last moment at which a known TRC vouches for it.
+    pub fn vouched_until(&self) -> Wall {
+        self.vouched.iter().map(|(_, active)| active.until).max().unwrap_or_default()
+    }
+}
+
+impl Roots {
+    pub fn new(anchor: Trc) -> Roots {
+        Roots { trcs: vec![anchor], cas: Vec::new() }
+    }
+
+    pub fn trcs(&self) -> &[Trc] {
+        &self.trcs
+    }
+
+    /// The newest TRC that has started, or else the oldest.
+    pub fn latest(&self, now: Wall) -> &Trc {
+        let started = self.periods().filter(|(_, active)| active.from <= now).last();
+        started.map_or(&self.trcs[0], |(trc, _)| trc)
+    }
+
+    /// Appends a verified update.
+    pub fn push(&mut self, update: Trc) {
+        self.trcs.push(update);
+        let mut cas = std::mem::take(&mut self.cas);
+        cas.iter_mut().for_each(|ca| ca.vouched = self.holding(&ca.root));
+        self.cas = cas;
+    }
+
+    /// Each TRC and when it is active: until its successor's grace ends or a third one starts.
+    pub fn periods(&self) -> impl Iterator<Item = (&Trc, Validity)> {
+        self.trcs.iter().enumerate().map(|(at, trc)| {
+            let Validity { from, mut until } = trc.payload().validity;
+            if let Some(next) = self.trcs.get(at + 1).map(Trc::payload) {
+                until = until.min(next.validity.from + next.grace.max(CHANGEOVER));
+            }
+            if let Some(third) = self.trcs.get(at + 2).map(Trc::payload) {
+                until = until.min(third.validity.from + CHANGEOVER);
+            }
+            (trc, Validity { from: from - MAX_SKEW, until })
+        })
+    }
+
+    /// The TRCs that hold `root`, and when each is active.
+    pub fn holding(&self, root: &Certificate) -> Vec<(TrcId, Validity)> {
+        self.periods()
+            .filter(|(trc, _)| trc.payload().of_kind(Kind::Root).any(|own| own.stands_for(root)))
+            .map(|(trc, active)| (trc.id(), active))
+            .collect()
+    }
+
+    /// The CA of a chain that is held, or that shares its CA with one.
+    pub fn known_ca(&self, chain: &Chain) -> Option<&Ca> {
+        let cert = chain.ca();
+        let shared = self.cas.iter().find(|ca| ca.cert.raw().as_ptr() == cert.raw().as_ptr());
+        shared.or_else(|| self.cas.iter().find(|ca| ca.cert.signed() == cert.signed()))
+    }
+
+    /// Finds the root that signed the chain's CA certificate.
+    pub fn check_ca(&self, chain: &Chain) -> Result<Ca, TrustError> {
+        if let Some(known) = self.known_ca(chain) {
+            return Ok(known.clone());
+        }
+        let cert = chain.ca();
+        let mut roots = self.trcs.iter().rev().flat_map(|trc| trc.payload().of_kind(Kind::Root));
+        let root = roots.find(|root| cert.names_as_issuer(root));
+        let root = root.ok_or(TrustError::UnknownRoot(chain.isd_as()))?;
+        if !cert.is_issued_by(root) {
+            return Err(TrustError::BadSignature(chain.isd_as()));
+        }
+        Ok(Ca { cert: cert.clone(), root: root.clone(), vouched: self.holding(root) })
+    }
+
+    /// Remembers a checked CA.
+    pub fn keep_ca(&mut self, ca: Ca) {
+        if !self.cas.iter().any(|known| known.cert == ca.cert) {
+            self.cas.push(ca);
+        }
+    }
+
+    pub fn ca_count(&self) -> usize {
+        self.cas.len()
+    }
+
+    pub fn retain_cas(&mut self, mut used: impl FnMut(&Certificate) -> bool) {
+        self.cas.retain(|ca| used(&ca.cert));
+    }
+}
