@@ -17,7 +17,7 @@ pub struct Graph {
 }
 
 /// One link.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Link {
     /// The first end: the parent, on a [`Kind::Child`] link.
     pub a: End,
@@ -30,7 +30,8 @@ pub struct Link {
 }
 
 /// What the far end of a link is to the near one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Kind {
     /// Another core.
     Core,

@@ -3,12 +3,24 @@
 //! Nothing here depends on another Tessa crate: a mistake in the product's paths, policies,
 //! packets or signatures is not repeated by the code that looks for it.
 
+mod findings;
 mod graph;
+mod header;
+pub mod history;
+mod judge;
 mod paths;
 mod policy;
 mod ranges;
+mod read;
+mod signed;
+mod sketch;
 
+pub use findings::{EventFindings, Findings, Promises, Tally, Verdict};
 pub use graph::{End, Exit, Graph, Kind, Link, Name};
+pub use judge::messages::Counts;
+pub use judge::{BadRecord, Judge, Reach, Traffic, World};
 pub use paths::Towards;
 pub use policy::{BadPolicy, Policy};
-pub use ranges::Runs;
+pub use read::{BadHistory, judge_history};
+pub use signed::{Invalid, Segment, Trust};
+pub use sketch::mix;

@@ -1,0 +1,279 @@
+//! What a run leaves behind: one JSON object a line, each with `t` (Unix ns) and `type`.
+//!
+//! The first line is the [`Setup`]. Lines of one process are in order; those of different
+//! processes may be out of order by a moment.
+
+use serde::{Deserialize, Serialize};
+
+use crate::graph::{End, Link, Name};
+
+/// The version of this format.
+pub const VERSION: u32 = 1;
+
+/// Nanoseconds since the Unix epoch, or between two such times.
+pub type Nanos = u64;
+
+/// One second.
+pub const SECOND: Nanos = 1_000_000_000;
+
+/// One line of a history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// When it happened.
+    pub t: Nanos,
+    /// What happened.
+    #[serde(flatten)]
+    pub fact: Fact,
+}
+
+/// What a line says. Messages are named by their flow and their number `seq` within it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment explains its fields")]
+pub enum Fact {
+    /// The network and the plan.
+    Setup(Box<Setup>),
+    /// A pair of endpoints. Flows are numbered from 0, in the order of these lines.
+    Flow(Box<Flow>),
+    /// `t` is time 0.
+    Start,
+    /// An application handed over a message that was `due` then.
+    Send { flow: u32, seq: u32, due: Nanos, size: u32 },
+    /// A number for the path that leaves networks by these `exits`, used by later lines.
+    Path { path: u32, exits: Vec<End> },
+    /// A message, or part of it, left on a path. If it had left before, `lost` says how.
+    Transmit {
+        flow: u32,
+        seq: u32,
+        path: u32,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lost: Option<Attempt>,
+    },
+    /// The receiving application has the message whole and has checked its contents.
+    Deliver { flow: u32, seq: u32, due: Nanos },
+    /// An application was handed something that was not sent to it like that.
+    Corrupt { host: String },
+    /// The sender was told that the message was delivered.
+    Ack { flow: u32, seq: u32 },
+    /// The sender was told that it was not sent.
+    Refuse { flow: u32, seq: u32 },
+    /// The sender was told that its outcome is unknown.
+    Unknown { flow: u32, seq: u32 },
+    /// All messages numbered `below` this were due, and the sender will settle no more of them,
+    /// because it was `killed` or because the run is over.
+    Abandon { flow: u32, below: u32, killed: bool },
+    /// One question to a replica has ended.
+    Lookup(Box<Lookup>),
+    /// A network called a segment saved.
+    Saved(Box<Saved>),
+    /// A segment's registrant took it back.
+    Withdrawn { segment: String },
+    /// A network declared these of its interfaces `down`, and the others up.
+    LinkState { network: Name, down: Vec<u16> },
+    /// An event of the scenario began.
+    Event(Box<Event>),
+    /// The event at this position of the scenario was undone.
+    Undo { index: usize },
+    /// An emulated link saw a packet pass.
+    Crossing(Box<Crossing>),
+    /// A TRC, in DER.
+    Trc {
+        #[serde(with = "hex")]
+        der: Vec<u8>,
+    },
+    /// A member's certificate and then its CA's, in DER.
+    Chain {
+        #[serde(with = "hex")]
+        der: Vec<u8>,
+    },
+    /// A `node` passed on or used this `PathSegment` protobuf.
+    Segment {
+        node: String,
+        #[serde(with = "hex")]
+        bytes: Vec<u8>,
+    },
+    /// The run is over.
+    End,
+}
+
+/// What is known before a run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Setup {
+    /// [`VERSION`].
+    pub version: u32,
+    /// Every network.
+    pub networks: Vec<Name>,
+    /// How many replicas each has.
+    pub replicas: Vec<u8>,
+    /// Every link. Other lines name links by their position here.
+    pub links: Vec<Link>,
+    /// The first entry that lists a sender's network applies.
+    pub policies: Vec<PolicyText>,
+    /// When each event is planned, from time 0.
+    pub events_at: Vec<Nanos>,
+    /// Some messages are too short to carry their number, so that only counts can be compared.
+    pub unnumbered: bool,
+}
+
+/// A path policy, as the scenario wrote it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PolicyText {
+    /// Whose it is.
+    pub networks: Vec<Name>,
+    /// Its ACL entries.
+    pub acl: Vec<String>,
+    /// Its sequence.
+    pub sequence: Option<String>,
+}
+
+/// Two endpoints, of which one sends to the other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flow {
+    /// A number for the sending endpoint. One sender's flows are listed together.
+    pub sender: u32,
+    /// The sender's process, as `ISD-AS/host-N`.
+    pub from: String,
+    /// The receiver's process.
+    pub to: String,
+    /// Whether this history holds the sender's side.
+    pub sent_here: bool,
+    /// Whether it holds the receiver's side.
+    pub received_here: bool,
+}
+
+/// One transmission of a message.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    /// When.
+    pub t: Nanos,
+    /// On which path.
+    pub path: u32,
+}
+
+/// One question to one replica. The line's `t` is when it ended.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Lookup {
+    /// Who wanted to know.
+    pub by: Asker,
+    /// When the question was first asked; it has been retried as told since.
+    pub asked: Nanos,
+    /// When this try began.
+    pub start: Nanos,
+    /// The replica, as `ISD-AS/control-N`.
+    pub replica: String,
+    /// How it ended.
+    pub outcome: Outcome,
+    /// No further try follows.
+    pub last: bool,
+    /// The ids of the segments in the answer.
+    pub segments: Vec<String>,
+    /// The cut links that this question was chosen to ask about.
+    pub about: Vec<usize>,
+    /// Links that the answer offers for use. The lab lists only those that it has cut.
+    pub holds: Vec<usize>,
+    /// The answer claims to hold every segment that the network has from one network to another.
+    pub complete_for: Option<(Name, Name)>,
+}
+
+/// Who made a lookup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Asker {
+    /// An endpoint, for the scenario's `lookups_per_s`.
+    #[default]
+    Load,
+    /// An endpoint, for a `stampede`.
+    Stampede,
+    /// The checker.
+    Checker,
+}
+
+/// How a question to a replica ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// With segments, or with "there is no path".
+    #[default]
+    Answered,
+    /// With "busy" and a time to retry.
+    Busy,
+    /// With a refusal.
+    Refused,
+    /// With no reply, by the time that the asker gave up.
+    Unanswered,
+}
+
+/// A segment that a network called saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saved {
+    /// The network that saved it.
+    pub network: Name,
+    /// Its id.
+    pub segment: String,
+    /// The interfaces by which it leaves its networks, from its origin on.
+    pub exits: Vec<End>,
+    /// When it expires.
+    pub expiry: Nanos,
+    /// The replicas that acknowledged it.
+    pub replicas: Vec<u8>,
+}
+
+/// What an event did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Event {
+    /// Its position in the scenario.
+    pub index: usize,
+    /// Its kind.
+    #[serde(rename = "do")]
+    pub action: String,
+    /// What it was aimed at.
+    pub target: String,
+    /// The links that it touches, including those of routers that it stops.
+    pub links: Vec<usize>,
+    /// What it does to them.
+    pub harm: Harm,
+    /// The nodes that it kills or pauses.
+    pub stopped: Vec<String>,
+    /// The nodes that run on but cannot do their job: isolated, lying or with a wrong clock.
+    pub impaired: Vec<String>,
+    /// It is over as soon as it has begun.
+    pub momentary: bool,
+}
+
+/// What an event does to links.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Harm {
+    /// They still carry traffic well enough to count as paths.
+    #[default]
+    Slight,
+    /// They no longer count as paths: their router is gone, or large packets vanish.
+    Unusable,
+    /// They lose 20% or more.
+    Lossy,
+    /// They drop everything, in one direction or both.
+    Cut,
+}
+
+/// A packet on a link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crossing {
+    /// The end that sent it.
+    pub from: End,
+    /// The same number for the same payload on every link.
+    pub digest: u64,
+    /// Its SCION header.
+    #[serde(with = "hex")]
+    pub header: Vec<u8>,
+    /// It is a receipt or an acknowledgement, on the reverse of its receiver's path.
+    pub returning: bool,
+    /// This link altered the hop field at this position.
+    pub bad_hop: Option<u8>,
+}
+
+/// The network in a node's name.
+pub(crate) fn network_of(node: &str) -> Option<Name> {
+    node.split('/').next()?.parse().ok()
+}

@@ -1,0 +1,197 @@
+//! Promise 4, first half: the delays around each event, and how soon flows leave a failed link.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::messages::{MAX_SPANS, Span};
+use super::traffic::{Flow, Traffic};
+use super::world::{Reach, World};
+use crate::findings::{EventFindings, FAILOVER, Tally};
+use crate::history::{Attempt, Harm, Nanos, SECOND};
+use crate::ranges::Runs;
+
+/// The messages that are due from 1 s before an event to 5 s after it.
+pub(crate) struct Window {
+    pub index: usize,
+    pub due: Range<Nanos>,
+    /// By flow. Empty until the first message.
+    flows: Vec<Seen>,
+}
+
+#[derive(Clone, Default)]
+struct Seen {
+    sent: Range<u32>,
+    worst_us: u32,
+}
+
+/// The flows that lost a message on the links of one fault.
+pub(crate) struct Losses {
+    /// The fault's position among those played.
+    pub fault: usize,
+    /// By flow: its first loss, and its last message over those links.
+    flows: BTreeMap<u32, (Nanos, Nanos)>,
+}
+
+const BEFORE: Nanos = SECOND;
+const AFTER: Nanos = 5 * SECOND;
+/// A flow that had no path, or a stopped end, gets this long after the repair before it is judged.
+const RECOVERY: Nanos = 5 * SECOND;
+
+impl Window {
+    pub fn new(index: usize, planned: Nanos) -> Window {
+        Window { index, due: planned.saturating_sub(BEFORE)..planned + AFTER, flows: Vec::new() }
+    }
+
+    /// The event was played at `t`, which is a little later than planned.
+    pub fn played(&mut self, t: Nanos) {
+        self.due.end = self.due.end.max(t + AFTER);
+    }
+
+    #[inline]
+    pub fn sent(&mut self, flow: u32, seq: u32, due: Nanos) {
+        if let Some(Seen { sent, .. }) = self.seen(flow, due) {
+            *sent = if sent.end == 0 { seq } else { sent.start }..seq.saturating_add(1);
+        }
+    }
+
+    #[inline]
+    pub fn delivered(&mut self, flow: u32, due: Nanos, t: Nanos) {
+        if let Some(Seen { worst_us, .. }) = self.seen(flow, due) {
+            let delay_us = t.saturating_sub(due).div_ceil(1000).clamp(1, u32::MAX.into());
+            *worst_us = (*worst_us).max(delay_us as u32);
+        }
+    }
+
+    #[inline]
+    fn seen(&mut self, flow: u32, due: Nanos) -> Option<&mut Seen> {
+        if !self.due.contains(&due) {
+            return None;
+        }
+        if self.flows.len() <= flow as usize {
+            self.flows.resize(flow as usize + 1, Seen::default());
+        }
+        self.flows.get_mut(flow as usize)
+    }
+
+    /// Works out the worst delay, once every message of the window has had its time.
+    /// Returns whether a message never arrived.
+    pub fn close(
+        self,
+        world: &World,
+        traffic: &Traffic,
+        found: &mut EventFindings,
+        tally: &mut Tally,
+    ) -> bool {
+        let period = self.due.start.saturating_sub(RECOVERY)..self.due.end + FAILOVER;
+        let down = world.links_down(period.clone());
+        let mut judged = Judged::new(world, &down, period);
+        let is_link_fault = !found.links.is_empty();
+        let (mut worst, mut any_missing) = (0, false);
+        for (number, (seen, flow)) in self.flows.iter().zip(&traffic.flows).enumerate() {
+            if seen.sent.is_empty() && seen.worst_us == 0 || !judged.includes(flow) {
+                continue;
+            }
+            let known =
+                if flow.received_here { &flow.ledger.delivered } else { &flow.ledger.acked };
+            let mut missing = Runs::from_iter(Some(seen.sent.clone())).without(known);
+            let refused = || missing.runs().flatten().any(|seq| flow.ledger.was_refused(seq));
+            let room = MAX_SPANS.saturating_sub(found.in_doubt.len());
+            if !flow.received_here && !refused() && missing.runs().count() <= room {
+                let spans = missing.runs().map(|run| Span(number as u32, run.start, run.end));
+                found.in_doubt.extend(spans);
+                missing = Runs::default();
+            }
+            let (delay, missing) = (Nanos::from(seen.worst_us) * 1000, missing.count());
+            worst = worst.max(delay);
+            any_missing |= missing > 0;
+            if is_link_fault {
+                tally.check(missing == 0 && delay <= FAILOVER, || {
+                    let (event, flow, ms) = (self.index + 1, flow.describe(number), delay / 1_000_000);
+                    format!("event {event}: on {flow}, {missing} never arrived and the slowest took {ms} ms")
+                });
+            }
+        }
+        found.worst_delay = Some(worst);
+        any_missing
+    }
+}
+
+impl Losses {
+    pub fn new(fault: usize) -> Losses {
+        Losses { fault, flows: BTreeMap::new() }
+    }
+
+    /// A message of `flow` left as `now` says, after the attempt `lost` had failed.
+    pub fn transmitted(
+        &mut self,
+        world: &World,
+        traffic: &Traffic,
+        flow: u32,
+        now: Attempt,
+        lost: Option<Attempt>,
+    ) {
+        let fault = &world.faults[self.fault];
+        let crosses = |path| traffic.path(path).iter().any(|e| fault.event.links.contains(&e.link));
+        if now.t < fault.during.start {
+            return;
+        }
+        let over = fault.during.contains(&now.t) && crosses(now.path);
+        let lost = lost.filter(|lost| lost.t < fault.during.end && crosses(lost.path));
+        // On a cut link every message is lost, or its receipt is; no resend need prove it.
+        let lost = lost.or((over && fault.event.harm == Harm::Cut).then_some(now));
+        if over || lost.is_some() {
+            let (first_loss, last) = self.flows.entry(flow).or_insert((Nanos::MAX, 0));
+            *first_loss =
+                lost.map_or(*first_loss, |lost| lost.t.max(fault.during.start).min(*first_loss));
+            *last = if over { now.t } else { *last };
+        }
+    }
+
+    pub fn close(
+        self,
+        world: &World,
+        traffic: &Traffic,
+        found: &mut EventFindings,
+        tally: &mut Tally,
+    ) {
+        let fault = &world.faults[self.fault];
+        let period = fault.during.start.saturating_sub(RECOVERY)..fault.during.end;
+        let down = world.links_down(period.clone());
+        let mut judged = Judged::new(world, &down, period);
+        let mut longest = 0;
+        for (number, (first_loss, last)) in self.flows {
+            let flow = &traffic.flows[number as usize];
+            if first_loss < Nanos::MAX && judged.includes(flow) {
+                let stayed = last.saturating_sub(first_loss);
+                longest = longest.max(stayed);
+                tally.check(stayed <= FAILOVER, || {
+                    let (event, flow) = (fault.event.index + 1, flow.describe(number as usize));
+                    let [lost, ms] = [first_loss - fault.during.start, stayed].map(|t| t / 1_000_000);
+                    format!("event {event}: {flow} lost a message after {lost} ms and used the link {ms} ms later")
+                });
+            }
+        }
+        found.moved_off = Some(longest);
+    }
+}
+
+/// Picks the flows that had a permitted path and two running ends all through a period.
+struct Judged<'a> {
+    reach: Reach<'a>,
+    stopped_hosts: Vec<&'a str>,
+}
+
+impl<'a> Judged<'a> {
+    fn new(world: &'a World, down: &'a [usize], period: Range<Nanos>) -> Judged<'a> {
+        let out = world.faults_in(period).flat_map(|fault| &fault.event.stopped);
+        let mut stopped_hosts: Vec<_> =
+            out.map(String::as_str).filter(|n| n.contains("/host")).collect();
+        stopped_hosts.sort_unstable();
+        Judged { reach: world.reach(down), stopped_hosts }
+    }
+
+    fn includes(&mut self, flow: &Flow) -> bool {
+        let runs = |host: &str| self.stopped_hosts.binary_search(&host).is_err();
+        runs(&flow.from_host) && runs(&flow.to_host) && self.reach.has_path(flow.from, flow.to)
+    }
+}

@@ -1,0 +1,81 @@
+//! Promise 5, and the second half of promise 4: how replicas answer, and with which links.
+
+use super::world::World;
+use crate::findings::{EventFindings, Tally};
+use crate::history::{Asker, Harm, Lookup, Nanos, Outcome, SECOND};
+
+/// How soon a running replica must reply.
+const REPLY: Nanos = 2 * SECOND;
+/// How soon after an overload or a fault a lookup must have its answer.
+const ANSWER: Nanos = 5 * SECOND;
+/// How soon a cut link must be gone from answers.
+const EXCLUDED: Nanos = 5 * SECOND;
+/// A replica that is started again counts as running this much later.
+const STARTING: Nanos = 2 * SECOND;
+
+/// Judges a lookup that ended at `t`.
+pub(crate) fn check_reply(world: &World, t: Nanos, lookup: &Lookup, tally: &mut Tally) {
+    let Lookup { asked, start, replica, outcome, .. } = lookup;
+    let took = t.saturating_sub(*start);
+    let period = start.saturating_sub(STARTING)..start + REPLY;
+    // A paused host hears its replies late, and nobody can tell when they came.
+    let excused =
+        |node: &String| node == replica || node.contains("/host") && same_network(node, replica);
+    let running = !world.faults_in(period).flat_map(|fault| &fault.event.stopped).any(excused);
+    if running && (*outcome != Outcome::Unanswered || took >= REPLY) {
+        tally.check(*outcome != Outcome::Unanswered && took <= REPLY, || {
+            format!("{replica} gave no reply in 2 s ({outcome:?} after {} ms)", took / 1_000_000)
+        });
+    }
+    if lookup.last && lookup.by != Asker::Checker {
+        let calm =
+            world.faults_in(*asked..t).map(|fault| fault.during.end).fold(*asked, Nanos::max);
+        let late = t > calm.saturating_add(ANSWER);
+        if late || *outcome == Outcome::Answered {
+            tally.check(!late, || {
+                let ms = (t - calm) / 1_000_000;
+                format!("a lookup, last tried at {replica}, had no answer until {ms} ms after all was calm")
+            });
+        }
+    }
+}
+
+fn same_network(a: &str, b: &str) -> bool {
+    a.split('/').next() == b.split('/').next()
+}
+
+/// Holds an answer against the links that were cut all through its lookup.
+pub(crate) fn check_exclusion(
+    world: &World,
+    t: Nanos,
+    lookup: &Lookup,
+    events: &mut [EventFindings],
+    tally: &mut Tally,
+) {
+    let cuts = world.faults.iter().filter(|fault| fault.event.harm == Harm::Cut);
+    for cut in cuts.filter(|cut| cut.during.start <= lookup.start && t < cut.during.end) {
+        if !cut
+            .event
+            .links
+            .iter()
+            .any(|link| lookup.about.contains(link) || lookup.holds.contains(link))
+        {
+            continue;
+        }
+        let held = cut.event.links.iter().find(|link| lookup.holds.contains(link));
+        let after = lookup.start - cut.during.start;
+        let excluded = &mut events[cut.event.index].excluded;
+        *excluded = (*excluded).max(Some(if held.is_some() { after } else { 0 }));
+        if after > EXCLUDED {
+            tally.check(held.is_none(), || {
+                let end =
+                    held.map(|link| world.graph.links()[*link].a.to_string()).unwrap_or_default();
+                format!(
+                    "{} still offered {end}, {} ms after the cut",
+                    lookup.replica,
+                    after / 1_000_000
+                )
+            });
+        }
+    }
+}
