@@ -16,8 +16,8 @@ const HEADER_BYTES: usize = 4;
 /// A stream that cannot be read on. The connection is closed.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
-    /// A frame is over [`MAX_FRAME_BYTES`].
-    #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    /// A frame is over the decoder's limit.
+    #[error("a frame of {0} bytes is over the limit")]
     TooLarge(usize),
     /// A frame is not an envelope.
     #[error("a frame is malformed: {0}")]
@@ -35,12 +35,24 @@ pub fn encode(body: Body) -> Bytes {
 }
 
 /// Collects a stream's bytes and cuts them into messages.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Decoder {
     buffer: BytesMut,
+    limit: usize,
+}
+
+impl Default for Decoder {
+    fn default() -> Decoder {
+        Decoder::with_limit(MAX_FRAME_BYTES)
+    }
 }
 
 impl Decoder {
+    /// A decoder that refuses envelopes of over `limit` bytes.
+    pub fn with_limit(limit: usize) -> Decoder {
+        Decoder { buffer: BytesMut::new(), limit }
+    }
+
     /// Appends bytes from the stream.
     pub fn push(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
@@ -52,7 +64,7 @@ impl Decoder {
     pub fn pop(&mut self) -> Result<Option<Body>, FrameError> {
         while let Some(header) = self.buffer.first_chunk::<HEADER_BYTES>() {
             let length = u32::from_be_bytes(*header) as usize;
-            if length > MAX_FRAME_BYTES {
+            if length > self.limit {
                 return Err(FrameError::TooLarge(length));
             }
             let Some(frame) = self.buffer.get(HEADER_BYTES..HEADER_BYTES + length) else { break };
@@ -86,7 +98,7 @@ mod tests {
     proptest! {
         #[test]
         fn messages_survive_any_split(flags: Vec<bool>, step in 1..20usize) {
-            let sent: Vec<_> = flags.iter().map(|&able| Body::Heartbeat(Heartbeat { able })).collect();
+            let sent: Vec<_> = flags.iter().map(|&able| Body::Heartbeat(Heartbeat { able, speaking: true })).collect();
             let stream: Vec<u8> = sent.iter().cloned().flat_map(encode).collect();
             let (mut decoder, mut received) = (Decoder::default(), Vec::new());
             for piece in stream.chunks(step) {

@@ -1,8 +1,15 @@
 //! Connections between replicas, members and hosts.
+//!
+//! All three carry the same [`frame`]s. Between members they travel in QUIC over SCION
+//! ([`Mesh`]), between a member's replicas in TLS over TCP ([`tls::SiblingTls`]), and from hosts
+//! in plain TCP ([`HostLink`]), since hosts verify what they are told.
 
 pub mod frame;
 mod host_link;
+mod mesh;
 mod peer;
+pub mod tls;
 
 pub use host_link::HostLink;
-pub use peer::{CallerId, Peer, Route};
+pub use mesh::{Mesh, MeshEvent};
+pub use peer::{CallerId, Peer, Route, Routes};

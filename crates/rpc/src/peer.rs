@@ -1,6 +1,9 @@
 //! Whom a replica talks to.
 
-use tessa_wire::{IfId, IsdAs};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tessa_wire::{IfId, IsdAs, RawPath};
 
 /// The other end of one of a replica's connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,11 +23,28 @@ pub enum Peer {
 /// Numbers the connections that other members open. A number is never used twice.
 pub type CallerId = u64;
 
-/// A path for control traffic to another member.
+/// A path for control traffic to a neighbour or another member.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
-    /// The SCION path header.
-    pub raw: Vec<u8>,
-    /// The interface by which it leaves this network.
-    pub egress: IfId,
+    /// The member that it leads to.
+    pub to: IsdAs,
+    /// The path for the header.
+    pub path: RawPath,
+    /// The router that it leaves by.
+    pub next_hop: SocketAddr,
+    /// The largest packet that it carries.
+    pub mtu: u16,
+    /// Its announced one-way delay.
+    pub latency: Duration,
+    /// Each link on it, named by the end that a packet enters it at.
+    pub links: Vec<(IsdAs, IfId)>,
+}
+
+/// Where the transport gets its paths.
+pub trait Routes {
+    /// The usable routes to a peer that we dial, best first.
+    fn routes(&self, peer: Peer) -> Vec<Route>;
+
+    /// A number that changes whenever the routes may have.
+    fn routes_generation(&self) -> u64;
 }

@@ -1,0 +1,124 @@
+//! Our standing wish for a connection to one peer: which path and which replica to try next.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use quinn_proto::ConnectionHandle;
+use tessa_wire::{IfId, IsdAs};
+
+use crate::{Peer, Route, Routes};
+
+/// How long a link stays in doubt after a route over it went silent.
+const DOUBT_LIFETIME: Duration = Duration::from_secs(10);
+/// A route in use is chosen afresh this often, which keeps it clear of its expiry.
+const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
+/// However quickly routes change, a route is not chosen afresh more often than this.
+const ROUTE_SETTLING: Duration = Duration::from_millis(50);
+/// Routers wrap replica numbers round, and this is a multiple of 1, 3 and 5.
+const REPLICA_CYCLE: u16 = 15;
+
+pub struct Dial {
+    /// Handshakes under way. The first to finish wins.
+    pub attempts: Vec<ConnectionHandle>,
+    pub next_attempt: Instant,
+    /// When the open connection last left a silent route.
+    pub switched: Option<Instant>,
+    tried: u32,
+    next_replica: u16,
+    chosen: Option<Chosen>,
+    /// Links on routes that went silent: how often, and when last.
+    doubts: BTreeMap<(IsdAs, IfId), (u32, Instant)>,
+}
+
+struct Chosen {
+    links: Vec<(IsdAs, IfId)>,
+    at: Instant,
+    generation: u64,
+}
+
+impl Dial {
+    pub fn new(now: Instant) -> Dial {
+        Dial {
+            attempts: Vec::new(),
+            next_attempt: now,
+            switched: None,
+            tried: 0,
+            next_replica: 0,
+            chosen: None,
+            doubts: BTreeMap::new(),
+        }
+    }
+
+    /// Starts an attempt: returns the route and the replica to try, counted from 1.
+    pub fn attempt(
+        &mut self,
+        peer: Peer,
+        routes: &dyn Routes,
+        now: Instant,
+    ) -> Option<(Route, u16)> {
+        if !self.attempts.is_empty() {
+            self.doubt(now);
+        }
+        let Some(route) = self.choose(peer, routes, now) else {
+            self.next_attempt = now + Duration::from_millis(200);
+            return None;
+        };
+        self.tried += 1;
+        self.next_attempt =
+            now + route.latency * 2 + Duration::from_millis(250) * self.tried.min(4);
+        let replica = self.next_replica + 1;
+        self.next_replica = replica % REPLICA_CYCLE;
+        Some((route, replica))
+    }
+
+    /// An attempt was turned away, so the next replica need not wait for it.
+    pub fn on_refused(&mut self, now: Instant) {
+        let pause = Duration::from_millis(20) * self.tried.min(25);
+        self.next_attempt = self.next_attempt.min(now + pause);
+    }
+
+    /// An attempt has succeeded, or the open connection is answering again.
+    pub fn on_success(&mut self, now: Instant) {
+        self.tried = 0;
+        // A peer that closes every connection at once is not dialled in a tight loop.
+        self.next_attempt = now + Duration::from_millis(200);
+    }
+
+    /// Makes the next attempt go to the first replica, which is usually the speaker.
+    pub fn start_over(&mut self) {
+        self.next_replica = 0;
+    }
+
+    /// Whether the route in use should be chosen afresh.
+    pub fn is_outdated(&self, routes: &dyn Routes, now: Instant) -> bool {
+        self.chosen.as_ref().is_none_or(|chosen| {
+            let changed = chosen.generation != routes.routes_generation();
+            now >= chosen.at + if changed { ROUTE_SETTLING } else { ROUTE_LIFETIME }
+        })
+    }
+
+    /// Blames every link of the route last chosen.
+    pub fn doubt(&mut self, now: Instant) {
+        for link in self.chosen.iter().flat_map(|chosen| &chosen.links) {
+            let (count, at) = self.doubts.entry(*link).or_insert((0, now));
+            (*count, *at) = (*count + 1, now);
+        }
+    }
+
+    /// The best route among those with the least doubt on them.
+    pub fn choose(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) -> Option<Route> {
+        self.doubts.retain(|_, (_, at)| now < *at + DOUBT_LIFETIME);
+        let doubt = |route: &Route| -> u32 {
+            route
+                .links
+                .iter()
+                .filter_map(|link| self.doubts.get(link))
+                .map(|(count, _)| count)
+                .sum()
+        };
+        let route = routes.routes(peer).into_iter().min_by_key(doubt);
+        let links = route.as_ref().map(|route| route.links.clone()).unwrap_or_default();
+        self.chosen = Some(Chosen { links, at: now, generation: routes.routes_generation() });
+        route
+    }
+}

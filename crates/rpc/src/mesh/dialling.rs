@@ -1,0 +1,132 @@
+//! Opening the connections that we want, and keeping them on a path that works.
+
+use std::time::{Duration, Instant};
+
+use quinn_proto::ConnectionHandle;
+use tessa_wire::ScionAddr;
+
+use super::carrier::{Carrier, Packer};
+use super::connection::{Connection, Stage};
+use super::dial::Dial;
+use super::{Mesh, alias};
+use crate::{Peer, Route, Routes, tls};
+
+/// A connection that is silent for this long, beyond one [`Connection::patience`], gets rivals.
+const SILENCE_LIMIT: Duration = Duration::from_millis(500);
+
+/// When a dial next needs something done.
+struct Due {
+    switch: Option<Instant>,
+    attempt: Option<Instant>,
+}
+
+impl Due {
+    fn of(dial: &Dial, open: Option<&Connection>) -> Due {
+        let Some(connection) = open else {
+            return Due { switch: None, attempt: Some(dial.next_attempt) };
+        };
+        let (since, patience) = (connection.waiting_since, connection.patience());
+        Due {
+            switch: since.map(|since| since.max(dial.switched.unwrap_or(since)) + patience),
+            attempt: since.map(|since| dial.next_attempt.max(since + patience + SILENCE_LIMIT)),
+        }
+    }
+}
+
+impl Mesh {
+    fn due(&self) -> impl Iterator<Item = (Peer, Due)> + '_ {
+        self.dials.iter().filter(|_| self.identity.is_some()).map(|(peer, dial)| {
+            let open = self.open.get(peer).and_then(|handle| self.connections.get(handle));
+            (*peer, Due::of(dial, open.map(Box::as_ref)))
+        })
+    }
+
+    pub(super) fn dials_deadline(&self) -> Option<Instant> {
+        self.due().flat_map(|(_, due)| [due.switch, due.attempt]).flatten().min()
+    }
+
+    pub(super) fn tend_dials(&mut self, routes: &dyn Routes, now: Instant) {
+        let passed = |at: Option<Instant>| at.is_some_and(|at| at <= now);
+        let due: Vec<_> =
+            self.due().filter(|(_, due)| passed(due.switch) || passed(due.attempt)).collect();
+        for (peer, due) in due {
+            if passed(due.switch) {
+                self.leave_silent_route(peer, routes, now);
+            }
+            if passed(due.attempt) {
+                self.attempt(peer, routes, now);
+            }
+        }
+    }
+
+    /// The open connection to `peer` works, so its rivals can go.
+    pub(super) fn on_dial_answered(&mut self, peer: Peer, now: Instant) {
+        let Some(dial) = self.dials.get_mut(&peer).filter(|dial| !dial.attempts.is_empty()) else {
+            return;
+        };
+        dial.on_success(now);
+        let winner = self.open.get(&peer).copied();
+        for attempt in std::mem::take(&mut dial.attempts) {
+            if Some(attempt) != winner {
+                self.close(attempt, now);
+            }
+        }
+    }
+
+    /// Moves an open connection that we dialled to the best route, if that may have changed.
+    pub(super) fn refresh_route(
+        &mut self,
+        handle: ConnectionHandle,
+        routes: &dyn Routes,
+        now: Instant,
+    ) {
+        if let Some(connection) = self.connections.get_mut(&handle)
+            && connection.stage == Stage::Open
+            && let Some(dial) = self.dials.get_mut(&connection.peer)
+            && dial.is_outdated(routes, now)
+            && let Some(route) = dial.choose(connection.peer, routes, now)
+        {
+            connection.carrier = carrier(route, connection.carrier.to, connection.carrier.dial);
+        }
+    }
+
+    fn leave_silent_route(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
+        let (Some(dial), Some(&handle)) = (self.dials.get_mut(&peer), self.open.get(&peer)) else {
+            return;
+        };
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        dial.switched = Some(now);
+        dial.doubt(now);
+        if let Some(route) = dial.choose(peer, routes, now) {
+            connection.carrier = carrier(route, connection.carrier.to, connection.carrier.dial);
+        }
+        connection.quic.ping();
+        self.stirred.insert(handle);
+    }
+
+    fn attempt(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
+        let (Some(dial), Some((config, _))) = (self.dials.get_mut(&peer), &self.identity) else {
+            return;
+        };
+        let Some((route, replica)) = dial.attempt(peer, routes, now) else { return };
+        let number = fastrand::u64(..);
+        let remote = alias(route.to, number, true);
+        match self.endpoint.connect(now, config.clone(), remote, tls::SERVER_NAME) {
+            Ok((handle, quic)) => {
+                let interface = if let Peer::Neighbour(id) = peer { Some(id) } else { None };
+                let to = ScionAddr::control(route.to, replica);
+                let connection =
+                    Connection::new(quic, peer, carrier(route, to, number), interface, now);
+                self.connections.insert(handle, Box::new(connection));
+                self.stirred.insert(handle);
+                dial.attempts.push(handle);
+            }
+            Err(error) => tracing::warn!(%error, to = %route.to, "cannot dial"),
+        }
+    }
+}
+
+fn carrier(route: Route, to: ScionAddr, dial: u64) -> Carrier {
+    let narrow = Packer::is_narrow(&route.path, route.mtu);
+    Carrier { to, path: route.path, next_hop: route.next_hop, dial, to_dialler: false, narrow }
+}

@@ -1,0 +1,297 @@
+//! A replica's connections to other members: QUIC over SCION, without sockets or clocks.
+//!
+//! The dialler chooses the path, and the far end answers on the path of the last authentic packet.
+//! A connection that goes silent moves to the route that shares least with those that failed. If
+//! it stays silent, the member's other replicas are tried beside it, and it is given up only when
+//! one of them answers first: a slow peer costs a handshake, not its connection.
+
+mod carrier;
+mod connection;
+mod dial;
+mod dialling;
+mod incoming;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::{ClientConfig, ConnectionHandle, Endpoint, Event, VarInt};
+use tessa_proto::tessa::envelope::Body;
+use tessa_trust::{Chain, Signer};
+use tessa_wire::{IfId, IsdAs, ScionAddr};
+
+use self::carrier::{Carrier, Halves, Packer};
+use self::connection::{Connection, Stage};
+use self::dial::Dial;
+use crate::{CallerId, Peer, Routes};
+
+/// A handshake that takes longer is given up.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+
+/// All of one replica's connections to other members.
+///
+/// Feed it with [`Mesh::on_packet`], then call [`Mesh::poll`] and drain [`Mesh::next_event`].
+pub struct Mesh {
+    endpoint: Endpoint,
+    /// How we dial, and the key that we prove.
+    identity: Option<(ClientConfig, Vec<u8>)>,
+    accepting: bool,
+    connections: BTreeMap<ConnectionHandle, Box<Connection>>,
+    open: BTreeMap<Peer, ConnectionHandle>,
+    dials: BTreeMap<Peer, Dial>,
+    /// Connections that may have something to do.
+    stirred: BTreeSet<ConnectionHandle>,
+    /// Refusals and resets, which belong to no connection.
+    loose: Vec<(Carrier, Vec<u8>)>,
+    events: VecDeque<MeshEvent>,
+    next_caller: CallerId,
+    packer: Packer,
+    halves: Halves,
+    datagram: Vec<u8>,
+}
+
+/// What happened on a connection.
+#[derive(Debug)]
+pub enum MeshEvent {
+    /// A handshake has finished.
+    Opened {
+        /// The connection's name.
+        peer: Peer,
+        /// The member that its packets name. Nothing has proven that yet.
+        isd_as: IsdAs,
+        /// Our end of the link, if it runs on a one-hop path.
+        interface: Option<IfId>,
+        /// What the far end showed. It holds this chain's key; nothing has checked the chain.
+        chain: Chain,
+    },
+    /// A message has arrived.
+    Message(Peer, Body),
+    /// An opened connection has ended.
+    Closed(Peer),
+}
+
+impl Mesh {
+    /// The mesh of the replica at `local`, whose member's internal secret is `secret`.
+    /// It neither dials nor accepts until it has an identity.
+    pub fn new(local: ScionAddr, secret: &[u8]) -> Mesh {
+        Mesh {
+            endpoint: settings::endpoint(local, secret),
+            identity: None,
+            accepting: false,
+            connections: BTreeMap::new(),
+            open: BTreeMap::new(),
+            dials: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            loose: Vec::new(),
+            events: VecDeque::new(),
+            next_caller: 0,
+            packer: Packer::new(local),
+            halves: Halves::default(),
+            datagram: Vec::new(),
+        }
+    }
+
+    /// Sets the key and the chain for handshakes. A different key closes all connections,
+    /// since their far ends know us by the old one.
+    pub fn set_identity(&mut self, signer: &Signer, now: Instant) -> Result<(), rustls::Error> {
+        let (client, server) = settings::identity(signer)?;
+        let pkcs8 = signer.pkcs8();
+        self.endpoint.set_server_config(Some(Arc::new(server)));
+        let old = self.identity.replace((client, pkcs8.to_vec()));
+        if old.is_some_and(|(_, key)| key != pkcs8) {
+            self.close_where(|_| true, now);
+            self.dials.values_mut().for_each(Dial::start_over);
+        }
+        Ok(())
+    }
+
+    /// Whether to let other members in. Saying no also closes their connections.
+    pub fn set_accepting(&mut self, accepting: bool, now: Instant) {
+        if std::mem::replace(&mut self.accepting, accepting) && !accepting {
+            self.close_where(|connection| matches!(connection.peer, Peer::Caller(_)), now);
+        }
+    }
+
+    /// Keeps a connection to a neighbour or member until [`Mesh::release`].
+    pub fn dial(&mut self, peer: Peer, now: Instant) {
+        self.dials.entry(peer).or_insert_with(|| Dial::new(now));
+    }
+
+    /// Closes the connection to `peer`, and dials it no more.
+    pub fn release(&mut self, peer: Peer, now: Instant) {
+        self.close_where(|connection| connection.peer == peer, now);
+        self.dials.remove(&peer);
+    }
+
+    /// Closes the connection to `peer`. If it is dialled, its next replica is tried.
+    pub fn hang_up(&mut self, peer: Peer, now: Instant) {
+        if let Some(&handle) = self.open.get(&peer) {
+            self.close(handle, now);
+        }
+    }
+
+    /// Queues a message, or drops it if `peer` has no open connection.
+    pub fn send(&mut self, peer: Peer, body: Body) {
+        if let Some(handle) = self.open.get(&peer)
+            && let Some(connection) = self.connections.get_mut(handle)
+        {
+            connection.queue(body);
+            self.stirred.insert(*handle);
+        }
+    }
+
+    /// The next thing that happened.
+    pub fn next_event(&mut self) -> Option<MeshEvent> {
+        self.events.pop_front()
+    }
+
+    /// Whether [`Mesh::next_event`] has something.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Does what is due, handing `out` each packet with its next hop. Returns when to be polled
+    /// again at the latest.
+    pub fn poll(
+        &mut self,
+        routes: &dyn Routes,
+        now: Instant,
+        mut out: impl FnMut(SocketAddr, &[u8]),
+    ) -> Option<Instant> {
+        for (handle, connection) in &mut self.connections {
+            if connection.quic.poll_timeout().is_some_and(|at| at <= now) {
+                connection.quic.handle_timeout(now);
+                self.stirred.insert(*handle);
+            }
+        }
+        self.close_where(|c| c.stage == Stage::Handshake && now >= c.began + HANDSHAKE_LIMIT, now);
+        self.tend_dials(routes, now);
+        while let Some(handle) = self.stirred.pop_first() {
+            self.digest(handle, now);
+            self.refresh_route(handle, routes, now);
+            self.transmit(handle, now, &mut out);
+        }
+        for (carrier, datagram) in self.loose.drain(..) {
+            self.packer.pack(&carrier, &datagram, &mut out);
+        }
+        let dials = self.dials_deadline();
+        self.connections.values_mut().filter_map(|c| c.quic.poll_timeout()).chain(dials).min()
+    }
+
+    /// Turns what QUIC has taken in into events.
+    fn digest(&mut self, handle: ConnectionHandle, now: Instant) {
+        while let Some(event) = self.connections.get_mut(&handle).and_then(|c| c.quic.poll()) {
+            match event {
+                Event::Connected => self.on_handshake_done(handle, now),
+                Event::ConnectionLost { reason } => {
+                    tracing::debug!(%reason, "a connection was lost");
+                    self.close(handle, now);
+                }
+                _ => {}
+            }
+        }
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        if connection.stage == Stage::Open {
+            let peer = connection.peer;
+            let read =
+                connection.read(|body| self.events.push_back(MeshEvent::Message(peer, body)));
+            if read.and_then(|()| connection.write()).is_err() {
+                tracing::warn!(to = %connection.carrier.to, "a member sent nonsense or stopped reading");
+                self.close(handle, now);
+            }
+        }
+    }
+
+    fn transmit(
+        &mut self,
+        handle: ConnectionHandle,
+        now: Instant,
+        out: &mut impl FnMut(SocketAddr, &[u8]),
+    ) {
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            if let Some(answer) = self.endpoint.handle_event(handle, event) {
+                connection.quic.handle_event(answer);
+            }
+        }
+        if connection.quic.is_drained() {
+            self.close(handle, now);
+            self.stirred.remove(&handle);
+            self.connections.remove(&handle);
+            return;
+        }
+        loop {
+            self.datagram.clear();
+            let Some(transmit) = connection.quic.poll_transmit(now, 1, &mut self.datagram) else {
+                break;
+            };
+            self.packer.pack(&connection.carrier, &self.datagram[..transmit.size], out);
+        }
+        connection.note_sent(now);
+    }
+
+    fn on_handshake_done(&mut self, handle: ConnectionHandle, now: Instant) {
+        let Some(connection) =
+            self.connections.get(&handle).filter(|c| c.stage == Stage::Handshake)
+        else {
+            return;
+        };
+        let (peer, isd_as, interface) =
+            (connection.peer, connection.carrier.to.isd_as, connection.interface);
+        let Some(chain) = connection.chain() else {
+            tracing::warn!(%isd_as, "a member showed no well-formed chain");
+            return self.close(handle, now);
+        };
+        self.hang_up(peer, now);
+        if let Some(connection) = self.connections.get_mut(&handle) {
+            connection.stage = Stage::Open;
+        }
+        self.open.insert(peer, handle);
+        self.events.push_back(MeshEvent::Opened { peer, isd_as, interface, chain });
+        match peer {
+            Peer::Caller(_) => self.limit_callers_from(isd_as, now),
+            _ => self.on_dial_answered(peer, now),
+        }
+    }
+
+    fn close_where(&mut self, doomed: impl Fn(&Connection) -> bool, now: Instant) {
+        let doomed = |c: &Connection| c.stage != Stage::Closed && doomed(c);
+        let handles: Vec<_> =
+            self.connections.iter().filter(|(_, c)| doomed(c)).map(|(h, _)| *h).collect();
+        for handle in handles {
+            self.close(handle, now);
+        }
+    }
+
+    fn close(&mut self, handle: ConnectionHandle, now: Instant) {
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        let peer = connection.peer;
+        match std::mem::replace(&mut connection.stage, Stage::Closed) {
+            Stage::Closed => return,
+            Stage::Open => {
+                self.open.remove(&peer);
+                self.events.push_back(MeshEvent::Closed(peer));
+            }
+            Stage::Handshake => {
+                if let Some(dial) = self.dials.get_mut(&peer) {
+                    dial.attempts.retain(|attempt| *attempt != handle);
+                    if connection.quic.is_closed() {
+                        dial.on_refused(now);
+                    }
+                }
+            }
+        }
+        connection.quic.close(now, VarInt::from_u32(0), bytes::Bytes::new());
+        self.stirred.insert(handle);
+    }
+}
+
+/// The address by which QUIC knows a connection's far end, whatever the path.
+fn alias(isd_as: IsdAs, dial: u64, we_dial: bool) -> SocketAddr {
+    let ip = Ipv6Addr::from_bits(u128::from(isd_as.0) << 64 | u128::from(dial));
+    SocketAddr::new(ip.into(), 1 + u16::from(we_dial))
+}

@@ -1,0 +1,200 @@
+//! A dialler and another member's three replicas, joined in memory, in virtual time.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use tessa_clock::Clock;
+use tessa_proto::tessa::Heartbeat;
+use tessa_proto::tessa::envelope::Body;
+use tessa_trust::{Domain, Signer};
+use tessa_wire::{Header, HopField, InfoField, IsdAs, Packet, RawPath, ScionAddr};
+
+use super::{Mesh, MeshEvent};
+use crate::{Peer, Route, Routes};
+
+const NEAR: IsdAs = IsdAs::new(1, 1);
+const FAR: IsdAs = IsdAs::new(1, 2);
+const PEER: Peer = Peer::Member(FAR);
+const STEP: Duration = Duration::from_millis(5);
+const BEAT: Body = Body::Heartbeat(Heartbeat { able: true, speaking: true });
+
+/// Three routes of 1,280 bytes. The first two share a link.
+struct Three;
+
+impl Routes for Three {
+    fn routes(&self, _: Peer) -> Vec<Route> {
+        let info = InfoField { peer: false, cons_dir: true, seg_id: 0, timestamp: 0 };
+        let route = |number, shared| Route {
+            to: FAR,
+            path: RawPath::scion(&[(info, [HopField::new(63, 1, 1, [0; 6]); 8])]).unwrap(),
+            next_hop: SocketAddr::from(([127, 0, 0, 9], number)),
+            mtu: 1280,
+            latency: STEP,
+            links: vec![(NEAR, number), (FAR, shared)],
+        };
+        vec![route(1, 7), route(2, 7), route(3, 8)]
+    }
+
+    fn routes_generation(&self) -> u64 {
+        0
+    }
+}
+
+/// Mesh 0 dials; meshes 1 to 3 are the far member's replicas.
+struct World {
+    domain: Domain,
+    meshes: Vec<Mesh>,
+    events: Vec<Vec<MeshEvent>>,
+    now: Instant,
+    /// Routes that drop everything, and replicas that do nothing.
+    cut: Vec<u16>,
+    paused: Vec<usize>,
+    used: Vec<u16>,
+}
+
+impl World {
+    fn new() -> World {
+        let domain = Domain::with_members(&[NEAR], &[FAR], Clock::system().now().wall);
+        let events = (0..4).map(|_| Vec::new()).collect();
+        let mut world = World {
+            domain,
+            meshes: vec![],
+            events,
+            now: Instant::now(),
+            cut: vec![],
+            paused: vec![],
+            used: vec![],
+        };
+        world.meshes = (0..4).map(|index| world.mesh(index)).collect();
+        world.meshes[0].dial(PEER, world.now);
+        world
+    }
+
+    fn signer(&self, index: usize) -> Signer {
+        self.domain.signer(if index == 0 { NEAR } else { FAR })
+    }
+
+    fn mesh(&self, index: usize) -> Mesh {
+        let signer = self.signer(index);
+        let addr = SocketAddr::from(([127, 0, 0, 1], index as u16));
+        let mut mesh = Mesh::new(ScionAddr::new(signer.isd_as(), addr), &[7; 16]);
+        mesh.set_identity(&signer, self.now).unwrap();
+        mesh.set_accepting(true, self.now);
+        mesh
+    }
+
+    fn run(&mut self, ms: u32) {
+        for _ in 0..ms / 5 {
+            let mut packets = Vec::new();
+            for (index, mesh) in
+                self.meshes.iter_mut().enumerate().filter(|(i, _)| !self.paused.contains(i))
+            {
+                mesh.poll(&Three, self.now, |hop, packet| packets.push((hop, packet.to_vec())));
+                self.events[index].extend(std::iter::from_fn(|| mesh.next_event()));
+            }
+            self.now += STEP;
+            for (hop, packet) in packets {
+                assert!(packet.len() <= 1280);
+                self.used.push(hop.port());
+                let dst = Packet::parse(&packet[..]).unwrap().udp().unwrap().dst;
+                let to = if dst.isd_as == NEAR { 0 } else { usize::from(dst.port - 1) % 3 + 1 };
+                if !self.cut.contains(&hop.port()) && !self.paused.contains(&to) {
+                    self.meshes[to].on_packet(&packet, hop, self.now);
+                }
+            }
+        }
+    }
+
+    /// What mesh `index` has seen since last asked: one letter for each event.
+    fn seen(&mut self, index: usize) -> String {
+        let letter = |event| match event {
+            MeshEvent::Opened { .. } => 'O',
+            MeshEvent::Message(..) => 'm',
+            MeshEvent::Closed(_) => 'C',
+        };
+        self.events[index].drain(..).map(letter).collect()
+    }
+
+    fn connected() -> World {
+        let mut world = World::new();
+        world.run(300);
+        assert_eq!((world.seen(0), world.seen(1)), ("O".into(), "O".into()));
+        world
+    }
+}
+
+#[test]
+fn both_ends_see_the_others_chain_and_a_long_stream_crosses_narrow_links() {
+    let mut world = World::new();
+    world.run(100);
+    for (index, other) in [(0, 1), (1, 0)] {
+        let [MeshEvent::Opened { chain, .. }] = &world.events[index][..] else {
+            panic!("not opened")
+        };
+        assert_eq!(chain.member().raw(), world.signer(other).chain().member().raw());
+    }
+    (0..100_000).for_each(|_| world.meshes[1].send(Peer::Caller(1), BEAT));
+    world.run(500);
+    assert_eq!(world.seen(0), format!("O{}", "m".repeat(100_000)));
+}
+
+#[test]
+fn a_silent_route_is_left_for_one_that_shares_no_link_and_nothing_is_lost() {
+    let mut world = World::connected();
+    world.cut = vec![1, 2];
+    world.used.clear();
+    world.meshes[0].send(PEER, BEAT);
+    world.run(400);
+    assert_eq!((world.seen(0), world.seen(1)), (String::new(), "m".into()));
+    assert!(!world.used.contains(&2));
+}
+
+#[test]
+fn a_replica_that_is_not_ready_or_is_paused_is_passed_over() {
+    let mut world = World::connected();
+    world.paused = vec![1];
+    world.meshes[2].set_accepting(false, world.now);
+    world.meshes[0].send(PEER, BEAT);
+    world.run(1_000);
+    assert_eq!([world.seen(0), world.seen(2), world.seen(3)], ["CO", "", "O"]);
+}
+
+#[test]
+fn a_member_that_is_slow_as_a_whole_keeps_its_connection() {
+    let mut world = World::connected();
+    world.paused = vec![1, 2, 3];
+    world.meshes[0].send(PEER, BEAT);
+    world.run(1_500);
+    world.paused = vec![2, 3];
+    world.run(300);
+    assert_eq!((world.seen(0), world.seen(1).contains('m')), (String::new(), true));
+}
+
+#[test]
+fn a_restart_is_noticed_from_the_first_packet() {
+    let mut world = World::connected();
+    world.meshes[1] = world.mesh(1);
+    world.meshes[0].send(PEER, BEAT);
+    world.run(80);
+    assert_eq!(world.seen(0), "CO");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(8))]
+    #[test]
+    fn garbage_disturbs_no_connection(payloads: Vec<(u8, Vec<u8>)>) {
+        let mut world = World::connected();
+        let route = Three.routes(PEER).remove(0);
+        let header = Header::new(ScionAddr::new(NEAR, route.next_hop), ScionAddr::control(FAR, 1), &route.path);
+        for (flags, rest) in payloads {
+            let mut packet = Vec::new();
+            header.write_udp(&mut packet, &[Bytes::from(vec![0x10 | flags & 15]), rest.into()].concat());
+            world.meshes[1].on_packet(&packet, route.next_hop, world.now);
+        }
+        world.meshes[0].send(PEER, BEAT);
+        world.run(50);
+        prop_assert_eq!(world.seen(1), "m");
+    }
+}
