@@ -67,6 +67,11 @@ impl Ban {
         self.signed.trc
     }
 
+    /// The member whose root signed it.
+    pub fn signed_by(&self) -> IsdAs {
+        self.signed.isd_as
+    }
+
     /// Whether this overrides `other`. A later TRC comes first, so that a removed root cannot
     /// outbid its successor; in a tie the ban holds.
     pub fn overrides(&self, other: &Ban) -> bool {

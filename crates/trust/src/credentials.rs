@@ -56,6 +56,11 @@ impl Credentials {
         }
     }
 
+    /// The signer for the chain in the member's folder, trusted or not.
+    pub fn installed_signer(&self) -> &Signer {
+        &self.installed
+    }
+
     /// The signing key and those that will replace it.
     pub fn keys(&self) -> &[PrivateKey] {
         &self.keys

@@ -62,7 +62,7 @@ impl TrustStore {
             Ok(_) | Err(TrcError::NeedsPredecessor(_)) => {}
             Err(error) => return Err(TrustError::Trc(id, error)),
         }
-        if self.trc(id) != Some(&trc) {
+        if self.add_trc(trc.clone(), now).is_err() || self.trc(id) != Some(&trc) {
             self.forget_domain(id.isd);
             self.accept_trc(trc, now);
         }

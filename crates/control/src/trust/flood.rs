@@ -1,0 +1,272 @@
+//! Offers trust material to neighbours by id, and fetches each piece from one of them.
+//!
+//! Offers go out on the connections that we dial, and answers come back on the same one. The far
+//! end need not be proven: every piece verifies on its own, and a member that missed a rollover
+//! has no valid identity until it has been sent one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use prost::Message;
+use tessa_clock::Mono;
+use tessa_proto::tessa::trust::TrustMessage;
+use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_rpc::Peer;
+use tessa_trust::{Material, MaterialId};
+use tessa_wire::{IfId, IsdAs, LinkTo};
+
+use super::{live, send, send_batches};
+use crate::replica::{Cx, Sender};
+
+/// The least time between two rounds of offers.
+const OFFER_GAP: Duration = Duration::from_millis(50);
+/// After this long, a piece is asked of the next neighbour that offered it.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often holdings are compared, in case an offer came to nothing.
+const COMPARE_GAP: Duration = Duration::from_secs(30);
+/// How soon they are compared when a neighbour sent what we cannot place.
+const COMPARE_SOON: Duration = Duration::from_secs(1);
+/// How many offers are remembered per connection. The next comparison brings the rest.
+const MAX_OFFERS: usize = 16_384;
+/// The bytes that one link, or all hosts together, may cost at once and per second, counting
+/// what they send and what they ask for. Past that, their messages are dropped and counted.
+const BURST_BYTES: u64 = 16 << 20;
+const BYTES_PER_S: u64 = 512 << 10;
+
+pub struct Flood {
+    neighbours: BTreeMap<Peer, Neighbour>,
+    /// Whom each missing piece was asked of, and until when we wait.
+    asked: BTreeMap<MaterialId, (Peer, Mono)>,
+    next_timeout: Mono,
+    /// The generation up to which offers have gone out.
+    offered_up_to: u64,
+    next_offer: Mono,
+    next_compare: Mono,
+    /// When each link's debt is paid off. Hosts share the entry `None`.
+    debts: BTreeMap<Option<IfId>, Mono>,
+    pub over_budget: u64,
+}
+
+struct Neighbour {
+    isd_as: IsdAs,
+    is_parent: bool,
+    /// What it holds, among the pieces that we lack or have not yet offered around.
+    holds: BTreeSet<MaterialId>,
+    compare_at: Mono,
+}
+
+impl Flood {
+    pub fn new(cx: &mut Cx) -> Flood {
+        Flood {
+            neighbours: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            next_timeout: Mono::NEVER,
+            offered_up_to: cx.trust.generation(),
+            next_offer: cx.now.mono,
+            next_compare: Mono::NEVER,
+            debts: BTreeMap::new(),
+            over_budget: 0,
+        }
+    }
+
+    pub fn on_opened(&mut self, cx: &mut Cx, sender: Sender) {
+        let Some(link) = sender.interface.and_then(|id| cx.member.topology.interface(id)) else {
+            return;
+        };
+        let neighbour = Neighbour {
+            isd_as: sender.isd_as,
+            is_parent: link.link_to == LinkTo::Parent,
+            holds: BTreeSet::new(),
+            compare_at: Mono::NEVER,
+        };
+        self.neighbours.insert(sender.peer, neighbour);
+        if is_dialled(sender.peer) {
+            offer_all(cx, sender.peer);
+            let first = COMPARE_GAP.mul_f64(0.5 + cx.rng.f64() / 2.0);
+            self.compare_by(sender.peer, cx.now.mono + first);
+        }
+    }
+
+    pub fn on_gone(&mut self, cx: &mut Cx, peer: Peer) {
+        if self.neighbours.remove(&peer).is_some() {
+            self.asked.retain(|_, (asked, _)| *asked != peer);
+            self.ask_around(cx);
+        }
+    }
+
+    /// Charges the sender for `message`, and returns whether it was within its budget.
+    pub fn affords(&mut self, cx: &Cx, from: Sender, message: &TrustMessage) -> bool {
+        // A host subscribes once per connection, and must not go without.
+        matches!(message.kind, Some(Kind::Subscribe(_)))
+            || self.charge(cx, from, message.encoded_len())
+    }
+
+    fn charge(&mut self, cx: &Cx, from: Sender, bytes: usize) -> bool {
+        let time = |bytes: u64| Duration::from_micros(bytes * 1_000_000 / BYTES_PER_S);
+        let debt = self.debts.entry(from.interface).or_default();
+        let paid_off = (*debt).max(cx.now.mono) + time(bytes as u64 + 256);
+        let within = paid_off - cx.now.mono <= time(BURST_BYTES);
+        match within {
+            true => *debt = paid_off,
+            false => self.over_budget += 1,
+        }
+        within
+    }
+
+    pub fn on_have(&mut self, cx: &mut Cx, from: Sender, ids: &[u8]) {
+        let Some(neighbour) = self.neighbours.get_mut(&from.peer) else { return };
+        let unoffered: BTreeSet<_> = cx.trust.since(self.offered_up_to).map(|(id, _)| id).collect();
+        let relevant = |id: &MaterialId| !cx.trust.holds(*id) || unoffered.contains(id);
+        let room = MAX_OFFERS.saturating_sub(neighbour.holds.len());
+        neighbour.holds.extend(MaterialId::split(ids).filter(relevant).take(room));
+        self.ask(cx, from.peer);
+    }
+
+    pub fn on_want(&mut self, cx: &mut Cx, from: Sender, ids: &[u8]) {
+        for batch in Material::pack(cx.trust.select(MaterialId::split(ids).take(MAX_OFFERS))) {
+            if !self.charge(cx, from, batch.encoded_len()) {
+                return;
+            }
+            send(cx, from.peer, Kind::Batch(batch));
+        }
+    }
+
+    pub fn on_digest(&mut self, cx: &mut Cx, from: Sender, theirs: &[u8]) {
+        let cost = cx.trust.since(0).count() * size_of::<MaterialId>();
+        if self.charge(cx, from, cost) && digest(cx) != theirs {
+            offer_all(cx, from.peer);
+        }
+    }
+
+    /// Notes that a neighbour has sent this piece, and so needs no offer of it.
+    pub fn on_piece(&mut self, cx: &Cx, from: Sender, id: MaterialId) {
+        let neighbour = self.neighbours.get_mut(&from.peer);
+        if let Some(neighbour) = neighbour.filter(|n| n.holds.len() < MAX_OFFERS)
+            && !cx.trust.holds(id)
+        {
+            neighbour.holds.insert(id);
+            // If it is refused, it is not to be asked of the same neighbour again.
+            self.asked.entry(id).or_insert((from.peer, cx.now.mono + ANSWER_TIMEOUT));
+            self.next_timeout = self.next_timeout.min(cx.now.mono + ANSWER_TIMEOUT);
+        }
+    }
+
+    /// Sends what was added after `generation` without offering it first. For what starts here,
+    /// which no neighbour can have.
+    pub fn push(&mut self, cx: &mut Cx, generation: u64) {
+        if generation == cx.trust.generation() {
+            return;
+        }
+        let batches = Material::pack(live(cx, generation).map(|(_, piece)| piece));
+        let ids: Vec<MaterialId> = live(cx, generation).map(|(id, _)| id).collect();
+        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(peer, _)| is_dialled(**peer)) {
+            send_batches(cx, peer, &batches);
+            neighbour.holds.extend(&ids);
+        }
+    }
+
+    /// Has holdings compared with this neighbour's shortly.
+    pub fn compare_soon(&mut self, cx: &Cx, peer: Peer) {
+        self.compare_by(peer, cx.now.mono + COMPARE_SOON);
+    }
+
+    fn compare_by(&mut self, peer: Peer, time: Mono) {
+        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            neighbour.compare_at = neighbour.compare_at.min(time);
+            self.next_compare = self.next_compare.min(time);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let now = cx.now.mono;
+        if self.offered_up_to != cx.trust.generation() && self.next_offer <= now {
+            self.offer_news(cx);
+        }
+        if self.next_timeout <= now {
+            self.give_up_on_silent(cx);
+        }
+        if self.next_compare <= now {
+            self.compare(cx);
+        }
+        let unoffered = self.offered_up_to != cx.trust.generation();
+        let next_offer = if unoffered { self.next_offer } else { Mono::NEVER };
+        next_offer.min(self.next_timeout).min(self.next_compare)
+    }
+
+    fn offer_news(&mut self, cx: &mut Cx) {
+        let since = std::mem::replace(&mut self.offered_up_to, cx.trust.generation());
+        self.next_offer = cx.now.mono + OFFER_GAP;
+        let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
+        for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
+            // What one parent has, the others get from the cores as well.
+            let alike = |other: &&Neighbour| {
+                other.isd_as == to.isd_as || other.is_parent && to.is_parent
+            };
+            let alike: Vec<&Neighbour> = self.neighbours.values().filter(alike).collect();
+            let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
+            let ids = MaterialId::join(news.iter().copied().filter(unknown));
+            if !ids.is_empty() {
+                send(cx, peer, Kind::Have(ids));
+            }
+        }
+        for neighbour in self.neighbours.values_mut() {
+            neighbour.holds.retain(|&id| !cx.trust.holds(id));
+        }
+        self.asked.retain(|&id, _| !cx.trust.holds(id));
+        if self.asked.is_empty() {
+            self.next_timeout = Mono::NEVER;
+        }
+    }
+
+    /// Asks `peer` for those of its pieces that we lack and have asked of nobody.
+    fn ask(&mut self, cx: &mut Cx, peer: Peer) {
+        let Some(neighbour) = self.neighbours.get(&peer) else { return };
+        let open = |id: &MaterialId| !self.asked.contains_key(id) && !cx.trust.holds(*id);
+        let ids: Vec<MaterialId> = neighbour.holds.iter().copied().filter(open).collect();
+        if !ids.is_empty() {
+            let until = cx.now.mono + ANSWER_TIMEOUT;
+            self.asked.extend(ids.iter().map(|&id| (id, (peer, until))));
+            self.next_timeout = self.next_timeout.min(until);
+            send(cx, peer, Kind::Want(MaterialId::join(ids)));
+        }
+    }
+
+    fn ask_around(&mut self, cx: &mut Cx) {
+        let peers: Vec<Peer> = self.neighbours.keys().copied().collect();
+        peers.into_iter().for_each(|peer| self.ask(cx, peer));
+    }
+
+    fn give_up_on_silent(&mut self, cx: &mut Cx) {
+        for (id, (peer, _)) in self.asked.extract_if(.., |_, (_, until)| *until <= cx.now.mono) {
+            self.neighbours.entry(peer).and_modify(|silent| _ = silent.holds.remove(&id));
+        }
+        let waits = self.asked.values().map(|&(_, until)| until);
+        self.next_timeout = waits.min().unwrap_or(Mono::NEVER);
+        self.ask_around(cx);
+    }
+
+    fn compare(&mut self, cx: &mut Cx) {
+        let (now, digest) = (cx.now.mono, digest(cx));
+        // Those that are nearly due go along, so that an idle replica wakes rarely.
+        let due = now + COMPARE_GAP / 2;
+        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, n)| n.compare_at <= due) {
+            send(cx, peer, Kind::Digest(digest.to_vec().into()));
+            neighbour.compare_at = if is_dialled(peer) { now + COMPARE_GAP } else { Mono::NEVER };
+        }
+        let times = self.neighbours.values().map(|neighbour| neighbour.compare_at);
+        self.next_compare = times.min().unwrap_or(Mono::NEVER);
+    }
+}
+
+fn is_dialled(peer: Peer) -> bool {
+    matches!(peer, Peer::Neighbour(_))
+}
+
+fn offer_all(cx: &mut Cx, to: Peer) {
+    let ids = MaterialId::join(live(cx, 0).map(|(id, _)| id));
+    send(cx, to, Kind::Have(ids));
+}
+
+fn digest(cx: &Cx) -> [u8; 16] {
+    live(cx, 0).fold(0, |sum, (id, _)| sum ^ u128::from_be_bytes(id.0)).to_be_bytes()
+}

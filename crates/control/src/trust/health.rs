@@ -1,0 +1,55 @@
+//! Warns while there is still time to renew a certificate or a TRC.
+
+use std::time::Duration;
+
+use tessa_ops::Snapshot;
+use tessa_trust::{BACKDATE, Validity};
+
+use crate::replica::Cx;
+
+/// The longest notice that an expiring TRC gets.
+const TRC_NOTICE: Duration = Duration::from_secs(30 * 86_400);
+
+pub fn report(cx: &Cx, snapshot: &mut Snapshot) {
+    let (now, me, chain) = (cx.now.wall, cx.me, cx.signer.chain());
+    let until = cx.trust.trusted_until(chain).max(now).min(chain.validity().until);
+    snapshot.status("certificate_until", until.to_string());
+    snapshot.gauge("tessa_certificate_seconds_left", &[], (until - now).as_secs_f64());
+    let replica = cx.member.topology.replicas.get(usize::from(cx.index));
+    let node = format!("{me}/{}", replica.map_or("", |replica| &replica.name));
+    let untrusted = cx.trust.verify_chain(chain, now).err();
+    snapshot.status("certificate_trusted", untrusted.is_none());
+    if let Some(error) = untrusted {
+        snapshot.alarm(format!(
+            "{node} has no trusted certificate: {error}. If none arrives once its links are up, \
+             it must enrol again with `tessa pki request`"
+        ));
+    } else if until - now < notice(chain.validity()) {
+        snapshot.alarm(format!(
+            "the certificate of {node} expires at {until}, and no CA has renewed it"
+        ));
+    }
+
+    let latest = cx.trust.domains().filter_map(|isd| cx.trust.latest(isd, now));
+    snapshot.status("trcs", latest.map(|trc| trc.id().to_string()).collect::<Vec<_>>());
+    if let Some(trc) = cx.trust.trcs(me.isd()).last() {
+        let valid = trc.payload().validity;
+        snapshot.gauge("tessa_trc_serial", &[], trc.id().serial as f64);
+        snapshot.gauge("tessa_trc_seconds_left", &[], (valid.until - now).as_secs_f64());
+        if valid.until - now < notice(valid).min(TRC_NOTICE) {
+            snapshot.alarm(format!("TRC {} expires at {}, with no update", trc.id(), valid.until));
+        }
+    }
+    let members = cx.trust.domains().flat_map(|isd| cx.trust.members(isd));
+    let banned = members.filter(|&member| cx.trust.is_banned(member));
+    snapshot.status("banned", banned.map(|member| member.to_string()).collect::<Vec<_>>());
+    snapshot.gauge("tessa_trust_pieces", &[], cx.trust.since(0).count() as f64);
+    snapshot.counter("tessa_trust_signatures_checked_total", &[], cx.trust.signatures_checked());
+}
+
+/// A quarter of the life that was ahead of it when it was issued. Every CA in line has had its
+/// turn by then.
+fn notice(valid: Validity) -> Duration {
+    let whole = valid.until - valid.from;
+    whole.checked_sub(BACKDATE).unwrap_or(whole) / 4
+}

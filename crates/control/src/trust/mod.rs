@@ -1,0 +1,297 @@
+//! Spreads TRCs, chains and bans, and keeps this member's own chain current.
+//!
+//! Every replica and host ends up with all trust material: neighbours offer it to each other
+//! ([`flood`]), siblings share it through the store, and hosts subscribe. Renewal needs no request
+//! of its own. An issuing member's CA ([`issuer`]) certifies the keys in its register when they
+//! are due, and each member picks its own chain out of the flood.
+
+mod flood;
+mod health;
+mod issuer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Wall};
+use tessa_config::NetDir;
+use tessa_ops::Snapshot;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_proto::tessa::trust::{Batch, TrustMessage};
+use tessa_rpc::Peer;
+use tessa_store::Record;
+use tessa_trust::folder::{Folder, FolderError};
+use tessa_trust::{Authority, Material, MaterialId, Signer, TrustError, TrustStore};
+use tessa_wire::{Isd, LinkTo};
+
+use self::flood::Flood;
+use self::issuer::Issuer;
+use crate::replica::{Cx, Event, Module, Sender};
+
+/// How long a piece waits for the TRC that it needs, which another neighbour may be sending.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+/// How many pieces from one peer may wait. Further ones are dropped, and offered again later.
+const MAX_WAITING: usize = 4096;
+
+/// The trust material in a member's folder.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    /// Its keys, chains and TRCs.
+    pub member: tessa_trust::Credentials,
+    /// Its CA, if it is issuing.
+    pub authority: Option<Authority>,
+}
+
+impl Credentials {
+    /// Reads the folder, and verifies the TRCs in it.
+    pub fn load(dir: &NetDir) -> Result<Credentials, FolderError> {
+        let root: &Path = dir.root();
+        let authority = Folder::new(root).authority()?;
+        Ok(Credentials { member: tessa_trust::Credentials::load(root)?, authority })
+    }
+
+    pub(crate) fn install(&self, trust: &mut TrustStore, now: Wall) {
+        if let Err(error) = self.member.add_to(trust, now) {
+            tracing::error!(%error, "a TRC in certs/ is not trusted");
+        }
+    }
+
+    pub(crate) fn signer(&self) -> Signer {
+        self.member.installed_signer().clone()
+    }
+}
+
+/// The module's state.
+pub(crate) struct Trust {
+    own: tessa_trust::Credentials,
+    issuer: Option<Issuer>,
+    flood: Flood,
+    hosts: BTreeSet<Peer>,
+    waiting: BTreeMap<Peer, Waiting>,
+    /// The generation that the store, the hosts and the signer are up to date with.
+    passed_on: u64,
+    /// Domains for which a neighbour has other TRCs than we do.
+    disputed: BTreeSet<Isd>,
+    refused: u64,
+}
+
+/// Pieces from one peer that cannot be verified yet.
+struct Waiting {
+    pieces: Vec<Material>,
+    until: Mono,
+}
+
+impl Trust {
+    pub fn new(cx: &mut Cx, credentials: Credentials) -> Trust {
+        let Credentials { member: own, authority } = credentials;
+        cx.signer = own.signer(&cx.trust, cx.now.wall);
+        Trust {
+            issuer: authority.map(|authority| Issuer::new(authority, own.bans.clone())),
+            own,
+            flood: Flood::new(cx),
+            hosts: BTreeSet::new(),
+            waiting: BTreeMap::new(),
+            passed_on: 0,
+            disputed: BTreeSet::new(),
+            refused: 0,
+        }
+    }
+
+    /// Takes up a folder that was read again.
+    pub fn on_credentials(&mut self, cx: &mut Cx, credentials: Credentials) {
+        let before = cx.trust.generation();
+        credentials.install(&mut cx.trust, cx.now.wall);
+        self.own = credentials.member;
+        self.issuer = credentials.authority.map(|ca| Issuer::new(ca, self.own.bans.clone()));
+        self.disputed.clear();
+        // A new TRC leaves together with the chains under it.
+        self.issue(cx);
+        self.flood.push(cx, before);
+        self.choose_signer(cx);
+    }
+
+    pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: TrustMessage) {
+        let from_host = matches!(from.peer, Peer::Host(_));
+        if !(from_host || from.interface.is_some()) || !self.flood.affords(cx, from, &message) {
+            return;
+        }
+        match message.kind {
+            Some(Kind::Batch(batch)) => self.receive(cx, from, &batch),
+            Some(Kind::Subscribe(held)) if from_host => self.subscribe(cx, from.peer, &held),
+            Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
+            Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
+            Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
+            _ => {}
+        }
+    }
+
+    fn subscribe(&mut self, cx: &mut Cx, host: Peer, held: &[u8]) {
+        self.pass_on(cx);
+        if self.hosts.insert(host) {
+            let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
+            let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
+            let batches = Material::pack(lacking.map(|(_, piece)| piece));
+            send_batches(cx, host, &batches);
+        }
+    }
+
+    fn receive(&mut self, cx: &mut Cx, from: Sender, batch: &Batch) {
+        let link = from.interface.and_then(|id| cx.member.topology.interface(id));
+        let upstream = link.is_some_and(|link| matches!(link.link_to, LinkTo::Parent | LinkTo::Core));
+        let mut brought_trc = false;
+        for piece in Material::unpack(batch) {
+            match piece {
+                // Nothing vouches for a domain's first TRC but the neighbour that sends it.
+                Ok(Material::Trc(trc)) if !upstream && cx.trust.trcs(trc.id().isd).is_empty() => {
+                    self.refuse(from.peer, TrustError::UnknownDomain(trc.id().isd));
+                }
+                Ok(piece) => {
+                    brought_trc |= matches!(piece, Material::Trc(_));
+                    self.flood.on_piece(cx, from, piece.id());
+                    self.add(cx, from.peer, piece);
+                }
+                Err(error) => return self.refuse(from.peer, error.into()),
+            }
+        }
+        if brought_trc {
+            self.retry_waiting(cx);
+        }
+    }
+
+    fn add(&mut self, cx: &mut Cx, from: Peer, piece: Material) {
+        match cx.trust.add(piece.clone(), cx.now.wall) {
+            Ok(_) => {}
+            Err(error) if error.is_unknown() => {
+                let fresh = Waiting { pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
+                let pieces = &mut self.waiting.entry(from).or_insert(fresh).pieces;
+                if pieces.len() < MAX_WAITING && !matches!(piece, Material::Trc(_)) {
+                    pieces.push(piece);
+                }
+            }
+            Err(error) => self.refuse(from, error),
+        }
+    }
+
+    fn retry_waiting(&mut self, cx: &mut Cx) {
+        self.waiting.retain(|_, waiting| {
+            waiting.pieces.retain(|piece| {
+                cx.trust.add(piece.clone(), cx.now.wall).is_err_and(|error| error.is_unknown())
+            });
+            !waiting.pieces.is_empty()
+        });
+    }
+
+    fn refuse(&mut self, from: Peer, error: TrustError) {
+        self.refused += 1;
+        match error {
+            TrustError::Conflict(id) if !matches!(from, Peer::Host(_)) => {
+                if self.disputed.insert(id.isd) {
+                    tracing::warn!(?from, %error, "a neighbour trusts another TRC");
+                }
+            }
+            _ => tracing::debug!(?from, %error, "trust material refused"),
+        }
+    }
+
+    /// Lets the CA do what is due, and returns when more will be.
+    fn issue(&mut self, cx: &mut Cx) -> Wall {
+        match &mut self.issuer {
+            Some(issuer) if cx.speaker && cx.links.clock_ok() => issuer.poll(&mut cx.trust, cx.now),
+            _ => Wall::NEVER,
+        }
+    }
+
+    /// Gives siblings and hosts whatever is new.
+    fn pass_on(&mut self, cx: &mut Cx) {
+        let since = std::mem::replace(&mut self.passed_on, cx.trust.generation());
+        if since == self.passed_on {
+            return;
+        }
+        let news: Vec<Material> = cx.trust.since(since).map(|(_, piece)| piece.clone()).collect();
+        if !self.hosts.is_empty() {
+            let batches = Material::pack(&news);
+            self.hosts.iter().for_each(|&host| send_batches(cx, host, &batches));
+        }
+        cx.store.share(news.into_iter().map(Record::Trust).collect(), cx.now);
+        self.choose_signer(cx);
+    }
+
+    fn choose_signer(&mut self, cx: &mut Cx) {
+        let signer = self.own.signer(&cx.trust, cx.now.wall);
+        if signer != cx.signer {
+            let (new_key, until) = (signer.key_id() != cx.signer.key_id(), signer.validity().until);
+            tracing::info!(new_key, %until, "signing under a new certificate or TRC");
+            cx.signer = signer;
+            cx.raise(Event::SignerChanged);
+        }
+    }
+}
+
+impl Module for Trust {
+    fn on_event(&mut self, cx: &mut Cx, event: &Event) {
+        self.pass_on(cx);
+        match *event {
+            Event::Opened(sender) => self.flood.on_opened(cx, sender),
+            Event::Gone(peer) => {
+                self.hosts.remove(&peer);
+                self.waiting.remove(&peer);
+                self.flood.on_gone(cx, peer);
+            }
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let before = cx.trust.generation();
+        let mut next = self.issue(cx);
+        self.flood.push(cx, before);
+        // A wrong clock must not make us drop good chains.
+        if cx.links.clock_ok() {
+            cx.trust.tick(cx.now.wall);
+            next = next.min(cx.trust.next_change());
+        }
+        if self.waiting.values().any(|waiting| waiting.until <= cx.now.mono) {
+            let overdue = self.waiting.iter().filter(|(_, waiting)| waiting.until <= cx.now.mono);
+            let overdue: Vec<Peer> = overdue.map(|(&peer, _)| peer).collect();
+            self.retry_waiting(cx);
+            for peer in overdue {
+                self.waiting.remove(&peer);
+                self.flood.compare_soon(cx, peer);
+            }
+        }
+        self.pass_on(cx);
+        let waits = self.waiting.values().map(|waiting| waiting.until);
+        waits.fold(self.flood.poll(cx), Mono::min).min(cx.now.mono + (next - cx.now.wall))
+    }
+
+    fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
+        health::report(cx, snapshot);
+        for isd in &self.disputed {
+            snapshot.alarm(format!(
+                "a neighbour has a conflicting TRC for domain {isd}; put the right one in certs/"
+            ));
+        }
+        snapshot.counter("tessa_trust_refused_total", &[], self.refused);
+        snapshot.counter("tessa_trust_over_budget_total", &[], self.flood.over_budget);
+        if let Some(issuer) = &self.issuer {
+            issuer.report(snapshot);
+        }
+    }
+}
+
+/// The pieces added after `generation` that are worth passing on.
+fn live(cx: &Cx, generation: u64) -> impl Iterator<Item = (MaterialId, &Material)> {
+    cx.trust.since(generation).filter(|(_, piece)| match piece {
+        Material::Chain(chain) => cx.now.wall <= cx.trust.trusted_until(chain),
+        _ => true,
+    })
+}
+
+fn send(cx: &mut Cx, to: Peer, kind: Kind) {
+    cx.send(to, Body::Trust(TrustMessage { kind: Some(kind) }));
+}
+
+fn send_batches(cx: &mut Cx, to: Peer, batches: &[Batch]) {
+    batches.iter().for_each(|batch| send(cx, to, Kind::Batch(batch.clone())));
+}
