@@ -13,18 +13,21 @@
 //!
 //! A file is written beside its place and then renamed, so an error leaves the old one whole.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use pem::{EncodeConfig, LineEnding, Pem};
 use serde::{Deserialize, Serialize};
+use tessa_clock::Wall;
+pub use tessa_config::Error as FolderError;
+use tessa_config::{read_json, write_private, write_public};
 use tessa_wire::IsdAs;
 
+use crate::error::limit;
 use crate::{
     Authority, Ban, Certificate, Chain, Credentials, FormatError, Identity, Kind, PrivateKey,
-    Register, Signer, Trc,
+    Register, Signer, Trc, TrustStore,
 };
 
 const CERTS: &str = "certs";
@@ -35,40 +38,11 @@ const ISSUED: &str = "crypto/ca/issued";
 const CA_KEY: &str = "crypto/ca/cp-ca.key";
 const REGISTER: &str = "crypto/ca/register.json";
 const REGISTER_VERSION: u32 = 1;
-const MAX_FILE_BYTES: u64 = 16 << 20;
+const MAX_FILE_BYTES: u64 = 1 << 20;
 
-/// What is wrong with which file.
-#[derive(Debug, thiserror::Error)]
-#[error("{}: {problem}", path.display())]
-pub struct FolderError {
-    /// The file or folder.
-    pub path: PathBuf,
-    /// What is wrong with it.
-    pub problem: Problem,
-}
-
-/// What is wrong with a file.
-#[derive(Debug, thiserror::Error)]
-pub enum Problem {
-    /// It cannot be read or written.
-    #[error("{0}")]
-    Io(#[from] io::Error),
-    /// It is not PEM.
-    #[error("bad PEM: {0}")]
-    Pem(#[from] pem::PemError),
-    /// It is not the expected JSON.
-    #[error("{0}")]
-    Json(#[from] serde_json::Error),
-    /// Its contents break a rule.
-    #[error("{0}")]
-    Format(#[from] FormatError),
-    /// It lacks what it should hold.
-    #[error("holds no {0}")]
-    Lacks(&'static str),
-}
-
-fn at<T, E: Into<Problem>>(path: &Path, result: Result<T, E>) -> Result<T, FolderError> {
-    result.map_err(|problem| FolderError { path: path.to_owned(), problem: problem.into() })
+fn at<T>(path: &Path, result: Result<T, impl ToString>) -> Result<T, FolderError> {
+    let invalid = |problem| FolderError::Invalid { path: path.to_owned(), problem };
+    result.map_err(|problem| invalid(problem.to_string()))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +54,8 @@ struct RegisterFile {
 }
 
 impl Credentials {
-    /// Reads a member's TRCs, keys and chains. They need not be valid any more.
+    /// Reads a member's TRCs, keys and chains. The TRCs must verify, but nothing need be valid
+    /// any more.
     pub fn load(netdir: &Path) -> Result<Credentials, FolderError> {
         let folder = Folder::new(netdir);
         let (trcs, keys) = (folder.trcs()?, folder.member_keys()?);
@@ -88,12 +63,15 @@ impl Credentials {
         let certified = chains.iter().filter_map(|chain| {
             Some((keys.iter().find(|key| key.public() == chain.key())?, chain))
         });
-        let lacks = "certificate chain (*.pem) with its key (*.key); see `tessa pki request`";
+        let lacks =
+            "holds no certificate chain (*.pem) with its key (*.key); see `tessa pki request`";
         let best = certified.max_by_key(|(_, chain)| chain.validity().until);
-        let (key, chain) = at(&netdir.join(MEMBER), best.ok_or(Problem::Lacks(lacks)))?;
+        let (key, chain) = at(&netdir.join(MEMBER), best.ok_or(lacks))?;
         let trc = trcs.iter().map(Trc::id).filter(|id| id.isd == chain.isd_as().isd()).max();
-        let lacks = "TRC (*.trc) of the member's own domain; see `tessa pki publish`";
-        let trc = at(&netdir.join(CERTS), trc.ok_or(Problem::Lacks(lacks)))?;
+        let verified = TrustStore::new().install(&trcs, Wall(0));
+        at(&netdir.join(CERTS), verified)?;
+        let lacks = "holds no TRC (*.trc) of the member's own domain; see `tessa pki publish`";
+        let trc = at(&netdir.join(CERTS), trc.ok_or(lacks))?;
         let installed = Signer::new(key.clone(), chain.clone(), trc);
         chains.extend(folder.each(ISSUED, "pem", read_chain)?);
         let bans = folder.each(CERTS, "ban", |path| read_one(path, "TESSA BAN", Ban::parse))?;
@@ -153,7 +131,7 @@ impl Folder {
         if !at(&path, path.try_exists())? {
             return Ok(None);
         }
-        let file: RegisterFile = at(&path, serde_json::from_slice(&read(&path)?))?;
+        let file: RegisterFile = read_json(&path)?;
         if file.version != REGISTER_VERSION {
             return at(&path, Err(FormatError::Rule("the register's version is not known")));
         }
@@ -229,23 +207,11 @@ impl Folder {
     /// Replaces the file `name` whole. A `.key` file is for its owner's eyes only.
     pub fn write(&self, name: &str, text: &str) -> Result<PathBuf, FolderError> {
         let path = self.root.join(name);
-        let mode = if name.ends_with(".key") { 0o600 } else { 0o644 };
-        let (draft, parent) = (path.with_added_extension("new"), path.parent().unwrap_or(&path));
-        let write = || -> io::Result<()> {
-            fs::create_dir_all(parent)?;
-            if draft.try_exists()? {
-                fs::remove_file(&draft)?;
-            }
-            let mut file =
-                OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-            file.write_all(text.as_bytes())?;
-            if self.durable {
-                file.sync_all()?;
-            }
-            fs::rename(&draft, &path)?;
-            if self.durable { File::open(parent)?.sync_all() } else { Ok(()) }
-        };
-        at(&path, write())?;
+        let write = if name.ends_with(".key") { write_private } else { write_public };
+        write(&path, text.as_bytes())?;
+        for written in path.ancestors().take(if self.durable { 2 } else { 0 }) {
+            at(written, File::open(written).and_then(|file| file.sync_all()))?;
+        }
         Ok(path)
     }
 
@@ -295,7 +261,7 @@ pub fn read_certificate(path: &Path) -> Result<Certificate, FolderError> {
 pub fn read_chain(path: &Path) -> Result<Chain, FolderError> {
     match &read_blocks(path, "CERTIFICATE")?[..] {
         [member, ca] => at(path, Chain::parse(member, ca)),
-        _ => at(path, Err(Problem::Lacks("chain of exactly two certificates"))),
+        _ => at(path, Err("is not a chain of exactly two PEM certificates")),
     }
 }
 
@@ -311,7 +277,7 @@ pub fn read_one<T>(
 ) -> Result<T, FolderError> {
     match &read_blocks(path, label)?[..] {
         [der] => at(path, parse(der)),
-        [] => at(path, Err(Problem::Lacks(label))),
+        [] => at(path, Err(format!("holds no {label}, as PEM or as DER"))),
         _ => at(path, Err(FormatError::Rule("it holds several PEM blocks, where one is expected"))),
     }
 }
@@ -328,11 +294,13 @@ pub fn read_blocks(path: &Path, label: &str) -> Result<Vec<Vec<u8>>, FolderError
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, FolderError> {
-    if at(path, fs::metadata(path))?.len() > MAX_FILE_BYTES {
-        let limit = MAX_FILE_BYTES as usize;
-        return at(path, Err(FormatError::TooLarge { what: "file", limit }));
-    }
-    at(path, fs::read(path))
+    let mut bytes = Vec::new();
+    at(
+        path,
+        File::open(path).and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)),
+    )?;
+    at(path, limit("file", &bytes, MAX_FILE_BYTES as usize))?;
+    Ok(bytes)
 }
 
 /// PEM with one block for each of `blocks`.

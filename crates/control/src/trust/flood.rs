@@ -159,7 +159,8 @@ impl Flood {
         }
         let batches = Material::pack(live(cx, generation).map(|(_, piece)| piece));
         let ids: Vec<MaterialId> = live(cx, generation).map(|(id, _)| id).collect();
-        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(peer, _)| is_dialled(**peer)) {
+        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(peer, _)| is_dialled(**peer))
+        {
             send_batches(cx, peer, &batches);
             neighbour.holds.extend(&ids);
         }
@@ -199,9 +200,8 @@ impl Flood {
         let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
         for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
             // What one parent has, the others get from the cores as well.
-            let alike = |other: &&Neighbour| {
-                other.isd_as == to.isd_as || other.is_parent && to.is_parent
-            };
+            let alike =
+                |other: &&Neighbour| other.isd_as == to.isd_as || other.is_parent && to.is_parent;
             let alike: Vec<&Neighbour> = self.neighbours.values().filter(alike).collect();
             let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
             let ids = MaterialId::join(news.iter().copied().filter(unknown));

@@ -138,8 +138,9 @@ impl Trust {
 
     fn receive(&mut self, cx: &mut Cx, from: Sender, batch: &Batch) {
         let link = from.interface.and_then(|id| cx.member.topology.interface(id));
-        let upstream = link.is_some_and(|link| matches!(link.link_to, LinkTo::Parent | LinkTo::Core));
-        let mut brought_trc = false;
+        let upstream =
+            link.is_some_and(|link| matches!(link.link_to, LinkTo::Parent | LinkTo::Core));
+        let before = cx.trust.generation();
         for piece in Material::unpack(batch) {
             match piece {
                 // Nothing vouches for a domain's first TRC but the neighbour that sends it.
@@ -147,14 +148,13 @@ impl Trust {
                     self.refuse(from.peer, TrustError::UnknownDomain(trc.id().isd));
                 }
                 Ok(piece) => {
-                    brought_trc |= matches!(piece, Material::Trc(_));
                     self.flood.on_piece(cx, from, piece.id());
                     self.add(cx, from.peer, piece);
                 }
                 Err(error) => return self.refuse(from.peer, error.into()),
             }
         }
-        if brought_trc {
+        if cx.trust.since(before).any(|(_, piece)| matches!(piece, Material::Trc(_))) {
             self.retry_waiting(cx);
         }
     }
@@ -165,7 +165,7 @@ impl Trust {
             Err(error) if error.is_unknown() => {
                 let fresh = Waiting { pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
                 let pieces = &mut self.waiting.entry(from).or_insert(fresh).pieces;
-                if pieces.len() < MAX_WAITING && !matches!(piece, Material::Trc(_)) {
+                if pieces.len() < MAX_WAITING {
                     pieces.push(piece);
                 }
             }
@@ -174,12 +174,15 @@ impl Trust {
     }
 
     fn retry_waiting(&mut self, cx: &mut Cx) {
-        self.waiting.retain(|_, waiting| {
-            waiting.pieces.retain(|piece| {
-                cx.trust.add(piece.clone(), cx.now.wall).is_err_and(|error| error.is_unknown())
+        let mut tried_at = None;
+        while tried_at.replace(cx.trust.generation()) != Some(cx.trust.generation()) {
+            self.waiting.retain(|_, waiting| {
+                waiting.pieces.retain(|piece| {
+                    cx.trust.add(piece.clone(), cx.now.wall).is_err_and(|error| error.is_unknown())
+                });
+                !waiting.pieces.is_empty()
             });
-            !waiting.pieces.is_empty()
-        });
+        }
     }
 
     fn refuse(&mut self, from: Peer, error: TrustError) {
