@@ -1,5 +1,6 @@
 //! Whole networks on one or many machines: launch, load, faults, report and simulation.
 
+pub mod emulate;
 mod input;
 pub mod layout;
 pub mod scenario;

@@ -103,6 +103,8 @@ pub struct EndSpec {
     pub slot: usize,
     /// The network at the far end.
     pub neighbour: IsdAs,
+    /// The far end's interface.
+    pub remote_id: IfId,
     /// This end's address.
     pub local: SocketAddr,
     /// The far end's.
@@ -132,6 +134,7 @@ impl Layout {
                 id: end.id,
                 slot,
                 neighbour: self.topology.end(slot ^ 1).isd_as,
+                remote_id: self.topology.end(slot ^ 1).id,
                 local: self.end_addrs[slot],
                 remote: self.end_addrs[slot ^ 1],
                 latency_ms: self.topology.links[slot / 2].latency_ms,

@@ -1,0 +1,76 @@
+//! What a degraded link does to one packet.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessa_wire::{CONTROL_CLASS, Packet, PathType, ScionPath, protocol};
+
+use crate::scenario::Degradation;
+
+/// The most that a reordered packet, or a duplicate, lags.
+const MAX_LAG: Duration = Duration::from_millis(20);
+const UDP_HEADER_LEN: usize = 8;
+
+/// What becomes of a packet that is not lost.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fate {
+    /// On top of the link's latency.
+    pub delay: Duration,
+    /// The delay of a second copy.
+    pub duplicate: Option<Duration>,
+    /// The index of the hop field that was altered.
+    pub bad_hop: Option<u8>,
+    /// Whether to [`corrupt`] it.
+    pub corrupt: bool,
+}
+
+/// Whether a packet is an endpoint's, rather than BFD, SCMP or control traffic.
+#[inline]
+pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
+    packet.traffic_class() != CONTROL_CLASS
+        && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP)
+}
+
+/// Draws a packet's fate, and alters a hop field if that is part of it. `None` means lost.
+pub fn draw(how: &Degradation, bytes: &mut [u8], rng: &mut Rng) -> Option<Fate> {
+    let packet = Packet::parse(&*bytes).ok();
+    if how.hostile && !packet.as_ref().is_some_and(is_endpoint_traffic) {
+        return Some(Fate::default());
+    }
+    let is_udp = packet.is_some_and(|packet| packet.next_header() == protocol::UDP);
+    let [lost, corrupt, duplicate, reorder, bad_hop] =
+        [how.loss, how.corrupt, how.duplicate, how.reorder, how.bad_hop]
+            .map(|share| rng.f64() < share);
+    // Nothing but the underlay's checksum guards BFD and SCMP, and that would drop them.
+    if lost || (corrupt && !is_udp) || how.mtu.is_some_and(|mtu| bytes.len() > mtu.into()) {
+        return None;
+    }
+    let delay = Duration::from_secs_f64(how.delay_ms / 1e3);
+    let mut lagging = || delay + MAX_LAG.mul_f64(rng.f64());
+    Some(Fate {
+        delay: if reorder { lagging() } else { delay },
+        duplicate: duplicate.then(lagging),
+        bad_hop: if bad_hop { alter_hop(bytes, rng) } else { None },
+        corrupt,
+    })
+}
+
+/// Flips one bit of what a UDP packet carries. Addresses stay, so that it goes nowhere new.
+pub fn corrupt(bytes: &mut [u8], rng: &mut Rng) {
+    let payload_len = Packet::parse(&*bytes).map_or(0, |packet| packet.payload().len());
+    if payload_len > UDP_HEADER_LEN {
+        let at = bytes.len() - 1 - rng.usize(..payload_len - UDP_HEADER_LEN);
+        bytes[at] ^= 1 << rng.u8(..8);
+    }
+}
+
+/// Changes the MAC of a hop that no router has checked yet.
+fn alter_hop(bytes: &mut [u8], rng: &mut Rng) -> Option<u8> {
+    let mut packet = Packet::parse(bytes).ok().filter(|p| p.path_type() == PathType::Scion)?;
+    let mut path = ScionPath::parse(packet.path_bytes_mut()).ok()?;
+    let index = rng.usize(path.meta().curr_hop.into()..path.meta().hops());
+    let mut hop = path.hop_at(index);
+    hop.mac[rng.usize(..hop.mac.len())] ^= rng.u8(1..);
+    path.set_hop_at(index, hop);
+    Some(index as u8)
+}

@@ -1,0 +1,218 @@
+//! The links of one router.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
+use tessa_config::Topology;
+use tessa_underlay::bundle::{self, Offer};
+use tessa_underlay::{Arrival, Route, Seam};
+use tessa_wire::{IfId, IsdAs, Packet};
+
+use super::FaultTable;
+use super::damage::{self, Fate};
+use crate::layout::NodeSpec;
+use crate::scenario::Degradation;
+
+/// The most that one router's links hold in flight. Beyond it they drop what arrives.
+const MAX_HELD_BYTES: usize = 256 << 20;
+
+/// Learns, from the links themselves, where endpoints' packets go.
+pub trait Witness: Send {
+    /// A packet left `from` and is on its way over the link. `bad_hop` is the index of the hop
+    /// field that this link altered in it.
+    fn crossed(&mut self, from: (IsdAs, IfId), packet: &[u8], digest: u64, bad_hop: Option<u8>);
+
+    /// Packets whose [`digest`] is a multiple of this are shown; 0 shows none.
+    fn sample_one_in(&self) -> u64;
+}
+
+/// A hash of the part of a packet that routers leave alone, so that every link gets the same.
+/// `payload` is [`Packet::payload`].
+#[inline]
+pub fn digest(payload: &[u8]) -> u64 {
+    // Endpoints' packets start with a session and a counter, and go on with ciphertext.
+    const ENOUGH: usize = 48;
+    FixedState::with_seed(0).hash_one(&payload[..payload.len().min(ENOUGH)])
+}
+
+/// Delays, cuts and degrades one router's links as the fault table says.
+pub struct Links {
+    table: FaultTable,
+    node: usize,
+    /// By local address.
+    ends: HashMap<SocketAddr, End>,
+    /// The member's routers and replicas.
+    infrastructure: HashSet<SocketAddr>,
+    witness: Option<Box<dyn Witness>>,
+    rng: Rng,
+    held: InFlight,
+}
+
+#[derive(Clone, Copy)]
+struct End {
+    slot: usize,
+    far: (IsdAs, IfId),
+    latency: Duration,
+}
+
+#[derive(Default)]
+struct InFlight {
+    /// By when they are due, then in the order of arrival.
+    datagrams: BTreeMap<(Instant, u64), Held>,
+    count: u64,
+    bytes: usize,
+}
+
+struct Held {
+    route: Route,
+    sender_slot: usize,
+    bytes: Box<[u8]>,
+}
+
+impl Links {
+    /// The links of the router that `spec` describes, in the network that `topology` describes.
+    pub fn new(
+        table: FaultTable,
+        spec: &NodeSpec,
+        topology: &Topology,
+        witness: Option<Box<dyn Witness>>,
+    ) -> Links {
+        let ends = spec.ends.iter().map(|end| {
+            let latency = Duration::from_secs_f64(end.latency_ms / 1e3);
+            (end.local, End { slot: end.slot, far: (end.neighbour, end.remote_id), latency })
+        });
+        let routers = topology.routers.iter().map(|router| router.internal_addr);
+        Links {
+            table,
+            node: spec.index,
+            ends: ends.collect(),
+            infrastructure: routers.chain(topology.replicas.iter().map(|r| r.addr)).collect(),
+            witness,
+            rng: Rng::with_seed(spec.index as u64),
+            held: InFlight::default(),
+        }
+    }
+
+    fn isolates(&self, local: SocketAddr, remote: SocketAddr) -> bool {
+        self.table.is_isolated(self.node)
+            && (self.ends.contains_key(&local) || self.infrastructure.contains(&remote))
+    }
+
+    /// Gives each packet of a datagram its own fate.
+    fn degrade(&mut self, end: End, how: &Degradation, arrival: Arrival, datagram: &mut [u8]) {
+        let header = Offer::of(datagram).map(Offer::to_bytes);
+        let mut by_delay = BTreeMap::<Duration, Vec<u8>>::new();
+        by_delay.extend(header.map(|header| (Duration::ZERO, header.to_vec())));
+        let mut sample = Sample::of(&mut self.witness, end);
+        _ = bundle::unpack(datagram, |packet| {
+            let Some(Fate { delay, duplicate, bad_hop, corrupt }) =
+                damage::draw(how, packet, &mut self.rng)
+            else {
+                return;
+            };
+            if let Some(sample) = &mut sample {
+                sample.offer(packet, bad_hop);
+            }
+            if corrupt {
+                damage::corrupt(packet, &mut self.rng);
+            }
+            for delay in [Some(delay), duplicate].into_iter().flatten() {
+                match header {
+                    Some(header) => {
+                        let bundle = by_delay.entry(delay).or_insert_with(|| header.to_vec());
+                        bundle::append(bundle, |out| out.extend_from_slice(packet));
+                    }
+                    None => self.held.hold(end, delay, arrival, packet),
+                }
+            }
+        });
+        for (delay, bundle) in by_delay {
+            self.held.hold(end, delay, arrival, &bundle);
+        }
+    }
+}
+
+impl Seam for Links {
+    /// A cut also acts on what is sent, in case the far end is not one of the lab's routers.
+    fn passes(&mut self, local: SocketAddr, remote: SocketAddr) -> bool {
+        !self.isolates(local, remote)
+            && !self.ends.get(&local).is_some_and(|end| self.table.is_cut(end.slot))
+    }
+
+    fn admit(&mut self, arrival: Arrival, datagram: &mut [u8]) -> bool {
+        if self.isolates(arrival.local, arrival.route.remote) {
+            return false;
+        }
+        let Some(&end) = self.ends.get(&arrival.local) else { return true };
+        if self.table.is_cut(end.slot ^ 1) {
+            return false;
+        }
+        if let Some(how) = self.table.degradation(end.slot ^ 1) {
+            self.degrade(end, &how, arrival, datagram);
+            return false;
+        }
+        if let Some(mut sample) = Sample::of(&mut self.witness, end) {
+            _ = bundle::unpack(datagram, |packet| sample.offer(packet, None));
+        }
+        if !end.latency.is_zero() {
+            self.held.hold(end, Duration::ZERO, arrival, datagram);
+        }
+        end.latency.is_zero()
+    }
+
+    fn release(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, &mut [u8])) {
+        while let Some(entry) = self.held.datagrams.first_entry().filter(|e| e.key().0 <= now) {
+            let mut held = entry.remove();
+            self.held.bytes -= held.bytes.len();
+            if !self.table.is_cut(held.sender_slot) {
+                deliver(held.route, &mut held.bytes);
+            }
+        }
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        self.held.datagrams.first_key_value().map(|((due, _), _)| *due)
+    }
+}
+
+impl InFlight {
+    fn hold(&mut self, end: End, extra: Duration, arrival: Arrival, bytes: &[u8]) {
+        if self.bytes + bytes.len() <= MAX_HELD_BYTES {
+            self.bytes += bytes.len();
+            self.count += 1;
+            let held =
+                Held { route: arrival.route, sender_slot: end.slot ^ 1, bytes: bytes.into() };
+            self.datagrams.insert((arrival.at + end.latency + extra, self.count), held);
+        }
+    }
+}
+
+/// Shows the witness its share of one link's packets.
+struct Sample<'a> {
+    witness: &'a mut dyn Witness,
+    one_in: u64,
+    from: (IsdAs, IfId),
+}
+
+impl<'a> Sample<'a> {
+    fn of(witness: &'a mut Option<Box<dyn Witness>>, end: End) -> Option<Sample<'a>> {
+        let witness = witness.as_deref_mut()?;
+        let one_in = witness.sample_one_in();
+        (one_in > 0).then_some(Sample { witness, one_in, from: end.far })
+    }
+
+    #[inline]
+    fn offer(&mut self, bytes: &[u8], bad_hop: Option<u8>) {
+        if let Some(packet) = Packet::parse(bytes).ok().filter(damage::is_endpoint_traffic) {
+            let digest = digest(packet.payload());
+            if digest.is_multiple_of(self.one_in) {
+                self.witness.crossed(self.from, bytes, digest, bad_hop);
+            }
+        }
+    }
+}

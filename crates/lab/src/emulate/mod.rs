@@ -1,0 +1,14 @@
+//! Emulated links, and the table of faults that they obey.
+//!
+//! The links wrap a router's sockets from below, so the router cannot see them and is told of no
+//! fault. A datagram is delayed and damaged where it is received.
+
+mod damage;
+mod link;
+mod table;
+#[allow(unsafe_code)]
+mod words;
+
+pub use link::{Links, Witness, digest};
+pub use table::FaultTable;
+pub use words::SharedWords;
