@@ -46,6 +46,9 @@ pub struct NodeSettings {
     /// Where it keeps its data, absolute or relative to the member's folder.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
+    /// How many threads a router shares its links among. One unless set.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub threads: Option<std::num::NonZeroUsize>,
 }
 
 impl Default for Settings {

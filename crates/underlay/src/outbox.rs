@@ -55,9 +55,17 @@ impl Outbox {
         queue.urgent_end += len;
     }
 
-    /// Whether anything waits for `route`.
-    pub fn has_packets_for(&self, route: Route) -> bool {
-        self.index.get(&route).is_some_and(|at| self.queues[*at].packets > 0)
+    /// Takes out every packet, for a network that has no sockets.
+    pub fn take_packets(&mut self) -> Vec<(Route, Vec<u8>)> {
+        let mut packets = Vec::new();
+        self.drain(|queue| {
+            let mut body = &queue.body[..];
+            while let Some((entry, rest)) = bundle::first_len(body).map(|len| body.split_at(len)) {
+                packets.push((queue.route, entry[bundle::PREFIX_LEN..].to_vec()));
+                body = rest;
+            }
+        });
+        packets
     }
 
     /// Bytes waiting.

@@ -99,6 +99,12 @@ impl<B: AsRef<[u8]>> Packet<B> {
         self.bytes.as_ref()
     }
 
+    /// What it is a view of.
+    #[inline]
+    pub fn into_bytes(self) -> B {
+        self.bytes
+    }
+
     /// The traffic class.
     #[inline]
     pub fn traffic_class(&self) -> u8 {

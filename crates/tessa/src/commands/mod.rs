@@ -1,6 +1,7 @@
 //! One module per command.
 
 mod lab;
+mod router;
 
 use std::process::ExitCode;
 
@@ -8,6 +9,8 @@ use std::process::ExitCode;
 pub enum Command {
     /// Start whole networks, load them, break them and check the promises.
     Lab(lab::Args),
+    /// Run one of a member's border routers.
+    Router(router::Args),
 }
 
 impl Command {
@@ -15,6 +18,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Lab(args) => lab::run(args),
+            Command::Router(args) => router::run(args),
         }
     }
 }

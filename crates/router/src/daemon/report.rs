@@ -1,0 +1,202 @@
+//! What a router shows its operator: metrics, alarms and the state of each link.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use tessa_config::Interface;
+use tessa_ops::Snapshot;
+use tessa_underlay::{Agreements, Socket, Traffic};
+use tessa_wire::IsdAs;
+use tessa_wire::status::InterfaceState;
+
+use crate::forward::{Counters, DropReason};
+use crate::table::{Far, Link};
+use crate::watch::{Condition, Watch, Watched};
+
+/// What a router's threads share.
+pub struct Board {
+    pub watch: Watch,
+    /// By worker, since the last reload.
+    pub workers: Vec<Totals>,
+    pub reloads: u64,
+    pub reload_error: Option<String>,
+    /// From before the last reload.
+    earlier: BTreeMap<Series, u64>,
+    sockets: Vec<Arc<Socket>>,
+    agreements: Option<Arc<Agreements>>,
+}
+
+/// What one worker has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    pub forwarding: Counters,
+    pub traffic: Traffic,
+    pub rounds: u64,
+}
+
+/// A counter's name and, for a drop, its reason.
+type Series = (&'static str, Option<&'static str>);
+
+impl Board {
+    pub fn new(watch: Watch) -> Board {
+        Board {
+            watch,
+            workers: Vec::new(),
+            reloads: 0,
+            reload_error: None,
+            earlier: BTreeMap::new(),
+            sockets: Vec::new(),
+            agreements: None,
+        }
+    }
+
+    /// Makes room for a new set of workers.
+    pub fn begin(
+        &mut self,
+        workers: usize,
+        sockets: Vec<Arc<Socket>>,
+        agreements: Arc<Agreements>,
+    ) {
+        self.earlier = self.counters();
+        self.workers = vec![Totals::default(); workers];
+        (self.sockets, self.agreements) = (sockets, Some(agreements));
+    }
+
+    /// Lets go of the sockets, so that a reload can close them.
+    pub fn release_sockets(&mut self) {
+        self.sockets.clear();
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        let mut snapshot = Snapshot::default();
+        for ((name, reason), count) in self.counters() {
+            snapshot.counter(name, reason.map(|reason| ("reason", reason)).as_slice(), count);
+        }
+        snapshot.counter("tessa_reloads_total", &[], self.reloads);
+        let up = self.watch.interfaces().filter(|(_, state)| *state == InterfaceState::Up);
+        snapshot.gauge("tessa_interfaces_up", &[], up.count() as f64);
+        snapshot.gauge("tessa_interfaces", &[], self.watch.interfaces().count() as f64);
+        if let Some(bytes) = self.sockets.first().and_then(|s| s.receive_buffer_bytes().ok()) {
+            snapshot.gauge("tessa_receive_buffer_bytes", &[], bytes as f64);
+        }
+
+        let (mut interfaces, mut siblings) = (Vec::new(), Vec::new());
+        for (link, watched) in self.watch.links() {
+            let list = if link.interface().is_some() { &mut interfaces } else { &mut siblings };
+            list.push(self.describe(link, watched, &mut snapshot));
+        }
+        snapshot.status("isd_as", self.watch.table().isd_as.to_string());
+        snapshot.status("interfaces", interfaces);
+        snapshot.status("siblings", siblings);
+        if let Some(error) = &self.reload_error {
+            snapshot.alarm(format!("the last reload was refused: {error}"));
+        }
+        if self.watch.table().keys.status.is_none() {
+            snapshot.alarm("keys/internal.key is missing, so replicas learn of no dead link");
+        }
+        snapshot
+    }
+
+    /// Adds one link's metrics and alarm, and returns its status.
+    fn describe(&self, link: &Link, watched: &Watched, snapshot: &mut Snapshot) -> Value {
+        let (name, subject) = match &link.far {
+            Far::Neighbour(to) => {
+                (to.id.to_string(), format!("interface {} to {}", to.id, to.isd_as))
+            }
+            Far::Sibling(name) => (name.clone(), name.clone()),
+        };
+        let label = [("link", name.as_str())];
+        snapshot.gauge(
+            "tessa_link_up",
+            &label,
+            u8::from(watched.state == InterfaceState::Up).into(),
+        );
+        snapshot.counter("tessa_link_packets_in_total", &label, watched.packets_in);
+        snapshot.counter("tessa_link_packets_out_total", &label, watched.packets_out);
+        snapshot.counter("tessa_link_doubts_total", &label, watched.doubts);
+        snapshot.counter("tessa_link_failures_total", &label, watched.failures);
+
+        let refused = self.sockets.get(link.route.socket).is_some_and(|s| s.refusals() > 0);
+        let cause = (watched.state != InterfaceState::Up).then(|| match link.interface() {
+            Some(interface) => cause(self.watch.table().isd_as, interface, watched, refused),
+            None => format!("nothing arrives from {}", link.route.remote),
+        });
+        if let (InterfaceState::Down, Some(cause)) = (watched.state, &cause) {
+            snapshot.alarm(format!("{subject} is down: {cause}"));
+        }
+        let mut status = json!({
+            "state": match watched.state {
+                InterfaceState::Unknown => "unknown",
+                InterfaceState::Up => "up",
+                InterfaceState::Down => "down",
+            },
+            "in_doubt": watched.condition == Condition::InDoubt,
+            "cause": cause,
+            "remote": link.route.remote,
+            "bundles": self.agreements.as_ref().is_some_and(|a| a.has_agreed(link.route.remote)),
+            "packets_in": watched.packets_in,
+        });
+        match link.interface() {
+            Some(interface) => {
+                status["id"] = interface.id.into();
+                status["bfd_from"] = json!(watched.claim.map(|claim| claim.from));
+                status["bfd_from_id"] = json!(watched.claim.map(|claim| claim.from_id));
+            }
+            None => status["name"] = name.into(),
+        }
+        status
+    }
+
+    fn counters(&self) -> BTreeMap<Series, u64> {
+        const DROPPED: &str = "tessa_packets_dropped_total";
+        let mut all = self.earlier.clone();
+        for Totals { forwarding, traffic, rounds } in &self.workers {
+            let plain = [
+                ("tessa_packets_forwarded_total", forwarding.forwarded),
+                ("tessa_packets_delivered_total", forwarding.delivered),
+                ("tessa_scmp_sent_total", forwarding.scmp_sent),
+                ("tessa_scmp_limited_total", forwarding.scmp_limited),
+                ("tessa_datagrams_received_total", traffic.datagrams_received),
+                ("tessa_datagrams_sent_total", traffic.datagrams_sent),
+                ("tessa_packets_sent_total", traffic.packets_sent),
+                ("tessa_bytes_sent_total", traffic.bytes_sent),
+                ("tessa_rounds_total", *rounds),
+            ];
+            let checks =
+                DropReason::ALL.iter().map(|reason| reason.label()).zip(forwarding.dropped);
+            let underlay =
+                [("bad_bundle", traffic.bundles_malformed), ("not_sent", traffic.packets_unsent)];
+            let drops =
+                checks.chain(underlay).map(|(reason, count)| ((DROPPED, Some(reason)), count));
+            for (series, count) in
+                plain.map(|(name, count)| ((name, None), count)).into_iter().chain(drops)
+            {
+                *all.entry(series).or_default() += count;
+            }
+        }
+        all
+    }
+}
+
+/// The likeliest reason why a link is not up.
+fn cause(us: IsdAs, interface: &Interface, watched: &Watched, refused: bool) -> String {
+    let Interface { local, remote, isd_as, .. } = interface;
+    match watched.claim {
+        Some(claim) if claim.from != *isd_as => {
+            format!("wrong neighbour: {remote} is {}, but topology.json says {isd_as}", claim.from)
+        }
+        Some(claim) if claim.to != us => {
+            format!("wrong neighbour: {isd_as} takes this end for {}, not {us}", claim.to)
+        }
+        _ if watched.hears_far_end() => {
+            format!("{remote} does not hear us: the link works in one direction only")
+        }
+        None if refused => format!(
+            "wrong port or no router: nothing at {remote} takes packets from {local}; \
+             compare both ends' addresses"
+        ),
+        None => format!("nothing has ever arrived from {remote}; check its address and firewalls"),
+        Some(_) => format!("{remote} has fallen silent: the link or its router has failed"),
+    }
+}

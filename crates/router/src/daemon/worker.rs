@@ -1,0 +1,112 @@
+//! One thread's loop: read, forward, consult the watch, send, sleep.
+
+use std::io;
+use std::net::Shutdown;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use tessa_clock::Clock;
+use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Route, Seam, Socket, Underlay};
+
+use super::lock;
+use super::report::{Board, Totals};
+use crate::forward::Forwarder;
+use crate::table::Table;
+
+const STOP: u64 = u64::MAX;
+/// Waking so much later than planned means that the process, or the whole machine, was stalled.
+const STALL: Duration = Duration::from_millis(20);
+
+/// Listens to every `threads`th socket, and may send on any.
+pub struct Worker<'a> {
+    pub index: usize,
+    pub threads: usize,
+    pub table: Arc<Table>,
+    pub sockets: Vec<Arc<Socket>>,
+    pub agreements: Arc<Agreements>,
+    pub board: &'a Mutex<Board>,
+    pub clock: &'a Clock,
+    /// Becomes readable when all workers are to return.
+    pub stop: &'a UnixStream,
+}
+
+impl Worker<'_> {
+    /// Works until told to stop. A worker that fails stops the others too.
+    pub fn run(self, seam: &mut Option<Box<dyn Seam>>) -> io::Result<()> {
+        let table = self.table.clone();
+        let is_router = move |route| table.sender(route).link().is_some();
+        let mut underlay = Underlay::new(self.sockets.clone(), self.agreements.clone(), is_router);
+        let inserted = seam.take().map_or(Ok(()), |seam| underlay.insert_seam(seam));
+        let result = inserted.and_then(|()| self.work(&mut underlay));
+        *seam = underlay.take_seam();
+        result.inspect_err(|_| _ = self.stop.shutdown(Shutdown::Read))
+    }
+
+    fn work(&self, underlay: &mut Underlay) -> io::Result<()> {
+        let listens = |socket| socket % self.threads == self.index;
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        epoll.add(self.stop, EpollEvent::new(EpollFlags::EPOLLIN, STOP))?;
+        for (index, socket) in self.sockets.iter().enumerate().filter(|(at, _)| listens(*at)) {
+            epoll.add(socket.as_fd(), EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
+        }
+        let mut events = vec![EpollEvent::empty(); self.sockets.len() + 1];
+        let mut forwarder = Forwarder::new(self.table.clone());
+        let mut pacer = Pacer::default();
+        let (mut planned, mut rounds) = (self.clock.mono(), 0);
+        loop {
+            // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
+            let now = self.clock.now();
+            let count = interruptible(epoll.wait(&mut events, EpollTimeout::ZERO))?;
+            let mut batch = Batch::default();
+            let mut handle = |route: Route, packet: &mut [u8], out: &mut Outbox| {
+                forwarder.handle(now, route, packet, out);
+            };
+            for event in events[..count].iter().filter(|event| event.data() != STOP) {
+                batch += underlay.receive(event.data() as usize, &mut handle)?;
+            }
+            batch += underlay.receive_held(&mut handle);
+            rounds += 1;
+
+            let mut board = lock(self.board);
+            if now.mono - planned > STALL {
+                board.watch.excuse(now.mono, now.mono - planned);
+            }
+            forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
+            let deadline = board.watch.deadline(now.mono, listens);
+            board.workers[self.index] =
+                Totals { forwarding: forwarder.counters(), traffic: underlay.traffic(), rounds };
+            drop(board);
+            underlay.flush();
+            if events[..count].iter().any(|event| event.data() == STOP) {
+                return Ok(());
+            }
+
+            match pacer.next_round(now.mono, batch) {
+                _ if batch.more => planned = self.clock.mono(),
+                Some(next) => {
+                    planned = next;
+                    std::thread::sleep(next - self.clock.mono());
+                }
+                None => {
+                    planned = deadline;
+                    let until = underlay
+                        .next_held()
+                        .into_iter()
+                        .fold(self.clock.instant(deadline), Instant::min);
+                    let timeout = until.saturating_duration_since(Instant::now());
+                    let mut any = [PollFd::new(epoll.0.as_fd(), PollFlags::POLLIN)];
+                    interruptible(ppoll(&mut any, Some(timeout.into()), None))?;
+                }
+            }
+        }
+    }
+}
+
+fn interruptible<T: Default>(result: nix::Result<T>) -> nix::Result<T> {
+    result.or_else(|errno| if errno == Errno::EINTR { Ok(T::default()) } else { Err(errno) })
+}

@@ -1,0 +1,280 @@
+//! Checking packets and sending them on.
+
+mod deliver;
+mod one_hop;
+mod recent;
+mod reply;
+mod segments;
+mod verdict;
+
+use std::sync::Arc;
+
+use tessa_clock::Now;
+use tessa_underlay::{Outbox, Route};
+use tessa_wire::scmp::ScmpError;
+use tessa_wire::status::{Status, is_status};
+use tessa_wire::{CONTROL_CLASS, IfId, OneHopPath, Packet, PathType, Scmp, bfd, protocol};
+pub use verdict::DropReason;
+
+use self::recent::Recent;
+use self::reply::{Original, Replier};
+use self::verdict::{Onward, Refusal, Rewrite, Verdict};
+use crate::table::{INTERNAL, Sender, Table};
+use crate::watch::{Activity, Condition, Heard, Watch};
+
+/// Keepalives and questions beyond so many in one round are ignored. Their senders repeat them.
+const MAX_HEARD: usize = 4096;
+
+/// Checks each packet on its own and sends it on. Each thread has one.
+#[derive(Debug)]
+pub struct Forwarder {
+    table: Arc<Table>,
+    /// By link, as are the next two.
+    conditions: Vec<Condition>,
+    activity: Vec<Activity>,
+    recent: Vec<Recent>,
+    heard: Vec<Heard>,
+    replier: Replier,
+    counters: Counters,
+}
+
+/// What a forwarder has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub forwarded: u64,
+    pub delivered: u64,
+    pub scmp_sent: u64,
+    pub scmp_limited: u64,
+    pub dropped: [u64; DropReason::ALL.len()],
+}
+
+impl Forwarder {
+    /// A forwarder that takes every link for up until it [consults](Self::consult) a watch.
+    pub fn new(table: Arc<Table>) -> Forwarder {
+        let links = table.links.len();
+        Forwarder {
+            table,
+            conditions: vec![Condition::Up; links],
+            activity: vec![Activity::default(); links],
+            recent: std::iter::repeat_with(Recent::default).take(links).collect(),
+            heard: Vec::new(),
+            replier: Replier::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Handles one packet that came by `route`.
+    #[inline]
+    pub fn handle(&mut self, now: Now, route: Route, bytes: &mut [u8], out: &mut Outbox) {
+        if let Err(Refusal { reason, error }) = self.try_handle(now, route, bytes, out) {
+            self.counters.dropped[reason as usize] += 1;
+            if let (Some(error), Ok(packet)) = (error, Packet::parse(&*bytes)) {
+                self.replier.error(&self.table, now.mono, Original { packet, route }, error, out);
+            }
+        }
+    }
+
+    /// After each round: tells the watch what the links carried, has it judge those that
+    /// `listens` to (by socket), and warns the recent users of any that has fallen silent.
+    pub fn consult(
+        &mut self,
+        now: Now,
+        watch: &mut Watch,
+        listens: impl Fn(usize) -> bool,
+        out: &mut Outbox,
+    ) {
+        watch.observe(now.mono, &mut self.activity, self.heard.drain(..), out);
+        watch.poll(now, listens, out);
+        for (link, condition) in watch.conditions().enumerate() {
+            if std::mem::replace(&mut self.conditions[link], condition) == Condition::Up
+                && condition != Condition::Up
+            {
+                for (original, egress) in self.recent[link].senders(now.mono) {
+                    let error = link_down(&self.table, original, Onward { link, egress });
+                    self.replier.error(&self.table, now.mono, original, error, out);
+                }
+            }
+        }
+    }
+
+    /// How many packets it has dropped for `reason`.
+    pub fn dropped(&self, reason: DropReason) -> u64 {
+        self.counters.dropped[reason as usize]
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        Counters {
+            scmp_sent: self.replier.sent,
+            scmp_limited: self.replier.limited,
+            ..self.counters
+        }
+    }
+
+    #[inline]
+    fn try_handle(
+        &mut self,
+        now: Now,
+        route: Route,
+        bytes: &mut [u8],
+        out: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        if is_status(bytes) {
+            return self.hear_question(route, bytes);
+        }
+        let packet = Packet::parse(&*bytes)?;
+        let table = &*self.table;
+        let sender = table.sender(route);
+        let verdict = match (packet.path_type(), packet.next_header()) {
+            (PathType::Scion, _) => segments::check(table, now.wall, sender, &packet)?,
+            (_, protocol::BFD) => return self.hear_keepalive(route, &packet),
+            (PathType::OneHop, _) => one_hop::check(table, sender, &packet)?,
+            (PathType::Empty, _) => return Err(DropReason::Malformed.into()),
+        };
+        let mut is_control = packet.traffic_class() == CONTROL_CLASS;
+        // Only a replica may put its packets ahead of others'.
+        let demote =
+            is_control && sender.link().is_none() && !table.replicas.contains(&route.remote);
+        is_control &= !demote;
+        if let Some(link) = sender.link() {
+            self.activity[link].received += 1;
+        }
+
+        let original = Original { packet, route };
+        let (next, rewrite) = match verdict {
+            Verdict::Forward(onward, rewrite) => {
+                (self.clear_to_send(now, original, onward, is_control, out)?, rewrite)
+            }
+            Verdict::Deliver(remote, rewrite) => {
+                self.counters.delivered += 1;
+                (Route { socket: INTERNAL, remote }, rewrite)
+            }
+            Verdict::Traceroute(interface) => return self.answer(now, original, interface, out),
+            Verdict::Echo => return self.answer(now, original, 0, out),
+        };
+        let path = packet.path_offset()..bytes.len() - packet.payload().len();
+        Rewrite::apply(rewrite, &mut bytes[path])?;
+        if demote {
+            bytes[0] = 0;
+        }
+        let fill = |out: &mut Vec<u8>| out.extend_from_slice(bytes);
+        if is_control {
+            out.queue_urgent(next, fill)
+        } else {
+            out.queue(next, fill)
+        }
+        Ok(())
+    }
+
+    /// Whether the link can take the packet. If it is in doubt, the sender is warned but the
+    /// packet still goes, so a false alarm loses nothing.
+    #[inline]
+    fn clear_to_send(
+        &mut self,
+        now: Now,
+        original: Original<'_>,
+        onward: Onward,
+        is_control: bool,
+        out: &mut Outbox,
+    ) -> Result<Route, Refusal> {
+        let (table, link) = (&*self.table, &self.table.links[onward.link]);
+        // QUIC cannot go below 1,200 bytes, so control traffic is left to IP fragmentation.
+        if let Some(mtu) = link.interface().map(|interface| interface.mtu)
+            && original.packet.as_bytes().len() > mtu.into()
+            && !is_control
+        {
+            return Err(Refusal {
+                reason: DropReason::TooBig,
+                error: Some(ScmpError::PacketTooBig { mtu }),
+            });
+        }
+        let condition = self.conditions[onward.link];
+        if condition == Condition::Down {
+            return Err(Refusal {
+                reason: DropReason::LinkDown,
+                error: Some(link_down(table, original, onward)),
+            });
+        }
+        let activity = &mut self.activity[onward.link];
+        activity.sent += 1;
+        self.counters.forwarded += 1;
+        if !is_control {
+            activity.sent_for_endpoints += 1;
+            if self.recent[onward.link].note(now.mono, original, onward.egress)
+                && condition == Condition::InDoubt
+            {
+                self.replier.error(
+                    table,
+                    now.mono,
+                    original,
+                    link_down(table, original, onward),
+                    out,
+                );
+            }
+        }
+        Ok(link.route)
+    }
+
+    fn answer(
+        &mut self,
+        now: Now,
+        to: Original<'_>,
+        interface: IfId,
+        out: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        let answer = match to.packet.scmp()? {
+            Scmp::EchoRequest(probe, data) => Scmp::EchoReply(probe, data),
+            Scmp::TracerouteRequest(probe) => {
+                Scmp::TracerouteReply(probe, self.table.isd_as, interface)
+            }
+            _ => return Err(DropReason::Malformed.into()),
+        };
+        self.replier.send(&self.table, now.mono, to, out, |_| answer);
+        Ok(())
+    }
+
+    fn hear_keepalive(&mut self, route: Route, packet: &Packet<&[u8]>) -> Result<(), Refusal> {
+        let control = bfd::Control::parse(packet.payload())?;
+        let (link, expected, from_id) = match self.table.sender(route) {
+            Sender::Outside(link, interface) => {
+                (link, interface.isd_as, OneHopPath::parse(packet.path_bytes())?.first.egress)
+            }
+            Sender::Sibling(link) => (link, self.table.isd_as, 0),
+            Sender::Host => return Err(DropReason::WrongRouter.into()),
+        };
+        let claim =
+            crate::watch::Claim { from: packet.src_isd_as(), from_id, to: packet.dst_isd_as() };
+        let fits = claim.from == expected && claim.to == self.table.isd_as;
+        self.hear(Heard::Keepalive { link, claim, control: fits.then_some(control) });
+        if fits { Ok(()) } else { Err(DropReason::BadSource.into()) }
+    }
+
+    fn hear_question(&mut self, route: Route, bytes: &[u8]) -> Result<(), Refusal> {
+        let table = &self.table;
+        let key = table.keys.status.as_ref();
+        let key =
+            key.filter(|_| route.socket == INTERNAL && table.replicas.contains(&route.remote));
+        let Some(Ok(Status::Ask { nonce })) = key.map(|key| key.open(bytes)) else {
+            return Err(DropReason::Unauthenticated.into());
+        };
+        self.hear(Heard::Question { replica: route.remote, nonce });
+        Ok(())
+    }
+
+    fn hear(&mut self, heard: Heard) {
+        if self.heard.len() < MAX_HEARD {
+            self.heard.push(heard);
+        }
+    }
+}
+
+/// The error for a packet whose next link is down.
+#[cold]
+fn link_down(table: &Table, original: Original<'_>, Onward { link, egress }: Onward) -> ScmpError {
+    let isd_as = table.isd_as;
+    if table.links[link].interface().is_some() {
+        return ScmpError::InterfaceDown { isd_as, interface: egress };
+    }
+    let path = original.packet.scion_path();
+    let ingress = path.map_or(0, |path| segments::ingress(&path, table.sender(original.route)));
+    ScmpError::ConnectivityDown { isd_as, ingress, egress }
+}

@@ -1,0 +1,137 @@
+//! SCMP packets back to a packet's sender, at a bounded rate.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use tessa_clock::Mono;
+use tessa_underlay::{Outbox, Route};
+use tessa_wire::scmp::{self, MAX_ERROR_PACKET, ScmpError};
+use tessa_wire::{Header, Host, Packet, RawPath, ScionAddr, Scmp, protocol};
+
+use crate::table::Table;
+
+/// Senders are hashed into so many budgets.
+const BUDGETS: usize = 512;
+/// 500 replies a second to each, and 50 at once.
+const PER_SENDER: Rate = Rate { gap: Duration::from_millis(2), burst: 50 };
+/// 20,000 a second in all, and enough at once to warn every user of a few links.
+const IN_ALL: Rate = Rate { gap: Duration::from_micros(50), burst: 10_000 };
+
+/// Sends replies. What is over budget is counted and not sent.
+#[derive(Debug)]
+pub struct Replier {
+    /// When each budget is full again.
+    senders: Box<[Mono; BUDGETS]>,
+    all: Mono,
+    pub sent: u64,
+    pub limited: u64,
+}
+
+struct Rate {
+    gap: Duration,
+    burst: u32,
+}
+
+impl Rate {
+    fn take(&self, full_at: &mut Mono, now: Mono) -> bool {
+        let allowed = *full_at - now < self.gap * self.burst;
+        if allowed {
+            *full_at = now.max(*full_at) + self.gap;
+        }
+        allowed
+    }
+}
+
+/// A packet as it arrived, perhaps cut short, and the way that it came.
+#[derive(Clone, Copy)]
+pub struct Original<'a> {
+    pub packet: Packet<&'a [u8]>,
+    pub route: Route,
+}
+
+/// Tells one sending socket from another: network, host and first port.
+#[inline]
+pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
+    let port =
+        packet.payload().first_chunk::<2>().filter(|_| packet.next_header() == protocol::UDP);
+    let host = match packet.src_host() {
+        Ok(Host::Ip(std::net::IpAddr::V4(ip))) => u128::from(ip.to_bits()),
+        Ok(Host::Ip(std::net::IpAddr::V6(ip))) => ip.to_bits(),
+        _ => 0,
+    };
+    let port = port.map_or(0, |port| u16::from_ne_bytes(*port));
+    FixedState::with_seed(0).hash_one((packet.src_isd_as().0, port, host))
+}
+
+impl Replier {
+    pub fn new() -> Replier {
+        Replier { senders: Box::new([Mono(0); BUDGETS]), all: Mono(0), sent: 0, limited: 0 }
+    }
+
+    /// Reports `error`, unless the original is itself an error.
+    pub fn error(
+        &mut self,
+        table: &Table,
+        now: Mono,
+        to: Original<'_>,
+        error: ScmpError,
+        out: &mut Outbox,
+    ) {
+        match to.packet.transport() {
+            Ok((protocol::SCMP, bytes))
+                if bytes.first().is_none_or(|kind| scmp::is_error(*kind)) => {}
+            Ok(_) => self.send(table, now, to, out, |header| {
+                let room = MAX_ERROR_PACKET.saturating_sub(header.size() + error.size());
+                let bytes = to.packet.into_bytes();
+                Scmp::Error { error, quote: &bytes[..bytes.len().min(room)] }
+            }),
+            Err(_) => {}
+        }
+    }
+
+    /// Sends the message that `message` makes.
+    pub fn send<'a>(
+        &mut self,
+        table: &Table,
+        now: Mono,
+        to: Original<'_>,
+        out: &mut Outbox,
+        message: impl FnOnce(&Header<'_>) -> Scmp<'a>,
+    ) {
+        let budget = &mut self.senders[sender_key(&to.packet) as usize % BUDGETS];
+        if !(PER_SENDER.take(budget, now) && IN_ALL.take(&mut self.all, now)) {
+            self.limited += 1;
+            return;
+        }
+        let (Some(path), Ok((dst, asked))) = (way_back(table, to), to.packet.addresses()) else {
+            return;
+        };
+        let mut src = ScionAddr::new(table.isd_as, table.addr);
+        let flow_id = to.packet.flow_id();
+        let header =
+            Header { src, dst, path: &path, traffic_class: to.packet.traffic_class(), flow_id };
+        let message = message(&header);
+        if let (Scmp::EchoReply(..), Host::Ip(_)) = (message, asked.host) {
+            src = asked;
+        }
+        out.queue_urgent(to.route, |out| Header { src, ..header }.write_scmp(out, &message));
+        self.sent += 1;
+    }
+}
+
+/// The path as it arrived holds what the previous router needs, so it is only turned round and
+/// pointed at that router's hop.
+fn way_back(table: &Table, from: Original<'_>) -> Option<RawPath> {
+    let mut back = from.packet.path().ok()?;
+    let mut path = back.fields_mut()?;
+    let mut hop = path.hop();
+    (hop.ingress_alert, hop.egress_alert) = (false, false);
+    path.set_hop_at(path.meta().curr_hop.into(), hop);
+    path.reverse();
+    let sibling_switched = path.at_segment_end() && !path.at_peering_hop();
+    if table.sender(from.route).is_outside() || sibling_switched {
+        path.advance().ok()?;
+    }
+    Some(back)
+}

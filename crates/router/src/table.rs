@@ -1,0 +1,167 @@
+//! What one router needs of its member's configuration, laid out for forwarding.
+
+use std::net::SocketAddr;
+
+use tessa_config::{Bfd, Interface, PortRange, Topology};
+use tessa_underlay::Route;
+use tessa_wire::status::StatusKey;
+use tessa_wire::{HopField, HopKey, IfId, InfoField, IsdAs, LinkTo};
+
+/// The socket that hosts, replicas and the member's other routers talk to. Link `n` of our own
+/// has socket `n + 1`.
+pub(crate) const INTERNAL: usize = 0;
+
+/// One router's forwarding table.
+#[derive(Debug)]
+pub struct Table {
+    pub(crate) isd_as: IsdAs,
+    pub(crate) addr: SocketAddr,
+    pub(crate) keys: Keys,
+    pub(crate) ports: PortRange,
+    pub(crate) replicas: Vec<SocketAddr>,
+    /// Our own links, then one to each of the member's other routers.
+    pub(crate) links: Vec<Link>,
+    own_links: usize,
+    /// By interface number.
+    exits: Vec<Option<Exit>>,
+}
+
+/// A router's secrets.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    /// Makes and checks hop fields.
+    pub current: HopKey,
+    /// Also accepted, during a rotation.
+    pub other: Option<HopKey>,
+    /// Authenticates link reports to the replicas. Stock control services ask for none.
+    pub status: Option<StatusKey>,
+}
+
+impl Keys {
+    #[inline]
+    pub(crate) fn verify(&self, info: &InfoField, hop: &HopField) -> bool {
+        self.current.verify(info, hop)
+            || self.other.as_ref().is_some_and(|key| key.verify(info, hop))
+    }
+}
+
+/// The way to another router.
+#[derive(Clone, Debug)]
+pub(crate) struct Link {
+    pub route: Route,
+    pub far: Far,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Far {
+    /// A neighbour's router.
+    Neighbour(Interface),
+    /// Another of this member's routers, by name.
+    Sibling(String),
+}
+
+impl Link {
+    #[inline]
+    pub fn interface(&self) -> Option<&Interface> {
+        match &self.far {
+            Far::Neighbour(interface) => Some(interface),
+            Far::Sibling(_) => None,
+        }
+    }
+
+    pub fn bfd(&self) -> Bfd {
+        self.interface().map_or(Bfd::default(), |interface| interface.bfd)
+    }
+}
+
+/// How to reach one of the member's interfaces.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Exit {
+    /// Ours, or the one to the router that owns the interface.
+    pub link: usize,
+    pub link_to: LinkTo,
+}
+
+/// Who handed us a packet.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Sender<'a> {
+    /// A host or a replica.
+    Host,
+    /// Another of the member's routers, over that link.
+    Sibling(usize),
+    /// A neighbour, over that link.
+    Outside(usize, &'a Interface),
+}
+
+impl Sender<'_> {
+    #[inline]
+    pub fn link(self) -> Option<usize> {
+        match self {
+            Sender::Host => None,
+            Sender::Sibling(link) | Sender::Outside(link, _) => Some(link),
+        }
+    }
+
+    #[inline]
+    pub fn is_outside(self) -> bool {
+        matches!(self, Sender::Outside(..))
+    }
+}
+
+impl Table {
+    /// The table of the router called `name`, if the topology has one.
+    pub fn new(topology: &Topology, name: &str, keys: Keys) -> Option<Table> {
+        let us = topology.router(name)?;
+        let highest = topology.interfaces().map(|interface| interface.id).max().unwrap_or(0);
+        let mut exits = vec![None; usize::from(highest) + 1];
+        let mut links = Vec::new();
+        let mut add = |link: Link, interfaces: &[Interface]| {
+            for Interface { id, link_to, .. } in interfaces {
+                exits[usize::from(*id)] = Some(Exit { link: links.len(), link_to: *link_to });
+            }
+            links.push(link);
+        };
+        for (index, interface) in us.interfaces.iter().enumerate() {
+            let route = Route { socket: index + 1, remote: interface.remote };
+            add(
+                Link { route, far: Far::Neighbour(interface.clone()) },
+                std::slice::from_ref(interface),
+            );
+        }
+        for sibling in topology.routers.iter().filter(|router| router.name != name) {
+            let route = Route { socket: INTERNAL, remote: sibling.internal_addr };
+            add(Link { route, far: Far::Sibling(sibling.name.clone()) }, &sibling.interfaces);
+        }
+        Some(Table {
+            isd_as: topology.isd_as,
+            addr: us.internal_addr,
+            keys,
+            ports: topology.dispatched_ports,
+            replicas: topology.replicas.iter().map(|replica| replica.addr).collect(),
+            links,
+            own_links: us.interfaces.len(),
+            exits,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn exit(&self, interface: IfId) -> Option<Exit> {
+        *self.exits.get(usize::from(interface))?
+    }
+
+    #[inline]
+    pub(crate) fn sender(&self, route: Route) -> Sender<'_> {
+        let own = route.socket.checked_sub(1);
+        match own.and_then(|link| Some((link, self.links.get(link)?.interface()?))) {
+            Some((link, interface)) => Sender::Outside(link, interface),
+            None => (self.siblings().position(|addr| addr == route.remote))
+                .map_or(Sender::Host, |at| Sender::Sibling(self.own_links + at)),
+        }
+    }
+
+    /// The addresses of the member's other routers.
+    #[inline]
+    pub(crate) fn siblings(&self) -> impl Iterator<Item = SocketAddr> {
+        self.links[self.own_links..].iter().map(|link| link.route.remote)
+    }
+}

@@ -1,0 +1,282 @@
+//! Which links work, and telling the replicas.
+
+mod session;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessa_clock::{Mono, Now};
+use tessa_underlay::{Outbox, Route};
+use tessa_wire::status::{InterfaceState, Status};
+use tessa_wire::{Header, IfId, IsdAs, RawPath, ScionAddr, bfd, protocol};
+
+use self::session::Session;
+use crate::table::{Far, INTERNAL, Link, Table};
+
+/// How long a link that has never been up may still be starting.
+const STARTING: Duration = Duration::from_secs(3);
+/// How often a thread looks at a busy link that another thread listens to.
+const GLANCE_EVERY: Duration = Duration::from_millis(25);
+/// As the reference router marks its keepalives.
+const KEEPALIVE_CLASS: u8 = 0xb8;
+
+/// The state of one router's links. Its threads share one.
+#[derive(Debug)]
+pub struct Watch {
+    table: Arc<Table>,
+    links: Vec<Watched>,
+    /// Each replica's latest nonce.
+    replicas: BTreeMap<SocketAddr, u64>,
+    reports: u64,
+    rng: Rng,
+}
+
+/// What is known of one link.
+#[derive(Clone, Debug)]
+pub(crate) struct Watched {
+    session: Session,
+    starting_until: Mono,
+    pub state: InterfaceState,
+    pub condition: Condition,
+    /// What the latest keepalive said of its two ends, even if it was refused.
+    pub claim: Option<Claim>,
+    pub packets_in: u64,
+    pub packets_out: u64,
+    pub doubts: u64,
+    pub failures: u64,
+}
+
+/// What forwarding needs to know of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Up,
+    InDoubt,
+    Down,
+}
+
+/// The packets on one link since the watch was last told.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Activity {
+    pub received: u64,
+    pub sent: u64,
+    pub sent_for_endpoints: u64,
+}
+
+/// A packet for the watch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Heard {
+    /// `control` is missing if the claim does not fit the link.
+    Keepalive {
+        link: usize,
+        claim: Claim,
+        control: Option<bfd::Control>,
+    },
+    Question {
+        replica: SocketAddr,
+        nonce: u64,
+    },
+}
+
+/// Who a keepalive says that it is from and for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Claim {
+    pub from: IsdAs,
+    pub from_id: IfId,
+    pub to: IsdAs,
+}
+
+impl Watch {
+    /// Starts a session on every link of `table`. `seed` differs from start to start.
+    pub fn new(table: Arc<Table>, now: Mono, seed: u64) -> Watch {
+        let mut rng = Rng::with_seed(seed);
+        let links = table.links.iter().map(|link| Watched::new(link, now, &mut rng)).collect();
+        Watch { table, links, replicas: BTreeMap::new(), reports: 0, rng }
+    }
+
+    /// Switches to `table`. A link that still leads to the same place keeps its session.
+    pub fn reload(&mut self, table: Arc<Table>, now: Mono) {
+        let ends =
+            |link: &Link| (link.route.remote, link.interface().map(|i| (i.id, i.local, i.isd_as)));
+        let carry_over = |link: &Link| {
+            let old = self.table.links.iter().position(|old| ends(old) == ends(link));
+            let mut watched = old.map_or_else(
+                || Watched::new(link, now, &mut self.rng),
+                |at| self.links[at].clone(),
+            );
+            watched.session.reconfigure(link.bfd());
+            watched
+        };
+        self.links = table.links.iter().map(carry_over).collect();
+        self.replicas.retain(|addr, _| table.replicas.contains(addr));
+        self.table = table;
+    }
+
+    /// This process did not run for `stall`, so that much silence says nothing about the links.
+    pub fn excuse(&mut self, now: Mono, stall: Duration) {
+        self.links.iter_mut().for_each(|link| link.session.excuse(now, stall));
+    }
+
+    /// When the thread that `listens` to some sockets must consult the watch at the latest.
+    pub fn deadline(&self, now: Mono, listens: impl Fn(usize) -> bool) -> Mono {
+        let deadline = |(link, watched): (&Link, &Watched)| match &watched.session {
+            _ if link.bfd().disable => Mono::NEVER,
+            session if listens(link.route.socket) => session.deadline(),
+            session if session.is_busy() => now + GLANCE_EVERY,
+            _ => Mono::NEVER,
+        };
+        self.links().map(deadline).min().unwrap_or(Mono::NEVER)
+    }
+
+    /// The state of each of the router's own interfaces.
+    pub fn interfaces(&self) -> impl Iterator<Item = (IfId, InterfaceState)> {
+        self.links().filter_map(|(link, watched)| Some((link.interface()?.id, watched.state)))
+    }
+
+    pub(crate) fn table(&self) -> &Table {
+        &self.table
+    }
+
+    pub(crate) fn links(&self) -> impl Iterator<Item = (&Link, &Watched)> {
+        self.table.links.iter().zip(&self.links)
+    }
+
+    pub(crate) fn conditions(&self) -> impl Iterator<Item = Condition> {
+        self.links.iter().map(|link| link.condition)
+    }
+
+    /// Takes in, and clears, what a forwarder saw.
+    pub(crate) fn observe(
+        &mut self,
+        now: Mono,
+        activity: &mut [Activity],
+        heard: impl Iterator<Item = Heard>,
+        out: &mut Outbox,
+    ) {
+        for (link, activity) in self.links.iter_mut().zip(activity) {
+            let Activity { received, sent, sent_for_endpoints } = std::mem::take(activity);
+            if received > 0 {
+                link.packets_in += received;
+                link.session.heard(now);
+            }
+            if sent > 0 {
+                link.packets_out += sent;
+                link.session.sent(now, sent_for_endpoints);
+            }
+        }
+        for heard in heard {
+            match heard {
+                Heard::Keepalive { link, claim, control } => {
+                    let link = &mut self.links[link];
+                    (link.claim, link.packets_in) = (Some(claim), link.packets_in + 1);
+                    control.into_iter().for_each(|control| link.session.receive(now, control));
+                }
+                Heard::Question { replica, nonce } => {
+                    self.replicas.insert(replica, nonce);
+                    self.report(replica, nonce, out);
+                }
+            }
+        }
+    }
+
+    /// Judges the links whose sockets the caller has just read, and sends what is due.
+    pub(crate) fn poll(&mut self, now: Now, listens: impl Fn(usize) -> bool, out: &mut Outbox) {
+        let mut changed = false;
+        for (link, watched) in self.table.links.iter().zip(&mut self.links) {
+            if !listens(link.route.socket) {
+                continue;
+            }
+            if !link.bfd().disable
+                && let Some(control) = watched.session.poll(now.mono)
+            {
+                out.queue_urgent(link.route, |out| {
+                    write_keepalive(&self.table, link, now, control, out)
+                });
+            }
+            changed |= watched.judge(link, now.mono) && link.interface().is_some();
+        }
+        if changed {
+            for (replica, nonce) in self.replicas.clone() {
+                self.report(replica, nonce, out);
+            }
+        }
+    }
+
+    fn report(&mut self, replica: SocketAddr, nonce: u64, out: &mut Outbox) {
+        self.reports += 1;
+        let report = Status::Report {
+            nonce,
+            sequence: self.reports,
+            interfaces: self.interfaces().collect(),
+        };
+        if let Some(key) = &self.table.keys.status {
+            out.queue_urgent(Route { socket: INTERNAL, remote: replica }, |out| {
+                out.extend(key.seal(&report))
+            });
+        }
+    }
+}
+
+impl Watched {
+    fn new(link: &Link, now: Mono, rng: &mut Rng) -> Watched {
+        Watched {
+            session: Session::new(link.bfd(), rng.u32(1..), now),
+            starting_until: now + STARTING,
+            state: InterfaceState::Unknown,
+            condition: Condition::Up,
+            claim: None,
+            packets_in: 0,
+            packets_out: 0,
+            doubts: 0,
+            failures: 0,
+        }
+    }
+
+    pub fn hears_far_end(&self) -> bool {
+        self.session.hears_far_end()
+    }
+
+    /// Brings state and condition up to date, and says whether the state changed.
+    fn judge(&mut self, link: &Link, now: Mono) -> bool {
+        let (state, condition) = match self.state {
+            _ if link.bfd().disable => (InterfaceState::Up, Condition::Up),
+            _ if self.session.is_up() && self.session.is_in_doubt() => {
+                (InterfaceState::Up, Condition::InDoubt)
+            }
+            _ if self.session.is_up() => (InterfaceState::Up, Condition::Up),
+            InterfaceState::Unknown if now < self.starting_until => (self.state, Condition::Up),
+            _ => (InterfaceState::Down, Condition::Down),
+        };
+        self.doubts +=
+            u64::from(condition == Condition::InDoubt && self.condition == Condition::Up);
+        let changed = state != self.state;
+        if changed {
+            self.failures += u64::from(self.state == InterfaceState::Up);
+            match &link.far {
+                Far::Neighbour(to) => {
+                    tracing::info!(interface = to.id, neighbour = %to.isd_as, ?state, "link")
+                }
+                Far::Sibling(router) => tracing::info!(router, ?state, "link"),
+            }
+        }
+        (self.state, self.condition) = (state, condition);
+        changed
+    }
+}
+
+/// To a neighbour over a one-hop path, and to a sibling over the empty one.
+fn write_keepalive(table: &Table, link: &Link, now: Now, control: bfd::Control, out: &mut Vec<u8>) {
+    let (local, isd_as, path) = match link.interface() {
+        Some(to) => {
+            let timestamp = now.wall.as_secs() as u32;
+            (to.local, to.isd_as, RawPath::one_hop(&table.keys.current, to.id, timestamp, 0))
+        }
+        None => (table.addr, table.isd_as, RawPath::empty()),
+    };
+    let (src, dst) =
+        (ScionAddr::new(table.isd_as, local), ScionAddr::new(isd_as, link.route.remote));
+    let header = Header { traffic_class: KEEPALIVE_CLASS, ..Header::new(src, dst, &path) };
+    header.write(out, protocol::BFD, |out| control.write(out));
+}

@@ -1,0 +1,238 @@
+//! One link's BFD session (RFC 5880), quick when the link is busy and slow when it is idle.
+//!
+//! Silence is judged in two steps. After a few missed intervals the link is *in doubt*, which
+//! only warns its users. It is *down* after the detection time, which is the same whether the
+//! link is busy or not, and long enough that a starved process is not taken for a dead link.
+//! Since the detection time does not change with the pace, no poll sequence is needed; the
+//! reference router discards those.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_config::Bfd;
+use tessa_wire::bfd::{Control, State};
+
+/// The longest silence of a busy link.
+const QUICK: Duration = Duration::from_millis(25);
+/// The longest silence of an idle one. Three of these mean down.
+const SLOW: Duration = Duration::from_millis(475);
+/// The pace while the session is not up, as the RFC demands.
+const NOT_UP: Duration = Duration::from_secs(1);
+/// Keepalives of busy links go out together, on multiples of this.
+const GRID: Duration = Duration::from_millis(10);
+/// Silence for so many tenths of the far end's interval puts the link in doubt.
+const DOUBT_TENTHS: u32 = 28;
+
+/// A link is busy from so many packets in one [`BUSY_WINDOW`], until a window has half as many.
+const BUSY_PACKETS: u64 = 20;
+const BUSY_WINDOW: Duration = Duration::from_millis(500);
+
+/// The RFC's diagnostic codes. `PATH_DOWN` while up tells the far end of our doubt.
+const EXPIRED: u8 = 1;
+const FAR_END_SAID_DOWN: u8 = 3;
+const PATH_DOWN: u8 = 5;
+
+#[derive(Clone, Debug)]
+pub struct Session {
+    settings: Bfd,
+    discriminator: u32,
+    state: State,
+    diagnostic: u8,
+    /// The far end's latest keepalive, while it counts.
+    far: Option<Control>,
+    last_heard: Mono,
+    silent: bool,
+    /// When anything last went over the link, and when a keepalive last did, and which.
+    last_sent: Mono,
+    last_keepalive: Option<(Mono, Control)>,
+    owes_final: bool,
+    busy: bool,
+    window_ends: Mono,
+    window_packets: u64,
+}
+
+impl Session {
+    /// `discriminator` is random, and not zero.
+    pub fn new(settings: Bfd, discriminator: u32, now: Mono) -> Session {
+        Session {
+            settings,
+            discriminator,
+            state: State::Down,
+            diagnostic: 0,
+            far: None,
+            last_heard: now,
+            silent: false,
+            last_sent: now,
+            last_keepalive: None,
+            owes_final: false,
+            busy: false,
+            window_ends: now,
+            window_packets: 0,
+        }
+    }
+
+    pub fn reconfigure(&mut self, settings: Bfd) {
+        self.settings = settings;
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.state == State::Up
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.busy
+    }
+
+    /// Whether the far end's keepalives arrive.
+    pub fn hears_far_end(&self) -> bool {
+        self.far.is_some()
+    }
+
+    /// Whether either end has missed the other for a moment.
+    pub fn is_in_doubt(&self) -> bool {
+        self.silent || self.far.is_some_and(|far| far.diagnostic == PATH_DOWN)
+    }
+
+    /// Any packet that passed its checks shows that the link works, even if an overloaded
+    /// socket dropped the keepalives.
+    pub fn heard(&mut self, now: Mono) {
+        (self.last_heard, self.silent) = (self.last_heard.max(now), false);
+    }
+
+    /// Packets went over the link, `for_endpoints` of them not control traffic.
+    pub fn sent(&mut self, now: Mono, for_endpoints: u64) {
+        self.last_sent = now;
+        self.turn_window(now);
+        self.window_packets += for_endpoints;
+        self.busy |= self.window_packets >= BUSY_PACKETS;
+    }
+
+    /// This process did not run for `stall`, and the far end may have been stopped with it.
+    pub fn excuse(&mut self, now: Mono, stall: Duration) {
+        self.last_heard = (self.last_heard + stall).min(now);
+    }
+
+    /// Section 6.8.6.
+    pub fn receive(&mut self, now: Mono, far: Control) {
+        if ![0, self.discriminator].contains(&far.your_discriminator) {
+            return;
+        }
+        self.heard(now);
+        self.far = Some(far);
+        self.owes_final |= far.poll;
+        (self.state, self.diagnostic) = match (self.state, far.state) {
+            (State::Init | State::Up, State::AdminDown) | (State::Up, State::Down) => {
+                (State::Down, FAR_END_SAID_DOWN)
+            }
+            (State::Down, State::Down) => (State::Init, self.diagnostic),
+            (State::Down, State::Init) | (State::Init, State::Init | State::Up) => (State::Up, 0),
+            _ => (self.state, self.diagnostic),
+        };
+    }
+
+    /// Judges the silence, and returns a keepalive if one is due. Call it only after reading
+    /// what waits at the link's socket.
+    pub fn poll(&mut self, now: Mono) -> Option<Control> {
+        self.turn_window(now);
+        if let Some((doubt_at, down_at)) = self.verdicts_at() {
+            self.silent = now >= doubt_at;
+            if now >= down_at {
+                (self.state, self.diagnostic, self.far, self.silent) =
+                    (State::Down, EXPIRED, None, false);
+            }
+        }
+        let control = self.keepalive();
+        let is_news = self.last_keepalive.is_none_or(|(_, last)| last != control);
+        if !is_news && !self.owes_final && now < self.keepalive_at() {
+            return None;
+        }
+        (self.last_sent, self.last_keepalive) = (now, Some((now, control)));
+        Some(Control { is_final: std::mem::take(&mut self.owes_final), ..control })
+    }
+
+    /// When to [`poll`](Self::poll) at the latest.
+    pub fn deadline(&self) -> Mono {
+        let verdict =
+            self.verdicts_at().map(|(doubt, down)| if self.silent { down } else { doubt });
+        self.keepalive_at().min(verdict.unwrap_or(Mono::NEVER))
+    }
+
+    fn turn_window(&mut self, now: Mono) {
+        if now >= self.window_ends {
+            self.busy &= self.window_packets >= BUSY_PACKETS / 2;
+            (self.window_ends, self.window_packets) = (now + BUSY_WINDOW, 0);
+        }
+    }
+
+    /// When silence means doubt, and when it means down.
+    fn verdicts_at(&self) -> Option<(Mono, Mono)> {
+        let far = self.far?;
+        let interval = micros(far.desired_min_tx_us).max(self.required_rx());
+        let down_at = self.last_heard + interval * far.detect_mult.into();
+        Some(((self.last_heard + interval * DOUBT_TENTHS / 10).min(down_at), down_at))
+    }
+
+    fn keepalive(&self) -> Control {
+        let as_micros =
+            |interval: Duration| u32::try_from(interval.as_micros()).unwrap_or(u32::MAX);
+        Control {
+            diagnostic: if self.is_up() && self.silent { PATH_DOWN } else { self.diagnostic },
+            state: self.state,
+            poll: false,
+            is_final: false,
+            detect_mult: self.detect_mult(),
+            my_discriminator: self.discriminator,
+            your_discriminator: self.far.map_or(0, |far| far.my_discriminator),
+            desired_min_tx_us: as_micros(self.desired_tx()),
+            required_min_rx_us: as_micros(self.required_rx()),
+        }
+    }
+
+    /// Traffic stands in for the keepalives of a busy link, but not for three per detection time.
+    fn keepalive_at(&self) -> Mono {
+        let Some((last, _)) = self.last_keepalive else { return Mono(0) };
+        let interval = self.interval();
+        let regular =
+            next_multiple(last, interval.max(interval * self.detect_mult().into() / 3) * 9 / 10);
+        if interval >= SLOW || interval <= GRID {
+            return regular.min(next_multiple(last, interval * 9 / 10));
+        }
+        regular.min(next_multiple(self.last_sent + (interval - GRID), GRID))
+    }
+
+    fn desired_tx(&self) -> Duration {
+        let usual = if self.busy { QUICK } else { SLOW };
+        let wish =
+            self.settings.desired_min_tx_interval.unwrap_or(usual).max(Duration::from_millis(1));
+        if self.is_up() { wish } else { wish.max(NOT_UP) }
+    }
+
+    fn required_rx(&self) -> Duration {
+        self.settings.required_min_rx_interval.unwrap_or(QUICK)
+    }
+
+    fn interval(&self) -> Duration {
+        self.desired_tx().max(self.far.map_or(Duration::ZERO, |far| micros(far.required_min_rx_us)))
+    }
+
+    fn detect_mult(&self) -> u8 {
+        let usual = || {
+            ((SLOW * 3).as_micros() as u64 / self.interval().as_micros() as u64).clamp(3, 255) as u8
+        };
+        match self.settings {
+            Bfd { detect_mult: Some(mult @ 1..), desired_min_tx_interval: Some(_), .. } => mult,
+            Bfd { desired_min_tx_interval: Some(_), .. } => 3,
+            Bfd { detect_mult, .. } => usual().max(detect_mult.unwrap_or(0)),
+        }
+    }
+}
+
+fn micros(count: u32) -> Duration {
+    Duration::from_micros(count.into())
+}
+
+/// The first multiple of `period` after `time`. Sessions of one pace thus share their wake-ups.
+fn next_multiple(time: Mono, period: Duration) -> Mono {
+    let period = period.as_nanos() as u64;
+    Mono((time.0 / period + 1) * period)
+}
