@@ -1,7 +1,20 @@
 //! Segments, link states, combining and path policy.
 
 mod combine;
+mod link_state;
 mod policy;
+mod segment;
+mod statement;
+pub mod testing;
+mod verify;
+mod withdrawal;
 
 pub use combine::PathHop;
+pub use link_state::{LinkState, LinkStates};
 pub use policy::{Policy, PolicyError, Rejection};
+pub use segment::{
+    EXP_TIME_UNIT, ExtendError, Extender, Hop, MAX_HOPS, MAX_SEGMENT_BYTES, Malformed, PeerHop,
+    Port, Segment, SegmentId, Stamp, Version,
+};
+pub use verify::{Rejected, Verifiable, Verified, Verifier};
+pub use withdrawal::Withdrawal;

@@ -1,0 +1,137 @@
+//! Which of a member's links are down, in its own signed words.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tessa_clock::Wall;
+use tessa_proto::tessa::path::LinkStateBody;
+use tessa_trust::Signer;
+use tessa_wire::{IfId, IsdAs};
+
+use crate::statement::Statement;
+use crate::{Malformed, Segment, Verified};
+
+const KIND: &[u8] = b"tessa link state 1";
+
+/// One member's list of interfaces that are down. All others are up. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkState(Arc<Inner>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Inner {
+    statement: Statement,
+    number: u64,
+    down: Box<[IfId]>,
+}
+
+impl LinkState {
+    /// Signs record `number` of the signer's member.
+    ///
+    /// # Panics
+    /// If some 20,000 interfaces are down, which is more than a member may have.
+    pub fn sign(
+        signer: &Signer,
+        number: u64,
+        down: impl IntoIterator<Item = IfId>,
+        now: Wall,
+    ) -> LinkState {
+        let mut down: Vec<u32> = down.into_iter().map(u32::from).collect();
+        down.sort_unstable();
+        down.dedup();
+        let bytes = Statement::sign(signer, KIND, &LinkStateBody { number, down }, now);
+        LinkState::decode(&bytes).expect("a member's interfaces fit one record")
+    }
+
+    /// Reads a record without checking its signature.
+    pub fn decode(bytes: &[u8]) -> Result<LinkState, Malformed> {
+        let (statement, body) = Statement::decode::<LinkStateBody>(KIND, bytes)?;
+        let down: Result<Box<[IfId]>, _> = body.down.into_iter().map(IfId::try_from).collect();
+        let down = down.ok().filter(|down| down.is_sorted_by(|a, b| a < b));
+        let down = down.ok_or(Malformed::OutOfRange)?;
+        Ok(LinkState(Arc::new(Inner { statement, number: body.number, down })))
+    }
+
+    /// The encoded `SignedMessage`.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.statement.raw
+    }
+
+    /// The member that signed it.
+    pub fn isd_as(&self) -> IsdAs {
+        self.0.statement.signed.isd_as
+    }
+
+    /// Grows with each of the member's records.
+    pub fn number(&self) -> u64 {
+        self.0.number
+    }
+
+    /// When it was signed.
+    pub fn signed_at(&self) -> Wall {
+        self.0.statement.signed.timestamp
+    }
+
+    /// The interfaces that are down, in ascending order.
+    pub fn down(&self) -> &[IfId] {
+        &self.0.down
+    }
+
+    /// Whether it says that `interface` is down.
+    pub fn is_down(&self, interface: IfId) -> bool {
+        self.down().binary_search(&interface).is_ok()
+    }
+
+    /// Whether it replaces `other`, a record of the same member. Between equal numbers the one
+    /// with more links down wins, and any two different records have a winner.
+    pub fn supersedes(&self, other: &LinkState) -> bool {
+        self.rank() > other.rank()
+    }
+
+    fn rank(&self) -> impl Ord {
+        (self.number(), self.down().len(), Reverse(self.down()), self.signed_at(), self.bytes())
+    }
+
+    pub(crate) fn statement(&self) -> &Statement {
+        &self.0.statement
+    }
+}
+
+/// The newest known record of each member.
+#[derive(Clone, Debug, Default)]
+pub struct LinkStates(BTreeMap<IsdAs, Verified<LinkState>>);
+
+impl LinkStates {
+    /// Keeps `state` if it supersedes the member's present record, and says whether it did.
+    pub fn insert(&mut self, state: Verified<LinkState>) -> bool {
+        let newer = self.get(state.isd_as()).is_none_or(|held| state.supersedes(held));
+        if newer {
+            self.0.insert(state.isd_as(), state);
+        }
+        newer
+    }
+
+    /// A member's record.
+    pub fn get(&self, isd_as: IsdAs) -> Option<&Verified<LinkState>> {
+        self.0.get(&isd_as)
+    }
+
+    /// All records, by member.
+    pub fn iter(&self) -> impl Iterator<Item = &Verified<LinkState>> {
+        self.0.values()
+    }
+
+    /// Whether this end says that its link is down. The other end may say so instead.
+    pub fn is_down(&self, isd_as: IsdAs, interface: IfId) -> bool {
+        self.get(isd_as).is_some_and(|state| state.is_down(interface))
+    }
+
+    /// Whether a link between two of the segment's hops is down. Peer entries do not count.
+    pub fn blocks(&self, segment: &Segment) -> bool {
+        segment.hops().iter().any(|hop| {
+            let state = self.get(hop.isd_as);
+            state.is_some_and(|state| state.is_down(hop.ingress) || state.is_down(hop.egress))
+        })
+    }
+}
