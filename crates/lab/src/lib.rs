@@ -1,7 +1,14 @@
 //! Whole networks on one or many machines: launch, load, faults, report and simulation.
 
 pub mod emulate;
+pub mod events;
 mod input;
+pub mod keeper;
+pub mod launch;
+mod measure;
+pub mod node;
+mod parallel;
+mod provision;
 pub mod layout;
 pub mod scenario;
 pub mod topology;

@@ -6,7 +6,6 @@
 //! scenario.json            the scenario being played
 //! faults                   the fault table
 //! keeper.sock, keeper.log  the process that starts and stops the nodes
-//! authorities/             the domains' voting, root and CA keys
 //! networks/NETWORK/        each member's folder
 //! nodes/NETWORK/NAME/      spec.json, pid, log, data/
 //! run/                     what the load and its hosts exchange
@@ -28,6 +27,10 @@ use crate::scenario::Scenario;
 
 /// The version of the folder's own JSON files.
 const VERSION: u32 = 1;
+
+/// What a lab makes in its folder, beside `layout.json`, which marks them as the lab's.
+const OWN_NAMES: [&str; 6] =
+    ["lab.json", "scenario.json", "faults", "networks", "nodes", "run"];
 
 /// A lab's folder.
 #[derive(Clone, Debug)]
@@ -54,11 +57,6 @@ impl LabDir {
     /// A member's folder.
     pub fn network(&self, isd_as: IsdAs) -> PathBuf {
         self.0.join("networks").join(folder_name(isd_as))
-    }
-
-    /// The domains' voting, root and CA keys, which no node reads.
-    pub fn authorities(&self) -> PathBuf {
-        self.0.join("authorities")
     }
 
     /// Emptied before each run; the load and its hosts keep their files here.
@@ -91,6 +89,32 @@ impl LabDir {
         self.node(node).join("log")
     }
 
+    /// A copy of a node's data as it was at time 0.
+    pub fn old_data(&self, node: &Node) -> PathBuf {
+        self.node(node).join("old-data")
+    }
+
+    /// The list of what runs, for outside scripts.
+    pub fn manifest(&self) -> PathBuf {
+        self.0.join("lab.json")
+    }
+
+    /// Makes the folder, or removes an earlier lab from it. Other files stay.
+    pub fn reset(&self) -> Result<()> {
+        fs::create_dir_all(&self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
+        let ours = self.0.join("layout.json").exists();
+        for name in OWN_NAMES {
+            let path = self.0.join(name);
+            ensure!(
+                ours || !path.exists(),
+                "{} is in the way and was not made by a lab; choose an empty folder",
+                path.display()
+            );
+            remove(&path)?;
+        }
+        Ok(())
+    }
+
     /// Reads the layout.
     pub fn layout(&self) -> Result<Layout> {
         let path = self.0.join("layout.json");
@@ -98,13 +122,14 @@ impl LabDir {
         read(&path)
     }
 
-    /// Writes the layout and each node's part of it.
+    /// Writes the layout.
     pub fn save_layout(&self, layout: &Layout) -> Result<()> {
-        for spec in layout.specs() {
-            fs::create_dir_all(self.data(&spec.node))?;
-            write(&self.node(&spec.node).join("spec.json"), &spec)?;
-        }
         write(&self.0.join("layout.json"), layout)
+    }
+
+    /// Writes a node's part of the layout.
+    pub fn save_spec(&self, spec: &NodeSpec) -> Result<()> {
+        write(&self.node(&spec.node).join("spec.json"), spec)
     }
 
     /// Reads the part of the layout of the node with this name.
@@ -123,6 +148,15 @@ impl LabDir {
     }
 }
 
+/// Removes a file or a folder, if it is there.
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    match removed {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        other => other.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
 fn folder_name(isd_as: IsdAs) -> String {
     isd_as.to_string().replace(':', "_")
 }
@@ -137,5 +171,5 @@ fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 fn write<T: Serialize>(path: &Path, content: &T) -> Result<()> {
     let bytes = serde_json::to_vec(&Versioned { version: VERSION, content })?;
-    fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    Ok(tessa_config::write_public(path, &bytes)?)
 }

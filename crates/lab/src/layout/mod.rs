@@ -1,5 +1,6 @@
 //! Every process of a lab: its name, its machine and its addresses.
 
+mod addresses;
 mod dir;
 
 use std::collections::BTreeMap;
@@ -7,10 +8,12 @@ use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 pub use dir::LabDir;
+pub(crate) use dir::remove;
 use serde::{Deserialize, Serialize};
 use tessa_wire::{IfId, IsdAs};
 
-use crate::topology::Topology;
+use crate::scenario::Scenario;
+use crate::topology::{End, Topology};
 
 /// The most endpoints that share a host process.
 pub const ENDPOINTS_PER_HOST: u32 = 100;
@@ -114,6 +117,26 @@ pub struct EndSpec {
 }
 
 impl Layout {
+    /// Lays a scenario's topology out on this machine's loopback, at addresses that are free now.
+    pub fn local(scenario: &Scenario, underlay: Underlay) -> anyhow::Result<Layout> {
+        let machine = Machine { name: "local".to_owned(), ip: Ipv4Addr::LOCALHOST.into() };
+        let mut layout = Layout::unplaced(scenario, vec![machine], underlay);
+        layout.address_on_loopback()?;
+        Ok(layout)
+    }
+
+    /// Every node on machine 0, and no addresses yet.
+    pub(crate) fn unplaced(scenario: &Scenario, machines: Vec<Machine>, underlay: Underlay) -> Layout {
+        let topology = scenario.topology.clone();
+        let nodes = nodes(&topology);
+        let index: BTreeMap<&str, usize> =
+            nodes.iter().enumerate().map(|(index, node)| (&*node.name, index)).collect();
+        let router = |(_, end): (usize, &End)| index[&*format!("{}/router-{}", end.isd_as, end.router)];
+        let end_routers = topology.ends().map(router).collect();
+        let segment_lifetime_s = scenario.segment_lifetime_s;
+        Layout { topology, machines, nodes, end_addrs: Vec::new(), end_routers, underlay, segment_lifetime_s }
+    }
+
     /// The index of the node with this name.
     pub fn node_index(&self, name: &str) -> Option<usize> {
         self.nodes.iter().position(|node| node.name == name)
@@ -142,6 +165,11 @@ impl Layout {
         }
         specs
     }
+}
+
+impl Underlay {
+    /// The MTU assumed on loopback, which carries packets of 65,536 bytes.
+    pub const LOOPBACK_MTU: u16 = 60_000;
 }
 
 impl Node {

@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use tessa_path::Policy;
 use tessa_wire::IsdAs;
 
 use super::parse_event::RawEvent;
@@ -169,6 +170,13 @@ fn policy(source: Source, raw: &RawPolicy, topology: &Topology) -> Result<Policy
             network(source, pattern, topology)?;
         }
     }
+    if let Some(acl) = &raw.acl {
+        Policy::new(&acl.value, None).map_err(|problem| source.at(acl, problem))?;
+    }
+    if let Some(sequence) = &raw.sequence {
+        let checked = Policy::new::<&str>(&[], Some(&sequence.value));
+        checked.map_err(|problem| source.at(sequence, problem))?;
+    }
     Ok(PolicyRule {
         networks: raw.networks.value.iter().map(|pattern| pattern.value).collect(),
         acl: raw.acl.as_ref().map(|acl| acl.value.clone()).unwrap_or_default(),
@@ -224,6 +232,7 @@ mod tests {
             ("load: {sizes: {1: 0.5, 2: 0.2}}", "add up to 0.700"),
             ("load: {flows: [{from: 1-ff00:1:1, to: 9-9, messages_per_s: 1}]}", "9-9 matches no"),
             ("policies: [{networks: [7-0], acl: ['+']}]", "7-0 matches no"),
+            ("policies: [{networks: [1-0], acl: ['- 2']}]", ""),
             ("events: [{at_s: 1, do: cutt, link: any}]", "mean `cut`?"),
             ("events: [{at_s: 11, do: cut, link: any}]", "from 0 to 10"),
             ("events: [{do: cut, link: any}]", "needs `at_s`"),

@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod doctor;
 mod lab;
 mod router;
 
@@ -9,6 +10,8 @@ use std::process::ExitCode;
 pub enum Command {
     /// Start whole networks, load them, break them and check the promises.
     Lab(lab::Args),
+    /// Name what is wrong with a member.
+    Doctor(doctor::Args),
     /// Run one of a member's border routers.
     Router(router::Args),
 }
@@ -18,6 +21,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Lab(args) => lab::run(args),
+            Command::Doctor(args) => doctor::run(args),
             Command::Router(args) => router::run(args),
         }
     }

@@ -1,25 +1,12 @@
-//! `tessa lab`: whole networks for tests and measurements.
+//! `tessa lab topology`.
 
 use std::io::Write;
-use std::process::ExitCode;
 
 use anyhow::Result;
 use tessa_lab::topology::Shape;
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(clap::Subcommand)]
-enum Command {
-    /// Print a made-up topology.
-    Topology(TopologyArgs),
-}
-
-#[derive(clap::Args)]
-struct TopologyArgs {
     /// Member networks in all.
     #[arg(long, value_name = "N")]
     networks: usize,
@@ -40,14 +27,7 @@ struct TopologyArgs {
     seed: u64,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
-    match args.command {
-        Command::Topology(args) => topology(args)?,
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-fn topology(args: TopologyArgs) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
     let usual = Shape::new(args.networks, args.domains, args.neighbours);
     let endpoints = args.endpoints.unwrap_or(usual.endpoints);
     let shape = Shape { endpoints, link_factor: args.link_factor, seed: args.seed, ..usual };

@@ -1,0 +1,155 @@
+//! The faults in force. They may overlap: a link or node recovers when the last one on it ends.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use nix::sys::signal::Signal;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use super::processes::Processes;
+use super::server::Caller;
+use crate::LabDir;
+use crate::emulate::FaultTable;
+use crate::scenario::{Degradation, Disk};
+
+/// An event with its targets settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// What is done to them.
+    pub harm: Harm,
+    /// The slots of sending link ends for a cut or a degradation, and node indices for the rest.
+    pub targets: Vec<usize>,
+}
+
+/// What a fault does to each of its targets.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Harm {
+    /// Drops what a link end sends.
+    Cut,
+    /// Mistreats what a link end sends.
+    Degrade(Degradation),
+    /// SIGKILL, and in the end a restart on this disk.
+    Kill(Disk),
+    /// SIGSTOP.
+    Pause,
+    /// Cuts a node off from routers and replicas.
+    Isolate,
+    /// Shifts a node's wall clock by so many nanoseconds.
+    Skew(i64),
+    /// Has a replica put bad segments into its answers.
+    Lie,
+}
+
+pub(super) struct Faults {
+    table: FaultTable,
+    /// Oldest first.
+    active: Vec<Active>,
+}
+
+struct Active {
+    fault: Fault,
+    until: Option<Instant>,
+    owner: Caller,
+}
+
+impl Faults {
+    pub fn open(dir: &LabDir) -> Result<Faults> {
+        Ok(Faults { table: FaultTable::open(&dir.faults())?, active: Vec::new() })
+    }
+
+    pub fn apply(
+        &mut self,
+        fault: Fault,
+        lasts: Option<Duration>,
+        owner: Caller,
+        processes: &mut Processes,
+    ) -> Result<()> {
+        let layout = processes.layout();
+        let count = match fault.harm {
+            Harm::Cut | Harm::Degrade(_) => layout.end_addrs.len(),
+            _ => layout.nodes.len(),
+        };
+        ensure!(fault.targets.iter().all(|target| *target < count), "the fault is for another lab");
+        let until = lasts.map(|lasts| Instant::now() + lasts);
+        match fault.harm {
+            Harm::Kill(disk) => {
+                if disk == Disk::Old {
+                    processes.check_old_disks(&fault.targets)?;
+                }
+                processes.kill(&fault.targets, State::Killed);
+            }
+            Harm::Pause => processes.signal(&fault.targets, Signal::SIGSTOP),
+            _ => {}
+        }
+        self.active.push(Active { fault: fault.clone(), until, owner });
+        self.write_table(&fault);
+        Ok(())
+    }
+
+    /// Nodes started by hand are free of the kills and pauses that hit their earlier processes.
+    pub fn forget_signals(&mut self, nodes: &[usize]) {
+        for Active { fault, .. } in &mut self.active {
+            if matches!(fault.harm, Harm::Kill(_) | Harm::Pause) {
+                fault.targets.retain(|node| !nodes.contains(node));
+            }
+        }
+    }
+
+    pub fn next_undo(&self) -> Option<Instant> {
+        self.active.iter().filter_map(|active| active.until).min()
+    }
+
+    pub fn undo_due(&mut self, processes: &mut Processes) -> Result<()> {
+        let now = Instant::now();
+        self.undo(|active| active.until.is_some_and(|until| until <= now), processes)
+    }
+
+    pub fn undo_all_of(&mut self, owner: Caller, processes: &mut Processes) -> Result<()> {
+        self.undo(|active| active.owner == owner, processes)
+    }
+
+    fn undo(&mut self, over: impl Fn(&Active) -> bool, processes: &mut Processes) -> Result<()> {
+        let mut outcome = Ok(());
+        while let Some(index) = self.active.iter().position(&over) {
+            let Active { mut fault, .. } = self.active.remove(index);
+            self.write_table(&fault);
+            fault.targets.retain(|target| self.like(fault.harm, *target).next().is_none());
+            match fault.harm {
+                Harm::Kill(disk) => {
+                    outcome = outcome.and(processes.restart(&fault.targets, disk));
+                    fault.targets.retain(|node| self.like(Harm::Pause, *node).next().is_some());
+                    processes.signal(&fault.targets, Signal::SIGSTOP);
+                }
+                Harm::Pause => processes.signal(&fault.targets, Signal::SIGCONT),
+                _ => {}
+            }
+        }
+        outcome
+    }
+
+    /// The harms of the same kind as `harm` that are in force on `target`, oldest first.
+    fn like(&self, harm: Harm, target: usize) -> impl Iterator<Item = Harm> {
+        let faults = self.active.iter().map(|active| &active.fault);
+        faults
+            .filter(move |fault| std::mem::discriminant(&fault.harm) == std::mem::discriminant(&harm))
+            .filter(move |fault| fault.targets.contains(&target))
+            .map(|fault| fault.harm)
+    }
+
+    /// Brings the table up to date for the targets of `fault`. Of two that overlap, the newer holds.
+    fn write_table(&self, fault: &Fault) {
+        for &target in &fault.targets {
+            match (fault.harm, self.like(fault.harm, target).last()) {
+                (Harm::Cut, now) => self.table.set_cut(target, now.is_some()),
+                (Harm::Isolate, now) => self.table.set_isolated(target, now.is_some()),
+                (Harm::Lie, now) => self.table.set_lying(target, now.is_some()),
+                (_, Some(Harm::Degrade(how))) => self.table.set_degradation(target, Some(how)),
+                (Harm::Degrade(_), _) => self.table.set_degradation(target, None),
+                (_, Some(Harm::Skew(offset))) => self.table.set_clock_offset_ns(target, offset),
+                (Harm::Skew(_), _) => self.table.set_clock_offset_ns(target, 0),
+                (Harm::Kill(_) | Harm::Pause, _) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! One lab over many machines that share no disk and take no remote commands.
+
+mod place;
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::forecast::Forecast;
+use crate::keeper::Keeper;
+use crate::launch::Lab;
+use crate::layout::{Machine, Role, Underlay};
+use crate::{LabDir, Layout, Scenario, input, parallel, provision};
+
+const MAX_MACHINES: usize = 4096;
+
+/// What [`write`] decided.
+pub struct Plan {
+    /// Every node's machine and addresses.
+    pub layout: Layout,
+    /// Each machine's expected load, in cores.
+    pub cores: Vec<f64>,
+    /// What the planner should know.
+    pub notes: Vec<String>,
+}
+
+/// Writes keys, configuration and placement into `dir`. A machine is a host name or an address.
+pub fn write(scenario: &Scenario, names: &[String], underlay: Underlay, dir: &Path) -> Result<Plan> {
+    let dir = LabDir::new(dir)?;
+    ensure!(!Keeper::is_up(&dir), "a lab is up in {}", dir.path().display());
+    ensure!((1..=MAX_MACHINES).contains(&names.len()), "name 1 to {MAX_MACHINES} machines");
+    let ips = parallel::map(names, |name| resolve(name).unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
+    let machines: Vec<_> = names.iter().cloned().zip(ips).map(|(name, ip)| Machine { name, ip }).collect();
+    check(&machines)?;
+
+    let mut layout = Layout::unplaced(scenario, machines, underlay);
+    let traffic = Forecast::new(scenario, &layout, &[])?.traffic();
+    let cores = place::place(&mut layout, &traffic);
+    assign_addresses(&mut layout)?;
+    provision::create(&dir, &layout, scenario)?;
+    Ok(Plan { notes: notes(&layout), layout, cores })
+}
+
+/// Makes this copy of a plan ready to run the share of the machine `name`.
+pub(crate) fn join(dir: &Path, name: &str) -> Result<Lab> {
+    let dir = LabDir::new(dir)?;
+    let mut layout = dir.layout().context("write a plan with `tessa lab plan` first")?;
+    let names = || layout.machines.iter().map(|machine| &machine.name);
+    let Some(machine) = names().position(|known| known == name) else {
+        bail!("the plan has no machine {name:?}{}", input::likely(name, names()));
+    };
+    let mut unknown = layout.machines.iter_mut().filter(|machine| machine.ip.is_unspecified()).peekable();
+    let incomplete = unknown.peek().is_some();
+    for machine in unknown {
+        machine.ip = resolve(&machine.name)
+            .with_context(|| format!("no address is known for the machine {:?}", machine.name))?;
+    }
+    check(&layout.machines)?;
+    assign_addresses(&mut layout)?;
+    let ip = layout.machines[machine].ip;
+    std::net::UdpSocket::bind((ip, 0))
+        .with_context(|| format!("this is not the machine {name}: it cannot use the address {ip}"))?;
+
+    let lab = Lab::claim(dir, false, layout, machine)?;
+    if incomplete {
+        provision::configure(&lab.dir, &lab.layout)?;
+        lab.dir.save_layout(&lab.layout)?;
+    }
+    lab.prepare()?;
+    Ok(lab)
+}
+
+/// Machines whose addresses are not known yet stand in with made-up ones.
+fn assign_addresses(layout: &mut Layout) -> Result<()> {
+    let stand_in = |index: usize| Ipv4Addr::from(0xf000_0001 + index as u32).into();
+    let ips = (layout.machines.iter().enumerate())
+        .map(|(index, machine)| if machine.ip.is_unspecified() { stand_in(index) } else { machine.ip });
+    layout.address_on_machines(&ips.collect::<Vec<_>>())
+}
+
+/// An IPv4 address if the name has one.
+fn resolve(name: &str) -> Option<IpAddr> {
+    (name, 0).to_socket_addrs().ok()?.map(|addr| addr.ip()).min()
+}
+
+fn check(machines: &[Machine]) -> Result<()> {
+    let (mut names, mut ips) = (BTreeSet::new(), BTreeSet::new());
+    for Machine { name, ip } in machines {
+        ensure!(!name.is_empty(), "a machine's name is empty; look for a stray comma");
+        ensure!(names.insert(name), "the machine {name} is named twice");
+        ensure!(ip.is_unspecified() || ips.insert(*ip), "{name} has the address {ip}, like another machine");
+    }
+    let kinds: BTreeSet<_> = ips.iter().map(|ip| (ip.is_ipv4(), ip.is_loopback())).collect();
+    ensure!(
+        kinds.len() <= 1,
+        "the machines cannot reach each other: their addresses mix IPv4 and IPv6, or loopback \
+         and others; give addresses in place of names"
+    );
+    Ok(())
+}
+
+fn notes(layout: &Layout) -> Vec<String> {
+    let mut notes = Vec::new();
+    let unknown = layout.machines.iter().filter(|machine| machine.ip.is_unspecified()).count();
+    if unknown > 0 {
+        notes.push(format!("{unknown} names are unknown here; each machine will look them up itself"));
+    }
+    let mut seen = BTreeSet::new();
+    let nodes = layout.nodes.iter().filter(|node| node.role != Role::Host);
+    let sharing = nodes.filter(|node| !seen.insert((node.network, node.role, node.machine))).count();
+    if sharing > 0 {
+        notes.push(format!("with so few machines, {sharing} routers or replicas share one with their own kind"));
+    }
+    notes
+}

@@ -1,0 +1,97 @@
+//! `tessa lab`: whole networks for tests and measurements.
+
+mod network;
+mod topology;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use tessa_lab::LabDir;
+use tessa_lab::layout::Underlay;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start routers and replicas, and leave them running once paths are ready.
+    Up(network::UpArgs),
+    /// List the nodes.
+    Status(Dir),
+    /// Play one event now.
+    Fault {
+        /// As in a scenario, such as '{do: cut, link: "1-ff00:0:110#1", for_s: 10}'.
+        event: String,
+        #[command(flatten)]
+        dir: Dir,
+    },
+    /// Start a node again that was killed from outside.
+    Start {
+        /// Its name, such as 1-ff00:0:110/control-1.
+        node: String,
+        #[command(flatten)]
+        dir: Dir,
+    },
+    /// Stop every node.
+    Down(Dir),
+    /// Print a made-up topology.
+    Topology(topology::Args),
+    /// Be the parent of a lab's nodes.
+    #[command(hide = true)]
+    Keep {
+        #[arg(long)]
+        temporary: bool,
+        #[command(flatten)]
+        dir: Dir,
+    },
+    /// Be one node of a lab.
+    #[command(hide = true)]
+    Node {
+        name: String,
+        #[arg(long)]
+        keeper: i32,
+        #[command(flatten)]
+        dir: Dir,
+    },
+}
+
+#[derive(clap::Args)]
+struct Dir {
+    /// The lab's folder.
+    #[arg(long = "dir", value_name = "DIR")]
+    path: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct UnderlayArgs {
+    /// Send one SCION packet per datagram everywhere.
+    #[arg(long)]
+    plain: bool,
+    /// The largest IP packet between nodes [default: 60000].
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1500..))]
+    underlay_mtu: Option<u16>,
+}
+
+impl UnderlayArgs {
+    fn underlay(&self) -> Underlay {
+        Underlay { plain: self.plain, mtu: self.underlay_mtu.unwrap_or(Underlay::LOOPBACK_MTU) }
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.command {
+        Command::Up(args) => network::up(args)?,
+        Command::Status(dir) => network::status(&dir.path)?,
+        Command::Fault { event, dir } => network::fault(&event, &dir.path)?,
+        Command::Start { node, dir } => network::start(&node, &dir.path)?,
+        Command::Down(dir) => network::down(&dir.path)?,
+        Command::Topology(args) => topology::run(args)?,
+        Command::Keep { temporary, dir } => tessa_lab::keeper::serve(&LabDir::new(&dir.path)?, temporary)?,
+        Command::Node { name, keeper, dir } => tessa_lab::node::run(&LabDir::new(&dir.path)?, &name, keeper)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,98 @@
+//! Starting labs and driving the command line from tests.
+
+// Each module of tests uses its own part of this.
+#![allow(dead_code)]
+
+mod lab;
+mod process;
+
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+pub use lab::{Lab, Receiver};
+pub use process::{Background, Run, tessa};
+use serde_json::Value;
+
+/// Two domains of two cores and a bank each. Every member has two routers, and any one link or
+/// router can fail without parting the banks.
+///
+/// ```text
+/// 1-ff00:0:111 ─┬─ 1-ff00:0:110 ── 2-ff00:0:210 ─┬─ 2-ff00:0:211
+///               │        │               │       │
+///               └─ 1-ff00:0:120 ── 2-ff00:0:220 ─┘
+/// ```
+pub const SMALL: &str = r#"
+ASes:
+  "1-ff00:0:110": {core: true}
+  "1-ff00:0:120": {core: true}
+  "1-ff00:0:111": {}
+  "2-ff00:0:210": {core: true}
+  "2-ff00:0:220": {core: true}
+  "2-ff00:0:211": {}
+links:
+  - {a: "1-ff00:0:110-A#1", b: "2-ff00:0:210-A#1", linkAtoB: CORE, latency_ms: 5}
+  - {a: "1-ff00:0:120-A#1", b: "2-ff00:0:220-A#1", linkAtoB: CORE, latency_ms: 15}
+  - {a: "1-ff00:0:110-B#2", b: "1-ff00:0:120-B#2", linkAtoB: CORE, latency_ms: 1}
+  - {a: "2-ff00:0:210-B#2", b: "2-ff00:0:220-B#2", linkAtoB: CORE, latency_ms: 1}
+  - {a: "1-ff00:0:110-B#3", b: "1-ff00:0:111-A#1", linkAtoB: CHILD, latency_ms: 1}
+  - {a: "1-ff00:0:120-A#3", b: "1-ff00:0:111-B#2", linkAtoB: CHILD, latency_ms: 1}
+  - {a: "2-ff00:0:210-B#3", b: "2-ff00:0:211-A#1", linkAtoB: CHILD, latency_ms: 1}
+  - {a: "2-ff00:0:220-A#3", b: "2-ff00:0:211-B#2", linkAtoB: CHILD, latency_ms: 1}
+"#;
+/// The bank in domain 1 of [`SMALL`].
+pub const ALICE: &str = "1-ff00:0:111";
+/// The bank in domain 2 of [`SMALL`].
+pub const BOB: &str = "2-ff00:0:211";
+
+/// Waits until no other test runs a lab. [`Lab::up`] and [`play`] take their turn themselves.
+pub fn turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Plays a scenario on a new lab and returns its report. `scenario` leaves out the `topology` key.
+/// Panics unless every promise held.
+pub fn play(topology: &str, scenario: &str) -> Value {
+    let _turn = turn();
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("lab.topo"), topology).unwrap();
+    lab::play_in(folder.path(), scenario)
+}
+
+/// Panics unless the report's messages were all delivered, once each, and there were some.
+#[track_caller]
+pub fn assert_all_delivered(report: &Value) {
+    let messages = &report["messages"];
+    assert!(messages["offered"].as_u64() > Some(0), "{messages}");
+    assert_eq!(messages["delivered"], messages["offered"], "{messages}");
+    for bad in ["refused", "unknown", "lost", "duplicated", "corrupted"] {
+        assert_eq!(messages[bad], 0, "{messages}");
+    }
+}
+
+/// Waits up to `seconds` for `condition`, and panics with `what` if it never holds.
+#[track_caller]
+pub fn eventually(seconds: u64, what: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    while !condition() {
+        assert!(Instant::now() < deadline, "not within {seconds} s: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// The folder that the environment variable `name` gives. Without one, says that the test is skipped.
+pub fn folder_from(name: &str) -> Option<PathBuf> {
+    let folder = std::env::var_os(name).map(PathBuf::from);
+    if folder.is_none() {
+        skipped(&format!("{name} is not set"));
+    }
+    folder
+}
+
+/// Says why this test is skipped, past the test runner's capture.
+pub fn skipped(why: &str) {
+    use std::io::Write;
+    let test = std::thread::current().name().unwrap_or("a test").to_owned();
+    writeln!(std::io::stderr(), "{test} skipped: {why}").unwrap();
+}

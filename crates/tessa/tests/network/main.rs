@@ -1,0 +1,4 @@
+//! End-to-end tests: the `tessa` binary against real labs, one lab at a time.
+
+mod harness;
+mod launcher;
