@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Sender};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +19,9 @@ use crate::{LabDir, Layout, parallel};
 
 const STARTERS: usize = 8;
 
+/// A node to start, by index, and where to send its process id.
+type Job = (usize, Node, Sender<(usize, Result<i32>)>);
+
 /// Every process id in here is a child that has not been reaped, so a signal cannot go astray.
 pub(super) struct Processes {
     dir: LabDir,
@@ -27,20 +30,18 @@ pub(super) struct Processes {
     states: Vec<State>,
     by_pid: BTreeMap<i32, usize>,
     /// The kernel kills a node when the thread that started it ends, so these threads never do.
-    starters: Vec<Sender<(usize, Node)>>,
-    started: Receiver<(usize, Result<i32>)>,
+    starters: Vec<Sender<Job>>,
 }
 
 impl Processes {
     pub fn new(dir: &LabDir, machine: usize) -> Result<Processes> {
         let layout = dir.layout()?;
         let program = std::env::current_exe()?;
-        let (done, started) = mpsc::channel();
         let starter = |_| {
-            let (sender, jobs) = mpsc::channel::<(usize, Node)>();
-            let (dir, program, done) = (dir.clone(), program.clone(), done.clone());
+            let (sender, jobs) = mpsc::channel::<Job>();
+            let (dir, program) = (dir.clone(), program.clone());
             thread::spawn(move || {
-                for (index, node) in jobs {
+                for (index, node, done) in jobs {
                     let pid = spawn(&dir, &program, &node);
                     let _ = done.send((index, pid.with_context(|| format!("cannot start {}", node.name))));
                 }
@@ -54,7 +55,6 @@ impl Processes {
             machine,
             by_pid: BTreeMap::new(),
             starters: (0..STARTERS).map(starter).collect(),
-            started,
         })
     }
 
@@ -75,11 +75,12 @@ impl Processes {
     pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
         let mut nodes = self.local(nodes);
         nodes.retain(|index| self.states[*index].pid().is_none());
+        let (done, started) = mpsc::channel();
         for (index, starter) in nodes.iter().zip(self.starters.iter().cycle()) {
-            starter.send((*index, self.layout.nodes[*index].clone()))?;
+            starter.send((*index, self.layout.nodes[*index].clone(), done.clone()))?;
         }
         let mut outcome = Ok(());
-        for (index, pid) in self.started.iter().take(nodes.len()) {
+        for (index, pid) in started.iter().take(nodes.len()) {
             match pid {
                 Ok(pid) => {
                     self.states[index] = State::Running(pid);

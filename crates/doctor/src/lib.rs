@@ -1,0 +1,99 @@
+//! Names what is wrong with a member, from its folder and from what its processes report.
+//!
+//! It only reads: the member's folder, and `/status` of each router and replica.
+
+mod evidence;
+mod folder;
+mod links;
+mod nodes;
+
+use std::fmt;
+use std::path::Path;
+
+use evidence::Evidence;
+use serde::Serialize;
+use tessa_clock::Clock;
+use tessa_config::Member;
+
+/// One thing that is wrong, or worth knowing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Finding {
+    /// Its kind.
+    pub cause: Cause,
+    /// What was seen.
+    pub detail: String,
+    /// What to do about it.
+    pub fix: String,
+}
+
+/// The kinds of finding, roughly from causes to their effects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// A file in the member's folder is missing, wrong or open to others.
+    BadFolder,
+    /// The member's certificate has expired or is not trusted.
+    BadCertificate,
+    /// The member's certificate is near its end and has not been renewed.
+    ExpiringCertificate,
+    /// A clock is further off than members allow.
+    ClockSkew,
+    /// A replica does not answer.
+    MissingReplica,
+    /// A router does not answer.
+    MissingRouter,
+    /// The two ends of a link disagree on an address or a port.
+    WrongPort,
+    /// The far end of a link is not the network or interface configured.
+    WrongNeighbour,
+    /// The two ends of a link disagree on what they are to each other.
+    LinkTypeMismatch,
+    /// A link carries nothing.
+    DeadLink,
+    /// A link is up, but the neighbour's replicas cannot be reached over it.
+    SilentNeighbour,
+    /// A process raises an alarm that no other finding explains.
+    Alarm,
+    /// No fault, but worth knowing.
+    Note,
+}
+
+/// Examines the member whose folder is `netdir`. A healthy one has only [`Cause::Note`]s.
+pub fn examine(netdir: &Path) -> Result<Vec<Finding>, tessa_config::Error> {
+    let member = Member::load(netdir)?;
+    let clock = Clock::system();
+    let evidence = Evidence::gather(&member, &clock);
+    let mut findings = folder::check(&member, &evidence, clock.now().wall);
+    findings.extend(nodes::check(&member, &evidence));
+    findings.extend(links::check(&member, &evidence));
+    findings.extend(nodes::other_alarms(&evidence, &findings));
+    findings.sort();
+    findings.dedup();
+    Ok(findings)
+}
+
+impl Cause {
+    fn finding(self, detail: impl Into<String>, fix: impl Into<String>) -> Finding {
+        Finding { cause: self, detail: detail.into(), fix: fix.into() }
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Cause::BadFolder => "bad file",
+            Cause::BadCertificate => "bad certificate",
+            Cause::ExpiringCertificate => "expiring certificate",
+            Cause::ClockSkew => "clock skew",
+            Cause::MissingReplica => "missing replica",
+            Cause::MissingRouter => "missing router",
+            Cause::WrongPort => "wrong port",
+            Cause::WrongNeighbour => "wrong neighbour",
+            Cause::LinkTypeMismatch => "link-type mismatch",
+            Cause::DeadLink => "dead link",
+            Cause::SilentNeighbour => "silent neighbour",
+            Cause::Alarm => "alarm",
+            Cause::Note => "note",
+        })
+    }
+}

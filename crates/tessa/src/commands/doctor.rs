@@ -1,0 +1,36 @@
+//! `tessa doctor`: names what is wrong with a member.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use serde_json::json;
+use tessa_doctor::Cause;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The member's folder.
+    #[arg(long, value_name = "NETDIR")]
+    net: PathBuf,
+    /// Print the findings as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let findings = tessa_doctor::examine(&args.net)?;
+    let healthy = findings.iter().all(|finding| finding.cause == Cause::Note);
+    let mut out = io::stdout();
+    if args.json {
+        writeln!(out, "{:#}", json!({"healthy": healthy, "findings": findings}))?;
+    } else {
+        for finding in &findings {
+            writeln!(out, "{}: {}\n    fix: {}", finding.cause, finding.detail, finding.fix)?;
+        }
+        if healthy {
+            writeln!(out, "No fault found.")?;
+        }
+    }
+    Ok(if healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
