@@ -69,7 +69,11 @@ impl Evidence {
         let routers = member.topology.routers.iter().map(|router| &router.name);
         let names = routers.chain(member.topology.replicas.iter().map(|replica| &replica.name));
         thread::scope(|scope| {
-            let ask = |name| scope.spawn(move || Some((String::clone(name), ask(member.metrics_addr(name)?, clock)?)));
+            let ask = |name| {
+                scope.spawn(move || {
+                    Some((String::clone(name), ask(member.metrics_addr(name)?, clock)?))
+                })
+            };
             let asking: Vec<_> = names.map(ask).collect();
             Evidence(asking.into_iter().filter_map(|thread| thread.join().ok()?).collect())
         })
@@ -85,6 +89,7 @@ fn ask(addr: SocketAddr, clock: &Clock) -> Option<Status> {
     let before = clock.now().wall.0;
     let mut status: Status = serde_json::from_str(&tessa_ops::get(addr, "/status").ok()?).ok()?;
     let after = clock.now().wall.0.max(before);
-    status.lead_s = status.wall_ns.map_or(0.0, |at| (at as f64 - at.clamp(before, after) as f64) / 1e9);
+    status.lead_s =
+        status.wall_ns.map_or(0.0, |at| (at as f64 - at.clamp(before, after) as f64) / 1e9);
     Some(status)
 }

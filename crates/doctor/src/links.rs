@@ -15,7 +15,8 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
         let status = evidence.0.get(&router.name);
         for link in &router.interfaces {
             let name = format!("interface {} to {}", link.id, link.isd_as);
-            let view = status.and_then(|status| status.interfaces.iter().find(|view| view.id == link.id));
+            let view =
+                status.and_then(|status| status.interfaces.iter().find(|view| view.id == link.id));
             findings.extend(match view {
                 Some(view) if view.state != "up" => Some(why_down(&name, link, view)),
                 Some(view) => disagreement(&name, link, Some(view), evidence),
@@ -26,7 +27,10 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
                 None => disagreement(&name, link, None, evidence),
             });
             if member.settings.drained.contains(&link.id) {
-                findings.push(Cause::Note.finding(format!("{name} is drained"), "take it out of `drained` in tessa.json to use it again"));
+                findings.push(Cause::Note.finding(
+                    format!("{name} is drained"),
+                    "take it out of `drained` in tessa.json to use it again",
+                ));
             }
         }
     }
@@ -55,20 +59,34 @@ fn why_down(name: &str, link: &Interface, view: &InterfaceStatus) -> Finding {
 }
 
 /// `view` is the router's, of a link that is up, if the router could be asked.
-fn disagreement(name: &str, link: &Interface, view: Option<&InterfaceStatus>, evidence: &Evidence) -> Option<Finding> {
+fn disagreement(
+    name: &str,
+    link: &Interface,
+    view: Option<&InterfaceStatus>,
+    evidence: &Evidence,
+) -> Option<Finding> {
     let claims = || evidence.neighbour(link.id);
     let neighbour = link.isd_as;
     if let Some(other) = view.and_then(|view| view.bfd_from).filter(|other| *other != neighbour) {
         return Some(Cause::WrongNeighbour.finding(format!("{name} leads to {other}"), AGREE));
     }
-    let far_id = view.and_then(|view| view.bfd_from_id).or_else(|| claims().find_map(|claim| claim.remote_id));
+    let far_id = view
+        .and_then(|view| view.bfd_from_id)
+        .or_else(|| claims().find_map(|claim| claim.remote_id));
     if let Some(id) = far_id.filter(|id| link.remote_id != 0 && *id != link.remote_id) {
-        let detail = format!("{name} ends at its interface {id}, but remote_interface_id is {}", link.remote_id);
+        let detail = format!(
+            "{name} ends at its interface {id}, but remote_interface_id is {}",
+            link.remote_id
+        );
         return Some(Cause::WrongNeighbour.finding(detail, AGREE));
     }
-    if let Some(theirs) = claims().find_map(|claim| claim.link_to).filter(|theirs| *theirs != link.link_to.reversed()) {
+    if let Some(theirs) =
+        claims().find_map(|claim| claim.link_to).filter(|theirs| *theirs != link.link_to.reversed())
+    {
         let [ours, theirs, fitting] = [link.link_to, theirs, link.link_to.reversed()].map(word);
-        let detail = format!("{name} has link_to {ours}, so the far end needs {fitting}, but it has {theirs}");
+        let detail = format!(
+            "{name} has link_to {ours}, so the far end needs {fitting}, but it has {theirs}"
+        );
         return Some(Cause::LinkTypeMismatch.finding(detail, AGREE));
     }
     // With our own clock off, every neighbour would seem to be.
@@ -84,8 +102,16 @@ fn disagreement(name: &str, link: &Interface, view: Option<&InterfaceStatus>, ev
     }
     // Only one replica dials, and only over links that carry beacons.
     let all_asked = claims().count() > claims().filter(|claim| claim.connected).count()
-        && evidence.0.values().flat_map(|status| &status.siblings).all(|s| !s.connected || evidence.0.contains_key(&s.name));
-    (view.is_some() && link.link_to != LinkTo::Peer && all_asked && !claims().any(|claim| claim.connected)).then(|| {
+        && evidence
+            .0
+            .values()
+            .flat_map(|status| &status.siblings)
+            .all(|s| !s.connected || evidence.0.contains_key(&s.name));
+    (view.is_some()
+        && link.link_to != LinkTo::Peer
+        && all_asked
+        && !claims().any(|claim| claim.connected))
+    .then(|| {
         Cause::SilentNeighbour.finding(
             format!("{name} is up, but no replica of {neighbour} answers over it"),
             format!("run `tessa doctor` at {neighbour}"),

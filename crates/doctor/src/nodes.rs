@@ -11,13 +11,27 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
         let views = evidence.0.values().flat_map(|status| &status.siblings);
         let seen = views.filter(|view| view.name == replica.name).map(|view| view.connected).max();
         let place = format!("{} at {}", replica.name, replica.addr);
-        findings.extend(presence(member, evidence, &replica.name, &place, seen, Cause::MissingReplica));
+        findings.extend(presence(
+            member,
+            evidence,
+            &replica.name,
+            &place,
+            seen,
+            Cause::MissingReplica,
+        ));
     }
     for router in &member.topology.routers {
         let views = evidence.0.values().filter_map(|status| status.silent_routers.as_ref());
         let seen = views.map(|silent| !silent.contains(&router.name)).max();
         let place = format!("{} at {}", router.name, router.internal_addr);
-        findings.extend(presence(member, evidence, &router.name, &place, seen, Cause::MissingRouter));
+        findings.extend(presence(
+            member,
+            evidence,
+            &router.name,
+            &place,
+            seen,
+            Cause::MissingRouter,
+        ));
     }
     for (name, status) in &evidence.0 {
         let detail = if status.lead_s.abs() > MAX_SKEW.as_secs_f64() {
@@ -27,7 +41,10 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
         } else {
             continue;
         };
-        findings.push(Cause::ClockSkew.finding(detail, "synchronise the clock; a replica serves nothing while it is off"));
+        findings.push(
+            Cause::ClockSkew
+                .finding(detail, "synchronise the clock; a replica serves nothing while it is off"),
+        );
     }
     findings
 }
@@ -70,14 +87,23 @@ fn presence(
 /// The alarms about things that no finding covers yet.
 pub(crate) fn other_alarms(evidence: &Evidence, findings: &[Finding]) -> Vec<Finding> {
     let found = |causes: &[Cause]| findings.iter().any(|finding| causes.contains(&finding.cause));
-    let links = [Cause::DeadLink, Cause::WrongPort, Cause::WrongNeighbour, Cause::LinkTypeMismatch, Cause::MissingRouter];
+    let links = [
+        Cause::DeadLink,
+        Cause::WrongPort,
+        Cause::WrongNeighbour,
+        Cause::LinkTypeMismatch,
+        Cause::MissingRouter,
+    ];
     let explained = [
         ("certificate", found(&[Cause::BadCertificate, Cause::ExpiringCertificate])),
         ("clock", found(&[Cause::ClockSkew])),
         ("does not answer", found(&[Cause::MissingReplica, Cause::MissingRouter])),
         ("interface", found(&links)),
     ];
-    let alarms = evidence.0.iter().flat_map(|(name, status)| status.alarms.iter().map(move |alarm| (name, alarm)));
+    let alarms = evidence
+        .0
+        .iter()
+        .flat_map(|(name, status)| status.alarms.iter().map(move |alarm| (name, alarm)));
     alarms
         .filter(|(_, alarm)| !explained.iter().any(|(word, found)| *found && alarm.contains(word)))
         .map(|(name, alarm)| Cause::Alarm.finding(format!("{name}: {alarm}"), "see its log"))

@@ -5,11 +5,11 @@ pub mod events;
 mod input;
 pub mod keeper;
 pub mod launch;
+pub mod layout;
 mod measure;
 pub mod node;
 mod parallel;
 mod provision;
-pub mod layout;
 pub mod scenario;
 pub mod topology;
 

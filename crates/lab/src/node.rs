@@ -1,11 +1,14 @@
 //! One node of a lab: a real router, replica or host, with the emulation wrapped round it.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use nix::unistd::getppid;
+use tessa_config::Member;
 
 use crate::LabDir;
+use crate::emulate::{FaultTable, Links};
+use crate::layout::Role;
 
 /// Runs the node called `name`, as a child of the process `keeper`, until either is stopped.
 pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
@@ -13,5 +16,16 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     ensure!(getppid().as_raw() == keeper, "the lab was stopped");
     tessa_ops::init_logs();
     let spec = dir.spec(name)?;
-    anyhow::bail!("{}", spec.node.name)
+    let table = FaultTable::open(&dir.faults())?;
+    let clock = table.clock(spec.index);
+    let netdir = dir.network(spec.node.network);
+    match spec.node.role {
+        Role::Router => {
+            let member = Member::load(netdir)?;
+            let links = Links::new(table, &spec, &member.topology, None);
+            tessa_router::run(member, spec.node.local_name(), clock, Some(Box::new(links)))?;
+        }
+        role => bail!("this build cannot run a {role} node"),
+    }
+    Ok(())
 }

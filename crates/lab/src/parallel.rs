@@ -10,6 +10,8 @@ pub(crate) fn map<T: Sync, R: Send>(items: &[T], chore: impl Fn(&T) -> R + Sync)
             .map(|items| scope.spawn(|| items.iter().map(&chore).collect::<Vec<_>>()))
             .collect();
         let results = workers.into_iter().map(|worker| worker.join());
-        results.flat_map(|done| done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        results
+            .flat_map(|done| done.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
     })
 }

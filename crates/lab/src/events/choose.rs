@@ -33,7 +33,12 @@ pub(crate) fn depends_on_traffic(action: &Action) -> bool {
 }
 
 /// Settles an action's targets. Where nothing is in use, every link counts as equally busy.
-pub(crate) fn choose(action: &Action, layout: &Layout, senders: &Senders, rng: &mut Rng) -> Result<Choice> {
+pub(crate) fn choose(
+    action: &Action,
+    layout: &Layout,
+    senders: &Senders,
+    rng: &mut Rng,
+) -> Result<Choice> {
     let traffic = Traffic { layout, senders };
     let label = |label| Ok(Choice { label, ..Choice::default() });
     match (action, action.nodes()) {
@@ -83,7 +88,13 @@ impl Traffic<'_> {
         ranked
     }
 
-    fn links(&self, link: LinkChoice, one_way: bool, min_senders: usize, rng: &mut Rng) -> Result<Choice> {
+    fn links(
+        &self,
+        link: LinkChoice,
+        one_way: bool,
+        min_senders: usize,
+        rng: &mut Rng,
+    ) -> Result<Choice> {
         let topology = &self.layout.topology;
         let core_only = matches!(
             link,
@@ -122,7 +133,8 @@ impl Traffic<'_> {
             slots[*router].extend([slot, slot ^ 1]);
         }
         let routers = slots.into_iter().enumerate().filter(|(_, slots)| !slots.is_empty());
-        let busiest = routers.min_by_key(|(_, slots)| Reverse(self.over(slots.iter().copied()).len()));
+        let busiest =
+            routers.min_by_key(|(_, slots)| Reverse(self.over(slots.iter().copied()).len()));
         let (router, _) = busiest.context("the topology has no router")?;
         let label = self.layout.nodes[router].name.clone();
         Ok(Choice { label, slots: Vec::new(), nodes: vec![router] })

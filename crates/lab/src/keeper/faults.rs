@@ -132,7 +132,9 @@ impl Faults {
     fn like(&self, harm: Harm, target: usize) -> impl Iterator<Item = Harm> {
         let faults = self.active.iter().map(|active| &active.fault);
         faults
-            .filter(move |fault| std::mem::discriminant(&fault.harm) == std::mem::discriminant(&harm))
+            .filter(move |fault| {
+                std::mem::discriminant(&fault.harm) == std::mem::discriminant(&harm)
+            })
             .filter(move |fault| fault.targets.contains(&target))
             .map(|fault| fault.harm)
     }

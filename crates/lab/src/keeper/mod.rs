@@ -104,10 +104,16 @@ impl Keeper {
 
     /// Connects to the lab that is up in `dir`.
     pub fn connect(dir: &LabDir) -> Result<Keeper> {
-        let stream = with_socket_path(dir, UnixStream::connect).map_err(|error| match error.kind() {
-            std::io::ErrorKind::PermissionDenied => anyhow!("{}: {error}", dir.path().display()),
-            _ => anyhow!("no lab is up in {}; start one with `tessa lab up`", dir.path().display()),
-        })?;
+        let stream =
+            with_socket_path(dir, UnixStream::connect).map_err(|error| match error.kind() {
+                std::io::ErrorKind::PermissionDenied => {
+                    anyhow!("{}: {error}", dir.path().display())
+                }
+                _ => anyhow!(
+                    "no lab is up in {}; start one with `tessa lab up`",
+                    dir.path().display()
+                ),
+            })?;
         Ok(Keeper { stream: Mutex::new(BufReader::new(stream)) })
     }
 

@@ -43,7 +43,8 @@ impl Processes {
             thread::spawn(move || {
                 for (index, node, done) in jobs {
                     let pid = spawn(&dir, &program, &node);
-                    let _ = done.send((index, pid.with_context(|| format!("cannot start {}", node.name))));
+                    let _ = done
+                        .send((index, pid.with_context(|| format!("cannot start {}", node.name))));
                 }
             });
             sender
@@ -68,7 +69,9 @@ impl Processes {
 
     /// Those of `nodes` that belong on this machine.
     fn local(&self, nodes: &[usize]) -> Vec<usize> {
-        let here = |index: &usize| self.layout.nodes.get(*index).is_some_and(|n| n.machine == self.machine);
+        let here = |index: &usize| {
+            self.layout.nodes.get(*index).is_some_and(|n| n.machine == self.machine)
+        };
         nodes.iter().copied().filter(here).collect()
     }
 
@@ -154,7 +157,8 @@ impl Processes {
     }
 
     pub fn stop_hosts(&mut self) {
-        let hosts: Vec<_> = self.layout.nodes_on(self.machine, Role::Host).map(|(i, _)| i).collect();
+        let hosts: Vec<_> =
+            self.layout.nodes_on(self.machine, Role::Host).map(|(i, _)| i).collect();
         self.kill(&hosts, State::Stopped);
         hosts.iter().for_each(|host| self.states[*host] = State::Stopped);
     }

@@ -112,7 +112,9 @@ impl Server {
         loop {
             let due = self.lab.as_ref().and_then(|(_, faults)| faults.next_undo());
             let input = match due {
-                Some(due) => inputs.recv_timeout(due.saturating_duration_since(Instant::now())).ok(),
+                Some(due) => {
+                    inputs.recv_timeout(due.saturating_duration_since(Instant::now())).ok()
+                }
                 None => inputs.recv().ok(),
             };
             if let Some((processes, faults)) = &mut self.lab {

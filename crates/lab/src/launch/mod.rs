@@ -72,7 +72,12 @@ impl Lab {
     }
 
     /// Starts the keeper, which locks the folder against other labs.
-    pub(crate) fn claim(dir: LabDir, temporary: bool, layout: Layout, machine: usize) -> Result<Lab> {
+    pub(crate) fn claim(
+        dir: LabDir,
+        temporary: bool,
+        layout: Layout,
+        machine: usize,
+    ) -> Result<Lab> {
         let path = dir.path();
         std::fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
         let (keeper, tether) = Keeper::spawn(&dir, temporary)?;
@@ -120,13 +125,14 @@ impl Lab {
     pub(crate) fn deaths(&self, roles: &[Role]) -> Result<Vec<String>> {
         let status = self.keeper.status()?;
         let nodes = self.layout.nodes.iter().zip(status.nodes);
-        let deaths = nodes.filter(|(node, _)| roles.contains(&node.role)).filter_map(|(node, state)| {
-            let State::Died(how) = state else { return None };
-            let log = std::fs::read_to_string(self.dir.log(node)).unwrap_or_default();
-            let last: Vec<_> = log.lines().rev().take(4).collect();
-            let words: String = last.iter().rev().map(|line| format!("\n    {line}")).collect();
-            Some(format!("{} ended with {how}{words}", node.name))
-        });
+        let deaths =
+            nodes.filter(|(node, _)| roles.contains(&node.role)).filter_map(|(node, state)| {
+                let State::Died(how) = state else { return None };
+                let log = std::fs::read_to_string(self.dir.log(node)).unwrap_or_default();
+                let last: Vec<_> = log.lines().rev().take(4).collect();
+                let words: String = last.iter().rev().map(|line| format!("\n    {line}")).collect();
+                Some(format!("{} ended with {how}{words}", node.name))
+            });
         Ok(deaths.collect())
     }
 
@@ -135,7 +141,9 @@ impl Lab {
         match &self.deaths(roles)?[..] {
             [] => Ok(()),
             [only] => bail!("the lab did not start: {only}"),
-            [first, more @ ..] => bail!("the lab did not start: {first}\nand so did {} more", more.len()),
+            [first, more @ ..] => {
+                bail!("the lab did not start: {first}\nand so did {} more", more.len())
+            }
         }
     }
 }

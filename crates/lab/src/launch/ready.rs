@@ -44,12 +44,17 @@ impl Lab {
         self.layout.end_routers.iter().for_each(|router| ends[*router] += 1.0);
         let all_up = |index: &usize| {
             let metrics = tessa_ops::get(self.layout.nodes[*index].metrics, "/metrics");
-            metrics.is_ok_and(|text| tessa_ops::metric_sum(&text, "tessa_interfaces_up") >= ends[*index])
+            metrics.is_ok_and(|text| {
+                tessa_ops::metric_sum(&text, "tessa_interfaces_up") >= ends[*index]
+            })
         };
         let (mut waiting, mut advanced) = (progress.waiting(), Instant::now());
         while let Some(first) = routers.first() {
             if advanced.elapsed() > PATIENCE {
-                bail!("the lab did not start: a link of {} stays down", self.layout.nodes[*first].name);
+                bail!(
+                    "the lab did not start: a link of {} stays down",
+                    self.layout.nodes[*first].name
+                );
             }
             sleep(Duration::from_millis(100));
             self.ensure_alive(&[Role::Router])?;
@@ -72,7 +77,8 @@ impl Lab {
     ) -> Result<()> {
         let links = &self.layout.topology.links;
         let beaconed = links.iter().filter(|link| link.kind != LinkTo::Peer);
-        let linked: BTreeSet<IsdAs> = beaconed.flat_map(|link| [link.a.isd_as, link.b.isd_as]).collect();
+        let linked: BTreeSet<IsdAs> =
+            beaconed.flat_map(|link| [link.a.isd_as, link.b.isd_as]).collect();
         let slowest_ms = links.iter().map(|link| link.latency_ms).fold(0.0, f64::max);
         let quiet = QUIET + Duration::from_secs_f64(8.0 * slowest_ms / 1e3);
         let pause = Duration::from_millis((replicas.len() as u64 / 2).clamp(100, 500));
@@ -91,9 +97,12 @@ impl Lab {
                 most = (stored, Instant::now());
             }
             let empty = replicas.iter().map(|index| (index, &self.layout.nodes[*index]));
-            let mut empty = empty.filter(|(i, node)| linked.contains(&node.network) && meter.stored(**i) == 0);
+            let mut empty =
+                empty.filter(|(i, node)| linked.contains(&node.network) && meter.stored(**i) == 0);
             let problem = match empty.next() {
-                _ if ready < replicas.len() => format!("{} replicas are not ready", replicas.len() - ready),
+                _ if ready < replicas.len() => {
+                    format!("{} replicas are not ready", replicas.len() - ready)
+                }
                 Some((_, node)) => format!("{} holds no segment", node.name),
                 None if changed.elapsed() < quiet => "beaconing has not settled".to_owned(),
                 None if deadline.is_some_and(|deadline| Instant::now() < deadline) => continue,
@@ -107,7 +116,9 @@ impl Lab {
                     progress.say(format_args!("going on, although {problem}"));
                     return Ok(());
                 }
-                None if most.1.elapsed() > PATIENCE + quiet => bail!("the lab did not start: {problem}"),
+                None if most.1.elapsed() > PATIENCE + quiet => {
+                    bail!("the lab did not start: {problem}")
+                }
                 _ => waiting.update(format_args!("{stored} segments stored; {problem}")),
             }
         }

@@ -42,7 +42,11 @@ impl Layout {
         self.address(|_, machine, _| ips[machine], Ports::none())
     }
 
-    fn address(&mut self, ip: impl Fn(IsdAs, usize, bool) -> IpAddr, mut ports: Ports) -> Result<()> {
+    fn address(
+        &mut self,
+        ip: impl Fn(IsdAs, usize, bool) -> IpAddr,
+        mut ports: Ports,
+    ) -> Result<()> {
         let networks: BTreeMap<IsdAs, &Network> =
             self.topology.networks.iter().map(|network| (network.isd_as, network)).collect();
         for node in &mut self.nodes {
@@ -88,7 +92,11 @@ impl Ports {
         let from = self.last.get(&ip).copied().unwrap_or(self.start);
         let usual = (from..=*self.usual.end()).chain(*self.usual.start()..from);
         let unprivileged = || allowed.ports().filter(|port| *port >= 1024);
-        let skip = if allowed == PortRange::ALL { 0 } else { usize::from(self.start) % unprivileged().count() };
+        let skip = if allowed == PortRange::ALL {
+            0
+        } else {
+            usize::from(self.start) % unprivileged().count()
+        };
         let free = |addr: &SocketAddr| {
             !self.taken.contains(addr)
                 && (!self.probe || UdpSocket::bind(addr).is_ok() && TcpListener::bind(addr).is_ok())

@@ -29,8 +29,7 @@ use crate::scenario::Scenario;
 const VERSION: u32 = 1;
 
 /// What a lab makes in its folder, beside `layout.json`, which marks them as the lab's.
-const OWN_NAMES: [&str; 6] =
-    ["lab.json", "scenario.json", "faults", "networks", "nodes", "run"];
+const OWN_NAMES: [&str; 6] = ["lab.json", "scenario.json", "faults", "networks", "nodes", "run"];
 
 /// A lab's folder.
 #[derive(Clone, Debug)]

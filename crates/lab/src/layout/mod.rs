@@ -126,15 +126,28 @@ impl Layout {
     }
 
     /// Every node on machine 0, and no addresses yet.
-    pub(crate) fn unplaced(scenario: &Scenario, machines: Vec<Machine>, underlay: Underlay) -> Layout {
+    pub(crate) fn unplaced(
+        scenario: &Scenario,
+        machines: Vec<Machine>,
+        underlay: Underlay,
+    ) -> Layout {
         let topology = scenario.topology.clone();
         let nodes = nodes(&topology);
         let index: BTreeMap<&str, usize> =
             nodes.iter().enumerate().map(|(index, node)| (&*node.name, index)).collect();
-        let router = |(_, end): (usize, &End)| index[&*format!("{}/router-{}", end.isd_as, end.router)];
+        let router =
+            |(_, end): (usize, &End)| index[&*format!("{}/router-{}", end.isd_as, end.router)];
         let end_routers = topology.ends().map(router).collect();
         let segment_lifetime_s = scenario.segment_lifetime_s;
-        Layout { topology, machines, nodes, end_addrs: Vec::new(), end_routers, underlay, segment_lifetime_s }
+        Layout {
+            topology,
+            machines,
+            nodes,
+            end_addrs: Vec::new(),
+            end_routers,
+            underlay,
+            segment_lifetime_s,
+        }
     }
 
     /// The index of the node with this name.

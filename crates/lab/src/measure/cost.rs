@@ -36,7 +36,8 @@ impl Cpu {
             };
             let now = Duration::from(now);
             let before = self.by_pid.insert(*pid, now).unwrap_or_default();
-            *self.by_role.entry(role.clone()).or_default() += now.saturating_sub(before).as_secs_f64();
+            *self.by_role.entry(role.clone()).or_default() +=
+                now.saturating_sub(before).as_secs_f64();
         }
         self.by_role.clone()
     }
@@ -62,7 +63,13 @@ fn resident_pages(pid: i32) -> Option<u64> {
 
 fn proportional_kib(pid: i32) -> Option<u64> {
     let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
-    rollup.lines().find_map(|line| line.strip_prefix("Pss:"))?.split_whitespace().next()?.parse().ok()
+    rollup
+        .lines()
+        .find_map(|line| line.strip_prefix("Pss:"))?
+        .split_whitespace()
+        .next()?
+        .parse()
+        .ok()
 }
 
 #[cfg(test)]

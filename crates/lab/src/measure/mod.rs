@@ -46,10 +46,11 @@ impl<'a> Meter<'a> {
     /// The work of the replicas so far.
     pub fn control(&self) -> Result<ControlWork> {
         let status = self.keeper.status()?;
-        let running = self.layout.nodes_on(status.machine, Role::Control).filter_map(|(index, node)| {
-            let State::Running(pid) = status.nodes[index] else { return None };
-            Some((index, pid, node.metrics))
-        });
+        let running =
+            self.layout.nodes_on(status.machine, Role::Control).filter_map(|(index, node)| {
+                let State::Running(pid) = status.nodes[index] else { return None };
+                Some((index, pid, node.metrics))
+            });
         let mut counters = lock(&self.counters);
         let asked = Instant::now();
         let work = counters.sample(&running.collect::<Vec<_>>());

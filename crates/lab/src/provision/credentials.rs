@@ -15,8 +15,7 @@ pub(super) fn issue(dir: &LabDir, scenario: &Scenario) -> Result<()> {
 }
 
 fn domain(dir: &LabDir, scenario: &Scenario, isd: Isd) -> Result<()> {
-    let replaces_keys =
-        |action: &Action| matches!(action, Action::Rollover { isd: hit, new_keys: true, .. } if *hit == isd);
+    let replaces_keys = |action: &Action| matches!(action, Action::Rollover { isd: hit, new_keys: true, .. } if *hit == isd);
     let keys_used_up = scenario.events.iter().filter(|event| replaces_keys(&event.action)).count();
     let members = scenario.topology.networks.iter().filter(|network| network.isd_as.isd() == isd);
     let plans: Vec<MemberPlan> = members

@@ -10,7 +10,10 @@ pub(super) fn write(dir: &LabDir, layout: &Layout) -> Result<()> {
     let networks: Map<String, Value> = (layout.topology.networks.iter())
         .map(|network| {
             let folder = dir.network(network.isd_as);
-            (network.isd_as.to_string(), json!({"dir": folder.to_string_lossy(), "core": network.core}))
+            (
+                network.isd_as.to_string(),
+                json!({"dir": folder.to_string_lossy(), "core": network.core}),
+            )
         })
         .collect();
     let node = |node: &Node| {

@@ -23,11 +23,18 @@ pub(super) fn all(dir: &LabDir, layout: &Layout) -> Vec<Member> {
         match node.role {
             Role::Router => {
                 settings.latency_ms.extend(spec.ends.iter().map(|end| (end.id, end.latency_ms)));
-                let mut interfaces: Vec<_> = spec.ends.iter().map(|end| interface(layout, end)).collect();
+                let mut interfaces: Vec<_> =
+                    spec.ends.iter().map(|end| interface(layout, end)).collect();
                 interfaces.sort_by_key(|interface| interface.id);
-                topology.routers.push(Router { name: name.clone(), internal_addr: node.addr, interfaces });
+                topology.routers.push(Router {
+                    name: name.clone(),
+                    internal_addr: node.addr,
+                    interfaces,
+                });
             }
-            Role::Control => topology.replicas.push(Service { name: name.clone(), addr: node.addr }),
+            Role::Control => {
+                topology.replicas.push(Service { name: name.clone(), addr: node.addr })
+            }
             Role::Host => continue,
         }
         if layout.machines.len() == 1 {
@@ -35,7 +42,10 @@ pub(super) fn all(dir: &LabDir, layout: &Layout) -> Vec<Member> {
         }
         let data = dir.data(node);
         let data_dir = data.strip_prefix(dir.path()).ok().map(|data| Path::new("../..").join(data));
-        settings.nodes.insert(name, NodeSettings { metrics: Some(node.metrics), data_dir });
+        settings.nodes.insert(
+            name,
+            NodeSettings { metrics: Some(node.metrics), data_dir, ..NodeSettings::default() },
+        );
     }
     members.into_values().collect()
 }

@@ -13,7 +13,8 @@ const PAIR: &str = "ASes: {1-1: {core: true, replicas: 1}, 1-2: {replicas: 1}}\n
 /// How many processes name `dir` on their command lines.
 fn processes_in(dir: &Path) -> usize {
     let command_lines = fs::read_dir("/proc").unwrap().flatten();
-    let command_lines = command_lines.filter_map(|entry| fs::read_to_string(entry.path().join("cmdline")).ok());
+    let command_lines =
+        command_lines.filter_map(|entry| fs::read_to_string(entry.path().join("cmdline")).ok());
     command_lines.filter(|line| line.contains(dir.to_str().unwrap())).count()
 }
 
@@ -21,9 +22,16 @@ fn processes_in(dir: &Path) -> usize {
 fn bad_input_is_refused_before_anything_starts() {
     let folder = tempfile::tempdir().unwrap();
     let (file, dir) = (folder.path().join("bad.topo"), folder.path().join("lab"));
-    fs::write(&file, format!("\u{feff}{}", SMALL.replace("latency_ms: 15", "latency: 15").replace('\n', "\r\n"))).unwrap();
+    fs::write(
+        &file,
+        format!("\u{feff}{}", SMALL.replace("latency_ms: 15", "latency: 15").replace('\n', "\r\n")),
+    )
+    .unwrap();
     let message = tessa(&["lab", "up"]).arg(&file).arg("--dir").arg(&dir).fails(2);
-    assert!(message.contains("bad.topo, line 11") && message.contains("`latency_ms`?"), "{message}");
+    assert!(
+        message.contains("bad.topo, line 11") && message.contains("`latency_ms`?"),
+        "{message}"
+    );
     assert!(!dir.exists());
 }
 
@@ -60,7 +68,8 @@ fn an_interrupted_or_killed_start_leaves_no_process() {
         let (file, dir) = (folder.path().join("small.topo"), folder.path().join("lab"));
         fs::write(&file, SMALL).unwrap();
         let mut up = tessa(&["lab", "up"]);
-        let mut up = up.arg(&file).arg("--dir").arg(&dir).stderr(std::process::Stdio::null()).background();
+        let mut up =
+            up.arg(&file).arg("--dir").arg(&dir).stderr(std::process::Stdio::null()).background();
         eventually(20, "the routers start", || processes_in(&dir) > 12);
         up.signal(signal);
         assert!(!up.finish().0.success());

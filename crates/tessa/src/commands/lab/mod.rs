@@ -90,8 +90,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Start { node, dir } => network::start(&node, &dir.path)?,
         Command::Down(dir) => network::down(&dir.path)?,
         Command::Topology(args) => topology::run(args)?,
-        Command::Keep { temporary, dir } => tessa_lab::keeper::serve(&LabDir::new(&dir.path)?, temporary)?,
-        Command::Node { name, keeper, dir } => tessa_lab::node::run(&LabDir::new(&dir.path)?, &name, keeper)?,
+        Command::Keep { temporary, dir } => {
+            tessa_lab::keeper::serve(&LabDir::new(&dir.path)?, temporary)?
+        }
+        Command::Node { name, keeper, dir } => {
+            tessa_lab::node::run(&LabDir::new(&dir.path)?, &name, keeper)?
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -44,7 +44,8 @@ impl Lab {
         let _turn = turn();
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("lab.topo"), topology).unwrap();
-        let input = scenario.map_or(folder.path().join("lab.topo"), |text| write_scenario(folder.path(), text));
+        let input = scenario
+            .map_or(folder.path().join("lab.topo"), |text| write_scenario(folder.path(), text));
         let dir = folder.path().join("lab");
         let mut up = tessa(&["lab", "up", "--hold"]);
         let log = fs::File::create(folder.path().join("up.log")).unwrap();
@@ -181,7 +182,8 @@ impl Drop for Lab {
 impl Receiver {
     /// The messages that it has written so far, in the order of their files' names.
     pub fn messages(&self) -> Vec<Vec<u8>> {
-        let mut files: Vec<_> = fs::read_dir(&self.folder).unwrap().map(|f| f.unwrap().path()).collect();
+        let mut files: Vec<_> =
+            fs::read_dir(&self.folder).unwrap().map(|f| f.unwrap().path()).collect();
         files.sort();
         files.iter().map(|file| fs::read(file).unwrap()).collect()
     }
