@@ -1,15 +1,16 @@
 //! Which of a member's links are down, in its own signed words.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_proto::tessa::path::LinkStateBody;
 use tessa_trust::Signer;
 use tessa_wire::{IfId, IsdAs};
 
+use crate::segment::truncated;
 use crate::statement::Statement;
 use crate::{Malformed, Segment, Verified};
 
@@ -24,6 +25,8 @@ struct Inner {
     statement: Statement,
     number: u64,
     down: Box<[IfId]>,
+    /// A hash of what was signed.
+    tie: [u8; 10],
 }
 
 impl LinkState {
@@ -50,7 +53,14 @@ impl LinkState {
         let down: Result<Box<[IfId]>, _> = body.down.into_iter().map(IfId::try_from).collect();
         let down = down.ok().filter(|down| down.is_sorted_by(|a, b| a < b));
         let down = down.ok_or(Malformed::OutOfRange)?;
-        Ok(LinkState(Arc::new(Inner { statement, number: body.number, down })))
+        let mut hash = Context::new(&SHA256);
+        hash.update(&statement.signed.message.header_and_body);
+        Ok(LinkState(Arc::new(Inner {
+            statement,
+            number: body.number,
+            down,
+            tie: truncated(hash),
+        })))
     }
 
     /// The encoded `SignedMessage`.
@@ -89,8 +99,13 @@ impl LinkState {
         self.rank() > other.rank()
     }
 
-    fn rank(&self) -> impl Ord {
-        (self.number(), self.down().len(), Reverse(self.down()), self.signed_at(), self.bytes())
+    /// Bytes that sort as [`LinkState::supersedes`] orders.
+    pub fn rank(&self) -> [u8; 20] {
+        let mut rank = [0; 20];
+        rank[..8].copy_from_slice(&self.number().to_be_bytes());
+        rank[8..10].copy_from_slice(&(self.down().len() as u16).to_be_bytes());
+        rank[10..].copy_from_slice(&self.0.tie);
+        rank
     }
 
     pub(crate) fn statement(&self) -> &Statement {

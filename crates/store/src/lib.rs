@@ -1,1 +1,27 @@
 //! The durable, replicated set of segments, link states and trust material.
+//!
+//! Records are signed and merge by newest-wins, so the replicas need no order and no leader:
+//!
+//! - [`Store::put`] pushes records to the siblings; they are saved once a majority has them on disk.
+//! - [`Store::sync`] reads what a majority has, and so sees everything that was saved before.
+//! - A starting replica cannot tell a kept disk from an old one, so it catches up before it counts
+//!   in either majority.
+//!
+//! [`Store`] touches no socket, disk or clock. [`Disk`] carries out its writes in a daemon.
+
+mod disk;
+mod group;
+mod log;
+mod pull;
+mod record;
+mod store;
+mod table;
+mod write;
+
+pub use disk::{Disk, DiskError};
+pub use group::State;
+pub use log::{DiskWrite, Soundness};
+pub use record::{Checks, Record, Shelf};
+pub use store::{Config, Counters, Event, Output, Store, Ticket};
+pub use table::Quotas;
+pub use write::Refused;

@@ -1,0 +1,191 @@
+//! The clock guard: a replica whose wall clock is further than [`MAX_SKEW`] from its peers' and
+//! neighbours' neither serves nor deletes.
+//!
+//! Others' clocks are remembered against our monotonic clock, so a jump of our wall clock is seen
+//! at once, without asking anybody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_clock::{MAX_SKEW, Mono, Now};
+use tessa_proto::tessa::links::{Clock, ClockAnswer, ClockQuestion, links_message::Kind};
+use tessa_rpc::Peer;
+use tessa_wire::{IfId, IsdAs};
+
+use super::{send, siblings};
+use crate::replica::{Cx, Sender};
+
+const ASK_EVERY: Duration = Duration::from_secs(30);
+const FORGET_AFTER: Duration = Duration::from_secs(100);
+/// A clock that moves this much between two readings has been set.
+const JUMP_NS: i128 = 500_000_000;
+/// Gathers several neighbours' news before the siblings are told.
+const TELL_AFTER: Duration = Duration::from_millis(100);
+
+pub(super) struct ClockGuard {
+    readings: BTreeMap<Witness, Reading>,
+    /// What each neighbour's topology says of the link: its interface, and what we are to it.
+    claims: BTreeMap<IfId, (u32, String)>,
+    /// Our wall clock less our monotonic one.
+    offset: i128,
+    ask_at: Mono,
+    tell_at: Mono,
+    judge_again: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Witness {
+    Sibling(u8),
+    Neighbour(IsdAs),
+}
+
+/// The bounds on another's wall clock less our monotonic one.
+#[derive(Clone, Copy)]
+struct Reading {
+    low: i128,
+    high: i128,
+    taken_at: Mono,
+    first_hand: bool,
+}
+
+impl Reading {
+    /// How far that clock is ahead of one with `offset`, at least.
+    fn lead(&self, offset: i128) -> i128 {
+        offset.clamp(self.low, self.high.max(self.low)) - offset
+    }
+
+    fn agrees(&self, offset: i128) -> bool {
+        self.lead(offset).unsigned_abs() <= MAX_SKEW.as_nanos()
+    }
+}
+
+impl ClockGuard {
+    pub fn new(now: Now) -> ClockGuard {
+        ClockGuard {
+            readings: BTreeMap::new(),
+            claims: BTreeMap::new(),
+            offset: offset(now.wall.0, now.mono),
+            ask_at: now.mono + ASK_EVERY,
+            tell_at: Mono::NEVER,
+            judge_again: true,
+        }
+    }
+
+    /// How many milliseconds that clock is ahead of ours, at least.
+    pub fn lead_ms(&self, witness: Witness) -> Option<i64> {
+        self.readings.get(&witness).map(|reading| (reading.lead(self.offset) / 1_000_000) as i64)
+    }
+
+    pub fn claim(&self, interface: IfId) -> Option<&(u32, String)> {
+        self.claims.get(&interface)
+    }
+
+    pub fn on_connected(&mut self, cx: &mut Cx, peer: Peer) {
+        if let Peer::Sibling(_) | Peer::Neighbour(_) = peer {
+            ask(cx, peer, false);
+        }
+    }
+
+    pub fn on_question(&mut self, cx: &mut Cx, from: Sender, question: ClockQuestion) {
+        let mut answer = ClockAnswer { token: question.token, wall: cx.now.wall.0, ..ClockAnswer::default() };
+        let mut way_back = Some(from.peer);
+        if let Peer::Sibling(_) = from.peer {
+            let wall = |offset: i128| u64::try_from(offset + i128::from(cx.now.mono.0)).unwrap_or(0);
+            for (&witness, reading) in self.readings.iter().filter(|(_, reading)| reading.first_hand) {
+                if let Witness::Neighbour(IsdAs(isd_as)) = witness {
+                    answer.neighbours.push(Clock { isd_as, earliest: wall(reading.low), latest: wall(reading.high) });
+                }
+            }
+        } else {
+            way_back = from.interface.map(Peer::Neighbour);
+            if let Some(link) = from.interface.and_then(|id| cx.member.topology.interface(id)) {
+                (answer.interface, answer.link_to) = (link.id.into(), format!("{:?}", link.link_to).to_lowercase());
+            }
+        }
+        send(cx, from.peer, Kind::ClockAnswer(answer));
+        if let Some(peer) = way_back.filter(|_| question.ask_back) {
+            ask(cx, peer, false);
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &Cx, from: Sender, answer: ClockAnswer) {
+        let (now, asked_at) = (cx.now.mono, Mono(answer.token));
+        let reading = |earliest, latest, first_hand| Reading {
+            low: offset(earliest, now),
+            high: offset(latest, asked_at),
+            taken_at: now,
+            first_hand,
+        };
+        let theirs = reading(answer.wall, answer.wall, true);
+        match from.peer {
+            Peer::Sibling(sibling) => {
+                self.readings.insert(Witness::Sibling(sibling), theirs);
+                for clock in &answer.neighbours {
+                    let witness = Witness::Neighbour(IsdAs(clock.isd_as));
+                    let own_is_recent = |own: &Reading| own.first_hand && now < own.taken_at + ASK_EVERY && cx.speaker;
+                    if !self.readings.get(&witness).is_some_and(own_is_recent) {
+                        self.readings.insert(witness, reading(clock.earliest, clock.latest, false));
+                    }
+                }
+            }
+            Peer::Neighbour(interface) => {
+                self.claims.insert(interface, (answer.interface, answer.link_to.chars().take(16).collect()));
+                let earlier = self.readings.insert(Witness::Neighbour(from.isd_as), theirs);
+                let has_moved = earlier.is_some_and(|earlier| theirs.lead(earlier.low).abs() > JUMP_NS);
+                if has_moved || earlier.is_none() {
+                    self.tell_at = self.tell_at.min(now + TELL_AFTER);
+                }
+            }
+            _ => return,
+        }
+        self.judge_again = true;
+    }
+
+    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let now = cx.now.mono;
+        let offset = offset(cx.now.wall.0, now);
+        let jumped = (offset - self.offset).abs() > JUMP_NS;
+        if jumped || now >= self.ask_at {
+            (self.offset, self.ask_at, self.judge_again) = (offset, now + ASK_EVERY, true);
+            self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
+            let neighbours = cx.connected().map(|sender| sender.peer).filter(|peer| matches!(peer, Peer::Neighbour(_)));
+            let peers: Vec<_> = neighbours.chain(siblings(cx)).collect();
+            peers.into_iter().for_each(|peer| ask(cx, peer, jumped));
+        }
+        if now >= self.tell_at {
+            self.tell_at = Mono::NEVER;
+            siblings(cx).for_each(|sibling| ask(cx, sibling, true));
+        }
+        if std::mem::take(&mut self.judge_again) {
+            let is_off = self.is_off();
+            if is_off != std::mem::replace(&mut cx.links.clock_is_off, is_off) {
+                tracing::warn!(is_off, "the clock's agreement with our peers' has changed");
+            }
+            let alone = siblings(cx).next().is_none() && cx.member.topology.interfaces().next().is_none();
+            cx.store.set_clock_confirmed(alone || !is_off && self.readings.values().any(|other| other.agrees(offset)));
+        }
+        self.ask_at.min(self.tell_at)
+    }
+
+    /// Neighbours decide if they can, since siblings may share a wrong time source. We count as
+    /// one voice for ourselves, so a single dissenter never outvotes us.
+    fn is_off(&self) -> bool {
+        let margin = |of_neighbours: bool| -> i32 {
+            let votes = self.readings.iter().filter(|(witness, _)| matches!(witness, Witness::Neighbour(_)) == of_neighbours);
+            votes.map(|(_, reading)| if reading.agrees(self.offset) { 1 } else { -1 }).sum()
+        };
+        match margin(true) {
+            ..=-2 => true,
+            1.. => false,
+            neighbours => 1 + neighbours + margin(false) < 0,
+        }
+    }
+}
+
+pub(super) fn ask(cx: &mut Cx, peer: Peer, ask_back: bool) {
+    send(cx, peer, Kind::ClockQuestion(ClockQuestion { token: cx.now.mono.0, ask_back }));
+}
+
+fn offset(wall: u64, mono: Mono) -> i128 {
+    i128::from(wall) - i128::from(mono.0)
+}

@@ -1,0 +1,190 @@
+//! Spreads link states: at once to neighbours and hosts, and by digest to whoever missed one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessa_clock::Mono;
+use tessa_ops::Snapshot;
+use tessa_path::{LinkState, LinkStates};
+use tessa_proto::tessa::links::{Digest, Have, States, Want, links_message::Kind};
+use tessa_rpc::Peer;
+use tessa_store::Record;
+use tessa_wire::IsdAs;
+
+use super::send;
+use crate::replica::{Cx, Sender};
+
+/// The least time between two floods, so that a burst of changes shares messages.
+const BATCH_GAP: Duration = Duration::from_millis(5);
+const DIGEST_EVERY: Duration = Duration::from_secs(30);
+const STATES_PER_MESSAGE: usize = 64;
+/// Link states that wait for their signer's key. Past this the oldest goes, and a digest brings it back.
+const MAX_PARKED: usize = 512;
+/// New link states taken from one signer in a second. Reports and digests bring any that are dropped.
+const MAX_PER_SIGNER: u32 = 50;
+/// Forgeries checked for one member in a second. Past this, what it sends is dropped unread.
+const MAX_FORGED: u32 = 20;
+
+#[derive(Default)]
+pub(super) struct Flood {
+    hosts: BTreeSet<Peer>,
+    changed: BTreeSet<IsdAs>,
+    /// The neighbours that are known to hold a changed link state, by its signer.
+    known_to: BTreeSet<(IsdAs, IsdAs)>,
+    parked: VecDeque<(IsdAs, LinkState)>,
+    budget: Budget,
+    not_before: Mono,
+    digest_at: Mono,
+    replayed: u64,
+    rejected: u64,
+}
+
+/// What each member has used up in the present second.
+#[derive(Default)]
+struct Budget {
+    until: Mono,
+    signed: BTreeMap<IsdAs, u32>,
+    forged: BTreeMap<IsdAs, u32>,
+}
+
+impl Flood {
+    pub fn subscribe(&mut self, cx: &mut Cx, host: Peer) {
+        self.hosts.insert(host);
+        send_states(cx, host, |_| true);
+    }
+
+    pub fn on_gone(&mut self, peer: Peer) {
+        self.hosts.remove(&peer);
+    }
+
+    pub fn on_changed(&mut self, member: IsdAs) {
+        self.changed.insert(member);
+    }
+
+    pub fn on_states(&mut self, cx: &mut Cx, from: Sender, states: States) {
+        for bytes in states.states.iter().take(STATES_PER_MESSAGE) {
+            match LinkState::decode(bytes) {
+                Ok(state) => self.take(cx, from.isd_as, state),
+                Err(_) => self.rejected += 1,
+            }
+        }
+    }
+
+    pub fn on_trust_changed(&mut self, cx: &mut Cx) {
+        for (from, state) in mem::take(&mut self.parked) {
+            self.take(cx, from, state);
+        }
+    }
+
+    fn take(&mut self, cx: &mut Cx, from: IsdAs, state: LinkState) {
+        let signer = state.isd_as();
+        if let Some(held) = cx.store.link_states().get(signer).filter(|held| !state.supersedes(held)) {
+            if held.number() > state.number() {
+                self.replayed += 1;
+            } else if self.changed.contains(&signer) {
+                self.known_to.insert((signer, from));
+            }
+            return;
+        }
+        if cx.now.mono >= self.budget.until {
+            self.budget = Budget { until: cx.now.mono + Duration::from_secs(1), ..Budget::default() };
+        }
+        if self.budget.signed.get(&signer) >= Some(&MAX_PER_SIGNER) || self.budget.forged.get(&from) >= Some(&MAX_FORGED) {
+            self.rejected += 1;
+            return;
+        }
+        match cx.verifier.verify(&cx.trust, state.clone(), cx.now.wall) {
+            Ok(state) => {
+                *self.budget.signed.entry(signer).or_default() += 1;
+                self.known_to.insert((signer, from));
+                cx.store.share([Record::LinkState(state)], cx.now);
+            }
+            Err(why) if why.is_unknown_key() => {
+                if self.parked.len() == MAX_PARKED {
+                    self.parked.pop_front();
+                }
+                self.parked.push_back((from, state));
+            }
+            Err(_) => {
+                *self.budget.forged.entry(from).or_default() += 1;
+                self.rejected += 1;
+            }
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let now = cx.now.mono;
+        if cx.speaker && now >= self.digest_at {
+            self.digest_at = now + DIGEST_EVERY;
+            neighbours(cx).into_values().for_each(|peer| on_connected(cx, peer));
+        }
+        if !self.changed.is_empty() && now >= self.not_before {
+            self.not_before = now + BATCH_GAP;
+            let (changed, known_to) = (mem::take(&mut self.changed), mem::take(&mut self.known_to));
+            for &host in &self.hosts {
+                send_those(cx, host, changed.iter().copied());
+            }
+            for (neighbour, peer) in neighbours(cx) {
+                send_those(cx, peer, changed.iter().copied().filter(|&signer| !known_to.contains(&(signer, neighbour))));
+            }
+        }
+        let digest = if cx.speaker { self.digest_at } else { Mono::NEVER };
+        if self.changed.is_empty() { digest } else { digest.min(self.not_before) }
+    }
+
+    pub fn report(&self, snapshot: &mut Snapshot) {
+        snapshot.counter("tessa_link_states_dropped_total", &[("reason", "outdated")], self.replayed);
+        snapshot.counter("tessa_link_states_dropped_total", &[("reason", "rejected")], self.rejected);
+    }
+}
+
+/// One connection to each neighbour that we dial.
+fn neighbours(cx: &Cx) -> BTreeMap<IsdAs, Peer> {
+    let dialled = cx.connected().filter(|sender| matches!(sender.peer, Peer::Neighbour(_)));
+    dialled.map(|sender| (sender.isd_as, sender.peer)).collect()
+}
+
+/// Each end dials the other, so each only has to offer what it holds itself.
+pub(super) fn on_connected(cx: &mut Cx, peer: Peer) {
+    if let Peer::Neighbour(_) = peer {
+        send(cx, peer, Kind::Digest(Digest { hash: digest(cx.store.link_states()) }));
+    }
+}
+
+pub(super) fn on_digest(cx: &mut Cx, from: Sender, theirs: Digest) {
+    let states = cx.store.link_states();
+    if theirs.hash != digest(states) {
+        let numbers = states.iter().map(|state| (state.isd_as().0, state.number())).collect();
+        send(cx, from.peer, Kind::Have(Have { numbers }));
+    }
+}
+
+pub(super) fn on_have(cx: &mut Cx, from: Sender, have: &Have) {
+    send_states(cx, from.peer, |state| have.numbers.get(&state.isd_as().0) < Some(&state.number()));
+}
+
+pub(super) fn on_want(cx: &mut Cx, from: Sender, want: Want) {
+    send_those(cx, from.peer, want.members.into_iter().map(IsdAs).collect::<BTreeSet<_>>());
+}
+
+/// FNV-1a over words. A collision only delays what a report brings anyway.
+fn digest(states: &LinkStates) -> u64 {
+    let words = states.iter().flat_map(|state| [state.isd_as().0, state.number()]);
+    words.fold(0xcbf2_9ce4_8422_2325, |hash, word| (hash ^ word).wrapping_mul(0x100_0000_01b3).rotate_left(29))
+}
+
+fn send_states(cx: &mut Cx, peer: Peer, wanted: impl Fn(&LinkState) -> bool) {
+    let states = cx.store.link_states().iter().filter(|state| wanted(state));
+    let members: Vec<_> = states.map(|state| state.isd_as()).collect();
+    send_those(cx, peer, members);
+}
+
+fn send_those(cx: &mut Cx, peer: Peer, members: impl IntoIterator<Item = IsdAs>) {
+    let states = members.into_iter().filter_map(|member| cx.store.link_states().get(member));
+    let states: Vec<Bytes> = states.map(|state| state.bytes().clone()).collect();
+    for batch in states.chunks(STATES_PER_MESSAGE) {
+        send(cx, peer, Kind::States(States { states: batch.to_vec() }));
+    }
+}

@@ -1,0 +1,135 @@
+//! Revocation that fails closed.
+//!
+//! ```text
+//! routers --status--> speaker --signed link state--> siblings, neighbours, hosts     (own, flood)
+//!                        \--"number n is current"--> two cores <--> cores <--> servers (reports, gather)
+//! ```
+//!
+//! The flood makes a revocation quick. The reports make it certain: a server that may have missed
+//! one finds the reports too old, and stops serving the link.
+
+mod clock;
+mod damping;
+mod flood;
+mod gather;
+mod own;
+mod reports;
+mod routers;
+mod status;
+mod view;
+
+use tessa_clock::Mono;
+use tessa_ops::Snapshot;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
+use tessa_rpc::Peer;
+use tessa_store::Record;
+
+use self::clock::ClockGuard;
+use self::flood::Flood;
+use self::gather::Gather;
+use self::own::OwnLinks;
+use self::reports::Reports;
+pub(crate) use self::view::{Freshness, LinkView, Verdict};
+use crate::replica::{Cx, Event, Module, Sender};
+
+pub(crate) struct Links {
+    own: OwnLinks,
+    flood: Flood,
+    reports: Reports,
+    gather: Gather,
+    clock: ClockGuard,
+}
+
+impl Links {
+    pub fn new(cx: &mut Cx) -> Links {
+        Links {
+            own: OwnLinks::new(cx),
+            flood: Flood::default(),
+            reports: Reports::default(),
+            gather: Gather::default(),
+            clock: ClockGuard::new(cx.now),
+        }
+    }
+
+    /// A status datagram has come from the router at this place in the topology's list.
+    pub fn on_router(&mut self, cx: &mut Cx, router: usize, datagram: &[u8]) {
+        self.own.on_router(cx, router, datagram);
+    }
+
+    pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: LinksMessage) {
+        let Some(kind) = message.kind else { return };
+        match (kind, from.peer) {
+            (Kind::Subscribe(_), Peer::Host(_)) => self.flood.subscribe(cx, from.peer),
+            (Kind::Subscribe(_), _) | (_, Peer::Host(_)) => {}
+            (Kind::States(states), _) => self.flood.on_states(cx, from, states),
+            (Kind::Digest(digest), _) => flood::on_digest(cx, from, digest),
+            (Kind::Have(have), _) => flood::on_have(cx, from, &have),
+            (Kind::Want(want), _) => flood::on_want(cx, from, want),
+            (Kind::Report(report), _) => reports::on_report(cx, from, report),
+            (Kind::Token(token), _) => self.reports.on_token(cx, from, token),
+            (Kind::Question(question), _) => self.gather.on_question(cx, from, question),
+            (Kind::Answer(answer), _) => self.gather.on_answer(cx, from, &answer),
+            (Kind::ClockQuestion(question), _) => self.clock.on_question(cx, from, question),
+            (Kind::ClockAnswer(answer), _) => {
+                if let Peer::Neighbour(interface) = from.peer {
+                    self.own.on_probe_answer(cx, interface, Mono(answer.token));
+                }
+                self.clock.on_answer(cx, from, answer);
+            }
+        }
+    }
+}
+
+impl Module for Links {
+    fn on_event(&mut self, cx: &mut Cx, event: &Event) {
+        match *event {
+            Event::Connected(sender) => {
+                self.clock.on_connected(cx, sender.peer);
+                self.reports.on_connected(sender.peer);
+                flood::on_connected(cx, sender.peer);
+            }
+            Event::Gone(peer) => {
+                self.flood.on_gone(peer);
+                self.reports.on_gone(peer);
+                self.gather.on_gone(peer);
+            }
+            Event::Store(tessa_store::Event::Changed(Record::LinkState(ref state))) => {
+                cx.links.on_record(state.isd_as(), state.number());
+                self.flood.on_changed(state.isd_as());
+                self.own.on_record(cx, state.isd_as());
+            }
+            Event::Store(tessa_store::Event::State(_)) => self.own.on_caught_up(cx),
+            Event::TrustChanged => self.flood.on_trust_changed(cx),
+            Event::SpeakerChanged => self.own.start_over(cx),
+            Event::Reloaded => self.own.on_reloaded(cx),
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let own = self.own.poll(cx);
+        // A new link state leaves ahead of the report that names it.
+        let flood = self.flood.poll(cx);
+        self.reports.poll(cx, self.own.confirmed());
+        own.min(flood).min(self.gather.poll(cx)).min(self.clock.poll(cx))
+    }
+
+    fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
+        status::store(cx, snapshot);
+        status::peers(cx, &self.clock, snapshot);
+        self.own.report(cx, snapshot);
+        self.flood.report(snapshot);
+        snapshot.gauge("tessa_fresh_members", &[], cx.links.fresh_members(cx.now.mono).count() as f64);
+    }
+}
+
+fn send(cx: &mut Cx, peer: Peer, kind: Kind) {
+    cx.send(peer, Body::Links(LinksMessage { kind: Some(kind) }));
+}
+
+/// This member's other replicas.
+fn siblings(cx: &Cx) -> impl Iterator<Item = Peer> + use<> {
+    let me = cx.index;
+    (0..cx.member.topology.replicas.len() as u8).filter(move |&replica| replica != me).map(Peer::Sibling)
+}

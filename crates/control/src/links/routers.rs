@@ -1,0 +1,121 @@
+//! Asking this member's routers which links are up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_wire::IfId;
+use tessa_wire::status::{InterfaceState, Status, StatusKey};
+
+use crate::replica::{Action, Cx};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// Unanswered asks after which a router is silent. We count asks and not time, so that a stall of
+/// our own is not held against the router.
+const MISSES_TO_SILENCE: usize = 6;
+/// We are in contact while something that we sent this recently has been answered.
+const CONTACT_FOR: Duration = Duration::from_millis(1_400);
+
+/// The speaker's view of the routers.
+pub(super) struct Routers {
+    key: StatusKey,
+    routers: Vec<Router>,
+    next_round: Mono,
+    /// When the newest question that anything answered was sent.
+    contact: Option<Mono>,
+}
+
+#[derive(Default)]
+pub(super) struct Router {
+    /// The latest asks, by nonce and time.
+    asks: VecDeque<(u64, Mono)>,
+    misses: usize,
+    /// The ask and the sequence number of the newest report.
+    heard: Option<(Mono, u64)>,
+    interfaces: Vec<(IfId, InterfaceState)>,
+}
+
+impl Router {
+    pub fn is_silent(&self) -> bool {
+        self.misses > MISSES_TO_SILENCE
+    }
+
+    /// What it last said of `interface`, and a time at which that was so.
+    pub fn state(&self, interface: IfId) -> Option<(InterfaceState, Mono)> {
+        let listed = self.interfaces.iter().find(|&&(id, _)| id == interface);
+        Some((listed.map_or(InterfaceState::Unknown, |&(_, state)| state), self.heard?.0))
+    }
+
+    fn ask_again_at(&self) -> Mono {
+        let last = self.asks.back().filter(|_| self.misses > 0 && !self.is_silent());
+        last.map_or(Mono::NEVER, |&(_, at)| at + ASK_AGAIN_AFTER)
+    }
+}
+
+impl Routers {
+    pub fn new(cx: &Cx) -> Routers {
+        Routers {
+            key: StatusKey::new(cx.internal_key.as_bytes()),
+            routers: cx.member.topology.routers.iter().map(|_| Router::default()).collect(),
+            next_round: cx.now.mono,
+            contact: None,
+        }
+    }
+
+    /// In the topology's order.
+    pub fn iter(&self) -> impl Iterator<Item = &Router> {
+        self.routers.iter()
+    }
+
+    /// Without contact we cannot tell dead routers from our own isolation, and must say nothing.
+    pub fn in_contact(&self, now: Mono) -> bool {
+        self.contact.is_some_and(|contact| now < contact + CONTACT_FOR)
+    }
+
+    /// Something sent at `asked_at` has been answered.
+    pub fn on_contact(&mut self, asked_at: Mono, now: Mono) {
+        if self.contact.is_some() && !self.in_contact(now) {
+            // The silence may have been our own, so every router gets its full time again.
+            self.routers.iter_mut().for_each(|router| router.misses = router.misses.min(1));
+        }
+        self.contact = self.contact.max(Some(asked_at));
+    }
+
+    /// Returns whether the datagram is an authentic, new report.
+    pub fn on_datagram(&mut self, index: usize, datagram: &[u8], now: Mono) -> bool {
+        let Ok(Status::Report { nonce, sequence, interfaces }) = self.key.open(datagram) else { return false };
+        let Some(router) = self.routers.get_mut(index) else { return false };
+        let Some(&(_, asked_at)) = router.asks.iter().find(|&&(asked, _)| asked == nonce) else { return false };
+        if router.heard >= Some((asked_at, sequence)) {
+            return false;
+        }
+        (router.heard, router.interfaces) = (Some((asked_at, sequence)), interfaces);
+        router.misses = router.asks.iter().filter(|&&(_, at)| at > asked_at).count().min(1);
+        self.on_contact(asked_at, now);
+        true
+    }
+
+    /// Asks those that are due. Returns whether there were any, and when the next is.
+    pub fn poll(&mut self, cx: &mut Cx) -> (bool, Mono) {
+        let now = cx.now.mono;
+        let round = now >= self.next_round;
+        if round {
+            self.next_round = now + ASK_EVERY;
+        }
+        let mut asked = round;
+        for (index, router) in self.routers.iter_mut().enumerate() {
+            if now >= router.ask_again_at() || round && router.ask_again_at() == Mono::NEVER {
+                let nonce = cx.rng.u64(..);
+                if router.asks.len() > MISSES_TO_SILENCE {
+                    router.asks.pop_front();
+                }
+                router.asks.push_back((nonce, now));
+                router.misses += 1;
+                cx.act(Action::ToRouter(index, self.key.seal(&Status::Ask { nonce })));
+                asked = true;
+            }
+        }
+        (asked, self.routers.iter().map(Router::ask_again_at).fold(self.next_round, Mono::min))
+    }
+}

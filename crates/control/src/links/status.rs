@@ -1,0 +1,65 @@
+//! What operators and `tessa doctor` are told about the store, siblings and neighbours.
+
+use serde_json::json;
+use tessa_ops::Snapshot;
+use tessa_rpc::Peer;
+use tessa_store::State;
+
+use super::clock::{ClockGuard, Witness};
+use crate::replica::Cx;
+
+pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
+    let (state, counters) = (cx.store.state(), cx.store.counters());
+    let (name, alarm) = match state {
+        State::CatchingUp => ("catching_up", Some("the store has not caught up: too few replicas answer")),
+        State::Partial => ("partial", Some("answers are partial until the missing replica is back or replaced")),
+        State::Ready => ("ready", None),
+    };
+    snapshot.status("store", name);
+    alarm.into_iter().for_each(|alarm| snapshot.alarm(alarm));
+    if cx.store.disk_is_failing() {
+        snapshot.alarm("the store cannot write to its disk, which may be full");
+    }
+    snapshot.gauge("tessa_store_ready", &[], f64::from(state != State::CatchingUp));
+    snapshot.gauge("tessa_store_partial", &[], f64::from(state == State::Partial));
+    snapshot.gauge("tessa_store_catch_up_seconds", &[], counters.catch_up.as_secs_f64());
+    snapshot.gauge("tessa_segments_stored", &[], counters.segments as f64);
+    snapshot.gauge("tessa_store_records", &[], counters.records as f64);
+    snapshot.gauge("tessa_store_bytes", &[], counters.bytes as f64);
+    snapshot.counter("tessa_store_commits_total", &[("outcome", "synced")], counters.commits);
+    snapshot.counter("tessa_store_commits_total", &[("outcome", "failed")], counters.failed_commits);
+    snapshot.counter("tessa_store_rejected_total", &[], counters.rejected);
+}
+
+pub(super) fn peers(cx: &Cx, clock: &ClockGuard, snapshot: &mut Snapshot) {
+    snapshot.status("wall_ns", cx.now.wall.0);
+    snapshot.status("clock_ok", cx.links.clock_ok());
+    snapshot.gauge("tessa_clock_ok", &[], f64::from(cx.links.clock_ok()));
+    if !cx.links.clock_ok() {
+        snapshot.alarm("the clock is more than 2 s from its peers'; nothing is served or deleted until it is set right");
+    }
+
+    let mut siblings = Vec::new();
+    for (index, replica) in (0..).zip(&cx.member.topology.replicas).filter(|&(index, _)| index != cx.index) {
+        let connected = cx.is_connected(Peer::Sibling(index));
+        if !connected {
+            snapshot.alarm(format!("replica {} at {} does not answer", replica.name, replica.addr));
+        }
+        let clock_offset_ms = clock.lead_ms(Witness::Sibling(index));
+        siblings.push(json!({"name": replica.name, "connected": connected, "clock_offset_ms": clock_offset_ms}));
+    }
+    snapshot.status("siblings", siblings);
+
+    let neighbours = cx.member.topology.interfaces().map(|link| {
+        let claim = clock.claim(link.id);
+        json!({
+            "id": link.id,
+            "isd_as": link.isd_as.to_string(),
+            "connected": cx.is_connected(Peer::Neighbour(link.id)),
+            "remote_id": claim.map(|(id, _)| id),
+            "link_to": claim.map(|(_, link_to)| link_to),
+            "clock_offset_ms": clock.lead_ms(Witness::Neighbour(link.isd_as)),
+        })
+    });
+    snapshot.status("neighbours", neighbours.collect::<Vec<_>>());
+}

@@ -1,0 +1,144 @@
+//! What the other modules may know of links.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now};
+use tessa_path::{LinkStates, Segment};
+use tessa_wire::{IfId, IsdAs};
+
+/// How long a report vouches for a member's links. With the 1.5 s in which a router notices a dead
+/// link and the 0.1 s for which lookup reuses a verdict, this stays under the 5 s in which lookups must exclude it.
+pub(super) const FRESH_FOR: Duration = Duration::from_millis(3_300);
+/// Members whose reports are tracked. A core could name any number; past this, new ones are ignored.
+const MAX_MEMBERS: usize = 65_536;
+
+/// The state of our own links, and how recently each member's link state was known to be current.
+#[derive(Default)]
+pub(crate) struct LinkView {
+    pub(super) up: BTreeSet<IfId>,
+    pub(super) probed: BTreeSet<IfId>,
+    pub(super) clock_is_off: bool,
+    /// When the link state that we hold was last known to match the member's routers.
+    as_of: BTreeMap<IsdAs, Mono>,
+    /// Reports that name a link state which has yet to reach us.
+    ahead: BTreeMap<IsdAs, (u64, Mono)>,
+    pub(super) wanted: bool,
+    /// Until then, asking for reports again is not worth waiting for.
+    pub(super) gathered_until: Mono,
+    /// No other member's report is fresh after this.
+    pub(super) in_touch_until: Mono,
+}
+
+/// Whether this server may answer lookups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Freshness {
+    /// Yes.
+    Fresh,
+    /// In a moment: reports are on their way.
+    Refreshing,
+    /// No: it is cut off, and must answer busy.
+    Stale,
+}
+
+/// Whether a link may be served. The worse verdict is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Verdict {
+    Up,
+    /// Neither end has a fresh report. It is left out, and the answer is partial.
+    Unknown,
+    Down,
+}
+
+impl LinkView {
+    /// Whether our link on this interface is up and not drained.
+    pub fn is_up(&self, interface: IfId) -> bool {
+        self.up.contains(&interface)
+    }
+
+    /// Whether this link's router does not report, so that only a connection can show it to be up.
+    pub fn is_probed(&self, interface: IfId) -> bool {
+        self.probed.contains(&interface)
+    }
+
+    /// False while our wall clock is known to be too far from our peers'.
+    pub fn clock_ok(&self) -> bool {
+        !self.clock_is_off
+    }
+
+    /// Says that lookups are waiting. Call it until they are answered.
+    pub fn want(&mut self) {
+        self.wanted = true;
+    }
+
+    /// Whether the links module has yet to hear of that.
+    pub fn is_wanted(&self) -> bool {
+ self.wanted }
+
+    /// Whether lookups may be answered now.
+    pub fn freshness(&self, Now { mono: now, .. }: Now) -> Freshness {
+        if now >= self.gathered_until {
+            Freshness::Refreshing
+        } else if now < self.in_touch_until {
+            Freshness::Fresh
+        } else {
+            Freshness::Stale
+        }
+    }
+
+    /// Judges the link between two (network, interface) ends.
+    fn verdict(&self, states: &LinkStates, a: (IsdAs, IfId), b: (IsdAs, IfId), now: Mono) -> Verdict {
+        if states.is_down(a.0, a.1) || states.is_down(b.0, b.1) {
+            Verdict::Down
+        } else if self.is_fresh(a.0, now) || self.is_fresh(b.0, now) {
+            Verdict::Up
+        } else {
+            Verdict::Unknown
+        }
+    }
+
+    /// The worst verdict on a segment's links, peering links aside.
+    pub fn segment_verdict(&self, states: &LinkStates, segment: &Segment, now: Now) -> Verdict {
+        let links = segment.hops().array_windows();
+        let verdicts = links.map(|[a, b]| self.verdict(states, (a.isd_as, a.egress), (b.isd_as, b.ingress), now.mono));
+        verdicts.max().unwrap_or(Verdict::Up)
+    }
+
+    fn is_fresh(&self, member: IsdAs, now: Mono) -> bool {
+        self.as_of.get(&member).is_some_and(|&as_of| now < as_of + FRESH_FOR)
+    }
+
+    pub(super) fn fresh_members(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono)> + '_ {
+        self.as_of.iter().map(|(&member, &as_of)| (member, as_of)).filter(move |&(_, as_of)| now < as_of + FRESH_FOR)
+    }
+
+    /// Takes the report that `member`'s link state `number` was current at `as_of`. Returns false
+    /// if we lack that link state; the report then counts once it arrives.
+    pub(super) fn on_report(&mut self, states: &LinkStates, member: IsdAs, number: u64, as_of: Mono) -> bool {
+        let held = number <= states.get(member).map_or(0, |state| state.number());
+        if self.as_of.len() + self.ahead.len() >= MAX_MEMBERS {
+            self.as_of.retain(|_, earlier| *earlier + FRESH_FOR > as_of);
+            self.ahead.clear();
+        }
+        if held {
+            self.advance(member, as_of);
+        } else {
+            self.ahead.insert(member, (number, as_of));
+        }
+        held
+    }
+
+    pub(super) fn on_record(&mut self, member: IsdAs, number: u64) {
+        if let Some(&(_, as_of)) = self.ahead.get(&member).filter(|&&(reported, _)| reported <= number) {
+            self.ahead.remove(&member);
+            self.advance(member, as_of);
+        }
+    }
+
+    fn advance(&mut self, member: IsdAs, as_of: Mono) {
+        if self.as_of.len() < MAX_MEMBERS - 1 || self.as_of.contains_key(&member) {
+            let newest = self.as_of.entry(member).or_default();
+            *newest = as_of.max(*newest);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The real disk.
+
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc;
+
+use tessa_store::{Disk, DiskError, DiskWrite};
+
+use crate::cluster::Cluster;
+
+/// Opens the folder, writes, and returns what was there before.
+fn open(dir: &Path, writes: impl IntoIterator<Item = DiskWrite>) -> Vec<u8> {
+    let (done, outcomes) = mpsc::channel();
+    let (disk, log) = Disk::open(dir, move |outcome| done.send(outcome).unwrap()).unwrap();
+    for write in writes {
+        disk.submit(write);
+        outcomes.recv().unwrap().unwrap();
+    }
+    log
+}
+
+/// A log, and the same after one more segment.
+fn two_logs() -> (Vec<u8>, Vec<u8>) {
+    let mut cluster = Cluster::new(1);
+    let (before, segment) = (cluster.replicas[0].log.clone(), cluster.segment(0));
+    cluster.put(0, &segment);
+    cluster.run_ms(100);
+    (before, cluster.replicas[0].log.clone())
+}
+
+#[test]
+fn a_torn_tail_is_cut_off_before_the_next_append() {
+    let (dir, (short, long)) = (tempfile::tempdir().unwrap(), two_logs());
+    assert_eq!(open(dir.path(), [DiskWrite::Append(long[..long.len() - 1].to_vec())]), b"");
+    assert_eq!(open(dir.path(), [DiskWrite::Append(long[short.len()..].to_vec())]), short);
+    assert_eq!(open(dir.path(), [DiskWrite::Replace(short.clone())]), long);
+    assert_eq!(open(dir.path(), []), short);
+    assert!(!dir.path().join("store.damaged").exists());
+}
+
+#[test]
+fn a_damaged_log_is_set_aside_and_the_replica_catches_up() {
+    let (dir, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::new(3));
+    let segment = cluster.segment(0);
+    cluster.put(0, &segment);
+    cluster.run_ms(200);
+    cluster.kill(0);
+    let mut damaged = cluster.replicas[0].log.clone();
+    damaged[100] ^= 1;
+    fs::write(dir.path().join("store.log"), &damaged).unwrap();
+
+    cluster.replicas[0].log = open(dir.path(), []);
+    assert_eq!(fs::read(dir.path().join("store.damaged")).unwrap(), damaged);
+    cluster.start(0);
+    assert!(!cluster.holds(0, &segment));
+    assert_eq!(cluster.sync(0), Some(false));
+    assert!(cluster.holds(0, &segment));
+}
+
+#[test]
+fn a_folder_in_use_or_from_a_later_release_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = Disk::open(dir.path(), drop).unwrap();
+    assert!(matches!(Disk::open(dir.path(), drop), Err(DiskError::InUse(_))));
+    drop(first);
+    fs::write(dir.path().join("store.log"), b"tessa-store\n\0\0\0\x02").unwrap();
+    assert!(matches!(Disk::open(dir.path(), drop), Err(DiskError::Newer { version: 2, .. })));
+}

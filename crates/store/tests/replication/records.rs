@@ -1,0 +1,117 @@
+//! What replaces, removes and refuses a record.
+
+use std::time::Duration;
+
+use tessa_path::Withdrawal;
+use tessa_store::{Quotas, Record, Refused, Shelf};
+
+use crate::cluster::{Cluster, core, leaf};
+
+fn withdrawal(cluster: &mut Cluster, by: u64, segment: &tessa_path::Segment) -> Record {
+    let signed = Withdrawal::sign(
+        cluster.net.signer(leaf(by)),
+        std::slice::from_ref(segment),
+        cluster.now.wall,
+    );
+    Record::Withdrawal(cluster.net.verify(signed[0].clone()))
+}
+
+#[test]
+fn the_newer_segment_wins_in_either_order() {
+    let mut cluster = Cluster::new(3);
+    let old = cluster.segment(0);
+    cluster.run_ms(1_000);
+    let new = cluster.segment(0);
+    cluster.put(0, &new);
+    let put = cluster.put(1, &old);
+    cluster.run_ms(200);
+    assert!(cluster.saved(1, put).is_some());
+    assert!((0..3).all(|replica| cluster.holds(replica, &new)));
+    assert_eq!(cluster.store(2).starting_at(Shelf::Down, core()).count(), 1);
+    assert_eq!(cluster.store(2).origins(Shelf::Down).collect::<Vec<_>>(), [core()]);
+}
+
+#[test]
+fn only_its_registrant_withdraws_a_segment_and_an_old_disk_does_not_bring_it_back() {
+    let mut cluster = Cluster::new(3);
+    let segment = cluster.segment(0);
+    cluster.put(0, &segment);
+    cluster.run_ms(200);
+    cluster.kill(2);
+    for (by, stays) in [(1, true), (0, false)] {
+        let (record, now) = (withdrawal(&mut cluster, by, &segment), cluster.now);
+        cluster.store(0).put(vec![record], now).unwrap();
+        cluster.run_ms(200);
+        assert_eq!(cluster.holds(1, &segment), stays);
+    }
+    cluster.start(2);
+    assert!(cluster.holds(2, &segment));
+    cluster.run_ms(500);
+    assert!((0..3).all(|replica| !cluster.holds(replica, &segment)));
+}
+
+#[test]
+fn a_quota_refuses_at_the_door_but_not_between_siblings() {
+    let mut cluster = Cluster::with_quotas(3, Quotas { down: 1, ..Quotas::default() });
+    let segments = cluster.net.segments(leaf(0));
+    let record = |index: usize| Record::Segment(Shelf::Down, segments[index].clone());
+    let now = cluster.now;
+    cluster.put(0, &segments[0]);
+    cluster.put(0, &segments[0]);
+    let refused = cluster.store(0).put(vec![record(1)], now);
+    assert_eq!(refused, Err(Refused::Quota { registrant: leaf(0), limit: 1 }));
+    let swap = vec![withdrawal(&mut cluster, 0, &segments[0]), record(1)];
+    cluster.store(0).put(swap, now).unwrap();
+    let other = cluster.segment(1);
+    cluster.put(0, &other);
+
+    cluster.put(1, &segments[2]);
+    cluster.run_ms(200);
+    assert_eq!(cluster.store(2).ending_at(Shelf::Down, leaf(0)).count(), 2);
+}
+
+#[test]
+fn an_expired_segment_is_deleted_only_by_a_confirmed_clock() {
+    let mut cluster = Cluster::new(3);
+    cluster.net.lifetime = Duration::from_secs(15);
+    let segment = cluster.segment(0);
+    cluster.put(0, &segment);
+    cluster.store(0).set_clock_confirmed(true);
+    cluster.run_ms(14_000);
+    assert!(cluster.holds(0, &segment));
+    cluster.run_ms(16_000);
+    assert!(!cluster.holds(0, &segment) && cluster.holds(1, &segment));
+}
+
+#[test]
+fn a_segment_that_stays_without_trust_is_deleted() {
+    let mut cluster = Cluster::new(1);
+    let segment = cluster.segment(0);
+    cluster.put(0, &segment);
+    cluster.store(0).set_clock_confirmed(true);
+    let now = cluster.now.wall;
+    let stranger = tessa_trust::Domain::with_members(&[core()], &[], now).trc().clone();
+    cluster.replicas[0].trust.pin(stranger, now).unwrap();
+    cluster.run_ms(60_000);
+    assert!(cluster.holds(0, &segment), "its new certificate may still come");
+    cluster.run_ms(90_000);
+    assert!(!cluster.holds(0, &segment));
+}
+
+#[test]
+fn the_log_is_compacted() {
+    let mut cluster = Cluster::new(1);
+    let mut written = 0;
+    let mut segment = cluster.segment(0);
+    while written < 3 << 20 {
+        segment = cluster.segment(0);
+        written += segment.bytes().len();
+        cluster.put(0, &segment);
+        cluster.run_ms(20);
+    }
+    assert!(cluster.replicas[0].log.len() < 3 << 19);
+    cluster.run_ms(100);
+    cluster.kill(0);
+    cluster.start(0);
+    assert!(cluster.holds(0, &segment));
+}
