@@ -1,1 +1,3 @@
 //! What applications link: paths, sessions, messages and failover.
+
+pub mod directory;

@@ -4,12 +4,13 @@ mod combine;
 mod link_state;
 mod policy;
 mod segment;
+pub mod set;
 mod statement;
 pub mod testing;
 mod verify;
 mod withdrawal;
 
-pub use combine::PathHop;
+pub use combine::{Link, Path, PathHop, Query, combine, diverse_subset};
 pub use link_state::{LinkState, LinkStates};
 pub use policy::{Policy, PolicyError, Rejection};
 pub use segment::{

@@ -2,6 +2,7 @@
 
 mod doctor;
 mod lab;
+mod paths;
 mod router;
 
 use std::process::ExitCode;
@@ -12,6 +13,8 @@ pub enum Command {
     Lab(lab::Args),
     /// Name what is wrong with a member.
     Doctor(doctor::Args),
+    /// List the verified paths to another network.
+    Paths(paths::Args),
     /// Run one of a member's border routers.
     Router(router::Args),
 }
@@ -22,6 +25,7 @@ impl Command {
         match self {
             Command::Lab(args) => lab::run(args),
             Command::Doctor(args) => doctor::run(args),
+            Command::Paths(args) => paths::run(args),
             Command::Router(args) => router::run(args),
         }
     }

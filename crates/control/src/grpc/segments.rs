@@ -1,0 +1,205 @@
+//! `SegmentLookupService`: turns calls into questions, and answers into encoded responses.
+//!
+//! Every call is put to the replica, which judges expiry, trust and links as for any host. While
+//! it finds the set unchanged, the response that was encoded before is sent again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tessa_path::Segment;
+use tessa_path::set::{Breadth, SetKind, SetName, digest_of};
+use tessa_proto::proto::control_plane::v1 as api;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::answer::Outcome;
+use tessa_proto::tessa::lookup::{Answer, LookupMessage};
+use tessa_wire::IsdAs;
+use tokio::sync::mpsc;
+
+use super::MAX_CALLS;
+use super::call::{Call, Code, Status, frame};
+use crate::daemon::Handle;
+
+/// Past this much, a connection forgets the sets and responses that it keeps.
+const MAX_KEPT_BYTES: usize = 64 << 20;
+
+/// How long the list of cores is used before it is read from the TRCs again.
+const CORES_LIFE: Duration = Duration::from_secs(1);
+
+pub(super) type Asked = (api::SegmentsRequest, Call);
+
+/// The first and the last network of the segments that a call wants. Either may be a wildcard.
+type Ends = (IsdAs, IsdAs);
+
+/// Answers one connection's calls until it ends, or the replica hangs up.
+pub(super) async fn serve(mut queue: mpsc::Receiver<Asked>, handle: &Handle) {
+    let (inlet, mut outlet) = handle.open_host().await;
+    let (mut lookups, mut batch) = (Lookups::default(), Vec::new());
+    let (mut place, mut place_until) = (Place::default(), Instant::now());
+    loop {
+        tokio::select! {
+            count = queue.recv_many(&mut batch, MAX_CALLS as usize) => {
+                if place_until <= Instant::now() {
+                    place = Place::read(handle).await.unwrap_or_default();
+                    place_until = Instant::now() + CORES_LIFE;
+                }
+                if count == 0 {
+                    return;
+                }
+                inlet.send(Body::Lookup(lookups.ask(&place, batch.drain(..)))).await;
+            }
+            body = outlet.recv() => match body {
+                Some(Body::Lookup(message)) => message.answers.into_iter().for_each(|a| lookups.on_answer(a)),
+                Some(_) => {}
+                None => return,
+            }
+        }
+    }
+}
+
+/// What it takes to tell up, core and down requests apart.
+#[derive(Default)]
+struct Place {
+    me: IsdAs,
+    /// Of all domains, in order.
+    cores: Vec<IsdAs>,
+}
+
+impl Place {
+    async fn read(handle: &Handle) -> Option<Place> {
+        let read = handle.call(|replica, now| {
+            let trust = replica.trust();
+            let cores = trust.domains().flat_map(|isd| trust.cores(isd, now.wall));
+            let mut cores: Vec<IsdAs> = cores.copied().collect();
+            cores.sort();
+            Place { me: replica.member().topology.isd_as, cores }
+        });
+        read.await
+    }
+
+    fn classify(&self, request: api::SegmentsRequest) -> Result<(SetName, Ends), Status> {
+        let (src, dst) = (IsdAs(request.src_isd_as), IsdAs(request.dst_isd_as));
+        let is_core = |ia: IsdAs| ia.asn() == 0 || self.cores.binary_search(&ia).is_ok();
+        let name = |kind| SetName { kind, breadth: Breadth::All, local: src == self.me };
+        match (is_core(src), is_core(dst)) {
+            _ if src.isd() == 0 || dst.isd() == 0 => None,
+            (false, true) if src == self.me && dst.isd() == src.isd() => Some((SetName::UP, (dst, src))),
+            (true, true) if src.isd() == self.me.isd() => Some((name(SetKind::Core(dst.isd())), (dst, src))),
+            (true, false) if src.isd() == dst.isd() => Some((name(SetKind::Down(dst)), (src, dst))),
+            _ => None,
+        }
+        .ok_or_else(|| {
+            let message = format!("{src} to {dst} is no up, core or down segment for {}", self.me);
+            Status::new(Code::InvalidArgument, message)
+        })
+    }
+}
+
+#[derive(Default)]
+struct Lookups {
+    kept: BTreeMap<SetName, Kept>,
+    kept_bytes: usize,
+    open: BTreeMap<u64, Question>,
+    next_id: u64,
+}
+
+/// A set as the replica last gave it.
+#[derive(Clone, Default)]
+struct Set {
+    segments: Arc<[Segment]>,
+    digest: u64,
+}
+
+#[derive(Default)]
+struct Kept {
+    set: Set,
+    responses: BTreeMap<Ends, Bytes>,
+}
+
+struct Question {
+    name: SetName,
+    held: Set,
+    calls: Vec<(Ends, Call)>,
+}
+
+impl Lookups {
+    /// One question for each set that these calls need.
+    fn ask(&mut self, place: &Place, calls: impl Iterator<Item = Asked>) -> LookupMessage {
+        let mut by_set = BTreeMap::<_, Vec<_>>::new();
+        for (request, call) in calls {
+            match place.classify(request) {
+                Ok((name, ends)) => by_set.entry((name, call.is_fresh())).or_default().push((ends, call)),
+                Err(status) => call.fail(&status),
+            }
+        }
+        let mut message = LookupMessage::default();
+        for ((name, fresh), calls) in by_set {
+            self.next_id += 1;
+            let held = self.kept.get(&name).map(|kept| kept.set.clone()).unwrap_or_default();
+            let max_age = if fresh { Duration::ZERO } else { Duration::MAX };
+            message.questions.push(name.question(self.next_id, held.digest, max_age));
+            self.open.insert(self.next_id, Question { name, held, calls });
+        }
+        message
+    }
+
+    fn on_answer(&mut self, answer: Answer) {
+        let Some(Question { name, held, calls }) = self.open.remove(&answer.id) else { return };
+        let status = match answer.outcome {
+            Some(Outcome::Segments(answer)) => {
+                let set = if answer.unchanged { held } else { Set::decode(&answer.segments) };
+                for (ends, call) in calls {
+                    call.succeed(self.response(name, &set, ends), answer.partial || answer.truncated);
+                }
+                return;
+            }
+            Some(Outcome::Busy(busy)) => {
+                Status { retry_ms: Some(busy.retry_ms), ..Status::new(Code::ResourceExhausted, "busy") }
+            }
+            Some(Outcome::Refused(reason)) => Status::new(Code::InvalidArgument, reason),
+            None => Status::new(Code::Unavailable, "no answer"),
+        };
+        calls.into_iter().for_each(|(_, call)| call.fail(&status));
+    }
+
+    fn response(&mut self, name: SetName, set: &Set, ends: Ends) -> Bytes {
+        if self.kept_bytes > MAX_KEPT_BYTES {
+            (self.kept, self.kept_bytes) = Default::default();
+        }
+        let kept = self.kept.entry(name).or_default();
+        if kept.set.digest != set.digest {
+            *kept = Kept { set: set.clone(), responses: BTreeMap::new() };
+            self.kept_bytes += set.segments.iter().map(|segment| segment.bytes().len()).sum::<usize>();
+        }
+        let response = kept.responses.entry(ends).or_insert_with(|| {
+            let response = set.encode(name.kind, ends);
+            self.kept_bytes += response.len() + size_of::<(SetName, Kept)>();
+            response
+        });
+        response.clone()
+    }
+}
+
+impl Set {
+    fn decode(encoded: &[Bytes]) -> Set {
+        let segments = encoded.iter().filter_map(|bytes| Segment::decode(bytes).ok());
+        let segments: Arc<[Segment]> = segments.collect();
+        Set { digest: digest_of(segments.iter()), segments }
+    }
+
+    /// A segment of one entry only lists a core's peers, and stock SCION does not know of such.
+    fn encode(&self, kind: SetKind, (first, last): Ends) -> Bytes {
+        let segments = (self.segments.iter())
+            .filter(|s| first.matches(s.first()) && last.matches(s.last()) && s.hops().len() > 1)
+            .map(|segment| segment.bytes().clone());
+        let segments = api::segments_response::Segments { segments: segments.collect() };
+        let kind = match kind {
+            SetKind::Up => api::SegmentType::Up,
+            SetKind::Core(_) => api::SegmentType::Core,
+            SetKind::Down(_) => api::SegmentType::Down,
+        };
+        let by_kind = (!segments.segments.is_empty()).then_some((kind.into(), segments));
+        frame(&api::SegmentsResponse { segments: by_kind.into_iter().collect() })
+    }
+}

@@ -1,0 +1,134 @@
+//! The door: a bounded queue for each client, served in turn.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::set::SetName;
+use tessa_rpc::Peer;
+
+/// Questions that one client may have open. Past it, the client is told "busy".
+const PER_CLIENT: usize = 2_048;
+
+/// Past this many open questions, a client may only have its equal share of them open. So at
+/// most a few times as many are ever open, at about 100 bytes each.
+const CROWDED: usize = 8_192;
+
+/// A question that was let in.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    pub client: Peer,
+    pub id: u64,
+    pub name: SetName,
+    /// The digest of the set that the client holds.
+    pub held: u64,
+    pub max_age: Duration,
+    pub arrived: Mono,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    clients: BTreeMap<Peer, Client>,
+    /// The clients with queued requests, next to be served first.
+    turns: VecDeque<Peer>,
+    open: usize,
+}
+
+#[derive(Default)]
+struct Client {
+    queue: VecDeque<Request>,
+    /// Queued, or taken and not yet closed.
+    open: usize,
+}
+
+impl Admission {
+    /// Queues a request, and says whether there was room.
+    pub fn offer(&mut self, request: Request) -> bool {
+        let crowded_share = (CROWDED / (self.clients.len() + 1)).max(1);
+        let share = if self.open < CROWDED { PER_CLIENT } else { crowded_share.min(PER_CLIENT) };
+        let client = self.clients.entry(request.client).or_default();
+        if client.open >= share {
+            return false;
+        }
+        if client.queue.is_empty() {
+            self.turns.push_back(request.client);
+        }
+        client.queue.push_back(request);
+        client.open += 1;
+        self.open += 1;
+        true
+    }
+
+    /// The oldest request of the client whose turn it is. It stays open until it is closed.
+    pub fn take(&mut self) -> Option<Request> {
+        let peer = self.turns.pop_front()?;
+        let queue = &mut self.clients.get_mut(&peer)?.queue;
+        if queue.len() > 1 {
+            self.turns.push_back(peer);
+        }
+        queue.pop_front()
+    }
+
+    /// Takes, out of turn, every request that has waited for `wait`.
+    pub fn take_overdue(&mut self, wait: Duration, now: Mono) -> Vec<Request> {
+        let mut overdue = Vec::new();
+        self.turns.retain(|peer| {
+            let Some(Client { queue, .. }) = self.clients.get_mut(peer) else { return false };
+            let count = queue.partition_point(|request| now - request.arrived >= wait);
+            overdue.extend(queue.drain(..count));
+            !queue.is_empty()
+        });
+        overdue
+    }
+
+    /// One of this client's requests has had its reply.
+    pub fn close(&mut self, peer: Peer) {
+        let Some(client) = self.clients.get_mut(&peer) else { return };
+        client.open -= 1;
+        self.open -= 1;
+        if client.open == 0 {
+            self.clients.remove(&peer);
+        }
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.turns.is_empty()
+    }
+
+    pub fn open(&self) -> usize {
+        self.open
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn request(host: u64) -> Request {
+        let (client, name) = (Peer::Host(host), SetName::UP);
+        Request { client, id: 0, name, held: 0, max_age: Duration::ZERO, arrived: Mono(0) }
+    }
+
+    #[test]
+    fn greedy_clients_neither_lock_out_nor_delay_a_modest_one() {
+        let mut admission = Admission::default();
+        for greedy in 0..10 {
+            let admitted = (0..10_000).filter(|_| admission.offer(request(greedy))).count();
+            assert!(admitted <= PER_CLIENT);
+        }
+        assert!(admission.open() < 2 * CROWDED);
+        assert!(admission.offer(request(99)));
+        let turn = std::iter::from_fn(|| admission.take()).position(|r| r.client == Peer::Host(99));
+        assert_eq!(turn, Some(10));
+    }
+
+    #[test]
+    fn a_request_counts_until_it_is_closed() {
+        let mut admission = Admission::default();
+        while admission.offer(request(1)) {}
+        assert_eq!(admission.take_overdue(Duration::ZERO, Mono(0)).len(), PER_CLIENT);
+        assert!(!admission.has_queued() && !admission.offer(request(1)));
+        admission.close(Peer::Host(1));
+        assert!(admission.offer(request(1)));
+    }
+}

@@ -1,0 +1,72 @@
+//! The cached sets, within a bound on their number and size.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::set::SetName;
+
+use super::entry::Entry;
+
+/// Past either bound, the sets that were used longest ago are dropped, down to three quarters
+/// of it. Sets that requests wait for stay; admission bounds those.
+const MAX_SETS: usize = 32_768;
+const MAX_BYTES: usize = 128 << 20;
+
+/// A set that nobody asked for in this time is dropped at a later request.
+const UNUSED_FOR: Duration = Duration::from_secs(3_600);
+
+#[derive(Default)]
+pub(super) struct Cache {
+    entries: BTreeMap<SetName, Entry>,
+    bytes: usize,
+    swept: Mono,
+}
+
+impl Cache {
+    /// The set's entry, made if need be, and marked as used.
+    pub fn open(&mut self, name: SetName, now: Mono) -> &mut Entry {
+        if self.entries.len() > MAX_SETS || self.bytes > MAX_BYTES || now - self.swept > UNUSED_FOR {
+            self.sweep(now);
+        }
+        let entry = self.entries.entry(name).or_default();
+        entry.used = now;
+        entry
+    }
+
+    pub fn get(&mut self, name: SetName) -> Option<&mut Entry> {
+        self.entries.get_mut(&name)
+    }
+
+    /// For changes to the segments that an entry holds.
+    pub fn update(&mut self, name: SetName, change: impl FnOnce(&mut Entry)) {
+        if let Some(entry) = self.entries.get_mut(&name) {
+            self.bytes -= entry.bytes().min(self.bytes);
+            change(entry);
+            self.bytes += entry.bytes();
+        }
+    }
+
+    pub fn sets(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn sweep(&mut self, now: Mono) {
+        self.swept = now;
+        self.bytes = self.entries.values().map(Entry::bytes).sum();
+        let idle = self.entries.iter().filter(|(_, entry)| entry.waiting.is_empty());
+        let mut idle: Vec<_> = idle.map(|(&name, entry)| (entry.used, name)).collect();
+        idle.sort();
+        for (used, name) in idle {
+            let roomy = self.entries.len() < MAX_SETS / 4 * 3 && self.bytes < MAX_BYTES / 4 * 3;
+            if roomy && now - used < UNUSED_FOR {
+                break;
+            }
+            self.bytes -= self.entries.remove(&name).map_or(0, |entry| entry.bytes());
+        }
+    }
+}

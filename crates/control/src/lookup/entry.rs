@@ -1,0 +1,202 @@
+//! One cached set: its parts, their ages, and the requests that wait for them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::set::{Fetched, Gaps, SegmentSet, SetKind, SetName};
+use tessa_proto::tessa::lookup::Segments;
+use tessa_wire::IsdAs;
+
+use super::admission::Request;
+use super::sources::{self, Source};
+use super::upstream::{Ask, Upstreams};
+use super::view::View;
+use crate::replica::Cx;
+
+/// The oldest that a served part may be, counted from its source through every cache.
+const MAX_AGE: Duration = Duration::from_secs(300);
+
+/// A part that is used after this long is compared with its source, without making anybody wait.
+const RECHECK_AFTER: Duration = Duration::from_secs(30);
+
+/// The same, while a link that is down keeps segments out of the set.
+const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
+
+/// A part that is in doubt serves only the requests that arrive within this time of asking for it.
+const DOUBTFUL_FOR: Duration = Duration::from_millis(300);
+
+/// After this long, a request is answered with the parts that there are, marked partial.
+const PARTIAL_AFTER: Duration = Duration::from_millis(800);
+
+#[derive(Default)]
+pub(super) struct Entry {
+    parts: BTreeMap<Source, Part>,
+    pub waiting: Vec<Request>,
+    view: View,
+    /// Of the trust store, when the sources were listed.
+    generation: Option<u64>,
+    pub used: Mono,
+}
+
+#[derive(Default)]
+struct Part {
+    fetched: Fetched,
+    /// When the question was made that `fetched` answers.
+    asked: Option<Mono>,
+    settling: bool,
+    asking: bool,
+    /// The last question failed; the next may follow then.
+    retry_at: Option<Mono>,
+    /// There was nobody to ask.
+    unreachable: bool,
+}
+
+/// What an entry needs to know of the replica's other affairs.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Conditions {
+    /// Grows whenever views must be made again.
+    pub epoch: u64,
+    /// When a link state last changed.
+    pub links_changed: Mono,
+    /// When the last completed round with a majority began, and whether a replica was missing.
+    pub synced: Option<(Mono, bool)>,
+}
+
+impl Entry {
+    /// Asks for the parts that the waiting requests need, and answers those that can be.
+    pub fn advance(
+        &mut self,
+        cx: &Cx,
+        name: SetName,
+        conditions: Conditions,
+        upstreams: &mut Upstreams,
+        mut reply: impl FnMut(Request, Segments),
+    ) {
+        self.renew(cx, name, conditions.epoch);
+        self.ask(cx, name, conditions, upstreams);
+        let uses_shelf = sources::uses_shelf(cx, name);
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|request| {
+            let synced = conditions.synced.filter(|(began, _)| *began >= request.arrived);
+            if uses_shelf && synced.is_none() {
+                return true;
+            }
+            let mut gaps = self.view.gaps;
+            gaps.partial |= uses_shelf && synced.is_some_and(|(_, partial)| partial);
+            let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
+            let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
+            for (&source, part) in &self.parts {
+                gaps |= part.fetched.gaps;
+                if !self.serves(cx, part, request, conditions) {
+                    let hopeless = overdue || upstreams.is_silent(source);
+                    if !(part.unreachable || can_do_without && hopeless) {
+                        return true;
+                    }
+                    gaps.partial = true;
+                }
+            }
+            reply(*request, self.answer(request, gaps));
+            false
+        });
+        self.waiting = waiting;
+    }
+
+    /// What is held of a source's part.
+    pub fn held(&self, source: Source) -> SegmentSet {
+        self.parts.get(&source).map(|part| part.fetched.set.clone()).unwrap_or_default()
+    }
+
+    pub fn on_fetched(&mut self, cx: &Cx, ask: Ask, mut fetched: Fetched) {
+        let Some(part) = self.parts.get_mut(&ask.source) else { return };
+        // An older set comes marked partial, and asking again at once would not make it newer.
+        fetched.age = fetched.age.min(ask.max_age);
+        let settling = fetched.set.is_settling(cx.now.wall);
+        *part = Part { fetched, asked: Some(ask.made), settling, ..Part::default() };
+        self.view.invalidate();
+    }
+
+    pub fn on_failed(&mut self, source: Source, retry_at: Mono) {
+        if let Some(part) = self.parts.get_mut(&source) {
+            (part.asking, part.retry_at) = (false, Some(retry_at));
+        }
+    }
+
+    /// The size of the segments that it holds for other members.
+    pub fn bytes(&self) -> usize {
+        let segments = self.parts.values().flat_map(|part| part.fetched.set.segments());
+        segments.map(|segment| segment.bytes().len()).sum()
+    }
+
+    fn renew(&mut self, cx: &Cx, name: SetName, epoch: u64) {
+        if self.generation.replace(cx.trust.generation()) != Some(cx.trust.generation()) {
+            let mut old = std::mem::take(&mut self.parts);
+            let sources = sources::of(cx, name).into_iter();
+            self.parts = sources.map(|s| (s, old.remove(&s).unwrap_or_default())).collect();
+        }
+        if !self.view.is_current(epoch, cx.now.mono) {
+            let fetched = self.parts.values().flat_map(|part| part.fetched.set.segments());
+            let candidates = sources::on_shelf(cx, name).into_iter().chain(fetched);
+            self.view.renew(cx, name, epoch, candidates);
+        }
+    }
+
+    fn ask(&mut self, cx: &Cx, name: SetName, conditions: Conditions, upstreams: &mut Upstreams) {
+        let now = cx.now.mono;
+        let mut asks = Vec::new();
+        for (&source, part) in &self.parts {
+            if part.asking || part.retry_at.is_some_and(|at| now < at) {
+                continue;
+            }
+            let unserved = self.waiting.iter().filter(|r| !self.serves(cx, part, r, conditions));
+            let needed = unserved.map(|r| r.max_age.min(MAX_AGE) + (now - r.arrived)).min();
+            let reduced = self.view.gaps.reduced || part.fetched.gaps.reduced;
+            let after = if reduced { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
+            let recheck = part.asked.is_some_and(|at| now - at >= after).then_some(after);
+            if let Some(max_age) = needed.or(recheck) {
+                asks.push(Ask { name, source, held: part.fetched.set.digest(), max_age, made: now });
+            }
+        }
+        for ask in asks {
+            let asking = upstreams.ask(cx, ask);
+            if let Some(part) = self.parts.get_mut(&ask.source) {
+                (part.asking, part.unreachable) = (asking, !asking);
+            }
+        }
+    }
+
+    /// Whether a part is recent enough for a request.
+    fn serves(&self, cx: &Cx, part: &Part, request: &Request, conditions: Conditions) -> bool {
+        let Some(asked) = part.asked else { return false };
+        // A core has no down segments; any other empty set may be about to fill.
+        let is_core = |dst: IsdAs| cx.trust.cores(dst.isd(), cx.now.wall).contains(&dst);
+        let empty = self.view.set.segments().is_empty()
+            && !matches!(request.name.kind, SetKind::Down(dst) if is_core(dst));
+        let restorable = part.fetched.gaps.reduced && asked < conditions.links_changed;
+        let doubtful =
+            empty || restorable || part.settling || part.fetched.gaps.partial || self.view.lapsed;
+        part.age_at(request.arrived) <= request.max_age.min(MAX_AGE)
+            && !(doubtful && request.arrived - asked > DOUBTFUL_FOR)
+    }
+
+    fn answer(&self, request: &Request, gaps: Gaps) -> Segments {
+        let age = self.parts.values().map(|part| part.age_at(request.arrived)).max();
+        let unchanged = request.held == self.view.set.digest();
+        let segments = if unchanged { &[] } else { self.view.set.segments() };
+        Segments {
+            segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
+            unchanged,
+            partial: gaps.partial,
+            truncated: gaps.truncated,
+            reduced: gaps.reduced,
+            age_ms: u32::try_from(age.unwrap_or_default().as_millis()).unwrap_or(u32::MAX),
+        }
+    }
+}
+
+impl Part {
+    /// How long before `then` its segments were read at their source; zero if after.
+    fn age_at(&self, then: Mono) -> Duration {
+        self.asked.map_or(Duration::ZERO, |asked| then + self.fetched.age - asked)
+    }
+}

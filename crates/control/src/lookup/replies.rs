@@ -1,0 +1,84 @@
+//! Collects replies, so that each client gets few messages, and counts them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_ops::Snapshot;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::answer::Outcome;
+use tessa_proto::tessa::lookup::{Answer, Busy, Cause, LookupMessage};
+use tessa_rpc::Peer;
+
+use crate::replica::Cx;
+
+/// A message takes no further answer once it is this large.
+const MESSAGE_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Replies {
+    unsent: BTreeMap<Peer, Vec<Answer>>,
+    /// The size of the segments in `unsent`.
+    pub bytes: usize,
+    counts: BTreeMap<&'static str, u64>,
+}
+
+impl Replies {
+    pub fn push(&mut self, client: Peer, id: u64, outcome: Outcome) {
+        let label = match &outcome {
+            Outcome::Segments(segments) if segments.partial => "partial",
+            Outcome::Segments(_) => "answered",
+            Outcome::Refused(_) => "refused",
+            Outcome::Busy(busy) => match busy.cause() {
+                Cause::Overloaded => "busy_overloaded",
+                Cause::Fetching => "busy_fetching",
+                Cause::Stale => "busy_stale",
+            },
+        };
+        *self.counts.entry(label).or_default() += 1;
+        let answer = Answer { id, outcome: Some(outcome) };
+        self.bytes += size(&answer);
+        self.unsent.entry(client).or_default().push(answer);
+    }
+
+    /// Sends everything, the small answers first.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.bytes = 0;
+        for (client, mut answers) in std::mem::take(&mut self.unsent) {
+            answers.sort_by_cached_key(size);
+            let (mut message, mut bytes) = (LookupMessage::default(), 0);
+            let mut answers = answers.into_iter().peekable();
+            while let Some(answer) = answers.next() {
+                bytes += size(&answer);
+                message.answers.push(answer);
+                if bytes >= MESSAGE_BYTES || answers.peek().is_none() {
+                    cx.send(client, Body::Lookup(std::mem::take(&mut message)));
+                    bytes = 0;
+                }
+            }
+        }
+    }
+
+    pub fn report(&self, snapshot: &mut Snapshot) {
+        for (&outcome, &count) in &self.counts {
+            snapshot.counter("tessa_lookup_replies_total", &[("outcome", outcome)], count);
+        }
+    }
+}
+
+/// "Busy", with a retry time that is spread out, so that those told together return apart.
+pub(super) fn busy(cx: &mut Cx, cause: Cause) -> Outcome {
+    let typical = match cause {
+        Cause::Fetching => Duration::from_millis(50),
+        Cause::Overloaded | Cause::Stale => Duration::from_millis(250),
+    };
+    let retry_ms = typical.mul_f32(0.5 + cx.rng.f32()).as_millis() as u32;
+    Outcome::Busy(Busy { cause: cause.into(), retry_ms })
+}
+
+/// Roughly, on the wire.
+fn size(answer: &Answer) -> usize {
+    match &answer.outcome {
+        Some(Outcome::Segments(set)) => 32 + set.segments.iter().map(|s| s.len()).sum::<usize>(),
+        _ => 32,
+    }
+}

@@ -1,0 +1,157 @@
+//! Questions to other members: batched, limited in number, and moved on when one falls silent.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::set::SetName;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::LookupMessage;
+use tessa_rpc::Peer;
+use tessa_wire::{Isd, IsdAs};
+
+use super::sources::{self, Source};
+use crate::replica::Cx;
+
+/// Questions that one member may owe us. Others wait their turn, one per cached set at most.
+const WINDOW: usize = 48;
+
+/// A working server replies sooner than this, if only with "busy".
+const PATIENCE: Duration = Duration::from_millis(1_800);
+
+/// A server that replies to others has lost a question this old.
+const LOST_AFTER: Duration = Duration::from_secs(10);
+
+/// How long a member that failed us is passed over.
+const AVOID_FOR: Duration = Duration::from_secs(3);
+
+/// How long a domain's cores keep their order of preference.
+const RANKING_LIFE: Duration = Duration::from_millis(500);
+
+/// A question for one source's part of a set.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ask {
+    pub name: SetName,
+    pub source: Source,
+    pub held: u64,
+    /// Counted back from `made`.
+    pub max_age: Duration,
+    pub made: Mono,
+}
+
+#[derive(Default)]
+pub(super) struct Upstreams {
+    members: BTreeMap<IsdAs, Upstream>,
+    nearest: BTreeMap<Isd, (Mono, Vec<IsdAs>)>,
+    /// How many questions were sent, which numbers them too.
+    pub sent: u64,
+}
+
+#[derive(Default)]
+struct Upstream {
+    queued: VecDeque<Ask>,
+    sent: BTreeMap<u64, (Ask, Mono)>,
+    /// Its last reply, or when it began to owe one.
+    heard: Mono,
+    avoid_until: Mono,
+    /// It let our patience run out, and has not replied since.
+    silent: bool,
+}
+
+impl Upstreams {
+    /// Queues a question, and says whether there is anybody to ask.
+    pub fn ask(&mut self, cx: &Cx, ask: Ask) -> bool {
+        let Some(member) = self.choose(cx, ask.source) else { return false };
+        let upstream = self.members.entry(member).or_default();
+        if upstream.is_idle() {
+            upstream.heard = cx.now.mono;
+        }
+        upstream.queued.push_back(ask);
+        true
+    }
+
+    /// Whether an answer from this source is not worth waiting for.
+    pub fn is_silent(&self, source: Source) -> bool {
+        matches!(source, Source::Core(core) if self.members.get(&core).is_some_and(|u| u.silent))
+    }
+
+    /// The question that this reply is for.
+    pub fn on_reply(&mut self, member: IsdAs, id: u64, now: Mono) -> Option<Ask> {
+        let upstream = self.members.get_mut(&member)?;
+        let (ask, _) = upstream.sent.remove(&id)?;
+        (upstream.heard, upstream.silent) = (now, false);
+        Some(ask)
+    }
+
+    /// Prefers other members for a while.
+    pub fn avoid(&mut self, member: IsdAs, now: Mono) {
+        self.members.entry(member).or_default().avoid_until = now + AVOID_FOR;
+    }
+
+    /// What was sent on a connection that ended is sent again on the next.
+    pub fn on_gone(&mut self, member: IsdAs) {
+        let Some(upstream) = self.members.get_mut(&member) else { return };
+        for (ask, _) in std::mem::take(&mut upstream.sent).into_values().rev() {
+            upstream.queued.push_front(ask);
+        }
+    }
+
+    /// Gives up on silent members, and returns what they were asked.
+    pub fn take_failed(&mut self, now: Mono) -> Vec<Ask> {
+        let mut failed = Vec::new();
+        for upstream in self.members.values_mut().filter(|upstream| !upstream.is_idle()) {
+            let lost = upstream.sent.values().next().is_some_and(|(_, at)| now - *at >= LOST_AFTER);
+            if lost || now - upstream.heard >= PATIENCE {
+                failed.extend(std::mem::take(&mut upstream.sent).into_values().map(|(ask, _)| ask));
+                failed.extend(upstream.queued.drain(..));
+                (upstream.avoid_until, upstream.silent) = (now + AVOID_FOR, true);
+            }
+        }
+        failed
+    }
+
+    /// Sends what the windows allow, one message for each member.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        for (&member, upstream) in &mut self.members {
+            let room = (WINDOW - upstream.sent.len()).min(upstream.queued.len());
+            if room == 0 || !cx.dial(member) {
+                continue;
+            }
+            let mut message = LookupMessage::default();
+            for ask in upstream.queued.drain(..room) {
+                self.sent += 1;
+                let name = SetName { local: matches!(ask.source, Source::Core(_)), ..ask.name };
+                message.questions.push(name.question(self.sent, ask.held, ask.max_age));
+                upstream.sent.insert(self.sent, (ask, cx.now.mono));
+            }
+            cx.send(Peer::Member(member), Body::Lookup(message));
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.members.values().all(Upstream::is_idle)
+    }
+
+    fn choose(&mut self, cx: &Cx, source: Source) -> Option<IsdAs> {
+        let isd = match source {
+            Source::Core(core) => return Some(core),
+            Source::AnyCore(isd) => isd,
+        };
+        let (until, cores) = self.nearest.entry(isd).or_default();
+        if *until <= cx.now.mono || cores.is_empty() {
+            (*until, *cores) = (cx.now.mono + RANKING_LIFE, sources::nearest_cores(cx, isd));
+        }
+        // A core that fell silent comes after those that did not, however long ago that was.
+        let standing = |core: &IsdAs| match self.members.get(core) {
+            Some(upstream) => (upstream.avoid_until - cx.now.mono, upstream.silent),
+            None => (Duration::ZERO, false),
+        };
+        cores.iter().copied().min_by_key(standing)
+    }
+}
+
+impl Upstream {
+    fn is_idle(&self) -> bool {
+        self.queued.is_empty() && self.sent.is_empty()
+    }
+}

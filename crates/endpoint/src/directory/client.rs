@@ -1,0 +1,187 @@
+//! A [`Directory`] with real connections to the member's replicas.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use tessa_clock::{Clock, Mono, Now};
+use tessa_config::Topology;
+use tessa_path::{Path, Policy};
+use tessa_rpc::HostLink;
+use tessa_trust::TrustStore;
+use tessa_wire::IsdAs;
+
+use super::{Directory, Event, NoPaths, Options, Output};
+
+/// Messages read from one replica in one call of [`Client::drive`].
+const MESSAGES_PER_DRIVE: usize = 16;
+
+/// It never blocks. Call [`Client::drive`] after using the directory, whenever the descriptor is
+/// readable, and at the deadline that the last call returned.
+pub struct Client {
+    directory: Directory,
+    connections: Vec<Connection>,
+    /// Gathers the connections into one descriptor. Edge-triggered.
+    epoll: Epoll,
+}
+
+struct Connection {
+    addr: SocketAddr,
+    link: Option<HostLink>,
+    /// The socket may have more to read.
+    readable: bool,
+}
+
+impl Client {
+    /// Connects to the replicas of `topology` when it is first driven.
+    pub fn open(
+        topology: &Topology,
+        trust: TrustStore,
+        options: Options,
+        now: Now,
+    ) -> io::Result<Client> {
+        let closed = |addr| Connection { addr, link: None, readable: false };
+        Ok(Client {
+            directory: Directory::new(topology, trust, options, fastrand::u64(..), now),
+            connections: topology.replicas.iter().map(|replica| closed(replica.addr)).collect(),
+            epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+        })
+    }
+
+    /// Reads, polls the directory and writes. Returns when to be called again at the latest.
+    pub fn drive(&mut self, now: Now) -> Mono {
+        self.wait(EpollTimeout::ZERO);
+        let mut again = false;
+        for replica in 0..self.connections.len() {
+            if let Err(error) = self.read(replica, now) {
+                self.fail(replica, &error, now);
+            }
+            again |= self.connections[replica].readable;
+        }
+        let deadline = self.directory.poll(now);
+        let mut failed = Vec::new();
+        while let Some(output) = self.directory.next_output() {
+            failed.extend(self.carry_out(output).err());
+        }
+        for (replica, connection) in self.connections.iter_mut().enumerate() {
+            let flushed = connection.link.as_mut().map_or(Ok(()), HostLink::flush);
+            failed.extend(flushed.err().map(|error| (replica, error)));
+        }
+        for (replica, error) in &failed {
+            self.fail(*replica, error, now);
+        }
+        if again || !failed.is_empty() { now.mono } else { deadline }
+    }
+
+    /// Blocks until the paths to `dst` are known, for programs that need them once. Other events
+    /// are dropped. Servers that are busy or silent are tried until `timeout`.
+    pub fn find(
+        &mut self,
+        dst: IsdAs,
+        policy: &Policy,
+        clock: &Clock,
+        timeout: Duration,
+    ) -> Result<Arc<[Path]>, NoPaths> {
+        let (wanted, until) = (self.want(dst, policy, clock.now()), clock.mono() + timeout);
+        let (mut best, mut done) = (Err(NoPaths::NoReply), false);
+        while !done && let Some(event) = self.wait_for_event(clock, until) {
+            (done, best) = match event {
+                Event::Paths { route, paths, settled } if route == wanted => (settled, Ok(paths)),
+                Event::NoPaths { route, why } if route == wanted => (!why.is_transient(), Err(why)),
+                _ => continue,
+            };
+        }
+        self.release(wanted);
+        best
+    }
+
+    /// Drives the directory until it has an event, or until `until`. For programs that have
+    /// nothing else to wait for.
+    pub fn wait_for_event(&mut self, clock: &Clock, until: Mono) -> Option<Event> {
+        let mut deadline = Mono(0);
+        loop {
+            if let Some(event) = self.directory.next_event() {
+                return Some(event);
+            }
+            let now = clock.mono();
+            if now >= until {
+                return None;
+            }
+            let millis = (deadline.min(until) - now).as_micros().div_ceil(1_000);
+            self.wait(EpollTimeout::try_from(millis).unwrap_or(EpollTimeout::MAX));
+            deadline = self.drive(clock.now());
+        }
+    }
+
+    fn wait(&mut self, timeout: EpollTimeout) {
+        let mut events = [EpollEvent::empty(); 8];
+        // It fails only when a signal interrupts it, and every caller comes back.
+        let count = self.epoll.wait(&mut events, timeout).unwrap_or(0);
+        for event in &events[..count] {
+            self.connections[event.data() as usize].readable = true;
+        }
+    }
+
+    fn read(&mut self, replica: usize, now: Now) -> io::Result<()> {
+        let Connection { link, readable, .. } = &mut self.connections[replica];
+        for _ in 0..MESSAGES_PER_DRIVE {
+            let body = link.as_mut().filter(|_| *readable).map_or(Ok(None), HostLink::receive)?;
+            let Some(body) = body else {
+                *readable = false;
+                break;
+            };
+            self.directory.on_message(replica, body, now);
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, output: Output) -> Result<(), (usize, io::Error)> {
+        let (Output::Connect(replica) | Output::Send(replica, _) | Output::Close(replica)) = output;
+        let Some(Connection { addr, link, .. }) = self.connections.get_mut(replica) else {
+            return Ok(());
+        };
+        match (output, link.as_mut()) {
+            (Output::Connect(_), _) => {
+                let flags = EpollFlags::EPOLLIN | EpollFlags::EPOLLOUT | EpollFlags::EPOLLET;
+                let opened = HostLink::connect(*addr).map_err(|error| (replica, error))?;
+                let added = self.epoll.add(&opened, EpollEvent::new(flags, replica as u64));
+                added.map_err(|error| (replica, error.into()))?;
+                *link = Some(opened);
+            }
+            (Output::Send(_, body), Some(link)) => link.send(body),
+            (Output::Send(..), None) => {}
+            (Output::Close(_), _) => *link = None,
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, replica: usize, error: &io::Error, now: Now) {
+        let connection = &mut self.connections[replica];
+        tracing::debug!(addr = %connection.addr, %error, "the connection to a replica ended");
+        (connection.link, connection.readable) = (None, false);
+        self.directory.on_closed(replica, now);
+    }
+}
+
+impl AsFd for Client {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.0.as_fd()
+    }
+}
+
+impl Deref for Client {
+    type Target = Directory;
+    fn deref(&self) -> &Directory {
+        &self.directory
+    }
+}
+
+impl DerefMut for Client {
+    fn deref_mut(&mut self) -> &mut Directory {
+        &mut self.directory
+    }
+}

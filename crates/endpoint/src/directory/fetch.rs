@@ -1,0 +1,271 @@
+//! Fetches the three sets that paths to one destination need, and verifies them.
+//!
+//! Fetches that run together share their questions where they may, and every question names the
+//! set that the host holds, so that a set crosses the connection only when it has changed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
+use tessa_clock::{Mono, Now, Wall};
+use tessa_path::Verifier;
+use tessa_path::set::{Fetched, Intake, SegmentSet, SetKind, SetName};
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, answer};
+use tessa_trust::TrustStore;
+use tessa_wire::IsdAs;
+
+use super::replicas::Replicas;
+use super::{LookupId, Outcome, Output, RouteId};
+
+/// A replica that owes a reply and sends none for this long is left.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// So is one that keeps a single reply back for this long.
+const LOST_AFTER: Duration = Duration::from_secs(10);
+
+/// A set that no fetch asked for in this time is dropped. Paths keep their own segments.
+const UNUSED_FOR: Duration = Duration::from_secs(600);
+
+/// The longest retry time that is obeyed.
+const MAX_RETRY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Fetch {
+    pub owner: Owner,
+    /// Up, core and down.
+    pub names: [SetName; 3],
+    pub max_age: Duration,
+    pub replica: usize,
+    pub started: Now,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Owner {
+    Route(RouteId),
+    Uncached(LookupId),
+}
+
+/// The sets in the order of their names, or any [`Outcome`] but "answered".
+pub(super) type Ending = Result<[Fetched; 3], Outcome>;
+
+pub(super) struct Fetcher {
+    me: IsdAs,
+    pub replicas: Replicas,
+    fetches: BTreeMap<u64, (Fetch, [Option<Fetched>; 3])>,
+    /// Questions without a reply, by replica and number.
+    questions: BTreeMap<(usize, u64), Question>,
+    /// The newest question for each set that has not ended.
+    newest: BTreeMap<(usize, SetName), u64>,
+    unsent: BTreeMap<usize, LookupMessage>,
+    intakes: VecDeque<(usize, u64, Question, Intake)>,
+    /// When each replica last replied.
+    heard: BTreeMap<usize, Mono>,
+    held: BTreeMap<SetName, Held>,
+    next_number: u64,
+    /// Questions from this number on have not left yet.
+    first_unsent: u64,
+    pub ended: VecDeque<(Fetch, Ending)>,
+    pub rejected_segments: u64,
+}
+
+struct Question {
+    name: SetName,
+    max_age: Duration,
+    held: Held,
+    asked: Mono,
+    fetches: SmallVec<[u64; 1]>,
+}
+
+#[derive(Clone, Default)]
+struct Held {
+    set: SegmentSet,
+    /// [`TrustStore::losses`] when its signers were last judged.
+    losses: u64,
+    used: Mono,
+}
+
+impl Fetcher {
+    pub fn new(me: IsdAs, replicas: Replicas) -> Fetcher {
+        Fetcher {
+            me,
+            replicas,
+            fetches: BTreeMap::new(),
+            questions: BTreeMap::new(),
+            newest: BTreeMap::new(),
+            unsent: BTreeMap::new(),
+            intakes: VecDeque::new(),
+            heard: BTreeMap::new(),
+            held: BTreeMap::new(),
+            next_number: 0,
+            first_unsent: 0,
+            ended: VecDeque::new(),
+            rejected_segments: 0,
+        }
+    }
+
+    pub fn start(&mut self, fetch: Fetch) {
+        let number = self.number();
+        self.fetches.insert(number, (fetch, Default::default()));
+        for name in fetch.names {
+            match self.joinable(&fetch, name) {
+                Some(question) => question.fetches.push(number),
+                None => self.ask(&fetch, name, number),
+            }
+        }
+    }
+
+    pub fn on_answer(&mut self, replica: usize, answer: Answer, now: Mono) {
+        let Some(question) = self.questions.remove(&(replica, answer.id)) else { return };
+        self.heard.insert(replica, now);
+        let outcome = match answer.outcome {
+            Some(answer::Outcome::Segments(segments)) => {
+                let intake =
+                    Intake::new(question.name, self.me, question.held.set.clone(), segments);
+                return self.intakes.push_back((replica, answer.id, question, intake));
+            }
+            Some(answer::Outcome::Busy(busy)) => {
+                if busy.cause() == Cause::Stale {
+                    self.replicas.pass_over(replica);
+                }
+                Outcome::Busy { retry: Duration::from_millis(busy.retry_ms.into()).min(MAX_RETRY) }
+            }
+            Some(answer::Outcome::Refused(reason)) => {
+                self.replicas.pass_over(replica);
+                Outcome::Refused(reason.chars().filter(|c| !c.is_control()).take(200).collect())
+            }
+            None => {
+                self.replicas.pass_over(replica);
+                Outcome::NoReply
+            }
+        };
+        self.end(replica, answer.id, question, Err(outcome));
+    }
+
+    pub fn on_closed(&mut self, replica: usize, now: Mono) {
+        self.replicas.on_closed(replica, now);
+        self.unsent.remove(&replica);
+        let lost = self.questions.extract_if((replica, 0)..(replica + 1, 0), |_, _| true);
+        for ((_, number), question) in lost.collect::<Vec<_>>() {
+            self.end(replica, number, question, Err(Outcome::NoReply));
+        }
+    }
+
+    /// Verifies answers until `budget` signatures are checked, and says whether some are left.
+    pub fn verify(
+        &mut self,
+        verifier: &mut Verifier,
+        trust: &TrustStore,
+        now: Wall,
+        mut budget: u64,
+    ) -> bool {
+        while let Some((.., intake)) = self.intakes.front_mut()
+            && let Some(mut fetched) = intake.advance(verifier, trust, now, &mut budget)
+            && let Some((replica, number, question, _)) = self.intakes.pop_front()
+        {
+            self.rejected_segments += u64::from(fetched.forged + fetched.lapsed);
+            if fetched.forged + fetched.lapsed > 0 {
+                self.replicas.pass_over(replica);
+            }
+            // "Unchanged" is only the server's word that the held segments are still good.
+            let judged = question.held.losses == trust.losses();
+            fetched.set = fetched.set.retain(|segment| {
+                now < segment.expiry() && (judged || segment.still_trusted(trust, now).is_ok())
+            });
+            let held =
+                Held { set: fetched.set.clone(), losses: trust.losses(), used: question.asked };
+            self.held.insert(question.name, held);
+            self.end(replica, number, question, Ok(fetched));
+        }
+        !self.intakes.is_empty()
+    }
+
+    /// Leaves silent replicas, and returns when the next one may become so.
+    pub fn check_patience(&mut self, now: Mono) -> Mono {
+        let mut deadline = Mono::NEVER;
+        for replica in 0..self.replicas.count() {
+            let mut owed = self.questions.range((replica, 0)..(replica + 1, 0));
+            let Some((_, oldest)) = owed.next() else { continue };
+            let heard = self.heard.get(&replica).copied().unwrap_or_default();
+            let due = (oldest.asked.max(heard) + PATIENCE).min(oldest.asked + LOST_AFTER);
+            if due <= now {
+                self.replicas.outputs.push_back(Output::Close(replica));
+                self.on_closed(replica, now);
+            }
+            deadline = deadline.min(due);
+        }
+        deadline
+    }
+
+    /// Sends the questions of all fetches that started since the last call.
+    pub fn flush(&mut self, trust: &TrustStore) {
+        self.first_unsent = self.next_number;
+        for (replica, message) in std::mem::take(&mut self.unsent) {
+            self.replicas.send(replica, Body::Lookup(message), trust);
+        }
+    }
+
+    pub fn forget_unused(&mut self, now: Mono) {
+        self.held.retain(|_, held| now - held.used < UNUSED_FOR);
+    }
+
+    /// A question whose answer will do for this fetch too. An uncached lookup makes its own for
+    /// the destination, and takes no answer to a question that left before it started.
+    fn joinable(&mut self, fetch: &Fetch, name: SetName) -> Option<&mut Question> {
+        let number = *self.newest.get(&(fetch.replica, name))?;
+        let uncached = matches!(fetch.owner, Owner::Uncached(_));
+        if uncached && (number < self.first_unsent || matches!(name.kind, SetKind::Down(_))) {
+            return None;
+        }
+        let mut verifying = self.intakes.iter_mut().filter(|(_, other, ..)| *other == number);
+        let question = self.questions.get_mut(&(fetch.replica, number));
+        let question = question.or_else(|| verifying.next().map(|(_, _, question, _)| question))?;
+        (question.max_age <= fetch.max_age).then_some(question)
+    }
+
+    fn ask(&mut self, fetch: &Fetch, name: SetName, for_fetch: u64) {
+        let (number, max_age) = (self.number(), fetch.max_age);
+        let held = self.held.get(&name).cloned().unwrap_or_default();
+        let message = self.unsent.entry(fetch.replica).or_default();
+        message.questions.push(name.question(number, held.set.digest(), max_age));
+        let (asked, fetches) = (fetch.started.mono, smallvec![for_fetch]);
+        self.questions
+            .insert((fetch.replica, number), Question { name, max_age, held, asked, fetches });
+        self.newest.insert((fetch.replica, name), number);
+    }
+
+    fn end(
+        &mut self,
+        replica: usize,
+        number: u64,
+        question: Question,
+        result: Result<Fetched, Outcome>,
+    ) {
+        if self.newest.get(&(replica, question.name)) == Some(&number) {
+            self.newest.remove(&(replica, question.name));
+        }
+        for number in question.fetches {
+            let Some((fetch, mut sets)) = self.fetches.remove(&number) else { continue };
+            let slot = fetch.names.iter().zip(&mut sets).find(|(name, _)| **name == question.name);
+            match (&result, slot) {
+                (Ok(fetched), Some((_, slot))) => *slot = Some(fetched.clone()),
+                (Ok(_), None) => {}
+                (Err(outcome), _) => {
+                    self.ended.push_back((fetch, Err(outcome.clone())));
+                    continue;
+                }
+            }
+            match sets {
+                [Some(up), Some(core), Some(down)] => {
+                    self.ended.push_back((fetch, Ok([up, core, down])))
+                }
+                sets => drop(self.fetches.insert(number, (fetch, sets))),
+            }
+        }
+    }
+
+    fn number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number - 1
+    }
+}

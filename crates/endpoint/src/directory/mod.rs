@@ -1,0 +1,396 @@
+//! A host's knowledge of paths: it looks them up, verifies them, and keeps them current.
+//!
+//! [`Directory`] is the logic, without I/O; [`Client`] connects it to the member's replicas. It
+//! believes no replica: segments, link states and trust material are verified here. Paths that it
+//! has handed out stay usable until they expire, whether or not a replica can be reached.
+
+mod client;
+mod fetch;
+mod news;
+mod replicas;
+mod route;
+mod routes;
+mod uncached;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessa_clock::{Mono, Now};
+use tessa_config::Topology;
+use tessa_path::set::{Breadth, SetKind, SetName};
+use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, links_message};
+use tessa_trust::{TrustStore, feed};
+use tessa_wire::{IfId, IsdAs};
+
+pub use self::client::Client;
+use self::fetch::{Ending, Fetch, Fetcher, Owner};
+pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
+use self::replicas::Replicas;
+use self::route::{Host, Route};
+use self::routes::Routes;
+use self::uncached::Uncached;
+
+/// Routes that are looked up at once. The others wait their turn.
+const WINDOW: usize = 64;
+
+/// The work of one poll, about a millisecond each, so that messages are not kept waiting.
+const SIGNATURES_PER_POLL: u64 = 24;
+const ROUTES_PER_POLL: usize = 4;
+const UNCACHED_PER_POLL: usize = 1_024;
+
+/// New certificates follow a new TRC closely. Paths are judged after this long, when both are in.
+const DOUBT_DELAY: Duration = Duration::from_millis(300);
+
+/// Routes hear of link states after this long, when the failover that they started is over.
+const LINKS_DELAY: Duration = Duration::from_millis(200);
+
+/// How many paths a route keeps, and how hard it looks for them.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The most paths per route, until the sender asks for more.
+    pub paths: usize,
+    /// With fewer, the lookup is widened for as long as the servers have more segments.
+    pub enough: usize,
+    /// How wide a route's first lookup is.
+    pub breadth: Breadth,
+    /// Whether a route's first lookup bypasses the servers' caches.
+    pub fresh: bool,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { paths: 32, enough: 20, breadth: Breadth::Usual, fresh: false }
+    }
+}
+
+/// After any call, [`Directory::poll`], then drain the outputs and the events.
+pub struct Directory {
+    host: Host,
+    core: bool,
+    mtu: u16,
+    verifier: Verifier,
+    fetcher: Fetcher,
+    routes: Routes,
+    uncached: Uncached,
+    events: VecDeque<Event>,
+    routes_fetching: usize,
+    /// The trust store's counters, when they were last acted on.
+    generation: u64,
+    losses: u64,
+    /// Routes whose signers must be judged again, and from when.
+    doubted: (Vec<RouteId>, Mono),
+    /// When routes hear of link states, and whether links went down and came up.
+    links_news: Option<(Mono, bool, bool)>,
+    stats: Stats,
+}
+
+impl Directory {
+    /// A directory for a host of this member, which starts out trusting `trust`.
+    pub fn new(
+        topology: &Topology,
+        trust: TrustStore,
+        options: Options,
+        seed: u64,
+        now: Now,
+    ) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let replicas = Replicas::new(topology.replicas.len(), &mut rng, now.mono);
+        let me = topology.isd_as;
+        let (generation, losses) = (trust.generation(), trust.losses());
+        let (routers, link_states) = (routers_of(topology), LinkStates::default());
+        Directory {
+            host: Host { me, options, routers, trust, link_states, rng },
+            core: topology.core,
+            mtu: topology.mtu,
+            verifier: Verifier::new(),
+            fetcher: Fetcher::new(me, replicas),
+            routes: Routes::default(),
+            uncached: Uncached::default(),
+            events: VecDeque::new(),
+            routes_fetching: 0,
+            generation,
+            losses,
+            doubted: (Vec::new(), Mono::NEVER),
+            links_news: None,
+            stats: Stats::default(),
+        }
+    }
+
+    /// Takes up the member's topology, read again. Paths leave only by interfaces that it lists.
+    pub fn on_topology(&mut self, topology: &Topology) {
+        self.host.routers = routers_of(topology);
+    }
+
+    /// Keeps paths to `dst` that `policy` allows, until [`Directory::release`] is called as often.
+    /// [`Event::Paths`] or [`Event::NoPaths`] follows, also for a route that exists already.
+    pub fn want(&mut self, dst: IsdAs, policy: &Policy, now: Now) -> RouteId {
+        let id = self.routes.acquire(dst, policy, || {
+            let mut route = Route::new(dst, policy.clone(), &self.host, now.mono);
+            let local = (dst == self.host.me).then(|| Path::local(dst, self.mtu));
+            let verdict = match &local {
+                Some(path) => policy.check(path.hops()),
+                None => policy.check_ends(self.host.me, dst),
+            };
+            route.why = verdict.err().map(NoPaths::Policy);
+            route.paths = local.filter(|_| route.why.is_none()).into_iter().collect();
+            if route.why.is_some() || !route.paths.is_empty() {
+                (route.due, route.settled) = (Mono::NEVER, true);
+            }
+            route
+        });
+        self.routes.update(id, &mut self.events, now, |_| {});
+        self.events.extend(self.routes.get(id).and_then(|route| routes::news(id, route)));
+        id
+    }
+
+    /// Undoes one [`Directory::want`].
+    pub fn release(&mut self, route: RouteId) {
+        self.routes.release(route);
+    }
+
+    /// The route's present paths, fastest first.
+    pub fn paths(&self, route: RouteId) -> Arc<[Path]> {
+        self.routes.get(route).map(|route| Arc::clone(&route.paths)).unwrap_or_default()
+    }
+
+    /// Looks for more paths, past every cache, because none of the present ones works. Calls
+    /// within a second of the last are ignored.
+    pub fn more(&mut self, route: RouteId, now: Now) {
+        self.routes.update(route, &mut self.events, now, |route| route.want_more(now.mono));
+    }
+
+    /// Asks a replica, and again as it tells, for 30 s at most. Each try ends in [`Event::Lookup`].
+    pub fn lookup(&mut self, lookup: Lookup, now: Now) -> LookupId {
+        self.uncached.add(lookup, now.mono).unwrap_or_else(|id| {
+            let (replica, sets) = (self.fetcher.replicas.primary(), Default::default());
+            let outcome = Outcome::Busy { retry: Duration::from_secs(1) };
+            let attempt = Attempt { id, replica, started: now, outcome, last: true, sets };
+            self.events.push_back(Event::Lookup(attempt));
+            id
+        })
+    }
+
+    /// Whether this end has signed that its link is down.
+    pub fn is_down(&self, isd_as: IsdAs, ifid: IfId) -> bool {
+        self.host.link_states.is_down(isd_as, ifid)
+    }
+
+    /// What the host trusts.
+    pub fn trust(&self) -> &TrustStore {
+        &self.host.trust
+    }
+
+    /// How many routes still wait for their first answer, or for a wider one.
+    pub fn unsettled(&self) -> usize {
+        self.routes.iter().filter(|(_, route)| !route.settled).count()
+    }
+
+    /// Running counts.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            rejected_segments: self.fetcher.rejected_segments,
+            signatures_checked: self.verifier.signatures_checked()
+                + self.trust().signatures_checked(),
+            ..self.stats
+        }
+    }
+
+    /// A message has arrived from a replica.
+    pub fn on_message(&mut self, replica: usize, body: Body, now: Now) {
+        match body {
+            Body::Lookup(message) => {
+                for answer in message.answers {
+                    self.fetcher.on_answer(replica, answer, now.mono);
+                }
+            }
+            Body::Trust(message) => {
+                for error in feed::receive(&mut self.host.trust, message, now.wall) {
+                    tracing::debug!(replica, %error, "trust material was refused");
+                }
+            }
+            Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
+                states.states.iter().for_each(|state| self.on_link_state(state, now));
+            }
+            _ => {}
+        }
+    }
+
+    /// The connection to a replica has ended, or could not be made.
+    pub fn on_closed(&mut self, replica: usize, now: Now) {
+        self.fetcher.on_closed(replica, now.mono);
+    }
+
+    /// Does a few milliseconds of what is due, and returns when to be polled again at the latest.
+    pub fn poll(&mut self, now: Now) -> Mono {
+        let mut deadline = self.follow_trust(now).min(self.follow_links(now));
+        let trust = &self.host.trust;
+        let verifying =
+            self.fetcher.verify(&mut self.verifier, trust, now.wall, SIGNATURES_PER_POLL);
+        let mut routes = 0;
+        while routes < ROUTES_PER_POLL
+            && let Some((fetch, ending)) = self.fetcher.ended.pop_front()
+        {
+            routes += usize::from(matches!(fetch.owner, Owner::Route(_)));
+            self.on_ended(fetch, ending, now);
+        }
+        if let Some((due, id)) = self.routes.next_review() {
+            if due <= now.mono {
+                let host = &mut self.host;
+                self.routes.update(id, &mut self.events, now, |r| r.review(false, host, now));
+            }
+            deadline = deadline.min(due);
+        }
+        deadline = deadline.min(self.start_routes(now)).min(self.start_uncached(now));
+        self.fetcher.flush(&self.host.trust);
+        deadline = deadline.min(self.fetcher.check_patience(now.mono));
+        deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));
+        if verifying || !self.fetcher.ended.is_empty() { now.mono } else { deadline }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.fetcher.replicas.outputs.pop_front()
+    }
+
+    /// The next piece of news.
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn on_link_state(&mut self, bytes: &Bytes, now: Now) {
+        let Ok(state) = LinkState::decode(bytes) else { return };
+        let isd_as = state.isd_as();
+        let old = self.host.link_states.get(isd_as).cloned();
+        if old.as_ref().is_some_and(|old| !state.supersedes(old)) {
+            return;
+        }
+        let Ok(state) = self.verifier.verify(&self.host.trust, state, now.wall) else { return };
+        let was_down = old.as_ref().map_or(&[][..], |old| old.down());
+        let downs = state.down().iter().filter(|id| was_down.binary_search(id).is_err());
+        let ups = was_down.iter().filter(|&&id| !state.is_down(id));
+        for (&ifid, down) in downs.map(|id| (id, true)).chain(ups.map(|id| (id, false))) {
+            self.events.push_back(Event::Link { isd_as, ifid, down });
+            let news = self.links_news.get_or_insert((now.mono + LINKS_DELAY, false, false));
+            (news.1, news.2) = (news.1 || down, news.2 || !down);
+        }
+        self.host.link_states.insert(state);
+    }
+
+    fn follow_links(&mut self, now: Now) -> Mono {
+        if let Some((_, went_down, came_up)) = self.links_news.take_if(|news| news.0 <= now.mono) {
+            for id in self.route_ids() {
+                self.routes.update(id, &mut self.events, now, |route| {
+                    route.on_links(went_down, came_up, &mut self.host, now.mono);
+                });
+            }
+        }
+        self.links_news.map_or(Mono::NEVER, |news| news.0)
+    }
+
+    fn follow_trust(&mut self, now: Now) -> Mono {
+        let trust = &mut self.host.trust;
+        if trust.next_change() <= now.wall {
+            trust.tick(now.wall);
+        }
+        let next_change = now.mono + (trust.next_change() - now.wall);
+        if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
+            self.events.push_back(Event::Trust);
+        }
+        if std::mem::replace(&mut self.losses, trust.losses()) != trust.losses() {
+            self.doubted = (self.route_ids(), self.doubted.1.min(now.mono + DOUBT_DELAY));
+        }
+        if self.doubted.1 <= now.mono {
+            let rest = self.doubted.0.len().saturating_sub(4 * ROUTES_PER_POLL);
+            for id in self.doubted.0.split_off(rest) {
+                let host = &mut self.host;
+                self.routes
+                    .update(id, &mut self.events, now, |route| route.review(true, host, now));
+            }
+            if rest == 0 {
+                self.doubted.1 = Mono::NEVER;
+            }
+        }
+        next_change.min(self.doubted.1)
+    }
+
+    fn on_ended(&mut self, fetch: Fetch, ending: Ending, now: Now) {
+        let id = match fetch.owner {
+            Owner::Route(id) => id,
+            Owner::Uncached(id) => {
+                let attempt = self.uncached.on_ended(id, &fetch, ending, now.mono);
+                return self.events.push_back(Event::Lookup(attempt));
+            }
+        };
+        self.routes_fetching -= 1;
+        let replicas = self.fetcher.replicas.count() as u32;
+        self.routes.update(id, &mut self.events, now, |route| {
+            route.fetching = false;
+            match ending {
+                Ok(sets) => route.on_answer(&sets, &mut self.host, now),
+                Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
+            }
+        });
+        if self.routes_fetching == 0 {
+            self.fetcher.forget_unused(now.mono);
+        }
+    }
+
+    fn start_routes(&mut self, now: Now) -> Mono {
+        while self.routes_fetching < WINDOW
+            && let Some((due, id)) = self.routes.next_lookup()
+        {
+            let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
+            let (names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
+            let (owner, replica) = (Owner::Route(id), self.fetcher.replicas.primary());
+            self.fetcher.start(Fetch { owner, names, max_age, replica, started: now });
+            self.routes.update(id, &mut self.events, now, |route| route.fetching = true);
+            self.routes_fetching += 1;
+            self.stats.route_lookups += 1;
+        }
+        Mono::NEVER
+    }
+
+    fn start_uncached(&mut self, now: Now) -> Mono {
+        for _ in 0..UNCACHED_PER_POLL {
+            let Some((id, lookup)) = self.uncached.take_due(now.mono) else { break };
+            let replicas = &self.fetcher.replicas;
+            self.fetcher.start(Fetch {
+                owner: Owner::Uncached(id),
+                names: self
+                    .names(lookup.dst, if lookup.wide { Breadth::All } else { Breadth::Usual }),
+                max_age: if lookup.fresh { Duration::ZERO } else { Duration::MAX },
+                replica: lookup
+                    .replica
+                    .map_or(replicas.primary(), |index| index % replicas.count()),
+                started: now,
+            });
+            self.stats.uncached_lookups += 1;
+        }
+        self.uncached.next_due()
+    }
+
+    /// A core's paths start with one of its own core segments, so it needs more of those.
+    fn names(&self, dst: IsdAs, breadth: Breadth) -> [SetName; 3] {
+        let core_breadth = if self.core { breadth.wider() } else { breadth };
+        [
+            SetName::UP,
+            SetName { kind: SetKind::Core(dst.isd()), breadth: core_breadth, local: self.core },
+            SetName { kind: SetKind::Down(dst), breadth, local: false },
+        ]
+    }
+
+    fn route_ids(&self) -> Vec<RouteId> {
+        self.routes.iter().map(|(id, _)| id).collect()
+    }
+}
+
+fn routers_of(topology: &Topology) -> std::collections::BTreeMap<IfId, usize> {
+    let routers = topology.routers.iter().enumerate();
+    routers
+        .flat_map(|(index, router)| router.interfaces.iter().map(move |i| (i.id, index)))
+        .collect()
+}

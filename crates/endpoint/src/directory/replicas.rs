@@ -1,0 +1,92 @@
+//! Which replicas a host is connected to, and which of them it asks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
+use tessa_trust::{TrustStore, feed};
+
+use super::Output;
+
+/// A second replica is connected to after this long, so that link states and TRCs arrive even if
+/// the first hangs. By then it has little trust material left to send.
+const STANDBY_AFTER: Duration = Duration::from_secs(1);
+
+/// The pause before a replica whose connection ended is connected to unasked.
+const RECONNECT_GAP: Duration = Duration::from_millis(500);
+
+pub(super) struct Replicas {
+    /// For each: `None` if it is connected or connecting, otherwise when it may be again.
+    closed_until: Vec<Option<Mono>>,
+    primary: usize,
+    standby_from: Mono,
+    pub outputs: VecDeque<Output>,
+}
+
+impl Replicas {
+    /// The first replica usually speaks for the member, so hosts start at one of the others.
+    pub fn new(count: usize, rng: &mut fastrand::Rng, now: Mono) -> Replicas {
+        Replicas {
+            closed_until: vec![Some(now); count.max(1)],
+            primary: if count > 1 { rng.usize(1..count) } else { 0 },
+            standby_from: now + STANDBY_AFTER,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.closed_until.len()
+    }
+
+    /// The replica to ask.
+    pub fn primary(&self) -> usize {
+        self.primary
+    }
+
+    /// Stops asking this replica until the others have failed too.
+    pub fn pass_over(&mut self, replica: usize) {
+        if self.primary == replica {
+            self.primary = (replica + 1) % self.count();
+        }
+    }
+
+    pub fn send(&mut self, replica: usize, body: Body, trust: &TrustStore) {
+        self.connect(replica, trust);
+        self.outputs.push_back(Output::Send(replica, body));
+    }
+
+    pub fn on_closed(&mut self, replica: usize, now: Mono) {
+        if let Some(state) = self.closed_until.get_mut(replica) {
+            *state = Some(now + RECONNECT_GAP);
+        }
+        self.pass_over(replica);
+    }
+
+    /// Keeps the primary and one other connected, and returns when to be polled again.
+    pub fn poll(&mut self, trust: &TrustStore, now: Mono) -> Mono {
+        let standby = (self.primary + 1) % self.count();
+        let mut deadline = Mono::NEVER;
+        for (replica, from) in [(self.primary, now), (standby, self.standby_from)] {
+            match self.closed_until[replica].map(|until| until.max(from)) {
+                Some(due) if due <= now => self.connect(replica, trust),
+                Some(due) => deadline = deadline.min(due),
+                None => {}
+            }
+        }
+        deadline
+    }
+
+    /// Subscribes first, so that keys and link states arrive ahead of the answers that need them.
+    fn connect(&mut self, replica: usize, trust: &TrustStore) {
+        if self.closed_until.get_mut(replica).and_then(Option::take).is_some() {
+            let links = LinksMessage { kind: Some(links_message::Kind::Subscribe(Subscribe {})) };
+            self.outputs.extend([
+                Output::Connect(replica),
+                Output::Send(replica, Body::Trust(feed::subscribe(trust))),
+                Output::Send(replica, Body::Links(links)),
+            ]);
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! One destination under one policy: its paths, and when and how they are next looked up.
+//!
+//! A route with enough paths asks again only before they expire, or about hourly. A failure that
+//! leaves it a few paths causes no lookup.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
+use tessa_path::set::{Breadth, Fetched, Gaps};
+use tessa_path::{LinkStates, Path, Policy, Query, Rejected, combine};
+use tessa_trust::{TrustError, TrustStore};
+use tessa_wire::{IfId, IsdAs};
+
+use super::{NoPaths, Options, Outcome};
+
+/// With fewer paths that are up and trusted, a route looks for more without delay.
+const FEW_PATHS: usize = 4;
+
+/// How long a path that lost its trust stays in use if nothing replaces it.
+const DISTRUST_GRACE: Duration = Duration::from_millis(9_500);
+
+/// How old a cached answer may be when nothing is amiss, and when something is.
+const ANY_AGE: Duration = Duration::from_secs(300);
+const RECENT: Duration = Duration::from_millis(500);
+
+/// The least time between two lookups that the sender asks for.
+const MORE_GAP: Duration = Duration::from_secs(1);
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// What all routes of a host share.
+pub(super) struct Host {
+    pub me: IsdAs,
+    pub options: Options,
+    /// The place of each interface's router in the topology's list.
+    pub routers: BTreeMap<IfId, usize>,
+    pub trust: TrustStore,
+    pub link_states: LinkStates,
+    pub rng: fastrand::Rng,
+}
+
+pub(super) struct Route {
+    pub dst: IsdAs,
+    pub policy: Policy,
+    pub users: u32,
+    pub paths: Arc<[Path]>,
+    /// Why `paths` is empty, once that is known.
+    pub why: Option<NoPaths>,
+    /// The next lookup: when, how wide and how recent.
+    pub due: Mono,
+    pub breadth: Breadth,
+    pub max_age: Duration,
+    pub fetching: bool,
+    /// Whether it has had an answer, and no wider lookup is under way.
+    pub settled: bool,
+    limit: usize,
+    /// Lookups in a row that got no answer, and answers in a row that left something to wish for.
+    failures: u32,
+    shortfalls: u32,
+    /// The last answer lacked segments because a link was down.
+    reduced: bool,
+    distrusted_since: Option<Mono>,
+    more_from: Mono,
+}
+
+impl Route {
+    pub fn new(dst: IsdAs, policy: Policy, host: &Host, now: Mono) -> Route {
+        Route {
+            dst,
+            policy,
+            users: 0,
+            paths: Arc::default(),
+            why: None,
+            due: now,
+            breadth: host.options.breadth,
+            max_age: if host.options.fresh { Duration::ZERO } else { ANY_AGE },
+            fetching: false,
+            settled: false,
+            limit: host.options.paths,
+            failures: 0,
+            shortfalls: 0,
+            reduced: false,
+            distrusted_since: None,
+            more_from: now,
+        }
+    }
+
+    /// Makes paths of an answer. Earlier paths that are still valid fill the places left: their
+    /// segments may be cut above the part that they use, or only for now.
+    pub fn on_answer(&mut self, sets: &[Fetched; 3], host: &mut Host, now: Now) {
+        let mut gaps = Gaps::default();
+        sets.iter().for_each(|fetched| gaps |= fetched.gaps);
+        let mut paths = self.combine(sets, &self.policy, self.limit, host, now.wall);
+        let (found, renew_in) = (paths.len(), renew_in(&paths, &mut host.rng, now.wall));
+        let first = !self.settled;
+        let recovering = self.breadth == Breadth::Few;
+        let rejected = sets.iter().any(|fetched| fetched.forged + fetched.lapsed > 0);
+        let forbidden = (found == 0).then(|| self.rejection(sets, host, now.wall)).flatten();
+        for old in self.paths.iter() {
+            if paths.len() < self.limit
+                && paths.iter().all(|path| path.hops() != old.hops())
+                && is_current(old, now.wall)
+                && (found == 0 || trust_of(old, host, now.wall).is_ok())
+            {
+                paths.push(old.clone());
+            }
+        }
+        paths.sort_by_key(Path::latency);
+        self.paths = paths.into();
+        self.distrusted_since = self.distrusted_since.filter(|_| found == 0);
+        self.why = self.paths.is_empty().then(|| match forbidden {
+            _ if rejected => NoPaths::Unverified(self.dst),
+            _ if gaps.partial => NoPaths::Partial(self.dst),
+            Some(why) => why,
+            None => NoPaths::NoneExists(self.dst),
+        });
+        (self.failures, self.reduced) = (0, gaps.reduced);
+
+        let enough = if recovering { 1 } else { host.options.enough.max(self.limit / 2) };
+        self.settled = !(found < enough && gaps.truncated && self.breadth < Breadth::All);
+        if !self.settled {
+            (self.breadth, self.due) = (self.breadth.wider(), now.mono);
+            return;
+        }
+        let settling = sets.iter().any(|fetched| fetched.set.is_settling(now.wall));
+        let amiss = gaps.partial || found < enough || settling && (first || self.shortfalls > 0);
+        let pause = if recovering && found >= FEW_PATHS {
+            // Everybody else is recovering too; the full set can wait.
+            SECOND * 30
+        } else if self.distrusted_since.is_some() {
+            SECOND / 2
+        } else if found == 0 && !matches!(self.why, Some(NoPaths::Policy(_))) || rejected {
+            backoff(SECOND / 4, 2, self.shortfalls, SECOND * 8)
+        } else if amiss || recovering {
+            backoff(SECOND, if gaps.partial { 2 } else { 4 }, self.shortfalls, SECOND * 300)
+        } else {
+            SECOND * 3_600
+        };
+        self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
+        if recovering && found > 0 {
+            self.breadth = host.options.breadth;
+        }
+        let pause = spread(pause, &mut host.rng).min(renew_in);
+        self.due = now.mono + pause;
+        self.max_age = (pause / 8).clamp(RECENT, ANY_AGE);
+    }
+
+    /// Tries the next replica at once, and slows down when all have failed.
+    pub fn on_failure(&mut self, outcome: Outcome, replicas: u32, host: &mut Host, now: Now) {
+        self.failures = self.failures.saturating_add(1);
+        let rounds = self.failures / replicas;
+        let own =
+            if rounds == 0 { Duration::ZERO } else { backoff(SECOND / 20, 2, rounds, SECOND) };
+        let (why, told) = match outcome {
+            Outcome::Busy { retry } => (NoPaths::Busy, retry),
+            Outcome::Refused(reason) => (NoPaths::Refused(reason), own * 8),
+            Outcome::NoReply | Outcome::Answered { .. } => (NoPaths::NoReply, Duration::ZERO),
+        };
+        self.due = now.mono + told.max(spread(own, &mut host.rng));
+        if self.paths.is_empty() && rounds > 0 {
+            self.why = Some(why);
+        }
+    }
+
+    /// The sender gets through on none of the paths.
+    pub fn want_more(&mut self, now: Mono) {
+        if self.more_from <= now && self.due != Mono::NEVER {
+            self.more_from = now + MORE_GAP;
+            (self.limit, self.breadth) = (self.limit.max(50), self.breadth.wider());
+            (self.due, self.max_age) = (now, Duration::ZERO);
+        }
+    }
+
+    /// Link states have changed.
+    pub fn on_links(&mut self, went_down: bool, came_up: bool, host: &mut Host, now: Mono) {
+        let is_up = |path: &&Path| {
+            path.links().flat_map(|link| link.0).all(|(ia, id)| !host.link_states.is_down(ia, id))
+        };
+        let few = FEW_PATHS.min(self.paths.len());
+        let starved = went_down && self.paths.iter().filter(is_up).take(few).count() < few;
+        if starved || came_up && (self.reduced || self.paths.is_empty()) && self.due != Mono::NEVER
+        {
+            self.due = self.due.min(now + spread(SECOND / 4, &mut host.rng));
+            (self.max_age, self.shortfalls) = (self.max_age.min(RECENT), 0);
+        }
+    }
+
+    /// Drops the paths that have expired or whose trust is gone for good, and hurries the next
+    /// lookup if need be. `doubt` says that trust may have been lost since the last review.
+    pub fn review(&mut self, doubt: bool, host: &mut Host, now: Now) {
+        let mut keep: Vec<bool> =
+            self.paths.iter().map(|path| is_current(path, now.wall)).collect();
+        if doubt || self.distrusted_since.is_some() {
+            let verdicts: Vec<_> = self.paths.iter().map(|p| trust_of(p, host, now.wall)).collect();
+            let trusted = verdicts.iter().filter(|verdict| verdict.is_ok()).count();
+            let lost = verdicts.iter().zip(&keep).any(|(verdict, kept)| *kept && verdict.is_err());
+            if lost && self.distrusted_since.is_none() {
+                let (pause, breadth) = match trusted {
+                    ..FEW_PATHS => (SECOND / 2, Breadth::Few),
+                    _ => (SECOND * 30, self.breadth),
+                };
+                self.due = self.due.min(now.mono + spread(pause, &mut host.rng));
+                (self.breadth, self.max_age, self.shortfalls) = (breadth, RECENT, 0);
+            }
+            let since = self.distrusted_since.unwrap_or(now.mono);
+            let in_grace = lost && trusted < FEW_PATHS && now.mono - since < DISTRUST_GRACE;
+            self.distrusted_since = in_grace.then_some(since);
+            for (kept, verdict) in keep.iter_mut().zip(verdicts) {
+                let banned = matches!(verdict, Err(Rejected::Untrusted(_, TrustError::Banned(_))));
+                *kept &= verdict.is_ok() || in_grace && !banned;
+            }
+        }
+        if keep.contains(&false) {
+            let kept = self.paths.iter().zip(keep).filter(|(_, kept)| *kept);
+            self.paths = kept.map(|(path, _)| path.clone()).collect();
+            if self.paths.is_empty() {
+                let silent = self.failures > 0;
+                self.why =
+                    Some(if silent { NoPaths::NoReply } else { NoPaths::Unverified(self.dst) });
+            }
+        }
+    }
+
+    /// When [`Route::review`] has a path to drop, whether or not a lookup has ended by then.
+    pub fn review_due(&self, now: Now) -> Mono {
+        let expiry = self.paths.iter().map(Path::expiry).min().unwrap_or(Wall::NEVER);
+        let grace_ends = self.distrusted_since.map_or(Mono::NEVER, |since| since + DISTRUST_GRACE);
+        grace_ends.min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+    }
+
+    /// Why the policy rejects the fastest path, if there is one.
+    fn rejection(&self, sets: &[Fetched; 3], host: &Host, now: Wall) -> Option<NoPaths> {
+        let fastest = self.combine(sets, &Policy::default(), 1, host, now).pop()?;
+        self.policy.check(fastest.hops()).err().map(NoPaths::Policy)
+    }
+
+    fn combine(
+        &self,
+        [ups, cores, downs]: &[Fetched; 3],
+        policy: &Policy,
+        limit: usize,
+        host: &Host,
+        now: Wall,
+    ) -> Vec<Path> {
+        combine(&Query {
+            src: host.me,
+            dst: self.dst,
+            ups: ups.set.segments(),
+            cores: cores.set.segments(),
+            downs: downs.set.segments(),
+            policy,
+            is_down: &|isd_as, id| {
+                host.link_states.is_down(isd_as, id)
+                    || isd_as == host.me && !host.routers.contains_key(&id)
+            },
+            router_of: &|id| host.routers.get(&id).copied().unwrap_or(0),
+            now,
+            limit,
+        })
+    }
+}
+
+fn is_current(path: &Path, now: Wall) -> bool {
+    now + MAX_SKEW < path.expiry()
+}
+
+fn trust_of(path: &Path, host: &Host, now: Wall) -> Result<(), Rejected> {
+    path.segments().try_for_each(|segment| segment.still_trusted(&host.trust, now))
+}
+
+/// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%
+/// of its life; if that has not happened, each try waits a part of what life is left.
+fn renew_in(paths: &[Path], rng: &mut fastrand::Rng, now: Wall) -> Duration {
+    let share = 0.72 + 0.06 * rng.f32();
+    let segments = paths.iter().flat_map(Path::segments);
+    let waits = segments.map(|segment| {
+        let (signed, expiry) = (segment.version().signed_at, segment.expiry());
+        let last_chance = ((expiry - MAX_SKEW) - now) / 3;
+        ((signed + (expiry - signed).mul_f32(share)) - now).max(last_chance)
+    });
+    waits.min().map_or(Duration::MAX, |wait| wait.max(RECENT))
+}
+
+fn backoff(first: Duration, factor: u32, tries: u32, most: Duration) -> Duration {
+    first.saturating_mul(factor.saturating_pow(tries)).min(most)
+}
+
+/// From half to one and a half times `pause`, so that hosts that start together drift apart.
+fn spread(pause: Duration, rng: &mut fastrand::Rng) -> Duration {
+    pause.mul_f32(0.5 + rng.f32())
+}
