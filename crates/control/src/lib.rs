@@ -1,1 +1,17 @@
 //! The control replica: beaconing, registration, lookup, revocation and renewal.
+//!
+//! [`Replica`] holds all protocol logic and touches no socket, disk or clock. The daemon drives it
+//! with real ones, and the simulator with virtual ones.
+
+// PENDING mod beacon;
+mod daemon;
+// PENDING mod grpc;
+mod links;
+// PENDING mod lookup;
+// PENDING mod register;
+mod replica;
+mod trust;
+
+pub use daemon::{Error, Hooks, NoHooks, run};
+pub use replica::{Action, Replica, Sender, Setup};
+pub use trust::Credentials;

@@ -25,7 +25,23 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
             let links = Links::new(table, &spec, &member.topology, None);
             tessa_router::run(member, spec.node.local_name(), clock, Some(Box::new(links)))?;
         }
+        Role::Control => {
+            let hooks = ReplicaHooks { table, node: spec.index };
+            tessa_control::run(&netdir, spec.node.local_name(), clock, hooks)?;
+        }
         role => bail!("this build cannot run a {role} node"),
     }
     Ok(())
+}
+
+/// What the lab does to a replica, and learns from it.
+struct ReplicaHooks {
+    table: FaultTable,
+    node: usize,
+}
+
+impl tessa_control::Hooks for ReplicaHooks {
+    fn isolated(&self) -> bool {
+        self.table.is_isolated(self.node)
+    }
 }

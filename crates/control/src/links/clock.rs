@@ -87,19 +87,28 @@ impl ClockGuard {
     }
 
     pub fn on_question(&mut self, cx: &mut Cx, from: Sender, question: ClockQuestion) {
-        let mut answer = ClockAnswer { token: question.token, wall: cx.now.wall.0, ..ClockAnswer::default() };
+        let mut answer =
+            ClockAnswer { token: question.token, wall: cx.now.wall.0, ..ClockAnswer::default() };
         let mut way_back = Some(from.peer);
         if let Peer::Sibling(_) = from.peer {
-            let wall = |offset: i128| u64::try_from(offset + i128::from(cx.now.mono.0)).unwrap_or(0);
-            for (&witness, reading) in self.readings.iter().filter(|(_, reading)| reading.first_hand) {
+            let wall =
+                |offset: i128| u64::try_from(offset + i128::from(cx.now.mono.0)).unwrap_or(0);
+            for (&witness, reading) in
+                self.readings.iter().filter(|(_, reading)| reading.first_hand)
+            {
                 if let Witness::Neighbour(IsdAs(isd_as)) = witness {
-                    answer.neighbours.push(Clock { isd_as, earliest: wall(reading.low), latest: wall(reading.high) });
+                    answer.neighbours.push(Clock {
+                        isd_as,
+                        earliest: wall(reading.low),
+                        latest: wall(reading.high),
+                    });
                 }
             }
         } else {
             way_back = from.interface.map(Peer::Neighbour);
             if let Some(link) = from.interface.and_then(|id| cx.member.topology.interface(id)) {
-                (answer.interface, answer.link_to) = (link.id.into(), format!("{:?}", link.link_to).to_lowercase());
+                (answer.interface, answer.link_to) =
+                    (link.id.into(), format!("{:?}", link.link_to).to_lowercase());
             }
         }
         send(cx, from.peer, Kind::ClockAnswer(answer));
@@ -122,16 +131,22 @@ impl ClockGuard {
                 self.readings.insert(Witness::Sibling(sibling), theirs);
                 for clock in &answer.neighbours {
                     let witness = Witness::Neighbour(IsdAs(clock.isd_as));
-                    let own_is_recent = |own: &Reading| own.first_hand && now < own.taken_at + ASK_EVERY && cx.speaker;
+                    let own_is_recent = |own: &Reading| {
+                        own.first_hand && now < own.taken_at + ASK_EVERY && cx.speaker
+                    };
                     if !self.readings.get(&witness).is_some_and(own_is_recent) {
                         self.readings.insert(witness, reading(clock.earliest, clock.latest, false));
                     }
                 }
             }
             Peer::Neighbour(interface) => {
-                self.claims.insert(interface, (answer.interface, answer.link_to.chars().take(16).collect()));
+                self.claims.insert(
+                    interface,
+                    (answer.interface, answer.link_to.chars().take(16).collect()),
+                );
                 let earlier = self.readings.insert(Witness::Neighbour(from.isd_as), theirs);
-                let has_moved = earlier.is_some_and(|earlier| theirs.lead(earlier.low).abs() > JUMP_NS);
+                let has_moved =
+                    earlier.is_some_and(|earlier| theirs.lead(earlier.low).abs() > JUMP_NS);
                 if has_moved || earlier.is_none() {
                     self.tell_at = self.tell_at.min(now + TELL_AFTER);
                 }
@@ -148,7 +163,10 @@ impl ClockGuard {
         if jumped || now >= self.ask_at {
             (self.offset, self.ask_at, self.judge_again) = (offset, now + ASK_EVERY, true);
             self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
-            let neighbours = cx.connected().map(|sender| sender.peer).filter(|peer| matches!(peer, Peer::Neighbour(_)));
+            let neighbours = cx
+                .connected()
+                .map(|sender| sender.peer)
+                .filter(|peer| matches!(peer, Peer::Neighbour(_)));
             let peers: Vec<_> = neighbours.chain(siblings(cx)).collect();
             peers.into_iter().for_each(|peer| ask(cx, peer, jumped));
         }
@@ -161,8 +179,11 @@ impl ClockGuard {
             if is_off != std::mem::replace(&mut cx.links.clock_is_off, is_off) {
                 tracing::warn!(is_off, "the clock's agreement with our peers' has changed");
             }
-            let alone = siblings(cx).next().is_none() && cx.member.topology.interfaces().next().is_none();
-            cx.store.set_clock_confirmed(alone || !is_off && self.readings.values().any(|other| other.agrees(offset)));
+            let alone =
+                siblings(cx).next().is_none() && cx.member.topology.interfaces().next().is_none();
+            cx.store.set_clock_confirmed(
+                alone || !is_off && self.readings.values().any(|other| other.agrees(offset)),
+            );
         }
         self.ask_at.min(self.tell_at)
     }
@@ -171,7 +192,10 @@ impl ClockGuard {
     /// one voice for ourselves, so a single dissenter never outvotes us.
     fn is_off(&self) -> bool {
         let margin = |of_neighbours: bool| -> i32 {
-            let votes = self.readings.iter().filter(|(witness, _)| matches!(witness, Witness::Neighbour(_)) == of_neighbours);
+            let votes = self
+                .readings
+                .iter()
+                .filter(|(witness, _)| matches!(witness, Witness::Neighbour(_)) == of_neighbours);
             votes.map(|(_, reading)| if reading.agrees(self.offset) { 1 } else { -1 }).sum()
         };
         match margin(true) {

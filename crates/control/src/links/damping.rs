@@ -20,7 +20,8 @@ pub(super) struct Damping {
 impl Damping {
     pub fn on_down(&mut self, now: Mono) {
         if let Some(since) = self.up_since.take() {
-            self.failures = if now - since >= FORGIVE_AFTER { 1 } else { self.failures.saturating_add(1) };
+            self.failures =
+                if now - since >= FORGIVE_AFTER { 1 } else { self.failures.saturating_add(1) };
         }
     }
 

@@ -80,7 +80,9 @@ impl Flood {
 
     fn take(&mut self, cx: &mut Cx, from: IsdAs, state: LinkState) {
         let signer = state.isd_as();
-        if let Some(held) = cx.store.link_states().get(signer).filter(|held| !state.supersedes(held)) {
+        if let Some(held) =
+            cx.store.link_states().get(signer).filter(|held| !state.supersedes(held))
+        {
             if held.number() > state.number() {
                 self.replayed += 1;
             } else if self.changed.contains(&signer) {
@@ -89,9 +91,12 @@ impl Flood {
             return;
         }
         if cx.now.mono >= self.budget.until {
-            self.budget = Budget { until: cx.now.mono + Duration::from_secs(1), ..Budget::default() };
+            self.budget =
+                Budget { until: cx.now.mono + Duration::from_secs(1), ..Budget::default() };
         }
-        if self.budget.signed.get(&signer) >= Some(&MAX_PER_SIGNER) || self.budget.forged.get(&from) >= Some(&MAX_FORGED) {
+        if self.budget.signed.get(&signer) >= Some(&MAX_PER_SIGNER)
+            || self.budget.forged.get(&from) >= Some(&MAX_FORGED)
+        {
             self.rejected += 1;
             return;
         }
@@ -127,7 +132,14 @@ impl Flood {
                 send_those(cx, host, changed.iter().copied());
             }
             for (neighbour, peer) in neighbours(cx) {
-                send_those(cx, peer, changed.iter().copied().filter(|&signer| !known_to.contains(&(signer, neighbour))));
+                send_those(
+                    cx,
+                    peer,
+                    changed
+                        .iter()
+                        .copied()
+                        .filter(|&signer| !known_to.contains(&(signer, neighbour))),
+                );
             }
         }
         let digest = if cx.speaker { self.digest_at } else { Mono::NEVER };
@@ -135,8 +147,16 @@ impl Flood {
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {
-        snapshot.counter("tessa_link_states_dropped_total", &[("reason", "outdated")], self.replayed);
-        snapshot.counter("tessa_link_states_dropped_total", &[("reason", "rejected")], self.rejected);
+        snapshot.counter(
+            "tessa_link_states_dropped_total",
+            &[("reason", "outdated")],
+            self.replayed,
+        );
+        snapshot.counter(
+            "tessa_link_states_dropped_total",
+            &[("reason", "rejected")],
+            self.rejected,
+        );
     }
 }
 
@@ -172,7 +192,9 @@ pub(super) fn on_want(cx: &mut Cx, from: Sender, want: Want) {
 /// FNV-1a over words. A collision only delays what a report brings anyway.
 fn digest(states: &LinkStates) -> u64 {
     let words = states.iter().flat_map(|state| [state.isd_as().0, state.number()]);
-    words.fold(0xcbf2_9ce4_8422_2325, |hash, word| (hash ^ word).wrapping_mul(0x100_0000_01b3).rotate_left(29))
+    words.fold(0xcbf2_9ce4_8422_2325, |hash, word| {
+        (hash ^ word).wrapping_mul(0x100_0000_01b3).rotate_left(29)
+    })
 }
 
 fn send_states(cx: &mut Cx, peer: Peer, wanted: impl Fn(&LinkState) -> bool) {

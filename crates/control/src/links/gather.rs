@@ -33,12 +33,27 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-const SIBLINGS: Pace =
-    Pace { scope: Scope::Replica, ask_every: ms(400), good_for: ms(600), patience: ms(150), linger: ms(1_000) };
-const CORES: Pace =
-    Pace { scope: Scope::Member, ask_every: ms(600), good_for: ms(1_100), patience: ms(900), linger: ms(3_000) };
-const UPSTREAM: Pace =
-    Pace { scope: Scope::All, ask_every: ms(250), good_for: ms(500), patience: ms(1_300), linger: ms(0) };
+const SIBLINGS: Pace = Pace {
+    scope: Scope::Replica,
+    ask_every: ms(400),
+    good_for: ms(600),
+    patience: ms(150),
+    linger: ms(1_000),
+};
+const CORES: Pace = Pace {
+    scope: Scope::Member,
+    ask_every: ms(600),
+    good_for: ms(1_100),
+    patience: ms(900),
+    linger: ms(3_000),
+};
+const UPSTREAM: Pace = Pace {
+    scope: Scope::All,
+    ask_every: ms(250),
+    good_for: ms(500),
+    patience: ms(1_300),
+    linger: ms(0),
+};
 /// After this, the next core is asked too.
 const HEDGE_AFTER: Duration = ms(400);
 /// A core needs only one answer to a question, so it keeps asking a silent source this rarely.
@@ -89,14 +104,21 @@ impl Source {
         let now = cx.now.mono;
         if now >= self.ask_at {
             let since = *self.awaited_since.get_or_insert(now);
-            let connected = if let Peer::Member(core) = peer { cx.dial(core) } else { cx.is_connected(peer) };
+            let connected =
+                if let Peer::Member(core) = peer { cx.dial(core) } else { cx.is_connected(peer) };
             if connected {
-                self.ask_at = now + if now >= since + pace.patience { ASK_SILENT_EVERY } else { pace.ask_every };
+                self.ask_at = now
+                    + if now >= since + pace.patience { ASK_SILENT_EVERY } else { pace.ask_every };
                 send(cx, peer, Kind::Question(Question { token: now.0, scope: pace.scope.into() }));
             }
         }
         let gives_up = self.awaited_since.map(|since| since + pace.patience);
-        [Some(self.ask_at), gives_up].into_iter().flatten().filter(|&at| at > now).min().unwrap_or(now + pace.ask_every)
+        [Some(self.ask_at), gives_up]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > now)
+            .min()
+            .unwrap_or(now + pace.ask_every)
     }
 }
 
@@ -110,7 +132,12 @@ impl Round {
     }
 
     /// Asks every one of `peers`. Returns until when all are settled, and when to look again.
-    fn ask_all(&mut self, cx: &mut Cx, peers: impl Iterator<Item = Peer>, pace: &Pace) -> (Mono, Mono) {
+    fn ask_all(
+        &mut self,
+        cx: &mut Cx,
+        peers: impl Iterator<Item = Peer>,
+        pace: &Pace,
+    ) -> (Mono, Mono) {
         peers.fold((Mono::NEVER, Mono::NEVER), |(settled, next), peer| {
             let source = self.sources.entry(peer).or_default();
             let next = next.min(source.ask(cx, peer, pace));
@@ -119,20 +146,32 @@ impl Round {
     }
 
     /// Asks `peers` in order, until one is not overdue by `hedge_after`. One answer is enough.
-    fn ask_any(&mut self, cx: &mut Cx, peers: Vec<Peer>, hedge_after: Option<Duration>) -> (Mono, Mono) {
+    fn ask_any(
+        &mut self,
+        cx: &mut Cx,
+        peers: Vec<Peer>,
+        hedge_after: Option<Duration>,
+    ) -> (Mono, Mono) {
         let (now, pace) = (cx.now.mono, &UPSTREAM);
         let (mut all_settled, mut next) = (now + pace.ask_every, Mono::NEVER);
         for peer in peers {
             let source = self.sources.entry(peer).or_default();
             next = next.min(source.ask(cx, peer, pace));
             all_settled = all_settled.min(source.settled_until(pace, now));
-            let hedge_at = hedge_after.map(|after| source.awaited_since.map_or(Mono::NEVER, |since| since + after));
+            let hedge_at = hedge_after
+                .map(|after| source.awaited_since.map_or(Mono::NEVER, |since| since + after));
             if let Some(at) = hedge_at.filter(|&at| now < at) {
                 next = next.min(at);
                 break;
             }
         }
-        (self.sources.values().map(|source| source.good_until(pace)).fold(all_settled, Mono::max), next)
+        (
+            self.sources
+                .values()
+                .map(|source| source.good_until(pace))
+                .fold(all_settled, Mono::max),
+            next,
+        )
     }
 }
 
@@ -146,7 +185,8 @@ impl Gather {
 
     pub fn on_question(&mut self, cx: &Cx, from: Sender, question: Question) {
         // Siblings ask each other for everything, but only the speaker gathers it.
-        let ours = cx.speaker || question.scope() != Scope::All || !matches!(from.peer, Peer::Sibling(_));
+        let ours =
+            cx.speaker || question.scope() != Scope::All || !matches!(from.peer, Peer::Sibling(_));
         if cx.member.topology.core && ours {
             self.open.insert((from.peer, question.scope()), (question.token, cx.now.mono));
         }
@@ -166,7 +206,9 @@ impl Gather {
         });
         let reports = (members.zip(&answer.numbers).zip(&answer.ages_ms))
             // A core vouches for other domains only to its own.
-            .filter(|((member, _), _)| answer.scope() == Scope::All || member.isd() == from.isd_as.isd())
+            .filter(|((member, _), _)| {
+                answer.scope() == Scope::All || member.isd() == from.isd_as.isd()
+            })
             .filter_map(|((member, &number), &age)| {
                 Some((member, number, Mono(answered_at.0.checked_sub(u64::from(age) * 1_000_000)?)))
             });
@@ -181,7 +223,8 @@ impl Gather {
         let now = cx.now.mono;
         self.lookups_wait |= mem::take(&mut cx.links.wanted);
         let is_asked = |scope| self.open.keys().any(|&(_, asked)| asked == scope);
-        let (all_wanted, member_wanted) = (self.lookups_wait || is_asked(Scope::All), is_asked(Scope::Member));
+        let (all_wanted, member_wanted) =
+            (self.lookups_wait || is_asked(Scope::All), is_asked(Scope::Member));
         let gathers = cx.member.topology.core && cx.speaker;
 
         let (mut member_until, mut next) = (Mono(0), Mono::NEVER);
@@ -216,7 +259,11 @@ impl Gather {
             Scope::All => now < all_until,
         });
         for ((peer, scope), (token, asked_at)) in ready {
-            let answer = Answer { token, held_ms: (now - asked_at).as_millis() as u32, ..known_reports(cx, scope) };
+            let answer = Answer {
+                token,
+                held_ms: (now - asked_at).as_millis() as u32,
+                ..known_reports(cx, scope)
+            };
             send(cx, peer, Kind::Answer(answer));
         }
         next
@@ -225,9 +272,13 @@ impl Gather {
     /// The origins of our core segments.
     fn list_cores(&mut self, cx: &Cx) {
         if cx.now.mono >= self.core_list.1 {
-            let origins: BTreeSet<IsdAs> = cx.store.origins(Shelf::Core).filter(|&core| core != cx.me).collect();
-            self.cores.sources.retain(|peer, _| matches!(peer, Peer::Member(core) if origins.contains(core)));
-            self.core_list = (origins.into_iter().map(Peer::Member).collect(), cx.now.mono + UPSTREAM.ask_every);
+            let origins: BTreeSet<IsdAs> =
+                cx.store.origins(Shelf::Core).filter(|&core| core != cx.me).collect();
+            self.cores
+                .sources
+                .retain(|peer, _| matches!(peer, Peer::Member(core) if origins.contains(core)));
+            self.core_list =
+                (origins.into_iter().map(Peer::Member).collect(), cx.now.mono + UPSTREAM.ask_every);
         }
     }
 }
@@ -237,7 +288,9 @@ fn known_reports(cx: &Cx, scope: Scope) -> Answer {
     for (member, as_of) in cx.links.fresh_members(cx.now.mono) {
         if scope == Scope::All || member.isd() == cx.me.isd() {
             answer.members.push(member.0 - mem::replace(&mut previous, member.0));
-            answer.numbers.push(cx.store.link_states().get(member).map_or(0, |state| state.number()));
+            answer
+                .numbers
+                .push(cx.store.link_states().get(member).map_or(0, |state| state.number()));
             answer.ages_ms.push((cx.now.mono - as_of).as_millis() as u32 + 1);
         }
     }

@@ -120,7 +120,11 @@ impl Module for Links {
         status::peers(cx, &self.clock, snapshot);
         self.own.report(cx, snapshot);
         self.flood.report(snapshot);
-        snapshot.gauge("tessa_fresh_members", &[], cx.links.fresh_members(cx.now.mono).count() as f64);
+        snapshot.gauge(
+            "tessa_fresh_members",
+            &[],
+            cx.links.fresh_members(cx.now.mono).count() as f64,
+        );
     }
 }
 
@@ -131,5 +135,7 @@ fn send(cx: &mut Cx, peer: Peer, kind: Kind) {
 /// This member's other replicas.
 fn siblings(cx: &Cx) -> impl Iterator<Item = Peer> + use<> {
     let me = cx.index;
-    (0..cx.member.topology.replicas.len() as u8).filter(move |&replica| replica != me).map(Peer::Sibling)
+    (0..cx.member.topology.replicas.len() as u8)
+        .filter(move |&replica| replica != me)
+        .map(Peer::Sibling)
 }

@@ -84,7 +84,10 @@ impl OwnLinks {
     }
 
     pub fn on_caught_up(&mut self, cx: &Cx) {
-        if [Shelf::Up, Shelf::Core, Shelf::Down].iter().any(|&shelf| cx.store.segments(shelf).next().is_some()) {
+        if [Shelf::Up, Shelf::Core, Shelf::Down]
+            .iter()
+            .any(|&shelf| cx.store.segments(shelf).next().is_some())
+        {
             self.starting_until = Mono(0);
         }
     }
@@ -122,7 +125,8 @@ impl OwnLinks {
     }
 
     pub fn on_probe_answer(&mut self, cx: &Cx, interface: IfId, asked_at: Mono) {
-        if let Some(link) = self.links.get_mut(&interface).filter(|_| cx.links.is_probed(interface)) {
+        if let Some(link) = self.links.get_mut(&interface).filter(|_| cx.links.is_probed(interface))
+        {
             let asked_at = asked_at.min(cx.now.mono);
             link.probed_at = link.probed_at.max(Some(asked_at));
             self.routers.on_contact(asked_at, cx.now.mono);
@@ -134,7 +138,12 @@ impl OwnLinks {
         let now = cx.now.mono;
         if !cx.speaker {
             if std::mem::replace(&mut self.judge_at, Mono::NEVER) <= now {
-                let up = self.links.keys().copied().filter(|&id| !cx.store.link_states().is_down(cx.me, id)).collect();
+                let up = self
+                    .links
+                    .keys()
+                    .copied()
+                    .filter(|&id| !cx.store.link_states().is_down(cx.me, id))
+                    .collect();
                 publish(cx, up, BTreeSet::new());
             }
             return Mono::NEVER;
@@ -153,7 +162,11 @@ impl OwnLinks {
             self.probe_at = Mono::NEVER;
         } else if self.probe_at == Mono::NEVER || cx.now.mono >= self.probe_at {
             self.probe_at = cx.now.mono + PROBE_EVERY;
-            cx.links.probed.clone().into_iter().for_each(|id| clock::ask(cx, Peer::Neighbour(id), false));
+            cx.links
+                .probed
+                .clone()
+                .into_iter()
+                .for_each(|id| clock::ask(cx, Peer::Neighbour(id), false));
         }
         self.probe_at
     }
@@ -194,7 +207,9 @@ impl OwnLinks {
                     Finding::Starting => {}
                     Finding::Down | Finding::Pending => {
                         // Nothing changes on a mere doubt, but nothing is vouched for either.
-                        up.extend(cx.links.is_up(id).then_some(id).filter(|_| now >= self.starting_until));
+                        up.extend(
+                            cx.links.is_up(id).then_some(id).filter(|_| now >= self.starting_until),
+                        );
                         as_of = None;
                     }
                 }
@@ -248,7 +263,9 @@ impl OwnLinks {
         snapshot.gauge("tessa_links_down", &[], down.len() as f64);
         snapshot.status("links_down", down);
         let routers = cx.member.topology.routers.iter().zip(self.routers.iter());
-        let silent = routers.filter(|(_, router)| router.is_silent()).map(|(config, _)| config.name.as_str());
+        let silent = routers
+            .filter(|(_, router)| router.is_silent())
+            .map(|(config, _)| config.name.as_str());
         snapshot.status("silent_routers", silent.collect::<Vec<_>>());
     }
 }
@@ -257,7 +274,9 @@ impl Link {
     fn find(&mut self, id: IfId, router: &Router, member_is_starting: bool, now: Mono) -> Finding {
         let state = match self.probed_at {
             // A probe finds a dead link as quickly as a router would, so it vouches for the present.
-            Some(at) if router.is_silent() && now < at + UNKNOWN_FOR => Some((InterfaceState::Up, now)),
+            Some(at) if router.is_silent() && now < at + UNKNOWN_FOR => {
+                Some((InterfaceState::Up, now))
+            }
             _ => router.state(id).filter(|_| !router.is_silent()),
         };
         match state {
@@ -267,7 +286,9 @@ impl Link {
             }
             Some((InterfaceState::Down, _)) => Finding::Down,
             _ if member_is_starting && !self.has_been_up => Finding::Starting,
-            Some((InterfaceState::Unknown, at)) if at >= *self.unknown_since.get_or_insert(at) + UNKNOWN_FOR => {
+            Some((InterfaceState::Unknown, at))
+                if at >= *self.unknown_since.get_or_insert(at) + UNKNOWN_FOR =>
+            {
                 Finding::Down
             }
             _ if router.is_silent() => Finding::Down,

@@ -67,8 +67,10 @@ impl Reports {
             if reached < CORES && cx.dial(core) {
                 reached += 1;
                 let token = self.tokens.get(&Peer::Member(core));
-                let after_token_ms = token.map_or(0, |&(_, at)| (as_of.0 as i64 - at.0 as i64).div_euclid(1_000_000));
-                let report = Report { number, token: token.map(|&(token, _)| token), after_token_ms };
+                let after_token_ms = token
+                    .map_or(0, |&(_, at)| (as_of.0 as i64 - at.0 as i64).div_euclid(1_000_000));
+                let report =
+                    Report { number, token: token.map(|&(token, _)| token), after_token_ms };
                 send(cx, Peer::Member(core), Kind::Report(report));
             }
         }
@@ -86,9 +88,14 @@ pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
         return;
     }
     let dated = report.token.map(|token| {
-        (Mono(token), Mono(token.saturating_add_signed(report.after_token_ms.saturating_mul(1_000_000))).min(now))
+        (
+            Mono(token),
+            Mono(token.saturating_add_signed(report.after_token_ms.saturating_mul(1_000_000)))
+                .min(now),
+        )
     });
-    if dated.is_none_or(|(token, as_of)| now - token > TOKEN_LIFETIME || now - as_of > SUSPECT_AGE) {
+    if dated.is_none_or(|(token, as_of)| now - token > TOKEN_LIFETIME || now - as_of > SUSPECT_AGE)
+    {
         send(cx, from.peer, Kind::Token(Token { token: now.0 }));
     }
     if let Some((_, as_of)) = dated.filter(|&(token, _)| now - token < 10 * TOKEN_LIFETIME) {
@@ -98,7 +105,11 @@ pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
 
 /// Takes (member, number, as of) reports, and asks `from` for the link states that we lack.
 /// Returns whether we lack none.
-pub(super) fn take(cx: &mut Cx, from: Sender, reports: impl IntoIterator<Item = (IsdAs, u64, Mono)>) -> bool {
+pub(super) fn take(
+    cx: &mut Cx,
+    from: Sender,
+    reports: impl IntoIterator<Item = (IsdAs, u64, Mono)>,
+) -> bool {
     let mut members = Vec::new();
     for (member, number, as_of) in reports {
         if member != cx.me {
@@ -125,6 +136,8 @@ pub(super) fn nearby_cores(cx: &Cx) -> Vec<IsdAs> {
         *best = rank.min(*best);
     }
     let mut cores: Vec<_> = latencies.into_iter().collect();
-    cores.sort_by_key(|&(core, (blocked, latency))| (blocked, !cx.is_connected(Peer::Member(core)), latency));
+    cores.sort_by_key(|&(core, (blocked, latency))| {
+        (blocked, !cx.is_connected(Peer::Member(core)), latency)
+    });
     cores.into_iter().map(|(core, _)| core).collect()
 }

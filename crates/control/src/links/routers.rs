@@ -84,9 +84,13 @@ impl Routers {
 
     /// Returns whether the datagram is an authentic, new report.
     pub fn on_datagram(&mut self, index: usize, datagram: &[u8], now: Mono) -> bool {
-        let Ok(Status::Report { nonce, sequence, interfaces }) = self.key.open(datagram) else { return false };
+        let Ok(Status::Report { nonce, sequence, interfaces }) = self.key.open(datagram) else {
+            return false;
+        };
         let Some(router) = self.routers.get_mut(index) else { return false };
-        let Some(&(_, asked_at)) = router.asks.iter().find(|&&(asked, _)| asked == nonce) else { return false };
+        let Some(&(_, asked_at)) = router.asks.iter().find(|&&(asked, _)| asked == nonce) else {
+            return false;
+        };
         if router.heard >= Some((asked_at, sequence)) {
             return false;
         }

@@ -11,8 +11,12 @@ use crate::replica::Cx;
 pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     let (state, counters) = (cx.store.state(), cx.store.counters());
     let (name, alarm) = match state {
-        State::CatchingUp => ("catching_up", Some("the store has not caught up: too few replicas answer")),
-        State::Partial => ("partial", Some("answers are partial until the missing replica is back or replaced")),
+        State::CatchingUp => {
+            ("catching_up", Some("the store has not caught up: too few replicas answer"))
+        }
+        State::Partial => {
+            ("partial", Some("answers are partial until the missing replica is back or replaced"))
+        }
         State::Ready => ("ready", None),
     };
     snapshot.status("store", name);
@@ -27,7 +31,11 @@ pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     snapshot.gauge("tessa_store_records", &[], counters.records as f64);
     snapshot.gauge("tessa_store_bytes", &[], counters.bytes as f64);
     snapshot.counter("tessa_store_commits_total", &[("outcome", "synced")], counters.commits);
-    snapshot.counter("tessa_store_commits_total", &[("outcome", "failed")], counters.failed_commits);
+    snapshot.counter(
+        "tessa_store_commits_total",
+        &[("outcome", "failed")],
+        counters.failed_commits,
+    );
     snapshot.counter("tessa_store_rejected_total", &[], counters.rejected);
 }
 
@@ -40,7 +48,9 @@ pub(super) fn peers(cx: &Cx, clock: &ClockGuard, snapshot: &mut Snapshot) {
     }
 
     let mut siblings = Vec::new();
-    for (index, replica) in (0..).zip(&cx.member.topology.replicas).filter(|&(index, _)| index != cx.index) {
+    for (index, replica) in
+        (0..).zip(&cx.member.topology.replicas).filter(|&(index, _)| index != cx.index)
+    {
         let connected = cx.is_connected(Peer::Sibling(index));
         if !connected {
             snapshot.alarm(format!("replica {} at {} does not answer", replica.name, replica.addr));

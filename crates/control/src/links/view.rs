@@ -73,7 +73,8 @@ impl LinkView {
 
     /// Whether the links module has yet to hear of that.
     pub fn is_wanted(&self) -> bool {
- self.wanted }
+        self.wanted
+    }
 
     /// Whether lookups may be answered now.
     pub fn freshness(&self, Now { mono: now, .. }: Now) -> Freshness {
@@ -87,7 +88,13 @@ impl LinkView {
     }
 
     /// Judges the link between two (network, interface) ends.
-    fn verdict(&self, states: &LinkStates, a: (IsdAs, IfId), b: (IsdAs, IfId), now: Mono) -> Verdict {
+    fn verdict(
+        &self,
+        states: &LinkStates,
+        a: (IsdAs, IfId),
+        b: (IsdAs, IfId),
+        now: Mono,
+    ) -> Verdict {
         if states.is_down(a.0, a.1) || states.is_down(b.0, b.1) {
             Verdict::Down
         } else if self.is_fresh(a.0, now) || self.is_fresh(b.0, now) {
@@ -100,7 +107,9 @@ impl LinkView {
     /// The worst verdict on a segment's links, peering links aside.
     pub fn segment_verdict(&self, states: &LinkStates, segment: &Segment, now: Now) -> Verdict {
         let links = segment.hops().array_windows();
-        let verdicts = links.map(|[a, b]| self.verdict(states, (a.isd_as, a.egress), (b.isd_as, b.ingress), now.mono));
+        let verdicts = links.map(|[a, b]| {
+            self.verdict(states, (a.isd_as, a.egress), (b.isd_as, b.ingress), now.mono)
+        });
         verdicts.max().unwrap_or(Verdict::Up)
     }
 
@@ -109,12 +118,21 @@ impl LinkView {
     }
 
     pub(super) fn fresh_members(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono)> + '_ {
-        self.as_of.iter().map(|(&member, &as_of)| (member, as_of)).filter(move |&(_, as_of)| now < as_of + FRESH_FOR)
+        self.as_of
+            .iter()
+            .map(|(&member, &as_of)| (member, as_of))
+            .filter(move |&(_, as_of)| now < as_of + FRESH_FOR)
     }
 
     /// Takes the report that `member`'s link state `number` was current at `as_of`. Returns false
     /// if we lack that link state; the report then counts once it arrives.
-    pub(super) fn on_report(&mut self, states: &LinkStates, member: IsdAs, number: u64, as_of: Mono) -> bool {
+    pub(super) fn on_report(
+        &mut self,
+        states: &LinkStates,
+        member: IsdAs,
+        number: u64,
+        as_of: Mono,
+    ) -> bool {
         let held = number <= states.get(member).map_or(0, |state| state.number());
         if self.as_of.len() + self.ahead.len() >= MAX_MEMBERS {
             self.as_of.retain(|_, earlier| *earlier + FRESH_FOR > as_of);
@@ -129,7 +147,9 @@ impl LinkView {
     }
 
     pub(super) fn on_record(&mut self, member: IsdAs, number: u64) {
-        if let Some(&(_, as_of)) = self.ahead.get(&member).filter(|&&(reported, _)| reported <= number) {
+        if let Some(&(_, as_of)) =
+            self.ahead.get(&member).filter(|&&(reported, _)| reported <= number)
+        {
             self.ahead.remove(&member);
             self.advance(member, as_of);
         }

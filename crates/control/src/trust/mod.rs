@@ -216,7 +216,7 @@ impl Trust {
             let batches = Material::pack(&news);
             self.hosts.iter().for_each(|&host| send_batches(cx, host, &batches));
         }
-        cx.store.share(news.into_iter().map(Record::Trust).collect(), cx.now);
+        cx.store.share(news.into_iter().map(Record::Trust), cx.now);
         self.choose_signer(cx);
     }
 

@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod control;
 mod doctor;
 mod lab;
 mod paths;
@@ -9,6 +10,7 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Control(control::Args),
     /// Start whole networks, load them, break them and check the promises.
     Lab(lab::Args),
     /// Name what is wrong with a member.
@@ -23,6 +25,7 @@ impl Command {
     /// An error means bad input or no start, and becomes exit code 2.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Command::Control(args) => control::run(args),
             Command::Lab(args) => lab::run(args),
             Command::Doctor(args) => doctor::run(args),
             Command::Paths(args) => paths::run(args),

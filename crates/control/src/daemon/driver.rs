@@ -1,0 +1,271 @@
+//! The loop that feeds the replica and carries out its actions.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Instant;
+
+use tessa_clock::Clock;
+use tessa_rpc::tls::SiblingTls;
+use tessa_rpc::{Mesh, MeshEvent, Peer};
+use tessa_store::Disk;
+use tessa_underlay::{Bundling, HostSocket};
+use tessa_wire::ScionAddr;
+use tessa_wire::status::is_status;
+use tokio::io::Interest;
+use tokio::net::{TcpListener, UdpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::sleep_until;
+
+use super::handle::{Handle, Input, Outbox};
+use super::listen::Front;
+use super::{Error, Hooks, load};
+use crate::{Action, Replica, Sender};
+
+struct Driver {
+    replica: Replica,
+    mesh: Mesh,
+    socket: HostSocket,
+    /// A second descriptor of the same socket, through which the runtime wakes us.
+    arrivals: UdpSocket,
+    disk: Disk,
+    streams: BTreeMap<Peer, Outbox>,
+    front: Rc<Front>,
+    clock: Clock,
+}
+
+pub(super) async fn run(
+    netdir: &Path,
+    name: &str,
+    clock: Clock,
+    hooks: Rc<dyn Hooks>,
+) -> Result<(), Error> {
+    let mut reload = signal(SignalKind::hangup())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let (handle, mut inputs) = Handle::new();
+    let mut driver = Driver::start(netdir, name, clock, handle, hooks).await?;
+    let mut timer = std::pin::pin!(sleep_until(Instant::now().into()));
+    let mut batch = Vec::new();
+    loop {
+        tokio::select! {
+            _ = inputs.recv_many(&mut batch, 256) => {}
+            ready = driver.arrivals.readable() => ready?,
+            () = &mut timer => {}
+            _ = reload.recv() => match driver.reload(netdir) {
+                Ok(()) => tracing::info!("reloaded"),
+                Err(error) => tracing::error!(%error, "not reloaded; the old configuration stays"),
+            },
+            _ = terminate.recv() => return Ok(()),
+            _ = interrupt.recv() => return Ok(()),
+        }
+        // Whatever woke us, everything that has arrived is taken in before any timeout is judged.
+        let more = driver.receive()?;
+        batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(256));
+        batch.drain(..).for_each(|input| driver.take(input));
+        let deadline = driver.work();
+        timer.as_mut().reset(if more { Instant::now() } else { deadline }.into());
+        yield_now().await;
+    }
+}
+
+impl Driver {
+    async fn start(
+        netdir: &Path,
+        name: &str,
+        clock: Clock,
+        handle: Handle,
+        hooks: Rc<dyn Hooks>,
+    ) -> Result<Driver, Error> {
+        let setup = load(netdir)?;
+        let member = setup.member.clone();
+        let replicas = &member.topology.replicas;
+        let index = member.topology.replica_index(name).ok_or_else(|| Error::UnknownName {
+            name: name.to_owned(),
+            known: replicas.iter().map(|replica| &*replica.name).collect::<Vec<_>>().join(", "),
+        })?;
+        let addr = replicas[index].addr;
+        let bundling =
+            Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu.into() };
+        let socket =
+            HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
+        let listener = TcpListener::bind(addr).await.map_err(|error| Error::Listen(addr, error))?;
+
+        let for_disk = handle.clone();
+        let (disk, log) = Disk::open(&member.data_dir(name), move |result| {
+            for_disk.send_blocking(Input::Written(result))
+        })?;
+        if let Some(addr) = member.metrics_addr(name) {
+            let handle = handle.clone();
+            let snapshot = move || handle.call_blocking(Replica::snapshot).unwrap_or_default();
+            tessa_ops::serve(addr, snapshot).map_err(|error| Error::Listen(addr, error))?;
+        }
+
+        let secret = setup.internal_key.as_bytes();
+        let mesh = Mesh::new(ScionAddr::new(member.topology.isd_as, addr), secret);
+        let tls = RefCell::new(SiblingTls::new(secret)?);
+        let front = Rc::new(Front {
+            handle,
+            index: index as u8,
+            replicas: replicas.len() as u8,
+            tls,
+            hooks,
+        });
+        spawn_local(front.clone().accept(listener));
+        for (sibling, earlier) in (0..).zip(&replicas[..index]) {
+            spawn_local(front.clone().dial(sibling, earlier.addr));
+        }
+
+        let mut seed = [0; 8];
+        aws_lc_rs::rand::fill(&mut seed).map_err(|_| io::Error::other("no random bytes"))?;
+        let replica = Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
+        tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
+        let arrivals = UdpSocket::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(Driver { replica, mesh, socket, arrivals, disk, streams: BTreeMap::new(), front, clock })
+    }
+
+    fn reload(&mut self, netdir: &Path) -> Result<(), Error> {
+        let setup = load(netdir)?;
+        let (old, new) = (&self.replica.member().topology, &setup.member.topology);
+        if (old.isd_as, &old.replicas) != (new.isd_as, &new.replicas) {
+            return Err(Error::NeedsRestart);
+        }
+        self.front.tls.replace(SiblingTls::new(setup.internal_key.as_bytes())?);
+        self.replica.on_reload(setup, self.clock.now());
+        Ok(())
+    }
+
+    /// Takes in one batch of datagrams. Returns whether more may be waiting.
+    fn receive(&mut self) -> io::Result<bool> {
+        let (now, instant) = (self.clock.now(), Instant::now());
+        let isolated = self.front.hooks.isolated();
+        // Saying "would block" makes the runtime wait for the next arrival.
+        let _ = self
+            .arrivals
+            .try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        let batch = self.socket.receive(|from, packet| {
+            if isolated {
+                return;
+            }
+            if !is_status(packet) {
+                return self.mesh.on_packet(packet, from, instant);
+            }
+            let routers = &self.replica.member().topology.routers;
+            if let Some(router) = routers.iter().position(|router| router.internal_addr == from) {
+                self.replica.on_router(router, packet, now);
+            }
+        })?;
+        Ok(batch.more)
+    }
+
+    fn take(&mut self, input: Input) {
+        let now = self.clock.now();
+        let is_current =
+            |peer, number| self.streams.get(&peer).is_some_and(|s: &Outbox| s.connection == number);
+        match input {
+            Input::Opened(peer, outbox) => {
+                // What was meant for an earlier connection of this sibling must not reach the new one.
+                self.drop_stream(peer);
+                self.act();
+                self.streams.insert(peer, outbox);
+                let isd_as = self.replica.member().topology.isd_as;
+                self.replica.on_opened(Sender { peer, isd_as, interface: None }, None, now);
+            }
+            Input::Message(peer, number, body) if is_current(peer, number) => {
+                self.replica.on_message(peer, body, now)
+            }
+            Input::Closed(peer, number) if is_current(peer, number) => self.drop_stream(peer),
+            Input::Message(..) | Input::Closed(..) => {}
+            Input::Written(result) => self.replica.on_written(result, now),
+            Input::Call(call) => call(&mut self.replica, now),
+        }
+    }
+
+    /// Runs the mesh and the replica until neither has more for the other. Returns the next deadline.
+    fn work(&mut self) -> Instant {
+        self.poll_mesh();
+        loop {
+            self.take_mesh_events();
+            let deadline = self.replica.poll(self.clock.now());
+            let deadline = self.clock.instant(deadline);
+            let streams = self.streams.len();
+            self.act();
+            self.mesh.set_accepting(self.replica.accepts_callers(), Instant::now());
+            let mesh_deadline = self.poll_mesh();
+            if !self.mesh.has_events() && streams == self.streams.len() {
+                return mesh_deadline.map_or(deadline, |mesh| mesh.min(deadline));
+            }
+        }
+    }
+
+    fn poll_mesh(&mut self) -> Option<Instant> {
+        let (socket, isolated) = (&mut self.socket, self.front.hooks.isolated());
+        let deadline = self.mesh.poll(&self.replica, Instant::now(), |next_hop, packet| {
+            if !isolated {
+                socket.queue(next_hop, |out| out.extend_from_slice(packet));
+            }
+        });
+        socket.flush();
+        deadline
+    }
+
+    fn take_mesh_events(&mut self) {
+        while let Some(event) = self.mesh.next_event() {
+            let now = self.clock.now();
+            match event {
+                MeshEvent::Opened { peer, isd_as, interface, chain } => {
+                    self.replica.on_opened(Sender { peer, isd_as, interface }, Some(chain), now)
+                }
+                MeshEvent::Message(peer, body) => self.replica.on_message(peer, body, now),
+                MeshEvent::Closed(peer) => self.replica.on_closed(peer, now),
+            }
+        }
+    }
+
+    fn act(&mut self) {
+        let now = Instant::now();
+        while let Some(action) = self.replica.next_action() {
+            let hooks = &self.front.hooks;
+            match action {
+                Action::Send(peer, mut body) => {
+                    hooks.outgoing(peer, &mut body);
+                    match self.streams.get(&peer) {
+                        Some(outbox) => {
+                            if !outbox.push(body) {
+                                self.drop_stream(peer);
+                            }
+                        }
+                        None => self.mesh.send(peer, body),
+                    }
+                }
+                Action::Dial(peer) => self.mesh.dial(peer, now),
+                Action::Release(peer) => self.mesh.release(peer, now),
+                Action::HangUp(peer @ (Peer::Sibling(_) | Peer::Host(_))) => self.drop_stream(peer),
+                Action::HangUp(peer) => self.mesh.hang_up(peer, now),
+                Action::ToRouter(router, datagram) => {
+                    let router = self.replica.member().topology.routers.get(router);
+                    if let Some(router) = router.filter(|_| !hooks.isolated()) {
+                        self.socket.queue(router.internal_addr, |out| out.extend(datagram));
+                    }
+                }
+                Action::Disk(write) => self.disk.submit(write),
+                Action::Identity(signer) => {
+                    if let Err(error) = self.mesh.set_identity(&signer, now) {
+                        tracing::error!(%error, "the member's key cannot be used for TLS");
+                    }
+                }
+                Action::Saved(shelf, segment, replicas) => hooks.saved(shelf, &segment, &replicas),
+                Action::Withdrawn(shelf, segment) => hooks.withdrawn(shelf, &segment),
+            }
+        }
+    }
+
+    fn drop_stream(&mut self, peer: Peer) {
+        self.streams.remove(&peer);
+        self.replica.on_closed(peer, self.clock.now());
+    }
+}

@@ -1,0 +1,155 @@
+//! How tasks and threads reach the replica.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use prost::Message;
+use tessa_clock::Now;
+use tessa_proto::tessa::Envelope;
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Replica;
+
+/// When this many inputs wait, connections are not read. They take turns as room comes.
+const INPUT_QUEUE: usize = 256;
+
+type Call = Box<dyn FnOnce(&mut Replica, Now) + Send>;
+
+/// Something for the driver. `u64`s number the connections.
+pub(super) enum Input {
+    Opened(Peer, Outbox),
+    Message(Peer, u64, Body),
+    Closed(Peer, u64),
+    Written(io::Result<()>),
+    Call(Call),
+}
+
+/// A way into the replica from another task or thread.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    inputs: mpsc::Sender<Input>,
+    last_connection: Arc<AtomicU64>,
+}
+
+impl Handle {
+    pub(super) fn new() -> (Handle, mpsc::Receiver<Input>) {
+        let (inputs, receiver) = mpsc::channel(INPUT_QUEUE);
+        (Handle { inputs, last_connection: Arc::default() }, receiver)
+    }
+
+    /// Runs `work` on the replica. `None` if it is shutting down.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (call, result) = prepare(work);
+        self.inputs.send(call).await.ok()?;
+        result.await.ok()
+    }
+
+    /// [`Handle::call`] for other threads.
+    pub(super) fn call_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (call, result) = prepare(work);
+        self.send_blocking(call);
+        result.blocking_recv().ok()
+    }
+
+    pub(super) fn send_blocking(&self, input: Input) {
+        // This fails only during shutdown.
+        let _ = self.inputs.blocking_send(input);
+    }
+
+    /// Joins as a host.
+    pub async fn open_host(&self) -> (Inlet, Outlet) {
+        self.open(Peer::Host).await
+    }
+
+    /// Joins as the peer that `name` makes of the connection's number.
+    pub(super) async fn open(&self, name: impl FnOnce(u64) -> Peer) -> (Inlet, Outlet) {
+        let connection = self.last_connection.fetch_add(1, Ordering::Relaxed);
+        let peer = name(connection);
+        let (messages, receiver) = mpsc::unbounded_channel();
+        let bytes = Arc::new(AtomicUsize::new(0));
+        let limit = if let Peer::Sibling(_) = peer { 128 << 20 } else { 32 << 20 };
+        let outbox = Outbox { connection, messages, bytes: bytes.clone(), limit };
+        let _ = self.inputs.send(Input::Opened(peer, outbox)).await;
+        (Inlet { peer, connection, inputs: self.inputs.clone() }, Outlet { receiver, bytes })
+    }
+}
+
+fn prepare<T: Send + 'static>(
+    work: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
+) -> (Input, oneshot::Receiver<T>) {
+    let (reply, result) = oneshot::channel();
+    (Input::Call(Box::new(move |replica, now| drop(reply.send(work(replica, now))))), result)
+}
+
+/// A connection's messages to the replica. Dropping it ends the connection.
+pub(crate) struct Inlet {
+    peer: Peer,
+    connection: u64,
+    inputs: mpsc::Sender<Input>,
+}
+
+impl Inlet {
+    /// Waits for room in the replica's queue.
+    pub async fn send(&self, body: Body) {
+        let _ = self.inputs.send(Input::Message(self.peer, self.connection, body)).await;
+    }
+}
+
+impl Drop for Inlet {
+    fn drop(&mut self) {
+        let (inputs, closed) = (self.inputs.clone(), Input::Closed(self.peer, self.connection));
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move { drop(inputs.send(closed).await) });
+        }
+    }
+}
+
+/// The replica's messages to a connection.
+pub(crate) struct Outlet {
+    receiver: mpsc::UnboundedReceiver<(Body, usize)>,
+    bytes: Arc<AtomicUsize>,
+}
+
+impl Outlet {
+    /// The next message, or `None` once the replica has hung up.
+    pub async fn recv(&mut self) -> Option<Body> {
+        let (body, size) = self.receiver.recv().await?;
+        self.bytes.fetch_sub(size, Ordering::Relaxed);
+        Some(body)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.receiver.is_empty()
+    }
+
+    pub(super) fn is_hung_up(&self) -> bool {
+        self.receiver.is_closed()
+    }
+}
+
+/// The driver's end of an [`Outlet`]. Dropping it hangs up.
+pub(super) struct Outbox {
+    pub connection: u64,
+    messages: mpsc::UnboundedSender<(Body, usize)>,
+    bytes: Arc<AtomicUsize>,
+    limit: usize,
+}
+
+impl Outbox {
+    /// Queues a message. Returns false if the far end has fallen too far behind to be kept.
+    pub fn push(&self, body: Body) -> bool {
+        let envelope = Envelope { body: Some(body) };
+        let size = envelope.encoded_len() + size_of::<Body>();
+        self.bytes.fetch_add(size, Ordering::Relaxed) < self.limit
+            && envelope.body.is_some_and(|body| self.messages.send((body, size)).is_ok())
+    }
+}

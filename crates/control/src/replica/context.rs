@@ -1,0 +1,161 @@
+//! What a replica's modules share, and how they act.
+
+use std::collections::VecDeque;
+
+use tessa_clock::{Mono, Now};
+use tessa_config::{Member, Secret};
+use tessa_ops::Snapshot;
+use tessa_path::{Segment, Verifier};
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
+use tessa_store::{Checks, DiskWrite, Shelf, Store};
+use tessa_trust::{Signer, TrustStore};
+use tessa_wire::{HopKey, IfId, IsdAs};
+
+use super::sessions::Sessions;
+use crate::links::LinkView;
+
+/// One part of the protocol. After every batch of input, each module is polled.
+pub(crate) trait Module {
+    /// Something happened elsewhere in this replica.
+    fn on_event(&mut self, cx: &mut Cx, event: &Event);
+
+    /// Does what is due, and returns when to be polled at the latest. Cheap when nothing is due.
+    fn poll(&mut self, cx: &mut Cx) -> Mono;
+
+    /// Adds this module's metrics, alarms and status.
+    fn report(&self, cx: &Cx, snapshot: &mut Snapshot);
+}
+
+/// The state that every module may use.
+pub(crate) struct Cx {
+    pub now: Now,
+    /// This member.
+    pub me: IsdAs,
+    /// This replica's place in the topology's list.
+    pub index: u8,
+    pub member: Member,
+    /// Makes this member's hop MACs.
+    pub hop_key: HopKey,
+    /// Authenticates router status.
+    pub internal_key: Secret,
+    pub trust: TrustStore,
+    pub verifier: Verifier,
+    /// The member's key and newest chain. The chain may have expired or lost its root.
+    pub signer: Signer,
+    pub store: Store,
+    pub links: LinkView,
+    pub rng: fastrand::Rng,
+    /// Whether this replica speaks for the member. Two may, briefly.
+    pub speaker: bool,
+    pub(super) sessions: Sessions,
+    pub(super) events: VecDeque<Event>,
+    pub(super) actions: VecDeque<Action>,
+}
+
+impl Cx {
+    /// Sends a message, or drops it if `peer` is not connected. Messages to one peer arrive in
+    /// order, and are lost only if [`Event::Gone`] follows.
+    pub fn send(&mut self, peer: Peer, body: Body) {
+        if self.sessions.is_open(peer) {
+            self.act(Action::Send(peer, body));
+        }
+    }
+
+    /// Keeps a connection to `member` for the next minute, and returns whether there is one now.
+    /// Otherwise [`Event::Connected`] follows once there is. The speaker's connections to
+    /// neighbours, and those between siblings, need no asking.
+    pub fn dial(&mut self, member: IsdAs) -> bool {
+        if self.sessions.want(member, self.now.mono) {
+            self.act(Action::Dial(Peer::Member(member)));
+        }
+        self.is_connected(Peer::Member(member))
+    }
+
+    /// Leaves a peer that cannot serve us. One that we dial is tried again at another replica.
+    pub fn hang_up(&mut self, peer: Peer) {
+        self.act(Action::HangUp(peer));
+    }
+
+    /// Whether `peer` has had its [`Event::Connected`].
+    pub fn is_connected(&self, peer: Peer) -> bool {
+        self.sessions.is_connected(peer)
+    }
+
+    /// Every peer that has had its [`Event::Connected`], in order.
+    pub fn connected(&self) -> impl Iterator<Item = Sender> + '_ {
+        self.sessions.connected()
+    }
+
+    /// The store, with what it needs to verify records.
+    pub fn store_and_checks(&mut self) -> (&mut Store, Checks<'_>) {
+        (&mut self.store, Checks { trust: &mut self.trust, verifier: &mut self.verifier })
+    }
+
+    /// Tells every module, this one included.
+    pub fn raise(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    /// Asks the driver to do something.
+    pub fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender {
+    /// Where replies go.
+    pub peer: Peer,
+    /// Its member; ours for siblings and hosts. Proven for other members, except that trust
+    /// messages and [`Event::Opened`] also come from members that only claim it.
+    pub isd_as: IsdAs,
+    /// Our end of the link, if the connection runs over that one link.
+    pub interface: Option<IfId>,
+}
+
+/// News for the modules.
+#[derive(Debug)]
+pub(crate) enum Event {
+    /// A connection is open, but its far end has proven nothing yet.
+    Opened(Sender),
+    /// A connection is open and its far end is who it should be.
+    Connected(Sender),
+    /// A connection ended. What was sent on it may not have arrived.
+    Gone(Peer),
+    Store(tessa_store::Event),
+    /// [`Cx::trust`] has changed.
+    TrustChanged,
+    /// [`Cx::signer`] has a new chain or key. Raised by the trust module.
+    SignerChanged,
+    /// One of our links, or any member's link state, has changed. Raised by the links module.
+    LinksChanged,
+    /// [`Cx::speaker`] has changed.
+    SpeakerChanged,
+    /// [`Cx::member`] and the keys were read again.
+    Reloaded,
+}
+
+/// What a replica asks of its driver.
+#[derive(Debug)]
+pub enum Action {
+    /// Send this on an open connection.
+    Send(Peer, Body),
+    /// Keep a connection to this neighbour or member, opening it again whenever it ends.
+    Dial(Peer),
+    /// Undo [`Action::Dial`].
+    Release(Peer),
+    /// Close this connection. If it is dialled, try another of that member's replicas.
+    HangUp(Peer),
+    /// Send a status datagram to the router at this place in the topology's list.
+    ToRouter(usize, Vec<u8>),
+    /// Carry out a write for the store, then call `on_written`.
+    Disk(DiskWrite),
+    /// From now on, prove our identity with this.
+    Identity(Signer),
+    /// These replicas have acknowledged this segment. For the record only.
+    Saved(Shelf, Segment, Vec<u8>),
+    /// Its registrant has withdrawn this segment. For the record only.
+    Withdrawn(Shelf, Segment),
+}

@@ -1,0 +1,390 @@
+//! One control replica, without I/O.
+//!
+//! The driver reports what happened through the `on_*` methods, then calls [`Replica::poll`] and
+//! carries out every [`Replica::next_action`].
+
+mod context;
+mod routes;
+mod sessions;
+mod speaker;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now};
+use tessa_config::{Member, Secret};
+use tessa_ops::Snapshot;
+use tessa_path::Verifier;
+use tessa_proto::tessa::Heartbeat;
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
+use tessa_store::{Checks, Output, State, Store};
+use tessa_trust::{Chain, TrustStore};
+use tessa_wire::{HopKey, IfId, IsdAs, LinkTo};
+
+pub use self::context::{Action, Sender};
+pub(crate) use self::context::{Cx, Event, Module};
+use self::sessions::{Admission, Proven, Sessions};
+use self::speaker::{Beat, Speaker};
+// PENDING use crate::beacon::Beaconing;
+use crate::links::{LinkView, Links};
+// PENDING use crate::lookup::Lookup;
+// PENDING use crate::register::Registration;
+use crate::trust::{Credentials, Trust};
+
+/// How often connections are checked for expired keys and for disuse.
+const SWEEP_GAP: Duration = Duration::from_secs(5);
+
+/// What a replica reads from its member's folder, at its start and on a reload.
+pub struct Setup {
+    /// The topology and settings.
+    pub member: Member,
+    /// The forwarding key.
+    pub master_key: Secret,
+    /// The secret shared with siblings and routers.
+    pub internal_key: Secret,
+    /// TRCs, and the member's keys and chains.
+    pub credentials: Credentials,
+}
+
+/// A replica's whole protocol state.
+pub struct Replica {
+    cx: Cx,
+    modules: Modules,
+    speaker: Speaker,
+    /// The neighbours that we keep a connection to.
+    neighbours: BTreeSet<IfId>,
+    trust_generation: u64,
+    routes_generation: u64,
+    next_sweep: Mono,
+}
+
+struct Modules {
+    trust: Trust,
+    links: Links,
+    // PENDING beaconing: Beaconing,
+    // PENDING registration: Registration,
+    // PENDING lookup: Lookup,
+}
+
+impl Modules {
+    /// Trust is first, so that keys travel ahead of what they sign.
+    fn each(&mut self) -> impl Iterator<Item = &mut dyn Module> {
+        [
+            &mut self.trust as &mut dyn Module,
+            &mut self.links,
+            // PENDING &mut self.beaconing,
+            // PENDING &mut self.registration,
+            // PENDING &mut self.lookup,
+        ]
+        .into_iter()
+    }
+}
+
+impl Replica {
+    /// Starts the replica at place `index` in the topology's list, from what its disk holds.
+    pub fn new(setup: Setup, index: u8, log: &[u8], seed: u64, now: Now) -> Replica {
+        let Setup { member, master_key, internal_key, credentials } = setup;
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let replicas = member.topology.replicas.len();
+        let (mut trust, mut verifier) = (TrustStore::default(), Verifier::new());
+        credentials.install(&mut trust, now.wall);
+        let config = tessa_store::Config::new(index, replicas as u8, rng.u64(..));
+        let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
+        let store = Store::new(config, log, checks, now);
+        let mut cx = Cx {
+            now,
+            me: member.topology.isd_as,
+            index,
+            hop_key: HopKey::derive(master_key.as_bytes()),
+            internal_key,
+            trust,
+            verifier,
+            signer: credentials.signer(),
+            store,
+            links: LinkView::default(),
+            member,
+            rng,
+            speaker: false,
+            sessions: Sessions::default(),
+            events: VecDeque::new(),
+            actions: VecDeque::new(),
+        };
+        let modules = Modules {
+            trust: Trust::new(&mut cx, credentials),
+            links: Links::new(&mut cx),
+            // PENDING beaconing: Beaconing::new(&mut cx),
+            // PENDING registration: Registration::new(&mut cx),
+            // PENDING lookup: Lookup::new(&mut cx),
+        };
+        cx.act(Action::Identity(cx.signer.clone()));
+        Replica {
+            trust_generation: cx.trust.generation(),
+            cx,
+            modules,
+            speaker: Speaker::new(index, replicas),
+            neighbours: BTreeSet::new(),
+            routes_generation: 0,
+            next_sweep: now.mono + SWEEP_GAP,
+        }
+    }
+
+    /// Takes up a member's folder that was read again. Its network and replicas are the same.
+    pub fn on_reload(&mut self, setup: Setup, now: Now) {
+        self.cx.now = now;
+        self.cx.member = setup.member;
+        self.cx.hop_key = HopKey::derive(setup.master_key.as_bytes());
+        self.cx.internal_key = setup.internal_key;
+        self.modules.trust.on_credentials(&mut self.cx, setup.credentials);
+        self.cx.raise(Event::Reloaded);
+        self.settle();
+    }
+
+    /// A connection has opened. Another member's far end has shown `chain` and holds its key;
+    /// a sibling or host shows none.
+    pub fn on_opened(&mut self, sender: Sender, chain: Option<Chain>, now: Now) {
+        self.on_closed(sender.peer, now);
+        let cx = &mut self.cx;
+        let neighbour = |id| cx.member.topology.interface(id).map(|interface| interface.isd_as);
+        if sender.interface.is_some_and(|id| neighbour(id) != Some(sender.isd_as)) {
+            return cx.hang_up(sender.peer);
+        }
+        if let Peer::Sibling(sibling) = sender.peer {
+            cx.store.on_connected(sibling);
+            self.speaker.on_connected(sibling, now.mono);
+        }
+        cx.sessions.open(sender, chain);
+        self.tell_modules(&Event::Opened(sender));
+        if let Some(proven) = self.cx.sessions.judge(sender.peer, &self.cx.trust, now.wall) {
+            self.welcome(proven);
+        }
+        self.settle();
+    }
+
+    /// A connection has ended.
+    pub fn on_closed(&mut self, peer: Peer, now: Now) {
+        self.cx.now = now;
+        if !self.cx.sessions.close(peer) {
+            return;
+        }
+        if let Peer::Sibling(sibling) = peer {
+            self.cx.store.on_gone(sibling);
+            self.speaker.on_gone(sibling);
+        }
+        self.cx.raise(Event::Gone(peer));
+        self.settle();
+    }
+
+    /// A message has arrived on an open connection.
+    pub fn on_message(&mut self, peer: Peer, body: Body, now: Now) {
+        self.cx.now = now;
+        match self.cx.sessions.admit(peer, body) {
+            Admission::Deliver(sender, body) => self.deliver(sender, body),
+            Admission::NotNow => {}
+            Admission::TooMuchHeld => {
+                self.cx.hang_up(peer);
+                self.on_closed(peer, now);
+            }
+        }
+        self.settle();
+    }
+
+    /// A status datagram has arrived from the router at this place in the topology's list.
+    pub fn on_router(&mut self, router: usize, datagram: &[u8], now: Now) {
+        self.cx.now = now;
+        self.modules.links.on_router(&mut self.cx, router, datagram);
+        self.settle();
+    }
+
+    /// The oldest outstanding [`Action::Disk`] has ended.
+    pub fn on_written(&mut self, result: std::io::Result<()>, now: Now) {
+        self.cx.now = now;
+        self.cx.store.on_written(result, now);
+        self.settle();
+    }
+
+    /// Does what is due, and returns when to be polled again at the latest.
+    pub fn poll(&mut self, now: Now) -> Mono {
+        self.cx.now = now;
+        if self.next_sweep <= now.mono {
+            self.sweep();
+        }
+        loop {
+            self.choose_speaker();
+            self.settle();
+            let mut deadline = self.next_sweep.min(self.speaker.deadline(now.mono));
+            for module in self.modules.each() {
+                deadline = deadline.min(module.poll(&mut self.cx));
+            }
+            let (store, mut checks) = self.cx.store_and_checks();
+            deadline = deadline.min(store.poll(&mut checks, now));
+            if !self.settle() && !self.cx.links.is_wanted() {
+                return deadline;
+            }
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn next_action(&mut self) -> Option<Action> {
+        self.cx.actions.pop_front()
+    }
+
+    /// Whether other members should be let in. If not, they try a sibling.
+    pub fn accepts_callers(&self) -> bool {
+        self.cx.speaker || self.caught_up() && self.cx.links.clock_ok()
+    }
+
+    /// The member as last read.
+    pub fn member(&self) -> &Member {
+        &self.cx.member
+    }
+
+    /// Metrics, alarms and status.
+    pub fn snapshot(&mut self, now: Now) -> Snapshot {
+        self.cx.now = now;
+        let mut snapshot = Snapshot::default();
+        snapshot.status("isd_as", self.cx.me.to_string());
+        snapshot.status("speaker", self.cx.speaker);
+        snapshot.gauge("tessa_speaker", &[], f64::from(self.cx.speaker));
+        let open = self.cx.sessions.all().count();
+        snapshot.gauge("tessa_connections", &[], open as f64);
+        let unproven: BTreeSet<IsdAs> =
+            self.cx.sessions.all().filter(|(_, proven)| !proven).map(|(s, _)| s.isd_as).collect();
+        snapshot
+            .status("untrusted_peers", unproven.iter().map(IsdAs::to_string).collect::<Vec<_>>());
+        for module in self.modules.each() {
+            module.report(&self.cx, &mut snapshot);
+        }
+        snapshot
+    }
+
+    fn caught_up(&self) -> bool {
+        self.cx.store.state() != State::CatchingUp
+    }
+
+    fn deliver(&mut self, sender: Sender, body: Body) {
+        let (cx, modules) = (&mut self.cx, &mut self.modules);
+        match (body, sender.peer) {
+            (Body::Trust(message), _) => modules.trust.on_message(cx, sender, message),
+            (Body::Links(message), _) => modules.links.on_message(cx, sender, message),
+            // PENDING (Body::Beacon(message), _) => modules.beaconing.on_message(cx, sender, message),
+            // PENDING (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),
+            // PENDING (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message),
+            (Body::Store(message), Peer::Sibling(sibling)) => {
+                let now = cx.now;
+                let (store, mut checks) = cx.store_and_checks();
+                store.on_message(sibling, message, &mut checks, now);
+            }
+            (Body::Heartbeat(Heartbeat { able, speaking }), Peer::Sibling(sibling)) => {
+                self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
+            }
+            (_, peer) => cx.hang_up(peer),
+        }
+    }
+
+    fn welcome(&mut self, Proven { sender, first_time, held }: Proven) {
+        if first_time {
+            self.tell_modules(&Event::Connected(sender));
+        }
+        for body in held {
+            self.deliver(sender, body);
+        }
+    }
+
+    fn judge_sessions(&mut self) {
+        for proven in self.cx.sessions.judge_all(&self.cx.trust, self.cx.now.wall) {
+            self.welcome(proven);
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.next_sweep = self.cx.now.mono + SWEEP_GAP;
+        self.judge_sessions();
+        for member in self.cx.sessions.take_unwanted(self.cx.now.mono) {
+            self.cx.act(Action::Release(Peer::Member(member)));
+        }
+    }
+
+    fn choose_speaker(&mut self) {
+        let (now, caught_up, clock_ok) =
+            (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
+        let (able, speaking) =
+            (caught_up && clock_ok, self.speaker.speaks(caught_up, clock_ok, now));
+        if speaking != self.cx.speaker {
+            tracing::info!(speaking, "the speaker changed");
+            self.cx.speaker = speaking;
+            self.cx.raise(Event::SpeakerChanged);
+        }
+        if self.speaker.beat_due(Beat { able, speaking }, now) {
+            for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
+                self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(Heartbeat { able, speaking }));
+            }
+        }
+    }
+
+    /// The speaker keeps a connection over every link that is up, except peering links, and over
+    /// every link that only a connection can show to be up.
+    fn choose_neighbours(&mut self) {
+        let cx = &mut self.cx;
+        let wanted: BTreeSet<IfId> = (cx.member.topology.interfaces())
+            .filter(|link| {
+                cx.speaker
+                    && (link.link_to != LinkTo::Peer && cx.links.is_up(link.id)
+                        || cx.links.is_probed(link.id))
+            })
+            .map(|link| link.id)
+            .collect();
+        for &id in self.neighbours.difference(&wanted) {
+            cx.act(Action::Release(Peer::Neighbour(id)));
+        }
+        for &id in wanted.difference(&self.neighbours) {
+            cx.act(Action::Dial(Peer::Neighbour(id)));
+        }
+        self.neighbours = wanted;
+    }
+
+    /// Passes on the store's outputs and all events. Returns whether there was an event.
+    fn settle(&mut self) -> bool {
+        let mut eventful = false;
+        loop {
+            while let Some(output) = self.cx.store.next_output() {
+                match output {
+                    Output::Send(sibling, message) => {
+                        self.cx.send(Peer::Sibling(sibling), Body::Store(message));
+                    }
+                    Output::Write(write) => self.cx.act(Action::Disk(write)),
+                    Output::Event(event) => self.cx.raise(Event::Store(event)),
+                }
+            }
+            let event = match self.cx.events.pop_front() {
+                Some(event) => event,
+                None if self.trust_generation != self.cx.trust.generation() => Event::TrustChanged,
+                None => return eventful,
+            };
+            eventful = true;
+            self.handle(&event);
+        }
+    }
+
+    fn handle(&mut self, event: &Event) {
+        if let Event::TrustChanged = event {
+            self.trust_generation = self.cx.trust.generation();
+        }
+        self.tell_modules(event);
+        self.routes_generation += u64::from(routes::changed_by(event));
+        match event {
+            Event::TrustChanged => self.judge_sessions(),
+            Event::SignerChanged => self.cx.act(Action::Identity(self.cx.signer.clone())),
+            Event::LinksChanged | Event::SpeakerChanged | Event::Reloaded => {
+                self.choose_neighbours()
+            }
+            _ => {}
+        }
+    }
+
+    fn tell_modules(&mut self, event: &Event) {
+        for module in self.modules.each() {
+            module.on_event(&mut self.cx, event);
+        }
+    }
+}

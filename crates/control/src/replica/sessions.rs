@@ -1,0 +1,135 @@
+//! Which connections are open, and who is proven to be at their far end.
+//!
+//! The transport proves only that the far end holds the key of the chain that it showed. Whether
+//! that key is trusted is judged here, again whenever trust changes, so that a member without a
+//! valid chain can still be sent the trust material that gives it one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use prost::Message;
+use tessa_clock::{Mono, Wall};
+use tessa_proto::tessa::Envelope;
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
+use tessa_trust::{Chain, TrustStore};
+use tessa_wire::IsdAs;
+
+use super::context::Sender;
+
+/// How long a connection to a member is kept after it was last asked for.
+const DIAL_LIFETIME: Duration = Duration::from_secs(60);
+/// How much an unproven peer's messages may take up. Past that, it is hung up on.
+const MAX_HELD_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Sessions {
+    open: BTreeMap<Peer, Session>,
+    wanted_until: BTreeMap<IsdAs, Mono>,
+}
+
+struct Session {
+    sender: Sender,
+    /// None inside the network.
+    chain: Option<Chain>,
+    proven: bool,
+    announced: bool,
+    held: Vec<Body>,
+    held_bytes: usize,
+}
+
+/// What becomes of a message.
+pub(super) enum Admission {
+    Deliver(Sender, Body),
+    /// Kept until its sender is proven, or dropped because its connection has ended.
+    NotNow,
+    TooMuchHeld,
+}
+
+/// A peer whose key has just become trusted.
+pub(super) struct Proven {
+    pub sender: Sender,
+    pub first_time: bool,
+    pub held: Vec<Body>,
+}
+
+impl Sessions {
+    pub fn open(&mut self, sender: Sender, chain: Option<Chain>) {
+        let session =
+            Session { sender, chain, proven: false, announced: false, held: vec![], held_bytes: 0 };
+        self.open.insert(sender.peer, session);
+    }
+
+    /// Returns whether it was open.
+    pub fn close(&mut self, peer: Peer) -> bool {
+        self.open.remove(&peer).is_some()
+    }
+
+    pub fn is_open(&self, peer: Peer) -> bool {
+        self.open.contains_key(&peer)
+    }
+
+    pub fn is_connected(&self, peer: Peer) -> bool {
+        self.open.get(&peer).is_some_and(|session| session.announced)
+    }
+
+    pub fn connected(&self) -> impl Iterator<Item = Sender> + '_ {
+        self.open.values().filter(|session| session.announced).map(|session| session.sender)
+    }
+
+    /// Every open connection, and whether its far end is proven now.
+    pub fn all(&self) -> impl Iterator<Item = (Sender, bool)> + '_ {
+        self.open.values().map(|session| (session.sender, session.proven))
+    }
+
+    pub fn admit(&mut self, peer: Peer, body: Body) -> Admission {
+        let Some(session) = self.open.get_mut(&peer) else { return Admission::NotNow };
+        if session.proven || matches!(body, Body::Trust(_)) {
+            return Admission::Deliver(session.sender, body);
+        }
+        let envelope = Envelope { body: Some(body) };
+        session.held_bytes += envelope.encoded_len() + size_of::<Body>();
+        if session.held_bytes > MAX_HELD_BYTES {
+            return Admission::TooMuchHeld;
+        }
+        session.held.extend(envelope.body);
+        Admission::NotNow
+    }
+
+    /// Judges one connection's key.
+    pub fn judge(&mut self, peer: Peer, trust: &TrustStore, now: Wall) -> Option<Proven> {
+        self.open.get_mut(&peer)?.judge(trust, now)
+    }
+
+    /// Judges every connection's key.
+    pub fn judge_all(&mut self, trust: &TrustStore, now: Wall) -> Vec<Proven> {
+        self.open.values_mut().filter_map(|session| session.judge(trust, now)).collect()
+    }
+
+    /// Returns whether `member` was not wanted before.
+    pub fn want(&mut self, member: IsdAs, now: Mono) -> bool {
+        self.wanted_until.insert(member, now + DIAL_LIFETIME).is_none()
+    }
+
+    /// Forgets and returns the members that nobody has asked for lately.
+    pub fn take_unwanted(&mut self, now: Mono) -> Vec<IsdAs> {
+        self.wanted_until
+            .extract_if(.., |_, until| *until <= now)
+            .map(|(member, _)| member)
+            .collect()
+    }
+}
+
+impl Session {
+    fn judge(&mut self, trust: &TrustStore, now: Wall) -> Option<Proven> {
+        let was_proven = self.proven;
+        self.proven = self.chain.as_ref().is_none_or(|chain| {
+            chain.isd_as() == self.sender.isd_as && trust.vouches_for(chain, now)
+        });
+        (self.proven && !was_proven).then(|| {
+            self.held_bytes = 0;
+            let first_time = !std::mem::replace(&mut self.announced, true);
+            Proven { sender: self.sender, first_time, held: std::mem::take(&mut self.held) }
+        })
+    }
+}

@@ -1,0 +1,23 @@
+//! `tessa control`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tessa_clock::Clock;
+use tessa_control::NoHooks;
+
+/// Runs one control replica. SIGHUP makes it read the member's folder again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The replica's name under `control_service` in topology.json.
+    name: String,
+    /// The member's folder.
+    #[arg(long, value_name = "NETDIR")]
+    net: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    tessa_ops::init_logs();
+    tessa_control::run(&args.net, &args.name, Clock::system(), NoHooks)?;
+    Ok(ExitCode::SUCCESS)
+}
