@@ -36,20 +36,19 @@ pub(crate) struct Status {
 pub(crate) struct InterfaceStatus {
     pub id: IfId,
     pub state: String,
-    #[serde(default)]
-    pub packets_in: u64,
+    /// Why it is not up.
+    pub cause: Option<String>,
     /// Who last sent BFD over the link, even if it was refused.
     pub bfd_from: Option<IsdAs>,
     pub bfd_from_id: Option<IfId>,
-    /// The last sender that was not the configured remote address.
-    pub stray_from: Option<SocketAddr>,
 }
 
 /// A replica's view of another.
 #[derive(Deserialize)]
 pub(crate) struct Sibling {
     pub name: String,
-    pub connected: bool,
+    /// Routers list their siblings too, without this key.
+    pub connected: Option<bool>,
 }
 
 /// A replica's view of a neighbour, with what that neighbour says of the link.

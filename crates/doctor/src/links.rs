@@ -37,24 +37,17 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
     findings
 }
 
+/// The router knows most about its own socket, and its words start with the kind of cause.
 fn why_down(name: &str, link: &Interface, view: &InterfaceStatus) -> Finding {
-    let (local, remote) = (link.local, link.remote);
-    match (view.bfd_from, view.stray_from) {
-        (Some(other), _) if other != link.isd_as => {
-            Cause::WrongNeighbour.finding(format!("{name} is down: the router at {remote} belongs to {other}"), AGREE)
-        }
-        (_, Some(stray)) => Cause::WrongPort.finding(
-            format!("{name} is down: packets come from {stray}, but its `remote` is {remote}"),
-            AGREE,
-        ),
-        _ if view.packets_in == 0 => Cause::DeadLink.finding(
-            format!("{name} is down: nothing has ever come from {remote}"),
-            format!("check that the neighbour's router runs, that it sends to the address and port {local}, and that no firewall drops UDP"),
-        ),
-        _ => Cause::DeadLink.finding(
-            format!("{name} is down: packets have come from {remote}, but BFD does not get through both ways now"),
-            format!("check the line in both directions, and run `tessa doctor` at {}", link.isd_as),
-        ),
+    let cause = view.cause.as_deref().unwrap_or("BFD is not up");
+    let detail = format!("{name} is down: {cause}");
+    if cause.starts_with("wrong neighbour") {
+        Cause::WrongNeighbour.finding(detail, AGREE)
+    } else if cause.starts_with("wrong port") {
+        Cause::WrongPort.finding(detail, format!("start the neighbour's router, or {AGREE}"))
+    } else {
+        let fix = format!("check the line both ways, and run `tessa doctor` at {}", link.isd_as);
+        Cause::DeadLink.finding(detail, fix)
     }
 }
 
@@ -106,7 +99,7 @@ fn disagreement(
             .0
             .values()
             .flat_map(|status| &status.siblings)
-            .all(|s| !s.connected || evidence.0.contains_key(&s.name));
+            .all(|s| s.connected != Some(true) || evidence.0.contains_key(&s.name));
     (view.is_some()
         && link.link_to != LinkTo::Peer
         && all_asked

@@ -9,7 +9,8 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
     let mut findings = Vec::new();
     for replica in &member.topology.replicas {
         let views = evidence.0.values().flat_map(|status| &status.siblings);
-        let seen = views.filter(|view| view.name == replica.name).map(|view| view.connected).max();
+        let seen =
+            views.filter(|view| view.name == replica.name).filter_map(|view| view.connected).max();
         let place = format!("{} at {}", replica.name, replica.addr);
         findings.extend(presence(
             member,
@@ -98,7 +99,7 @@ pub(crate) fn other_alarms(evidence: &Evidence, findings: &[Finding]) -> Vec<Fin
         ("certificate", found(&[Cause::BadCertificate, Cause::ExpiringCertificate])),
         ("clock", found(&[Cause::ClockSkew])),
         ("does not answer", found(&[Cause::MissingReplica, Cause::MissingRouter])),
-        ("interface", found(&links)),
+        (" is down", found(&links)),
     ];
     let alarms = evidence
         .0

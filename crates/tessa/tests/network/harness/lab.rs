@@ -107,6 +107,22 @@ impl Lab {
         kill(Pid::from_raw(pid.trim().parse().unwrap()), signal).unwrap();
     }
 
+    /// Changes one of the JSON files in a member's folder.
+    pub fn edit(&self, network: &str, file: &str, change: impl FnOnce(&mut Value)) {
+        let path = self.net(network).join(file);
+        let mut json = tessa_config::read_json(&path).unwrap();
+        change(&mut json);
+        tessa_config::write_public(&path, format!("{json:#}").as_bytes()).unwrap();
+    }
+
+    /// Has a member's routers, and then its replicas, read its folder again.
+    pub fn reload(&self, network: &str) {
+        let nodes = self.manifest["nodes"].as_array().unwrap().iter();
+        for node in nodes.filter(|node| node["network"] == network && node["role"] != "host") {
+            self.signal(node["name"].as_str().unwrap(), Signal::SIGHUP);
+        }
+    }
+
     /// Starts a killed node again.
     pub fn start(&self, name: &str) {
         self.command(&["start", name]).succeeds();
