@@ -110,6 +110,29 @@ impl RawPath {
         }
     }
 
+    /// One copy of the path for each interface that it crosses, in order, with the alert set
+    /// that makes that interface's router answer a traceroute request.
+    pub fn traceroute_probes(&self) -> Vec<RawPath> {
+        let Some(fields) = self.fields() else { return Vec::new() };
+        let meta = fields.meta();
+        let mut probes = Vec::new();
+        for (index, (info, hop)) in fields.hops().enumerate() {
+            let same_segment = |other| meta.segment_of(other) == meta.segment_of(index);
+            let enters = index > 0 && (info.peer || same_segment(index - 1));
+            let leaves = index + 1 < meta.hops() && (info.peer || same_segment(index + 1));
+            for alerts in [enters.then_some((true, false)), leaves.then_some((false, true))] {
+                let (mut probe, mut hop) = (self.clone(), hop);
+                if let (Some(alerts), Some(mut fields)) = (alerts, probe.fields_mut()) {
+                    let (entering, leaving) = hop.alerts_mut(info.cons_dir);
+                    (*entering, *leaving) = alerts;
+                    fields.set_hop_at(index, hop);
+                    probes.push(probe);
+                }
+            }
+        }
+        probes
+    }
+
     /// The way back, for the path of a packet that was *received*. A one-hop path becomes a path
     /// of one segment.
     pub fn reversed(mut self) -> Result<RawPath, Malformed> {
