@@ -11,8 +11,8 @@ use tessa_wire::IsdAs;
 
 use crate::folder::{Folder, FolderError};
 use crate::{
-    Authority, BACKDATE, CannotIssue, Chain, Credentials, Enrolment, FormatError, Identity, Kind,
-    Payload, PrivateKey, Signer, Trc, TrcError, TrcId, TrustError, TrustStore, Validity,
+    Authority, Chain, Credentials, Draft, Enrolment, FormatError, Identity, Kind, Payload,
+    PlanError, PrivateKey, Signer, Trc, TrustError, TrustStore,
 };
 
 /// How many CAs hold each member in their registers, where the domain has that many.
@@ -55,29 +55,6 @@ impl MemberPlan {
     }
 }
 
-/// Why a domain cannot be made or rolled over.
-#[derive(Debug, thiserror::Error)]
-pub enum PlanError {
-    /// Nobody has this role.
-    #[error("the domain needs at least one {0} member")]
-    Nobody(&'static str),
-    /// A member's issuer runs no CA.
-    #[error("{0} names {1} as its issuer, which is not an issuing member of its domain")]
-    NotAnIssuer(IsdAs, IsdAs),
-    /// The member has used up its enrolled keys.
-    #[error("{0} has no next key enrolled")]
-    NoNextKey(IsdAs),
-    /// The TRC would break a rule.
-    #[error(transparent)]
-    Format(#[from] FormatError),
-    /// The update would break a rule.
-    #[error(transparent)]
-    Update(#[from] TrcError),
-    /// A CA cannot sign.
-    #[error(transparent)]
-    Issue(#[from] CannotIssue),
-}
-
 /// A domain's TRCs with everybody's keys. Methods that take a member panic if it is not one.
 #[derive(Clone, Debug)]
 pub struct Domain {
@@ -117,19 +94,13 @@ impl Domain {
         let voters =
             [generate(Kind::Sensitive, &voting)?, generate(Kind::Regular, &voting)?].concat();
         let roots = generate(Kind::Root, &issuers)?;
-        let isd = cores[0].isd();
-        let payload = Payload {
-            id: TrcId { isd, base: 1, serial: 1 },
-            validity: Validity::around(now, BACKDATE, Payload::LIFETIME - BACKDATE),
-            grace: Duration::ZERO,
-            no_trust_reset: false,
-            votes: Vec::new(),
-            quorum: u8::try_from(voting.len() / 2 + 1).unwrap_or(u8::MAX),
+        let draft = Draft {
+            certificates: voters.iter().chain(&roots).map(|id| id.cert.clone()).collect(),
             cores,
             authoritative: with("authoritative", |plan| plan.authoritative)?,
-            description: format!("Domain {isd}"),
-            certificates: voters.iter().chain(&roots).map(|id| id.cert.clone()).collect(),
+            ..Draft::default()
         };
+        let payload = draft.base(1, now)?;
         let authorities =
             issuers.iter().zip(roots).map(|(&ia, root)| (ia, Authority::new(ia, root.key)));
         let mut domain = Domain {
@@ -267,11 +238,10 @@ impl Handover {
         grace: Duration,
         now: Wall,
     ) -> Result<Handover, PlanError> {
-        let mut payload = before.payload().successor(grace, now);
-        payload.certificates.retain(|cert| cert.kind() != Kind::Root);
-        payload.certificates.extend(roots.iter().map(|root| root.cert.clone()));
-        let voters = payload.possible_votes(before.payload()).map(|(vote, _)| vote);
-        payload.votes = voters.take(before.payload().quorum.into()).collect();
+        let certificates = roots.iter().map(|root| root.cert.clone()).collect();
+        let draft = Draft { certificates, ..Draft::default() };
+        let mut payload = draft.update(before.payload(), grace, now)?;
+        payload.votes.truncate(before.payload().quorum.into());
         Ok(Handover { trc: sign(&payload, Some(before), signers, now)?, roots })
     }
 
@@ -298,11 +268,7 @@ fn sign(
     signers: &[Identity],
     now: Wall,
 ) -> Result<Trc, PlanError> {
-    let needed = payload.follows(before.map(Trc::payload))?.signers;
-    let mut trc = Trc::unsigned(&payload.encode()?)?;
-    for signer in signers.iter().filter(|signer| needed.contains(&signer.cert)) {
-        trc = trc.signed_by(signer, now)?;
-    }
+    let trc = Trc::unsigned(&payload.encode()?)?.signed_as_needed(before, signers, now)?;
     trc.verify(before)?;
     Ok(trc)
 }

@@ -3,7 +3,7 @@
 use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
-use crate::{Kind, TrcId, Validity};
+use crate::{CannotIssue, Kind, TrcId, Validity};
 
 /// Bytes that are not what they should be, whoever signed them.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -126,5 +126,37 @@ impl TrustError {
                 | TrustError::UnknownRoot(_)
                 | TrustError::Trc(_, TrcError::NeedsPredecessor(_))
         )
+    }
+}
+
+/// Why a TRC or a domain cannot be made as planned.
+#[derive(Debug, thiserror::Error)]
+pub enum PlanError {
+    /// Nobody has this role.
+    #[error("the domain needs at least one {0} member")]
+    Nobody(&'static str),
+    /// A member's issuer runs no CA.
+    #[error("{0} names {1} as its issuer, which is not an issuing member of its domain")]
+    NotAnIssuer(IsdAs, IsdAs),
+    /// A member was named as a voter, or for removal, that has no such certificate.
+    #[error("{0} has no such certificate in TRC {1}")]
+    NotListed(IsdAs, TrcId),
+    /// The member has used up its enrolled keys.
+    #[error("{0} has no next key enrolled")]
+    NoNextKey(IsdAs),
+    /// The TRC would break a rule.
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    /// The update would break a rule.
+    #[error("the update is not allowed: {0}")]
+    Update(TrcError),
+    /// A CA cannot sign.
+    #[error(transparent)]
+    Issue(#[from] CannotIssue),
+}
+
+impl From<TrcError> for PlanError {
+    fn from(error: TrcError) -> PlanError {
+        PlanError::Update(error)
     }
 }

@@ -15,6 +15,11 @@ pub fn subscribe(store: &TrustStore) -> TrustMessage {
     TrustMessage { kind: Some(Kind::Subscribe(held)) }
 }
 
+/// Whether a replica has now sent all that it held when the host subscribed.
+pub fn is_complete(message: &TrustMessage) -> bool {
+    matches!(message.kind, Some(Kind::Digest(_)))
+}
+
 /// Adds what a replica sent to `store`, and returns why pieces were refused.
 pub fn receive(store: &mut TrustStore, message: TrustMessage, now: Wall) -> Vec<TrustError> {
     let Some(Kind::Batch(batch)) = message.kind else { return Vec::new() };

@@ -107,14 +107,17 @@ impl Folder {
         self.each(MEMBER, "key", read_key)
     }
 
-    /// The voting, root and CA certificates in the folder and in its TRCs whose keys are here.
-    pub fn identities(&self) -> Result<Vec<Identity>, FolderError> {
+    /// The voting, root and CA certificates whose keys are here: from the folder, its TRCs and
+    /// `other`.
+    pub fn identities(&self, other: Option<&Trc>) -> Result<Vec<Identity>, FolderError> {
         let (mut keys, mut certs) = (Vec::new(), Vec::new());
         for place in [VOTING, CA] {
             keys.extend(self.each(place, "key", read_key)?);
             certs.extend(self.each(place, "crt", read_certificate)?);
         }
-        certs.extend(self.trcs()?.iter().flat_map(|trc| trc.payload().certificates.clone()));
+        certs.extend(
+            self.trcs()?.iter().chain(other).flat_map(|trc| trc.payload().certificates.clone()),
+        );
         let mut identities: Vec<Identity> = Vec::new();
         for cert in certs {
             let key = keys.iter().find(|key| key.public() == cert.key()).cloned();

@@ -267,6 +267,7 @@ fn offer_all(cx: &mut Cx, to: Peer) {
     send(cx, to, Kind::Have(ids));
 }
 
-fn digest(cx: &Cx) -> [u8; 16] {
+/// Equal on both sides if they hold the same.
+pub fn digest(cx: &Cx) -> [u8; 16] {
     live(cx, 0).fold(0, |sum, (id, _)| sum ^ u128::from_be_bytes(id.0)).to_be_bytes()
 }

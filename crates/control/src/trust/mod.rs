@@ -20,7 +20,6 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
-use tessa_store::Record;
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{Authority, Material, MaterialId, Signer, TrustError, TrustStore};
 use tessa_wire::{Isd, LinkTo};
@@ -69,7 +68,7 @@ pub(crate) struct Trust {
     flood: Flood,
     hosts: BTreeSet<Peer>,
     waiting: BTreeMap<Peer, Waiting>,
-    /// The generation that the store, the hosts and the signer are up to date with.
+    /// The generation that the hosts and the signer are up to date with.
     passed_on: u64,
     /// Domains for which a neighbour has other TRCs than we do.
     disputed: BTreeSet<Isd>,
@@ -133,6 +132,7 @@ impl Trust {
             let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
             let batches = Material::pack(lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
+            send(cx, host, Kind::Digest(flood::digest(cx).to_vec().into()));
         }
     }
 
@@ -205,18 +205,16 @@ impl Trust {
         }
     }
 
-    /// Gives siblings and hosts whatever is new.
+    /// Gives the hosts whatever is new, and looks for a better chain of our own.
     fn pass_on(&mut self, cx: &mut Cx) {
         let since = std::mem::replace(&mut self.passed_on, cx.trust.generation());
         if since == self.passed_on {
             return;
         }
-        let news: Vec<Material> = cx.trust.since(since).map(|(_, piece)| piece.clone()).collect();
         if !self.hosts.is_empty() {
-            let batches = Material::pack(&news);
+            let batches = Material::pack(cx.trust.since(since).map(|(_, piece)| piece));
             self.hosts.iter().for_each(|&host| send_batches(cx, host, &batches));
         }
-        cx.store.share(news.into_iter().map(Record::Trust), cx.now);
         self.choose_signer(cx);
     }
 

@@ -4,6 +4,7 @@ mod control;
 mod doctor;
 mod lab;
 mod paths;
+mod pki;
 mod router;
 
 use std::process::ExitCode;
@@ -17,6 +18,8 @@ pub enum Command {
     Doctor(doctor::Args),
     /// List the verified paths to another network.
     Paths(paths::Args),
+    /// Make keys, approve members, hold TRC ceremonies and ban.
+    Pki(pki::Args),
     /// Run one of a member's border routers.
     Router(router::Args),
 }
@@ -29,6 +32,7 @@ impl Command {
             Command::Lab(args) => lab::run(args),
             Command::Doctor(args) => doctor::run(args),
             Command::Paths(args) => paths::run(args),
+            Command::Pki(args) => pki::run(args),
             Command::Router(args) => router::run(args),
         }
     }

@@ -1,5 +1,6 @@
 //! Trust root configurations: a payload and its signatures, as CMS SignedData.
 
+mod draft;
 mod payload;
 mod signature;
 mod update;
@@ -12,12 +13,13 @@ use bytes::Bytes;
 use der::asn1::ObjectIdentifier;
 use tessa_clock::Wall;
 
+pub use draft::Draft;
 pub use payload::{Payload, TrcId};
 pub use update::Update;
 
 use crate::asn1::{self, Cursor, OCTET_STRING, SEQUENCE, SET, field, oid};
 use crate::error::{FormatError, limit, require};
-use crate::{Certificate, Identity, MaterialId, TrcError};
+use crate::{Certificate, Identity, MaterialId, PlanError, TrcError};
 use signature::Signature;
 
 const DATA: ObjectIdentifier = oid("1.2.840.113549.1.7.1");
@@ -74,6 +76,18 @@ impl Trc {
         Trc::assemble(self.raw_payload(), self.0.signatures.iter().chain([&added]))
     }
 
+    /// The same, signed by those of `signers` whose signatures it needs.
+    pub fn signed_as_needed(
+        &self,
+        predecessor: Option<&Trc>,
+        signers: &[Identity],
+        now: Wall,
+    ) -> Result<Trc, PlanError> {
+        let needed = self.payload().follows(predecessor.map(Trc::payload))?.signers;
+        let mut signers = signers.iter().filter(|signer| needed.contains(&signer.cert));
+        Ok(signers.try_fold(self.clone(), |trc, signer| trc.signed_by(signer, now))?)
+    }
+
     /// The same with the signatures of `other`, which must have the same payload.
     pub fn combined_with(&self, other: &Trc) -> Result<Trc, FormatError> {
         require(self.raw_payload() == other.raw_payload(), "the signed payloads differ")?;
@@ -110,6 +124,11 @@ impl Trc {
             }
         }
         if missing.is_empty() { Ok(update) } else { Err(TrcError::MissingSignatures(missing)) }
+    }
+
+    /// Whether it bears a signature in the name of `cert`, right or wrong.
+    pub fn is_signed_by(&self, cert: &Certificate) -> bool {
+        self.signature_of(cert).is_some()
     }
 
     fn signature_of(&self, cert: &Certificate) -> Option<&Signature> {

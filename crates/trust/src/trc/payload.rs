@@ -60,9 +60,6 @@ pub struct Payload {
 }
 
 impl Payload {
-    /// A year, the most that SCION recommends.
-    pub const LIFETIME: Duration = Duration::from_secs(365 * 86_400);
-
     /// Reads DER and checks the rules that need no other TRC.
     pub fn parse(der: &[u8]) -> Result<Payload, FormatError> {
         let mut fields = Cursor::sequence(der)?;

@@ -1,11 +1,7 @@
 //! Which changes a TRC update may make, and who must sign it.
 
-use std::time::Duration;
-
-use tessa_clock::Wall;
-
-use super::{Payload, TrcId};
-use crate::{Certificate, Kind, TrcError, Validity};
+use super::Payload;
+use crate::{Certificate, Kind, TrcError};
 
 /// How a TRC relates to the one before it, and whose signatures it needs for that.
 #[derive(Clone, Debug)]
@@ -17,27 +13,6 @@ pub struct Update {
 }
 
 impl Payload {
-    /// An update that starts `now`, changes nothing yet and has no votes.
-    pub fn successor(&self, grace: Duration, now: Wall) -> Payload {
-        Payload {
-            id: TrcId { serial: self.id.serial.saturating_add(1), ..self.id },
-            validity: Validity::around(now, Duration::ZERO, Payload::LIFETIME),
-            grace,
-            votes: Vec::new(),
-            ..self.clone()
-        }
-    }
-
-    /// The votes that could approve this as the successor of `before`, with their certificates:
-    /// the regular voters' if they may, or else the sensitive voters'.
-    pub fn possible_votes<'a>(
-        &self,
-        before: &'a Payload,
-    ) -> impl Iterator<Item = (usize, &'a Certificate)> + use<'a> {
-        let kind = self.sensitive_change(before).map_or(Kind::Regular, |_| Kind::Sensitive);
-        before.certificates.iter().enumerate().filter(move |(_, cert)| cert.kind() == kind)
-    }
-
     /// Checks this as the successor of `before`, or as a base TRC if it is one.
     pub fn follows(&self, before: Option<&Payload>) -> Result<Update, TrcError> {
         let voters = self.certificates.iter().filter(|cert| cert.kind().votes());

@@ -1,0 +1,168 @@
+//! What an issuing member does: keep its register, and ban.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tessa_clock::Wall;
+use tessa_config::write_public;
+use tessa_trust::folder::{chain_pem, read_blocks};
+use tessa_trust::{Authority, CannotIssue, Enrolment, Material, PublicKey, Trc, TrustStore};
+use tessa_wire::IsdAs;
+
+use super::member::{REQUEST_LABEL, request_digest};
+use super::{Net, check_digest, parse_member, replicas};
+
+const RELOAD: &str = "send this member's running replicas SIGHUP to take it up";
+
+#[derive(clap::Args)]
+pub struct ApproveArgs {
+    /// The file from `tessa pki request`.
+    request: PathBuf,
+    #[command(flatten)]
+    net: Net,
+    /// Where to write the member's chain.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Refuse unless the request has this digest, as the member told it to you.
+    #[arg(long, value_name = "HEX")]
+    digest: Option<String>,
+    /// This CA's place in line: 0 renews, and 1, 2… step in if it does not.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    rank: u8,
+    /// How long each certificate lasts.
+    #[arg(long, value_name = "TIME", default_value = "3d", value_parser = humantime::parse_duration)]
+    lifetime: Duration,
+    /// Accept new keys for a member that is enrolled already.
+    #[arg(long)]
+    replace: bool,
+}
+
+pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
+    let (member, mut keys) = read_request(&args.request)?;
+    let digest = request_digest(member, keys.iter());
+    check_digest(&digest, args.digest.as_deref())?;
+    let lifetime_s = u32::try_from(args.lifetime.as_secs()).ok().filter(|&seconds| seconds >= 5);
+    let lifetime_s = lifetime_s.context("--lifetime must be at least 5s, and under a century")?;
+    let (mut authority, trust) = (authority(&args.net)?, args.net.current(now)?);
+    let trc = own_trc(&authority, member, &trust, now)?;
+    ensure!(!trust.is_banned(member), "{member} is banned; see `tessa pki ban --lift`");
+    if let Some(enrolled) = authority.register.get(&member) {
+        // The keys ahead of the current one are retired.
+        keys.drain(..keys.iter().position(|key| enrolled.keys.first() == Some(key)).unwrap_or(0));
+        ensure!(
+            args.replace || keys.iter().all(|key| enrolled.keys.contains(key)),
+            "{member} is enrolled with other keys; confirm digest {digest} with it, and add --replace"
+        );
+    }
+    authority.register.insert(member, Enrolment { keys, rank: args.rank, lifetime_s });
+    let chain = authority.issue(member, trc, now)?;
+    trust.verify_chain(&chain, now)?;
+    write_public(&args.out, chain_pem(&chain).as_bytes())?;
+    args.net.folder().save_issued(&chain)?;
+    args.net.folder().save_authority(&authority)?;
+    println!("enrolled {member}, digest {digest}; {RELOAD}");
+    println!("wrote {}, valid {}", args.out.display(), chain.validity());
+    Ok(())
+}
+
+fn read_request(path: &Path) -> Result<(IsdAs, Vec<PublicKey>)> {
+    let blocks = read_blocks(path, REQUEST_LABEL)?;
+    let requests = blocks.iter().map(|der| PublicKey::from_signing_request(der));
+    let (members, keys): (Vec<_>, Vec<_>) =
+        requests.collect::<Result<_, _>>().with_context(|| path.display().to_string())?;
+    match members.first() {
+        Some(&member) if members.iter().all(|&other| other == member) => Ok((member, keys)),
+        Some(_) => bail!("{} names more than one member", path.display()),
+        None => bail!("{} holds no {REQUEST_LABEL}", path.display()),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RetireArgs {
+    /// The members.
+    #[arg(value_name = "ISD-AS", value_parser = parse_member, required_unless_present = "all")]
+    members: Vec<IsdAs>,
+    /// Every member in the register.
+    #[arg(long, conflicts_with = "members")]
+    all: bool,
+    #[command(flatten)]
+    net: Net,
+}
+
+pub fn retire(args: RetireArgs) -> Result<()> {
+    let mut authority = authority(&args.net)?;
+    let mut members =
+        if args.all { authority.register.keys().copied().collect() } else { args.members };
+    members.sort();
+    members.dedup();
+    for &member in &members {
+        let entry = authority.register.get_mut(&member).ok_or(CannotIssue::NotEnrolled(member))?;
+        ensure!(entry.retire_key(), "{member} has no next key enrolled; nothing was changed");
+    }
+    args.net.folder().save_authority(&authority)?;
+    println!("moved {} members on to their next keys; {RELOAD}", members.len());
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct UnenrolArgs {
+    /// The member.
+    #[arg(value_name = "ISD-AS", value_parser = parse_member)]
+    member: IsdAs,
+    #[command(flatten)]
+    net: Net,
+}
+
+pub fn unenrol(args: UnenrolArgs) -> Result<()> {
+    let mut authority = authority(&args.net)?;
+    authority.register.remove(&args.member).ok_or(CannotIssue::NotEnrolled(args.member))?;
+    args.net.folder().save_authority(&authority)?;
+    println!("took {} out of the register; {RELOAD}", args.member);
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct BanArgs {
+    /// The member.
+    #[arg(value_name = "ISD-AS", value_parser = parse_member)]
+    member: IsdAs,
+    #[command(flatten)]
+    net: Net,
+    /// Let the member back in.
+    #[arg(long)]
+    lift: bool,
+}
+
+pub fn ban(args: BanArgs, now: Wall) -> Result<()> {
+    let (member, authority, trust) = (args.member, authority(&args.net)?, args.net.current(now)?);
+    ensure!(member != authority.isd_as, "{member} cannot ban itself");
+    let trc = own_trc(&authority, member, &trust, now)?;
+    // This decision is the later one, whatever the clock of the last one said.
+    let earlier = trust.ban(member).filter(|ban| ban.trc() == trc.id());
+    let after = earlier.map_or(Wall(0), |ban| ban.decided_at + Duration::from_nanos(1));
+    let ban = authority.ban(member, args.lift, now.max(after), trc)?;
+    println!("saved {}", args.net.folder().save_ban(&ban)?.display());
+    let took = replicas::hand_over(&args.net, &[Material::Ban(ban)])?;
+    ensure!(took > 0, "no replica took it, so it has no effect until one starts or reloads");
+    println!("{member} is {}", if args.lift { "no longer banned" } else { "banned" });
+    Ok(())
+}
+
+fn authority(net: &Net) -> Result<Authority> {
+    let dir = net.dir.display();
+    net.folder().authority()?.with_context(|| format!("{dir} has no CA; see `tessa pki cert root`"))
+}
+
+/// The TRC under which `authority` can act on `member`.
+fn own_trc<'a>(
+    authority: &Authority,
+    member: IsdAs,
+    trust: &'a TrustStore,
+    now: Wall,
+) -> Result<&'a Trc> {
+    let isd = authority.isd_as.isd();
+    ensure!(member.isd() == isd, "{member} is not in domain {isd}, which this CA serves");
+    let trc = trust.latest(isd, now);
+    trc.with_context(|| format!("no TRC of domain {isd} is installed; see `tessa pki trc publish`"))
+}

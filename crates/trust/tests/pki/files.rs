@@ -1,0 +1,48 @@
+//! A member's folder.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use tessa_trust::Credentials;
+use tessa_trust::folder::Folder;
+
+use crate::{CORES, LEAF, NOW, founded};
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_folder_reads_back_also_when_saved_on_windows() {
+    let ((domain, _), dir) = (founded(), tempfile::tempdir().unwrap());
+    domain.write(CORES[0], dir.path()).unwrap();
+    for path in files(dir.path()) {
+        let private = fs::metadata(&path).unwrap().permissions().mode() & 0o077 == 0;
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(private || !text.contains("PRIVATE"), "{}", path.display());
+        let comment = if text.starts_with('{') { "" } else { "# a comment\n" };
+        fs::write(&path, format!("\u{feff}{comment}{text}").replace('\n', "\r\n")).unwrap();
+    }
+    let own = Credentials::load(dir.path()).unwrap();
+    let store = own.trust_store(NOW).unwrap();
+    assert_eq!(own.signer(&store, NOW), domain.signer(CORES[0]));
+    assert!(store.vouches_for(domain.signer(LEAF).chain(), NOW));
+    let mut ca = Folder::new(dir.path()).authority().unwrap().unwrap();
+    assert_eq!(ca.register, domain.authority(CORES[0]).unwrap().register);
+    assert_eq!(store.verify_chain(&ca.issue(LEAF, domain.trc(), NOW).unwrap(), NOW), Ok(()));
+}
+
+#[test]
+fn what_is_missing_or_damaged_is_named() {
+    let ((domain, _), dir) = (founded(), tempfile::tempdir().unwrap());
+    let problem = || Credentials::load(dir.path()).unwrap_err().to_string();
+    assert!(problem().contains("crypto/as: holds no certificate chain"), "{}", problem());
+    domain.write(LEAF, dir.path()).unwrap();
+    let trc = dir.path().join("certs/ISD1-B1-S1.trc");
+    fs::write(&trc, "").unwrap();
+    assert!(problem().contains("ISD1-B1-S1.trc: holds no TRC"), "{}", problem());
+    fs::remove_file(&trc).unwrap();
+    assert!(problem().contains("certs: holds no TRC"), "{}", problem());
+}
