@@ -14,7 +14,10 @@ static DOMAIN: LazyLock<(Domain, TrustStore)> = LazyLock::new(founded);
 
 /// Flips bits in a few bytes, and sometimes cuts the end off.
 fn damage() -> impl Strategy<Value = (Vec<(Index, u8)>, Option<Index>)> {
-    (prop::collection::vec((any::<Index>(), 1..=255u8), 1..3), prop::option::weighted(0.1, any::<Index>()))
+    (
+        prop::collection::vec((any::<Index>(), 1..=255u8), 1..3),
+        prop::option::weighted(0.1, any::<Index>()),
+    )
 }
 
 fn damaged(raw: &[u8], (flips, cut): (Vec<(Index, u8)>, Option<Index>)) -> Vec<u8> {
