@@ -3,12 +3,13 @@
 //! [`Replica`] holds all protocol logic and touches no socket, disk or clock. The daemon drives it
 //! with real ones, and the simulator with virtual ones.
 
-// PENDING mod beacon;
+mod beacon;
+mod budget;
 mod daemon;
 // PENDING mod grpc;
 mod links;
 // PENDING mod lookup;
-// PENDING mod register;
+mod register;
 mod replica;
 mod trust;
 

@@ -259,7 +259,7 @@ impl Driver {
                     }
                 }
                 Action::Saved(shelf, segment, replicas) => hooks.saved(shelf, &segment, &replicas),
-                Action::Withdrawn(shelf, segment) => hooks.withdrawn(shelf, &segment),
+                Action::Withdrawn(shelf, id) => hooks.withdrawn(shelf, id),
             }
         }
     }

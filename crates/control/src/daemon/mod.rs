@@ -17,7 +17,7 @@ use std::rc::Rc;
 
 use tessa_clock::Clock;
 use tessa_config::Member;
-use tessa_path::Segment;
+use tessa_path::{Segment, SegmentId};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
@@ -40,7 +40,7 @@ pub trait Hooks {
     fn saved(&self, _shelf: Shelf, _segment: &Segment, _replicas: &[u8]) {}
 
     /// Its registrant has withdrawn this segment.
-    fn withdrawn(&self, _shelf: Shelf, _segment: &Segment) {}
+    fn withdrawn(&self, _shelf: Shelf, _segment: SegmentId) {}
 }
 
 /// Hooks that do nothing.

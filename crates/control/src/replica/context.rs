@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
-use tessa_path::{Segment, Verifier};
+use tessa_path::{Segment, SegmentId, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Checks, DiskWrite, Shelf, Store};
@@ -157,5 +157,5 @@ pub enum Action {
     /// These replicas have acknowledged this segment. For the record only.
     Saved(Shelf, Segment, Vec<u8>),
     /// Its registrant has withdrawn this segment. For the record only.
-    Withdrawn(Shelf, Segment),
+    Withdrawn(Shelf, SegmentId),
 }

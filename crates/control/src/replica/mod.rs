@@ -26,10 +26,10 @@ pub use self::context::{Action, Sender};
 pub(crate) use self::context::{Cx, Event, Module};
 use self::sessions::{Admission, Proven, Sessions};
 use self::speaker::{Beat, Speaker};
-// PENDING use crate::beacon::Beaconing;
+use crate::beacon::Beaconing;
 use crate::links::{LinkView, Links};
 // PENDING use crate::lookup::Lookup;
-// PENDING use crate::register::Registration;
+use crate::register::Registration;
 use crate::trust::{Credentials, Trust};
 
 /// How often connections are checked for expired keys and for disuse.
@@ -62,8 +62,8 @@ pub struct Replica {
 struct Modules {
     trust: Trust,
     links: Links,
-    // PENDING beaconing: Beaconing,
-    // PENDING registration: Registration,
+    beaconing: Beaconing,
+    registration: Registration,
     // PENDING lookup: Lookup,
 }
 
@@ -73,8 +73,8 @@ impl Modules {
         [
             &mut self.trust as &mut dyn Module,
             &mut self.links,
-            // PENDING &mut self.beaconing,
-            // PENDING &mut self.registration,
+            &mut self.beaconing,
+            &mut self.registration,
             // PENDING &mut self.lookup,
         ]
         .into_iter()
@@ -113,8 +113,8 @@ impl Replica {
         let modules = Modules {
             trust: Trust::new(&mut cx, credentials),
             links: Links::new(&mut cx),
-            // PENDING beaconing: Beaconing::new(&mut cx),
-            // PENDING registration: Registration::new(&mut cx),
+            beaconing: Beaconing::new(&mut cx),
+            registration: Registration::new(&mut cx),
             // PENDING lookup: Lookup::new(&mut cx),
         };
         cx.act(Action::Identity(cx.signer.clone()));
@@ -267,8 +267,8 @@ impl Replica {
         match (body, sender.peer) {
             (Body::Trust(message), _) => modules.trust.on_message(cx, sender, message),
             (Body::Links(message), _) => modules.links.on_message(cx, sender, message),
-            // PENDING (Body::Beacon(message), _) => modules.beaconing.on_message(cx, sender, message),
-            // PENDING (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),
+            (Body::Beacon(message), _) => modules.beaconing.on_message(cx, sender, message),
+            (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),
             // PENDING (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message),
             (Body::Store(message), Peer::Sibling(sibling)) => {
                 let now = cx.now;

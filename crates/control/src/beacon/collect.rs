@@ -1,0 +1,425 @@
+//! The downstream end of all links: hears the offers, asks for the chosen ones, and stores them.
+//!
+//! Only the speaker collects. What it lacks is the difference between the offers and the store,
+//! so nothing is acknowledged and nothing lost stays lost: a new speaker, or one with an empty
+//! disk, simply sees a larger difference.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::{Segment, SegmentId};
+use tessa_proto::tessa::beacon::beacon_message::Kind;
+use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers, Subscribe, Want};
+use tessa_rpc::Peer;
+use tessa_store::{Record, Shelf};
+use tessa_wire::{IfId, IsdAs};
+
+use super::local::{Local, can_sign};
+use super::pool::{MAX_HELD, Needs, Pool, Work};
+use super::route::{Route, Terms};
+use super::shelve::{self, is_stored};
+use super::{Counters, Refusal, send};
+use crate::budget::Budget;
+use crate::replica::Cx;
+
+/// How often each neighbour's offers are compared with ours, at most and at least.
+const COMPARE_GAP: [u64; 2] = [20_000, 30_000];
+
+/// Beacons that one neighbour has been asked for and has not sent.
+const WINDOW: usize = 64;
+
+/// After this long, an unanswered want or a beacon without its keys counts as failed.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Beacons verified and signed for one link. The rest wait, the most important first.
+const BUDGET: Budget = Budget::new(500, 500);
+
+/// One neighbour's offers in one pool, and the pools that it may offer in. Others are ignored.
+const MAX_OFFERS: usize = 2 * MAX_HELD;
+const MAX_ORIGINS: usize = 1024;
+
+/// Trust and link states change in bursts.
+const CONDITIONS_BATCH: Duration = Duration::from_millis(30);
+
+pub(super) struct Collector {
+    pools: BTreeMap<PoolId, Pool>,
+    upstreams: BTreeMap<IfId, Upstream>,
+    /// Wanted beacons that have arrived, to be verified together.
+    arrived: Vec<(IfId, Segment)>,
+    conditions_at: Mono,
+    /// No work is due before this.
+    wake_at: Mono,
+}
+
+/// The origin at a core, and zero elsewhere.
+type PoolId = IsdAs;
+
+struct Upstream {
+    /// The wrapping sum of its offers' stamps.
+    digest: u64,
+    offer_counts: BTreeMap<PoolId, usize>,
+    compare_at: Mono,
+    /// By rank, so that every origin gets its first segment before any gets its second.
+    queue: BTreeSet<(usize, PoolId, SegmentId)>,
+    asked: BTreeMap<SegmentId, Asked>,
+    budget: Budget,
+}
+
+struct Asked {
+    pool: PoolId,
+    deadline: Mono,
+    /// The answer, until it is verified. It may come ahead of a signer's chain.
+    beacon: Option<Segment>,
+}
+
+impl Collector {
+    /// Starts from what the store holds.
+    pub fn new(cx: &Cx, local: &Local) -> Collector {
+        let mut collector = Collector {
+            pools: BTreeMap::new(),
+            upstreams: BTreeMap::new(),
+            arrived: Vec::new(),
+            conditions_at: Mono::NEVER,
+            wake_at: cx.now.mono,
+        };
+        for segment in cx.store.ending_at(local.shelf, cx.me) {
+            collector.on_stored(cx, local, segment);
+        }
+        collector.on_reloaded(cx, local);
+        collector
+    }
+
+    pub fn on_reloaded(&mut self, cx: &Cx, local: &Local) {
+        let gone = self.upstreams.keys().copied().filter(|&id| local.ingress(id).is_none());
+        for ingress in gone.collect::<Vec<_>>() {
+            self.forget_offers(cx, ingress);
+            self.upstreams.remove(&ingress);
+            self.pools.values_mut().for_each(|pool| pool.select_soon(cx));
+        }
+        for ingress in local.ids().filter(|&id| local.ingress(id).is_some()) {
+            self.upstreams.entry(ingress).or_insert_with(Upstream::new).compare_at = cx.now.mono;
+        }
+        self.on_conditions_changed(cx.now.mono);
+        self.wake_at = cx.now.mono;
+    }
+
+    /// Link states, trust or our signer have changed.
+    pub fn on_conditions_changed(&mut self, now: Mono) {
+        self.conditions_at = self.conditions_at.min(now + CONDITIONS_BATCH);
+        self.wake_at = self.wake_at.min(self.conditions_at);
+    }
+
+    pub fn on_upstream_changed(&mut self, cx: &Cx, ingress: IfId, connected: bool) {
+        let Some(upstream) = self.upstreams.get_mut(&ingress) else { return };
+        upstream.asked.clear();
+        upstream.compare_at = cx.now.mono;
+        self.pools.values_mut().for_each(|pool| pool.on_upstream_changed(cx, ingress, connected));
+        self.wake_at = cx.now.mono;
+    }
+
+    /// Some version of `segment` has entered or left our shelf.
+    pub fn on_stored(&mut self, cx: &Cx, local: &Local, segment: &Segment) {
+        let pool = self.pools.entry(pool_id(local, segment.first())).or_insert_with(Pool::new);
+        pool.on_stored(cx, segment.id(), cx.store.segment(local.shelf, cx.me, segment.id()));
+        self.wake_at = cx.now.mono;
+    }
+
+    pub fn on_offers(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        ingress: IfId,
+        offers: Offers,
+        counters: &mut Counters,
+    ) {
+        if offers.reset {
+            self.forget_offers(cx, ingress);
+        }
+        for route in offers.removed.iter().filter_map(Route::decode) {
+            let id = route.ending_at(cx.me, ingress).id();
+            self.end_offer(cx, ingress, pool_id(local, route.origin()), id);
+        }
+        for offer in &offers.added {
+            if let Err(refusal) = self.add_offer(cx, local, ingress, offer) {
+                counters.refuse(refusal);
+            }
+        }
+        self.wake_at = cx.now.mono;
+    }
+
+    pub fn on_beacons(&mut self, cx: &Cx, ingress: IfId, answer: Beacons, counters: &mut Counters) {
+        let Some(upstream) = self.upstreams.get_mut(&ingress) else { return };
+        for bytes in answer.beacons {
+            if upstream.asked.is_empty() {
+                counters.refuse(Refusal::NotWanted);
+                continue;
+            }
+            let Ok(beacon) = Segment::decode(&bytes) else {
+                counters.refuse(Refusal::Malformed);
+                continue;
+            };
+            match upstream.asked.get_mut(&terminated_id(cx, &beacon, ingress)) {
+                Some(Asked { beacon: slot @ None, .. })
+                    if beacon.is_beacon() && beacon.owner() == cx.me =>
+                {
+                    *slot = Some(beacon.clone());
+                    self.arrived.push((ingress, beacon));
+                }
+                _ => counters.refuse(Refusal::NotWanted),
+            }
+        }
+        for route in answer.unavailable.iter().filter_map(Route::decode) {
+            self.end_want(cx, ingress, route.ending_at(cx.me, ingress).id(), false);
+        }
+        self.wake_at = cx.now.mono;
+    }
+
+    pub fn poll(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
+        let now = cx.now.mono;
+        if now < self.wake_at {
+            return self.wake_at;
+        }
+        if self.conditions_at <= now {
+            self.conditions_at = Mono::NEVER;
+            self.pools.values_mut().for_each(|pool| pool.on_conditions_changed(cx, local));
+            let waiting = self.upstreams.iter().flat_map(|(&ingress, upstream)| {
+                upstream.asked.values().filter_map(move |a| Some((ingress, a.beacon.clone()?)))
+            });
+            self.arrived = waiting.collect();
+        }
+        self.wake_at = self.conditions_at;
+        // Without a trusted key of our own, all that we could do is fail. Its arrival wakes us.
+        if !can_sign(cx) {
+            return self.wake_at;
+        }
+        let verified = self.verify_arrivals(cx, counters);
+        self.terminate(cx, local, verified, counters);
+        self.end_overdue_wants(cx);
+
+        let mut displaced = Vec::new();
+        for (&id, pool) in self.pools.iter_mut().filter(|(_, pool)| pool.due_at() <= now) {
+            let mut needs = Needs::default();
+            pool.review(cx, local, &mut needs);
+            displaced.append(&mut needs.displaced);
+            for (rank, ingress, segment) in needs.work {
+                if let Some(upstream) = self.upstreams.get_mut(&ingress) {
+                    upstream.queue.insert((rank, id, segment));
+                }
+            }
+        }
+        shelve::withdraw(cx, local.shelf, &displaced, counters);
+        self.pools.retain(|_, pool| !pool.is_empty());
+
+        let mut outdated = Vec::new();
+        for (&ingress, upstream) in &mut self.upstreams {
+            let next = upstream.work(cx, local, ingress, &self.pools, &mut outdated);
+            self.wake_at = self.wake_at.min(next);
+        }
+        self.terminate(cx, local, outdated, counters);
+        self.wake_at = self.pools.values().map(Pool::due_at).fold(self.wake_at, Mono::min);
+        self.wake_at
+    }
+
+    fn add_offer(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        ingress: IfId,
+        offer: &pb::Offer,
+    ) -> Result<(), Refusal> {
+        let route = offer.route.as_ref().and_then(Route::decode).ok_or(Refusal::Malformed)?;
+        let (Some(upstream), Some(port)) =
+            (self.upstreams.get_mut(&ingress), local.ingress(ingress))
+        else {
+            return Err(Refusal::WrongLink);
+        };
+        let within_domain = route.origin().isd() == cx.me.isd();
+        if route.last().isd_as != port.neighbour
+            || !route.may_enter(cx.me)
+            || local.shelf == Shelf::Up && !within_domain
+        {
+            return Err(Refusal::BadRoute);
+        }
+        let (route, terms) = (route.ending_at(cx.me, ingress), Terms::decode(offer));
+        let (pool_id, id) = (pool_id(local, route.origin()), route.id());
+        let earlier = self.pools.get(&pool_id).and_then(|pool| pool.offer(id));
+        if earlier.is_none() {
+            let count = upstream.offer_counts.get(&pool_id).copied().unwrap_or(0);
+            if count == MAX_OFFERS || count == 0 && upstream.offer_counts.len() == MAX_ORIGINS {
+                return Err(Refusal::TooMany);
+            }
+            upstream.offer_counts.insert(pool_id, count + 1);
+        }
+        let earlier = earlier.map_or(0, |terms| terms.stamp.0);
+        upstream.digest = upstream.digest.wrapping_sub(earlier).wrapping_add(terms.stamp.0);
+        self.pools.entry(pool_id).or_insert_with(Pool::new).on_offer(cx, id, route, terms);
+        Ok(())
+    }
+
+    fn end_offer(&mut self, cx: &Cx, ingress: IfId, pool_id: PoolId, id: SegmentId) {
+        let (Some(upstream), Some(pool)) =
+            (self.upstreams.get_mut(&ingress), self.pools.get_mut(&pool_id))
+        else {
+            return;
+        };
+        let Some(terms) = pool.offer(id) else { return };
+        pool.on_offer_ended(cx, id);
+        upstream.digest = upstream.digest.wrapping_sub(terms.stamp.0);
+        if let Some(count @ 2..) = upstream.offer_counts.remove(&pool_id) {
+            upstream.offer_counts.insert(pool_id, count - 1);
+        }
+    }
+
+    fn forget_offers(&mut self, cx: &Cx, ingress: IfId) {
+        let Some(upstream) = self.upstreams.get(&ingress) else { return };
+        for pool_id in upstream.offer_counts.keys().copied().collect::<Vec<_>>() {
+            let offered = self.pools.get(&pool_id).map(|pool| pool.offered_on(ingress));
+            for id in offered.unwrap_or_default() {
+                self.end_offer(cx, ingress, pool_id, id);
+            }
+        }
+    }
+
+    fn end_want(&mut self, cx: &Cx, ingress: IfId, id: SegmentId, honoured: bool) {
+        let asked =
+            self.upstreams.get_mut(&ingress).and_then(|upstream| upstream.asked.remove(&id));
+        if let Some(pool) = asked.filter(|_| !honoured).and_then(|a| self.pools.get_mut(&a.pool)) {
+            pool.on_failed(cx, id);
+        }
+    }
+
+    fn end_overdue_wants(&mut self, cx: &Cx) {
+        let overdue = self.upstreams.iter().flat_map(|(&ingress, upstream)| {
+            let overdue = upstream.asked.iter().filter(|(_, asked)| asked.deadline <= cx.now.mono);
+            overdue.map(move |(&id, _)| (ingress, id))
+        });
+        for (ingress, id) in overdue.collect::<Vec<_>>() {
+            self.end_want(cx, ingress, id, false);
+        }
+    }
+
+    /// Returns the good ones among the arrivals that are still chosen.
+    fn verify_arrivals(&mut self, cx: &mut Cx, counters: &mut Counters) -> Vec<(IfId, Segment)> {
+        let mut good = Vec::new();
+        for (ingress, beacon) in mem::take(&mut self.arrived) {
+            let id = terminated_id(cx, &beacon, ingress);
+            let asked = self.upstreams.get(&ingress).and_then(|upstream| upstream.asked.get(&id));
+            if !asked.and_then(|a| self.pools.get(&a.pool)).is_some_and(|pool| pool.is_chosen(id)) {
+                self.end_want(cx, ingress, id, true);
+                continue;
+            }
+            let verdict = match cx.verifier.verify(&cx.trust, beacon.clone(), cx.now.wall) {
+                Err(rejected) if rejected.is_unknown_key() => continue,
+                Err(rejected) => {
+                    tracing::debug!(ingress, %beacon, %rejected, "a beacon was rejected");
+                    Err(Refusal::Unverifiable)
+                }
+                Ok(_) if !starts_at_core(cx, &beacon) => Err(Refusal::BadRoute),
+                Ok(_) => Ok(()),
+            };
+            self.end_want(cx, ingress, id, verdict.is_ok());
+            match verdict {
+                Ok(()) => good.push((ingress, beacon)),
+                Err(refusal) => counters.refuse(refusal),
+            }
+        }
+        good
+    }
+
+    /// Ends verified beacons with our own entry, and stores them.
+    fn terminate(
+        &mut self,
+        cx: &mut Cx,
+        local: &Local,
+        beacons: Vec<(IfId, Segment)>,
+        counters: &mut Counters,
+    ) {
+        let mut made = Vec::new();
+        for (ingress, beacon) in beacons {
+            let Some(port) = local.ingress(ingress) else { continue };
+            counters.signatures_made += 1;
+            let segment = local.terminator(cx).extend(&beacon, port, None).ok();
+            let segment = segment.and_then(|s| cx.verifier.verify(&cx.trust, s, cx.now.wall).ok());
+            let id =
+                if beacon.is_beacon() { terminated_id(cx, &beacon, ingress) } else { beacon.id() };
+            made.push((pool_id(local, beacon.first()), id, segment));
+        }
+        let segments = made.iter().filter_map(|(_, _, segment)| segment.clone());
+        shelve::put(cx, segments.map(|segment| Record::Segment(local.shelf, segment)).collect());
+        for (pool, id, segment) in made {
+            let Some(pool) = self.pools.get_mut(&pool) else { continue };
+            match segment.filter(|segment| is_stored(cx, local.shelf, segment)) {
+                Some(segment) => pool.on_stored(cx, id, Some(&segment)),
+                None => pool.on_failed(cx, id),
+            }
+        }
+    }
+}
+
+impl Upstream {
+    fn new() -> Upstream {
+        Upstream {
+            digest: 0,
+            offer_counts: BTreeMap::new(),
+            compare_at: Mono(0),
+            queue: BTreeSet::new(),
+            asked: BTreeMap::new(),
+            budget: BUDGET,
+        }
+    }
+
+    /// Works off the queue as far as window and budget allow, and returns when to go on.
+    fn work(
+        &mut self,
+        cx: &mut Cx,
+        local: &Local,
+        ingress: IfId,
+        pools: &BTreeMap<PoolId, Pool>,
+        outdated: &mut Vec<(IfId, Segment)>,
+    ) -> Mono {
+        let (now, peer) = (cx.now.mono, Peer::Neighbour(ingress));
+        if self.compare_at <= now {
+            self.compare_at =
+                now + Duration::from_millis(cx.rng.u64(COMPARE_GAP[0]..COMPARE_GAP[1]));
+            if cx.is_connected(peer) {
+                send(cx, peer, Kind::Subscribe(Subscribe { digest: self.digest }));
+            }
+        }
+        let (mut routes, mut next) = (Vec::new(), self.compare_at);
+        while self.asked.len() < WINDOW && !self.queue.is_empty() {
+            if self.budget.available(now) == 0 {
+                next = next.min(self.budget.ready_at(WINDOW / 4));
+                break;
+            }
+            let Some((_, pool, id)) = self.queue.pop_first() else { break };
+            let work = pools.get(&pool).filter(|_| !self.asked.contains_key(&id));
+            match work.and_then(|pool| pool.work(cx, local, id)) {
+                Some(Work::Fetch(route)) => {
+                    routes.push(Route::encode(route.beacon()));
+                    self.asked.insert(id, Asked { pool, deadline: now + PATIENCE, beacon: None });
+                }
+                Some(Work::Terminate(segment)) => outdated.push((ingress, segment)),
+                None => continue,
+            }
+            self.budget.spend(1, now);
+        }
+        if !routes.is_empty() {
+            send(cx, peer, Kind::Want(Want { routes }));
+        }
+        self.asked.values().map(|asked| asked.deadline).fold(next, Mono::min)
+    }
+}
+
+fn pool_id(local: &Local, origin: IsdAs) -> PoolId {
+    if local.shelf == Shelf::Core { origin } else { IsdAs(0) }
+}
+
+fn terminated_id(cx: &Cx, beacon: &Segment, ingress: IfId) -> SegmentId {
+    Route::of(beacon).ending_at(cx.me, ingress).id()
+}
+
+fn starts_at_core(cx: &Cx, beacon: &Segment) -> bool {
+    cx.trust.cores(beacon.first().isd(), cx.now.wall).contains(&beacon.first())
+}

@@ -1,0 +1,96 @@
+//! This member's own part in a segment.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now, Wall};
+use tessa_config::{Interface, Member};
+use tessa_path::{Extender, Port};
+use tessa_store::Shelf;
+use tessa_trust::Validity;
+use tessa_wire::{IfId, LinkTo};
+
+use crate::replica::Cx;
+
+/// The member's links, as its entries describe them.
+pub(super) struct Local {
+    ports: BTreeMap<IfId, (Port, LinkTo)>,
+    /// All peering links, up or not: link states say which are usable. Otherwise each one that
+    /// came up would have every network downstream sign again.
+    peers: Vec<Port>,
+    /// Where the member keeps the beacons that it has received and terminated.
+    pub shelf: Shelf,
+}
+
+impl Local {
+    pub fn new(member: &Member) -> Local {
+        let port = |link: &Interface| Port {
+            id: link.id,
+            neighbour: link.isd_as,
+            remote: link.remote_id,
+            mtu: link.mtu,
+            latency_us: member.settings.latency(link.id).as_micros().try_into().unwrap_or(u32::MAX),
+        };
+        let ports: BTreeMap<_, _> = member
+            .topology
+            .interfaces()
+            .map(|link| (link.id, (port(link), link.link_to)))
+            .collect();
+        let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
+        let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
+        Local { peers: peers.collect(), ports, shelf }
+    }
+
+    /// The link at `id`, if beacons come in by it.
+    pub fn ingress(&self, id: IfId) -> Option<&Port> {
+        self.ports
+            .get(&id)
+            .filter(|(_, to)| matches!(to, LinkTo::Core | LinkTo::Parent))
+            .map(|p| &p.0)
+    }
+
+    /// The link at `id` and its kind, if beacons go out by it.
+    pub fn egress(&self, id: IfId) -> Option<(&Port, LinkTo)> {
+        let (port, to) = self.ports.get(&id)?;
+        matches!(to, LinkTo::Core | LinkTo::Child).then_some((port, *to))
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = IfId> {
+        self.ports.keys().copied()
+    }
+
+    pub fn has_peers(&self) -> bool {
+        !self.peers.is_empty()
+    }
+
+    /// Makes entries for a segment that crosses a link of this kind next to us. No path joins a
+    /// core segment to a peering link, so those list no peers.
+    pub fn extender<'a>(&'a self, cx: &'a Cx, link: LinkTo) -> Extender<'a> {
+        Extender {
+            signer: &cx.signer,
+            hop_key: &cx.hop_key,
+            mtu: cx.member.topology.mtu,
+            peers: if link == LinkTo::Core { &[] } else { &self.peers },
+            now: cx.now.wall,
+        }
+    }
+
+    /// Makes the entries that terminate received beacons.
+    pub fn terminator<'a>(&'a self, cx: &'a Cx) -> Extender<'a> {
+        self.extender(cx, if self.shelf == Shelf::Core { LinkTo::Core } else { LinkTo::Parent })
+    }
+}
+
+/// Whether others would accept what this replica signs now.
+pub(super) fn can_sign(cx: &Cx) -> bool {
+    let now = cx.now.wall;
+    cx.trust.key(cx.me, cx.signer.key_id(), Validity { from: now, until: now }, now).is_ok()
+}
+
+/// When to wake for something due at `wall`. Soon enough to notice that the clock was set.
+pub(super) fn wake_for(wall: Wall, now: Now) -> Mono {
+    if wall == Wall::NEVER {
+        return Mono::NEVER;
+    }
+    now.mono + (wall - now.wall).min(Duration::from_secs(60))
+}

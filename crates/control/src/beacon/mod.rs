@@ -1,0 +1,217 @@
+//! Beaconing: finding a bounded, diverse set of segments, and keeping it fresh.
+//!
+//! ```text
+//!   upstream: any replica                      downstream: the speaker
+//!
+//!   originate ─► store ─► supply ── offers (unsigned) ──► collect ─► pool ─► select
+//!                           ▲ │  ◄───────── wants ──────────┘ ▲
+//!                           │ └──────── signed beacons ───────┘ verify, terminate ─► store
+//! ```
+//!
+//! Routes are ranked while they are still unsigned summaries, so a signature is made, sent and
+//! checked only for a beacon that will be kept. Nothing is sent while nothing changes, except a
+//! digest of the offers every half minute.
+
+mod collect;
+mod hello;
+mod local;
+mod originate;
+mod pool;
+mod route;
+mod select;
+mod shelve;
+mod supply;
+
+use tessa_clock::Mono;
+use tessa_ops::Snapshot;
+use tessa_proto::tessa::beacon::BeaconMessage;
+use tessa_proto::tessa::beacon::beacon_message::Kind;
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
+use tessa_store::{Event as StoreEvent, Record, Shelf};
+
+use self::collect::Collector;
+use self::hello::Greetings;
+use self::local::Local;
+pub(crate) use self::pool::MAX_HELD;
+use self::supply::Supply;
+use crate::replica::{Cx, Event, Module, Sender};
+
+/// One replica's part in beaconing.
+pub(crate) struct Beaconing {
+    local: Local,
+    greetings: Greetings,
+    supply: Supply,
+    /// Present while this replica is the speaker.
+    collector: Option<Collector>,
+    originate_at: Mono,
+    counters: Counters,
+}
+
+#[derive(Default)]
+struct Counters {
+    offers_sent: u64,
+    beacons_sent: u64,
+    signatures_made: u64,
+    withdrawn: u64,
+    refused: [u64; Refusal::NAMES.len()],
+}
+
+/// Why an offer or a beacon was not taken.
+#[derive(Clone, Copy, Debug)]
+enum Refusal {
+    Malformed,
+    /// It came over a link that beacons do not come in by.
+    WrongLink,
+    /// It loops, re-enters a domain, starts at no core or does not end at the neighbour.
+    BadRoute,
+    TooMany,
+    NotWanted,
+    Unverifiable,
+}
+
+impl Refusal {
+    const NAMES: [&str; 6] =
+        ["malformed", "wrong_link", "bad_route", "too_many", "not_wanted", "unverifiable"];
+}
+
+impl Counters {
+    fn refuse(&mut self, refusal: Refusal) {
+        self.refused[refusal as usize] += 1;
+    }
+}
+
+impl Beaconing {
+    pub fn new(cx: &mut Cx) -> Beaconing {
+        Beaconing {
+            local: Local::new(&cx.member),
+            greetings: Greetings::default(),
+            supply: Supply::new(),
+            collector: None,
+            originate_at: Mono::NEVER,
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: BeaconMessage) {
+        let (Some(link), Some(kind)) = (from.interface, message.kind) else { return };
+        let collector = self.collector.as_mut().filter(|_| from.peer == Peer::Neighbour(link));
+        match (kind, collector) {
+            (Kind::Hello(hello), _) => self.greetings.on_hello(link, hello),
+            (Kind::Subscribe(subscribe), _) => {
+                self.supply.on_subscribe(cx, from.peer, link, subscribe.digest)
+            }
+            (Kind::Want(want), _) => self.supply.on_want(cx, from.peer, &want.routes),
+            (Kind::Offers(offers), Some(collector)) => {
+                collector.on_offers(cx, &self.local, link, offers, &mut self.counters);
+            }
+            (Kind::Beacons(beacons), Some(collector)) => {
+                collector.on_beacons(cx, link, beacons, &mut self.counters);
+            }
+            (Kind::Offers(offers), None) => {
+                offers.added.iter().for_each(|_| self.counters.refuse(Refusal::NotWanted));
+            }
+            (Kind::Beacons(answer), None) => {
+                answer.beacons.iter().for_each(|_| self.counters.refuse(Refusal::NotWanted));
+            }
+        }
+    }
+
+    fn on_store_event(&mut self, cx: &mut Cx, event: &StoreEvent) {
+        match event {
+            StoreEvent::Changed(Record::Segment(shelf, segment))
+            | StoreEvent::Removed(Record::Segment(shelf, segment))
+                if segment.last() == cx.me =>
+            {
+                if segment.hops().len() == 1 {
+                    self.originate_at = self.originate_at.min(cx.now.mono);
+                } else if let Some(collector) = &mut self.collector {
+                    collector.on_stored(cx, &self.local, segment);
+                }
+                if [Shelf::Beacon, self.local.shelf].contains(shelf) {
+                    self.supply.on_stored(*shelf, segment.id(), cx.now.mono);
+                }
+            }
+            StoreEvent::Saved { records, replicas, .. } => shelve::on_saved(cx, records, replicas),
+            _ => {}
+        }
+    }
+
+    fn on_upstream_changed(&mut self, cx: &Cx, peer: Peer, connected: bool) {
+        if let (Peer::Neighbour(ingress), Some(collector)) = (peer, &mut self.collector) {
+            collector.on_upstream_changed(cx, ingress, connected);
+        }
+    }
+}
+
+impl Module for Beaconing {
+    fn on_event(&mut self, cx: &mut Cx, event: &Event) {
+        let now = cx.now.mono;
+        match event {
+            Event::Connected(sender) => {
+                Greetings::greet(cx, *sender);
+                self.on_upstream_changed(cx, sender.peer, true);
+            }
+            Event::Gone(peer) => {
+                self.supply.on_gone(*peer);
+                self.on_upstream_changed(cx, *peer, false);
+            }
+            Event::Store(event) => self.on_store_event(cx, event),
+            Event::SpeakerChanged => {
+                self.collector = cx.speaker.then(|| Collector::new(cx, &self.local))
+            }
+            Event::TrustChanged => self.supply.on_trust_changed(now),
+            Event::SignerChanged => self.supply.review_all(cx, &self.local),
+            Event::Reloaded => {
+                self.local = Local::new(&cx.member);
+                self.supply.review_all(cx, &self.local);
+                self.collector
+                    .iter_mut()
+                    .for_each(|collector| collector.on_reloaded(cx, &self.local));
+                for sender in cx.connected().collect::<Vec<_>>() {
+                    Greetings::greet(cx, sender);
+                }
+            }
+            _ => {}
+        }
+        if let Event::TrustChanged | Event::SignerChanged | Event::LinksChanged = event {
+            self.collector.iter_mut().for_each(|collector| collector.on_conditions_changed(now));
+        }
+        if let Event::TrustChanged
+        | Event::SignerChanged
+        | Event::SpeakerChanged
+        | Event::Reloaded = event
+        {
+            self.originate_at = now;
+        }
+    }
+
+    fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let Beaconing { local, counters, .. } = self;
+        if self.originate_at <= cx.now.mono {
+            self.originate_at = originate::originate(cx, local, counters);
+        }
+        let collector = self.collector.as_mut();
+        let collect_at = collector.map_or(Mono::NEVER, |c| c.poll(cx, local, counters));
+        self.supply.poll(cx, local, counters).min(collect_at).min(self.originate_at)
+    }
+
+    fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
+        let Counters { offers_sent, beacons_sent, signatures_made, withdrawn, refused } =
+            self.counters;
+        snapshot.counter("tessa_offers_sent_total", &[], offers_sent);
+        snapshot.counter("tessa_beacons_sent_total", &[], beacons_sent);
+        snapshot.counter("tessa_segments_withdrawn_total", &[], withdrawn);
+        snapshot.counter("tessa_signatures_made_total", &[("for", "segments")], signatures_made);
+        let checked = cx.verifier.signatures_checked() + cx.trust.signatures_checked();
+        snapshot.counter("tessa_signatures_checked_total", &[], checked);
+        for (reason, count) in Refusal::NAMES.into_iter().zip(refused) {
+            snapshot.counter("tessa_beacons_refused_total", &[("reason", reason)], count);
+        }
+        self.greetings.report(cx, snapshot);
+    }
+}
+
+fn send(cx: &mut Cx, peer: Peer, kind: Kind) {
+    cx.send(peer, Body::Beacon(BeaconMessage { kind: Some(kind) }));
+}

@@ -1,0 +1,79 @@
+//! A core's own beacons: one for each link, each refreshed at its own time.
+//!
+//! They lie in the store, so every replica hands out the same ones and a new speaker carries on
+//! where the last one stopped.
+
+use std::time::Duration;
+
+use tessa_clock::{Mono, Wall};
+use tessa_path::{Port, Segment, SegmentId, Verified};
+use tessa_store::{Record, Shelf};
+use tessa_wire::{IfId, LinkTo};
+
+use super::Counters;
+use super::local::{Local, can_sign, wake_for};
+use super::route::point_in_life;
+use super::shelve;
+use crate::replica::Cx;
+
+/// A beacon is refreshed at a random point between these shares of its life.
+const REFRESH: [f64; 2] = [0.4, 0.7];
+
+/// The least time between two refreshes, for when a certificate is about to end.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// Originates what is missing, outdated or due, and returns when to be called again.
+pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
+    if !cx.speaker || !cx.member.topology.core || !can_sign(cx) {
+        return Mono::NEVER;
+    }
+    let links = local.ids().filter_map(|id| local.egress(id)).map(|(port, to)| (Some(port), to));
+    // A segment that ends where it starts lets paths begin and end on a core's peering links.
+    let alone = local.has_peers().then_some((None, LinkTo::Peer));
+    let (mut next, mut records) = (Wall::NEVER, Vec::new());
+    for (egress, to) in links.chain(alone) {
+        let due = refresh_at(cx, local, egress, to);
+        if cx.now.wall < due {
+            next = next.min(due);
+            continue;
+        }
+        next = next.min(cx.now.wall + RETRY);
+        let (seg_id, lifetime) = (cx.rng.u16(..), cx.member.settings.segment_lifetime());
+        let Ok(beacon) = local.extender(cx, to).originate(egress, lifetime, seg_id) else {
+            continue;
+        };
+        counters.signatures_made += 1;
+        let Ok(beacon) = cx.verifier.verify(&cx.trust, beacon, cx.now.wall) else { continue };
+        let shelves: &[_] =
+            if egress.is_some() { &[Shelf::Beacon] } else { &[Shelf::Up, Shelf::Down] };
+        records.extend(shelves.iter().map(|&shelf| Record::Segment(shelf, beacon.clone())));
+    }
+    shelve::put(cx, records);
+    if let Some(unwanted) = originated(cx, 0).filter(|_| !local.has_peers()) {
+        shelve::withdraw(cx, Shelf::Up, &[Segment::clone(unwanted)], counters);
+    }
+    wake_for(next, cx.now)
+}
+
+/// This core's stored beacon for `egress`, or with 0 its segment of one entry.
+pub(super) fn originated(cx: &Cx, egress: IfId) -> Option<&Verified<Segment>> {
+    let shelf = if egress == 0 { Shelf::Up } else { Shelf::Beacon };
+    cx.store.segment(shelf, cx.me, SegmentId::of([(cx.me, 0, egress)]))
+}
+
+fn refresh_at(cx: &Cx, local: &Local, egress: Option<&Port>, to: LinkTo) -> Wall {
+    let up_to_date = |beacon: &&Verified<Segment>| {
+        let foreseen = local.extender(cx, to).foresee(beacon, None, egress);
+        foreseen.is_ok_and(|(stamp, _)| beacon.stamp(0) == Some(stamp))
+            && beacon.owner() == egress.map_or(cx.me, |port| port.neighbour)
+            && beacon.still_trusted(&cx.trust, cx.now.wall).is_ok()
+    };
+    let Some(beacon) = originated(cx, egress.map_or(0, |port| port.id)).filter(up_to_date) else {
+        return Wall(0);
+    };
+    // The signature is random, and the same for every replica.
+    let draw = beacon.version().tie as f64 / u64::MAX as f64;
+    let share = REFRESH[0] + draw * (REFRESH[1] - REFRESH[0]);
+    let born = beacon.originated_at();
+    point_in_life(born, beacon.expiry(), share).max(born + RETRY)
+}

@@ -1,0 +1,382 @@
+//! The routes that compete with one another, and which of them this member keeps.
+//!
+//! A core has a pool for each origin. Any other member has one for all its up segments.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tessa_clock::{Mono, Wall};
+use tessa_path::{Rejected, Segment, SegmentId, Stamp, Verified};
+use tessa_rpc::Peer;
+use tessa_store::Shelf;
+use tessa_wire::IfId;
+
+use super::local::{Local, wake_for};
+use super::route::{Route, Terms};
+use super::select::{Candidate, select};
+use crate::replica::Cx;
+
+/// The most segments that a pool holds, those that wait for a link or a key included.
+pub(crate) const MAX_HELD: usize = 64;
+
+/// How long changes settle before the pool is chosen anew, if it has nothing usable.
+const SETTLE_URGENT: Duration = Duration::from_millis(10);
+
+/// And otherwise.
+const SETTLE: Duration = Duration::from_millis(250);
+
+/// A route is replaced at most this often, whatever its neighbour offers.
+const REPLACE_GAP: Duration = Duration::from_secs(1);
+
+/// An offer that was not honoured is ignored for this long.
+const PENALTY: Duration = Duration::from_secs(3);
+
+/// How many segments a pool keeps, and how many of them it wants usable.
+///
+/// Segments behind a dead link keep their places, since the link may return and their intact parts
+/// still serve. Only when too few others remain are more signed.
+fn limits(local: &Local) -> (usize, usize) {
+    if local.shelf == Shelf::Core { (50, 32) } else { (32, 24) }
+}
+
+pub(super) struct Pool {
+    /// By the ID that the terminated segment has or would have.
+    entries: BTreeMap<SegmentId, Entry>,
+    /// The most important first.
+    chosen: Vec<SegmentId>,
+    /// Held, and unusable for now.
+    parked: Vec<SegmentId>,
+    /// Whether the last choice passed over a route for its dead link or its lack of trust.
+    hindered: bool,
+    /// When the choice is next undermined: a kept segment goes stale.
+    stale_at: Wall,
+    /// When an offer that failed may be tried again.
+    retry_at: Mono,
+    select_at: Mono,
+    review_at: Mono,
+}
+
+struct Entry {
+    route: Route,
+    offer: Option<Terms>,
+    held: Option<Held>,
+    /// Not to be fetched or signed again before this.
+    not_before: Mono,
+    /// Whether the last attempt came to nothing.
+    failed: bool,
+}
+
+struct Held {
+    segment: Verified<Segment>,
+    terms: Terms,
+    own_stamp: Option<Stamp>,
+}
+
+/// What it takes to have a chosen route's segment up to date.
+pub(super) enum Work {
+    /// Asking the neighbour for its beacon.
+    Fetch(Route),
+    /// Making our own entry anew.
+    Terminate(Segment),
+}
+
+/// What a pool asks for after a review.
+#[derive(Default)]
+pub(super) struct Needs {
+    /// Routes with [`Work`] to do: their rank, their ingress and their ID.
+    pub work: Vec<(usize, IfId, SegmentId)>,
+    /// Segments whose places others have taken.
+    pub displaced: Vec<Segment>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Usable,
+    /// Usable, but its refresh is overdue. It only fills places that nothing else wants.
+    Stale,
+    /// A link is down or a key is not trusted, which may pass.
+    Hindered,
+    Useless,
+}
+
+impl Pool {
+    pub fn new() -> Pool {
+        Pool {
+            entries: BTreeMap::new(),
+            chosen: Vec::new(),
+            parked: Vec::new(),
+            hindered: false,
+            stale_at: Wall::NEVER,
+            retry_at: Mono::NEVER,
+            select_at: Mono::NEVER,
+            review_at: Mono::NEVER,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn due_at(&self) -> Mono {
+        self.select_at.min(self.review_at).min(self.retry_at)
+    }
+
+    /// The present offer for a route.
+    pub fn offer(&self, id: SegmentId) -> Option<Terms> {
+        self.entries.get(&id)?.offer
+    }
+
+    pub fn is_chosen(&self, id: SegmentId) -> bool {
+        self.chosen.contains(&id)
+    }
+
+    /// A neighbour offers a route, whose ID is `id`.
+    pub fn on_offer(&mut self, cx: &Cx, id: SegmentId, route: Route, terms: Terms) {
+        let entry = self.entries.entry(id).or_insert_with(|| Entry::new(route));
+        let was_current = entry.terms().any(|terms| cx.now.wall < terms.stale_at);
+        let same_latency = entry.terms().any(|known| known.latency_us == terms.latency_us);
+        entry.offer = Some(terms);
+        // A mere refresh changes nothing that the choice depends on.
+        if !was_current || !same_latency || self.parked.contains(&id) {
+            self.select_soon(cx);
+        }
+        if self.is_chosen(id) {
+            self.review_at = cx.now.mono;
+        }
+    }
+
+    /// A route is no longer offered. A segment that we hold of it is good until it expires.
+    pub fn on_offer_ended(&mut self, cx: &Cx, id: SegmentId) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.offer = None;
+            self.forget_if_empty(cx, id);
+        }
+    }
+
+    /// The routes that are offered on `ingress`.
+    pub fn offered_on(&self, ingress: IfId) -> Vec<SegmentId> {
+        let offered = |entry: &Entry| entry.offer.is_some() && entry.ingress() == ingress;
+        self.entries.iter().filter(|(_, entry)| offered(entry)).map(|(&id, _)| id).collect()
+    }
+
+    /// The store now holds `segment` under `id`, or nothing.
+    pub fn on_stored(&mut self, cx: &Cx, id: SegmentId, segment: Option<&Verified<Segment>>) {
+        let Some((segment, terms)) = segment.and_then(|s| Some((s, Terms::of_held(s)?))) else {
+            if let Some(entry) = self.entries.get_mut(&id) {
+                entry.held = None;
+                self.review_at = cx.now.mono;
+                self.forget_if_empty(cx, id);
+            }
+            return;
+        };
+        let entry = self.entries.entry(id).or_insert_with(|| Entry::new(Route::of(segment)));
+        if entry.held.as_ref().is_some_and(|held| held.segment == *segment) {
+            return;
+        }
+        let own_stamp = segment.stamp(segment.hops().len() - 1);
+        entry.held = Some(Held { segment: segment.clone(), terms, own_stamp });
+        (entry.failed, entry.not_before) = (false, cx.now.mono + REPLACE_GAP);
+        self.review_at = cx.now.mono;
+        if !self.is_chosen(id) {
+            self.select_soon(cx);
+        }
+    }
+
+    /// The [`Work`] for a route came to nothing.
+    pub fn on_failed(&mut self, cx: &Cx, id: SegmentId) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            (entry.failed, entry.not_before) = (true, cx.now.mono + PENALTY);
+            self.select_soon(cx);
+        }
+    }
+
+    /// The connection on `ingress` has come or gone.
+    pub fn on_upstream_changed(&mut self, cx: &Cx, ingress: IfId, connected: bool) {
+        let awaited = |id: &SegmentId| {
+            self.entries.get(id).is_some_and(|e| e.ingress() == ingress && e.held.is_none())
+        };
+        if self.chosen.iter().any(awaited) || connected && self.hindered {
+            self.select_soon(cx);
+        }
+        self.review_at = cx.now.mono;
+    }
+
+    /// Link states or trust have changed. The choice stands unless too little of it is usable, or
+    /// it was made around something that may have passed.
+    pub fn on_conditions_changed(&mut self, cx: &Cx, local: &Local) {
+        let standing = |id| self.entries.get(id).map(|entry| entry.standing(cx, local));
+        let hindered =
+            self.chosen.iter().filter(|id| standing(id) == Some(Standing::Hindered)).count();
+        let usable = self.chosen.len() - hindered;
+        if self.hindered || hindered > 0 && usable < limits(local).1 {
+            let settle = if usable == 0 { SETTLE_URGENT } else { SETTLE };
+            self.select_at = self.select_at.min(cx.now.mono + settle);
+        }
+        self.review_at = cx.now.mono;
+    }
+
+    pub fn select_soon(&mut self, cx: &Cx) {
+        let settle = if self.chosen.is_empty() { SETTLE_URGENT } else { SETTLE };
+        self.select_at = self.select_at.min(cx.now.mono + settle);
+    }
+
+    /// Chooses anew if that is due, and adds to `needs` what the choice still lacks.
+    pub fn review(&mut self, cx: &Cx, local: &Local, needs: &mut Needs) {
+        let now = cx.now;
+        if self.stale_at <= now.wall
+            && self.kept().any(|e| (self.stale_at..=now.wall).contains(&e.stale_at()))
+            || self.select_at.min(self.retry_at) <= now.mono
+        {
+            self.select(cx, local);
+        }
+        let mut missing = 0;
+        let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
+        self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
+        self.review_at = wake_for(self.stale_at, now);
+        for (rank, &id) in self.chosen.iter().enumerate() {
+            let Some(entry) = self.entries.get(&id) else { continue };
+            missing += usize::from(entry.held.is_none());
+            if entry.work(cx, local).is_some() {
+                if entry.not_before <= now.mono || !entry.failed && !entry.is_sound(cx) {
+                    needs.work.push((rank, entry.ingress(), id));
+                } else {
+                    self.review_at = self.review_at.min(entry.not_before);
+                }
+            }
+        }
+
+        // A segment goes only once the one that displaces it is verified and stored.
+        if self.select_at == Mono::NEVER {
+            let kept: BTreeSet<_> = self.chosen.iter().chain(&self.parked).collect();
+            let spare = self.entries.iter().filter(|(id, _)| !kept.contains(id));
+            let spare = spare.filter_map(|(_, entry)| entry.held.as_ref()).skip(missing);
+            needs.displaced.extend(spare.map(|held| Segment::clone(&held.segment)));
+        }
+    }
+
+    /// What is to be done about a route, if it is still chosen.
+    pub fn work(&self, cx: &Cx, local: &Local, id: SegmentId) -> Option<Work> {
+        self.entries.get(&id).filter(|_| self.is_chosen(id))?.work(cx, local)
+    }
+
+    fn kept(&self) -> impl Iterator<Item = &Entry> {
+        self.chosen.iter().chain(&self.parked).filter_map(|id| self.entries.get(id))
+    }
+
+    fn select(&mut self, cx: &Cx, local: &Local) {
+        let standings: Vec<_> =
+            self.entries.values().map(|entry| entry.standing(cx, local)).collect();
+        let with = |wanted: Standing| {
+            let entries = self.entries.iter().zip(&standings);
+            entries.filter(move |(_, standing)| **standing == wanted).map(|(entry, _)| entry)
+        };
+        let choose = |standing, count| {
+            let entries: Vec<_> = with(standing).collect();
+            let candidates = entries.iter().map(|(id, entry)| Candidate {
+                route: &entry.route,
+                latency_us: entry.terms().next().map_or(0, |terms| terms.latency_us),
+                incumbent: entry.held.is_some() || self.chosen.contains(id),
+            });
+            let chosen = select(&candidates.collect::<Vec<_>>(), count);
+            chosen.into_iter().map(|index| *entries[index].0).collect::<Vec<_>>()
+        };
+        let (keep, floor) = limits(local);
+        let mut parked: Vec<_> =
+            with(Standing::Hindered).filter(|(_, e)| e.held.is_some()).collect();
+        parked.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.stale_at()));
+        let current = parked.iter().filter(|(_, entry)| cx.now.wall < entry.stale_at()).count();
+        let mut chosen = choose(Standing::Usable, keep.saturating_sub(current).max(floor));
+        chosen.extend(choose(Standing::Stale, keep.saturating_sub(current + chosen.len())));
+
+        self.parked = parked.iter().take(MAX_HELD - chosen.len()).map(|(id, _)| **id).collect();
+        self.hindered = standings.contains(&Standing::Hindered);
+        self.chosen = chosen;
+        self.select_at = Mono::NEVER;
+        let penalised = self.entries.values().filter(|e| e.failed && e.not_before > cx.now.mono);
+        self.retry_at = penalised.map(|entry| entry.not_before).min().unwrap_or(Mono::NEVER);
+    }
+
+    fn forget_if_empty(&mut self, cx: &Cx, id: SegmentId) {
+        if self.entries.get(&id).is_some_and(|entry| entry.terms().next().is_none()) {
+            self.entries.remove(&id);
+            if self.is_chosen(id) || self.parked.contains(&id) {
+                self.chosen.retain(|&chosen| chosen != id);
+                self.select_soon(cx);
+            }
+        }
+    }
+}
+
+impl Entry {
+    fn new(route: Route) -> Entry {
+        Entry { route, offer: None, held: None, not_before: Mono(0), failed: false }
+    }
+
+    fn ingress(&self) -> IfId {
+        self.route.last().ingress
+    }
+
+    /// Those offered, then those held.
+    fn terms(&self) -> impl Iterator<Item = &Terms> {
+        self.offer.iter().chain(self.held.iter().map(|held| &held.terms))
+    }
+
+    fn stale_at(&self) -> Wall {
+        self.terms().map(|terms| terms.stale_at).max().unwrap_or_default()
+    }
+
+    /// Whether what is held can be served.
+    fn is_sound(&self, cx: &Cx) -> bool {
+        self.held
+            .as_ref()
+            .is_some_and(|held| held.segment.still_trusted(&cx.trust, cx.now.wall).is_ok())
+    }
+
+    /// What is held, if all that may be wrong with it is our own entry, which is judged last.
+    fn sound_beacon(&self, cx: &Cx) -> Option<&Held> {
+        self.held.as_ref().filter(|held| match held.segment.still_trusted(&cx.trust, cx.now.wall) {
+            Ok(()) => true,
+            Err(Rejected::Untrusted(signer, _)) => signer == cx.me,
+            Err(_) => false,
+        })
+    }
+
+    fn standing(&self, cx: &Cx, local: &Local) -> Standing {
+        let (now, states) = (cx.now, cx.store.link_states());
+        let neighbour = self.route.beacon().last().map(|step| step.isd_as);
+        if local.ingress(self.ingress()).map(|port| port.neighbour) != neighbour
+            || !self.terms().any(|terms| terms.servable(now.wall))
+        {
+            return Standing::Useless;
+        }
+        let obtainable = cx.is_connected(Peer::Neighbour(self.ingress()))
+            && (!self.failed || self.not_before <= now.mono);
+        let offer = self.offer.as_ref().filter(|_| obtainable);
+        let held = self.sound_beacon(cx).map(|held| &held.terms);
+        let blocked = self.route.steps().iter().any(|step| {
+            let state = states.get(step.isd_as);
+            state.is_some_and(|state| state.is_down(step.ingress) || state.is_down(step.egress))
+        });
+        match offer.into_iter().chain(held).map(|terms| terms.stale_at).max() {
+            Some(stale_at) if !blocked && now.wall < stale_at => Standing::Usable,
+            Some(_) if !blocked => Standing::Stale,
+            _ => Standing::Hindered,
+        }
+    }
+
+    fn work(&self, cx: &Cx, local: &Local) -> Option<Work> {
+        let is_newer = |offer: &Terms| {
+            self.held.as_ref().is_none_or(|Held { terms, .. }| {
+                offer.stamp != terms.stamp && offer.timestamp >= terms.timestamp
+            })
+        };
+        if self.offer.is_some_and(|offer| offer.servable(cx.now.wall) && is_newer(&offer))
+            && cx.is_connected(Peer::Neighbour(self.ingress()))
+        {
+            return Some(Work::Fetch(self.route.clone()));
+        }
+        let (held, ingress) = (self.sound_beacon(cx)?, local.ingress(self.ingress())?);
+        let (stamp, _) = local.terminator(cx).foresee(&held.segment, Some(ingress), None).ok()?;
+        (Some(stamp) != held.own_stamp).then(|| Work::Terminate(Segment::clone(&held.segment)))
+    }
+}

@@ -1,0 +1,346 @@
+//! The upstream end of a link: offers what the store holds, and signs what is asked for.
+//!
+//! Any replica can play this part, since all that it needs is in the store.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::{Segment, SegmentId, Stamp, Verified};
+use tessa_proto::tessa::beacon::beacon_message::Kind;
+use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers};
+use tessa_rpc::Peer;
+use tessa_store::{Shelf, State};
+use tessa_wire::{IfId, LinkTo};
+
+use super::local::{Local, can_sign};
+use super::route::{Route, Terms};
+use super::{Counters, send};
+use crate::budget::Budget;
+use crate::replica::Cx;
+
+/// Changes wait this long for others to travel with.
+const BATCH: Duration = Duration::from_millis(10);
+
+/// Trust changes come in bursts, and each may call for a look at every segment.
+const TRUST_BATCH: Duration = Duration::from_millis(50);
+
+/// A subscriber gets all offers anew at most this often.
+const RESET_GAP: Duration = Duration::from_secs(1);
+
+/// Signatures for all neighbours together: about a tenth of a core.
+const ALL: Budget = Budget::new(4000, 128);
+
+/// Signatures for one link.
+const EACH: Budget = Budget::new(600, 600);
+
+/// Signatures for one subscriber before the next has its turn.
+const TURN: usize = 8;
+
+/// Unanswered wants per subscriber. Our own keep to a quarter; one that exceeds it is dropped.
+const MAX_WANTS: usize = 256;
+
+/// Subscribers per link: one for each replica there. Further ones are dropped.
+const MAX_SUBSCRIBERS: usize = 5;
+
+const OFFERS_PER_MESSAGE: usize = 512;
+
+pub(super) struct Supply {
+    subscribers: BTreeMap<Peer, Subscriber>,
+    budgets: BTreeMap<IfId, Budget>,
+    budget: Budget,
+    /// Whose turn it was last.
+    served: Option<Peer>,
+    /// Stored segments whose offers may have changed.
+    changed: BTreeSet<(Shelf, SegmentId)>,
+    /// Stored segments that are not offered for lack of trust.
+    untrusted: BTreeSet<SegmentId>,
+    trust_changed: bool,
+    offer_at: Mono,
+    sign_at: Mono,
+}
+
+struct Subscriber {
+    egress: IfId,
+    /// By the ID under which we store the segment.
+    offered: BTreeMap<SegmentId, (Verified<Segment>, Stamp)>,
+    /// The digest that it last sent, until we have compared it with ours.
+    digest: Option<u64>,
+    reset_after: Mono,
+    wants: VecDeque<Route>,
+}
+
+impl Supply {
+    pub fn new() -> Supply {
+        Supply {
+            subscribers: BTreeMap::new(),
+            budgets: BTreeMap::new(),
+            budget: ALL,
+            served: None,
+            changed: BTreeSet::new(),
+            untrusted: BTreeSet::new(),
+            trust_changed: false,
+            offer_at: Mono::NEVER,
+            sign_at: Mono::NEVER,
+        }
+    }
+
+    pub fn on_subscribe(&mut self, cx: &mut Cx, peer: Peer, egress: IfId, digest: u64) {
+        let others = self.subscribers.iter().filter(|(p, s)| **p != peer && s.egress == egress);
+        if others.count() >= MAX_SUBSCRIBERS {
+            return cx.hang_up(peer);
+        }
+        let subscriber = self.subscribers.entry(peer).or_insert_with(|| Subscriber {
+            egress,
+            offered: BTreeMap::new(),
+            digest: None,
+            reset_after: Mono(0),
+            wants: VecDeque::new(),
+        });
+        subscriber.digest = Some(digest);
+        self.offer_at = self.offer_at.min(subscriber.reset_after.max(cx.now.mono));
+    }
+
+    pub fn on_want(&mut self, cx: &mut Cx, peer: Peer, routes: &[pb::Route]) {
+        let Some(subscriber) = self.subscribers.get_mut(&peer) else { return };
+        if subscriber.wants.len() + routes.len() > MAX_WANTS {
+            self.subscribers.remove(&peer);
+            return cx.hang_up(peer);
+        }
+        subscriber.wants.extend(routes.iter().filter_map(Route::decode));
+        self.sign_at = cx.now.mono;
+    }
+
+    pub fn on_gone(&mut self, peer: Peer) {
+        self.subscribers.remove(&peer);
+    }
+
+    /// A segment has entered or left the store.
+    pub fn on_stored(&mut self, shelf: Shelf, id: SegmentId, now: Mono) {
+        if !self.subscribers.is_empty() {
+            self.changed.insert((shelf, id));
+            self.offer_at = self.offer_at.min(now + BATCH);
+        }
+    }
+
+    pub fn on_trust_changed(&mut self, now: Mono) {
+        self.trust_changed = true;
+        self.offer_at = self.offer_at.min(now + TRUST_BATCH);
+        self.sign_at = now;
+    }
+
+    /// Our own entries would now be different, or the store has become usable.
+    pub fn review_all(&mut self, cx: &Cx, local: &Local) {
+        self.changed.extend(stock(cx, local).map(|(shelf, segment)| (shelf, segment.id())));
+        (self.offer_at, self.sign_at) = (cx.now.mono, cx.now.mono);
+    }
+
+    pub fn poll(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
+        if cx.store.state() == State::CatchingUp {
+            return Mono::NEVER;
+        }
+        if self.offer_at <= cx.now.mono {
+            self.offer_at = Mono::NEVER;
+            self.offer_changes(cx, local, counters);
+            self.compare_digests(cx, local, counters);
+        }
+        if self.sign_at <= cx.now.mono {
+            self.sign_at = if can_sign(cx) { self.sign(cx, local, counters) } else { Mono::NEVER };
+        }
+        self.offer_at.min(self.sign_at)
+    }
+
+    fn offer_changes(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) {
+        if mem::take(&mut self.trust_changed) && !self.subscribers.is_empty() {
+            let flipped = |(_, segment): &(Shelf, &Verified<Segment>)| {
+                is_trusted(cx, segment) == self.untrusted.contains(&segment.id())
+            };
+            self.changed.extend(stock(cx, local).filter(flipped).map(|(shelf, s)| (shelf, s.id())));
+        }
+        let mut changes = Vec::new();
+        for (shelf, id) in mem::take(&mut self.changed) {
+            let stored = cx.store.segment(shelf, cx.me, id);
+            let trusted = stored.filter(|segment| is_trusted(cx, segment));
+            if stored.is_some() && trusted.is_none() {
+                self.untrusted.insert(id);
+            } else {
+                self.untrusted.remove(&id);
+            }
+            changes.push((id, trusted.cloned()));
+        }
+        for (&peer, subscriber) in &mut self.subscribers {
+            // One that has not been sent its first offers yet is about to get them all.
+            if subscriber.reset_after != Mono(0) {
+                let mut offers = Offers::default();
+                for (id, segment) in &changes {
+                    subscriber.update(cx, local, *id, segment.as_ref(), &mut offers);
+                }
+                send_offers(cx, peer, offers, counters);
+            }
+        }
+    }
+
+    fn compare_digests(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) {
+        for (&peer, subscriber) in &mut self.subscribers {
+            let Some(theirs) = subscriber.digest else { continue };
+            if cx.now.mono < subscriber.reset_after {
+                self.offer_at = self.offer_at.min(subscriber.reset_after);
+                continue;
+            }
+            subscriber.digest = None;
+            if subscriber.reset_after != Mono(0) && theirs == subscriber.own_digest() {
+                continue;
+            }
+            subscriber.reset_after = cx.now.mono + RESET_GAP;
+            subscriber.offered.clear();
+            let mut offers = Offers { reset: true, ..Offers::default() };
+            for (_, segment) in stock(cx, local) {
+                if is_trusted(cx, segment) {
+                    subscriber.update(cx, local, segment.id(), Some(segment), &mut offers);
+                } else {
+                    self.untrusted.insert(segment.id());
+                }
+            }
+            if theirs != subscriber.own_digest() {
+                send_offers(cx, peer, offers, counters);
+            }
+        }
+    }
+
+    /// Serves the subscribers in turn, so that each gets its first beacons before any gets its
+    /// last. Returns when to go on.
+    fn sign(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
+        let now = cx.now.mono;
+        let waiting =
+            self.subscribers.iter().filter(|(_, subscriber)| !subscriber.wants.is_empty());
+        let mut turns: VecDeque<Peer> = waiting.map(|(&peer, _)| peer).collect();
+        turns.rotate_left(turns.partition_point(|&peer| Some(peer) <= self.served));
+        let mut next = Mono::NEVER;
+        while let Some(peer) = turns.pop_front() {
+            let Some(subscriber) = self.subscribers.get_mut(&peer) else { continue };
+            let budget = self.budgets.entry(subscriber.egress).or_insert(EACH);
+            let count = subscriber.wants.len().min(TURN);
+            if self.budget.available(now) < count {
+                return self.budget.ready_at(8 * TURN);
+            }
+            if budget.available(now) < count {
+                next = next.min(budget.ready_at(count));
+                continue;
+            }
+            self.budget.spend(count, now);
+            budget.spend(count, now);
+            let beacons = subscriber.answer(cx, local, count, counters);
+            send(cx, peer, Kind::Beacons(beacons));
+            self.served = Some(peer);
+            if !subscriber.wants.is_empty() {
+                turns.push_back(peer);
+            }
+        }
+        next
+    }
+}
+
+impl Subscriber {
+    fn own_digest(&self) -> u64 {
+        self.offered.values().fold(0, |sum, (_, stamp)| sum.wrapping_add(stamp.0))
+    }
+
+    /// Adds to `offers` whatever has changed for this subscriber about one stored segment.
+    fn update(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        id: SegmentId,
+        segment: Option<&Verified<Segment>>,
+        offers: &mut Offers,
+    ) {
+        match segment.and_then(|segment| Some((segment, self.offer(cx, local, segment)?))) {
+            Some((segment, (route, terms))) => {
+                let earlier = self.offered.insert(id, (segment.clone(), terms.stamp));
+                if earlier.is_none_or(|(_, stamp)| stamp != terms.stamp) {
+                    offers.added.push(terms.encode(&route));
+                }
+            }
+            None => {
+                if let Some((segment, _)) = self.offered.remove(&id) {
+                    let route = Route::of(&segment).leaving_by(self.egress);
+                    offers.removed.push(Route::encode(route.steps()));
+                }
+            }
+        }
+    }
+
+    /// What we could make of a stored segment for this subscriber.
+    fn offer(&self, cx: &Cx, local: &Local, segment: &Segment) -> Option<(Route, Terms)> {
+        let (egress, to) = local.egress(self.egress)?;
+        if segment.is_beacon() {
+            let terms = || {
+                Some(Terms::new(segment, segment.latency_us(), segment.stamp(0)?, segment.expiry()))
+            };
+            return (segment.last_hop().egress == egress.id)
+                .then(|| Route::of(segment))
+                .zip(terms());
+        }
+        // A core's children get only its own beacon.
+        if (to == LinkTo::Core) != (local.shelf == Shelf::Core) {
+            return None;
+        }
+        let route = Some(Route::of(segment)).filter(|route| route.may_enter(egress.neighbour))?;
+        let ingress = local.ingress(route.last().ingress)?;
+        let foreseen = local.extender(cx, to).foresee(segment, Some(ingress), Some(egress));
+        let (stamp, expiry) = foreseen.ok()?;
+        let latency_us = segment.latency_us().saturating_add(egress.latency_us);
+        Some((route.leaving_by(egress.id), Terms::new(segment, latency_us, stamp, expiry)))
+    }
+
+    fn answer(&mut self, cx: &Cx, local: &Local, count: usize, counters: &mut Counters) -> Beacons {
+        let mut answer = Beacons::default();
+        for route in self.wants.drain(..count) {
+            let stored_as = if route.steps().len() == 1 {
+                route.id()
+            } else {
+                route.clone().leaving_by(0).id()
+            };
+            let beacon = self.offered.get(&stored_as).and_then(|(segment, _)| {
+                if segment.is_beacon() {
+                    return Some(Segment::clone(segment));
+                }
+                let (egress, to) = local.egress(self.egress)?;
+                let ingress = local.ingress(segment.last_hop().ingress)?;
+                counters.signatures_made += 1;
+                local.extender(cx, to).extend(segment, ingress, Some(egress)).ok()
+            });
+            match beacon {
+                Some(beacon) => answer.beacons.push(beacon.bytes().clone()),
+                None => answer.unavailable.push(Route::encode(route.steps())),
+            }
+        }
+        counters.beacons_sent += answer.beacons.len() as u64;
+        answer
+    }
+}
+
+/// All stored segments that beacons can be made of.
+fn stock<'a>(cx: &'a Cx, local: &Local) -> impl Iterator<Item = (Shelf, &'a Verified<Segment>)> {
+    let on = move |shelf| cx.store.ending_at(shelf, cx.me).map(move |segment| (shelf, segment));
+    on(Shelf::Beacon).chain(on(local.shelf))
+}
+
+fn is_trusted(cx: &Cx, segment: &Verified<Segment>) -> bool {
+    segment.still_trusted(&cx.trust, cx.now.wall).is_ok()
+}
+
+fn send_offers(cx: &mut Cx, peer: Peer, mut offers: Offers, counters: &mut Counters) {
+    counters.offers_sent += offers.added.len() as u64;
+    while offers.reset || !offers.added.is_empty() || !offers.removed.is_empty() {
+        let part = Offers {
+            reset: mem::take(&mut offers.reset),
+            added: offers.added.split_off(offers.added.len().saturating_sub(OFFERS_PER_MESSAGE)),
+            removed: offers
+                .removed
+                .split_off(offers.removed.len().saturating_sub(OFFERS_PER_MESSAGE)),
+        };
+        send(cx, peer, Kind::Offers(part));
+    }
+}

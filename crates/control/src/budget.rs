@@ -1,0 +1,52 @@
+//! A token bucket.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+/// Allows a steady rate of work, and a burst after a pause.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    each: Duration,
+    burst: Duration,
+    /// When the work done so far will have been paid for.
+    paid_at: Mono,
+}
+
+impl Budget {
+    pub const fn new(per_second: u64, burst: u64) -> Budget {
+        let each = 1_000_000_000 / per_second;
+        let (each, burst) = (Duration::from_nanos(each), Duration::from_nanos(each * burst));
+        Budget { each, burst, paid_at: Mono(0) }
+    }
+
+    /// How many units may be spent now.
+    pub fn available(&self, now: Mono) -> usize {
+        (self.burst.saturating_sub(self.paid_at - now).as_nanos() / self.each.as_nanos()) as usize
+    }
+
+    pub fn spend(&mut self, units: usize, now: Mono) {
+        self.paid_at = self.paid_at.max(now) + self.each * units as u32;
+    }
+
+    /// When `units`, which must not exceed the burst, will be available.
+    pub fn ready_at(&self, units: usize) -> Mono {
+        self.paid_at + self.each * units as u32 - self.burst
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_followed_by_the_steady_rate() {
+        let (mut budget, start) = (Budget::new(100, 10), Mono(5_000_000_000));
+        assert_eq!(budget.available(start), 10);
+        budget.spend(10, start);
+        assert_eq!(budget.available(start), 0);
+        assert_eq!(budget.ready_at(3), start + Duration::from_millis(30));
+        assert_eq!(budget.available(budget.ready_at(3)), 3);
+        assert_eq!(budget.available(start + Duration::from_secs(60)), 10);
+    }
+}

@@ -1,0 +1,254 @@
+//! The member's side of registration. Only the speaker plays it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_ops::Snapshot;
+use tessa_path::{Segment, SegmentId, Withdrawal};
+use tessa_proto::tessa::beacon::register_message::Kind;
+use tessa_proto::tessa::beacon::registered::Outcome;
+use tessa_proto::tessa::beacon::{Register, Registered, Saved};
+use tessa_rpc::Peer;
+use tessa_store::{Event as StoreEvent, Record, Shelf};
+use tessa_wire::IsdAs;
+
+use super::{Held, QUOTA, digest, send};
+use crate::replica::{Action, Cx, Event};
+
+/// Changes wait this long for others to travel with.
+const BATCH: Duration = Duration::from_millis(20);
+
+/// Milliseconds between two comparisons with a core, at least and at most.
+const COMPARE_GAP: [u64; 2] = [20_000, 30_000];
+
+/// After this long without an answer we try another of the core's replicas.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The wait after a refusal, which doubles up to the limit.
+const BACKOFF: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(20)];
+
+/// Bytes of segments in one request, past which the rest wait for the next.
+const REQUEST_BYTES: usize = 128 * 1024;
+
+#[derive(Default)]
+pub(super) struct Registrant {
+    cores: BTreeMap<IsdAs, Core>,
+    next_request: u64,
+    signatures_made: u64,
+}
+
+#[derive(Default)]
+struct Core {
+    /// What it last said that it holds. Unknown on a new connection.
+    held: Option<BTreeMap<SegmentId, Held>>,
+    request: Option<Request>,
+    /// When to look for a difference.
+    review_at: Mono,
+    /// When to ask even without one.
+    compare_at: Mono,
+    /// Nothing is sent before this.
+    quiet_until: Mono,
+    backoff: Duration,
+    refusal: Option<String>,
+}
+
+struct Request {
+    id: u64,
+    deadline: Mono,
+    segments: Vec<Segment>,
+    /// What the core should hold afterwards.
+    expected: BTreeMap<SegmentId, Held>,
+}
+
+impl Registrant {
+    pub fn on_event(&mut self, cx: &mut Cx, event: &Event) {
+        let soon = cx.now.mono + BATCH;
+        match event {
+            Event::SpeakerChanged => {
+                let origins =
+                    cx.store.segments(Shelf::Up).filter(|_| cx.speaker).map(|s| s.first());
+                self.cores = origins.map(|core| (core, Core::default())).collect();
+            }
+            Event::Store(
+                StoreEvent::Changed(Record::Segment(Shelf::Up, segment))
+                | StoreEvent::Removed(Record::Segment(Shelf::Up, segment)),
+            ) if cx.speaker => self.cores.entry(segment.first()).or_default().review_by(soon),
+            Event::TrustChanged => self.cores.values_mut().for_each(|core| core.review_by(soon)),
+            Event::Connected(sender) => self.start_over(sender.peer),
+            Event::Gone(peer) => self.start_over(*peer),
+            _ => {}
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Cx, from: IsdAs, answer: Registered) {
+        let Some(core) = self.cores.get_mut(&from) else { return };
+        let Some(request) = core.request.take_if(|request| request.id == answer.id) else { return };
+        let now = cx.now.mono;
+        core.review_at = now;
+        match answer.outcome {
+            Some(Outcome::Saved(saved)) => core.on_saved(cx, request, saved),
+            Some(Outcome::BusyMs(ms)) => {
+                core.quiet_until = now + Duration::from_millis(ms.into()).clamp(BATCH, BACKOFF[1]);
+            }
+            Some(Outcome::Refused(mut reason)) => {
+                reason.truncate(reason.floor_char_boundary(200));
+                core.held = None;
+                core.back_off(now, reason);
+            }
+            None => core.back_off(now, "its answer is of an unknown kind".to_owned()),
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let now = cx.now.mono;
+        for (&isd_as, core) in self.cores.iter_mut().filter(|(_, core)| core.due_at() <= now) {
+            if core.request.take().is_some() {
+                core.back_off(now, "it does not answer".to_owned());
+                cx.hang_up(Peer::Member(isd_as));
+                continue;
+            }
+            self.next_request += 1;
+            self.signatures_made += core.review(cx, isd_as, self.next_request);
+        }
+        self.cores.retain(|_, core| core.due_at() != Mono::NEVER);
+        self.cores.values().map(Core::due_at).min().unwrap_or(Mono::NEVER)
+    }
+
+    pub fn report(&self, snapshot: &mut Snapshot) {
+        let labels = [("for", "registration")];
+        snapshot.counter("tessa_signatures_made_total", &labels, self.signatures_made);
+        for (isd_as, core) in self.cores.iter().filter(|(_, core)| core.backoff == BACKOFF[1]) {
+            let reason = core.refusal.as_deref().unwrap_or_default();
+            snapshot.alarm(format!("registration at {isd_as} keeps failing: {reason}"));
+        }
+    }
+
+    fn start_over(&mut self, peer: Peer) {
+        if let Peer::Member(isd_as) = peer
+            && let Some(core) = self.cores.get_mut(&isd_as)
+        {
+            (core.held, core.request, core.review_at) = (None, None, Mono(0));
+        }
+    }
+}
+
+impl Core {
+    fn due_at(&self) -> Mono {
+        match &self.request {
+            Some(request) => request.deadline,
+            None => self.review_at.min(self.compare_at).max(self.quiet_until),
+        }
+    }
+
+    fn review_by(&mut self, at: Mono) {
+        self.review_at = self.review_at.min(at);
+    }
+
+    fn back_off(&mut self, now: Mono, reason: String) {
+        self.backoff = (self.backoff * 2).clamp(BACKOFF[0], BACKOFF[1]);
+        (self.quiet_until, self.review_at) = (now + self.backoff, now);
+        self.refusal = Some(reason);
+    }
+
+    /// Sends the difference between our up segments and what the core holds, if there is one or a
+    /// comparison is due. Returns how many signatures that took.
+    fn review(&mut self, cx: &mut Cx, isd_as: IsdAs, id: u64) -> u64 {
+        let now = cx.now;
+        let compare = self.compare_at <= now.mono;
+        self.review_at = Mono::NEVER;
+        if compare {
+            self.compare_at =
+                now.mono + Duration::from_millis(cx.rng.u64(COMPARE_GAP[0]..COMPARE_GAP[1]));
+        }
+        let held = self.held.iter().flat_map(BTreeMap::values);
+        if cx.store.starting_at(Shelf::Up, isd_as).next().is_none()
+            && held.into_iter().all(|held| held.expiry <= now.wall)
+        {
+            self.compare_at = Mono::NEVER;
+            return 0;
+        }
+        if !cx.dial(isd_as) {
+            return 0;
+        }
+        let mut expected = self.held.clone().unwrap_or_default();
+        let segments = self.held.as_ref().map(|held| lacking(cx, isd_as, held)).unwrap_or_default();
+        expected.extend(segments.iter().map(|segment| (segment.id(), Held::of(segment))));
+        let withdrawals = withdraw_unwanted(cx, &mut expected);
+        if segments.is_empty() && withdrawals.is_empty() && self.held.is_some() && !compare {
+            return 0;
+        }
+        let request = Register {
+            id,
+            segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
+            withdrawals: withdrawals.iter().map(|withdrawal| withdrawal.bytes().clone()).collect(),
+            digest: digest(expected.values().map(|held| held.version)),
+        };
+        send(cx, Peer::Member(isd_as), Kind::Register(request));
+        self.request = Some(Request { id, deadline: now.mono + PATIENCE, segments, expected });
+        withdrawals.len() as u64
+    }
+
+    fn on_saved(&mut self, cx: &mut Cx, request: Request, saved: Saved) {
+        let held: BTreeMap<_, _> = match &saved.holdings {
+            Some(holdings) => {
+                holdings.segments.iter().take(2 * QUOTA).filter_map(Held::decode).collect()
+            }
+            None => request.expected.clone(),
+        };
+        let mut all_taken = true;
+        for segment in request.segments {
+            match held.get(&segment.id()).map(|held| held.version) {
+                Some(version) if version == segment.version() => {
+                    cx.act(Action::Saved(Shelf::Down, segment, saved.replicas.to_vec()));
+                }
+                other => all_taken &= other > Some(segment.version()),
+            }
+        }
+        let withdrawn = |id: &SegmentId| !request.expected.contains_key(id);
+        let asked_to_go = self.held.iter().flat_map(BTreeMap::keys).filter(|id| withdrawn(id));
+        if all_taken && !asked_to_go.into_iter().any(|id| held.contains_key(id)) {
+            (self.backoff, self.refusal) = (Duration::ZERO, None);
+        } else {
+            self.back_off(cx.now.mono, "it did not take all that was sent".to_owned());
+        }
+        self.held = Some(held);
+    }
+}
+
+/// Our servable segments from `core` that it lacks, the fastest first.
+fn lacking(cx: &Cx, core: IsdAs, held: &BTreeMap<SegmentId, Held>) -> Vec<Segment> {
+    let mut segments: Vec<Segment> = (cx.store.starting_at(Shelf::Up, core))
+        .filter(|segment| {
+            held.get(&segment.id()).is_none_or(|held| held.version < segment.version())
+        })
+        .filter(|s| s.servable(cx.now.wall) && s.still_trusted(&cx.trust, cx.now.wall).is_ok())
+        .map(|segment| Segment::clone(segment))
+        .collect();
+    segments.sort_by_key(Segment::latency_us);
+    let mut bytes = 0;
+    segments.retain(|segment| {
+        bytes += segment.bytes().len();
+        bytes <= REQUEST_BYTES
+    });
+    segments
+}
+
+/// Takes out of `expected` what we have displaced, and signs its withdrawal.
+///
+/// A segment that we merely lack stays while the quota allows: we may have lost our disks, and it
+/// is the only copy.
+fn withdraw_unwanted(cx: &mut Cx, expected: &mut BTreeMap<SegmentId, Held>) -> Vec<Withdrawal> {
+    let over_quota = expected.len() > QUOTA;
+    let unwanted = |id: &SegmentId, held: &mut Held| {
+        cx.store.segment(Shelf::Up, cx.me, *id).is_none()
+            && (over_quota || cx.store.withdrawn(cx.me, *id) >= Some(held.version))
+    };
+    let unwanted: Vec<_> = expected.extract_if(.., unwanted).collect();
+    let expiry = unwanted.iter().map(|(_, held)| held.expiry).max().unwrap_or_default();
+    let items: Vec<_> = unwanted.iter().map(|(id, held)| (*id, held.version)).collect();
+    for &(id, _) in &items {
+        cx.act(Action::Withdrawn(Shelf::Down, id));
+    }
+    Withdrawal::sign_items(&cx.signer, &items, expiry.max(cx.now.wall + PATIENCE), cx.now.wall)
+}

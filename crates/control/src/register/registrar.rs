@@ -1,0 +1,208 @@
+//! The core's side of registration. Any of its replicas plays it.
+//!
+//! Checks run from the cheapest to the dearest, and each member has its own budget and quota, so a
+//! member that floods costs little and crowds out nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessa_ops::Snapshot;
+use tessa_path::{Malformed, Rejected, Segment, SegmentId, Withdrawal};
+use tessa_proto::tessa::beacon::register_message::Kind;
+use tessa_proto::tessa::beacon::registered::Outcome;
+use tessa_proto::tessa::beacon::{Holdings, Register, Registered, Saved};
+use tessa_store::{Event as StoreEvent, Record, Refused, Shelf, State, Ticket};
+use tessa_wire::IsdAs;
+
+use super::{Held, QUOTA, digest, send};
+use crate::budget::Budget;
+use crate::replica::{Cx, Event, Sender};
+
+/// Requests, segments and withdrawals from one member. Past it, the answer is busy.
+const BUDGET: Budget = Budget::new(200, 2 * QUOTA as u64);
+
+/// One member's requests that wait for the store. Past it, the answer is busy.
+const MAX_WAITING: usize = 4;
+
+/// When to come back if the store or a chain is not there yet.
+const SOON_MS: u32 = 100;
+
+#[derive(Default)]
+pub(super) struct Registrar {
+    /// Only proven members of our own domain get here.
+    budgets: BTreeMap<IsdAs, Budget>,
+    waiting: BTreeMap<Ticket, Waiting>,
+    /// Segments, by what became of their requests.
+    saved: u64,
+    busy: u64,
+    refused: u64,
+}
+
+struct Waiting {
+    from: Sender,
+    id: u64,
+    digest: u64,
+
+    segments: u64,
+}
+
+/// Why a request is not taken.
+#[derive(Debug, thiserror::Error)]
+enum NotTaken {
+    #[error("ask again in {0} ms")]
+    Busy(u32),
+    #[error("this is not a core of the registrant's domain")]
+    WrongCore,
+    #[error("a record is malformed: {0}")]
+    Malformed(#[from] Malformed),
+    #[error("a segment does not lead from this core, within its domain, to the registrant")]
+    WrongEnds,
+    #[error("a withdrawal is another member's")]
+    ForeignWithdrawal,
+    #[error("a member may register {QUOTA} segments at a core")]
+    Quota,
+    #[error("a record was rejected: {0}")]
+    Rejected(Rejected),
+    #[error("{0}")]
+    Store(#[from] Refused),
+}
+
+impl From<Rejected> for NotTaken {
+    fn from(rejected: Rejected) -> NotTaken {
+        if rejected.is_unknown_key() {
+            NotTaken::Busy(SOON_MS)
+        } else {
+            NotTaken::Rejected(rejected)
+        }
+    }
+}
+
+impl Registrar {
+    pub fn on_register(&mut self, cx: &mut Cx, from: Sender, request: Register) {
+        let segments = request.segments.len() as u64;
+        let outcome = match self.take(cx, from.isd_as, &request) {
+            Ok(ticket) => {
+                let Register { id, digest, .. } = request;
+                self.waiting.insert(ticket, Waiting { from, id, digest, segments });
+                return;
+            }
+            Err(NotTaken::Busy(ms)) => {
+                self.busy += segments;
+                Outcome::BusyMs(ms)
+            }
+            Err(reason) => {
+                self.refused += segments;
+                Outcome::Refused(reason.to_string())
+            }
+        };
+        send(
+            cx,
+            from.peer,
+            Kind::Registered(Registered { id: request.id, outcome: Some(outcome) }),
+        );
+    }
+
+    pub fn on_event(&mut self, cx: &mut Cx, event: &Event) {
+        match event {
+            Event::Store(StoreEvent::Saved { ticket, replicas, .. }) => {
+                if let Some(waiting) = self.waiting.remove(ticket) {
+                    self.confirm(cx, waiting, replicas);
+                }
+            }
+            Event::Store(StoreEvent::NotSaved(ticket)) => {
+                if let Some(Waiting { from, id, segments, .. }) = self.waiting.remove(ticket) {
+                    self.busy += segments;
+                    let outcome = Some(Outcome::BusyMs(SOON_MS));
+                    send(cx, from.peer, Kind::Registered(Registered { id, outcome }));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn report(&self, snapshot: &mut Snapshot) {
+        for (outcome, count) in
+            [("saved", self.saved), ("busy", self.busy), ("refused", self.refused)]
+        {
+            snapshot.counter("tessa_registrations_total", &[("outcome", outcome)], count);
+        }
+    }
+
+    fn take(&mut self, cx: &mut Cx, member: IsdAs, request: &Register) -> Result<Ticket, NotTaken> {
+        if !cx.member.topology.core || member.isd() != cx.me.isd() || member == cx.me {
+            return Err(NotTaken::WrongCore);
+        }
+        if request.segments.len() > QUOTA || request.withdrawals.len() > 1 {
+            return Err(NotTaken::Quota);
+        }
+        let (now, cost) = (cx.now.mono, 1 + request.segments.len() + 8 * request.withdrawals.len());
+        let budget = self.budgets.entry(member).or_insert(BUDGET);
+        if budget.available(now) < cost {
+            return Err(NotTaken::Busy((budget.ready_at(cost) - now).as_millis() as u32 + 1));
+        }
+        budget.spend(cost, now);
+        let waiting = self.waiting.values().filter(|waiting| waiting.from.isd_as == member);
+        if cx.store.state() == State::CatchingUp || waiting.count() >= MAX_WAITING {
+            return Err(NotTaken::Busy(SOON_MS));
+        }
+
+        let segments = request.segments.iter().map(|bytes| Segment::decode(bytes));
+        let segments = segments.collect::<Result<Vec<_>, _>>()?;
+        let withdrawal =
+            request.withdrawals.first().map(|bytes| Withdrawal::decode(bytes)).transpose()?;
+        check(cx, member, &segments, withdrawal.as_ref())?;
+
+        let mut records = Vec::new();
+        if let Some(withdrawal) = withdrawal {
+            records.push(Record::Withdrawal(cx.verifier.verify(
+                &cx.trust,
+                withdrawal,
+                cx.now.wall,
+            )?));
+        }
+        for segment in cx.verifier.verify_all(&cx.trust, segments, cx.now.wall) {
+            records.push(Record::Segment(Shelf::Down, segment?));
+        }
+        if records.is_empty() {
+            // The registrant will take what we list for saved, so have a majority confirm it.
+            let held = cx.store.ending_at(Shelf::Down, member);
+            records.extend(held.map(|segment| Record::Segment(Shelf::Down, segment.clone())));
+        }
+        Ok(cx.store.put(records, cx.now)?)
+    }
+
+    fn confirm(&mut self, cx: &mut Cx, waiting: Waiting, replicas: &[u8]) {
+        let Waiting { from, id, digest: expected, segments } = waiting;
+        self.saved += segments;
+        let held = || cx.store.ending_at(Shelf::Down, from.isd_as);
+        let holdings = (digest(held().map(|segment| segment.version())) != expected)
+            .then(|| Holdings { segments: held().map(|s| Held::of(s).encode(s.id())).collect() });
+        let outcome = Some(Outcome::Saved(Saved { replicas: replicas.to_vec().into(), holdings }));
+        send(cx, from.peer, Kind::Registered(Registered { id, outcome }));
+    }
+}
+
+/// Everything that can be told without checking a signature.
+fn check(
+    cx: &Cx,
+    member: IsdAs,
+    segments: &[Segment],
+    withdrawal: Option<&Withdrawal>,
+) -> Result<(), NotTaken> {
+    let fits = |segment: &Segment| {
+        !segment.is_beacon()
+            && (segment.first(), segment.last()) == (cx.me, member)
+            && segment.hops().iter().all(|hop| hop.isd_as.isd() == member.isd())
+    };
+    if !segments.iter().all(fits) {
+        return Err(NotTaken::WrongEnds);
+    }
+    if withdrawal.is_some_and(|withdrawal| withdrawal.by() != member) {
+        return Err(NotTaken::ForeignWithdrawal);
+    }
+    let held = cx.store.ending_at(Shelf::Down, member);
+    let staying = held.filter(|segment| !withdrawal.is_some_and(|w| w.covers(segment)));
+    let mut ids: BTreeSet<SegmentId> = staying.map(|segment| segment.id()).collect();
+    let before = ids.len();
+    ids.extend(segments.iter().map(Segment::id));
+    if ids.len() > QUOTA.max(before) { Err(NotTaken::Quota) } else { Ok(()) }
+}
