@@ -6,9 +6,9 @@
 mod beacon;
 mod budget;
 mod daemon;
-// PENDING mod grpc;
+mod grpc;
 mod links;
-// PENDING mod lookup;
+mod lookup;
 mod register;
 mod replica;
 mod trust;

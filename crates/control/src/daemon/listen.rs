@@ -105,7 +105,8 @@ impl Front {
         let _client = clients.try_acquire().map_err(|_| io::Error::other("too many clients"))?;
         drop(greeting);
         if first != HOST_PREFACE[..1] {
-            return Ok(()); // PENDING crate::grpc::serve(stream, self.handle.clone()).await;
+            crate::grpc::serve(stream, self.handle.clone()).await;
+            return Ok(());
         }
         let mut preface = [0; HOST_PREFACE.len()];
         timeout(GREETING_LIMIT, stream.read_exact(&mut preface)).await??;

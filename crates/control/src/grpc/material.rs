@@ -32,7 +32,9 @@ pub(super) fn chains(
     let until = request.at_least_valid_until.and_then(|time| bound(time.seconds));
     let isd_as = IsdAs(request.isd_as);
     let chains = (trust.chains(isd_as).iter())
-        .filter(|chain| request.subject_key_id.is_empty() || chain.key_id() == request.subject_key_id)
+        .filter(|chain| {
+            request.subject_key_id.is_empty() || chain.key_id() == request.subject_key_id
+        })
         .filter(|chain| since.is_none_or(|since| chain.validity().from <= since))
         .filter(|chain| until.is_none_or(|until| until <= chain.validity().until))
         .filter(|chain| trust.standing(chain, now).is_ok() && !trust.is_banned(isd_as))
@@ -40,12 +42,17 @@ pub(super) fn chains(
     Ok(frame(&api::ChainsResponse { chains: chains.collect() }))
 }
 
-pub(super) fn trc(request: api::TrcRequest, trust: &TrustStore, now: Wall) -> Result<Bytes, Status> {
+pub(super) fn trc(
+    request: api::TrcRequest,
+    trust: &TrustStore,
+    now: Wall,
+) -> Result<Bytes, Status> {
     let api::TrcRequest { isd, base, serial } = request;
     let trc = Isd::try_from(isd).ok().and_then(|isd| match (base, serial) {
         (0, 0) => trust.latest(isd, now),
         _ => trust.trc(TrcId { isd, base, serial }),
     });
-    let unknown = || Status::new(Code::NotFound, format!("ISD{isd}-B{base}-S{serial} is not known"));
+    let unknown =
+        || Status::new(Code::NotFound, format!("ISD{isd}-B{base}-S{serial} is not known"));
     Ok(frame(&api::TrcResponse { trc: trc.ok_or_else(unknown)?.raw().clone() }))
 }

@@ -84,8 +84,12 @@ impl Place {
         let name = |kind| SetName { kind, breadth: Breadth::All, local: src == self.me };
         match (is_core(src), is_core(dst)) {
             _ if src.isd() == 0 || dst.isd() == 0 => None,
-            (false, true) if src == self.me && dst.isd() == src.isd() => Some((SetName::UP, (dst, src))),
-            (true, true) if src.isd() == self.me.isd() => Some((name(SetKind::Core(dst.isd())), (dst, src))),
+            (false, true) if src == self.me && dst.isd() == src.isd() => {
+                Some((SetName::UP, (dst, src)))
+            }
+            (true, true) if src.isd() == self.me.isd() => {
+                Some((name(SetKind::Core(dst.isd())), (dst, src)))
+            }
             (true, false) if src.isd() == dst.isd() => Some((name(SetKind::Down(dst)), (src, dst))),
             _ => None,
         }
@@ -129,7 +133,9 @@ impl Lookups {
         let mut by_set = BTreeMap::<_, Vec<_>>::new();
         for (request, call) in calls {
             match place.classify(request) {
-                Ok((name, ends)) => by_set.entry((name, call.is_fresh())).or_default().push((ends, call)),
+                Ok((name, ends)) => {
+                    by_set.entry((name, call.is_fresh())).or_default().push((ends, call))
+                }
                 Err(status) => call.fail(&status),
             }
         }
@@ -150,13 +156,17 @@ impl Lookups {
             Some(Outcome::Segments(answer)) => {
                 let set = if answer.unchanged { held } else { Set::decode(&answer.segments) };
                 for (ends, call) in calls {
-                    call.succeed(self.response(name, &set, ends), answer.partial || answer.truncated);
+                    call.succeed(
+                        self.response(name, &set, ends),
+                        answer.partial || answer.truncated,
+                    );
                 }
                 return;
             }
-            Some(Outcome::Busy(busy)) => {
-                Status { retry_ms: Some(busy.retry_ms), ..Status::new(Code::ResourceExhausted, "busy") }
-            }
+            Some(Outcome::Busy(busy)) => Status {
+                retry_ms: Some(busy.retry_ms),
+                ..Status::new(Code::ResourceExhausted, "busy")
+            },
             Some(Outcome::Refused(reason)) => Status::new(Code::InvalidArgument, reason),
             None => Status::new(Code::Unavailable, "no answer"),
         };
@@ -170,7 +180,8 @@ impl Lookups {
         let kept = self.kept.entry(name).or_default();
         if kept.set.digest != set.digest {
             *kept = Kept { set: set.clone(), responses: BTreeMap::new() };
-            self.kept_bytes += set.segments.iter().map(|segment| segment.bytes().len()).sum::<usize>();
+            self.kept_bytes +=
+                set.segments.iter().map(|segment| segment.bytes().len()).sum::<usize>();
         }
         let response = kept.responses.entry(ends).or_insert_with(|| {
             let response = set.encode(name.kind, ends);

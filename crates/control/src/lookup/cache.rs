@@ -26,7 +26,8 @@ pub(super) struct Cache {
 impl Cache {
     /// The set's entry, made if need be, and marked as used.
     pub fn open(&mut self, name: SetName, now: Mono) -> &mut Entry {
-        if self.entries.len() > MAX_SETS || self.bytes > MAX_BYTES || now - self.swept > UNUSED_FOR {
+        if self.entries.len() > MAX_SETS || self.bytes > MAX_BYTES || now - self.swept > UNUSED_FOR
+        {
             self.sweep(now);
         }
         let entry = self.entries.entry(name).or_default();

@@ -154,7 +154,13 @@ impl Entry {
             let after = if reduced { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
             let recheck = part.asked.is_some_and(|at| now - at >= after).then_some(after);
             if let Some(max_age) = needed.or(recheck) {
-                asks.push(Ask { name, source, held: part.fetched.set.digest(), max_age, made: now });
+                asks.push(Ask {
+                    name,
+                    source,
+                    held: part.fetched.set.digest(),
+                    max_age,
+                    made: now,
+                });
             }
         }
         for ask in asks {

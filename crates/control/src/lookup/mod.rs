@@ -95,7 +95,8 @@ impl Lookup {
         }
         let max_age = Duration::from_millis(question.max_age_ms.into());
         let (client, id, held) = (sender.peer, question.id, question.held);
-        if !self.admission.offer(Request { client, id, name, held, max_age, arrived: cx.now.mono }) {
+        if !self.admission.offer(Request { client, id, name, held, max_age, arrived: cx.now.mono })
+        {
             return Err(busy(cx, Cause::Overloaded));
         }
         self.wants_sync |= sources::uses_shelf(cx, name);
@@ -245,7 +246,9 @@ impl Module for Lookup {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         match event {
             Event::Gone(Peer::Member(member)) => self.upstreams.on_gone(*member),
-            Event::Store(StoreEvent::Synced { ticket, partial }) => self.on_synced(*ticket, *partial),
+            Event::Store(StoreEvent::Synced { ticket, partial }) => {
+                self.on_synced(*ticket, *partial)
+            }
             Event::Store(StoreEvent::Changed(record) | StoreEvent::Removed(record)) => {
                 let beacon = matches!(record, Record::Segment(Shelf::Beacon, _));
                 self.conditions.epoch += u64::from(!beacon);

@@ -28,7 +28,7 @@ use self::sessions::{Admission, Proven, Sessions};
 use self::speaker::{Beat, Speaker};
 use crate::beacon::Beaconing;
 use crate::links::{LinkView, Links};
-// PENDING use crate::lookup::Lookup;
+use crate::lookup::Lookup;
 use crate::register::Registration;
 use crate::trust::{Credentials, Trust};
 
@@ -64,7 +64,7 @@ struct Modules {
     links: Links,
     beaconing: Beaconing,
     registration: Registration,
-    // PENDING lookup: Lookup,
+    lookup: Lookup,
 }
 
 impl Modules {
@@ -75,7 +75,7 @@ impl Modules {
             &mut self.links,
             &mut self.beaconing,
             &mut self.registration,
-            // PENDING &mut self.lookup,
+            &mut self.lookup,
         ]
         .into_iter()
     }
@@ -115,7 +115,7 @@ impl Replica {
             links: Links::new(&mut cx),
             beaconing: Beaconing::new(&mut cx),
             registration: Registration::new(&mut cx),
-            // PENDING lookup: Lookup::new(&mut cx),
+            lookup: Lookup::new(&mut cx),
         };
         cx.act(Action::Identity(cx.signer.clone()));
         Replica {
@@ -239,6 +239,11 @@ impl Replica {
         &self.cx.member
     }
 
+    /// The TRCs and chains held.
+    pub fn trust(&self) -> &TrustStore {
+        &self.cx.trust
+    }
+
     /// Metrics, alarms and status.
     pub fn snapshot(&mut self, now: Now) -> Snapshot {
         self.cx.now = now;
@@ -269,7 +274,7 @@ impl Replica {
             (Body::Links(message), _) => modules.links.on_message(cx, sender, message),
             (Body::Beacon(message), _) => modules.beaconing.on_message(cx, sender, message),
             (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),
-            // PENDING (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message),
+            (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message),
             (Body::Store(message), Peer::Sibling(sibling)) => {
                 let now = cx.now;
                 let (store, mut checks) = cx.store_and_checks();
@@ -278,7 +283,7 @@ impl Replica {
             (Body::Heartbeat(Heartbeat { able, speaking }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
             }
-            (_, peer) => cx.hang_up(peer),
+            (Body::Store(_) | Body::Heartbeat(_), peer) => cx.hang_up(peer),
         }
     }
 
