@@ -10,6 +10,7 @@ mod measure;
 pub mod node;
 mod parallel;
 mod provision;
+pub mod rollover;
 pub mod scenario;
 pub mod topology;
 

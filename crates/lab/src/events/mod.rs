@@ -5,6 +5,7 @@ mod choose;
 use anyhow::Result;
 pub(crate) use choose::{Choice, Senders, choose, depends_on_traffic};
 use fastrand::Rng;
+use tessa_clock::Clock;
 
 use crate::keeper::{Fault, Harm};
 use crate::launch::Lab;
@@ -17,6 +18,9 @@ pub fn play_now(lab: &Lab, event: &Event) -> Result<String> {
     let choice = choose(&event.action, &lab.layout, &senders, &mut Rng::new())?;
     if let Some(fault) = fault(&event.action, &choice) {
         lab.keeper.apply(fault, event.for_s)?;
+    }
+    if let Action::Rollover { isd, grace_s, new_keys } = event.action {
+        crate::rollover::play(lab, isd, grace_s, new_keys, Clock::system().now().wall)?;
     }
     Ok(describe(event, &choice))
 }

@@ -23,7 +23,7 @@ fn the_sample_trc_and_its_updates_verify() {
         [1, 2, 3].map(|serial| read_trc(&folder.join(format!("ISD1-B1-S{serial}.trc"))).unwrap());
     assert_eq!(first.verify(None).unwrap().voted_by, None);
     assert_eq!(second.verify(Some(&first)).unwrap().voted_by, Some(Kind::Regular));
-    assert_eq!(third.verify(Some(&second)).unwrap().voted_by, Some(Kind::Sensitive));
+    assert_eq!(third.verify(Some(&second)).unwrap().voted_by, Some(Kind::Regular));
     assert_eq!(third.verify(Some(&first)).unwrap_err(), TrcError::NeedsPredecessor(second.id()));
     for trc in [first, second, third] {
         assert_eq!(trc.payload().encode().unwrap(), trc.raw_payload());

@@ -1,0 +1,84 @@
+//! The `rollover` event: the lab acts as a domain's voters and as its issuing members' operators.
+//!
+//! Only the issuing members' folders change, and only their replicas are told. The TRC and the new
+//! chains reach everybody else over the network.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tessa_clock::Wall;
+use tessa_trust::folder::Folder;
+use tessa_trust::{Handover, Identity, Kind, Trc};
+use tessa_wire::{Isd, IsdAs};
+
+use crate::launch::Lab;
+use crate::layout::Role;
+use crate::scenario::Action;
+use crate::{LabDir, Scenario};
+
+/// Replaces the roots of domain `isd` by a TRC that starts at `starts`.
+///
+/// On many machines each calls this with the same `starts`, and all arrive at the same TRC.
+pub fn play(lab: &Lab, isd: Isd, grace_s: u32, new_keys: bool, starts: Wall) -> Result<()> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = |member: IsdAs| Folder::scratch(&lab.dir.network(member));
+    let members = || lab.layout.topology.networks.iter().filter(|net| net.isd_as.isd() == isd);
+    let issuers: Vec<IsdAs> = members().filter(|net| net.issuing).map(|net| net.isd_as).collect();
+
+    let trcs = folder(*issuers.first().context("the domain has no issuing member")?).trcs()?;
+    let before = trcs.into_iter().filter(|trc| trc.id().isd == isd).max_by_key(Trc::id);
+    let before = before.context("the issuing member has no TRC")?;
+    let mut signers = Vec::new();
+    for member in members().filter(|net| net.voting || net.issuing) {
+        signers.extend(folder(member.isd_as).identities(Some(&before))?);
+    }
+    let root = |&issuer: &IsdAs| next_root(&lab.dir, issuer, before.id().serial + 1, starts);
+    let roots = issuers.iter().map(root).collect::<Result<_>>()?;
+    let grace = Duration::from_secs(grace_s.into());
+    let handover = Handover::vote(&before, roots, &signers, grace, starts)?;
+
+    let mut authorities = Vec::new();
+    for &issuer in &issuers {
+        let mut authority = folder(issuer).authority()?.context("an issuing member has no CA")?;
+        handover.apply(&mut authority, new_keys)?;
+        authorities.push(authority);
+    }
+    for authority in authorities {
+        folder(authority.isd_as).save_authority(&authority)?;
+        folder(authority.isd_as).save_trc(&handover.trc)?;
+    }
+    for (node, state) in lab.layout.nodes.iter().zip(lab.keeper.status()?.nodes) {
+        let concerned = node.role == Role::Control && issuers.contains(&node.network);
+        if let Some(pid) = state.pid().filter(|_| concerned) {
+            // One that has just died reads its folder when it starts again.
+            let _ = kill(Pid::from_raw(pid), Signal::SIGHUP);
+        }
+    }
+    Ok(())
+}
+
+/// Makes the roots for a scenario's rollovers beforehand, so that every copy of `dir` has the same.
+pub(crate) fn prepare(dir: &LabDir, scenario: &Scenario, now: Wall) -> Result<()> {
+    for issuer in scenario.topology.networks.iter().filter(|network| network.issuing) {
+        let own = |action: &Action| matches!(*action, Action::Rollover { isd, .. } if isd == issuer.isd_as.isd());
+        for (_, serial) in scenario.events.iter().filter(|event| own(&event.action)).zip(2..) {
+            next_root(dir, issuer.isd_as, serial, now)?;
+        }
+    }
+    Ok(())
+}
+
+/// The issuer's root for the TRC with this serial number. It is kept where no replica looks.
+fn next_root(dir: &LabDir, issuer: IsdAs, serial: u64, now: Wall) -> Result<Identity> {
+    let safe = Folder::scratch(&dir.network(issuer).join(format!("rollover-{serial}")));
+    if let Some(root) = safe.identities(None)?.pop() {
+        return Ok(root);
+    }
+    let root = Identity::standard(Kind::Root, issuer, now)?;
+    safe.add_identity(&root)?;
+    Ok(root)
+}
