@@ -6,6 +6,7 @@ mod input;
 pub mod keeper;
 pub mod launch;
 pub mod layout;
+mod lie;
 mod measure;
 pub mod node;
 mod parallel;

@@ -1,14 +1,18 @@
 //! One node of a lab: a real router, replica or host, with the emulation wrapped round it.
 
+use std::cell::RefCell;
+
 use anyhow::{Result, bail, ensure};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use nix::unistd::getppid;
 use tessa_config::Member;
+use tessa_proto::tessa::envelope::Body;
 
 use crate::LabDir;
 use crate::emulate::{FaultTable, Links};
 use crate::layout::Role;
+use crate::lie::Liar;
 
 /// Runs the node called `name`, as a child of the process `keeper`, until either is stopped.
 pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
@@ -26,7 +30,8 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
             tessa_router::run(member, spec.node.local_name(), clock, Some(Box::new(links)))?;
         }
         Role::Control => {
-            let hooks = ReplicaHooks { table, node: spec.index };
+            let liar = RefCell::new(Liar::new(netdir.clone(), clock.clone()));
+            let hooks = ReplicaHooks { table, node: spec.index, liar };
             tessa_control::run(&netdir, spec.node.local_name(), clock, hooks)?;
         }
         role => bail!("this build cannot run a {role} node"),
@@ -38,10 +43,17 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
 struct ReplicaHooks {
     table: FaultTable,
     node: usize,
+    liar: RefCell<Liar>,
 }
 
 impl tessa_control::Hooks for ReplicaHooks {
     fn isolated(&self) -> bool {
         self.table.is_isolated(self.node)
+    }
+
+    fn outgoing(&self, _: tessa_rpc::Peer, body: &mut Body) {
+        if self.table.is_lying(self.node) {
+            self.liar.borrow_mut().alter(body);
+        }
     }
 }
