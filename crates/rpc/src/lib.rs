@@ -11,5 +11,5 @@ mod peer;
 pub mod tls;
 
 pub use host_link::HostLink;
-pub use mesh::{Mesh, MeshEvent};
+pub use mesh::{Mesh, MeshCounters, MeshEvent};
 pub use peer::{CallerId, Peer, Route, Routes};

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use tessa_clock::Clock;
+use tessa_ops::Snapshot;
 use tessa_rpc::tls::SiblingTls;
 use tessa_rpc::{Mesh, MeshEvent, Peer};
 use tessa_store::Disk;
@@ -101,7 +102,7 @@ impl Driver {
         })?;
         if let Some(addr) = member.metrics_addr(name) {
             let handle = handle.clone();
-            let snapshot = move || handle.call_blocking(Replica::snapshot).unwrap_or_default();
+            let snapshot = move || handle.snapshot();
             tessa_ops::serve(addr, snapshot).map_err(|error| Error::Listen(addr, error))?;
         }
 
@@ -181,6 +182,7 @@ impl Driver {
             Input::Closed(peer, number) if is_current(peer, number) => self.drop_stream(peer),
             Input::Message(..) | Input::Closed(..) => {}
             Input::Written(result) => self.replica.on_written(result, now),
+            Input::Snapshot(reply) => drop(reply.send(self.snapshot())),
             Input::Call(call) => call(&mut self.replica, now),
         }
     }
@@ -262,6 +264,16 @@ impl Driver {
                 Action::Withdrawn(shelf, id) => hooks.withdrawn(shelf, id),
             }
         }
+    }
+
+    fn snapshot(&mut self) -> Snapshot {
+        let mut snapshot = self.replica.snapshot(self.clock.now());
+        let mesh = self.mesh.counters();
+        snapshot.counter("tessa_connections_dialled_total", &[], mesh.dialled);
+        snapshot.counter("tessa_connections_opened_total", &[], mesh.opened);
+        snapshot.counter("tessa_connections_rerouted_total", &[], mesh.silent_routes);
+        snapshot.counter("tessa_connections_sent_bytes_total", &[], mesh.sent_bytes);
+        snapshot
     }
 
     fn drop_stream(&mut self, peer: Peer) {

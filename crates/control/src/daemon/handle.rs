@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use prost::Message;
 use tessa_clock::Now;
+use tessa_ops::Snapshot;
 use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
@@ -25,6 +26,7 @@ pub(super) enum Input {
     Closed(Peer, u64),
     Written(io::Result<()>),
     Call(Call),
+    Snapshot(oneshot::Sender<Snapshot>),
 }
 
 /// A way into the replica from another task or thread.
@@ -45,19 +47,17 @@ impl Handle {
         &self,
         work: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
     ) -> Option<T> {
-        let (call, result) = prepare(work);
-        self.inputs.send(call).await.ok()?;
+        let (reply, result) = oneshot::channel();
+        let call: Call = Box::new(move |replica, now| drop(reply.send(work(replica, now))));
+        self.inputs.send(Input::Call(call)).await.ok()?;
         result.await.ok()
     }
 
-    /// [`Handle::call`] for other threads.
-    pub(super) fn call_blocking<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
-    ) -> Option<T> {
-        let (call, result) = prepare(work);
-        self.send_blocking(call);
-        result.blocking_recv().ok()
+    /// For the operator's thread.
+    pub(super) fn snapshot(&self) -> Snapshot {
+        let (reply, result) = oneshot::channel();
+        self.send_blocking(Input::Snapshot(reply));
+        result.blocking_recv().unwrap_or_default()
     }
 
     pub(super) fn send_blocking(&self, input: Input) {
@@ -81,13 +81,6 @@ impl Handle {
         let _ = self.inputs.send(Input::Opened(peer, outbox)).await;
         (Inlet { peer, connection, inputs: self.inputs.clone() }, Outlet { receiver, bytes })
     }
-}
-
-fn prepare<T: Send + 'static>(
-    work: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
-) -> (Input, oneshot::Receiver<T>) {
-    let (reply, result) = oneshot::channel();
-    (Input::Call(Box::new(move |replica, now| drop(reply.send(work(replica, now))))), result)
 }
 
 /// A connection's messages to the replica. Dropping it ends the connection.

@@ -95,6 +95,7 @@ impl Mesh {
             return;
         };
         let Some(connection) = self.connections.get_mut(&handle) else { return };
+        self.counters.silent_routes += 1;
         dial.switched = Some(now);
         dial.doubt(now);
         if let Some(route) = dial.choose(peer, routes, now) {
@@ -120,6 +121,7 @@ impl Mesh {
                 self.connections.insert(handle, Box::new(connection));
                 self.stirred.insert(handle);
                 dial.attempts.push(handle);
+                self.counters.dialled += 1;
             }
             Err(error) => tracing::warn!(%error, to = %route.to, "cannot dial"),
         }

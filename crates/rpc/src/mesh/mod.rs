@@ -52,6 +52,20 @@ pub struct Mesh {
     packer: Packer,
     halves: Halves,
     datagram: Vec<u8>,
+    counters: MeshCounters,
+}
+
+/// Running totals.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MeshCounters {
+    /// Handshakes that we began.
+    pub dialled: u64,
+    /// Handshakes that finished, whoever began them.
+    pub opened: u64,
+    /// Times that a connection left a silent route.
+    pub silent_routes: u64,
+    /// Bytes of QUIC sent.
+    pub sent_bytes: u64,
 }
 
 /// What happened on a connection.
@@ -92,6 +106,7 @@ impl Mesh {
             packer: Packer::new(local),
             halves: Halves::default(),
             datagram: Vec::new(),
+            counters: MeshCounters::default(),
         }
     }
 
@@ -147,6 +162,11 @@ impl Mesh {
     /// The next thing that happened.
     pub fn next_event(&mut self) -> Option<MeshEvent> {
         self.events.pop_front()
+    }
+
+    /// Running totals.
+    pub fn counters(&self) -> MeshCounters {
+        self.counters
     }
 
     /// Whether [`Mesh::next_event`] has something.
@@ -229,6 +249,7 @@ impl Mesh {
             let Some(transmit) = connection.quic.poll_transmit(now, 1, &mut self.datagram) else {
                 break;
             };
+            self.counters.sent_bytes += transmit.size as u64;
             self.packer.pack(&connection.carrier, &self.datagram[..transmit.size], out);
         }
         connection.note_sent(now);
@@ -251,6 +272,7 @@ impl Mesh {
             connection.stage = Stage::Open;
         }
         self.open.insert(peer, handle);
+        self.counters.opened += 1;
         self.events.push_back(MeshEvent::Opened { peer, isd_as, interface, chain });
         match peer {
             Peer::Caller(_) => self.limit_callers_from(isd_as, now),
