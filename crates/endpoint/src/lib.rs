@@ -1,3 +1,51 @@
-//! What applications link: paths, sessions, messages and failover.
+//! What applications link: verified paths, authenticated sessions, messages that are delivered
+//! once, and failover that needs no lookup.
+//!
+//! ```no_run
+//! use tessa_endpoint::{EndpointOptions, Host, SendError};
+//!
+//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
+//! let host = Host::open("/etc/tessa")?;
+//! let endpoint = host.endpoint(EndpointOptions::default()).await?;
+//! match endpoint.send("2-ff00:0:220,10.2.0.7:31000/0".parse()?, "pay 100").await {
+//!     Ok(acknowledged) => println!("delivered over {}", *acknowledged.paths[0]),
+//!     Err(SendError::NotSent(why)) => println!("safe to send again: {why}"),
+//!     Err(SendError::Unknown(why)) => println!("ask the receiver first: {why}"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! There are three layers, each usable alone:
+//!
+//! | Type | For |
+//! | --- | --- |
+//! | [`Host`], [`Endpoint`] | Async applications on Tokio |
+//! | [`Driver`] | Applications with their own loop: sockets, but no thread |
+//! | [`Engine`] | Simulations: no socket and no clock |
 
+mod address;
 pub mod directory;
+mod driver;
+mod engine;
+mod host;
+mod message;
+mod packet;
+mod paths;
+mod ranges;
+mod session;
+pub mod tunnel;
+
+pub use address::{Address, BadAddress, EndpointId};
+pub use driver::{Driver, HostOptions, OpenError, Waker};
+pub use engine::{Engine, NumberTaken};
+pub use host::{
+    Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, SendError,
+};
+pub use message::{
+    Delivery, EndpointOptions, Event, MAX_MESSAGE, NotSent, Outcome, Refusal, Settled, SharedPath,
+    Stats, Submission, Token, Unknown,
+};
+pub use packet::{Kind, Prefix};
+pub use paths::{Request, RouteKey};
+pub use tessa_path::{Path, Policy};
+pub use tessa_wire::IsdAs;

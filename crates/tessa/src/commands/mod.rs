@@ -2,10 +2,14 @@
 
 mod control;
 mod doctor;
+mod host;
 mod lab;
 mod paths;
 mod pki;
+mod recv;
 mod router;
+mod send;
+mod tunnel;
 
 use std::process::ExitCode;
 
@@ -22,6 +26,12 @@ pub enum Command {
     Pki(pki::Args),
     /// Run one of a member's border routers.
     Router(router::Args),
+    /// Send files, each as one message.
+    Send(send::Args),
+    /// Receive messages.
+    Recv(recv::Args),
+    /// Carry TCP between members.
+    Tunnel(tunnel::Args),
 }
 
 impl Command {
@@ -34,6 +44,9 @@ impl Command {
             Command::Paths(args) => paths::run(args),
             Command::Pki(args) => pki::run(args),
             Command::Router(args) => router::run(args),
+            Command::Send(args) => send::run(args),
+            Command::Recv(args) => recv::run(args),
+            Command::Tunnel(args) => tunnel::run(args),
         }
     }
 }

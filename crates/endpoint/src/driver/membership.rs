@@ -1,0 +1,81 @@
+//! What a host knows from its member's folder, kept current while it runs.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use tessa_clock::{Mono, Now};
+use tessa_config::Member;
+use tessa_trust::{Credentials, Signer, TrustStore};
+use tessa_wire::IfId;
+
+use super::OpenError;
+use crate::Engine;
+
+/// How often a host that is awake anyway looks whether the topology has changed.
+const RELOAD_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) struct Membership {
+    pub member: Member,
+    credentials: Credentials,
+    reload_at: Mono,
+    modified: Option<SystemTime>,
+    /// The trust store's count of losses, and of this member's chains, when last looked at.
+    seen: (u64, usize),
+}
+
+impl Membership {
+    pub fn load(netdir: &Path, now: Now) -> Result<(Membership, TrustStore), OpenError> {
+        let (member, credentials) = (Member::load(netdir)?, Credentials::load(netdir)?);
+        let trust = credentials.trust_store(now.wall)?;
+        let seen = (trust.losses(), trust.chains(member.topology.isd_as).len());
+        let modified = modified(&member);
+        Ok((Membership { member, credentials, reload_at: now.mono, modified, seen }, trust))
+    }
+
+    pub fn signer(&self, trust: &TrustStore, now: Now) -> Signer {
+        self.credentials.signer(trust, now.wall)
+    }
+
+    pub fn routers(&self) -> impl Iterator<Item = (IfId, SocketAddr)> {
+        self.member.topology.routers.iter().flat_map(|router| {
+            router.interfaces.iter().map(|interface| (interface.id, router.internal_addr))
+        })
+    }
+
+    /// Reads the topology again if its file has changed. Returns whether it did.
+    pub fn reload(&mut self, now: Now) -> bool {
+        if now.mono < self.reload_at {
+            return false;
+        }
+        self.reload_at = now.mono + RELOAD_EVERY;
+        let modified = modified(&self.member);
+        std::mem::replace(&mut self.modified, modified) != modified
+            && Member::load(self.member.dir.root())
+                .inspect_err(|error| tracing::warn!(%error, "keeping the old topology"))
+                .map(|member| self.member = member)
+                .is_ok()
+    }
+
+    /// Follows bans, renewals and changes of the member's key.
+    pub fn follow_trust(&mut self, trust: &TrustStore, engine: &mut Engine, now: Now) {
+        let seen = (trust.losses(), trust.chains(self.member.topology.isd_as).len());
+        let (losses, chains) = std::mem::replace(&mut self.seen, seen);
+        if seen.0 != losses {
+            engine.apply_bans(trust, now);
+        }
+        if seen.1 != chains {
+            match Credentials::load(self.member.dir.root()) {
+                Ok(credentials) => self.credentials = credentials,
+                Err(error) => tracing::warn!(%error, "keeping the old keys"),
+            }
+        }
+        if seen != (losses, chains) {
+            engine.set_signer(self.signer(trust, now), now);
+        }
+    }
+}
+
+fn modified(member: &Member) -> Option<SystemTime> {
+    member.dir.topology().metadata().and_then(|metadata| metadata.modified()).ok()
+}

@@ -1,0 +1,313 @@
+//! Runs an [`Engine`] over real sockets, on the caller's thread.
+
+mod membership;
+mod socket;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::path::Path as FilePath;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use tessa_clock::{Clock, Mono, Now};
+use tessa_path::{Path, Policy};
+use tessa_underlay::{Batch, HostSocket, Pacer};
+
+use self::membership::Membership;
+use crate::directory::{self, Client, RouteId};
+use crate::{
+    Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Request, RouteKey, Stats,
+    Submission, Token,
+};
+
+/// How long `connect` tries.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that one turn reads before it answers and looks at its timers.
+const READ_FOR: Duration = Duration::from_millis(10);
+/// Timers wait for a backlog of packets to be read, but no longer than this.
+const TIMERS_WAIT: Duration = Duration::from_millis(200);
+
+/// How a host is set up.
+#[derive(Clone)]
+pub struct HostOptions {
+    /// The socket's address. By default, a free port that the network's routers deliver to.
+    pub bind: Option<SocketAddr>,
+    /// Where the time comes from.
+    pub clock: Clock,
+}
+
+impl Default for HostOptions {
+    fn default() -> HostOptions {
+        HostOptions { bind: None, clock: Clock::system() }
+    }
+}
+
+/// Why a host cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The member's configuration, keys or certificates are missing or wrong.
+    #[error(transparent)]
+    Config(#[from] tessa_config::Error),
+    /// Its TRCs do not verify.
+    #[error("the member's TRCs do not verify: {0}")]
+    Trust(#[from] tessa_trust::TrustError),
+    /// The address is not one that routers can deliver to.
+    #[error("routers cannot deliver to {0}; name one IP address and a port in {1}")]
+    Unreachable(SocketAddr, tessa_config::PortRange),
+    /// The socket cannot be bound.
+    #[error("cannot bind {0}: {1}")]
+    Bind(SocketAddr, io::Error),
+    /// The operating system refused something else.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A host with no thread of its own: submit, call [`turn`](Self::turn), read events, repeat.
+///
+/// [`Host`](crate::Host) wraps it for async code.
+pub struct Driver {
+    engine: Engine,
+    socket: HostSocket,
+    directory: Client,
+    membership: Membership,
+    clock: Clock,
+    waker: Waker,
+    routes: BTreeMap<RouteKey, RouteId>,
+    route_keys: BTreeMap<RouteId, RouteKey>,
+    /// Directory events that are the application's own business.
+    lookups: VecDeque<directory::Event>,
+    directory_due: Mono,
+    pacer: Pacer,
+    /// When this round of work began, and what it has moved.
+    round: (Mono, Batch),
+    advanced: Mono,
+}
+
+/// Ends a [`Driver::turn`] from another thread.
+#[derive(Clone)]
+pub struct Waker(Arc<EventFd>);
+
+impl Waker {
+    /// Makes the present or the next turn return soon.
+    pub fn wake(&self) {
+        // It fails only if the counter is full, and then the driver is awake anyway.
+        let _ = self.0.write(1);
+    }
+}
+
+impl Driver {
+    /// Starts a host in the network whose folder is `netdir`. It needs no replica to be up yet.
+    pub fn open(netdir: impl AsRef<FilePath>, options: HostOptions) -> Result<Driver, OpenError> {
+        let now = options.clock.now();
+        let (membership, trust) = Membership::load(netdir.as_ref(), now)?;
+        let socket = socket::bind(&membership.member, options.bind)?;
+        let signer = membership.signer(&trust, now);
+        let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
+        engine.set_routers(membership.routers());
+        let flags = EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC;
+        Ok(Driver {
+            engine,
+            socket,
+            directory: Client::open(&membership.member.topology, trust, Default::default(), now)?,
+            membership,
+            clock: options.clock,
+            waker: Waker(Arc::new(EventFd::from_flags(flags).map_err(io::Error::from)?)),
+            routes: BTreeMap::new(),
+            route_keys: BTreeMap::new(),
+            lookups: VecDeque::new(),
+            directory_due: now.mono,
+            pacer: Pacer::default(),
+            round: (now.mono, Batch::default()),
+            advanced: now.mono,
+        })
+    }
+
+    /// See [`Engine::add_endpoint`].
+    pub fn add_endpoint(&mut self, options: EndpointOptions) -> Result<Address, NumberTaken> {
+        self.engine.add_endpoint(options, self.clock.now())
+    }
+
+    /// See [`Engine::remove_endpoint`].
+    pub fn remove_endpoint(&mut self, number: EndpointId) {
+        self.engine.remove_endpoint(number, self.clock.now());
+    }
+
+    /// See [`Engine::set_policy`].
+    pub fn set_policy(&mut self, number: EndpointId, policy: Policy) {
+        self.engine.set_policy(number, policy, self.clock.now());
+    }
+
+    /// See [`Engine::trace`].
+    pub fn trace(&mut self, on: bool) {
+        self.engine.trace(on);
+    }
+
+    /// See [`Engine::connect`]. It tries for 10 s.
+    pub fn connect(&mut self, from: EndpointId, to: Address) {
+        self.engine.connect(from, to, CONNECT_TIMEOUT, self.clock.now());
+    }
+
+    /// See [`Engine::submit`]. The packets leave at the start of the next turn.
+    pub fn submit(&mut self, submission: Submission) {
+        self.round.1 += Batch { packets: 1, bytes: submission.body.len(), more: false };
+        self.engine.submit(submission, self.clock.now());
+    }
+
+    /// See [`Engine::acknowledge`].
+    pub fn acknowledge(&mut self, token: Token) {
+        self.engine.acknowledge(token);
+    }
+
+    /// See [`Engine::discard`].
+    pub fn discard(&mut self, token: Token) {
+        self.engine.discard(token);
+    }
+
+    /// See [`Engine::paths`].
+    pub fn paths(&self, from: EndpointId, to: Address) -> Option<&Arc<[Path]>> {
+        self.engine.paths(from, to)
+    }
+
+    /// See [`Engine::stats`].
+    pub fn stats(&self) -> Stats {
+        self.engine.stats()
+    }
+
+    /// The host's directory. Lookups made through it end in [`Event::Directory`].
+    pub fn directory(&mut self) -> &mut Client {
+        self.directory_due = Mono(0);
+        &mut self.directory
+    }
+
+    /// A handle with which other threads end a turn.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// The next thing for the application to know.
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.engine.next_event().or_else(|| self.lookups.pop_front().map(Event::Directory))
+    }
+
+    /// Sends what is queued, sleeps until there is work or `until` has come, and does that work.
+    ///
+    /// A busy host lets work gather for a few milliseconds, and so may return that much late.
+    pub fn turn(&mut self, until: Mono) -> io::Result<()> {
+        self.flush();
+        let (began, batch) = self.round;
+        let has_events = self.engine.has_events() || !self.lookups.is_empty();
+        let due = until.min(self.engine.deadline()).min(self.directory_due);
+        let due = if has_events || batch.more { Mono(0) } else { due };
+        if let Some(next) = self.pacer.next_round(began, batch) {
+            std::thread::sleep(next - self.clock.mono());
+        }
+        let directory_is_ready = self.wait(due)?;
+
+        let mut now = self.clock.now();
+        self.round = (now.mono, Batch::default());
+        if self.membership.reload(now) {
+            self.engine.set_routers(self.membership.routers());
+            self.directory.on_topology(&self.membership.member.topology);
+            self.directory_due = now.mono;
+        }
+        if directory_is_ready || now.mono >= self.directory_due {
+            self.drive_directory(now);
+        }
+        // Timers are judged as of a moment at which everything earlier had been read, so that a
+        // stall of this process is never taken for loss.
+        let is_drained = loop {
+            let (engine, trust) = (&mut self.engine, self.directory.trust());
+            let batch =
+                self.socket.receive(|via, packet| engine.receive(via, packet, trust, now))?;
+            self.round.1 += batch;
+            self.round.1.more = batch.more;
+            if !batch.more || now.mono - self.round.0 > READ_FOR {
+                break !batch.more;
+            }
+            now = self.clock.now();
+        };
+        if is_drained || now.mono - self.advanced > TIMERS_WAIT {
+            self.advanced = now.mono;
+            self.engine.advance(now);
+        }
+        Ok(())
+    }
+
+    /// Sends what is queued, as before the host is dropped.
+    pub fn flush(&mut self) {
+        let now = self.clock.now();
+        while let Some(request) = self.engine.next_request() {
+            self.ask(request, now);
+            self.directory_due = now.mono;
+        }
+        let socket = &mut self.socket;
+        self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
+        socket.flush();
+    }
+
+    /// Sleeps until `due` or until something is readable. Returns whether the directory is.
+    fn wait(&self, due: Mono) -> io::Result<bool> {
+        let fds = [self.socket.as_fd(), self.waker.0.as_fd(), self.directory.as_fd()];
+        let mut fds = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+        let timeout = (due != Mono::NEVER).then(|| (due - self.clock.mono()).into());
+        match ppoll(&mut fds, timeout, None) {
+            Ok(_) | Err(nix::Error::EINTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let [_, woken, directory] = fds.map(|fd| fd.any() == Some(true));
+        if woken {
+            self.waker.0.read()?;
+        }
+        Ok(directory)
+    }
+
+    fn ask(&mut self, request: Request, now: Now) {
+        match request {
+            Request::Want { route, dst, policy } => {
+                let id = self.directory.want(dst, &policy, now);
+                self.routes.insert(route, id);
+                self.route_keys.insert(id, route);
+            }
+            Request::More(route) => {
+                if let Some(&id) = self.routes.get(&route) {
+                    self.directory.more(id, now);
+                }
+            }
+            Request::Release(route) => {
+                if let Some(id) = self.routes.remove(&route) {
+                    self.route_keys.remove(&id);
+                    self.directory.release(id);
+                }
+            }
+        }
+    }
+
+    fn drive_directory(&mut self, now: Now) {
+        self.directory_due = self.directory.drive(now);
+        while let Some(event) = self.directory.next_event() {
+            match event {
+                directory::Event::Paths { route, paths, .. }
+                    if self.route_keys.contains_key(&route) =>
+                {
+                    self.engine.set_paths(self.route_keys[&route], Ok(paths), now);
+                }
+                directory::Event::NoPaths { route, why }
+                    if self.route_keys.contains_key(&route) =>
+                {
+                    self.engine.set_paths(self.route_keys[&route], Err(why), now);
+                }
+                directory::Event::Link { isd_as, ifid, down } => {
+                    self.engine.set_link(isd_as, ifid, down, now);
+                }
+                directory::Event::Trust => {
+                    self.membership.follow_trust(self.directory.trust(), &mut self.engine, now);
+                }
+                other => self.lookups.push_back(other),
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Finds a host an address that its routers deliver to.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+use tessa_config::{Member, PortRange};
+use tessa_underlay::{Bundling, HostSocket};
+
+use super::OpenError;
+
+/// Binds `wanted`. Without an address or a port, it picks one.
+pub(super) fn bind(member: &Member, wanted: Option<SocketAddr>) -> Result<HostSocket, OpenError> {
+    let bundling = Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
+    let bind =
+        |addr| HostSocket::bind(addr, bundling).map_err(|error| OpenError::Bind(addr, error));
+    let addr = wanted.map_or_else(|| own_ip(member).map(|ip| SocketAddr::new(ip, 0)), Ok)?;
+    let range = member.topology.dispatched_ports;
+    let ports = range.ports();
+    if addr.ip().is_unspecified()
+        || ports.is_empty()
+        || addr.port() != 0 && !range.contains(addr.port())
+    {
+        return Err(OpenError::Unreachable(addr, range));
+    }
+    if addr.port() != 0 || range == PortRange::ALL {
+        return bind(addr);
+    }
+    let first = fastrand::u16(ports.clone());
+    (first..=*ports.end())
+        .chain(*ports.start()..first)
+        .map(|port| bind(SocketAddr::new(addr.ip(), port)))
+        .find(|result| !matches!(result, Err(OpenError::Bind(_, e)) if e.kind() == ErrorKind::AddrInUse))
+        .unwrap_or_else(|| Err(OpenError::Bind(addr, ErrorKind::AddrInUse.into())))
+}
+
+/// The configured address, or else the one that leads to the member's first router or replica.
+fn own_ip(member: &Member) -> io::Result<IpAddr> {
+    if let Some(ip) = member.settings.host_ip {
+        return Ok(ip);
+    }
+    let routers = member.topology.routers.iter().map(|router| router.internal_addr);
+    let replicas = member.topology.replicas.iter().map(|replica| replica.addr);
+    let Some(peer) = routers.chain(replicas).next() else { return Ok(Ipv4Addr::LOCALHOST.into()) };
+    let any = if peer.is_ipv4() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED)
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
+    let probe = UdpSocket::bind((any, 0))?;
+    probe.connect(peer)?;
+    Ok(probe.local_addr()?.ip())
+}

@@ -1,0 +1,301 @@
+//! One host's sessions, messages and failover, with no socket and no clock.
+
+mod numbered;
+mod outbox;
+mod pace;
+mod receive;
+mod send;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now};
+use tessa_path::{Path, Policy};
+use tessa_trust::{Signer, TrustStore};
+use tessa_wire::scmp::ScmpError;
+use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
+
+use self::outbox::Outbox;
+use self::receive::{Arrival, Context, Receiver};
+use self::send::Sender;
+pub(crate) use self::send::SessionKey;
+use crate::directory::NoPaths;
+use crate::packet::{Kind, Prefix};
+use crate::paths::{Request, RouteKey};
+use crate::session::Identity;
+use crate::{
+    Address, EndpointId, EndpointOptions, Event, NotSent, Refusal, Stats, Submission, Token,
+};
+
+/// The most messages, counted from the oldest unsettled one, and the most bytes that one session
+/// holds. Past either, senders are told "busy".
+const MAX_OPEN_MESSAGES: usize = 16_384;
+const MAX_SESSION_BYTES: usize = 2 * crate::MAX_MESSAGE;
+/// A sender drops a session from which it has heard nothing for this long.
+const SENDER_IDLE: Duration = Duration::from_secs(600);
+/// How often endpoint keys are signed again.
+const CERTIFY_EVERY: Duration = Duration::from_secs(3600);
+
+/// The protocol logic of one host.
+///
+/// Feed it packets, paths, link states and submissions; call [`advance`](Self::advance) by the
+/// [`deadline`](Self::deadline); collect events, requests for the directory, and packets.
+/// [`Driver`](crate::Driver) does all this over real sockets.
+pub struct Engine {
+    isd_as: IsdAs,
+    host: SocketAddr,
+    signer: Signer,
+    certify_at: Mono,
+    sender: Sender,
+    receiver: Receiver,
+    scratch: Vec<u8>,
+}
+
+struct Endpoint {
+    identity: Identity,
+    policy: Policy,
+    allow: Vec<IsdAs>,
+    /// What it holds of messages that its application has not acknowledged.
+    inbox_bytes: usize,
+}
+
+impl Endpoint {
+    fn admits(&self, member: IsdAs) -> bool {
+        self.allow.is_empty() || self.allow.iter().any(|allowed| allowed.matches(member))
+    }
+}
+
+/// The host already has an endpoint with this number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the host already has an endpoint numbered {0}")]
+pub struct NumberTaken(pub EndpointId);
+
+impl Engine {
+    /// A host at `host` in the network of `signer`, which vouches for its endpoints. `seed` fixes
+    /// how flows spread over paths.
+    pub fn new(host: SocketAddr, signer: Signer, seed: u64) -> Engine {
+        let isd_as = signer.isd_as();
+        let sender = Sender::new(Outbox::new(ScionAddr::new(isd_as, host)), seed);
+        let (receiver, scratch) = (Receiver::new(), Vec::new());
+        Engine { isd_as, host, signer, certify_at: Mono::NEVER, sender, receiver, scratch }
+    }
+
+    /// Names the router that owns each of the network's interfaces.
+    pub fn set_routers(&mut self, routers: impl IntoIterator<Item = (IfId, SocketAddr)>) {
+        self.sender.cx.paths.set_routers(routers.into_iter().collect());
+    }
+
+    /// Opens an endpoint with a key of its own.
+    pub fn add_endpoint(
+        &mut self,
+        options: EndpointOptions,
+        now: Now,
+    ) -> Result<Address, NumberTaken> {
+        let endpoints = &mut self.sender.cx.endpoints;
+        let free = || (0..=EndpointId::MAX).find(|number| !endpoints.contains_key(number));
+        let number = options.number.or_else(free).unwrap_or_default();
+        if endpoints.contains_key(&number) {
+            return Err(NumberTaken(number));
+        }
+        let address = Address { isd_as: self.isd_as, host: self.host, endpoint: number };
+        let identity = Identity::new(address, &self.signer, now.wall);
+        let EndpointOptions { policy, allow, .. } = options;
+        endpoints.insert(number, Endpoint { identity, policy, allow, inbox_bytes: 0 });
+        self.certify_at = self.certify_at.min(now.mono + CERTIFY_EVERY);
+        Ok(address)
+    }
+
+    /// Closes an endpoint and its sessions. Acknowledgements that it has given still go out.
+    pub fn remove_endpoint(&mut self, number: EndpointId, now: Now) {
+        self.receiver.flush(&mut self.sender.cx.out);
+        self.end_sessions(NotSent::Closed, now, |local, _| local == number);
+        self.sender.cx.endpoints.remove(&number);
+    }
+
+    /// Replaces an endpoint's policy. It binds every packet from now on, resends included.
+    pub fn set_policy(&mut self, number: EndpointId, policy: Policy, now: Now) {
+        if let Some(endpoint) = self.sender(now).cx.endpoints.get_mut(&number) {
+            endpoint.policy = policy;
+            self.sender.reroute(number);
+        }
+    }
+
+    /// Takes the member's present signer, as after a renewal or a rollover.
+    pub fn set_signer(&mut self, signer: Signer, now: Now) {
+        let is_new_key = signer.key_id() != self.signer.key_id();
+        self.signer = signer;
+        if is_new_key {
+            self.certify(now);
+        }
+    }
+
+    /// Ends every session with a member that `trust` has banned.
+    pub fn apply_bans(&mut self, trust: &TrustStore, now: Now) {
+        let why = NotSent::Unverified("its domain has banned it".into());
+        self.end_sessions(why, now, |_, peer| trust.is_banned(peer.isd_as));
+    }
+
+    /// Turns [`Event::Transmitted`] on or off.
+    pub fn trace(&mut self, on: bool) {
+        self.sender.cx.trace = on;
+    }
+
+    /// Starts sending a message. Its end is an [`Event::Settled`].
+    pub fn submit(&mut self, submission: Submission, now: Now) {
+        self.sender(now).submit(submission);
+    }
+
+    /// Finds paths and opens a session ahead of need. Its end is an [`Event::Connected`].
+    pub fn connect(&mut self, from: EndpointId, to: Address, timeout: Duration, now: Now) {
+        self.sender(now).connect(from, to, timeout);
+    }
+
+    /// Tells a message's sender that the application has it. Call it once for each delivery.
+    pub fn acknowledge(&mut self, token: Token) {
+        self.discard(token);
+        self.receiver.acknowledge(token);
+    }
+
+    /// Frees a delivery's room without acknowledging it. Its sender learns "outcome unknown".
+    pub fn discard(&mut self, token: Token) {
+        if let Some(endpoint) = self.sender.cx.endpoints.get_mut(&token.endpoint) {
+            endpoint.inbox_bytes = endpoint.inbox_bytes.saturating_sub(receive::charge(token.len));
+        }
+    }
+
+    /// The paths that `from` has to `to`, once it has connected or sent there.
+    pub fn paths(&self, from: EndpointId, to: Address) -> Option<&Arc<[Path]>> {
+        self.sender.paths(from, to)
+    }
+
+    /// Answers a [`Request::Want`], at first and after each change, with the fastest path first.
+    pub fn set_paths(&mut self, route: RouteKey, found: Result<Arc<[Path]>, NoPaths>, now: Now) {
+        self.sender(now).set_paths(route, found);
+    }
+
+    /// Takes a verified link state. Nothing is sent over a link while either end says down.
+    pub fn set_link(&mut self, isd_as: IsdAs, interface: IfId, down: bool, now: Now) {
+        self.sender(now).set_link(isd_as, interface, down);
+    }
+
+    /// Takes a SCION packet that came from the underlay address `via`.
+    pub fn receive(&mut self, via: SocketAddr, bytes: &[u8], trust: &TrustStore, now: Now) {
+        self.sender.cx.now = now;
+        if self.dispatch(via, bytes, trust).is_none() {
+            self.sender.cx.out.stats.rejected += 1;
+        }
+    }
+
+    /// Acts on the deadlines that have passed. Hand over all waiting packets first, or a receipt
+    /// that has come will be taken for lost.
+    pub fn advance(&mut self, now: Now) {
+        self.sender(now).advance();
+        self.receiver.advance(&mut context(&mut self.sender));
+        if now.mono >= self.certify_at {
+            self.certify(now);
+        }
+    }
+
+    /// Hands `send` each packet to send, with its next hop. Handle events first: a receipt and a
+    /// prompt acknowledgement then share one packet.
+    pub fn flush(&mut self, now: Now, send: impl FnMut(SocketAddr, &[u8])) {
+        self.sender(now).flush();
+        self.receiver.flush(&mut self.sender.cx.out);
+        self.sender.cx.out.drain(send);
+    }
+
+    /// When to call [`advance`](Self::advance) and [`flush`](Self::flush), as of the last flush.
+    pub fn deadline(&self) -> Mono {
+        self.sender.deadline().min(self.receiver.deadline()).min(self.certify_at)
+    }
+
+    /// The next thing for the application to know.
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.sender.cx.out.events.pop_front()
+    }
+
+    /// Whether [`next_event`](Self::next_event) has something.
+    pub fn has_events(&self) -> bool {
+        !self.sender.cx.out.events.is_empty()
+    }
+
+    /// The next thing to ask of the directory.
+    pub fn next_request(&mut self) -> Option<Request> {
+        self.sender.cx.paths.requests.pop_front()
+    }
+
+    /// Counts since the start.
+    pub fn stats(&self) -> Stats {
+        self.sender.cx.out.stats
+    }
+
+    fn sender(&mut self, now: Now) -> &mut Sender {
+        self.sender.cx.now = now;
+        &mut self.sender
+    }
+
+    fn certify(&mut self, now: Now) {
+        for endpoint in self.sender.cx.endpoints.values_mut() {
+            endpoint.identity.certify(&self.signer, now.wall);
+        }
+        self.certify_at = now.mono + CERTIFY_EVERY;
+    }
+
+    fn end_sessions(
+        &mut self,
+        why: NotSent,
+        now: Now,
+        doomed: impl Fn(EndpointId, Address) -> bool,
+    ) {
+        self.sender(now).end_where(why, &doomed);
+        self.receiver.end_where(&mut context(&mut self.sender), doomed);
+    }
+
+    /// `None` means that the packet is malformed, damaged or forged.
+    fn dispatch(&mut self, via: SocketAddr, bytes: &[u8], trust: &TrustStore) -> Option<()> {
+        let packet = &Packet::parse(bytes).ok()?;
+        let Ok(udp) = packet.udp() else { return self.on_scmp(packet.scmp().ok()?) };
+        let (prefix, body) = Prefix::parse(udp.payload)?;
+        let arrival = Arrival { packet, via, src: udp.src, prefix, body };
+        let (sender, scratch) = (&mut self.sender, &mut self.scratch);
+        match prefix.kind {
+            Kind::Data => self.receiver.on_data(arrival, scratch, &mut context(sender)),
+            Kind::Hello => self.receiver.on_hello(arrival, trust, &mut context(sender)),
+            Kind::Receipt => sender.on_receipt(prefix, body, scratch),
+            Kind::Welcome => sender.on_welcome(prefix, body, trust),
+            Kind::Refusal => sender.on_refusal(prefix, Refusal::parse(body)?),
+        }
+    }
+
+    /// A link-down notice counts only if it quotes a live session's packet, which nobody off that
+    /// session's paths can do.
+    fn on_scmp(&mut self, message: Scmp<'_>) -> Option<()> {
+        let Scmp::Error { error, quote } = message else { return Some(()) };
+        let (isd_as, interface) = match error {
+            ScmpError::InterfaceDown { isd_as, interface } => (isd_as, interface),
+            ScmpError::ConnectivityDown { isd_as, egress, .. } => (isd_as, egress),
+            _ => return Some(()),
+        };
+        let is_ours = |id| self.sender.knows(id) || self.receiver.knows(id);
+        if quoted_session(quote).is_some_and(is_ours) {
+            self.sender.cx.out.stats.hints += 1;
+            self.sender.hint(isd_as, interface);
+        } else {
+            self.sender.cx.out.stats.hints_ignored += 1;
+        }
+        Some(())
+    }
+}
+
+fn context(sender: &mut Sender) -> Context<'_> {
+    let cx = &mut sender.cx;
+    Context { now: cx.now, out: &mut cx.out, endpoints: &mut cx.endpoints }
+}
+
+fn quoted_session(quote: &[u8]) -> Option<u64> {
+    const UDP_HEADER: usize = 8;
+    let packet = Packet::parse(quote).ok()?;
+    let (protocol::UDP, datagram) = packet.transport().ok()? else { return None };
+    Some(Prefix::parse(datagram.get(UDP_HEADER..)?)?.0.session)
+}

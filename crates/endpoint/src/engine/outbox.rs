@@ -1,0 +1,74 @@
+//! What an engine has produced and its driver has yet to collect.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use tessa_wire::{Header, RawPath, ScionAddr};
+
+use crate::packet::Prefix;
+use crate::session::Key;
+use crate::{Event, Stats};
+
+/// Where a packet goes.
+#[derive(Clone, Copy)]
+pub(super) struct Way<'a> {
+    pub dst: ScionAddr,
+    pub path: &'a RawPath,
+    pub next_hop: SocketAddr,
+}
+
+pub(super) struct Outbox {
+    pub local: ScionAddr,
+    pub events: VecDeque<Event>,
+    pub stats: Stats,
+    bytes: Vec<u8>,
+    /// Each packet's next hop and length.
+    packets: Vec<(SocketAddr, usize)>,
+}
+
+impl Outbox {
+    pub fn new(local: ScionAddr) -> Outbox {
+        let (events, stats) = (VecDeque::new(), Stats::default());
+        Outbox { local, events, stats, bytes: Vec::new(), packets: Vec::new() }
+    }
+
+    /// Bytes of a packet on `way` that come before the prefix.
+    pub fn overhead(&self, way: Way<'_>) -> usize {
+        Header::new(self.local, way.dst, way.path).udp_overhead()
+    }
+
+    /// Queues a packet whose body `fill` appends, sealed if there is a `key`. Returns its size.
+    pub fn send(
+        &mut self,
+        way: Way<'_>,
+        prefix: Prefix,
+        key: Option<&Key>,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) -> u16 {
+        let before = self.bytes.len();
+        Header::new(self.local, way.dst, way.path).write_udp_with(&mut self.bytes, |out| {
+            let clear = prefix.to_bytes();
+            out.extend_from_slice(&clear);
+            let start = out.len();
+            fill(out);
+            if let Some(key) = key {
+                key.seal(prefix.number.into(), &clear, out, start);
+            }
+        });
+        let size = self.bytes.len() - before;
+        self.packets.push((way.next_hop, size));
+        self.stats.packets_sent += 1;
+        self.stats.bytes_sent += size as u64;
+        size as u16
+    }
+
+    pub fn drain(&mut self, mut send: impl FnMut(SocketAddr, &[u8])) {
+        let mut rest = &self.bytes[..];
+        for (next_hop, size) in self.packets.drain(..) {
+            let (packet, after) = rest.split_at(size);
+            send(next_hop, packet);
+            rest = after;
+        }
+        self.bytes.clear();
+    }
+}

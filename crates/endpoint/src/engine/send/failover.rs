@@ -1,0 +1,106 @@
+//! Host-wide reactions to a failure: move what is in flight, and probe what is in doubt.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_wire::{IfId, IsdAs};
+
+use super::Sender;
+use crate::paths::PartId;
+
+/// Probes per round for a part that may well be sound, and for one that keeps failing.
+const EAGER_PROBES: usize = 12;
+const WARY_PROBES: usize = 2;
+/// The least time between rounds, for each kind.
+const EAGER_GAP: Duration = Duration::from_millis(50);
+const WARY_GAP: Duration = Duration::from_millis(250);
+/// A part that no message has had to avoid for this long is no longer probed.
+const MISSED_WITHIN: Duration = Duration::from_secs(10);
+
+impl Sender {
+    /// Takes a signed link state.
+    pub fn set_link(&mut self, isd_as: IsdAs, interface: IfId, down: bool) {
+        let Some(link) = self.cx.paths.parts.set_down((isd_as, interface), down) else { return };
+        if down {
+            self.cx.failed.push(link);
+        } else {
+            self.cx.probe_at = self.cx.now.mono;
+            let waiting = self.sessions.iter().filter(|(_, session)| session.messages.span() > 0);
+            self.cx.to_pump.extend(waiting.map(|(key, _)| key));
+        }
+    }
+
+    /// Takes a router's unsigned word that a link is down. Traffic leaves the link if it can, and
+    /// returns after one answered probe.
+    pub fn hint(&mut self, isd_as: IsdAs, interface: IfId) {
+        let (now, parts) = (self.cx.now.mono, &mut self.cx.paths.parts);
+        let Some(link) = parts.find((isd_as, interface)) else { return };
+        if !parts[link].doubt.is_convicted() {
+            parts[link].doubt.hint(now);
+            parts[link].missed_at = now;
+            parts.doubted.insert(link);
+            self.cx.failed.push(link);
+            self.cx.probe_at = now;
+        }
+    }
+
+    /// Sends again whatever is in flight over the parts that have just failed.
+    pub(super) fn rescue(&mut self) {
+        let failed = std::mem::take(&mut self.cx.failed);
+        let mut in_flight: Vec<_> = self.cx.timers.iter().map(|&Reverse(timer)| timer).collect();
+        in_flight.sort_unstable();
+        for (_, key, number) in in_flight {
+            let Some(session) = self.sessions.get_mut(key) else { continue };
+            if session.rescue(number, &failed, &mut self.cx) {
+                self.cx.to_pump.push(key);
+            }
+        }
+    }
+
+    /// Probes the parts in doubt whose turn it is.
+    pub(super) fn probe_doubts(&mut self) {
+        let now = self.cx.now.mono;
+        let mut doubted = std::mem::take(&mut self.cx.paths.parts.doubted);
+        let parts = &self.cx.paths.parts;
+        doubted.retain(|&id| parts[id].doubt.exists());
+        let mut turns: Vec<_> = (doubted.iter())
+            .filter(|&&id| !parts[id].down && now - parts[id].missed_at < MISSED_WITHIN)
+            .map(|&id| (parts[id].probe_at, id))
+            .collect();
+        turns.sort_unstable();
+        self.cx.paths.parts.doubted = doubted;
+        self.cx.probe_at = Mono::NEVER;
+        for (mut at, id) in turns {
+            if at <= now {
+                at = self.probe(id);
+                self.cx.paths.parts[id].probe_at = at;
+            }
+            self.cx.probe_at = self.cx.probe_at.min(at.max(now + EAGER_GAP / 2));
+        }
+    }
+
+    /// Sends one round of probes across a part. Returns the time of the next.
+    fn probe(&mut self, id: PartId) -> Mono {
+        let cx = &mut self.cx;
+        let witness = cx.paths.parts[id].witness.and_then(|key| self.sessions.get_mut(key));
+        let found = witness.filter(|session| session.is_open()).and_then(|session| {
+            Some((cx.paths.best_across(session.chooser(), id, cx.now)?, session))
+        });
+        let Some((lane, session)) = found else {
+            cx.paths.parts[id].witness = None;
+            return cx.now.mono + WARY_GAP;
+        };
+        let wary = cx.paths.lanes[lane].is_failing();
+        let (count, gap) = if wary { (WARY_PROBES, WARY_GAP) } else { (EAGER_PROBES, EAGER_GAP) };
+        let size = cx.paths.parts[id].doubt.size();
+        if (0..count).take_while(|_| session.probe(lane, size, cx)).count() == 0 {
+            // Out of budget: it keeps its place in the queue.
+            return cx.paths.parts[id].probe_at;
+        }
+        if session.peer.is_convicted() {
+            cx.paths.parts[id].witness = None;
+        }
+        cx.now.mono + gap.max(cx.paths.round_trip(&cx.paths.lanes[lane]))
+    }
+}

@@ -1,0 +1,274 @@
+//! The sending half of a host: its outgoing sessions, their timers and the limits they share.
+
+mod failover;
+mod flight;
+mod open;
+mod session;
+mod transmit;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use slotmap::{SlotMap, new_key_type};
+use tessa_clock::{Mono, Now};
+use tessa_path::Path;
+
+use self::session::{Message, Session, Stage};
+use super::Endpoint;
+use super::outbox::Outbox;
+use super::pace::{Budget, Patience, Throttle};
+use crate::directory::NoPaths;
+use crate::packet::{Note, Prefix};
+use crate::paths::{PartId, Paths, RouteKey};
+use crate::{
+    Address, EndpointId, Event, MAX_MESSAGE, NotSent, Outcome, Settled, Submission, Unknown,
+};
+
+new_key_type! {
+    pub(crate) struct SessionKey;
+}
+
+/// The most bytes of unsettled messages on one host. Past it, senders are told "busy".
+const MAX_HOST_BYTES: usize = 256 << 20;
+/// The most outgoing sessions of one host, at about 2 KB each. Past it, likewise.
+const MAX_SESSIONS: usize = 100_000;
+/// How often the doubts that are not being probed are looked at, while there is traffic.
+const REVIEW_DOUBTS: Duration = Duration::from_millis(250);
+
+pub(super) struct Sender {
+    pub cx: Shared,
+    sessions: SlotMap<SessionKey, Session>,
+    /// The session that takes each pair's new messages.
+    flows: HashMap<(EndpointId, Address), SessionKey>,
+}
+
+/// Everything of a host that a session works with.
+pub(super) struct Shared {
+    pub now: Now,
+    pub out: Outbox,
+    pub paths: Paths,
+    pub endpoints: BTreeMap<EndpointId, Endpoint>,
+    pub trace: bool,
+    by_id: HashMap<u64, SessionKey>,
+    /// When each packet's receipt is due. Entries of answered packets are skipped.
+    timers: BinaryHeap<Reverse<(Mono, SessionKey, u32)>>,
+    chores: BTreeSet<(Mono, SessionKey)>,
+    probe_at: Mono,
+    /// Parts that have failed since the last poll, and sessions with something new to send.
+    failed: Vec<PartId>,
+    to_pump: Vec<SessionKey>,
+    patience: Patience,
+    resends: Budget,
+    probes: Budget,
+    throttle: Throttle,
+    throttled: VecDeque<SessionKey>,
+    /// Bytes of unsettled messages, and those of them that have never been sent.
+    held: usize,
+    unsent: usize,
+    random: fastrand::Rng,
+}
+
+impl Shared {
+    fn expect(&mut self, due: Mono, session: SessionKey, packet: u32) {
+        self.timers.push(Reverse((due, session, packet)));
+        if !self.paths.parts.doubted.is_empty() {
+            self.probe_at = self.probe_at.min(self.now.mono + REVIEW_DOUBTS);
+        }
+    }
+}
+
+impl Sender {
+    pub fn new(out: Outbox, seed: u64) -> Sender {
+        let cx = Shared {
+            now: Now::default(),
+            out,
+            paths: Paths::default(),
+            endpoints: BTreeMap::new(),
+            trace: false,
+            by_id: HashMap::default(),
+            timers: BinaryHeap::new(),
+            chores: BTreeSet::new(),
+            probe_at: Mono::NEVER,
+            failed: Vec::new(),
+            to_pump: Vec::new(),
+            patience: Patience::new(),
+            resends: Budget::new(8192.0, 1000.0),
+            probes: Budget::new(128.0, 400.0),
+            throttle: Throttle::new(),
+            throttled: VecDeque::new(),
+            held: 0,
+            unsent: 0,
+            random: fastrand::Rng::with_seed(seed),
+        };
+        Sender { cx, sessions: SlotMap::default(), flows: HashMap::default() }
+    }
+
+    pub fn submit(&mut self, Submission { from, to, body, tag, timeout }: Submission) {
+        match self.admit(from, to, body.len()) {
+            Ok(key) => {
+                let message = Message::new(body, tag, self.cx.now.mono + timeout);
+                self.sessions[key].add(message, &mut self.cx);
+                self.sessions[key].pump(&mut self.cx);
+            }
+            Err(why) => {
+                let (outcome, paths) = (Outcome::NotSent(why), Default::default());
+                let settled = Settled { tag, from, to, outcome, resent: false, paths };
+                self.cx.out.events.push_back(Event::Settled(settled));
+            }
+        }
+    }
+
+    pub fn connect(&mut self, from: EndpointId, to: Address, timeout: Duration) {
+        let result = match self.admit(from, to, 0).map(|key| &mut self.sessions[key]) {
+            Ok(session) if !session.is_open() => {
+                session.connect_until = Some(self.cx.now.mono + timeout);
+                session.wake_by(self.cx.now.mono + timeout, &mut self.cx);
+                return session.pump(&mut self.cx);
+            }
+            found => found.map(|session| session.id),
+        };
+        self.cx.out.events.push_back(Event::Connected { from, to, result });
+    }
+
+    /// The session that a new message of `len` bytes joins.
+    fn admit(&mut self, from: EndpointId, to: Address, len: usize) -> Result<SessionKey, NotSent> {
+        if len > MAX_MESSAGE {
+            return Err(NotSent::TooLarge(len));
+        }
+        let key = match self.flows.get(&(from, to)) {
+            Some(&key) if self.sessions[key].is_worn(self.cx.now.mono) => self.succeed(key),
+            Some(&key) => key,
+            None if !self.cx.endpoints.contains_key(&from) => return Err(NotSent::Closed),
+            None if self.sessions.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
+            None => self.start(from, to),
+        };
+        let (cx, session) = (&self.cx, &self.sessions[key]);
+        if let Some(lack) = cx.paths.routes[session.route].lack.clone().filter(is_final) {
+            return Err(NotSent::NoPaths(lack));
+        }
+        let is_backed_up = !cx.throttle.is_open() && cx.unsent > cx.throttle.backlog_limit();
+        if is_backed_up || cx.held + len > MAX_HOST_BYTES || !session.has_room(len) {
+            return Err(NotSent::Busy);
+        }
+        Ok(key)
+    }
+
+    pub fn knows(&self, session: u64) -> bool {
+        self.cx.by_id.contains_key(&session)
+    }
+
+    pub fn paths(&self, from: EndpointId, to: Address) -> Option<&Arc<[Path]>> {
+        let session = &self.sessions[*self.flows.get(&(from, to))?];
+        Some(&self.cx.paths.routes[session.route].paths)
+    }
+
+    pub fn set_paths(&mut self, key: RouteKey, found: Result<Arc<[Path]>, NoPaths>) {
+        let cx = &mut self.cx;
+        let Some(route) = cx.paths.routes.get_mut(key) else { return };
+        route.lack = found.as_ref().err().cloned();
+        let (sessions, lack) = (route.sessions.clone(), route.lack.clone());
+        cx.paths.replace(key, found.unwrap_or_default(), cx.now.mono);
+        let Some(why) = lack.filter(is_final).map(NotSent::NoPaths) else {
+            return cx.to_pump.extend(sessions);
+        };
+        for key in sessions {
+            let unsent = |message: &Message| message.paths.is_empty();
+            self.sessions[key].give_up(unsent, (why.clone(), Unknown::TimedOut), cx);
+            self.sessions[key].report_connection(Err(why.clone()), cx);
+        }
+    }
+
+    /// Moves an endpoint's sessions to the paths of its present policy.
+    pub fn reroute(&mut self, from: EndpointId) {
+        let cx = &mut self.cx;
+        for (key, session) in self.sessions.iter_mut().filter(|(_, session)| session.from == from) {
+            let route = cx.paths.join(session.to.isd_as, &cx.endpoints[&from].policy, key);
+            cx.paths.leave(std::mem::replace(&mut session.route, route), key, cx.now.mono);
+            cx.to_pump.push(key);
+        }
+    }
+
+    /// Ends the sessions of the pairs that `doomed` picks.
+    pub fn end_where(&mut self, why: NotSent, doomed: impl Fn(EndpointId, Address) -> bool) {
+        let sessions = self.sessions.iter().filter(|(_, session)| doomed(session.from, session.to));
+        for key in sessions.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.end(key, why.clone());
+        }
+    }
+
+    /// Takes a receipt packet. `None` means that it is not genuine.
+    pub fn on_receipt(&mut self, prefix: Prefix, body: &[u8], scratch: &mut Vec<u8>) -> Option<()> {
+        let session = &mut self.sessions[*self.cx.by_id.get(&prefix.session)?];
+        let Stage::Open(keys) = &session.stage else { return None };
+        let plain = keys.opening.open(prefix.number.into(), &prefix.to_bytes(), body, scratch)?;
+        let (below, notes) = Note::parse_all(plain)?;
+        session.on_receipt(below, notes, &mut self.cx);
+        Some(())
+    }
+
+    /// Acts on the deadlines that have passed.
+    pub fn advance(&mut self) {
+        let now = self.cx.now.mono;
+        self.fire_timers();
+        while let Some(&(_, key)) = self.cx.chores.first().filter(|&&(at, _)| at <= now) {
+            self.cx.chores.pop_first();
+            self.sessions[key].wake = Mono::NEVER;
+            if !self.sessions[key].tend(&mut self.cx) {
+                self.end(key, NotSent::NoAnswer);
+            }
+        }
+    }
+
+    /// Sends whatever has become possible or necessary.
+    pub fn flush(&mut self) {
+        if !self.cx.failed.is_empty() {
+            self.rescue();
+        }
+        for key in std::mem::take(&mut self.cx.to_pump) {
+            if let Some(session) = self.sessions.get_mut(key) {
+                session.pump(&mut self.cx);
+            }
+        }
+        while self.cx.throttle.is_open()
+            && let Some(key) = self.cx.throttled.pop_front()
+        {
+            if let Some(session) = self.sessions.get_mut(key) {
+                session.throttled = false;
+                session.pump(&mut self.cx);
+            }
+        }
+        if self.cx.probe_at <= self.cx.now.mono {
+            self.probe_doubts();
+        }
+    }
+
+    pub fn deadline(&self) -> Mono {
+        let timer = self.cx.timers.peek().map_or(Mono::NEVER, |timer| timer.0.0);
+        let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
+        timer.min(chore).min(self.cx.probe_at)
+    }
+
+    /// Handles the receipts that are overdue, and drops the timers of those that came.
+    fn fire_timers(&mut self) {
+        while let Some(&Reverse((due, key, number))) = self.cx.timers.peek() {
+            let session = self.sessions.get_mut(key);
+            let live = session.filter(|it| it.sent.get(number).is_some_and(|it| it.timer() == due));
+            if live.is_some() && due > self.cx.now.mono {
+                return;
+            }
+            self.cx.timers.pop();
+            if let Some(session) = live {
+                session.on_timer(number, &mut self.cx);
+                self.cx.to_pump.push(key);
+            }
+        }
+    }
+}
+
+/// Whether waiting for the directory to try again is pointless.
+fn is_final(lack: &NoPaths) -> bool {
+    !lack.is_transient()
+}

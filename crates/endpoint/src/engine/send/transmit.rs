@@ -1,0 +1,286 @@
+//! Turns what a session has waiting into packets.
+//!
+//! A piece goes out on one lane at first. If it is lost, it goes again on the best two that share
+//! little, and after that on every lane at once, so the one good path of fifty is found on the
+//! third try.
+
+use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
+
+use super::Shared;
+use super::flight::{Fate, Sent};
+use super::session::{Session, Stage};
+use crate::Event;
+use crate::engine::outbox::Way;
+use crate::packet::{Chunk, Frame, Kind, Prefix};
+use crate::paths::{Lane, LaneKey};
+use crate::session::{Opening, TAG_LEN};
+
+/// The round in which a piece is sent on every lane, and the one that includes even lanes known
+/// to be broken. Later rounds back off.
+const WIDE_ROUND: u8 = 2;
+const LAST_QUICK_ROUND: u8 = 3;
+/// The most patience that a piece gets once it has been lost.
+const RESEND_PATIENCE: Duration = Duration::from_millis(60);
+/// What later rounds add to each wait, and the patience for a hello that no message waits for.
+const LEISURE: Duration = Duration::from_millis(500);
+/// How long resends wait when their budget is spent.
+const BUDGET_PAUSE: Duration = Duration::from_millis(10);
+/// The resends that each new packet pays for.
+const RESENDS_PER_PACKET: f32 = 0.25;
+/// Bytes of a data packet's payload that are not the message's.
+const FRAMING: usize = Prefix::LEN + Frame::OVERHEAD + TAG_LEN;
+
+/// What a packet is for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Cargo {
+    Hello,
+    Part {
+        message: u32,
+        offset: u32,
+        len: u32,
+    },
+    /// Asks for the acknowledgement of a message that has arrived.
+    Ask(u32),
+    /// Tests a lane with a packet of this size.
+    Probe(u16),
+}
+
+/// Cargo, and how often it has been lost.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Piece {
+    pub cargo: Cargo,
+    pub round: u8,
+}
+
+impl Session {
+    /// Sends what paths, windows and budgets allow. Whatever lifts the limit calls it again.
+    pub fn pump(&mut self, cx: &mut Shared) {
+        if cx.now.mono < self.hold_until {
+            return self.wake_by(self.hold_until, cx);
+        }
+        if matches!(self.stage, Stage::New) && !self.greet(cx) {
+            return;
+        }
+        while let Some((piece, is_new)) = self.next_piece() {
+            if !self.window.is_open() {
+                return;
+            }
+            if !cx.throttle.is_open() {
+                if !std::mem::replace(&mut self.throttled, true) {
+                    cx.throttled.push_back(self.key);
+                }
+                return;
+            }
+            let Some(choice) = cx.paths.best(self.chooser(), cx.now) else {
+                return cx.paths.ask_for_more(self.route, cx.now.mono);
+            };
+            if piece.round == 0 {
+                cx.resends.earn(RESENDS_PER_PACKET);
+            } else if !cx.resends.take(cx.now.mono) {
+                return self.wake_by(cx.now.mono + BUDGET_PAUSE, cx);
+            }
+            self.send_piece(piece, is_new, choice.lane, cx);
+            if let Some(lane) = choice.retest {
+                self.probe(lane, u16::MAX, cx);
+            }
+        }
+    }
+
+    /// Makes a hello, if there is a path to send it on.
+    fn greet(&mut self, cx: &mut Shared) -> bool {
+        if cx.paths.routes[self.route].paths.is_empty() {
+            return false;
+        }
+        let Some(endpoint) = cx.endpoints.get(&self.from) else { return false };
+        let opening = Opening::new(&endpoint.identity, self.from, self.to.endpoint, self.replaces);
+        cx.by_id.remove(&self.id);
+        self.id = opening.session();
+        cx.by_id.insert(self.id, self.key);
+        self.stage = Stage::Opening(Box::new(opening));
+        self.again.clear();
+        self.again.push_back(Piece { cargo: Cargo::Hello, round: 0 });
+        true
+    }
+
+    /// The piece that is next in line, and whether its bytes have never been sent.
+    fn next_piece(&mut self) -> Option<(Piece, bool)> {
+        while let Some(&piece) = self.again.front() {
+            if self.needs(piece.cargo) {
+                return Some((piece, false));
+            }
+            self.again.pop_front();
+        }
+        while self.is_open() && self.next_unsent < self.messages.next_number() {
+            if let Some(waiting) = self.messages.get(self.next_unsent) {
+                let (offset, len) = (waiting.sent, waiting.len() - waiting.sent);
+                let cargo = Cargo::Part { message: self.next_unsent, offset, len };
+                return Some((Piece { cargo, round: 0 }, true));
+            }
+            self.next_unsent += 1;
+        }
+        None
+    }
+
+    /// Whether `cargo` has yet to arrive.
+    pub fn needs(&self, cargo: Cargo) -> bool {
+        match cargo {
+            Cargo::Hello => matches!(self.stage, Stage::Opening(_)),
+            Cargo::Part { message, offset, len } => self.messages.get(message).is_some_and(|it| {
+                !it.has_arrived() && (len == 0 || !it.arrived.covers(offset..offset + len))
+            }),
+            Cargo::Ask(message) => self.messages.get(message).is_some(),
+            Cargo::Probe(_) => false,
+        }
+    }
+
+    /// Sends as much of the next piece as fits one packet, and leaves the rest next in line.
+    fn send_piece(&mut self, mut piece: Piece, is_new: bool, best: LaneKey, cx: &mut Shared) {
+        let lanes = self.lanes_for(piece, best, cx);
+        if !is_new {
+            self.again.pop_front();
+        }
+        if let Cargo::Part { message, offset, len } = piece.cargo {
+            let room = |&lane: &LaneKey| {
+                let lane = &cx.paths.lanes[lane];
+                self.room(lane, cx.paths.mtu(lane), cx) as u32
+            };
+            let fits = lanes.iter().map(room).fold(len, u32::min);
+            piece.cargo = Cargo::Part { message, offset, len: fits };
+            if let Some(waiting) = self.messages.get_mut(message).filter(|_| is_new) {
+                waiting.sent += fits;
+                cx.unsent -= fits as usize;
+                self.next_unsent += u32::from(fits == len);
+            } else if fits < len {
+                let cargo = Cargo::Part { message, offset: offset + fits, len: len - fits };
+                self.again.push_front(Piece { cargo, ..piece });
+            }
+        }
+        for (copy, &lane) in lanes.iter().enumerate() {
+            self.note_use(piece.cargo, lane, !is_new || copy > 0, cx);
+            self.transmit(piece, lane, copy == 0, cx);
+        }
+    }
+
+    fn lanes_for(
+        &mut self,
+        piece: Piece,
+        best: LaneKey,
+        cx: &mut Shared,
+    ) -> SmallVec<[LaneKey; 2]> {
+        let now = cx.now.mono;
+        let mut lanes = smallvec![best];
+        if piece.round == 0 || cx.throttle.is_engaged() || self.is_at_leisure() {
+            return lanes;
+        }
+        let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
+        let is_quick = piece.round <= LAST_QUICK_ROUND;
+        let count = if piece.round >= WIDE_ROUND && (now >= self.fan_out_at || is_quick && !is_bulk)
+        {
+            self.fan_out_at = now + if is_quick { RESEND_PATIENCE } else { 2 * LEISURE };
+            if piece.round >= LAST_QUICK_ROUND {
+                cx.paths.ask_for_more(self.route, now);
+            }
+            usize::MAX
+        } else if is_quick && !is_bulk {
+            2
+        } else {
+            return lanes;
+        };
+        let desperate = piece.round >= LAST_QUICK_ROUND;
+        cx.paths.add_spares(self.chooser(), &mut lanes, count, desperate, cx.now);
+        let affordable = (1..lanes.len()).take_while(|_| cx.resends.take_above(0.5, now)).count();
+        lanes.truncate(1 + affordable);
+        lanes
+    }
+
+    /// Whether it is being opened ahead of need.
+    fn is_at_leisure(&self) -> bool {
+        !self.is_open() && self.messages.span() == 0
+    }
+
+    /// Records on a message that part of it takes `lane`.
+    fn note_use(&mut self, cargo: Cargo, lane: LaneKey, resend: bool, cx: &mut Shared) {
+        let Cargo::Part { message, .. } = cargo else { return };
+        let Some(message) = self.messages.get_mut(message) else { return };
+        let path = &cx.paths.lanes[lane].path;
+        message.resent |= resend;
+        if !message.paths.iter().rev().any(|used| used.hops() == path.hops()) {
+            message.paths.push(path.clone());
+        }
+        if cx.trace {
+            let event = Event::Transmitted { tag: message.tag, path: path.clone(), resend };
+            cx.out.events.push_back(event);
+        }
+    }
+
+    /// Sends a probe of up to `size` bytes, if the host's budget for probes allows.
+    pub fn probe(&mut self, lane: LaneKey, size: u16, cx: &mut Shared) -> bool {
+        let allowed = self.is_open() && cx.probes.take(cx.now.mono);
+        if allowed {
+            cx.out.stats.probes += 1;
+            self.transmit(Piece { cargo: Cargo::Probe(size), round: 0 }, lane, false, cx);
+        }
+        allowed
+    }
+
+    fn way<'a>(&self, lane: &'a Lane) -> Way<'a> {
+        let next_hop = lane.router.unwrap_or(self.to.host);
+        Way { dst: self.to.socket(), path: lane.path.raw(), next_hop }
+    }
+
+    /// The bytes of a message that fit a packet of `size` on `lane`.
+    fn room(&self, lane: &Lane, size: u16, cx: &Shared) -> usize {
+        let size = usize::from(size.min(lane.path.mtu()));
+        size.saturating_sub(cx.out.overhead(self.way(lane)) + FRAMING)
+    }
+
+    /// Writes one packet and starts waiting for its receipt. Only the `lead` copy of a piece
+    /// counts against the windows and causes a resend when it is lost.
+    fn transmit(&mut self, piece: Piece, key: LaneKey, lead: bool, cx: &mut Shared) {
+        let lane = &cx.paths.lanes[key];
+        let way = self.way(lane);
+        let prefix = |kind| Prefix { kind, session: self.id, number: self.sent.next_number() };
+        // Numbers are nonces. A session is retired long before they run out.
+        let size = match &self.stage {
+            _ if self.sent.next_number() == u32::MAX => return,
+            Stage::New => return,
+            Stage::Opening(opening) => {
+                cx.out.send(way, prefix(Kind::Hello), None, |out| out.extend(opening.hello()))
+            }
+            Stage::Open(keys) => {
+                let Some(frame) = self.frame(piece.cargo, lane, cx) else { return };
+                cx.out.send(way, prefix(Kind::Data), Some(&keys.sealing), |out| frame.write(out))
+            }
+        };
+        let patience = match piece.round {
+            _ if self.is_at_leisure() => LEISURE,
+            0 => cx.patience.get(),
+            1..=LAST_QUICK_ROUND => cx.patience.get().min(RESEND_PATIENCE),
+            _ => LEISURE / 2,
+        };
+        let at = cx.now.mono;
+        let due = at + cx.paths.round_trip(lane) + patience;
+        let fate = if lead { Fate::Leading } else { Fate::Spare };
+        if lead {
+            self.window.in_flight += usize::from(size);
+            cx.throttle.in_flight += usize::from(size);
+        }
+        let number = self.sent.push(Sent { piece, lane: key, size, at, due, fate });
+        cx.expect(due, self.key, number);
+    }
+
+    fn frame(&self, cargo: Cargo, lane: &Lane, cx: &Shared) -> Option<Frame<'_>> {
+        let (message, offset, len) = match cargo {
+            Cargo::Hello => return None,
+            Cargo::Probe(size) => return Some(Frame::Probe { padding: self.room(lane, size, cx) }),
+            Cargo::Ask(message) => (message, 0, 0),
+            Cargo::Part { message, offset, len } => (message, offset, len),
+        };
+        let whole = self.messages.get(message)?;
+        let bytes = &whole.body[offset as usize..][..len as usize];
+        let floor = self.messages.floor();
+        Some(Frame::Chunk(Chunk { message, floor, total: whole.len(), offset, bytes }))
+    }
+}

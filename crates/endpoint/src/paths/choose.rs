@@ -1,0 +1,158 @@
+//! Picks the lanes that a packet takes.
+//!
+//! Each lane has a cost in time: its announced round trip, plus penalties for measured slowness,
+//! for its last packet having been lost, and for each part in doubt. The cheapest wins.
+
+use std::time::Duration;
+
+use slotmap::Key;
+use smallvec::SmallVec;
+use tessa_clock::Now;
+
+use super::{Lane, LaneKey, PartId, Paths, RouteKey};
+use crate::engine::SessionKey;
+
+/// The cost of a lane's last packet having been lost.
+const FAILING: Duration = Duration::from_millis(500);
+/// A lane counts as slow once it takes this much longer than is usual on this host.
+const SLOW_MARGIN: Duration = Duration::from_millis(20);
+/// What a spare copy gives up to avoid one part that another copy crosses.
+const SHARED_PART: Duration = Duration::from_millis(30);
+/// A spare copy avoids lanes that cost this much more than the best: those known to be broken.
+const HOPELESS: Duration = Duration::from_secs(6);
+const RETEST_EVERY: Duration = Duration::from_secs(2);
+
+/// The session that a choice is made for.
+#[derive(Clone, Copy)]
+pub(crate) struct Chooser {
+    pub session: SessionKey,
+    pub route: RouteKey,
+    /// Gives each session its own favourite among lanes that are nearly as fast.
+    pub salt: u32,
+    /// Whether it can send probes.
+    pub can_probe: bool,
+}
+
+pub(crate) struct Choice {
+    pub lane: LaneKey,
+    /// A lane that would have won but for its own record, and is due for a probe.
+    pub retest: Option<LaneKey>,
+}
+
+struct Cost {
+    total: Duration,
+    /// The share of it that comes from the lane's own record.
+    own: Duration,
+    doubted: SmallVec<[PartId; 4]>,
+}
+
+impl Paths {
+    /// The cheapest lane, if any path is unexpired and not signed down.
+    pub fn best(&mut self, by: Chooser, now: Now) -> Option<Choice> {
+        let mut best: Option<(Duration, LaneKey)> = None;
+        let mut retest = None;
+        for index in 0..self.routes[by.route].paths.len() {
+            let least = self.routes[by.route].paths[index].latency() * 2;
+            if best.is_some_and(|(cost, _)| cost <= least) {
+                break;
+            }
+            let Some((lane, cost)) = self.price(by, index, now) else { continue };
+            for &id in &cost.doubted {
+                let part = &mut self.parts[id];
+                part.missed_at = now.mono;
+                if by.can_probe && (cost.doubted.len() == 1 || part.witness.is_none()) {
+                    part.witness = Some(by.session);
+                }
+            }
+            if cost.doubted.is_empty() && !cost.own.is_zero() {
+                let tried = self.lanes[lane].answered.max(self.lanes[lane].lost);
+                retest = Some(retest.map_or((tried, lane), |old| (tried, lane).min(old)));
+            }
+            best = Some(best.map_or((cost.total, lane), |old| (cost.total, lane).min(old)));
+        }
+        let (_, lane) = best?;
+        let is_due = by.can_probe && now.mono >= self.routes[by.route].retest_at;
+        let retest = retest.map(|(_, other)| other).filter(|&other| is_due && other != lane);
+        if retest.is_some() {
+            self.routes[by.route].retest_at = now.mono + RETEST_EVERY;
+        }
+        Some(Choice { lane, retest })
+    }
+
+    /// Adds lanes to `chosen` until it has `count`, each sharing little with those before it.
+    /// Unless `desperate`, lanes known to be broken are left out.
+    pub fn add_spares(
+        &mut self,
+        by: Chooser,
+        chosen: &mut SmallVec<[LaneKey; 2]>,
+        count: usize,
+        desperate: bool,
+        now: Now,
+    ) {
+        let mut others = self.price_all(by, now);
+        let least = others.iter().map(|&(cost, _)| cost).min().unwrap_or_default();
+        others.retain(|(cost, lane)| {
+            !chosen.contains(lane) && (desperate || *cost < least + HOPELESS)
+        });
+        while let Some(&last) = chosen.last().filter(|_| chosen.len() < count) {
+            let taken = &self.lanes[last].parts;
+            for (cost, lane) in &mut others {
+                let shared = self.lanes[*lane].parts.iter().filter(|part| taken.contains(part));
+                *cost += SHARED_PART * shared.count() as u32;
+            }
+            let Some(next) = (0..others.len()).min_by_key(|&at| others[at]) else { break };
+            chosen.push(others.swap_remove(next).1);
+        }
+    }
+
+    /// The lane that tests `part` with the least else in doubt.
+    pub fn best_across(&mut self, by: Chooser, part: PartId, now: Now) -> Option<LaneKey> {
+        let lanes = self.price_all(by, now).into_iter();
+        lanes
+            .filter(|&(_, lane)| self.lanes[lane].parts.contains(&part))
+            .min()
+            .map(|(_, lane)| lane)
+    }
+
+    fn price_all(&mut self, by: Chooser, now: Now) -> Vec<(Duration, LaneKey)> {
+        (0..self.routes[by.route].paths.len())
+            .filter_map(|index| self.price(by, index, now))
+            .map(|(lane, cost)| (cost.total, lane))
+            .collect()
+    }
+
+    fn price(&mut self, by: Chooser, index: usize, now: Now) -> Option<(LaneKey, Cost)> {
+        let key = self.lane(by.route, index)?;
+        let lane = &self.lanes[key];
+        if lane.path.expiry() <= now.wall {
+            return None;
+        }
+        let own = self.own_penalty(lane);
+        let total = lane.announced_round_trip() + own + spread(lane, key, by.salt);
+        let mut cost = Cost { total, own, doubted: SmallVec::new() };
+        for &id in &lane.parts {
+            let part = &self.parts[id];
+            if part.down {
+                return None;
+            }
+            if part.doubt.exists() {
+                cost.total += part.doubt.penalty(now.mono);
+                cost.doubted.push(id);
+            }
+        }
+        Some((key, cost))
+    }
+
+    fn own_penalty(&self, lane: &Lane) -> Duration {
+        let tolerated = self.usual_excess * 2 + SLOW_MARGIN;
+        let slowness = lane.excess.unwrap_or_default().saturating_sub(tolerated);
+        if lane.is_failing() { slowness + FAILING } else { slowness }
+    }
+}
+
+/// A cost of up to 2 ms and a sixteenth of the round trip, fixed for each session and lane.
+fn spread(lane: &Lane, key: LaneKey, salt: u32) -> Duration {
+    let most = 2_000_000 + lane.announced_round_trip().as_nanos() as u64 / 16;
+    let draw = fastrand::Rng::with_seed(key.data().as_ffi() ^ u64::from(salt) << 24).u64(..most);
+    Duration::from_nanos(draw)
+}

@@ -1,0 +1,99 @@
+//! The links and local routers that a host's paths cross, and what it has learned about each.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use foldhash::HashMap;
+use tessa_clock::Mono;
+use tessa_wire::{IfId, IsdAs};
+
+use super::Doubt;
+use crate::engine::SessionKey;
+
+/// One end of a link.
+pub(crate) type End = (IsdAs, IfId);
+
+/// A place in [`Parts`].
+pub(crate) type PartId = u32;
+
+/// A link or a local router.
+#[derive(Default)]
+pub(crate) struct Part {
+    pub doubt: Doubt,
+    /// An end's owner has signed that it is down.
+    pub down: bool,
+    /// A session that would use this part if it were sound, and so can probe it.
+    pub witness: Option<SessionKey>,
+    /// When a message last had to avoid it.
+    pub missed_at: Mono,
+    /// When to probe it next.
+    pub probe_at: Mono,
+    ends: [End; 2],
+}
+
+/// Every part that a path in use has named. All endpoints of a host share what is learned here.
+/// It grows to the size of the verified topology at most.
+#[derive(Default)]
+pub(crate) struct Parts {
+    parts: Vec<Part>,
+    links: HashMap<End, PartId>,
+    routers: HashMap<SocketAddr, PartId>,
+    down: BTreeSet<End>,
+    /// Holds every part that is in doubt, and may hold some that have since been cleared.
+    pub doubted: BTreeSet<PartId>,
+}
+
+impl Parts {
+    pub fn link(&mut self, ends: [End; 2]) -> PartId {
+        let known = self.find(ends[0]).filter(|&id| self[id].ends.contains(&ends[1]));
+        known.unwrap_or_else(|| {
+            let down = ends.iter().any(|end| self.down.contains(end));
+            let id = self.push(Part { ends, down, ..Part::default() });
+            self.links.extend(ends.map(|end| (end, id)));
+            id
+        })
+    }
+
+    pub fn router(&mut self, addr: SocketAddr) -> PartId {
+        self.routers.get(&addr).copied().unwrap_or_else(|| {
+            let id = self.push(Part::default());
+            self.routers.insert(addr, id);
+            id
+        })
+    }
+
+    fn push(&mut self, part: Part) -> PartId {
+        self.parts.push(part);
+        (self.parts.len() - 1) as PartId
+    }
+
+    pub fn find(&self, end: End) -> Option<PartId> {
+        self.links.get(&end).copied()
+    }
+
+    /// Takes a signed link state. Returns the link, if a path in use crosses it.
+    pub fn set_down(&mut self, end: End, down: bool) -> Option<PartId> {
+        if down {
+            self.down.insert(end);
+        } else {
+            self.down.remove(&end);
+        }
+        let id = self.find(end)?;
+        self[id].down = self[id].ends.iter().any(|end| self.down.contains(end));
+        Some(id)
+    }
+}
+
+impl std::ops::Index<PartId> for Parts {
+    type Output = Part;
+
+    fn index(&self, id: PartId) -> &Part {
+        &self.parts[id as usize]
+    }
+}
+
+impl std::ops::IndexMut<PartId> for Parts {
+    fn index_mut(&mut self, id: PartId) -> &mut Part {
+        &mut self.parts[id as usize]
+    }
+}

@@ -1,0 +1,165 @@
+//! Session keys, from a Noise IX handshake between endpoint keys that members have signed.
+//!
+//! The handshake takes one round trip. The welcome proves the receiver's key; the sender's key is
+//! proved by its first sealed packet, and nothing is delivered before that.
+
+mod identity;
+mod primitives;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::{Buf, BufMut};
+use snow::{Builder, HandshakeState};
+use tessa_clock::Wall;
+use tessa_trust::{TrustError, TrustStore};
+use tessa_wire::IsdAs;
+
+pub(crate) use self::identity::Identity;
+pub(crate) use self::primitives::{Key, TAG_LEN};
+use crate::{Address, EndpointId};
+
+const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
+const PROLOGUE: &[u8] = b"tessa session 1";
+/// The longest handshake message.
+const MAX_LEN: usize = 512;
+/// The two endpoints' numbers and the replaced session, which precede the Noise message.
+const HELLO_HEAD: usize = 12;
+
+/// A session's keys, as one side sees them.
+pub(crate) struct Keys {
+    pub sealing: Key,
+    pub opening: Key,
+}
+
+/// Why a handshake message was not accepted.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HandshakeError {
+    #[error("the handshake message is damaged")]
+    Damaged,
+    #[error("its key is signed by {0}")]
+    OtherMember(IsdAs),
+    #[error("its credential ran out at {0}")]
+    Expired(Wall),
+    #[error(transparent)]
+    Untrusted(#[from] TrustError),
+}
+
+impl From<snow::Error> for HandshakeError {
+    fn from(_: snow::Error) -> HandshakeError {
+        HandshakeError::Damaged
+    }
+}
+
+/// The sender's side of a handshake.
+pub(crate) struct Opening {
+    state: HandshakeState,
+    hello: Vec<u8>,
+}
+
+/// A verified welcome.
+pub(crate) struct Welcome {
+    pub keys: Keys,
+    /// Whether the peer still has the session that the hello asked about.
+    pub knows_replaced: bool,
+}
+
+impl Opening {
+    pub fn new(own: &Identity, from: EndpointId, to: EndpointId, replaces: Option<u64>) -> Opening {
+        let mut hello = Vec::with_capacity(MAX_LEN);
+        hello.put_u16(from);
+        hello.put_u16(to);
+        hello.put_u64(replaces.unwrap_or(0));
+        let mut start = || {
+            let mut state = handshake(own, &hello, true)?;
+            write(&mut state, own.credential(), &mut hello).map(|()| state)
+        };
+        let state = start().expect("a first handshake message depends on no outside input");
+        Opening { state, hello }
+    }
+
+    pub fn hello(&self) -> &[u8] {
+        &self.hello
+    }
+
+    pub fn session(&self) -> u64 {
+        session_of(&self.hello)
+    }
+
+    /// Reads `peer`'s welcome. After a damaged one, the handshake can still take the real one.
+    pub fn finish(
+        &mut self,
+        welcome: &[u8],
+        peer: Address,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Result<Welcome, HandshakeError> {
+        let mut payload = [0; MAX_LEN];
+        let len = self.state.read_message(welcome, &mut payload)?;
+        let (flags, credential) = payload[..len].split_first().unwrap_or((&0, &[]));
+        let key = self.state.get_remote_static().unwrap_or_default();
+        identity::check(credential, peer, key, trust, now)?;
+        let (sealing, opening) = self.state.dangerously_get_raw_split();
+        let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
+        Ok(Welcome { keys, knows_replaced: flags & 1 == 1 })
+    }
+}
+
+/// A received hello, not yet verified.
+pub(crate) struct Hello<'a> {
+    pub from: EndpointId,
+    pub to: EndpointId,
+    /// A session that the sender wants to know about, or 0.
+    pub replaces: u64,
+    bytes: &'a [u8],
+}
+
+impl<'a> Hello<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Hello<'a>> {
+        let mut head = bytes.get(..HELLO_HEAD).filter(|_| bytes.len() <= MAX_LEN)?;
+        Some(Hello { from: head.get_u16(), to: head.get_u16(), replaces: head.get_u64(), bytes })
+    }
+
+    pub fn session(&self) -> u64 {
+        session_of(self.bytes)
+    }
+
+    /// Checks that the hello shows `peer`'s credential. Returns the keys and the welcome.
+    pub fn answer(
+        &self,
+        own: &Identity,
+        peer: Address,
+        knows_replaced: bool,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Result<(Keys, Vec<u8>), HandshakeError> {
+        let (head, message) = self.bytes.split_at(HELLO_HEAD);
+        let mut state = handshake(own, head, false)?;
+        let mut credential = [0; MAX_LEN];
+        let len = state.read_message(message, &mut credential)?;
+        let key = state.get_remote_static().unwrap_or_default();
+        identity::check(&credential[..len], peer, key, trust, now)?;
+        let mut welcome = Vec::new();
+        write(&mut state, &[&[knows_replaced.into()], own.credential()].concat(), &mut welcome)?;
+        let (opening, sealing) = state.dangerously_get_raw_split();
+        Ok((Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) }, welcome))
+    }
+}
+
+fn handshake(own: &Identity, head: &[u8], initiator: bool) -> Result<HandshakeState, snow::Error> {
+    let prologue = [PROLOGUE, head].concat();
+    let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(primitives::Resolver))
+        .local_private_key(own.private_key())?
+        .prologue(&prologue)?;
+    if initiator { builder.build_initiator() } else { builder.build_responder() }
+}
+
+fn write(state: &mut HandshakeState, payload: &[u8], out: &mut Vec<u8>) -> Result<(), snow::Error> {
+    let mut message = [0; MAX_LEN - HELLO_HEAD];
+    let len = state.write_message(payload, &mut message)?;
+    out.extend_from_slice(&message[..len]);
+    Ok(())
+}
+
+/// A session is named by its hello's hash, so a damaged or forged hello cannot take its place.
+fn session_of(hello: &[u8]) -> u64 {
+    digest(&SHA256, hello).as_ref().get_u64()
+}

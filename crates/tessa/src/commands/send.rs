@@ -1,0 +1,87 @@
+//! `tessa send`: files as messages.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tessa_endpoint::{Address, EndpointOptions, MAX_MESSAGE};
+
+use super::host::{HostArgs, block_on};
+use super::paths::read_policy;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The receiver, as `tessa recv` prints it.
+    address: Address,
+    /// Each is sent as one message of at most 16 MiB, once the one before has ended.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    host: HostArgs,
+    /// Uses only paths that this policy allows.
+    #[arg(long, value_name = "FILE")]
+    policy: Option<PathBuf>,
+    /// How long to keep trying each message [default: 5, and 1 more per MiB].
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: Option<u32>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let policy = read_policy(args.policy.as_deref())?;
+    // A mistake in the last file's name must not come to light after the first is sent.
+    for file in &args.files {
+        check(file).with_context(|| format!("{}; nothing was sent", file.display()))?;
+    }
+    block_on(async {
+        let endpoint = args.host.endpoint(EndpointOptions { policy, ..Default::default() }).await?;
+        let mut all_acknowledged = true;
+        for file in &args.files {
+            let body = read(file).with_context(|| file.display().to_string())?;
+            let (name, len) = (file.display(), body.len());
+            let timeout =
+                Duration::from_secs(args.timeout.map_or(5 + (len as u64 >> 20), u64::from));
+            match endpoint.send_within(args.address, body, timeout).await {
+                Ok(acknowledged) => {
+                    let paths: Vec<_> =
+                        acknowledged.paths.iter().map(|it| it.to_string()).collect();
+                    let paths = paths.join("; ");
+                    // A reader that has gone is no reason to stop half way.
+                    let _ = writeln!(
+                        std::io::stdout(),
+                        "{name}: acknowledged, {len} bytes over {paths}"
+                    );
+                }
+                Err(error) => {
+                    eprintln!("{name}: {error}");
+                    all_acknowledged = false;
+                }
+            }
+        }
+        Ok(if all_acknowledged { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    })
+}
+
+fn check(file: &Path) -> Result<()> {
+    let metadata = file.metadata()?;
+    ensure!(!metadata.is_dir(), "it is a folder");
+    // Opening a pipe just to look would disturb its writer.
+    if metadata.is_file() {
+        File::open(file)?;
+    }
+    check_len(metadata.len())
+}
+
+fn check_len(len: u64) -> Result<()> {
+    ensure!(len <= MAX_MESSAGE as u64, "it is over the limit of 16 MiB for one message");
+    Ok(())
+}
+
+fn read(file: &Path) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
+    File::open(file)?.take(MAX_MESSAGE as u64 + 1).read_to_end(&mut body)?;
+    check_len(body.len() as u64)?;
+    Ok(body)
+}
