@@ -216,3 +216,6 @@ impl<'a> Sample<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

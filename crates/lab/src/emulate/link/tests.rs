@@ -1,0 +1,102 @@
+use tessa_wire::{CONTROL_CLASS, Header, HopField, InfoField, RawPath, ScionAddr};
+
+use super::*;
+
+const LATENCY: Duration = Duration::from_millis(10);
+const LATER: Duration = Duration::from_secs(1);
+/// The far end's slot.
+const FAR: usize = 1;
+
+fn addr(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+/// One link at port 1, and a sibling router at port 9.
+fn links() -> Links {
+    let folder = tempfile::tempdir().unwrap();
+    let end = End { slot: 0, far: (IsdAs(2), 2), latency: LATENCY };
+    Links {
+        table: FaultTable::create(&folder.path().join("faults"), 2, 1).unwrap(),
+        node: 0,
+        ends: [(addr(1), end)].into_iter().collect(),
+        infrastructure: [addr(9)].into_iter().collect(),
+        witness: None,
+        rng: Rng::with_seed(1),
+        held: InFlight::default(),
+    }
+}
+
+fn packet(traffic_class: u8, number: u16, len: usize) -> Vec<u8> {
+    let path = RawPath::scion(&[(InfoField::default(), [HopField::default(); 3])]).unwrap();
+    let (host, mut packet) = (ScionAddr::new(IsdAs(1), addr(number)), Vec::new());
+    Header { traffic_class, ..Header::new(host, host, &path) }
+        .write_udp(&mut packet, &vec![0; len]);
+    packet
+}
+
+/// What has come out of the link `after` the packets went in as one bundle.
+fn carry(links: &mut Links, packets: &[Vec<u8>], after: Duration) -> Vec<Vec<u8>> {
+    let mut datagram = Offer { limit: u16::MAX, ask: false }.to_bytes().to_vec();
+    packets.iter().for_each(|packet| _ = bundle::append(&mut datagram, |out| out.extend(packet)));
+    let (at, mut out) = (Instant::now(), Vec::new());
+    let arrival = Arrival { route: Route { socket: 1, remote: addr(2) }, local: addr(1), at };
+    assert!(!links.admit(arrival, &mut datagram));
+    links.release(at + after, &mut |_, datagram| {
+        bundle::unpack(datagram, |packet| out.push(packet.to_vec())).unwrap();
+    });
+    out
+}
+
+fn degraded(how: Degradation, packets: &[Vec<u8>], after: Duration) -> Vec<Vec<u8>> {
+    let mut links = links();
+    links.table.set_degradation(FAR, Some(how));
+    carry(&mut links, packets, after)
+}
+
+#[test]
+fn a_link_delays_by_its_latency_and_a_cut_takes_what_is_in_flight() {
+    let packets = [packet(0, 1, 9)];
+    assert_eq!(carry(&mut links(), &packets, LATENCY), packets);
+    let mut links = links();
+    assert!(carry(&mut links, &packets, LATENCY - Duration::from_micros(1)).is_empty());
+    links.table.set_cut(FAR, true);
+    assert!(carry(&mut links, &packets, LATER).is_empty());
+    assert!(links.passes(addr(1), addr(2)), "the other direction still works");
+}
+
+#[test]
+fn each_kind_of_damage_hits_its_share_of_a_bundle() {
+    let packets: Vec<_> = (0..400).map(|number| packet(0, number, 9)).collect();
+    let none = Degradation::default();
+    let intact =
+        |how, after| degraded(how, &packets, after).iter().filter(|p| packets.contains(p)).count();
+    for how in [
+        Degradation { loss: 0.25, ..none },
+        Degradation { corrupt: 0.25, ..none },
+        Degradation { bad_hop: 0.25, ..none },
+        Degradation { reorder: 0.25, ..none },
+    ] {
+        assert!((260..340).contains(&intact(how, LATENCY)), "{how:?}");
+    }
+    assert_eq!(intact(Degradation { reorder: 0.25, ..none }, LATER), 400);
+    assert_eq!(intact(Degradation { duplicate: 1.0, ..none }, LATER), 800);
+    let slow = Degradation { delay_ms: 50.0, ..none };
+    assert_eq!((intact(slow, LATENCY * 5), intact(slow, LATENCY * 6)), (0, 400));
+}
+
+#[test]
+fn a_hostile_black_hole_takes_only_endpoints_large_packets() {
+    let packets = [packet(0, 1, 9), packet(CONTROL_CLASS, 2, 1300), packet(0, 3, 1300)];
+    let how = Degradation { mtu: Some(1280), ..Degradation::default() };
+    assert_eq!(degraded(how, &packets, LATER), packets[..1]);
+    assert_eq!(degraded(Degradation { hostile: true, ..how }, &packets, LATER), packets[..2]);
+}
+
+#[test]
+fn an_isolated_router_reaches_only_hosts() {
+    let mut links = links();
+    links.table.set_isolated(0, true);
+    assert!(carry(&mut links, &[packet(0, 1, 9)], LATER).is_empty());
+    assert!(!links.passes(addr(1), addr(2)) && !links.passes(addr(8), addr(9)));
+    assert!(links.passes(addr(8), addr(31_000)));
+}
