@@ -13,6 +13,7 @@ mod register;
 mod replica;
 mod trust;
 
+pub use beacon::port;
 pub use daemon::{Error, Hooks, NoHooks, run};
-pub use replica::{Action, Replica, Sender, Setup};
+pub use replica::{Action, Replica, Sender, Setup, routes};
 pub use trust::Credentials;

@@ -2,6 +2,7 @@
 
 pub mod emulate;
 pub mod events;
+pub mod flood;
 mod input;
 pub mod keeper;
 pub mod launch;

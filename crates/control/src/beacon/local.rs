@@ -24,17 +24,10 @@ pub(super) struct Local {
 
 impl Local {
     pub fn new(member: &Member) -> Local {
-        let port = |link: &Interface| Port {
-            id: link.id,
-            neighbour: link.isd_as,
-            remote: link.remote_id,
-            mtu: link.mtu,
-            latency_us: member.settings.latency(link.id).as_micros().try_into().unwrap_or(u32::MAX),
-        };
         let ports: BTreeMap<_, _> = member
             .topology
             .interfaces()
-            .map(|link| (link.id, (port(link), link.link_to)))
+            .map(|link| (link.id, (port(member, link), link.link_to)))
             .collect();
         let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
@@ -79,6 +72,12 @@ impl Local {
     pub fn terminator<'a>(&'a self, cx: &'a Cx) -> Extender<'a> {
         self.extender(cx, if self.shelf == Shelf::Core { LinkTo::Core } else { LinkTo::Parent })
     }
+}
+
+/// One of a member's links, as its entries describe it.
+pub fn port(member: &Member, link: &Interface) -> Port {
+    let latency_us = member.settings.latency(link.id).as_micros().try_into().unwrap_or(u32::MAX);
+    Port { id: link.id, neighbour: link.isd_as, remote: link.remote_id, mtu: link.mtu, latency_us }
 }
 
 /// Whether others would accept what this replica signs now.

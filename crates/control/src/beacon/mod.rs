@@ -33,6 +33,7 @@ use tessa_store::{Event as StoreEvent, Record, Shelf};
 use self::collect::Collector;
 use self::hello::Greetings;
 use self::local::Local;
+pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
 use self::supply::Supply;
 use crate::replica::{Cx, Event, Module, Sender};

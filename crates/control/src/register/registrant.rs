@@ -51,6 +51,8 @@ struct Core {
     quiet_until: Mono,
     backoff: Duration,
     refusal: Option<String>,
+    /// Whether it has refused segments since it last took some.
+    crowded: bool,
 }
 
 struct Request {
@@ -93,7 +95,7 @@ impl Registrant {
             }
             Some(Outcome::Refused(mut reason)) => {
                 reason.truncate(reason.floor_char_boundary(200));
-                core.held = None;
+                (core.held, core.crowded) = (None, true);
                 core.back_off(now, reason);
             }
             None => core.back_off(now, "its answer is of an unknown kind".to_owned()),
@@ -174,7 +176,8 @@ impl Core {
         let mut expected = self.held.clone().unwrap_or_default();
         let segments = self.held.as_ref().map(|held| lacking(cx, isd_as, held)).unwrap_or_default();
         expected.extend(segments.iter().map(|segment| (segment.id(), Held::of(segment))));
-        let withdrawals = withdraw_unwanted(cx, &mut expected);
+        let withdrawals =
+            withdraw_unwanted(cx, &mut expected, self.crowded && !segments.is_empty());
         if segments.is_empty() && withdrawals.is_empty() && self.held.is_some() && !compare {
             return 0;
         }
@@ -196,6 +199,7 @@ impl Core {
             }
             None => request.expected.clone(),
         };
+        self.crowded &= request.segments.is_empty();
         let mut all_taken = true;
         for segment in request.segments {
             match held.get(&segment.id()).map(|held| held.version) {
@@ -236,13 +240,17 @@ fn lacking(cx: &Cx, core: IsdAs, held: &BTreeMap<SegmentId, Held>) -> Vec<Segmen
 
 /// Takes out of `expected` what we have displaced, and signs its withdrawal.
 ///
-/// A segment that we merely lack stays while the quota allows: we may have lost our disks, and it
+/// A segment that we merely lack stays unless it is in the way: we may have lost our disks, and it
 /// is the only copy.
-fn withdraw_unwanted(cx: &mut Cx, expected: &mut BTreeMap<SegmentId, Held>) -> Vec<Withdrawal> {
-    let over_quota = expected.len() > QUOTA;
+fn withdraw_unwanted(
+    cx: &mut Cx,
+    expected: &mut BTreeMap<SegmentId, Held>,
+    crowded: bool,
+) -> Vec<Withdrawal> {
+    let in_the_way = crowded || expected.len() > QUOTA;
     let unwanted = |id: &SegmentId, held: &mut Held| {
         cx.store.segment(Shelf::Up, cx.me, *id).is_none()
-            && (over_quota || cx.store.withdrawn(cx.me, *id) >= Some(held.version))
+            && (in_the_way || cx.store.withdrawn(cx.me, *id) >= Some(held.version))
     };
     let unwanted: Vec<_> = expected.extract_if(.., unwanted).collect();
     let expiry = unwanted.iter().map(|(_, held)| held.expiry).max().unwrap_or_default();

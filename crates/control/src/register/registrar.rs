@@ -56,6 +56,9 @@ enum NotTaken {
     Malformed(#[from] Malformed),
     #[error("a segment does not lead from this core, within its domain, to the registrant")]
     WrongEnds,
+    /// One beacon must not become many segments that differ only in a made-up interface.
+    #[error("two segments disagree on which interface a parent's link ends at")]
+    InventedLink,
     #[error("a withdrawal is another member's")]
     ForeignWithdrawal,
     #[error("a member may register {QUOTA} segments at a core")]
@@ -201,8 +204,15 @@ fn check(
     }
     let held = cx.store.ending_at(Shelf::Down, member);
     let staying = held.filter(|segment| !withdrawal.is_some_and(|w| w.covers(segment)));
-    let mut ids: BTreeSet<SegmentId> = staying.map(|segment| segment.id()).collect();
-    let before = ids.len();
-    ids.extend(segments.iter().map(Segment::id));
-    if ids.len() > QUOTA.max(before) { Err(NotTaken::Quota) } else { Ok(()) }
+    let staying: Vec<&Segment> = staying.map(|segment| &**segment).collect();
+    let (mut ids, mut far_ends) = (BTreeSet::new(), BTreeMap::new());
+    for (index, segment) in staying.iter().copied().chain(segments).enumerate() {
+        let [.., parent, own] = segment.hops() else { return Err(NotTaken::WrongEnds) };
+        let far_end = *far_ends.entry((parent.isd_as, parent.egress)).or_insert(own.ingress);
+        if far_end != own.ingress && index >= staying.len() {
+            return Err(NotTaken::InventedLink);
+        }
+        ids.insert(segment.id());
+    }
+    if ids.len() > QUOTA.max(staying.len()) { Err(NotTaken::Quota) } else { Ok(()) }
 }

@@ -4,7 +4,7 @@
 //! carries out every [`Replica::next_action`].
 
 mod context;
-mod routes;
+pub mod routes;
 mod sessions;
 mod speaker;
 
@@ -34,6 +34,9 @@ use crate::trust::{Credentials, Trust};
 
 /// How often connections are checked for expired keys and for disuse.
 const SWEEP_GAP: Duration = Duration::from_secs(5);
+
+/// Threads for a large batch of segments, as in a catch-up. They last only as long as the batch.
+const VERIFIER_THREADS: usize = 6;
 
 /// What a replica reads from its member's folder, at its start and on a reload.
 pub struct Setup {
@@ -87,7 +90,8 @@ impl Replica {
         let Setup { member, master_key, internal_key, credentials } = setup;
         let mut rng = fastrand::Rng::with_seed(seed);
         let replicas = member.topology.replicas.len();
-        let (mut trust, mut verifier) = (TrustStore::default(), Verifier::new());
+        let (mut trust, mut verifier) =
+            (TrustStore::default(), Verifier::with_threads(VERIFIER_THREADS));
         credentials.install(&mut trust, now.wall);
         let config = tessa_store::Config::new(index, replicas as u8, rng.u64(..));
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };

@@ -3,17 +3,21 @@
 
 use std::time::Duration;
 
+use tessa_clock::Wall;
+use tessa_config::Member;
 use tessa_path::Segment;
 use tessa_rpc::{Peer, Route, Routes};
 use tessa_store::{Record, Shelf};
-use tessa_wire::{HopField, IfId, InfoField, IsdAs, RawPath};
+use tessa_wire::{HopField, HopKey, IfId, InfoField, IsdAs, RawPath};
 
 use super::{Event, Replica};
 
 impl Routes for Replica {
     fn routes(&self, peer: Peer) -> Vec<Route> {
         match peer {
-            Peer::Neighbour(id) => self.one_hop(id).into_iter().collect(),
+            Peer::Neighbour(id) => one_hop(&self.cx.member, &self.cx.hop_key, id, self.cx.now.wall)
+                .into_iter()
+                .collect(),
             Peer::Member(core) => self.to_core(core),
             Peer::Sibling(_) | Peer::Caller(_) | Peer::Host(_) => Vec::new(),
         }
@@ -36,20 +40,6 @@ pub(super) fn changed_by(event: &Event) -> bool {
 }
 
 impl Replica {
-    fn one_hop(&self, id: IfId) -> Option<Route> {
-        let (cx, topology) = (&self.cx, &self.cx.member.topology);
-        let link = topology.interface(id)?;
-        let timestamp = cx.now.wall.as_secs() as u32;
-        Some(Route {
-            to: link.isd_as,
-            path: RawPath::one_hop(&cx.hop_key, id, timestamp, id),
-            next_hop: topology.router_of(id)?.internal_addr,
-            mtu: link.mtu.min(topology.mtu),
-            latency: cx.member.settings.latency(id),
-            links: vec![(cx.me, id)],
-        })
-    }
-
     /// Back along each segment that `core` originated, fastest first. Segments with a dead link count
     /// only if there is no other, since then our link states may be the outdated part.
     fn to_core(&self, core: IsdAs) -> Vec<Route> {
@@ -60,33 +50,45 @@ impl Replica {
             segments.partition(|s| cx.store.link_states().blocks(s));
         let usable = if live.is_empty() { dead } else { live };
         let mut routes: Vec<_> =
-            usable.into_iter().filter_map(|segment| self.back_along(segment)).collect();
+            usable.into_iter().filter_map(|segment| back_along(&cx.member, segment)).collect();
         routes.sort_by_key(|route| (route.latency, route.links.len()));
         routes
     }
+}
 
-    fn back_along(&self, segment: &Segment) -> Option<Route> {
-        let [_, .., own] = segment.hops() else { return None };
-        let back = || segment.hops().iter().rev();
-        let info = InfoField {
-            peer: false,
-            cons_dir: false,
-            seg_id: own.beta,
-            timestamp: segment.timestamp(),
-        };
-        let hops: Vec<_> = back()
-            .map(|hop| HopField::new(hop.exp_time, hop.ingress, hop.egress, hop.mac))
-            .collect();
-        Some(Route {
-            to: segment.first(),
-            path: RawPath::scion(&[(info, hops)]).ok()?,
-            next_hop: self.cx.member.topology.router_of(own.ingress)?.internal_addr,
-            mtu: segment.mtu(),
-            latency: Duration::from_micros(segment.latency_us().into()),
-            links: back()
-                .filter(|hop| hop.ingress != 0)
-                .map(|hop| (hop.isd_as, hop.ingress))
-                .collect(),
-        })
-    }
+/// The path over the link at `id` alone.
+pub fn one_hop(member: &Member, hop_key: &HopKey, id: IfId, now: Wall) -> Option<Route> {
+    let topology = &member.topology;
+    let link = topology.interface(id)?;
+    let timestamp = now.as_secs() as u32;
+    Some(Route {
+        to: link.isd_as,
+        path: RawPath::one_hop(hop_key, id, timestamp, id),
+        next_hop: topology.router_of(id)?.internal_addr,
+        mtu: link.mtu.min(topology.mtu),
+        latency: member.settings.latency(id),
+        links: vec![(topology.isd_as, id)],
+    })
+}
+
+/// The path from `member` to the origin of one of its own segments.
+pub fn back_along(member: &Member, segment: &Segment) -> Option<Route> {
+    let [_, .., own] = segment.hops() else { return None };
+    let back = || segment.hops().iter().rev();
+    let info = InfoField {
+        peer: false,
+        cons_dir: false,
+        seg_id: own.beta,
+        timestamp: segment.timestamp(),
+    };
+    let hops: Vec<_> =
+        back().map(|hop| HopField::new(hop.exp_time, hop.ingress, hop.egress, hop.mac)).collect();
+    Some(Route {
+        to: segment.first(),
+        path: RawPath::scion(&[(info, hops)]).ok()?,
+        next_hop: member.topology.router_of(own.ingress)?.internal_addr,
+        mtu: segment.mtu(),
+        latency: Duration::from_micros(segment.latency_us().into()),
+        links: back().filter(|hop| hop.ingress != 0).map(|hop| (hop.isd_as, hop.ingress)).collect(),
+    })
 }
