@@ -86,9 +86,11 @@ pub enum Fact {
         #[serde(with = "hex")]
         der: Vec<u8>,
     },
-    /// A `node` passed on or used this `PathSegment` protobuf.
+    /// A `node` passed on this `PathSegment` protobuf, or has it `in_use` for a message.
     Segment {
         node: String,
+        #[serde(default)]
+        in_use: bool,
         #[serde(with = "hex")]
         bytes: Vec<u8>,
     },
@@ -172,8 +174,8 @@ pub struct Lookup {
     pub about: Vec<usize>,
     /// Links that the answer offers for use. The lab lists only those that it has cut.
     pub holds: Vec<usize>,
-    /// The answer claims to hold every segment that the network has from one network to another.
-    pub complete_for: Option<(Name, Name)>,
+    /// The answer claims to show this shelf of the replica's network whole.
+    pub complete_for: Option<Shelf>,
 }
 
 /// Who made a lookup.
@@ -209,6 +211,8 @@ pub enum Outcome {
 pub struct Saved {
     /// The network that saved it.
     pub network: Name,
+    /// Where it keeps it.
+    pub shelf: Shelf,
     /// Its id.
     pub segment: String,
     /// The interfaces by which it leaves its networks, from its origin on.
@@ -217,6 +221,18 @@ pub struct Saved {
     pub expiry: Nanos,
     /// The replicas that acknowledged it.
     pub replicas: Vec<u8>,
+}
+
+/// The segments of one network that one lookup asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shelf {
+    /// Its own up segments.
+    Up,
+    /// Core segments from this domain.
+    Core(u16),
+    /// Down segments to this network.
+    Down(Name),
 }
 
 /// What an event did.
@@ -240,6 +256,19 @@ pub struct Event {
     pub impaired: Vec<String>,
     /// It is over as soon as it has begun.
     pub momentary: bool,
+    /// The roots that it replaces.
+    pub rollover: Option<Rollover>,
+}
+
+/// A new TRC for one domain.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rollover {
+    /// The domain.
+    pub domain: u16,
+    /// How long the old TRC still counts.
+    pub grace: Nanos,
+    /// Whether the members' keys are replaced too.
+    pub new_keys: bool,
 }
 
 /// What an event does to links.

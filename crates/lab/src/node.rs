@@ -2,17 +2,20 @@
 
 use std::cell::RefCell;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use nix::unistd::getppid;
 use tessa_config::Member;
+use tessa_path::{Segment, SegmentId};
 use tessa_proto::tessa::envelope::Body;
+use tessa_store::Shelf;
 
 use crate::LabDir;
 use crate::emulate::{FaultTable, Links};
 use crate::layout::Role;
 use crate::lie::Liar;
+use crate::load::{self, Tap};
 
 /// Runs the node called `name`, as a child of the process `keeper`, until either is stopped.
 pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
@@ -26,15 +29,22 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     match spec.node.role {
         Role::Router => {
             let member = Member::load(netdir)?;
-            let links = Links::new(table, &spec, &member.topology, None);
+            let links = Links::new(
+                table,
+                &spec,
+                &member.topology,
+                Some(Box::new(Tap::open(dir, &spec.node)?)),
+            );
             tessa_router::run(member, spec.node.local_name(), clock, Some(Box::new(links)))?;
         }
         Role::Control => {
             let liar = RefCell::new(Liar::new(netdir.clone(), clock.clone()));
-            let hooks = ReplicaHooks { table, node: spec.index, liar };
+            let interfaces = Member::load(&netdir)?.topology.interfaces().count();
+            let tap = Tap::open(dir, &spec.node)?;
+            let hooks = ReplicaHooks { table, node: spec.index, liar, tap, interfaces };
             tessa_control::run(&netdir, spec.node.local_name(), clock, hooks)?;
         }
-        role => bail!("this build cannot run a {role} node"),
+        Role::Host => load::host::run(dir, &spec, clock)?,
     }
     Ok(())
 }
@@ -44,11 +54,21 @@ struct ReplicaHooks {
     table: FaultTable,
     node: usize,
     liar: RefCell<Liar>,
+    tap: Tap,
+    interfaces: usize,
 }
 
 impl tessa_control::Hooks for ReplicaHooks {
     fn isolated(&self) -> bool {
         self.table.is_isolated(self.node)
+    }
+
+    fn saved(&self, shelf: Shelf, segment: &Segment, replicas: &[u8]) {
+        self.tap.saved(shelf, segment, replicas, self.interfaces);
+    }
+
+    fn withdrawn(&self, _: Shelf, segment: SegmentId) {
+        self.tap.withdrawn(segment, self.interfaces);
     }
 
     fn outgoing(&self, _: tessa_rpc::Peer, body: &mut Body) {

@@ -20,6 +20,7 @@ use crate::history::{
     self, Attempt, Event, Fact, Harm, Lookup, Nanos, Outcome, Record, SECOND, Setup,
 };
 use crate::policy::BadPolicy;
+use crate::signed::Trust;
 use crossings::Crossings;
 use failover::{Losses, Window};
 use messages::{Book, Ledger};
@@ -113,6 +114,11 @@ impl Judge {
         &self.traffic
     }
 
+    /// The TRCs and certificates so far.
+    pub fn trust(&self) -> &Trust {
+        &self.segments.trust
+    }
+
     /// Takes the next line.
     #[inline]
     pub fn observe(&mut self, Record { t, fact }: &Record) -> Result<(), BadRecord> {
@@ -190,10 +196,20 @@ impl Judge {
                 fault.ok_or(BadRecord::Unknown("event"))?.during.end = t;
             }
             Fact::Crossing(crossing) => self.crossings.observe(world, t, crossing, promises),
-            Fact::Trc { der } => _ = self.segments.trust.add_trc(der, t),
+            Fact::Trc { der } => {
+                let rolled = |domain| {
+                    world
+                        .faults
+                        .iter()
+                        .rfind(|f| f.event.rollover.is_some_and(|r| r.domain == domain))
+                };
+                self.segments
+                    .trust
+                    .add_trc(der, |domain| rolled(domain).map_or(t, |fault| fault.during.start));
+            }
             Fact::Chain { der } => _ = self.segments.trust.add_chain(der),
-            Fact::Segment { node, bytes } => {
-                self.segments.observe(t, node, bytes, &mut promises.only_valid_segments)
+            Fact::Segment { node, bytes, in_use } => {
+                self.segments.observe(t, node, bytes, *in_use, &mut promises.only_valid_segments)
             }
             Fact::Send { .. }
             | Fact::Transmit { .. }

@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use super::world::{Fault, World};
+use super::world::World;
 use crate::findings::Tally;
 use crate::graph::{End, Exit, Name};
-use crate::history::{Lookup, Nanos, SECOND, Saved, network_of};
+use crate::history::{Lookup, Nanos, Rollover, SECOND, Saved, Shelf, network_of};
 
 /// The segments that networks have called saved, and what may rightly hide them.
 #[derive(Default)]
 pub(crate) struct Shelves {
-    /// By the saving network and the segment's first and last; then by id.
-    saved: HashMap<(Name, Name, Name), BTreeMap<String, Kept>>,
+    /// By the saving network and its shelf; then by id.
+    saved: HashMap<(Name, Shelf), BTreeMap<String, Kept>>,
     /// When each segment was last withdrawn.
     withdrawn: HashMap<String, Nanos>,
     /// For interfaces that were ever declared down: until when.
@@ -44,15 +44,15 @@ const NEWS: Nanos = 3 * SECOND;
 
 impl Shelves {
     pub fn saved(&mut self, world: &World, t: Nanos, saved: &Saved, tally: &mut Tally) {
-        let Saved { network, segment, expiry, replicas, .. } = saved;
+        let Saved { network, shelf, segment, expiry, replicas, .. } = saved;
         let of = world.replicas(*network);
         let votes = replicas.iter().collect::<BTreeSet<_>>().len();
         tally.check(2 * votes > of, || {
             format!("{network} called {segment} saved with {votes} of {of} replicas")
         });
         let path: Vec<_> = saved.exits.iter().filter_map(|end| world.graph.exit(*end)).collect();
-        if let (Some(first), Some(last)) = (path.first(), path.last()) {
-            let shelf = self.saved.entry((*network, first.from.0, last.to.0)).or_default();
+        if !path.is_empty() {
+            let shelf = self.saved.entry((*network, *shelf)).or_default();
             shelf.retain(|_, kept| kept.expiry > t);
             shelf.insert(segment.clone(), Kept { since: t, expiry: *expiry, path });
         }
@@ -71,8 +71,7 @@ impl Shelves {
     /// Holds a complete answer against what was saved before its lookup began.
     pub fn answered(&mut self, t: Nanos, lookup: &Lookup, tally: &mut Tally) {
         let key = network_of(&lookup.replica).zip(lookup.complete_for);
-        let shelf =
-            key.and_then(|(network, (first, last))| self.saved.get(&(network, first, last)));
+        let shelf = key.and_then(|key| self.saved.get(&key));
         let due = |(_, kept): &(&String, &Kept)| {
             kept.since < lookup.start && t + BEFORE_EXPIRY < kept.expiry
         };
@@ -103,22 +102,23 @@ impl Shelves {
         let since = start.saturating_sub(RESTORING);
         let declared_down =
             |end: &End| self.down_until.get(end).is_some_and(|until| *until >= since);
-        let faults: Vec<&Fault> = world.faults_in(since..*end).collect();
-        // A link is served only while one of its ends reports on it.
-        let silent = |network: Name| {
-            let nodes = faults.iter().flat_map(|f| f.event.stopped.iter().chain(&f.event.impaired));
-            let own = nodes.filter(|n| n.contains("/control") && network_of(n) == Some(network));
-            2 * own.collect::<BTreeSet<_>>().len() >= world.replicas(network)
-        };
         let cut_off = |exit: &Exit| {
             declared_down(&exit.from)
                 || declared_down(&exit.to)
-                || faults.iter().any(|fault| fault.event.links.contains(&exit.link))
-                || silent(exit.from.0) && silent(exit.to.0)
+                || world.faults_in(since..*end).any(|fault| fault.event.links.contains(&exit.link))
         };
-        let distrusted = world
-            .faults_in(kept.since.saturating_sub(RESTORING)..*end)
-            .any(|f| f.event.action == "rollover");
+        // A rollover hides a segment until its signers have new certificates, or for good if
+        // their keys are replaced.
+        let distrusted = world.faults.iter().any(|fault| {
+            fault.event.rollover.is_some_and(|Rollover { domain, grace, new_keys }| {
+                let hidden_from =
+                    if new_keys { kept.since.saturating_sub(RESTORING) } else { since };
+                let signs =
+                    |exit: &Exit| [exit.from, exit.to].iter().any(|end| end.0.domain() == domain);
+                (hidden_from.saturating_sub(grace)..=*end).contains(&fault.during.start)
+                    && kept.path.iter().any(signs)
+            })
+        });
         let withdrawn = self.withdrawn.get(id).is_some_and(|t| t + NEWS >= kept.since);
         withdrawn || distrusted || kept.path.iter().any(cut_off)
     }

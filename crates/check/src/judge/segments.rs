@@ -16,12 +16,19 @@ pub(crate) struct Segments {
 
 /// How long a new certificate may take to reach the history.
 const NEWS: Nanos = 5 * SECOND;
+/// How long an endpoint may go on sending over a path that has lost its trust.
+const IN_USE: Nanos = 10 * SECOND;
 /// Past this many waiting segments, the oldest is judged at once.
 const MAX_WAITING: usize = 20_000;
 
 impl Segments {
-    pub fn observe(&mut self, t: Nanos, node: &str, bytes: &[u8], tally: &mut Tally) {
+    pub fn observe(&mut self, t: Nanos, node: &str, bytes: &[u8], in_use: bool, tally: &mut Tally) {
         match self.verify(t, bytes) {
+            Some(Err(Invalid::Untrusted(_)))
+                if in_use && self.verify(t.saturating_sub(IN_USE), bytes) == Some(Ok(())) =>
+            {
+                tally.checked += 1
+            }
             Some(Err(Invalid::UnknownKey(_) | Invalid::Untrusted(_))) => {
                 self.waiting.push_back((t, node.to_owned(), bytes.to_vec()));
             }

@@ -1,6 +1,6 @@
 //! The flows, and which links their messages have lately taken.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use super::messages::Ledger;
@@ -35,31 +35,21 @@ pub(crate) struct Flow {
 const RECENT: Nanos = 5 * SECOND;
 
 impl Traffic {
-    /// For each of `groups` groups of links, how many endpoints sent a message over it in the 5 s
-    /// before `now`. `groups_of` names the groups that a link belongs to.
-    pub fn senders<G: IntoIterator<Item = usize>>(
-        &self,
-        now: Nanos,
-        groups: usize,
-        groups_of: impl Fn(usize) -> G,
-    ) -> Vec<u64> {
-        let mut counts = vec![0; groups];
-        let mut counted = vec![u32::MAX; groups];
-        for flow in &self.flows {
+    /// The links that messages took in the 5 s before `now`, each with the sender. One sender's
+    /// come together, and may repeat.
+    pub fn recent(&self, now: Nanos) -> impl Iterator<Item = (u32, &Exit)> {
+        self.flows.iter().flat_map(move |flow| {
             let used = flow.earlier.iter().chain([&flow.latest]);
-            let used = used.filter(|(t, _)| *t > 0 && t + RECENT >= now);
-            let exits = used.flat_map(|(_, path)| self.path(*path));
-            for group in exits.flat_map(|exit| groups_of(exit.link)) {
-                counts[group] += u64::from(counted[group] != flow.sender);
-                counted[group] = flow.sender;
-            }
-        }
-        counts
+            let used = used.filter(move |(t, _)| *t > 0 && t + RECENT >= now);
+            used.flat_map(|(_, path)| self.path(*path)).map(|exit| (flow.sender, exit))
+        })
     }
 
     /// How many endpoints sent a message over any of `links` in the 5 s before `now`.
-    pub fn senders_over(&self, now: Nanos, links: &[usize]) -> u64 {
-        self.senders(now, 1, |link| links.contains(&link).then_some(0))[0]
+    pub(crate) fn senders_over(&self, now: Nanos, links: &[usize]) -> u64 {
+        let links: BTreeSet<_> = links.iter().collect();
+        let over = self.recent(now).filter(|(_, exit)| links.contains(&exit.link));
+        over.map(|(sender, _)| sender).collect::<BTreeSet<_>>().len() as u64
     }
 
     /// The links of a numbered path; none if the number is unknown.

@@ -61,6 +61,11 @@ impl<'a> Segment<'a> {
         self.entries.iter().filter(|e| e.egress != 0).map(|e| End(e.network, e.egress))
     }
 
+    /// Its networks in order, each with the id of the key that it claims to have signed with.
+    pub fn signers(&self) -> impl Iterator<Item = (Name, &'a [u8])> + '_ {
+        self.entries.iter().map(|entry| (entry.network, entry.key_id))
+    }
+
     /// The peering interfaces that it lists.
     pub fn peerings(&self) -> impl Iterator<Item = End> + '_ {
         self.entries.iter().flat_map(|e| e.peers.iter().map(|id| End(e.network, *id)))
@@ -102,7 +107,7 @@ mod tests {
         #[test]
         fn noise_is_neither_a_valid_segment_nor_trust_material(bytes in vec(0..50u8, 0..60)) {
             let mut trust = Trust::default();
-            prop_assert!(!trust.add_trc(&bytes, 0) && !trust.add_chain(&bytes));
+            prop_assert!(!trust.add_trc(&bytes, |_| 0) && !trust.add_chain(&bytes));
             prop_assert!(Segment::parse(&bytes).is_none_or(|segment| trust.verify(&segment, 0).is_err()));
         }
     }

@@ -82,8 +82,8 @@ const KEY_ID: &[u8] = &[0x55, 0x1d, 14];
 const KEY_USES: &[u8] = &[0x55, 0x1d, 37];
 
 impl Trust {
-    /// Adds a TRC that was published at `published`. False if it cannot be read.
-    pub fn add_trc(&mut self, der: &[u8], published: Nanos) -> bool {
+    /// Adds a TRC; `published` says when its domain last published one. False if it cannot be read.
+    pub fn add_trc(&mut self, der: &[u8], published: impl Fn(u16) -> Nanos) -> bool {
         let parse = || {
             let payload = Der::first(Der::first(der)?.at(&[1, 0, 2, 1, 0])?.content)?;
             let id = (payload.at(&[1, 0])?.integer() as u16, payload.at(&[1, 1])?.integer());
@@ -91,10 +91,18 @@ impl Trust {
             let roots = certificates.filter_map(Certificate::parse).filter(|c| c.is_root).collect();
             let valid = validity(payload.at(&[2])?)?;
             let grace = payload.at(&[3])?.integer().saturating_mul(SECOND);
-            let succeeds = valid.start().saturating_add(grace).max(published) + SPREAD;
+            let succeeds = valid.start().saturating_add(grace).max(published(id.0)) + SPREAD;
             Some((id, Trc { valid, succeeds, roots }))
         };
         parse().map(|(id, trc)| self.trcs.entry(id).or_insert(trc)).is_some()
+    }
+
+    /// The serial number of a domain's newest TRC; 0 if none is known.
+    pub fn serial(&self, domain: u16) -> u64 {
+        self.trcs
+            .range((domain, 0)..=(domain, u64::MAX))
+            .next_back()
+            .map_or(0, |((_, serial), _)| *serial)
     }
 
     /// Adds a member's certificate followed by its CA's. False unless the CA signed it.

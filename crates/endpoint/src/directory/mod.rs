@@ -330,7 +330,10 @@ impl Directory {
         self.routes.update(id, &mut self.events, now, |route| {
             route.fetching = false;
             match ending {
-                Ok(sets) => route.on_answer(&sets, &mut self.host, now),
+                Ok(sets) => {
+                    self.stats.route_answers += 1;
+                    route.on_answer(&sets, &mut self.host, now)
+                }
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }
         });

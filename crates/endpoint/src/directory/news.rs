@@ -155,6 +155,8 @@ pub enum Output {
 pub struct Stats {
     /// Lookups sent to replicas for routes, retries included.
     pub route_lookups: u64,
+    /// Those of them that were answered.
+    pub route_answers: u64,
     /// Tries of uncached lookups.
     pub uncached_lookups: u64,
     /// Segments in answers that did not verify.

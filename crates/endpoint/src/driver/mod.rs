@@ -183,6 +183,11 @@ impl Driver {
         &mut self.directory
     }
 
+    /// The same, for reading only, which does not cut the next sleep short.
+    pub fn known(&self) -> &directory::Directory {
+        &self.directory
+    }
+
     /// A handle with which other threads end a turn.
     pub fn waker(&self) -> Waker {
         self.waker.clone()

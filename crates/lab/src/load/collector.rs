@@ -1,0 +1,382 @@
+//! Drains every node's notes into the checker, the figures and the history file.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result};
+use tessa_check::history::{self, Attempt, Fact, Nanos, Record};
+use tessa_check::{Findings, Judge, World};
+
+use super::duty::Duty;
+use super::flows::Flows;
+use super::note::{Note, Trail};
+use super::ring::Ring;
+use super::schedule::{Cursor, Schedule};
+use super::unnumbered::Unnumbered;
+use super::{Options, Readiness, now, tap};
+use crate::layout::Role;
+use crate::probe::Watchlist;
+use crate::report::Figures;
+use crate::{LabDir, Layout, Scenario};
+
+/// Everything that one machine has learnt of a run.
+pub struct Collector {
+    dir: LabDir,
+    layout: Arc<Layout>,
+    flows: Flows,
+    schedule: Schedule,
+    sources: Vec<Source>,
+    pub judge: Judge,
+    pub figures: Figures,
+    pub watchlist: Watchlist,
+    history: Option<BufWriter<File>>,
+    unnumbered: Unnumbered,
+    paths: u32,
+    /// By flow, how many paths it had at time 0.
+    path_counts: BTreeMap<u32, usize>,
+    start: Nanos,
+    words: Vec<u64>,
+    /// The first thing that went wrong with the measuring itself.
+    error: Option<anyhow::Error>,
+}
+
+/// One node on this machine.
+struct Source {
+    node: usize,
+    ring: Ring,
+    host: Option<Host>,
+}
+
+#[derive(Default)]
+struct Host {
+    /// The flows that it sends, from their start.
+    flows: Vec<(u32, Cursor)>,
+    /// The history's number for each of its paths.
+    paths: Vec<u32>,
+    reachable: usize,
+    connected: usize,
+    ready: bool,
+    waiting: Option<String>,
+    starts: u32,
+    killed: u32,
+    /// How many events have stopped it and are not undone.
+    stopped: u32,
+    done: bool,
+}
+
+/// About how many messages a second have their packets followed from link to link.
+const FOLLOWED_PER_S: f64 = 2000.0;
+/// A flow with fewer paths is short, if topology and policy allow that many.
+const ENOUGH_PATHS: usize = 20;
+
+impl Collector {
+    /// Writes each host's duty, and opens the queues and the history.
+    pub fn new(
+        dir: &LabDir,
+        layout: Arc<Layout>,
+        scenario: &Scenario,
+        flows: Flows,
+        options: &Options,
+    ) -> Result<Collector> {
+        let mut duties =
+            Duty::share_out(scenario, &layout, &flows, options.machine, options.history.is_some());
+        let peak = scenario.load.steps.iter().fold(1.0, |peak, step| step.factor.max(peak));
+        let rate = |flow: u32| peak * flows.flows[flow as usize].messages_per_s;
+        let total: f64 = (0..flows.flows.len() as u32).map(rate).sum();
+        let one_in = (total / layout.machines.len().max(1) as f64 / FOLLOWED_PER_S).ceil().max(1.0);
+        let mut sources = Vec::new();
+        for (index, node) in
+            layout.nodes.iter().enumerate().filter(|(_, n)| n.machine == options.machine)
+        {
+            let mut host = None;
+            let ring = if let Some(duty) = duties.remove(&index) {
+                duty.save(dir, index)?;
+                let routes = duty.outgoing.iter().map(|out| &out.route).chain(&duty.incoming);
+                // Room for a second's notes, at nine words a message.
+                let words = 9.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
+                host = Some(Host {
+                    flows: duty.outgoing.iter().map(|out| (out.route.flow, out.cursor)).collect(),
+                    reachable: duty.outgoing.iter().filter(|out| out.reachable).count(),
+                    ..Host::default()
+                });
+                Ring::create(&tap::ring_path(dir, node), (words as usize).clamp(1 << 15, 1 << 24))
+            } else {
+                tap::ring_of(dir, node)
+            };
+            let ring = ring.with_context(|| format!("cannot make the queue of {}", node.name))?;
+            ring.sampling().store(one_in as u64, Relaxed);
+            sources.push(Source { node: index, ring, host });
+        }
+        let create = |path: &std::path::PathBuf| {
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))
+        };
+        let history = options.history.as_ref().map(create).transpose()?;
+        let mut collector = Collector {
+            dir: dir.clone(),
+            schedule: Schedule::new(scenario),
+            sources,
+            judge: Judge::new(&flows.setup)?,
+            figures: Figures::new(scenario),
+            watchlist: Watchlist::new(Arc::clone(&layout), options.machine),
+            history: history.map(|file| BufWriter::with_capacity(1 << 20, file)),
+            unnumbered: Unnumbered::default(),
+            paths: 0,
+            path_counts: BTreeMap::new(),
+            start: 0,
+            words: Vec::new(),
+            error: None,
+            layout,
+            flows,
+        };
+        collector.introduce(options.machine);
+        Ok(collector)
+    }
+
+    fn introduce(&mut self, machine: usize) {
+        let (t, layout) = (now(), Arc::clone(&self.layout));
+        self.write(&Record { t, fact: Fact::Setup(Box::new(self.flows.setup.clone())) });
+        for number in 0..self.flows.flows.len() {
+            let flow = self.flows.flows[number];
+            let [from, to] =
+                [flow.from, flow.to].map(|end| &layout.nodes[self.flows.endpoints[end].host]);
+            let flow = history::Flow {
+                sender: flow.from as u32,
+                from: from.name.clone(),
+                to: to.name.clone(),
+                sent_here: from.machine == machine,
+                received_here: to.machine == machine,
+            };
+            self.record(t, Fact::Flow(Box::new(flow)));
+        }
+    }
+
+    /// Adds a line to the history.
+    #[inline]
+    pub fn record(&mut self, t: Nanos, fact: Fact) {
+        let record = Record { t, fact };
+        if let Err(error) = self.judge.observe(&record) {
+            self.error
+                .get_or_insert_with(|| anyhow::anyhow!("the checker refused {record:?}: {error}"));
+        }
+        if matches!(record.fact, Fact::Start) {
+            self.start = t;
+        }
+        self.figures.observe(&record);
+        self.watchlist.observe(&record);
+        self.write(&record);
+    }
+
+    #[inline]
+    fn write(&mut self, record: &Record) {
+        let Some(file) = &mut self.history else { return };
+        let written = serde_json::to_writer(&mut *file, record)
+            .map_err(Into::into)
+            .and_then(|()| file.write_all(b"\n"));
+        if let Err(error) = written {
+            self.history = None;
+            self.error.get_or_insert(anyhow::Error::new(error).context("cannot write the history"));
+        }
+    }
+
+    /// Takes in what the nodes have written since the last call.
+    pub fn drain(&mut self) {
+        let mut words = std::mem::take(&mut self.words);
+        let mut unnumbered = Vec::new();
+        for source in 0..self.sources.len() {
+            words.clear();
+            let dropped = self.sources[source].ring.take_dropped();
+            self.sources[source].ring.drain(&mut words);
+            let mut rest = &words[..];
+            while let Some((t, note)) = Note::unpack(&mut rest) {
+                match note {
+                    Note::Fact(fact) => self.take_fact(source, t, fact),
+                    Note::Unnumbered { flow, size } => unnumbered.push((source, t, flow, size)),
+                    note => self.take_note(source, t, note),
+                }
+            }
+            if dropped {
+                self.dropped(source);
+            }
+        }
+        self.words = words;
+        // These come last, when the refusals that were written before them are known.
+        for (source, t, flow, size) in unnumbered {
+            let spec = &self.flows.flows[flow as usize];
+            let start = (flow, self.schedule.cursor(flow, spec.messages_per_s, !spec.listed));
+            let failed = |seq| self.judge.traffic().has_failed(flow, seq);
+            let fact = match self.unnumbered.identify(
+                &self.schedule,
+                start,
+                size,
+                t.saturating_sub(self.start),
+                failed,
+            ) {
+                Some(due) => Fact::Deliver { flow, seq: due.seq, due: self.start + due.after },
+                None => Fact::Corrupt {
+                    host: self.layout.nodes[self.sources[source].node].name.clone(),
+                },
+            };
+            self.record(t, fact);
+        }
+    }
+
+    #[inline]
+    fn take_fact(&mut self, source: usize, t: Nanos, mut fact: Fact) {
+        match (&mut fact, &mut self.sources[source].host) {
+            (Fact::Transmit { path, lost, .. }, Some(host)) => {
+                *path = host.path(*path);
+                lost.iter_mut().for_each(|lost| lost.path = host.path(lost.path));
+            }
+            (Fact::Path { path, .. }, Some(host)) => {
+                host.paths.push(self.paths);
+                (*path, self.paths) = (self.paths, self.paths + 1);
+            }
+            _ => {}
+        }
+        self.record(t, fact);
+    }
+
+    fn take_note(&mut self, source: usize, t: Nanos, note: Note) {
+        let Some(host) = &mut self.sources[source].host else { return };
+        match note {
+            Note::Started => {
+                (host.starts, host.paths, host.done) = (host.starts + 1, Vec::new(), false)
+            }
+            Note::Connected { flows, ready, waiting } => {
+                (host.connected, host.ready, host.waiting) = (flows, ready, waiting)
+            }
+            Note::Paths(counts) => self.path_counts.extend(counts),
+            Note::Trail(trail) => {
+                let attempts =
+                    trail.attempts.iter().map(|a| Attempt { path: host.path(a.path), ..*a });
+                self.figures.trail(t, Trail { attempts: attempts.collect(), ..*trail });
+            }
+            Note::Counted(counted) => self.figures.counted(t, &counted),
+            Note::Renewed { index } => self.figures.renewed(t, index),
+            Note::Done => host.done = true,
+            Note::Fact(_) | Note::Unnumbered { .. } => {}
+        }
+    }
+
+    /// A replica may have withdrawn segments unheard, so its network's are no longer looked for.
+    fn dropped(&mut self, source: usize) {
+        let node = &self.layout.nodes[self.sources[source].node];
+        if node.role == Role::Control {
+            for segment in self.watchlist.registered_by(node.network) {
+                self.record(now(), Fact::Withdrawn { segment });
+            }
+        }
+    }
+
+    /// An event has stopped these nodes, or let them run again.
+    pub fn set_stopped(&mut self, nodes: &[usize], stopped: bool, killed: bool) {
+        let sources = self.sources.iter_mut().filter(|source| nodes.contains(&source.node));
+        for host in sources.filter_map(|source| source.host.as_mut()) {
+            host.stopped = host.stopped.saturating_add_signed(if stopped { 1 } else { -1 });
+            host.killed += u32::from(stopped && killed);
+        }
+    }
+
+    pub fn readiness(&self) -> Readiness {
+        let mut readiness = Readiness { ready: true, ..Readiness::default() };
+        for (node, host) in self.hosts() {
+            readiness.flows += host.reachable;
+            readiness.connected += host.connected;
+            if !host.ready {
+                readiness.ready = false;
+                let why = host
+                    .waiting
+                    .as_ref()
+                    .map(|why| format!("{}: {why}", self.layout.nodes[node].name));
+                readiness.waiting = readiness.waiting.or(why);
+            }
+        }
+        readiness
+    }
+
+    /// Whether every host that still runs has settled all it sent.
+    pub fn settled(&self) -> bool {
+        let over = self.start > 0 && now() >= self.start + self.schedule.duration();
+        over && self
+            .hosts()
+            .all(|(node, host)| host.done || host.stopped == 0 && !self.is_alive(node))
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = (usize, &Host)> {
+        self.sources.iter().filter_map(|source| Some((source.node, source.host.as_ref()?)))
+    }
+
+    fn is_alive(&self, node: usize) -> bool {
+        let pid = std::fs::read_to_string(self.dir.pid_file(&self.layout.nodes[node]));
+        let pid = pid.ok().and_then(|pid| pid.trim().parse().ok()).map(nix::unistd::Pid::from_raw);
+        pid.is_some_and(|pid| nix::sys::signal::kill(pid, None).is_ok())
+    }
+
+    /// Ends the history.
+    pub fn finish(mut self) -> Result<(Findings, Figures)> {
+        self.drain();
+        let end = now();
+        let mut owed = Vec::new();
+        let mut remarks = Vec::new();
+        for (node, host) in self.hosts() {
+            let died = !host.done && host.stopped == 0 && !self.is_alive(node);
+            if host.starts + u32::from(died) > host.killed + 1 {
+                remarks.push(format!(
+                    "{} ended although no event killed it",
+                    self.layout.nodes[node].name
+                ));
+            }
+            for &(flow, mut cursor) in host.flows.iter().filter(|_| !host.done) {
+                while self.schedule.next(&mut cursor).is_some() {}
+                owed.push(Fact::Abandon {
+                    flow,
+                    below: cursor.count,
+                    killed: died || host.stopped > 0,
+                });
+            }
+        }
+        owed.into_iter().chain([Fact::End]).for_each(|fact| self.record(end, fact));
+        remarks.into_iter().for_each(|remark| self.figures.remark(remark));
+        self.sources.iter().for_each(|source| source.ring.sampling().store(0, Relaxed));
+        self.history
+            .take()
+            .map(|mut file| file.flush())
+            .transpose()
+            .context("cannot write the history")?;
+        if let Some(error) = self.error {
+            return Err(error);
+        }
+
+        let hosts = self.hosts().filter(|(_, host)| host.starts == 1 && host.killed == 0).count();
+        let world = World::new(&self.flows.setup)?;
+        let mut reach = world.reach(&[]);
+        let ends = |flow: u32| {
+            let flow = &self.flows.flows[flow as usize];
+            [flow.from, flow.to].map(|end| self.flows.endpoints[end])
+        };
+        for (&flow, &count) in &self.path_counts {
+            let [from, to] = ends(flow).map(|end| end.network);
+            let mut allowed = || reach.towards(from, to).paths(from, ENOUGH_PATHS).len();
+            let short = count < ENOUGH_PATHS && allowed() == ENOUGH_PATHS;
+            let names = || [from, to].map(|network| self.flows.setup.networks[network]);
+            self.figures.paths_of_flow(count, short.then(names));
+        }
+        let describe = |flow| {
+            let [from, to] = ends(flow)
+                .map(|end| format!("{}/{}", self.layout.nodes[end.host].name, end.number));
+            format!("{from} to {to}")
+        };
+        self.figures.close(end, hosts, self.judge.traffic(), describe);
+        Ok((self.judge.finish(), self.figures))
+    }
+}
+
+impl Host {
+    #[inline]
+    fn path(&self, own: u32) -> u32 {
+        self.paths.get(own as usize).copied().unwrap_or(u32::MAX)
+    }
+}

@@ -1,0 +1,215 @@
+//! A host process of the lab: up to 100 endpoints that send and receive the scenario's load.
+//!
+//! It is one thread around the endpoint library's [`Driver`], so that a due message and an arriving
+//! packet share one wake-up.
+
+mod lookups;
+mod messages;
+mod pen;
+mod renewal;
+mod sessions;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tessa_check::history::{Nanos, SECOND};
+use tessa_clock::Clock;
+use tessa_endpoint::{Address, Driver, EndpointOptions, Event, HostOptions, Policy, directory};
+
+use super::board::{Board, Order};
+use super::duty::{Duty, Route};
+use super::note::{Counted, Note};
+use super::now;
+use crate::LabDir;
+use crate::emulate::FaultTable;
+use crate::layout::NodeSpec;
+use lookups::Lookups;
+use messages::Messages;
+use pen::Pen;
+use renewal::Renewal;
+use sessions::Sessions;
+
+/// The longest that a host sleeps without a look at the board.
+const GLANCE: Nanos = SECOND / 10;
+/// How often it passes on its counters.
+const COUNT_EVERY: Nanos = SECOND / 10;
+
+/// Runs the host until it is killed.
+pub fn run(dir: &LabDir, spec: &NodeSpec, clock: Clock) -> Result<()> {
+    let (duty, board) = (Duty::load(dir, spec.index)?, Board::open(dir)?);
+    let options = HostOptions { bind: Some(spec.node.addr), clock: clock.clone() };
+    let mut driver = Driver::open(dir.network(spec.node.network), options)?;
+    driver.trace(true);
+    let policy = duty.policy.as_ref().map(|rule| Policy::new(&rule.acl, rule.sequence.as_deref()));
+    let policy = policy.transpose()?.unwrap_or_default();
+    for number in 0..spec.node.endpoints as u16 {
+        let policy = policy.clone();
+        driver.add_endpoint(EndpointOptions {
+            number: Some(number),
+            policy,
+            ..Default::default()
+        })?;
+    }
+    let mut host = Host {
+        pen: Pen::open(dir, &spec.node, duty.hosts)?,
+        sessions: Sessions::new(&duty),
+        messages: Messages::new(&duty),
+        lookups: Lookups::new(&duty, FaultTable::open(&dir.faults())?, clock.clone()),
+        renewal: Renewal::default(),
+        duty: &duty,
+        board,
+        driver,
+        clock,
+        orders: 0,
+        counted: (0, Counted::default()),
+    };
+    host.run()
+}
+
+struct Host<'a> {
+    duty: &'a Duty,
+    board: Board,
+    driver: Driver,
+    clock: Clock,
+    pen: Pen,
+    sessions: Sessions<'a>,
+    messages: Messages<'a>,
+    lookups: Lookups<'a>,
+    renewal: Renewal,
+    /// How many of the board's orders it has seen.
+    orders: usize,
+    /// When the counters were last passed on, and what they were.
+    counted: (Nanos, Counted),
+}
+
+impl Host<'_> {
+    fn run(&mut self) -> Result<()> {
+        let born = now();
+        self.pen.note(born, &Note::Started);
+        let start = loop {
+            let (t, start) = (now(), self.board.start());
+            match start {
+                Some(start) if start <= t => break start,
+                _ => self.turn(start.unwrap_or(Nanos::MAX))?,
+            }
+        };
+        if born < start {
+            self.pen.note(start, &Note::Paths(self.sessions.path_counts(&self.driver)));
+        } else {
+            self.orders = (0..).take_while(|order| self.board.order(*order).is_some()).count();
+        }
+        self.counted.1 = self.totals();
+        self.messages.begin(start, born, &mut self.pen);
+        self.lookups.begin(start, born);
+
+        let mut done = false;
+        loop {
+            let t = now();
+            self.obey(t);
+            let due = self.messages.submit_due(t, &mut self.driver, &mut self.pen);
+            let due = due.min(self.lookups.ask_due(t, &mut self.driver));
+            let due =
+                due.min(self.renewal.check(t, &self.clock, self.duty, &self.driver, &mut self.pen));
+            let ends =
+                !done && due == Nanos::MAX && self.messages.settled() && self.lookups.settled();
+            let ends = ends && t >= start + self.duty.schedule.duration();
+            if ends || t >= self.counted.0 + COUNT_EVERY {
+                self.count(t);
+            }
+            if ends {
+                done = true;
+                self.pen.note(t, &Note::Done);
+            }
+            self.turn(due)?;
+        }
+    }
+
+    /// Sends, sleeps until `due` at the latest, and deals with what has come.
+    fn turn(&mut self, due: Nanos) -> Result<()> {
+        self.sessions.connect_some(&mut self.driver, &mut self.pen);
+        // Flushed here, transmissions are noted when they happen and not after the sleep.
+        self.driver.flush();
+        self.take_events();
+        let sleep = Duration::from_nanos(due.saturating_sub(now()).min(GLANCE));
+        self.driver.turn(self.clock.mono() + sleep)?;
+        self.take_events();
+        Ok(())
+    }
+
+    fn take_events(&mut self) {
+        let Host { driver, pen, messages, .. } = self;
+        let t = now();
+        while let Some(event) = driver.next_event() {
+            match event {
+                Event::Transmitted { tag, path, resend } => {
+                    messages.transmitted(t, tag, &path, resend, pen)
+                }
+                Event::Delivered(delivery) => {
+                    messages.delivered(self.board.start().unwrap_or(t), &delivery, pen);
+                    driver.acknowledge(delivery.token);
+                }
+                Event::Settled(settled) => messages.settle(t, &settled, pen),
+                Event::Connected { from, to, result } => {
+                    self.sessions.ended(t, from, to, result.map(drop))
+                }
+                Event::Directory(directory::Event::Lookup(attempt)) => {
+                    self.lookups.ended(now(), &attempt, pen);
+                }
+                Event::Directory(_) => {}
+            }
+        }
+    }
+
+    fn obey(&mut self, t: Nanos) {
+        while let Some(order) = self.board.order(self.orders) {
+            self.orders += 1;
+            match order {
+                Order::Stampede { endpoints } => {
+                    self.lookups.stampede(t, endpoints, &mut self.driver)
+                }
+                Order::Rollover { index, isd, serial } => {
+                    self.renewal.expect(index as usize, isd, serial)
+                }
+            }
+        }
+    }
+
+    fn count(&mut self, t: Nanos) {
+        let totals = self.totals();
+        let mut news = totals.since(&self.counted.1);
+        news.details.append(&mut self.messages.take_failures());
+        if news != Counted::default() {
+            self.pen.note(t, &Note::Counted(Box::new(news)));
+        }
+        self.counted = (t, totals);
+    }
+
+    fn totals(&self) -> Counted {
+        let (stats, directory) = (self.driver.stats(), self.driver.known().stats());
+        let details = [
+            ("packets_sent", stats.packets_sent),
+            ("probes", stats.probes),
+            ("timeouts", stats.timeouts),
+            ("false_alarms", stats.false_alarms),
+            ("packets_rejected", stats.rejected),
+            ("link_down_hints", stats.hints),
+            ("sessions_opened", stats.sessions_opened),
+            ("route_lookups", directory.route_lookups),
+            ("segments_rejected", directory.rejected_segments),
+            ("host_waits_for_collector", self.pen.waits),
+        ];
+        Counted {
+            resent: self.messages.resent,
+            wire_bytes: stats.bytes_sent,
+            lookups_caused: directory.route_lookups,
+            lookups_answered: directory.route_answers,
+            details: details.map(|(name, count)| (name.to_owned(), count)).into(),
+        }
+    }
+}
+
+impl Route {
+    fn peer_address(&self) -> Address {
+        Address { isd_as: self.peer.0, host: self.peer.1, endpoint: self.peer.2 }
+    }
+}

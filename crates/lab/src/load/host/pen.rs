@@ -1,0 +1,122 @@
+//! A host's end of its queue to the collector.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use anyhow::Result;
+use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
+use tessa_check::history::{Fact, Nanos, SECOND};
+use tessa_check::{End, Name};
+use tessa_path::{Path, Segment};
+
+use crate::LabDir;
+use crate::layout::Node;
+use crate::load::note::Note;
+use crate::load::ring::Ring;
+use crate::load::tap::ring_path;
+
+/// Writes notes. None is dropped: if the queue is full, the host waits, and its messages are late.
+pub struct Pen {
+    /// The host's name.
+    pub name: String,
+    /// How often it found the queue full.
+    pub waits: u64,
+    ring: Ring,
+    words: Vec<u64>,
+    /// By a hash of their hops.
+    paths: HashMap<u64, u32>,
+    /// Hashes of the segments that were shown lately.
+    shown: HashSet<u64>,
+    sample_every: Nanos,
+    next_sample: [Nanos; 2],
+}
+
+/// Where a host got a segment that it shows to the checker.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// A message has just left on a path made from it.
+    InUse,
+    /// A lookup handed it to the application.
+    Lookup,
+}
+
+/// How many samples a second the hosts of one machine show from each source.
+const SAMPLES_PER_S: u64 = 50;
+const MAX_SHOWN: usize = 4096;
+
+impl Pen {
+    /// `hosts` share the checker's attention.
+    pub fn open(dir: &LabDir, node: &Node, hosts: usize) -> Result<Pen> {
+        let sample_every = hosts as u64 * SECOND / SAMPLES_PER_S;
+        Ok(Pen {
+            name: node.name.clone(),
+            waits: 0,
+            ring: Ring::open(&ring_path(dir, node))?,
+            words: Vec::new(),
+            paths: HashMap::default(),
+            shown: HashSet::default(),
+            sample_every,
+            next_sample: [0; 2],
+        })
+    }
+
+    #[inline]
+    pub fn note(&mut self, t: Nanos, note: &Note) {
+        self.words.clear();
+        note.pack(t, &mut self.words);
+        while !self.ring.push(&self.words) && self.words.len() <= self.ring.capacity() {
+            self.waits += 1;
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    #[inline]
+    pub fn fact(&mut self, t: Nanos, fact: Fact) {
+        self.note(t, &Note::Fact(fact));
+    }
+
+    /// The number of a path that a message has just left on. A new one is introduced.
+    #[inline]
+    pub fn path(&mut self, t: Nanos, path: &Path) -> u32 {
+        let next = self.paths.len() as u32;
+        let number = *self.paths.entry(FixedState::default().hash_one(path.hops())).or_insert(next);
+        if number == next {
+            let leaving = path.hops().iter().filter(|hop| hop.egress != 0);
+            let exits = leaving.map(|hop| End(Name(hop.isd_as.0), hop.egress)).collect();
+            self.fact(t, Fact::Path { path: number, exits });
+        }
+        if self.is_sample_due(t, Source::InUse) {
+            path.segments().for_each(|segment| self.show(t, segment, Source::InUse));
+        }
+        number
+    }
+
+    /// Whether it is this host's turn to show segments. A true answer uses the turn up.
+    #[inline]
+    pub fn is_sample_due(&mut self, t: Nanos, source: Source) -> bool {
+        let next = &mut self.next_sample[source as usize];
+        let (due, first) = (t >= *next, *next == 0);
+        if due {
+            // Hosts start together, so their turns are spread out.
+            *next = t + fastrand::u64(..=2 * self.sample_every);
+        }
+        due && !first
+    }
+
+    /// Has the checker verify a segment.
+    pub fn show(&mut self, t: Nanos, segment: &Segment, source: Source) {
+        let (node, bytes) = (self.name.clone(), segment.bytes().to_vec());
+        self.fact(t, Fact::Segment { node, bytes, in_use: source == Source::InUse });
+    }
+
+    /// Like [`show`](Self::show) for a lookup's segment, unless it was shown this way lately.
+    pub fn show_once(&mut self, t: Nanos, segment: &Segment) {
+        if self.shown.len() >= MAX_SHOWN {
+            self.shown.clear();
+        }
+        if self.shown.insert(FixedState::default().hash_one(segment.bytes())) {
+            self.show(t, segment, Source::Lookup);
+        }
+    }
+}

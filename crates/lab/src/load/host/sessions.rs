@@ -1,0 +1,84 @@
+//! Gets each flow its paths and its session, ahead of its messages.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use tessa_check::history::{Nanos, SECOND};
+use tessa_endpoint::{Address, Driver, NotSent};
+
+use super::pen::Pen;
+use crate::load::duty::{Duty, Route};
+use crate::load::note::Note;
+use crate::load::now;
+
+/// The flows that are not connected yet.
+pub struct Sessions<'a> {
+    duty: &'a Duty,
+    /// Each with the time from which it may be tried.
+    waiting: VecDeque<(Nanos, Route)>,
+    trying: HashMap<(u16, Address), Route>,
+    connected: usize,
+    last_failure: Option<String>,
+    /// When progress is told next; `None` once all has been told.
+    tell_at: Option<Nanos>,
+}
+
+/// How many connections a host tries at once.
+const AT_ONCE: usize = 256;
+const PAUSE: Nanos = SECOND / 4;
+
+impl<'a> Sessions<'a> {
+    pub fn new(duty: &'a Duty) -> Sessions<'a> {
+        let waiting =
+            duty.outgoing.iter().filter(|out| out.reachable).map(|out| (0, out.route)).collect();
+        Sessions {
+            duty,
+            waiting,
+            trying: HashMap::default(),
+            connected: 0,
+            last_failure: None,
+            tell_at: Some(0),
+        }
+    }
+
+    /// Tries the flows whose turn it is, and tells the collector how far it has come.
+    #[inline]
+    pub fn connect_some(&mut self, driver: &mut Driver, pen: &mut Pen) {
+        let Some(tell_at) = self.tell_at else { return };
+        let t = now();
+        while self.trying.len() < AT_ONCE
+            && let Some((_, route)) = self.waiting.pop_front_if(|(from, _)| *from <= t)
+        {
+            self.trying.insert((route.local, route.peer_address()), route);
+            driver.connect(route.local, route.peer_address());
+        }
+        let connected = self.waiting.is_empty() && self.trying.is_empty();
+        // A flow has its paths once no wider lookup for them is under way.
+        let ready = connected && driver.known().unsettled() == 0;
+        if ready || t >= tell_at {
+            let wider = || connected.then(|| "some flows still look for more paths".to_owned());
+            let waiting = wider().or(self.last_failure.clone()).filter(|_| !ready);
+            pen.note(t, &Note::Connected { flows: self.connected, ready, waiting });
+            self.tell_at = (!ready).then_some(t + PAUSE);
+        }
+    }
+
+    pub fn ended(&mut self, t: Nanos, from: u16, to: Address, result: Result<(), NotSent>) {
+        let Some(route) = self.trying.remove(&(from, to)) else { return };
+        match result {
+            Ok(()) => self.connected += 1,
+            Err(why) => {
+                self.last_failure = Some(format!("no session with {to}: {why}"));
+                self.waiting.push_back((t + PAUSE, route));
+            }
+        }
+    }
+
+    /// How many paths each flow has now.
+    pub fn path_counts(&self, driver: &Driver) -> Vec<(u32, usize)> {
+        let count = |route: Route| {
+            driver.paths(route.local, route.peer_address()).map_or(0, |paths| paths.len())
+        };
+        self.duty.outgoing.iter().map(|out| (out.route.flow, count(out.route))).collect()
+    }
+}

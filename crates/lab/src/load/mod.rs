@@ -1,0 +1,291 @@
+//! The load of a run, and the measuring of what becomes of it.
+//!
+//! ```text
+//!  hosts ──────────┐ notes, in mapped queues          ┌─> the checker ─> findings ─┐
+//!  routers' links ─┼─────────────────────> collector ─┼─> figures ─────────────────┴─> part
+//!  replicas ───────┘                           ^      └─> the history file
+//!  probers (their own lookups) ────────────────┘
+//! ```
+//!
+//! Nodes only write down what they see. All counting happens in the collector, inside
+//! `tessa lab run`, which no event kills.
+
+mod board;
+mod collector;
+mod content;
+mod duty;
+mod flows;
+pub mod host;
+mod note;
+mod ring;
+mod schedule;
+mod tap;
+mod unnumbered;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+pub(crate) use collector::Collector;
+pub use flows::{Endpoint, Flow, Flows, setup};
+pub(crate) use note::{Counted, Trail};
+pub use tap::Tap;
+use tessa_check::history::{self, Fact, Harm, Nanos};
+use tessa_clock::Wall;
+
+use crate::probe;
+use crate::report::{Measured, Part, Size};
+use crate::scenario::Action;
+use crate::{LabDir, Layout, Scenario};
+use board::{Board, Order};
+
+/// One machine's share of a run's load. Dropping it ends its threads.
+pub struct Load {
+    layout: Arc<Layout>,
+    scenario: Scenario,
+    machine: usize,
+    size: Size,
+    board: Board,
+    collector: Arc<Mutex<Collector>>,
+    /// By event, the nodes that it has stopped.
+    stopped: Mutex<Vec<Vec<usize>>>,
+}
+
+/// How a load is measured.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Index into the layout's machines.
+    pub machine: usize,
+    /// Where to write the history.
+    pub history: Option<PathBuf>,
+}
+
+/// How far this machine's flows are from time 0.
+#[derive(Clone, Debug, Default)]
+pub struct Readiness {
+    /// Every host runs, and every flow that can have paths has them, and its session.
+    pub ready: bool,
+    /// The flows that can have paths.
+    pub flows: usize,
+    /// Those that have them, and a session.
+    pub connected: usize,
+    /// What one of the others is waiting for.
+    pub waiting: Option<String>,
+}
+
+/// What an event turned out to hit.
+#[derive(Clone, Debug, Default)]
+pub struct Target {
+    /// For the report.
+    pub label: String,
+    /// Indices into the topology's links.
+    pub links: Vec<usize>,
+    /// Indices into the layout's nodes, on whichever machine.
+    pub nodes: Vec<usize>,
+}
+
+/// How often the collector drains the nodes' queues.
+const DRAIN_EVERY: Duration = Duration::from_millis(50);
+/// From this share of packets lost, flows must leave a link.
+const LOSSY: f64 = 0.2;
+/// With this much added delay, a link no longer counts as a path.
+const USELESS_DELAY_MS: f64 = 500.0;
+
+impl Load {
+    /// Draws the flows and starts to collect. Call it once the members have their keys, and
+    /// before the hosts start.
+    pub fn prepare(
+        dir: &LabDir,
+        layout: &Layout,
+        scenario: &Scenario,
+        options: &Options,
+    ) -> Result<Load> {
+        std::fs::create_dir_all(dir.run())?;
+        let layout = Arc::new(layout.clone());
+        let flows = Flows::draw(scenario)?;
+        ensure!(
+            flows.flows.len() <= note::MAX_FLOWS,
+            "a run has at most {} flows",
+            note::MAX_FLOWS
+        );
+        let size = Size {
+            networks: layout.topology.networks.len(),
+            links: layout.topology.links.len(),
+            processes: layout.nodes.len(),
+            endpoints: flows.endpoints.len(),
+            flows: flows.flows.len(),
+            machines: layout.machines.len(),
+        };
+        let board = Board::create(dir).context("cannot make the hosts' board")?;
+        let collector = Arc::new(Mutex::new(Collector::new(
+            dir,
+            Arc::clone(&layout),
+            scenario,
+            flows,
+            options,
+        )?));
+        let shared = Shared(Arc::downgrade(&collector));
+        probe::start(Arc::clone(&layout), options.machine, shared.clone())?;
+        thread::Builder::new().name("collector".into()).spawn(move || {
+            while shared.with(Collector::drain).is_some() {
+                thread::sleep(DRAIN_EVERY);
+            }
+        })?;
+        let stopped = Mutex::new(vec![Vec::new(); scenario.events.len()]);
+        Ok(Load {
+            layout,
+            scenario: scenario.clone(),
+            machine: options.machine,
+            size,
+            board,
+            collector,
+            stopped,
+        })
+    }
+
+    /// How far the flows are.
+    pub fn readiness(&self) -> Readiness {
+        self.collector().readiness()
+    }
+
+    /// Fixes time 0, which should be at least 300 ms away so that every host hears of it.
+    pub fn start(&self, time_0: Wall) {
+        self.collector().record(time_0.0, Fact::Start);
+        self.board.set_start(time_0.0);
+    }
+
+    /// By slot: the endpoints whose messages left by that link end in the last 5 s.
+    pub fn senders_by_slot(&self) -> Vec<Vec<u32>> {
+        let mut senders = vec![Vec::new(); self.layout.end_routers.len()];
+        let collector = self.collector();
+        let links = collector.judge.world().graph.links();
+        for (sender, exit) in collector.judge.traffic().recent(now()) {
+            let over: &mut Vec<u32> = &mut senders[flows::slot(links, exit)];
+            if over.last() != Some(&sender) {
+                over.push(sender);
+            }
+        }
+        senders
+    }
+
+    /// Call this just before the scenario's event at `index` takes effect. It plays a stampede.
+    pub fn began(&self, index: usize, target: &Target) -> Result<()> {
+        let action = &self.scenario.events[index].action;
+        let names = target.nodes.iter().map(|node| self.layout.nodes[*node].name.clone()).collect();
+        let mut event = history::Event {
+            index,
+            action: action.name().to_owned(),
+            target: target.label.clone(),
+            links: target.links.clone(),
+            momentary: matches!(action, Action::Stampede { .. } | Action::Rollover { .. }),
+            ..history::Event::default()
+        };
+        match action {
+            Action::Cut { .. } => event.harm = Harm::Cut,
+            Action::Degrade { how, .. } => {
+                if (1.0 - how.loss) * (1.0 - how.corrupt) * (1.0 - how.bad_hop) <= 1.0 - LOSSY {
+                    event.harm = Harm::Lossy;
+                } else if how.mtu.is_some() || how.delay_ms >= USELESS_DELAY_MS {
+                    event.harm = Harm::Unusable;
+                }
+            }
+            Action::Kill { .. } | Action::Pause { .. } => event.stopped = names,
+            &Action::Rollover { isd, grace_s, new_keys } => {
+                event.rollover = Some(history::Rollover {
+                    domain: isd,
+                    grace: u64::from(grace_s) * history::SECOND,
+                    new_keys,
+                });
+            }
+            _ => event.impaired = names,
+        }
+        if matches!(action, Action::Kill { .. } | Action::Pause { .. } | Action::Isolate { .. }) {
+            let ends = self.layout.end_routers.chunks(2).enumerate();
+            let own = ends.filter(|(_, routers)| routers.iter().any(|r| target.nodes.contains(r)));
+            (event.links, event.harm) = (own.map(|(link, _)| link).collect(), Harm::Unusable);
+        }
+        let mut collector = self.collector();
+        if !event.stopped.is_empty() {
+            collector.set_stopped(&target.nodes, true, matches!(action, Action::Kill { .. }));
+            lock(&self.stopped)[index].clone_from(&target.nodes);
+        }
+        collector.record(now(), Fact::Event(Box::new(event)));
+        Ok(match *action {
+            Action::Stampede { endpoints } => self.board.post(Order::Stampede { endpoints }),
+            Action::Rollover { isd, .. } => {
+                let serial = collector.judge.trust().serial(isd) as u32 + 1;
+                self.board.post(Order::Rollover { index: index as u32, isd, serial })
+            }
+            _ => Ok(()),
+        }?)
+    }
+
+    /// Call this when the event at `index` has been undone, or a flood has ended.
+    pub fn ended(&self, index: usize) {
+        let (t, mut collector) = (now(), self.collector());
+        collector.set_stopped(&lock(&self.stopped)[index], false, false);
+        collector.record(t, Fact::Undo { index });
+    }
+
+    /// Whether the scenario's time is up and this machine's messages and lookups are all settled.
+    pub fn settled(&self) -> bool {
+        self.collector().settled()
+    }
+
+    /// Ends the run. Call it while the hosts are still there.
+    pub fn finish(self, measured: Measured) -> Result<Part> {
+        let mut shared = self.collector;
+        let collector = loop {
+            match Arc::try_unwrap(shared) {
+                Ok(collector) => {
+                    break collector.into_inner().unwrap_or_else(PoisonError::into_inner);
+                }
+                Err(in_use) => shared = in_use,
+            }
+            thread::sleep(Duration::from_millis(1));
+        };
+        let (findings, figures) = collector.finish()?;
+        Ok(Part::new(
+            &self.scenario,
+            &self.layout,
+            self.machine,
+            self.size,
+            measured,
+            findings,
+            figures,
+        ))
+    }
+
+    fn collector(&self) -> MutexGuard<'_, Collector> {
+        lock(&self.collector)
+    }
+}
+
+/// Has the endpoints of the run that is going on in `dir` make a stampede of lookups.
+pub fn stampede(dir: &LabDir, endpoints: u32) -> Result<()> {
+    let board = Board::open(dir).context("a stampede needs the endpoints of `tessa lab run`")?;
+    Ok(board.post(Order::Stampede { endpoints })?)
+}
+
+/// Other threads' way to the collector, for as long as the run lasts.
+#[derive(Clone)]
+pub(crate) struct Shared(Weak<Mutex<Collector>>);
+
+impl Shared {
+    /// `None` once the run is over.
+    pub fn with<T>(&self, work: impl FnOnce(&mut Collector) -> T) -> Option<T> {
+        self.0.upgrade().map(|collector| work(&mut lock(&collector)))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The machine's wall clock, which no event skews.
+#[inline]
+pub(crate) fn now() -> Nanos {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as Nanos)
+}

@@ -1,0 +1,208 @@
+//! What nodes tell the collector, and how that is packed into words.
+
+use serde::{Deserialize, Serialize};
+use tessa_check::history::{Attempt, Crossing, Fact, Nanos};
+use tessa_check::{End, Name};
+
+/// One observation.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Note {
+    /// A line of the history. Its paths are numbered by the host, from 0 at each start.
+    Fact(Fact),
+    /// A host has started.
+    Started,
+    /// So many of a host's flows have paths and a session. `waiting` says why it is not `ready`.
+    Connected { flows: usize, ready: bool, waiting: Option<String> },
+    /// How many paths each of a host's flows has at time 0.
+    Paths(Vec<(u32, usize)>),
+    /// A message too short to carry its number has arrived.
+    Unnumbered { flow: u32, size: u32 },
+    /// How a slow or failed message fared.
+    Trail(Box<Trail>),
+    /// What a host has counted since its last such note.
+    Counted(Box<Counted>),
+    /// All of a host's flows have a path under the TRC of the rollover at this position.
+    Renewed { index: usize },
+    /// A host has settled all its messages and lookups.
+    Done,
+}
+
+/// The story of one message, as its sender saw it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trail {
+    pub flow: u32,
+    pub seq: u32,
+    pub due: Nanos,
+    /// When the host got round to it.
+    pub submitted: Nanos,
+    /// Its first transmission and its first few resends.
+    pub attempts: Vec<Attempt>,
+    /// Why it was not acknowledged.
+    pub failure: Option<String>,
+}
+
+/// Counts since the last note of this kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counted {
+    /// Messages of which a part was sent again.
+    pub resent: u64,
+    /// Bytes of SCION packets sent.
+    pub wire_bytes: u64,
+    /// Lookups that the endpoints made of their own accord.
+    pub lookups_caused: u64,
+    /// The answers to those.
+    pub lookups_answered: u64,
+    /// Whatever else helps to explain a run, by name.
+    pub details: Vec<(String, u64)>,
+}
+
+impl Counted {
+    /// The growth since `earlier`, which lists the same details.
+    pub fn since(&self, earlier: &Counted) -> Counted {
+        let details =
+            self.details.iter().zip(&earlier.details).filter(|(now, then)| now.1 > then.1);
+        Counted {
+            resent: self.resent - earlier.resent,
+            wire_bytes: self.wire_bytes - earlier.wire_bytes,
+            lookups_caused: self.lookups_caused - earlier.lookups_caused,
+            lookups_answered: self.lookups_answered - earlier.lookups_answered,
+            details: details.map(|(now, then)| (now.0.clone(), now.1 - then.1)).collect(),
+        }
+    }
+}
+
+// A note's first word is its kind (8 bits), a flow (24) and a number (32). The second is its time.
+const SEND: u64 = 0;
+const TRANSMIT: u64 = 1;
+const RESEND: u64 = 2;
+const DELIVER: u64 = 3;
+const ACK: u64 = 4;
+const REFUSE: u64 = 5;
+// For these, the number is the length of the bytes that end the note.
+const CROSSING: u64 = 6;
+const JSON: u64 = 7;
+
+/// The most flows that notes can name.
+pub const MAX_FLOWS: usize = 1 << 24;
+
+impl Note {
+    /// Appends the note to `words`. The frequent kinds take a few words; the rest are JSON.
+    #[inline]
+    pub fn pack(&self, t: Nanos, words: &mut Vec<u64>) {
+        let head = |kind: u64, flow: u32, number: u32| {
+            kind << 56 | u64::from(flow) << 32 | u64::from(number)
+        };
+        match *self {
+            Note::Fact(Fact::Send { flow, seq, due, size }) => {
+                words.extend([head(SEND, flow, seq), t, due, size.into()])
+            }
+            Note::Fact(Fact::Transmit { flow, seq, path, lost: None }) => {
+                words.extend([head(TRANSMIT, flow, seq), t, path.into()])
+            }
+            Note::Fact(Fact::Transmit { flow, seq, path, lost: Some(lost) }) => {
+                words.extend([head(RESEND, flow, seq), t, path.into(), lost.t, lost.path.into()]);
+            }
+            Note::Fact(Fact::Deliver { flow, seq, due }) => {
+                words.extend([head(DELIVER, flow, seq), t, due])
+            }
+            Note::Fact(Fact::Ack { flow, seq }) => words.extend([head(ACK, flow, seq), t]),
+            Note::Fact(Fact::Refuse { flow, seq }) => words.extend([head(REFUSE, flow, seq), t]),
+            Note::Fact(Fact::Crossing(ref crossing)) => {
+                let Crossing { from, digest, ref header, returning, bad_hop } = **crossing;
+                let flags =
+                    u64::from(returning) << 16 | bad_hop.map_or(0, |hop| u64::from(hop) + 1) << 17;
+                let first = head(CROSSING, 0, header.len() as u32);
+                words.extend([first, t, from.0.0, u64::from(from.1) | flags, digest]);
+                pack_bytes(header, words);
+            }
+            _ => {
+                let json = serde_json::to_vec(self).expect("notes are plain data");
+                words.extend([head(JSON, 0, json.len() as u32), t]);
+                pack_bytes(&json, words);
+            }
+        }
+    }
+
+    /// Takes the first note off `words`.
+    #[inline]
+    pub fn unpack(words: &mut &[u64]) -> Option<(Nanos, Note)> {
+        let mut next = || words.split_off_first().copied();
+        let (head, t) = (next()?, next()?);
+        let (flow, seq) = ((head << 8 >> 40) as u32, head as u32);
+        let fact = match head >> 56 {
+            SEND => Fact::Send { flow, seq, due: next()?, size: next()? as u32 },
+            TRANSMIT => Fact::Transmit { flow, seq, path: next()? as u32, lost: None },
+            RESEND => {
+                let path = next()? as u32;
+                Fact::Transmit {
+                    flow,
+                    seq,
+                    path,
+                    lost: Some(Attempt { t: next()?, path: next()? as u32 }),
+                }
+            }
+            DELIVER => Fact::Deliver { flow, seq, due: next()? },
+            ACK => Fact::Ack { flow, seq },
+            REFUSE => Fact::Refuse { flow, seq },
+            CROSSING => {
+                let (network, flags, digest) = (next()?, next()?, next()?);
+                Fact::Crossing(Box::new(Crossing {
+                    from: End(Name(network), flags as u16),
+                    digest,
+                    header: unpack_bytes(words, seq as usize)?,
+                    returning: flags >> 16 & 1 == 1,
+                    bad_hop: (flags >> 17).checked_sub(1).map(|hop| hop as u8),
+                }))
+            }
+            _ => {
+                return Some((t, serde_json::from_slice(&unpack_bytes(words, seq as usize)?).ok()?));
+            }
+        };
+        Some((t, Note::Fact(fact)))
+    }
+}
+
+fn pack_bytes(bytes: &[u8], words: &mut Vec<u64>) {
+    words.extend(bytes.chunks(8).map(|chunk| {
+        let mut word = [0; 8];
+        word[..chunk.len()].copy_from_slice(chunk);
+        u64::from_le_bytes(word)
+    }));
+}
+
+fn unpack_bytes(words: &mut &[u64], length: usize) -> Option<Vec<u8>> {
+    let mut bytes: Vec<u8> =
+        words.split_off(..length.div_ceil(8))?.iter().flat_map(|word| word.to_le_bytes()).collect();
+    bytes.truncate(length);
+    Some(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_packing_round_trips() {
+        let (flow, seq) = (MAX_FLOWS as u32 - 1, u32::MAX - 1);
+        let from = End(Name(u64::MAX), u16::MAX);
+        let crossing =
+            Crossing { from, digest: 5, header: vec![7; 13], returning: true, bad_hop: Some(0) };
+        let facts = [
+            Fact::Send { flow, seq, due: 1, size: 2 },
+            Fact::Transmit { flow, seq, path: 3, lost: None },
+            Fact::Transmit { flow, seq, path: 3, lost: Some(Attempt { t: 4, path: 5 }) },
+            Fact::Deliver { flow, seq, due: 6 },
+            Fact::Ack { flow, seq },
+            Fact::Refuse { flow, seq },
+            Fact::Crossing(Box::new(crossing)),
+            Fact::Path { path: 0, exits: vec![from] },
+        ];
+        let notes: Vec<_> =
+            (0..).zip(facts.map(Note::Fact).into_iter().chain([Note::Done])).collect();
+        let mut words = Vec::new();
+        notes.iter().for_each(|(t, note)| note.pack(*t, &mut words));
+        let mut rest = &words[..];
+        let read: Vec<_> = std::iter::from_fn(|| Note::unpack(&mut rest)).collect();
+        assert_eq!(format!("{read:?}"), format!("{notes:?}"));
+    }
+}

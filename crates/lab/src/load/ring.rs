@@ -1,0 +1,114 @@
+//! A queue of words from one node to the collector, in a file that both map.
+//!
+//! Writing takes no system call and wakes nobody, and what was written survives a SIGKILL.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use crate::emulate::SharedWords;
+
+/// One end of a queue. There is one writer and one reader at a time.
+pub struct Ring(SharedWords);
+
+const FORMAT: u64 = u64::from_be_bytes(*b"notes\0\0\x01");
+// The writer's words and the reader's lie in different cache lines.
+const WRITTEN: usize = 1;
+const DROPPED: usize = 2;
+const READ: usize = 8;
+const SAMPLING: usize = 9;
+const HEADER: usize = 16;
+
+impl Ring {
+    /// Makes an empty queue of at least `words`.
+    pub fn create(path: &Path, words: usize) -> io::Result<Ring> {
+        let words = SharedWords::create(path, HEADER + words.next_power_of_two())?;
+        words[0].store(FORMAT, Release);
+        Ok(Ring(words))
+    }
+
+    /// Maps a queue, and goes on where the last user of this end stopped.
+    pub fn open(path: &Path) -> io::Result<Ring> {
+        let words = SharedWords::open(path)?;
+        let fits = words.len().checked_sub(HEADER).is_some_and(usize::is_power_of_two);
+        if !fits || words[0].load(Acquire) != FORMAT {
+            return Err(io::Error::other(format!("{} is not a queue of notes", path.display())));
+        }
+        Ok(Ring(words))
+    }
+
+    /// Adds all of `words`, or none if there is no room.
+    #[inline]
+    pub fn push(&self, words: &[u64]) -> bool {
+        let (slots, written) = (self.slots(), self.0[WRITTEN].load(Relaxed) as usize);
+        let fits = written + words.len() <= self.0[READ].load(Acquire) as usize + slots.len();
+        if fits {
+            for (at, word) in (written..).zip(words) {
+                slots[at & (slots.len() - 1)].store(*word, Relaxed);
+            }
+            self.0[WRITTEN].store((written + words.len()) as u64, Release);
+        }
+        fits
+    }
+
+    /// Like [`push`](Self::push), but lets the reader know of what does not fit.
+    pub fn push_or_drop(&self, words: &[u64]) {
+        if !self.push(words) {
+            self.0[DROPPED].fetch_add(1, Release);
+        }
+    }
+
+    /// Moves all that has been written to the end of `words`.
+    #[inline]
+    pub fn drain(&self, words: &mut Vec<u64>) {
+        let (read, written) = (self.0[READ].load(Relaxed), self.0[WRITTEN].load(Acquire));
+        if read < written {
+            let slots = self.slots();
+            words.extend(
+                (read..written).map(|at| slots[at as usize & (slots.len() - 1)].load(Relaxed)),
+            );
+            self.0[READ].store(written, Release);
+        }
+    }
+
+    /// How many words it holds at most.
+    pub fn capacity(&self) -> usize {
+        self.slots().len()
+    }
+
+    /// Whether anything was dropped since the last call.
+    pub fn take_dropped(&self) -> bool {
+        self.0[DROPPED].load(Acquire) > 0 && self.0[DROPPED].swap(0, Acquire) > 0
+    }
+
+    /// The reader wants one packet in so many; 0 for none.
+    pub fn sampling(&self) -> &AtomicU64 {
+        &self.0[SAMPLING]
+    }
+
+    #[inline]
+    fn slots(&self) -> &[AtomicU64] {
+        &self.0[HEADER..]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_outlive_their_writer_and_a_full_queue_refuses() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("notes");
+        let reader = Ring::create(&path, 4).unwrap();
+        let mut words = Vec::new();
+        for round in 0..3 {
+            assert!(Ring::open(&path).unwrap().push(&[round; 3]));
+            Ring::open(&path).unwrap().push_or_drop(&[9, 9]);
+            reader.drain(&mut words);
+            assert!(reader.take_dropped() && !reader.take_dropped());
+        }
+        assert_eq!(words, [0, 0, 0, 1, 1, 1, 2, 2, 2]);
+    }
+}

@@ -1,0 +1,118 @@
+//! Copies TRCs, certificates and link states from a few replicas into the history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use tessa_check::Name;
+use tessa_check::history::{Fact, Nanos, SECOND};
+use tessa_path::LinkState;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
+use tessa_proto::tessa::trust::{TrustMessage, trust_message};
+use tessa_rpc::HostLink;
+
+use crate::Layout;
+use crate::layout::Role;
+use crate::load::now;
+
+/// Subscriptions at replicas of different networks, so that one that is paused or cut off hides
+/// nothing.
+pub struct Feed {
+    /// Each replica, the connection, and when to connect again.
+    sources: Vec<(SocketAddr, Option<HostLink>, Nanos)>,
+    news: News,
+}
+
+#[derive(Default)]
+struct News {
+    certificates: BTreeSet<Bytes>,
+    link_states: BTreeMap<Name, u64>,
+}
+
+const SOURCES: usize = 5;
+const RETRY: Nanos = SECOND / 2;
+
+impl Feed {
+    pub fn new(layout: &Layout, machine: usize) -> Feed {
+        let all = layout.nodes.iter().filter(|node| node.role == Role::Control);
+        let all: Vec<_> = all.map(|node| (node.addr, None, 0)).collect();
+        let places = fastrand::Rng::with_seed(machine as u64).choose_multiple(all, SOURCES);
+        Feed { sources: places, news: News::default() }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = &HostLink> {
+        self.sources.iter().filter_map(|(_, link, _)| link.as_ref())
+    }
+
+    /// Adds what is new to `facts`.
+    pub fn drive(&mut self, facts: &mut Vec<(Nanos, Fact)>) {
+        for (addr, link, retry) in &mut self.sources {
+            if link.is_none() && *retry <= now() {
+                *retry = now() + RETRY;
+                *link = subscribe(*addr).ok();
+            }
+            link.take_if(|link| self.news.read(link, facts).is_err());
+        }
+    }
+}
+
+fn subscribe(replica: SocketAddr) -> io::Result<HostLink> {
+    let mut link = HostLink::connect(replica)?;
+    link.send(Body::Trust(TrustMessage {
+        kind: Some(trust_message::Kind::Subscribe(Bytes::new())),
+    }));
+    link.send(link_states_please());
+    Ok(link)
+}
+
+impl News {
+    fn read(&mut self, link: &mut HostLink, facts: &mut Vec<(Nanos, Fact)>) -> io::Result<()> {
+        link.flush()?;
+        while let Some(body) = link.receive()? {
+            for (network, number, down) in link_states(&body) {
+                let newest = self.link_states.entry(network).or_default();
+                if std::mem::replace(newest, number.max(*newest)) < number {
+                    facts.push((now(), Fact::LinkState { network, down }));
+                }
+            }
+            let Body::Trust(TrustMessage { kind: Some(trust_message::Kind::Batch(batch)) }) = body
+            else {
+                continue;
+            };
+            let mut is_new = |der: &&Bytes| self.certificates.insert(Bytes::copy_from_slice(der));
+            facts.extend(
+                batch
+                    .trcs
+                    .iter()
+                    .filter(&mut is_new)
+                    .map(|der| (now(), Fact::Trc { der: der.to_vec() })),
+            );
+            for issued in &batch.issued {
+                let chain = |member: &Bytes| {
+                    (now(), Fact::Chain { der: [&member[..], &issued.ca].concat() })
+                };
+                facts.extend(issued.members.iter().filter(&mut is_new).map(chain));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Asks for all link states, now and as they change.
+pub fn link_states_please() -> Body {
+    Body::Links(LinksMessage { kind: Some(links_message::Kind::Subscribe(Subscribe {})) })
+}
+
+/// The link states in a message: network, number, and the interfaces that are down.
+pub fn link_states(body: &Body) -> impl Iterator<Item = (Name, u64, Vec<u16>)> {
+    let states = match body {
+        Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
+            &states.states[..]
+        }
+        _ => &[],
+    };
+    let states = states.iter().filter_map(|bytes| LinkState::decode(bytes).ok());
+    states.map(|state| (Name(state.isd_as().0), state.number(), state.down().to_vec()))
+}

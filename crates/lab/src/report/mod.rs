@@ -1,0 +1,247 @@
+//! The report of a run, as JSON and as text. `docs/lab.md` says what each figure means.
+
+mod figures;
+mod histogram;
+mod part;
+mod stories;
+mod text;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+pub(crate) use figures::Figures;
+pub use part::{Control, Cost, Measured, Part};
+use serde::{Deserialize, Serialize};
+pub use stories::Story;
+use tessa_check::{Counts, Promises, Verdict};
+pub use text::promises_text;
+
+/// What a run showed. Its `Display` is the summary for people.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "the fields are the report's keys, which the manual explains")]
+pub struct Report {
+    pub promises_held: bool,
+    pub promises: Promises,
+    pub size: Size,
+    pub ready_s: f64,
+    pub duration_s: f64,
+    pub paths_per_flow: PathsPerFlow,
+    pub messages: Messages,
+    pub delay_ms: Delays,
+    pub lookups: Lookups,
+    pub control: Control,
+    pub cost: Cost,
+    pub events: Vec<EventReport>,
+    pub remarks: Vec<String>,
+    pub details: BTreeMap<String, u64>,
+    pub slowest: Vec<Story>,
+    pub failed: Vec<Story>,
+    pub timeline: Timeline,
+}
+
+/// How large the network is, over all machines.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Size {
+    pub networks: usize,
+    pub links: usize,
+    pub processes: usize,
+    pub endpoints: usize,
+    pub flows: usize,
+    pub machines: usize,
+}
+
+/// How many paths the flows had at time 0.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct PathsPerFlow {
+    pub min: u64,
+    pub p50: u64,
+    pub max: u64,
+    pub flows_short: u64,
+}
+
+/// What became of the messages.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Messages {
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub resent: u64,
+    pub delivered_per_s: f64,
+    pub wire_bytes_each: f64,
+}
+
+/// From when a message was due until its receiver had checked it.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Delays {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+/// How each try of the scenario's lookups ended, and how long they took with all their tries.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Lookups {
+    pub answered: u64,
+    pub busy: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    pub p99_ms: f64,
+}
+
+/// What was measured around one event. `None` does not apply to it.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct EventReport {
+    #[serde(rename = "do")]
+    pub action: String,
+    pub at_s: f64,
+    pub for_s: Option<f64>,
+    pub target: Option<String>,
+    pub endpoints_hit: Option<u64>,
+    pub worst_delay_ms: Option<f64>,
+    pub moved_off_ms: Option<f64>,
+    pub excluded_ms: Option<f64>,
+    pub lookups_caused: Option<u64>,
+    pub lookups_answered: Option<u64>,
+    pub recovered_ms: Option<f64>,
+    pub signatures_made: Option<u64>,
+    pub achieved_per_s: Option<f64>,
+    #[serde(skip)]
+    pub links: Vec<usize>,
+}
+
+/// The run in steps. Delays belong to the step in which a message was due.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Timeline {
+    pub step_ms: f64,
+    pub delivered_per_s: Vec<f64>,
+    pub mean_delay_ms: Vec<f64>,
+    pub max_delay_ms: Vec<f64>,
+    pub failed: Vec<u64>,
+}
+
+impl Report {
+    /// Joins the parts of all machines of one run, and checks the promises.
+    pub fn merge(mut parts: Vec<Part>) -> Result<Report> {
+        parts.sort_by_key(|part| part.machine.0);
+        let first = parts.first().context("there are no parts to merge")?.clone();
+        for (place, part) in parts.iter().enumerate() {
+            let (index, name) = &part.machine;
+            ensure!(part.run == first.run, "the part of {name} is from another plan or scenario");
+            ensure!(*index >= place, "the part of {name} is given twice");
+        }
+        let (given, machines) = (parts.len(), first.size.machines);
+        ensure!(
+            given == machines,
+            "only {given} parts are given, and the run had {machines} machines"
+        );
+
+        let verdict = Verdict::of(parts.iter_mut().map(|part| std::mem::take(&mut part.findings)));
+        let mut all = first;
+        for part in parts.into_iter().skip(1) {
+            all.measured.merge(part.measured);
+            all.figures.merge(part.figures);
+        }
+        Ok(Report::new(all, verdict))
+    }
+
+    fn new(part: Part, verdict: Verdict) -> Report {
+        let Part { size, duration_s, events, measured, mut figures, .. } = part;
+        measured.remarks.iter().for_each(|remark| figures.remark(remark.clone()));
+        let planned = events.into_iter().zip(verdict.events).zip(&figures.events).enumerate();
+        let events = planned.map(|(index, (((action, at_s, for_s), found), figures))| {
+            let (played, ms) = (found.target.is_some(), |nanos: u64| millis(nanos.div_ceil(1000)));
+            EventReport {
+                action,
+                at_s,
+                for_s,
+                target: found.target,
+                endpoints_hit: found.endpoints_hit,
+                worst_delay_ms: found.worst_delay.map(ms),
+                moved_off_ms: found.moved_off.map(ms),
+                excluded_ms: found.excluded.map(ms),
+                lookups_caused: played.then_some(figures.lookups_caused),
+                lookups_answered: played.then_some(figures.lookups_answered),
+                recovered_ms: figures.recovered.map(millis),
+                signatures_made: measured.signatures_made.get(&index).copied(),
+                achieved_per_s: measured.achieved_per_s.get(&index).map(|rate| rate.round()),
+                links: found.links,
+            }
+        });
+        let delivered = verdict.messages.delivered as f64;
+        let [min, p50, max] = [0.0, 0.5, 1.0].map(|share| figures.paths.quantile(share));
+        let delay = |share| millis(figures.delays.quantile(share));
+        let [answered, busy, refused, unanswered] = figures.lookups;
+        let (steps, step_s) = (&figures.timeline, figures.step as f64 / 1e9);
+        let mut cost = measured.cost.clone();
+        let sums = [&mut cost.cores, &mut cost.idle_cores, &mut cost.memory_mib].into_iter();
+        sums.chain(cost.cores_by_role.values_mut()).for_each(|sum| *sum = ratio(*sum, 1.0));
+        Report {
+            promises_held: verdict.promises.held(),
+            promises: verdict.promises,
+            size,
+            ready_s: ratio(measured.ready_s, 1.0),
+            duration_s,
+            paths_per_flow: PathsPerFlow { min, p50, max, flows_short: figures.flows_short },
+            messages: Messages {
+                counts: verdict.messages,
+                resent: figures.resent,
+                delivered_per_s: ratio(delivered, duration_s),
+                wire_bytes_each: ratio(figures.wire_bytes as f64, delivered),
+            },
+            delay_ms: Delays {
+                p50: delay(0.5),
+                p99: delay(0.99),
+                p999: delay(0.999),
+                max: delay(1.0),
+            },
+            lookups: Lookups {
+                answered,
+                busy,
+                refused,
+                unanswered,
+                p99_ms: millis(figures.lookup_times.quantile(0.99)),
+            },
+            control: measured.control,
+            cost,
+            events: events.collect(),
+            timeline: Timeline {
+                step_ms: (figures.step / 1_000_000) as f64,
+                delivered_per_s: steps
+                    .iter()
+                    .map(|step| ratio(step.arrived as f64, step_s))
+                    .collect(),
+                mean_delay_ms: steps.iter().map(|step| millis(step.mean_delay())).collect(),
+                max_delay_ms: steps.iter().map(|step| millis(step.max_delay)).collect(),
+                failed: steps.iter().map(|step| step.failed).collect(),
+            },
+            remarks: figures.remarks,
+            details: figures.details,
+            slowest: figures.stories.slowest,
+            failed: figures.stories.failed,
+        }
+    }
+
+    /// Writes the report as JSON.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let json = serde_json::to_string_pretty(self)? + "\n";
+        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// Microseconds as milliseconds, rounded up to a tenth.
+fn millis(micros: u64) -> f64 {
+    micros.div_ceil(100) as f64 / 10.0
+}
+
+/// To two decimals; 0 if there is nothing to divide by.
+fn ratio(amount: f64, per: f64) -> f64 {
+    if per > 0.0 { (amount / per * 100.0).round() / 100.0 } else { 0.0 }
+}

@@ -1,0 +1,150 @@
+//! What one machine measured, in a form that merges with the other machines'.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tessa_check::{Findings, mix};
+
+use super::{Figures, Size};
+use crate::{Layout, Scenario};
+
+/// The version of a part's file.
+const VERSION: u32 = 1;
+
+/// One machine's share of a report. As JSON it stays under 50 KB, whatever the load.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    /// Parts of one plan and scenario agree in this.
+    pub(super) run: u64,
+    pub(super) machine: (usize, String),
+    pub(super) size: Size,
+    pub(super) duration_s: f64,
+    /// Each event's kind, time and length.
+    pub(super) events: Vec<(String, f64, Option<f64>)>,
+    pub(super) measured: Measured,
+    pub(super) findings: Findings,
+    pub(super) figures: Figures,
+}
+
+/// What is measured from outside the nodes, on one machine.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Measured {
+    /// From the command's start to time 0.
+    pub ready_s: f64,
+    /// The replicas' counters.
+    pub control: Control,
+    /// CPU and memory.
+    pub cost: Cost,
+    /// By event: the signatures made in the 5 s after it.
+    pub signatures_made: BTreeMap<usize, u64>,
+    /// By event: what a flood really offered.
+    pub achieved_per_s: BTreeMap<usize, f64>,
+    /// What a reader of the report should know, such as that a node crashed.
+    pub remarks: Vec<String>,
+}
+
+/// What the control replicas did, from the command's start on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Control {
+    /// Beacons sent to neighbours.
+    pub beacons_sent: u64,
+    /// Signatures made.
+    pub signatures_made: u64,
+    /// Signatures checked.
+    pub signatures_checked: u64,
+    /// The most made in one second; over many machines, the sum of each one's most.
+    pub peak_signatures_per_s: u64,
+    /// Segments held at the end, over all replicas.
+    pub segments_stored: u64,
+}
+
+/// What the run cost, load generation and checking included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cost {
+    /// CPU seconds over the scenario's duration.
+    pub cores: f64,
+    /// The same in the last 2 s before time 0.
+    pub idle_cores: f64,
+    /// The processes' summed PSS at its peak.
+    pub memory_mib: f64,
+    /// `cores`, by the processes' role.
+    pub cores_by_role: BTreeMap<String, f64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct File<T> {
+    part_version: u32,
+    part: T,
+}
+
+impl Part {
+    pub(crate) fn new(
+        scenario: &Scenario,
+        layout: &Layout,
+        machine: usize,
+        size: Size,
+        measured: Measured,
+        findings: Findings,
+        figures: Figures,
+    ) -> Part {
+        let plan = serde_json::to_vec(&(scenario, &layout.machines)).unwrap_or_default();
+        Part {
+            run: plan.iter().fold(0, |hash, byte| mix(hash, (*byte).into())),
+            machine: (machine, layout.machines[machine].name.clone()),
+            size,
+            duration_s: scenario.duration_s,
+            events: scenario
+                .events
+                .iter()
+                .map(|e| (e.action.name().to_owned(), e.at_s, e.for_s))
+                .collect(),
+            measured,
+            findings,
+            figures,
+        }
+    }
+
+    /// Writes the part as JSON.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let json = serde_json::to_vec(&File { part_version: VERSION, part: self })?;
+        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Reads what [`save`](Self::save) wrote.
+    pub fn load(path: &Path) -> Result<Part> {
+        let hint = "a part is what `tessa lab run --machine NAME --report PART` writes";
+        let file: File<serde_json::Value> = tessa_config::read_json(path).context(hint)?;
+        let version = file.part_version;
+        ensure!(
+            version == VERSION,
+            "{} is a part of the unknown version {version}",
+            path.display()
+        );
+        Part::deserialize(file.part).with_context(|| format!("{} is damaged", path.display()))
+    }
+}
+
+impl Measured {
+    pub(super) fn merge(&mut self, other: Measured) {
+        self.ready_s = self.ready_s.max(other.ready_s);
+        let (control, cost) = (&mut self.control, &mut self.cost);
+        control.beacons_sent += other.control.beacons_sent;
+        control.signatures_made += other.control.signatures_made;
+        control.signatures_checked += other.control.signatures_checked;
+        control.peak_signatures_per_s += other.control.peak_signatures_per_s;
+        control.segments_stored += other.control.segments_stored;
+        cost.cores += other.cost.cores;
+        cost.idle_cores += other.cost.idle_cores;
+        cost.memory_mib += other.cost.memory_mib;
+        add(&mut cost.cores_by_role, other.cost.cores_by_role);
+        add(&mut self.signatures_made, other.signatures_made);
+        add(&mut self.achieved_per_s, other.achieved_per_s);
+        self.remarks.extend(other.remarks);
+    }
+}
+
+fn add<K: Ord, V: Default + std::ops::AddAssign>(sums: &mut BTreeMap<K, V>, more: BTreeMap<K, V>) {
+    more.into_iter().for_each(|(key, value)| *sums.entry(key).or_default() += value);
+}

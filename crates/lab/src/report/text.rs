@@ -1,0 +1,199 @@
+//! The report in words.
+
+use std::fmt::{self, Display, Formatter};
+
+use tessa_check::{Counts, Promises, Tally};
+
+use super::{EventReport, Report, Story};
+
+/// What each promise says, in the order of [`Promises::all`].
+pub(super) const PROMISES: [&str; 8] = [
+    "Packets cross only the networks in their header",
+    "Saved segments have a majority and stay",
+    "Endpoints get only genuine, current segments",
+    "Traffic leaves a failed link within 1 s",
+    "Lookups exclude a cut link within 5 s",
+    "Servers answer, or say that they are busy",
+    "Acknowledged messages arrived once and intact",
+    "No packet goes where its sender forbids",
+];
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (label, text) in self.summary() {
+            writeln!(f, "{label:<10}{text}")?;
+        }
+        for event in &self.events {
+            writeln!(f, "\n{}", event.title())?;
+            event.findings().iter().try_for_each(|finding| writeln!(f, "  {finding}"))?;
+        }
+        let slow = self.slowest.iter().take(1).filter(|_| !self.promises_held);
+        for story in slow.chain(self.failed.iter().take(1)) {
+            writeln!(f, "\n{story}")?;
+        }
+        self.remarks.iter().try_for_each(|remark| writeln!(f, "\nNote: {remark}."))?;
+        write!(f, "\n{}", promises_text(&self.promises))
+    }
+}
+
+impl Report {
+    /// The main figures, each line with its label.
+    pub(super) fn summary(&self) -> Vec<(&'static str, String)> {
+        let Report {
+            size, paths_per_flow: paths, messages, delay_ms: delay, lookups, cost, ..
+        } = self;
+        let [networks, links, processes, endpoints, flows] =
+            [size.networks, size.links, size.processes, size.endpoints, size.flows]
+                .map(|n| grouped(n as u64));
+        let machines = if size.machines > 1 {
+            format!(" on {} machines", size.machines)
+        } else {
+            String::new()
+        };
+        let Counts { offered, delivered, refused, unknown, lost, duplicated, corrupted, .. } =
+            messages.counts;
+        let [offered, delivered, refused, unknown, lost, duplicated, corrupted, resent] =
+            [offered, delivered, refused, unknown, lost, duplicated, corrupted, messages.resent]
+                .map(grouped);
+        let [answered, busy, denied, unanswered] =
+            [lookups.answered, lookups.busy, lookups.refused, lookups.unanswered].map(grouped);
+        let rate = grouped(messages.delivered_per_s.round() as u64);
+        let mut lines = vec![
+            (
+                "Network",
+                format!(
+                    "{networks} networks, {links} links, {processes} processes{machines}; ready in {:.1} s",
+                    self.ready_s
+                ),
+            ),
+            (
+                "Flows",
+                format!(
+                    "{flows} among {endpoints} endpoints, with {} to {} paths each ({} flows short)",
+                    paths.min,
+                    paths.max,
+                    grouped(paths.flows_short)
+                ),
+            ),
+            (
+                "Messages",
+                format!(
+                    "{delivered} of {offered} delivered in {} s ({rate} a second); {resent} resent",
+                    self.duration_s
+                ),
+            ),
+            (
+                "",
+                format!(
+                    "{lost} lost, {duplicated} duplicated, {corrupted} corrupted, {refused} refused, {unknown} unknown"
+                ),
+            ),
+            (
+                "Delay",
+                format!(
+                    "median {} ms, 99% within {} ms, 99.9% within {} ms, longest {} ms",
+                    delay.p50, delay.p99, delay.p999, delay.max
+                ),
+            ),
+            (
+                "Lookups",
+                format!(
+                    "{answered} answered, {busy} busy, {denied} refused, {unanswered} unanswered; 99% within {} ms",
+                    lookups.p99_ms
+                ),
+            ),
+            (
+                "Cost",
+                format!(
+                    "{} cores ({} when idle), {} MiB",
+                    cost.cores,
+                    cost.idle_cores,
+                    grouped(cost.memory_mib as u64)
+                ),
+            ),
+        ];
+        if messages.counts.unreconciled > 0 {
+            let count = grouped(messages.counts.unreconciled);
+            lines.push((
+                "Caution",
+                format!("{count} messages could be compared only by count, so more may be lost"),
+            ));
+        }
+        lines
+    }
+}
+
+impl EventReport {
+    pub(super) fn title(&self) -> String {
+        let length = self.for_s.map(|s| format!(", for {s} s")).unwrap_or_default();
+        let target = self.target.as_deref().unwrap_or("(not played)");
+        format!("At {} s: {} {target}{length}", self.at_s, self.action)
+    }
+
+    /// One sentence for each figure that applies.
+    pub(super) fn findings(&self) -> Vec<String> {
+        let lookups = self.lookups_caused.zip(self.lookups_answered);
+        let findings = [
+            self.endpoints_hit
+                .map(|hit| format!("{} endpoints were sending that way", grouped(hit))),
+            self.worst_delay_ms.map(|ms| format!("the slowest message around it took {ms} ms")),
+            self.moved_off_ms
+                .map(|ms| format!("every flow left the link within {ms} ms of its first loss")),
+            self.excluded_ms.map(|ms| format!("lookups stopped offering the link after {ms} ms")),
+            self.recovered_ms.map(|ms| format!("all had recovered after {ms} ms")),
+            self.achieved_per_s
+                .map(|rate| format!("{} segments a second were offered", grouped(rate as u64))),
+            lookups.map(|(caused, answered)| {
+                format!(
+                    "it caused {} lookups; {} were answered in the next 5 s",
+                    grouped(caused),
+                    grouped(answered)
+                )
+            }),
+        ];
+        findings.into_iter().flatten().collect()
+    }
+}
+
+impl Display for Story {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "A message from {}, due at {} s, ", self.flow, self.due_s)?;
+        match &self.failure {
+            Some(failure) => write!(f, "failed ({failure})")?,
+            None => write!(f, "took {} ms", self.delay_ms.unwrap_or_default())?,
+        }
+        self.attempts
+            .iter()
+            .try_for_each(|(ms, path)| write!(f, "\n  sent after {ms} ms by {path}"))
+    }
+}
+
+/// The verdict on each promise, and on all of them.
+pub fn promises_text(promises: &Promises) -> String {
+    let mut text = String::from("Promises\n");
+    for ((_, tally), meaning) in promises.all().into_iter().zip(PROMISES) {
+        let (verdict, checks) = verdict(tally);
+        text += &format!("  {verdict:<9}{meaning:<50}{checks}\n");
+        tally.examples.iter().for_each(|example| text += &format!("{:11}- {example}\n", ""));
+    }
+    text + if promises.held() { "\nEvery promise held." } else { "\nA PROMISE WAS BROKEN." }
+}
+
+/// A word for how a promise fared, and what that rests on.
+pub(super) fn verdict(tally: &Tally) -> (&'static str, String) {
+    match (tally.checked, tally.broken) {
+        (0, 0) => ("untested", "nothing in this run put it to the test".to_owned()),
+        (checked, 0) => ("held", format!("{} checks", grouped(checked))),
+        (checked, broken) => {
+            ("BROKEN", format!("{} times in {} checks", grouped(broken), grouped(checked)))
+        }
+    }
+}
+
+/// With commas between the thousands.
+pub(super) fn grouped(number: u64) -> String {
+    match number {
+        ..1000 => number.to_string(),
+        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
+    }
+}
