@@ -3,6 +3,7 @@
 pub mod emulate;
 pub mod events;
 pub mod flood;
+mod forecast;
 mod input;
 pub mod keeper;
 pub mod launch;
@@ -13,9 +14,11 @@ mod measure;
 pub mod node;
 mod parallel;
 mod probe;
+pub mod plan;
 mod provision;
 pub mod report;
 pub mod rollover;
+pub mod run;
 pub mod scenario;
 pub mod topology;
 

@@ -4,7 +4,7 @@ use std::thread;
 
 /// `chore` of each item, in order, on up to 16 threads.
 pub(crate) fn map<T: Sync, R: Send>(items: &[T], chore: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    let share = items.len().div_ceil(16).max(4);
+    let share = items.len().div_ceil(16).max(1);
     thread::scope(|scope| {
         let workers: Vec<_> = (items.chunks(share))
             .map(|items| scope.spawn(|| items.iter().map(&chore).collect::<Vec<_>>()))

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 use tessa_wire::LinkTo;
 
 use crate::Layout;
@@ -15,7 +16,7 @@ use crate::scenario::{Action, LinkChoice, NodeChoice};
 pub(crate) type Senders = Vec<Vec<u32>>;
 
 /// What an event hits.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Choice {
     /// For the report.
     pub label: String,
@@ -23,6 +24,23 @@ pub(crate) struct Choice {
     pub slots: Vec<usize>,
     /// The nodes, by index.
     pub nodes: Vec<usize>,
+}
+
+impl Choice {
+    /// The indices of the links named.
+    pub fn links(&self) -> Vec<usize> {
+        let mut links: Vec<usize> = self.slots.iter().map(|slot| slot / 2).collect();
+        links.dedup();
+        links
+    }
+
+    /// The links that flows will leave while `action` lasts.
+    pub fn links_out(&self, action: &Action, layout: &Layout) -> Vec<usize> {
+        let stops = matches!(action, Action::Kill { .. } | Action::Pause { .. } | Action::Isolate { .. });
+        let ends = layout.end_routers.iter().enumerate();
+        let stopped = ends.filter(|(_, router)| stops && self.nodes.contains(router));
+        stopped.map(|(slot, _)| slot / 2).chain(self.links()).collect()
+    }
 }
 
 /// Whether [`choose`] needs to know the traffic for this action.

@@ -2,27 +2,50 @@
 
 mod choose;
 
+use std::time::Duration;
+
 use anyhow::Result;
 pub(crate) use choose::{Choice, Senders, choose, depends_on_traffic};
 use fastrand::Rng;
-use tessa_clock::Clock;
+use tessa_clock::{Clock, Wall};
 
+use crate::{Scenario, rollover};
+use crate::forecast::Forecast;
+use crate::load::{self, Flows};
 use crate::keeper::{Fault, Harm};
 use crate::launch::Lab;
 use crate::scenario::{Action, Event};
 
 /// Plays one event on a lab that is up, and says what it did. A fault is in force on return, and
-/// the lab undoes it in time.
+/// the lab undoes it in time. "Busiest" goes by where the last scenario's flows are expected.
 pub fn play_now(lab: &Lab, event: &Event) -> Result<String> {
-    let senders = Senders::new();
+    let mut senders = Senders::new();
+    if depends_on_traffic(&event.action) {
+        senders = Forecast::new(&Flows::draw(&lab.dir.scenario()?)?, &[])?.senders();
+    }
     let choice = choose(&event.action, &lab.layout, &senders, &mut Rng::new())?;
     if let Some(fault) = fault(&event.action, &choice) {
         lab.keeper.apply(fault, event.for_s)?;
     }
-    if let Action::Rollover { isd, grace_s, new_keys } = event.action {
-        crate::rollover::play(lab, isd, grace_s, new_keys, Clock::system().now().wall)?;
+    if let Action::Stampede { endpoints } = event.action {
+        load::stampede(&lab.dir, endpoints)?;
     }
-    Ok(describe(event, &choice))
+    let lasts = event.for_s.map_or(Duration::MAX, Duration::from_secs_f64);
+    let achieved = perform(lab, &event.action, Clock::system().now().wall, lasts)?;
+    let achieved = achieved.map_or(String::new(), |rate| format!(": {rate:.0} segments a second"));
+    Ok(describe(event, &choice) + &achieved)
+}
+
+/// The indices of a scenario's events, by time.
+pub(crate) fn in_order(scenario: &Scenario) -> Vec<usize> {
+    let mut order: Vec<usize> = (0..scenario.events.len()).collect();
+    order.sort_by(|a, b| scenario.events[*a].at_s.total_cmp(&scenario.events[*b].at_s));
+    order
+}
+
+/// What draws the "any" of the event at `index`.
+pub(crate) fn rng(scenario: &Scenario, index: usize) -> Rng {
+    Rng::with_seed(scenario.seed.rotate_left(32) ^ index as u64)
 }
 
 /// One line on an event.
@@ -44,4 +67,15 @@ pub(crate) fn fault(action: &Action, choice: &Choice) -> Option<Fault> {
         Action::Stampede { .. } | Action::Flood { .. } | Action::Rollover { .. } => return None,
     };
     Some(Fault { harm, targets: targets.clone() })
+}
+
+/// Does this machine's share of the events that are work and no fault. `at` is the same on every
+/// machine. A flood returns when it is over, with the rate that it achieved.
+pub(crate) fn perform(lab: &Lab, action: &Action, at: Wall, _lasts: Duration) -> Result<Option<f64>> {
+    match *action {
+        Action::Rollover { isd, grace_s, new_keys } => {
+            rollover::play(lab, isd, grace_s, new_keys, at).map(|()| None)
+        }
+        _ => Ok(None),
+    }
 }

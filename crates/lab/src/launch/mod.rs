@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 pub use progress::Progress;
+pub(crate) use ready::PATIENCE;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -89,6 +90,11 @@ impl Lab {
     pub(crate) fn prepare(&self) -> Result<()> {
         provision::prepare_machine(&self.dir, &self.layout, self.machine)?;
         self.keeper.open(self.machine)
+    }
+
+    /// Whether this process started the lab.
+    pub(crate) fn is_own(&self) -> bool {
+        self.tether.is_some()
     }
 
     /// Lets the lab outlive this process.

@@ -13,7 +13,7 @@ use crate::measure::Meter;
 use crate::parallel;
 
 /// A start has failed once it has come no further for this long.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 /// Beaconing is over when no store has changed its size for this long, plus the slowest link's
 /// round trips. It is longer than the time for which a replica gathers changes before it forwards.
 const QUIET: Duration = Duration::from_millis(1500);

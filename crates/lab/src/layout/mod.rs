@@ -12,6 +12,7 @@ pub(crate) use dir::remove;
 use serde::{Deserialize, Serialize};
 use tessa_wire::{IfId, IsdAs};
 
+use crate::events::Choice;
 use crate::scenario::Scenario;
 use crate::topology::{End, Topology};
 
@@ -35,6 +36,8 @@ pub struct Layout {
     pub underlay: Underlay,
     /// How long a segment lives.
     pub segment_lifetime_s: u32,
+    /// In a plan, what each of the scenario's events hits. Otherwise empty.
+    pub(crate) choices: Vec<Choice>,
 }
 
 /// A machine that runs some of the nodes.
@@ -147,6 +150,7 @@ impl Layout {
             end_routers,
             underlay,
             segment_lifetime_s,
+            choices: Vec::new(),
         }
     }
 
@@ -180,9 +184,11 @@ impl Layout {
     }
 }
 
-impl Underlay {
-    /// The MTU assumed on loopback, which carries packets of 65,536 bytes.
-    pub const LOOPBACK_MTU: u16 = 60_000;
+/// Bundles, nearly as large as loopback carries.
+impl Default for Underlay {
+    fn default() -> Underlay {
+        Underlay { plain: false, mtu: 60_000 }
+    }
 }
 
 impl Node {

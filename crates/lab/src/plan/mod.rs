@@ -3,11 +3,15 @@
 mod place;
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::events::{self, Choice, Senders};
+use crate::load::Flows;
+use crate::scenario::Event;
 use crate::forecast::Forecast;
 use crate::keeper::Keeper;
 use crate::launch::Lab;
@@ -36,11 +40,46 @@ pub fn write(scenario: &Scenario, names: &[String], underlay: Underlay, dir: &Pa
     check(&machines)?;
 
     let mut layout = Layout::unplaced(scenario, machines, underlay);
-    let traffic = Forecast::new(scenario, &layout, &[])?.traffic();
+    let flows = Flows::draw(scenario)?;
+    let traffic = Forecast::new(&flows, &[])?.traffic(&layout);
     let cores = place::place(&mut layout, &traffic);
+    layout.choices = settle_events(scenario, &layout, &flows)?;
     assign_addresses(&mut layout)?;
     provision::create(&dir, &layout, scenario)?;
     Ok(Plan { notes: notes(&layout), layout, cores })
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Layout { nodes, machines, choices, .. } = &self.layout;
+        writeln!(f, "Placed {} processes on {} machines.", nodes.len(), machines.len())?;
+        let mut loads: Vec<_> = self.cores.iter().zip(machines).collect();
+        loads.sort_by(|a, b| b.0.total_cmp(a.0));
+        let mean = self.cores.iter().sum::<f64>() / machines.len() as f64;
+        let busiest = loads.iter().take(3).map(|(cores, machine)| format!("{} {cores:.2}", machine.name));
+        writeln!(f, "Expected load in cores: mean {mean:.2}; most on {}.", busiest.collect::<Vec<_>>().join(", "))?;
+        for (number, choice) in (1..).zip(choices) {
+            writeln!(f, "Event {number} hits {}.", choice.label)?;
+        }
+        self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}."))
+    }
+}
+
+/// Each event's targets, from where the flows are expected to go while earlier faults last.
+fn settle_events(scenario: &Scenario, layout: &Layout, flows: &Flows) -> Result<Vec<Choice>> {
+    let mut choices = vec![Choice::default(); scenario.events.len()];
+    for index in events::in_order(scenario) {
+        let event = &scenario.events[index];
+        let mut senders = Senders::new();
+        if events::depends_on_traffic(&event.action) {
+            let lasts = |other: &Event| other.for_s.is_none_or(|s| other.at_s + s > event.at_s);
+            let earlier = scenario.events.iter().zip(&choices).filter(|(other, _)| lasts(other));
+            let down: Vec<usize> = earlier.flat_map(|(other, choice)| choice.links_out(&other.action, layout)).collect();
+            senders = Forecast::new(flows, &down)?.senders();
+        }
+        choices[index] = events::choose(&event.action, layout, &senders, &mut events::rng(scenario, index))?;
+    }
+    Ok(choices)
 }
 
 /// Makes this copy of a plan ready to run the share of the machine `name`.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::Layout;
+use crate::forecast::Traffic;
 use crate::layout::Role;
 
 /// Seconds of CPU that each end of an exchange spends on a datagram, and on a message in one.
@@ -23,9 +24,6 @@ const HOST_S_PER_MESSAGE: f64 = 3e-6;
 /// Bundling holds a busy exchange near this many datagrams a second each way.
 const MOST_DATAGRAMS_PER_S: f64 = 300.0;
 const PASSES: usize = 30;
-
-/// Messages a second between two nodes, both ways together, with the lower index first.
-pub(super) type Traffic = BTreeMap<(usize, usize), f64>;
 
 /// Sets each node's machine, and returns each machine's expected load in cores.
 pub(super) fn place(layout: &mut Layout, traffic: &Traffic) -> Vec<f64> {

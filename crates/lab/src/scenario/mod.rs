@@ -133,6 +133,12 @@ impl Scenario {
         }
     }
 
+    /// Replaces the rate and the seed, where they are given.
+    pub fn replace(&mut self, messages_per_s: Option<f64>, seed: Option<u64>) {
+        self.load.messages_per_s = messages_per_s.unwrap_or(self.load.messages_per_s);
+        self.seed = seed.unwrap_or(self.seed);
+    }
+
     /// The index of the policy that applies to senders in `network`.
     pub fn policy_of(&self, network: IsdAs) -> Option<usize> {
         self.policies.iter().position(|rule| rule.networks.iter().any(|n| n.matches(network)))

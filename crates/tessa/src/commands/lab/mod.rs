@@ -1,6 +1,7 @@
 //! `tessa lab`: whole networks for tests and measurements.
 
 mod network;
+mod run;
 mod topology;
 
 use std::path::PathBuf;
@@ -18,6 +19,10 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Start a network, play a scenario on it, and check the promises.
+    ///
+    /// Exit code 0: every promise held; 1: one broke; 2: bad input or no start.
+    Run(run::RunArgs),
     /// Start routers and replicas, and leave them running once paths are ready.
     Up(network::UpArgs),
     /// List the nodes.
@@ -38,6 +43,10 @@ enum Command {
     },
     /// Stop every node.
     Down(Dir),
+    /// Write keys, configuration and placement for many machines.
+    Plan(run::PlanArgs),
+    /// Merge the parts that the machines of a plan wrote, and check the promises.
+    Report(run::ReportArgs),
     /// Print a made-up topology.
     Topology(topology::Args),
     /// Be the parent of a lab's nodes.
@@ -77,13 +86,18 @@ struct UnderlayArgs {
 }
 
 impl UnderlayArgs {
-    fn underlay(&self) -> Underlay {
-        Underlay { plain: self.plain, mtu: self.underlay_mtu.unwrap_or(Underlay::LOOPBACK_MTU) }
+    /// What was asked for, if anything.
+    fn underlay(&self) -> Option<Underlay> {
+        let mtu = self.underlay_mtu.unwrap_or(Underlay::default().mtu);
+        (self.plain || self.underlay_mtu.is_some()).then_some(Underlay { plain: self.plain, mtu })
     }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
+        Command::Run(args) => return run::run(args),
+        Command::Report(args) => return run::report(args),
+        Command::Plan(args) => run::plan(args)?,
         Command::Up(args) => network::up(args)?,
         Command::Status(dir) => network::status(&dir.path)?,
         Command::Fault { event, dir } => network::fault(&event, &dir.path)?,

@@ -1,0 +1,191 @@
+//! `tessa lab run`: start a lab or use the one that is up, load it, play the events and measure.
+
+mod play;
+mod sampling;
+
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use tessa_clock::{Clock, Wall};
+
+use crate::events::{self, Senders};
+use crate::keeper::Keeper;
+use crate::launch::{Lab, PATIENCE, Progress};
+use crate::layout::{self, Role, Underlay};
+use crate::load::{self, Load};
+use crate::measure::Meter;
+use crate::report::Part;
+use crate::scenario::{Action, Disk, NodeChoice};
+use crate::{LabDir, Scenario, plan};
+
+/// The time before time 0 in which the idle cost is measured.
+const IDLE: Duration = Duration::from_secs(2);
+
+/// What to run, and where.
+pub struct Options {
+    /// Without one: the scenario of the plan or lab in `dir`, or else the built-in one.
+    pub scenario: Option<Scenario>,
+    /// Without one, a temporary folder.
+    pub dir: Option<PathBuf>,
+    /// Replaces the scenario's rate.
+    pub messages_per_s: Option<f64>,
+    /// Replaces its seed.
+    pub seed: Option<u64>,
+    /// If the user asked for one.
+    pub underlay: Option<Underlay>,
+    /// Where to write the history.
+    pub history: Option<PathBuf>,
+    /// In a plan for many machines: which this is, and time 0.
+    pub share: Option<(String, Wall)>,
+}
+
+/// Plays this machine's share of a scenario, and stops what it started.
+pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
+    let time_0 = options.share.as_ref().map(|(_, at)| instant_of(*at)).transpose()?;
+    let (lab, mut scenario) = open(&mut options, progress)?;
+    scenario.replace(options.messages_per_s, options.seed);
+
+    lab.keeper.begin_run()?;
+    layout::remove(&lab.dir.run())?;
+    lab.dir.save_scenario(&scenario)?;
+    let load_options = load::Options { machine: lab.machine, history: options.history };
+    let load = Load::prepare(&lab.dir, &lab.layout, &scenario, &load_options)?;
+    let meter = Meter::new(&lab.layout, &lab.keeper);
+    let stage = Stage { lab: &lab, scenario: &scenario, load: &load, meter: &meter, progress };
+
+    let mut remarks = Vec::new();
+    if lab.is_own() {
+        // The first half of the time is for beaconing, and the rest for the hosts' lookups.
+        let deadline = time_0.map(|at| Instant::now() + at.saturating_duration_since(Instant::now()) / 2);
+        lab.start_network(&meter, deadline, progress)?;
+    }
+    meter.memory_mib(0.0)?;
+    remarks.extend(stage.start_hosts(time_0.map(|at| at - IDLE))?);
+    lab.keeper.save_disks(stage.needing_old_disks()?)?;
+    meter.memory_mib(0.0)?;
+    meter.control()?;
+
+    let ready_s = (progress.elapsed() + IDLE).as_secs_f64();
+    let wall = options.share.map_or_else(|| Clock::system().now().wall + IDLE, |(_, at)| at);
+    let time_0 = time_0.map_or_else(|| instant_of(wall), Ok)?;
+    load.start(wall);
+    let mut measured = stage.play(time_0, wall)?;
+    measured.ready_s = ready_s;
+    measured.remarks.extend(remarks);
+    measured.remarks.extend(lab.deaths(&[Role::Router, Role::Control, Role::Host])?);
+    let part = load.finish(measured)?;
+    if lab.is_own() {
+        progress.say("stopping");
+    } else {
+        lab.keeper.end_run()?;
+    }
+    Ok(part)
+}
+
+/// Finds or makes the lab, and settles which scenario it plays.
+fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
+    let given = options.scenario.take();
+    let (lab, scenario) = match (&options.dir, &options.share) {
+        (Some(dir), Some((machine, _))) => {
+            let lab = plan::join(dir, machine)?;
+            let planned = lab.dir.scenario()?;
+            ensure!(
+                given.is_none_or(|given| given.events == planned.events && given.topology == planned.topology),
+                "the plan was made for another scenario; leave the scenario out, or plan again"
+            );
+            (lab, planned)
+        }
+        (Some(dir), None) if Keeper::is_up(&LabDir::new(dir)?) => {
+            let lab = Lab::attach(dir)?;
+            let scenario = given.map_or_else(|| lab.dir.scenario(), Ok)?;
+            ensure!(scenario.duration_s > 0.0, "a lab is up in {}; name a scenario to play on it", dir.display());
+            (lab, scenario)
+        }
+        (dir, _) => {
+            let scenario = given.unwrap_or_else(Scenario::built_in);
+            let underlay = options.underlay.unwrap_or_default();
+            (Lab::create(&scenario, dir.as_deref(), underlay, progress)?, scenario)
+        }
+    };
+    let differences = [
+        (scenario.topology != lab.layout.topology, "topology"),
+        (scenario.segment_lifetime_s != lab.layout.segment_lifetime_s, "segment_lifetime_s"),
+        (options.underlay.is_some_and(|asked| asked != lab.layout.underlay), "--plain or --underlay-mtu"),
+    ];
+    if let Some((_, what)) = differences.iter().find(|(differs, _)| *differs) {
+        bail!("the lab in {} was made with another {what}; make it again, or use another folder", lab.dir.path().display());
+    }
+    Ok((lab, scenario))
+}
+
+fn instant_of(at: Wall) -> Result<Instant> {
+    let now = Clock::system().now().wall;
+    ensure!(at > now, "the start time {at} has passed: it is {now}");
+    ensure!(at - now < Duration::from_secs(86_400), "the start time {at} is over a day away; give it in seconds");
+    Ok(Instant::now() + (at - now))
+}
+
+/// What the steps of a run share.
+#[derive(Clone, Copy)]
+struct Stage<'a> {
+    lab: &'a Lab,
+    scenario: &'a Scenario,
+    load: &'a Load,
+    meter: &'a Meter<'a>,
+    progress: &'a Progress,
+}
+
+impl Stage<'_> {
+    /// Waits until every flow has its paths and its session. At the `deadline` it goes on without,
+    /// and returns a remark for the report.
+    fn start_hosts(&self, deadline: Option<Instant>) -> Result<Option<String>> {
+        let hosts = self.lab.nodes(Role::Host);
+        let endpoints: u32 = hosts.iter().map(|host| self.lab.layout.nodes[*host].endpoints).sum();
+        self.progress.say(format_args!("starting {} hosts with {endpoints} endpoints", hosts.len()));
+        self.lab.keeper.start(hosts)?;
+        let watched: &[Role] = if self.lab.is_own() { &[Role::Router, Role::Control, Role::Host] } else { &[Role::Host] };
+        let (mut waiting, mut most) = (self.progress.waiting(), (0, Instant::now()));
+        let mut sampled = Instant::now();
+        loop {
+            sleep(Duration::from_millis(100));
+            self.lab.ensure_alive(watched)?;
+            let state = self.load.readiness();
+            if state.ready {
+                self.progress.say(format_args!("all {} flows have their paths and sessions", state.flows));
+                return Ok(None);
+            }
+            if state.connected > most.0 {
+                most = (state.connected, Instant::now());
+            }
+            if sampled.elapsed() > Duration::from_secs(2) {
+                self.meter.control()?;
+                sampled = Instant::now();
+            }
+            let example = state.waiting.map_or(String::new(), |cause| format!(" ({cause})"));
+            let problem = format!("{} of {} flows are connected{example}", state.connected, state.flows);
+            match deadline {
+                Some(deadline) if Instant::now() > deadline => {
+                    let machine = &self.lab.layout.machines[self.lab.machine].name;
+                    return Ok(Some(format!("{machine} was not ready at time 0: {problem}")));
+                }
+                None if most.1.elapsed() > PATIENCE => bail!("the lab did not start: {problem}"),
+                _ => waiting.update(problem),
+            }
+        }
+    }
+
+    fn needing_old_disks(&self) -> Result<Vec<usize>> {
+        let mut nodes = Vec::new();
+        for event in &self.scenario.events {
+            if let Action::Kill { disk: Disk::Old, nodes: NodeChoice::Named(_) } = event.action {
+                let rng = &mut events::rng(self.scenario, 0);
+                nodes.extend(events::choose(&event.action, &self.lab.layout, &Senders::new(), rng)?.nodes);
+            }
+        }
+        nodes.sort_unstable();
+        nodes.dedup();
+        Ok(nodes)
+    }
+}

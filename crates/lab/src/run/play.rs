@@ -1,0 +1,135 @@
+//! From time 0 to the end of a run.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::thread::{self, ScopedJoinHandle, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use tessa_clock::Wall;
+
+use super::{IDLE, Stage, sampling};
+use crate::events::{self, Choice, Senders};
+use crate::load::Target;
+use crate::measure;
+use crate::report::{Control, Cost, Measured};
+
+/// How long after `duration_s` a run ends at the latest.
+const GRACE: Duration = Duration::from_secs(10);
+/// Targets are chosen this long before their event, so that choosing does not delay it.
+const CHOOSE_AHEAD: Duration = Duration::from_millis(200);
+
+impl Stage<'_> {
+    /// Returns all that the lab measures itself, but for the time to get ready.
+    pub(super) fn play(&self, time_0: Instant, wall_0: Wall) -> Result<Measured> {
+        let Stage { scenario, meter, progress, .. } = *self;
+        let end = time_0 + Duration::from_secs_f64(scenario.duration_s);
+        sleep_until(time_0 - IDLE);
+        let (idle_from, before) = (Instant::now(), meter.cpu()?);
+        sleep_until(time_0);
+        let (idle_s, at_start) = (idle_from.elapsed().as_secs_f64(), meter.cpu()?);
+        tessa_config::write_public(&self.lab.dir.run().join("started"), &[])?;
+        progress.say(format_args!("time 0: {} messages a second for {} s", scenario.load.messages_per_s, scenario.duration_s));
+
+        let (at_end, achieved_per_s) = thread::scope(|scope| -> Result<_> {
+            // The samplers stop when these channels close.
+            let [(_usage, usage_over), (_control, control_over)] = [mpsc::channel(), mpsc::channel()];
+            scope.spawn(move || sampling::usage(meter, &usage_over));
+            scope.spawn(move || sampling::control(*self, time_0, &control_over));
+            let events: Vec<_> = (0..scenario.events.len())
+                .map(|index| scope.spawn(move || self.play_event(index, time_0, wall_0, end)))
+                .collect();
+            sleep_until(end);
+            let at_end = meter.cpu()?;
+            self.await_end(end)?;
+            Ok((at_end, achieved(events)?))
+        })?;
+
+        let work = meter.control()?;
+        let cores_by_role = measure::cores(&at_start, &at_end, scenario.duration_s);
+        let signatures_made = scenario.events.iter().enumerate().filter_map(|(index, event)| {
+            let at = time_0 + Duration::from_secs_f64(event.at_s);
+            Some((index, meter.signatures_between(at, at + sampling::AFTER_EVENT)?))
+        });
+        Ok(Measured {
+            control: Control {
+                beacons_sent: work.beacons_sent,
+                signatures_made: work.signatures_made,
+                signatures_checked: work.signatures_checked,
+                peak_signatures_per_s: meter.peak_signatures_per_s().round() as u64,
+                segments_stored: work.segments_stored,
+            },
+            cost: Cost {
+                cores: cores_by_role.values().sum(),
+                idle_cores: measure::cores(&before, &at_start, idle_s).values().sum(),
+                memory_mib: meter.memory_mib(0.0)?,
+                cores_by_role,
+            },
+            signatures_made: signatures_made.collect(),
+            achieved_per_s,
+            ..Measured::default()
+        })
+    }
+
+    /// Among many machines, the others may still need this one's routers, so it stays to the last.
+    fn await_end(&self, end: Instant) -> Result<()> {
+        let alone = self.lab.layout.machines.len() == 1;
+        while Instant::now() < end + GRACE && !(alone && self.load.settled()) {
+            sleep(Duration::from_millis(50));
+            self.lab.keeper.status()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the rate that a flood achieved.
+    fn play_event(&self, index: usize, time_0: Instant, wall_0: Wall, end: Instant) -> Result<Option<f64>> {
+        let event = &self.scenario.events[index];
+        let at = time_0 + Duration::from_secs_f64(event.at_s);
+        sleep_until(at - CHOOSE_AHEAD);
+        let choice = self.choose(index)?;
+        sleep_until(at);
+        let target = Target { label: choice.label.clone(), links: choice.links(), nodes: choice.nodes.clone() };
+        self.load.began(index, &target)?;
+        if let Some(fault) = events::fault(&event.action, &choice) {
+            self.lab.keeper.apply(fault, event.for_s)?;
+        }
+        self.progress.say(format_args!("at {} s: {}", event.at_s, events::describe(event, &choice)));
+        let until = event.for_s.map(|seconds| at + Duration::from_secs_f64(seconds));
+        let lasts = until.unwrap_or(end).min(end) - at;
+ let achieved = events::perform(self.lab, &event.action, wall_0 + (at - time_0), lasts)?;
+        if let Some(until) = until {
+            while Instant::now() < until {
+                if Instant::now() > end && (self.load.settled() || Instant::now() > end + GRACE) {
+                    return Ok(achieved);
+                }
+                sleep_until(until.min(Instant::now() + Duration::from_millis(100)));
+            }
+            self.load.ended(index);
+        }
+        Ok(achieved)
+    }
+
+    fn choose(&self, index: usize) -> Result<Choice> {
+        if let Some(planned) = self.lab.layout.choices.get(index) {
+            return Ok(planned.clone());
+        }
+        let action = &self.scenario.events[index].action;
+        let measured = events::depends_on_traffic(action).then(|| self.load.senders_by_slot());
+        let senders: Senders = measured.unwrap_or_default();
+        events::choose(action, &self.lab.layout, &senders, &mut events::rng(self.scenario, index))
+    }
+}
+
+fn achieved(events: Vec<ScopedJoinHandle<Result<Option<f64>>>>) -> Result<BTreeMap<usize, f64>> {
+    let mut rates = BTreeMap::new();
+    for (index, event) in events.into_iter().enumerate() {
+        let outcome = event.join().map_err(|_| anyhow!("event {} failed", index + 1))?;
+        let rate = outcome.map_err(|error| error.context(format!("event {} failed", index + 1)))?;
+        rates.extend(rate.map(|rate| (index, rate)));
+    }
+    Ok(rates)
+}
+
+fn sleep_until(at: Instant) {
+    sleep(at.saturating_duration_since(Instant::now()));
+}

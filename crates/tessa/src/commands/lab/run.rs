@@ -1,0 +1,146 @@
+//! `tessa lab run`, `plan` and `report`: playing a scenario on one machine or on many.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use tessa_clock::Wall;
+use tessa_lab::Scenario;
+use tessa_lab::launch::Progress;
+use tessa_lab::report::{Part, Report};
+use tessa_lab::run::Options;
+
+use super::{Dir, UnderlayArgs};
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// Without one: a built-in scenario that fits two cores.
+    scenario: Option<PathBuf>,
+    /// The lab's folder, kept afterwards. A lab that is up there is used and left up.
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+    /// Write what clients sent and got back, one JSON object a line.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    #[command(flatten)]
+    changes: Changes,
+    #[command(flatten)]
+    underlay: UnderlayArgs,
+    /// Play this machine's share of the plan in DIR, and write its part to the --report file.
+    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["html", "seed"])]
+    machine: Option<String>,
+    /// Time 0 on every machine. Nodes start at once, so leave them time to get ready.
+    #[arg(long, value_name = "UNIX_TIME", requires = "machine", value_parser = at_least_0)]
+    start_at: Option<f64>,
+}
+
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    scenario: PathBuf,
+    /// Host names or addresses.
+    #[arg(long, value_name = "A,B,…", value_delimiter = ',', required = true)]
+    machines: Vec<String>,
+    #[command(flatten)]
+    dir: Dir,
+    #[command(flatten)]
+    changes: Changes,
+    #[command(flatten)]
+    underlay: UnderlayArgs,
+}
+
+#[derive(clap::Args)]
+pub struct ReportArgs {
+    /// What each machine wrote with --report.
+    #[arg(value_name = "PART", required = true)]
+    parts: Vec<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+struct Changes {
+    /// Replaces the scenario's load.messages_per_s.
+    #[arg(long, value_name = "N", value_parser = at_least_0)]
+    rate: Option<f64>,
+    /// Replaces the scenario's seed.
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+}
+
+#[derive(clap::Args)]
+struct Output {
+    /// Write the report as JSON.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Write the report as one self-contained page.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+pub fn run(args: RunArgs) -> Result<ExitCode> {
+    let progress = Progress::start();
+    let scenario = args.scenario.as_deref().map(Scenario::load).transpose()?;
+    for path in [&args.output.report, &args.output.html, &args.history].into_iter().flatten() {
+        check_writable(path)?;
+    }
+    let share = args.machine.zip(args.start_at.map(|seconds| Wall((seconds * 1e9) as u64)));
+    let part_file = args.output.report.as_ref().filter(|_| share.is_some());
+    let options = Options {
+        scenario,
+        dir: args.dir,
+        messages_per_s: args.changes.rate,
+        seed: args.changes.seed,
+        underlay: args.underlay.underlay(),
+        history: args.history,
+        share,
+    };
+    let part = tessa_lab::run::run(options, &progress)?;
+    let Some(path) = part_file else { return conclude(vec![part], &args.output) };
+    part.save(path)?;
+    writeln!(io::stdout(), "This machine's part is in {}; merge all with `tessa lab report`.", path.display())?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn plan(args: PlanArgs) -> Result<()> {
+    let mut scenario = Scenario::load(&args.scenario)?;
+    scenario.replace(args.changes.rate, args.changes.seed);
+    let underlay = args.underlay.underlay().unwrap_or_default();
+    let plan = tessa_lab::plan::write(&scenario, &args.machines, underlay, &args.dir.path)?;
+    Ok(write!(io::stdout(), "{plan}")?)
+}
+
+pub fn report(args: ReportArgs) -> Result<ExitCode> {
+    conclude(args.parts.iter().map(|path| Part::load(path)).collect::<Result<_>>()?, &args.output)
+}
+
+fn conclude(parts: Vec<Part>, output: &Output) -> Result<ExitCode> {
+    let report = Report::merge(parts)?;
+    if let Some(path) = &output.report {
+        report.save(path)?;
+    }
+    if let Some(path) = &output.html {
+        fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    write!(io::stdout(), "\n{}", report.text())?;
+    Ok(if report.promises_held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// A run is too long to lose to a mistyped folder.
+fn check_writable(path: &Path) -> Result<()> {
+    let check = || {
+        let existed = path.exists();
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        File::options().create(true).append(true).open(path)?;
+        if existed { Ok(()) } else { fs::remove_file(path) }
+    };
+    check().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn at_least_0(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number >= 0.0);
+    number.ok_or_else(|| "give a number that is 0 or more".to_owned())
+}
