@@ -3,3 +3,8 @@
 mod beaconing;
 mod harness;
 mod launcher;
+mod doctor;
+mod every_path;
+mod machines;
+mod operations;
+mod outside_faults;

@@ -1,0 +1,122 @@
+//! Between all pairs, `tessa paths` agrees with the checker's enumeration, and each path works.
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use serde_json::Value;
+use tessa_check::{Exit, Policy, Towards, World};
+use tessa_config::Member;
+use tessa_lab::load::Flows;
+use tessa_lab::{Scenario, Topology};
+use tessa_wire::{Header, IsdAs, Packet, PathType, RawPath, ScionAddr};
+
+use crate::harness::{Lab, Run, folder_from};
+
+const CAP: usize = 50;
+
+/// Shortcuts; peering between leaves, above both ends, from a core to a leaf and across domains;
+/// parallel links; and a way between the cores of domain 1 that leads through domain 2.
+const TANGLE: &str = r#"
+ASes:
+  1-10: {core: true, replicas: 1}
+  1-11: {core: true, replicas: 1}
+  1-20: {replicas: 1, mtu: 1400}
+  1-30: {replicas: 1}
+  1-31: {replicas: 1, dispatched_ports: "20000-65535"}
+  2-10: {core: true, replicas: 1}
+  2-20: {replicas: 1}
+  2-30: {replicas: 1}
+links:
+  - {a: 1-10-A, b: 1-11-A, linkAtoB: CORE, latency_ms: 9}
+  - {a: 1-10-B, b: 2-10-A, linkAtoB: CORE}
+  - {a: 1-11-B, b: 2-10-B, linkAtoB: CORE, mtu: 1280}
+  - {a: 1-10-A, b: 1-20-A, linkAtoB: CHILD}
+  - {a: 1-11-A, b: 1-20-B, linkAtoB: CHILD}
+  - {a: 1-20-A, b: 1-30, linkAtoB: CHILD}
+  - {a: 1-20-B, b: 1-30, linkAtoB: CHILD}
+  - {a: 1-20-B, b: 1-31-A, linkAtoB: CHILD}
+  - {a: 2-10-A, b: 2-20-A, linkAtoB: CHILD}
+  - {a: 2-20-B, b: 2-30-A, linkAtoB: CHILD}
+  - {a: 1-30, b: 1-31-A, linkAtoB: PEER}
+  - {a: 1-20-A, b: 2-20-B, linkAtoB: PEER}
+  - {a: 1-31-B, b: 2-30-A, linkAtoB: PEER}
+  - {a: 1-11-B, b: 2-30-B, linkAtoB: PEER}
+"#;
+
+#[test]
+fn in_a_tangle_of_shortcuts_and_peering() {
+    check_all_pairs(TANGLE);
+}
+
+#[test]
+fn in_scions_default_topology() {
+    let Some(samples) = folder_from("TESSA_SCION_SAMPLES") else { return };
+    check_all_pairs(&std::fs::read_to_string(samples.join("topologies/default.topo")).unwrap());
+}
+
+fn check_all_pairs(text: &str) {
+    let lab = Lab::up(text);
+    let topology = Topology::parse("the topology", text).unwrap();
+    let names: Vec<IsdAs> = topology.networks.iter().map(|network| network.isd_as).collect();
+    let world = World::new(&Flows::draw(&Scenario::idle(topology)).unwrap().setup).unwrap();
+    let sockets: Vec<UdpSocket> = names.iter().map(|name| host_socket(&lab, *name)).collect();
+    let anything = Policy::default();
+
+    for (to, dst) in names.iter().enumerate() {
+        let towards = Towards::new(&world.graph, &anything, &[], to);
+        for (from, src) in names.iter().enumerate().filter(|(from, _)| *from != to) {
+            let possible: BTreeSet<_> = towards.paths(from, usize::MAX).iter().map(|path| expected(path)).collect();
+            let json = lab.at(&src.to_string(), &["paths", &dst.to_string(), "--json"]).succeeds();
+            let json: Value = serde_json::from_str(&json).unwrap();
+            let paths = json["paths"].as_array().unwrap();
+            let listed: BTreeSet<_> = paths.iter().map(listed).collect();
+
+            assert_eq!(listed.len(), paths.len(), "{src} to {dst}: a path is listed twice");
+            assert!(listed.is_subset(&possible), "{src} to {dst}: {:?}", listed.difference(&possible));
+            let missing = possible.difference(&listed);
+            assert_eq!(listed.len(), possible.len().min(CAP), "{src} to {dst} lacks {missing:?}");
+            for path in paths {
+                there_and_back(path, (*src, &sockets[from]), (*dst, &sockets[to]));
+            }
+        }
+    }
+}
+
+fn expected(path: &[Exit]) -> String {
+    let link = |exit: &Exit| format!("{}#{}>{}#{} ", exit.from.0, exit.from.1, exit.to.0, exit.to.1);
+    path.iter().map(link).collect()
+}
+
+fn listed(path: &Value) -> String {
+    let end = |hop: &Value, side: &str| format!("{}#{}", hop["isd_as"].as_str().unwrap(), hop[side]);
+    let hops = path["hops"].as_array().unwrap().windows(2);
+    hops.map(|pair| format!("{}>{} ", end(&pair[0], "egress"), end(&pair[1], "ingress"))).collect()
+}
+
+fn host_socket(lab: &Lab, network: IsdAs) -> UdpSocket {
+    let member = Member::load(lab.net(&network.to_string())).unwrap();
+    let socket = UdpSocket::bind((member.topology.replicas[0].addr.ip(), 0)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    socket
+}
+
+/// Sends one plain SCION packet on the path, and one back on its reverse.
+fn there_and_back(path: &Value, src: (IsdAs, &UdpSocket), dst: (IsdAs, &UdpSocket)) {
+    let label = listed(path);
+    let pass = |raw: &RawPath, next_hop, from: (IsdAs, &UdpSocket), to: (IsdAs, &UdpSocket)| {
+        let [src, dst] = [from, to].map(|(name, socket)| ScionAddr::new(name, socket.local_addr().unwrap()));
+        let mut bytes = Vec::new();
+        Header::new(src, dst, raw).write_udp(&mut bytes, label.as_bytes());
+        from.1.send_to::<SocketAddr>(&bytes, next_hop).unwrap();
+        let mut buffer = [0; 2048];
+        let (length, router) = to.1.recv_from(&mut buffer).unwrap_or_else(|_| panic!("lost from {src} on {label}"));
+        let packet = Packet::parse(&buffer[..length]).unwrap();
+        assert_eq!(packet.udp().unwrap().payload, label.as_bytes());
+        (packet.reply_path().unwrap(), router)
+    };
+    let raw = hex::decode(path["raw"].as_str().unwrap()).unwrap();
+    let raw = RawPath::from_bytes(PathType::Scion, &raw).unwrap();
+    let (back, router) = pass(&raw, path["next_hop"].as_str().unwrap().parse().unwrap(), src, dst);
+    pass(&back, router, dst, src);
+}

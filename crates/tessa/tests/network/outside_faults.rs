@@ -1,0 +1,89 @@
+//! Faults that the lab does not make itself: signals, and a firewall that drops a link's packets.
+
+use std::net::SocketAddr;
+use std::process::Command;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::harness::{ALICE, BOB, Lab, Run, SMALL, assert_all_delivered, eventually, skipped};
+
+const LOAD: &str = "duration_s: 6\nload: {messages_per_s: 400, peers_per_endpoint: 4}";
+
+fn assert_none_later_than_1_s(report: &Value) {
+    assert_all_delivered(report);
+    assert!(report["delay_ms"]["max"].as_f64() <= Some(1000.0), "{}", report["delay_ms"]);
+}
+
+/// Whether one of Alice's paths to Bob takes the fast link between the domains.
+fn offers_the_fast_link(lab: &Lab) -> bool {
+    let paths = lab.paths(ALICE, BOB);
+    assert!(!paths.is_empty(), "the lookup failed");
+    let mut hops = paths.iter().flat_map(|path| path["hops"].as_array().unwrap());
+    hops.any(|hop| hop["isd_as"] == "1-ff00:0:110" && hop["egress"] == 1)
+}
+
+#[test]
+fn killed_and_frozen_processes_cost_no_message() {
+    let lab = Lab::up(SMALL);
+    let (router, replica) = ("1-ff00:0:110/router-A", "1-ff00:0:111/control-1");
+    let report = lab.play_while(LOAD, || {
+        sleep(Duration::from_millis(500));
+        lab.signal(router, Signal::SIGKILL);
+        lab.signal(replica, Signal::SIGKILL);
+        eventually(5, "the dead router's link is left out", || !offers_the_fast_link(&lab));
+        assert_eq!(lab.command(&["status"]).succeeds().matches("(SIGKILL)").count(), 2);
+        std::fs::remove_dir_all(lab.node(replica, "data_dir")).unwrap();
+        lab.start(router);
+        lab.start(replica);
+        eventually(15, "the link is back", || offers_the_fast_link(&lab));
+        eventually(5, "the replica has caught up", || lab.metric(replica, "tessa_store_ready") == 1.0);
+    });
+    assert_none_later_than_1_s(&report);
+
+    let report = lab.play_while(LOAD, || {
+        sleep(Duration::from_millis(500));
+        lab.signal(router, Signal::SIGSTOP);
+        eventually(5, "the frozen router's link is left out", || !offers_the_fast_link(&lab));
+        lab.signal(router, Signal::SIGCONT);
+    });
+    assert_none_later_than_1_s(&report);
+}
+
+#[test]
+fn a_link_cut_by_nftables_is_left_and_taken_up_again() {
+    // A thread and what it starts can have a network, and so a firewall, of their own.
+    let in_own_network = thread::Builder::new().name(thread::current().name().unwrap_or("").into());
+    let test = in_own_network.spawn(|| {
+        if unshare(CloneFlags::CLONE_NEWNET).is_err() {
+            return skipped("a network namespace needs root");
+        }
+        let works = |program: &str, args: &str| {
+            Command::new(program).args(args.split(' ')).output().is_ok_and(|done| done.status.success())
+        };
+        if !works("ip", "link set lo up") || !works("nft", "add table inet cut") {
+            return skipped("it needs the programs ip and nft");
+        }
+        let nft = |command: String| Command::new("nft").arg(command).succeeds();
+        nft("add chain inet cut in { type filter hook input priority 0; }".into());
+
+        let lab = Lab::up(SMALL);
+        let report = lab.play_while(LOAD, || {
+            sleep(Duration::from_secs(1));
+            assert!(offers_the_fast_link(&lab));
+            for end in ["a_addr", "b_addr"] {
+                let addr: SocketAddr = lab.manifest["links"][0][end].as_str().unwrap().parse().unwrap();
+                nft(format!("add rule inet cut in ip daddr {} udp dport {} drop", addr.ip(), addr.port()));
+            }
+            eventually(5, "the cut link is left out", || !offers_the_fast_link(&lab));
+            nft("flush chain inet cut in".into());
+            eventually(15, "the link is back", || offers_the_fast_link(&lab));
+        });
+        assert_none_later_than_1_s(&report);
+        assert!(report["messages"]["resent"].as_u64() > Some(0), "the cut hit nothing");
+    });
+    test.unwrap().join().unwrap();
+}
