@@ -23,7 +23,8 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
     }
     for router in &member.topology.routers {
         let views = evidence.0.values().filter_map(|status| status.silent_routers.as_ref());
-        let seen = views.map(|silent| !silent.contains(&router.name)).max();
+        // Not every replica asks the routers.
+        let seen = views.map(|silent| !silent.contains(&router.name)).min();
         let place = format!("{} at {}", router.name, router.internal_addr);
         findings.extend(presence(
             member,
