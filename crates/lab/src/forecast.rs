@@ -38,9 +38,15 @@ impl<'a> Forecast<'a> {
             let mut reach = world.reach(down);
             let own = flows.flows.iter().enumerate().skip(*copy as usize).step_by(COPIES as usize);
             let paths = own.map(|(index, flow)| {
-                let [from, to] = [flow.from, flow.to].map(|endpoint| flows.endpoints[endpoint].network);
+                let [from, to] =
+                    [flow.from, flow.to].map(|endpoint| flows.endpoints[endpoint].network);
                 let exits = reach.towards(from, to).paths(from, 1).into_iter().flatten();
-                (index, exits.map(|e| 2 * e.link + usize::from(setup.links[e.link].a != e.from)).collect())
+                (
+                    index,
+                    exits
+                        .map(|e| 2 * e.link + usize::from(setup.links[e.link].a != e.from))
+                        .collect(),
+                )
             });
             Ok(paths.collect())
         };
@@ -61,12 +67,15 @@ impl<'a> Forecast<'a> {
 
     pub fn traffic(&self, layout: &Layout) -> Traffic {
         let mut traffic = Traffic::new();
-        for (flow, path) in self.flows.flows.iter().zip(&self.paths).filter(|(_, p)| !p.is_empty()) {
-            let routers = path.iter().flat_map(|slot| [*slot, slot ^ 1]).map(|s| layout.end_routers[s]);
+        for (flow, path) in self.flows.flows.iter().zip(&self.paths).filter(|(_, p)| !p.is_empty())
+        {
+            let routers =
+                path.iter().flat_map(|slot| [*slot, slot ^ 1]).map(|s| layout.end_routers[s]);
             let mut at = self.flows.endpoints[flow.from].host;
             for next in routers.chain([self.flows.endpoints[flow.to].host]) {
                 if next != at {
-                    *traffic.entry((at.min(next), at.max(next))).or_default() += flow.messages_per_s;
+                    *traffic.entry((at.min(next), at.max(next))).or_default() +=
+                        flow.messages_per_s;
                 }
                 at = next;
             }

@@ -36,7 +36,8 @@ impl Choice {
 
     /// The links that flows will leave while `action` lasts.
     pub fn links_out(&self, action: &Action, layout: &Layout) -> Vec<usize> {
-        let stops = matches!(action, Action::Kill { .. } | Action::Pause { .. } | Action::Isolate { .. });
+        let stops =
+            matches!(action, Action::Kill { .. } | Action::Pause { .. } | Action::Isolate { .. });
         let ends = layout.end_routers.iter().enumerate();
         let stopped = ends.filter(|(_, router)| stops && self.nodes.contains(router));
         stopped.map(|(slot, _)| slot / 2).chain(self.links()).collect()

@@ -9,12 +9,12 @@ pub(crate) use choose::{Choice, Senders, choose, depends_on_traffic};
 use fastrand::Rng;
 use tessa_clock::{Clock, Wall};
 
-use crate::{Scenario, rollover};
 use crate::forecast::Forecast;
-use crate::load::{self, Flows};
 use crate::keeper::{Fault, Harm};
 use crate::launch::Lab;
+use crate::load::{self, Flows};
 use crate::scenario::{Action, Event};
+use crate::{Scenario, flood, rollover};
 
 /// Plays one event on a lab that is up, and says what it did. A fault is in force on return, and
 /// the lab undoes it in time. "Busiest" goes by where the last scenario's flows are expected.
@@ -71,10 +71,18 @@ pub(crate) fn fault(action: &Action, choice: &Choice) -> Option<Fault> {
 
 /// Does this machine's share of the events that are work and no fault. `at` is the same on every
 /// machine. A flood returns when it is over, with the rate that it achieved.
-pub(crate) fn perform(lab: &Lab, action: &Action, at: Wall, _lasts: Duration) -> Result<Option<f64>> {
+pub(crate) fn perform(
+    lab: &Lab,
+    action: &Action,
+    at: Wall,
+    lasts: Duration,
+) -> Result<Option<f64>> {
     match *action {
         Action::Rollover { isd, grace_s, new_keys } => {
             rollover::play(lab, isd, grace_s, new_keys, at).map(|()| None)
+        }
+        Action::Flood { from, segments_per_s, kind } => {
+            flood::play(lab, from, segments_per_s, kind, lasts)
         }
         _ => Ok(None),
     }

@@ -155,7 +155,10 @@ impl Note {
                 }))
             }
             _ => {
-                return Some((t, serde_json::from_slice(&unpack_bytes(words, seq as usize)?).ok()?));
+                return Some((
+                    t,
+                    serde_json::from_slice(&unpack_bytes(words, seq as usize)?).ok()?,
+                ));
             }
         };
         Some((t, Note::Fact(fact)))

@@ -10,12 +10,12 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::events::{self, Choice, Senders};
-use crate::load::Flows;
-use crate::scenario::Event;
 use crate::forecast::Forecast;
 use crate::keeper::Keeper;
 use crate::launch::Lab;
 use crate::layout::{Machine, Role, Underlay};
+use crate::load::Flows;
+use crate::scenario::Event;
 use crate::{LabDir, Layout, Scenario, input, parallel, provision};
 
 const MAX_MACHINES: usize = 4096;
@@ -31,12 +31,18 @@ pub struct Plan {
 }
 
 /// Writes keys, configuration and placement into `dir`. A machine is a host name or an address.
-pub fn write(scenario: &Scenario, names: &[String], underlay: Underlay, dir: &Path) -> Result<Plan> {
+pub fn write(
+    scenario: &Scenario,
+    names: &[String],
+    underlay: Underlay,
+    dir: &Path,
+) -> Result<Plan> {
     let dir = LabDir::new(dir)?;
     ensure!(!Keeper::is_up(&dir), "a lab is up in {}", dir.path().display());
     ensure!((1..=MAX_MACHINES).contains(&names.len()), "name 1 to {MAX_MACHINES} machines");
     let ips = parallel::map(names, |name| resolve(name).unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
-    let machines: Vec<_> = names.iter().cloned().zip(ips).map(|(name, ip)| Machine { name, ip }).collect();
+    let machines: Vec<_> =
+        names.iter().cloned().zip(ips).map(|(name, ip)| Machine { name, ip }).collect();
     check(&machines)?;
 
     let mut layout = Layout::unplaced(scenario, machines, underlay);
@@ -56,8 +62,13 @@ impl fmt::Display for Plan {
         let mut loads: Vec<_> = self.cores.iter().zip(machines).collect();
         loads.sort_by(|a, b| b.0.total_cmp(a.0));
         let mean = self.cores.iter().sum::<f64>() / machines.len() as f64;
-        let busiest = loads.iter().take(3).map(|(cores, machine)| format!("{} {cores:.2}", machine.name));
-        writeln!(f, "Expected load in cores: mean {mean:.2}; most on {}.", busiest.collect::<Vec<_>>().join(", "))?;
+        let busiest =
+            loads.iter().take(3).map(|(cores, machine)| format!("{} {cores:.2}", machine.name));
+        writeln!(
+            f,
+            "Expected load in cores: mean {mean:.2}; most on {}.",
+            busiest.collect::<Vec<_>>().join(", ")
+        )?;
         for (number, choice) in (1..).zip(choices) {
             writeln!(f, "Event {number} hits {}.", choice.label)?;
         }
@@ -74,10 +85,13 @@ fn settle_events(scenario: &Scenario, layout: &Layout, flows: &Flows) -> Result<
         if events::depends_on_traffic(&event.action) {
             let lasts = |other: &Event| other.for_s.is_none_or(|s| other.at_s + s > event.at_s);
             let earlier = scenario.events.iter().zip(&choices).filter(|(other, _)| lasts(other));
-            let down: Vec<usize> = earlier.flat_map(|(other, choice)| choice.links_out(&other.action, layout)).collect();
+            let down: Vec<usize> = earlier
+                .flat_map(|(other, choice)| choice.links_out(&other.action, layout))
+                .collect();
             senders = Forecast::new(flows, &down)?.senders();
         }
-        choices[index] = events::choose(&event.action, layout, &senders, &mut events::rng(scenario, index))?;
+        choices[index] =
+            events::choose(&event.action, layout, &senders, &mut events::rng(scenario, index))?;
     }
     Ok(choices)
 }
@@ -90,7 +104,8 @@ pub(crate) fn join(dir: &Path, name: &str) -> Result<Lab> {
     let Some(machine) = names().position(|known| known == name) else {
         bail!("the plan has no machine {name:?}{}", input::likely(name, names()));
     };
-    let mut unknown = layout.machines.iter_mut().filter(|machine| machine.ip.is_unspecified()).peekable();
+    let mut unknown =
+        layout.machines.iter_mut().filter(|machine| machine.ip.is_unspecified()).peekable();
     let incomplete = unknown.peek().is_some();
     for machine in unknown {
         machine.ip = resolve(&machine.name)
@@ -99,8 +114,9 @@ pub(crate) fn join(dir: &Path, name: &str) -> Result<Lab> {
     check(&layout.machines)?;
     assign_addresses(&mut layout)?;
     let ip = layout.machines[machine].ip;
-    std::net::UdpSocket::bind((ip, 0))
-        .with_context(|| format!("this is not the machine {name}: it cannot use the address {ip}"))?;
+    std::net::UdpSocket::bind((ip, 0)).with_context(|| {
+        format!("this is not the machine {name}: it cannot use the address {ip}")
+    })?;
 
     let lab = Lab::claim(dir, false, layout, machine)?;
     if incomplete {
@@ -114,8 +130,9 @@ pub(crate) fn join(dir: &Path, name: &str) -> Result<Lab> {
 /// Machines whose addresses are not known yet stand in with made-up ones.
 fn assign_addresses(layout: &mut Layout) -> Result<()> {
     let stand_in = |index: usize| Ipv4Addr::from(0xf000_0001 + index as u32).into();
-    let ips = (layout.machines.iter().enumerate())
-        .map(|(index, machine)| if machine.ip.is_unspecified() { stand_in(index) } else { machine.ip });
+    let ips = (layout.machines.iter().enumerate()).map(|(index, machine)| {
+        if machine.ip.is_unspecified() { stand_in(index) } else { machine.ip }
+    });
     layout.address_on_machines(&ips.collect::<Vec<_>>())
 }
 
@@ -129,7 +146,10 @@ fn check(machines: &[Machine]) -> Result<()> {
     for Machine { name, ip } in machines {
         ensure!(!name.is_empty(), "a machine's name is empty; look for a stray comma");
         ensure!(names.insert(name), "the machine {name} is named twice");
-        ensure!(ip.is_unspecified() || ips.insert(*ip), "{name} has the address {ip}, like another machine");
+        ensure!(
+            ip.is_unspecified() || ips.insert(*ip),
+            "{name} has the address {ip}, like another machine"
+        );
     }
     let kinds: BTreeSet<_> = ips.iter().map(|ip| (ip.is_ipv4(), ip.is_loopback())).collect();
     ensure!(
@@ -144,13 +164,18 @@ fn notes(layout: &Layout) -> Vec<String> {
     let mut notes = Vec::new();
     let unknown = layout.machines.iter().filter(|machine| machine.ip.is_unspecified()).count();
     if unknown > 0 {
-        notes.push(format!("{unknown} names are unknown here; each machine will look them up itself"));
+        notes.push(format!(
+            "{unknown} names are unknown here; each machine will look them up itself"
+        ));
     }
     let mut seen = BTreeSet::new();
     let nodes = layout.nodes.iter().filter(|node| node.role != Role::Host);
-    let sharing = nodes.filter(|node| !seen.insert((node.network, node.role, node.machine))).count();
+    let sharing =
+        nodes.filter(|node| !seen.insert((node.network, node.role, node.machine))).count();
     if sharing > 0 {
-        notes.push(format!("with so few machines, {sharing} routers or replicas share one with their own kind"));
+        notes.push(format!(
+            "with so few machines, {sharing} routers or replicas share one with their own kind"
+        ));
     }
     notes
 }

@@ -74,11 +74,13 @@ impl Search {
         let mut partners = vec![Vec::new(); alone.len()];
         for (&(a, b), &rate) in traffic {
             // Every message has a receipt going the other way.
-            let datagrams = 2.0 * if layout.underlay.plain { rate } else { rate.min(MOST_DATAGRAMS_PER_S) };
+            let datagrams =
+                2.0 * if layout.underlay.plain { rate } else { rate.min(MOST_DATAGRAMS_PER_S) };
             let cost = |price: Price| datagrams * price.datagram + rate * price.message;
             for (node, partner) in [(a, b), (b, a)] {
                 let is_host = layout.nodes[node].role == Role::Host;
-                alone[node] += cost(BETWEEN) + if is_host { rate * HOST_S_PER_MESSAGE } else { 0.0 };
+                alone[node] +=
+                    cost(BETWEEN) + if is_host { rate * HOST_S_PER_MESSAGE } else { 0.0 };
                 partners[node].push((partner, cost(BETWEEN) - cost(WITHIN)));
             }
         }
@@ -93,7 +95,10 @@ impl Search {
             self.machine_of[*partner].inspect(|machine| added[*machine] -= 2.0 * saving);
         }
         let mut kin_there = vec![0usize; self.load.len()];
-        self.kin[node].iter().filter_map(|other| self.machine_of[*other]).for_each(|m| kin_there[m] += 1);
+        self.kin[node]
+            .iter()
+            .filter_map(|other| self.machine_of[*other])
+            .for_each(|m| kin_there[m] += 1);
 
         let before = self.machine_of[node];
         before.inspect(|machine| self.load[*machine] -= added[*machine]);

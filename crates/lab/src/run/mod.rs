@@ -58,7 +58,8 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
     let mut remarks = Vec::new();
     if lab.is_own() {
         // The first half of the time is for beaconing, and the rest for the hosts' lookups.
-        let deadline = time_0.map(|at| Instant::now() + at.saturating_duration_since(Instant::now()) / 2);
+        let deadline =
+            time_0.map(|at| Instant::now() + at.saturating_duration_since(Instant::now()) / 2);
         lab.start_network(&meter, deadline, progress)?;
     }
     meter.memory_mib(0.0)?;
@@ -92,7 +93,9 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
             let lab = plan::join(dir, machine)?;
             let planned = lab.dir.scenario()?;
             ensure!(
-                given.is_none_or(|given| given.events == planned.events && given.topology == planned.topology),
+                given
+                    .is_none_or(|given| given.events == planned.events
+                        && given.topology == planned.topology),
                 "the plan was made for another scenario; leave the scenario out, or plan again"
             );
             (lab, planned)
@@ -100,7 +103,11 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
         (Some(dir), None) if Keeper::is_up(&LabDir::new(dir)?) => {
             let lab = Lab::attach(dir)?;
             let scenario = given.map_or_else(|| lab.dir.scenario(), Ok)?;
-            ensure!(scenario.duration_s > 0.0, "a lab is up in {}; name a scenario to play on it", dir.display());
+            ensure!(
+                scenario.duration_s > 0.0,
+                "a lab is up in {}; name a scenario to play on it",
+                dir.display()
+            );
             (lab, scenario)
         }
         (dir, _) => {
@@ -112,10 +119,16 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
     let differences = [
         (scenario.topology != lab.layout.topology, "topology"),
         (scenario.segment_lifetime_s != lab.layout.segment_lifetime_s, "segment_lifetime_s"),
-        (options.underlay.is_some_and(|asked| asked != lab.layout.underlay), "--plain or --underlay-mtu"),
+        (
+            options.underlay.is_some_and(|asked| asked != lab.layout.underlay),
+            "--plain or --underlay-mtu",
+        ),
     ];
     if let Some((_, what)) = differences.iter().find(|(differs, _)| *differs) {
-        bail!("the lab in {} was made with another {what}; make it again, or use another folder", lab.dir.path().display());
+        bail!(
+            "the lab in {} was made with another {what}; make it again, or use another folder",
+            lab.dir.path().display()
+        );
     }
     Ok((lab, scenario))
 }
@@ -123,7 +136,10 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
 fn instant_of(at: Wall) -> Result<Instant> {
     let now = Clock::system().now().wall;
     ensure!(at > now, "the start time {at} has passed: it is {now}");
-    ensure!(at - now < Duration::from_secs(86_400), "the start time {at} is over a day away; give it in seconds");
+    ensure!(
+        at - now < Duration::from_secs(86_400),
+        "the start time {at} is over a day away; give it in seconds"
+    );
     Ok(Instant::now() + (at - now))
 }
 
@@ -143,9 +159,14 @@ impl Stage<'_> {
     fn start_hosts(&self, deadline: Option<Instant>) -> Result<Option<String>> {
         let hosts = self.lab.nodes(Role::Host);
         let endpoints: u32 = hosts.iter().map(|host| self.lab.layout.nodes[*host].endpoints).sum();
-        self.progress.say(format_args!("starting {} hosts with {endpoints} endpoints", hosts.len()));
+        self.progress
+            .say(format_args!("starting {} hosts with {endpoints} endpoints", hosts.len()));
         self.lab.keeper.start(hosts)?;
-        let watched: &[Role] = if self.lab.is_own() { &[Role::Router, Role::Control, Role::Host] } else { &[Role::Host] };
+        let watched: &[Role] = if self.lab.is_own() {
+            &[Role::Router, Role::Control, Role::Host]
+        } else {
+            &[Role::Host]
+        };
         let (mut waiting, mut most) = (self.progress.waiting(), (0, Instant::now()));
         let mut sampled = Instant::now();
         loop {
@@ -153,7 +174,8 @@ impl Stage<'_> {
             self.lab.ensure_alive(watched)?;
             let state = self.load.readiness();
             if state.ready {
-                self.progress.say(format_args!("all {} flows have their paths and sessions", state.flows));
+                self.progress
+                    .say(format_args!("all {} flows have their paths and sessions", state.flows));
                 return Ok(None);
             }
             if state.connected > most.0 {
@@ -164,7 +186,8 @@ impl Stage<'_> {
                 sampled = Instant::now();
             }
             let example = state.waiting.map_or(String::new(), |cause| format!(" ({cause})"));
-            let problem = format!("{} of {} flows are connected{example}", state.connected, state.flows);
+            let problem =
+                format!("{} of {} flows are connected{example}", state.connected, state.flows);
             match deadline {
                 Some(deadline) if Instant::now() > deadline => {
                     let machine = &self.lab.layout.machines[self.lab.machine].name;
@@ -181,7 +204,9 @@ impl Stage<'_> {
         for event in &self.scenario.events {
             if let Action::Kill { disk: Disk::Old, nodes: NodeChoice::Named(_) } = event.action {
                 let rng = &mut events::rng(self.scenario, 0);
-                nodes.extend(events::choose(&event.action, &self.lab.layout, &Senders::new(), rng)?.nodes);
+                nodes.extend(
+                    events::choose(&event.action, &self.lab.layout, &Senders::new(), rng)?.nodes,
+                );
             }
         }
         nodes.sort_unstable();

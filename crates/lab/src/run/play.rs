@@ -29,11 +29,15 @@ impl Stage<'_> {
         sleep_until(time_0);
         let (idle_s, at_start) = (idle_from.elapsed().as_secs_f64(), meter.cpu()?);
         tessa_config::write_public(&self.lab.dir.run().join("started"), &[])?;
-        progress.say(format_args!("time 0: {} messages a second for {} s", scenario.load.messages_per_s, scenario.duration_s));
+        progress.say(format_args!(
+            "time 0: {} messages a second for {} s",
+            scenario.load.messages_per_s, scenario.duration_s
+        ));
 
         let (at_end, achieved_per_s) = thread::scope(|scope| -> Result<_> {
             // The samplers stop when these channels close.
-            let [(_usage, usage_over), (_control, control_over)] = [mpsc::channel(), mpsc::channel()];
+            let [(_usage, usage_over), (_control, control_over)] =
+                [mpsc::channel(), mpsc::channel()];
             scope.spawn(move || sampling::usage(meter, &usage_over));
             scope.spawn(move || sampling::control(*self, time_0, &control_over));
             let events: Vec<_> = (0..scenario.events.len())
@@ -82,21 +86,35 @@ impl Stage<'_> {
     }
 
     /// Returns the rate that a flood achieved.
-    fn play_event(&self, index: usize, time_0: Instant, wall_0: Wall, end: Instant) -> Result<Option<f64>> {
+    fn play_event(
+        &self,
+        index: usize,
+        time_0: Instant,
+        wall_0: Wall,
+        end: Instant,
+    ) -> Result<Option<f64>> {
         let event = &self.scenario.events[index];
         let at = time_0 + Duration::from_secs_f64(event.at_s);
         sleep_until(at - CHOOSE_AHEAD);
         let choice = self.choose(index)?;
         sleep_until(at);
-        let target = Target { label: choice.label.clone(), links: choice.links(), nodes: choice.nodes.clone() };
+        let target = Target {
+            label: choice.label.clone(),
+            links: choice.links(),
+            nodes: choice.nodes.clone(),
+        };
         self.load.began(index, &target)?;
         if let Some(fault) = events::fault(&event.action, &choice) {
             self.lab.keeper.apply(fault, event.for_s)?;
         }
-        self.progress.say(format_args!("at {} s: {}", event.at_s, events::describe(event, &choice)));
+        self.progress.say(format_args!(
+            "at {} s: {}",
+            event.at_s,
+            events::describe(event, &choice)
+        ));
         let until = event.for_s.map(|seconds| at + Duration::from_secs_f64(seconds));
         let lasts = until.unwrap_or(end).min(end) - at;
- let achieved = events::perform(self.lab, &event.action, wall_0 + (at - time_0), lasts)?;
+        let achieved = events::perform(self.lab, &event.action, wall_0 + (at - time_0), lasts)?;
         if let Some(until) = until {
             while Instant::now() < until {
                 if Instant::now() > end && (self.load.settled() || Instant::now() > end + GRACE) {

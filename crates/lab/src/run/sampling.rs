@@ -32,7 +32,8 @@ pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
     let scenario = stage.scenario;
     let after = AFTER_EVENT.as_secs_f64();
     let period = if stage.lab.nodes(Role::Control).len() <= FEW_REPLICAS { 1 } else { 30 };
-    let mut times: Vec<f64> = (1..scenario.duration_s as u64).step_by(period).map(|s| s as f64).collect();
+    let mut times: Vec<f64> =
+        (1..scenario.duration_s as u64).step_by(period).map(|s| s as f64).collect();
     for event in &scenario.events {
         times.extend([(event.at_s - 0.6).max(0.0), event.at_s + after]);
         if matches!(event.action, Action::Rollover { .. } | Action::Flood { .. }) {
@@ -50,5 +51,6 @@ pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
 
 /// Returns false as soon as the run is over.
 fn wait(over: &Receiver<()>, until: Instant) -> bool {
-    over.recv_timeout(until.saturating_duration_since(Instant::now())) == Err(RecvTimeoutError::Timeout)
+    over.recv_timeout(until.saturating_duration_since(Instant::now()))
+        == Err(RecvTimeoutError::Timeout)
 }

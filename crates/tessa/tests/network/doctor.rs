@@ -13,8 +13,10 @@ fn diagnoses(lab: &Lab, network: &str, cause: &str, words: &str) {
         eventually(15, cause, || {
             let output = lab.at(network, &["doctor", "--json"]).output().unwrap();
             seen = serde_json::from_slice(&output.stdout).unwrap();
-            let named = |f: &Value| f["cause"] == cause && f["detail"].as_str().unwrap().contains(words);
-            seen["findings"].as_array().unwrap().iter().any(named) && output.status.code() == Some(1)
+            let named =
+                |f: &Value| f["cause"] == cause && f["detail"].as_str().unwrap().contains(words);
+            seen["findings"].as_array().unwrap().iter().any(named)
+                && output.status.code() == Some(1)
         })
     }));
     assert!(found.is_ok(), "{seen:#}");
@@ -22,7 +24,9 @@ fn diagnoses(lab: &Lab, network: &str, cause: &str, words: &str) {
 
 /// Changes interface 1 of router-A in a member's `topology.json`, and restarts the member.
 fn misconfigure(lab: &Lab, network: &str, change: impl FnOnce(&mut Value)) {
-    lab.edit(network, "topology.json", |json| change(&mut json["border_routers"]["router-A"]["interfaces"]["1"]));
+    lab.edit(network, "topology.json", |json| {
+        change(&mut json["border_routers"]["router-A"]["interfaces"]["1"])
+    });
     lab.fault(&format!("{{do: kill, nodes: ['{network}/*'], for_s: 0.01}}"));
 }
 
@@ -46,7 +50,8 @@ fn each_fault_is_named() {
         link["remote_interface_id"] = json!(3);
     });
     misconfigure(&lab, "1-ff00:0:110", |link| {
-        let mut remote: std::net::SocketAddr = link["underlay"]["remote"].as_str().unwrap().parse().unwrap();
+        let mut remote: std::net::SocketAddr =
+            link["underlay"]["remote"].as_str().unwrap().parse().unwrap();
         remote.set_port(9999);
         link["underlay"]["remote"] = json!(remote);
     });
@@ -57,8 +62,10 @@ fn each_fault_is_named() {
 
 #[test]
 fn a_certificate_near_or_past_its_end_is_named() {
-    let lab = Lab::up("ASes: {1-1: {core: true, replicas: 1}, 1-2: {replicas: 1}}\n\
-                       links: [{a: 1-1#1, b: 1-2#1, linkAtoB: CHILD}]");
+    let lab = Lab::up(
+        "ASes: {1-1: {core: true, replicas: 1}, 1-2: {replicas: 1}}\n\
+                       links: [{a: 1-1#1, b: 1-2#1, linkAtoB: CHILD}]",
+    );
     // Certificates last three days, and the only CA is gone.
     lab.fault("{do: kill, nodes: [1-1/control-1]}");
     lab.fault("{do: skew_clock, nodes: [1-2/control-1], offset_s: 250000}");

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tessa_check::{Exit, Policy, Towards, World};
 use tessa_config::Member;
-use tessa_lab::load::Flows;
+use tessa_lab::load;
 use tessa_lab::{Scenario, Topology};
 use tessa_wire::{Header, IsdAs, Packet, PathType, RawPath, ScionAddr};
 
@@ -59,21 +59,26 @@ fn check_all_pairs(text: &str) {
     let lab = Lab::up(text);
     let topology = Topology::parse("the topology", text).unwrap();
     let names: Vec<IsdAs> = topology.networks.iter().map(|network| network.isd_as).collect();
-    let world = World::new(&Flows::draw(&Scenario::idle(topology)).unwrap().setup).unwrap();
+    let world = World::new(&load::setup(&Scenario::idle(topology))).unwrap();
     let sockets: Vec<UdpSocket> = names.iter().map(|name| host_socket(&lab, *name)).collect();
     let anything = Policy::default();
 
     for (to, dst) in names.iter().enumerate() {
         let towards = Towards::new(&world.graph, &anything, &[], to);
         for (from, src) in names.iter().enumerate().filter(|(from, _)| *from != to) {
-            let possible: BTreeSet<_> = towards.paths(from, usize::MAX).iter().map(|path| expected(path)).collect();
+            let possible: BTreeSet<_> =
+                towards.paths(from, usize::MAX).iter().map(|path| expected(path)).collect();
             let json = lab.at(&src.to_string(), &["paths", &dst.to_string(), "--json"]).succeeds();
             let json: Value = serde_json::from_str(&json).unwrap();
             let paths = json["paths"].as_array().unwrap();
             let listed: BTreeSet<_> = paths.iter().map(listed).collect();
 
             assert_eq!(listed.len(), paths.len(), "{src} to {dst}: a path is listed twice");
-            assert!(listed.is_subset(&possible), "{src} to {dst}: {:?}", listed.difference(&possible));
+            assert!(
+                listed.is_subset(&possible),
+                "{src} to {dst}: {:?}",
+                listed.difference(&possible)
+            );
             let missing = possible.difference(&listed);
             assert_eq!(listed.len(), possible.len().min(CAP), "{src} to {dst} lacks {missing:?}");
             for path in paths {
@@ -84,12 +89,14 @@ fn check_all_pairs(text: &str) {
 }
 
 fn expected(path: &[Exit]) -> String {
-    let link = |exit: &Exit| format!("{}#{}>{}#{} ", exit.from.0, exit.from.1, exit.to.0, exit.to.1);
+    let link =
+        |exit: &Exit| format!("{}#{}>{}#{} ", exit.from.0, exit.from.1, exit.to.0, exit.to.1);
     path.iter().map(link).collect()
 }
 
 fn listed(path: &Value) -> String {
-    let end = |hop: &Value, side: &str| format!("{}#{}", hop["isd_as"].as_str().unwrap(), hop[side]);
+    let end =
+        |hop: &Value, side: &str| format!("{}#{}", hop["isd_as"].as_str().unwrap(), hop[side]);
     let hops = path["hops"].as_array().unwrap().windows(2);
     hops.map(|pair| format!("{}>{} ", end(&pair[0], "egress"), end(&pair[1], "ingress"))).collect()
 }
@@ -105,12 +112,14 @@ fn host_socket(lab: &Lab, network: IsdAs) -> UdpSocket {
 fn there_and_back(path: &Value, src: (IsdAs, &UdpSocket), dst: (IsdAs, &UdpSocket)) {
     let label = listed(path);
     let pass = |raw: &RawPath, next_hop, from: (IsdAs, &UdpSocket), to: (IsdAs, &UdpSocket)| {
-        let [src, dst] = [from, to].map(|(name, socket)| ScionAddr::new(name, socket.local_addr().unwrap()));
+        let [src, dst] =
+            [from, to].map(|(name, socket)| ScionAddr::new(name, socket.local_addr().unwrap()));
         let mut bytes = Vec::new();
         Header::new(src, dst, raw).write_udp(&mut bytes, label.as_bytes());
         from.1.send_to::<SocketAddr>(&bytes, next_hop).unwrap();
         let mut buffer = [0; 2048];
-        let (length, router) = to.1.recv_from(&mut buffer).unwrap_or_else(|_| panic!("lost from {src} on {label}"));
+        let (length, router) =
+            to.1.recv_from(&mut buffer).unwrap_or_else(|_| panic!("lost from {src} on {label}"));
         let packet = Packet::parse(&buffer[..length]).unwrap();
         assert_eq!(packet.udp().unwrap().payload, label.as_bytes());
         (packet.reply_path().unwrap(), router)

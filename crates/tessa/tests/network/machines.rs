@@ -26,7 +26,8 @@ fn three_machines_play_their_shares_and_the_parts_merge() {
         command.args(args).current_dir(folder.path());
         command
     };
-    let json = |name: &str| -> Value { tessa_config::read_json(&folder.path().join(name)).unwrap() };
+    let json =
+        |name: &str| -> Value { tessa_config::read_json(&folder.path().join(name)).unwrap() };
     fs::write(folder.path().join("small.topo"), SMALL).unwrap();
     fs::write(folder.path().join("s.yaml"), SCENARIO).unwrap();
     let [.., high, low] = std::process::id().to_be_bytes();
@@ -38,14 +39,30 @@ fn three_machines_play_their_shares_and_the_parts_merge() {
     let mut runs = Vec::new();
     for (machine, part) in machines.iter().zip(&parts) {
         Command::new("cp").args(["-r", "plan", machine]).current_dir(folder.path()).succeeds();
-        runs.push(lab(&["run", "--dir", machine, "--machine", machine, "--start-at", &start, "--report", part]).background());
+        runs.push(
+            lab(&[
+                "run",
+                "--dir",
+                machine,
+                "--machine",
+                machine,
+                "--start-at",
+                &start,
+                "--report",
+                part,
+            ])
+            .background(),
+        );
     }
     assert!(runs.iter_mut().all(|run| run.finish().0.success()));
 
     let nodes = json(&format!("{}/lab.json", machines[0]))["nodes"].as_array().unwrap().clone();
-    let places: BTreeSet<_> = nodes.iter().map(|n| format!("{}{}{}", n["network"], n["role"], n["machine"])).collect();
+    let places: BTreeSet<_> =
+        nodes.iter().map(|n| format!("{}{}{}", n["network"], n["role"], n["machine"])).collect();
     assert_eq!(places.len(), nodes.len(), "two of a kind share a machine");
-    assert!(parts.iter().all(|part| fs::metadata(folder.path().join(part)).unwrap().len() < 50_000));
+    assert!(
+        parts.iter().all(|part| fs::metadata(folder.path().join(part)).unwrap().len() < 50_000)
+    );
     assert!(lab(&["report", &parts[0], &parts[1]]).output().unwrap().status.code() != Some(0));
     lab(&["report", &parts[0], &parts[1], &parts[2], "--report", "all.json"]).succeeds();
 

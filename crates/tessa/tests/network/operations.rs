@@ -14,12 +14,18 @@ use crate::harness::{ALICE, BOB, Lab, SMALL, assert_all_delivered, eventually};
 const CORE: &str = "1-ff00:0:110";
 
 fn load(seconds: u32) -> String {
-    format!("duration_s: {seconds}\nload: {{messages_per_s: 400, peers_per_endpoint: 4, sizes: {{256: 0.9, 2425: 0.1}}}}")
+    format!(
+        "duration_s: {seconds}\nload: {{messages_per_s: 400, peers_per_endpoint: 4, sizes: {{256: 0.9, 2425: 0.1}}}}"
+    )
 }
 
 /// The interfaces by which Alice's paths to Bob leave her network.
 fn exits(lab: &Lab) -> Vec<u64> {
-    let mut exits: Vec<_> = lab.paths(ALICE, BOB).iter().map(|path| path["hops"][0]["egress"].as_u64().unwrap()).collect();
+    let mut exits: Vec<_> = lab
+        .paths(ALICE, BOB)
+        .iter()
+        .map(|path| path["hops"][0]["egress"].as_u64().unwrap())
+        .collect();
     exits.sort_unstable();
     exits.dedup();
     exits
@@ -79,7 +85,12 @@ fn the_forwarding_key_is_rotated_and_old_paths_work_until_they_expire() {
     let keys = lab.net(ALICE).join("keys");
     let (current, other) = (keys.join("master0.key"), keys.join("master1.key"));
     let refused = || {
-        let drops = |router| lab.metric(&format!("{ALICE}/{router}"), "tessa_packets_dropped_total{reason=\"bad_mac\"}");
+        let drops = |router| {
+            lab.metric(
+                &format!("{ALICE}/{router}"),
+                "tessa_packets_dropped_total{reason=\"bad_mac\"}",
+            )
+        };
         drops("router-A") + drops("router-B")
     };
     let report = lab.play_while(&format!("segment_lifetime_s: 10\n{}", load(14)), || {
@@ -108,7 +119,9 @@ fn a_member_is_restarted_one_process_at_a_time() {
             lab.signal(&name, Signal::SIGTERM);
             eventually(5, "it stops", || lab.page(&name, "/health").is_none());
             lab.start(&name);
-            eventually(10, "it is healthy", || lab.page(&name, "/health").as_deref() == Some("ok\n"));
+            eventually(10, "it is healthy", || {
+                lab.page(&name, "/health").as_deref() == Some("ok\n")
+            });
             eventually(10, "both links have paths", || exits(&lab) == [1, 2]);
         }
     });

@@ -40,7 +40,9 @@ fn killed_and_frozen_processes_cost_no_message() {
         lab.start(router);
         lab.start(replica);
         eventually(15, "the link is back", || offers_the_fast_link(&lab));
-        eventually(5, "the replica has caught up", || lab.metric(replica, "tessa_store_ready") == 1.0);
+        eventually(5, "the replica has caught up", || {
+            lab.metric(replica, "tessa_store_ready") == 1.0
+        });
     });
     assert_none_later_than_1_s(&report);
 
@@ -62,7 +64,10 @@ fn a_link_cut_by_nftables_is_left_and_taken_up_again() {
             return skipped("a network namespace needs root");
         }
         let works = |program: &str, args: &str| {
-            Command::new(program).args(args.split(' ')).output().is_ok_and(|done| done.status.success())
+            Command::new(program)
+                .args(args.split(' '))
+                .output()
+                .is_ok_and(|done| done.status.success())
         };
         if !works("ip", "link set lo up") || !works("nft", "add table inet cut") {
             return skipped("it needs the programs ip and nft");
@@ -75,8 +80,13 @@ fn a_link_cut_by_nftables_is_left_and_taken_up_again() {
             sleep(Duration::from_secs(1));
             assert!(offers_the_fast_link(&lab));
             for end in ["a_addr", "b_addr"] {
-                let addr: SocketAddr = lab.manifest["links"][0][end].as_str().unwrap().parse().unwrap();
-                nft(format!("add rule inet cut in ip daddr {} udp dport {} drop", addr.ip(), addr.port()));
+                let addr: SocketAddr =
+                    lab.manifest["links"][0][end].as_str().unwrap().parse().unwrap();
+                nft(format!(
+                    "add rule inet cut in ip daddr {} udp dport {} drop",
+                    addr.ip(),
+                    addr.port()
+                ));
             }
             eventually(5, "the cut link is left out", || !offers_the_fast_link(&lab));
             nft("flush chain inet cut in".into());

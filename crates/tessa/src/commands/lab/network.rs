@@ -28,7 +28,12 @@ pub struct UpArgs {
 pub fn up(args: UpArgs) -> Result<()> {
     let progress = Progress::start();
     let scenario = Scenario::load_either(&args.file)?;
-    let mut lab = launch::up(&scenario, &args.dir.path, args.underlay.underlay().unwrap_or_default(), &progress)?;
+    let mut lab = launch::up(
+        &scenario,
+        &args.dir.path,
+        args.underlay.underlay().unwrap_or_default(),
+        &progress,
+    )?;
     if !args.hold {
         lab.release()?;
     }

@@ -31,7 +31,7 @@ pub struct RunArgs {
     #[command(flatten)]
     underlay: UnderlayArgs,
     /// Play this machine's share of the plan in DIR, and write its part to the --report file.
-    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["html", "seed"])]
+    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed"])]
     machine: Option<String>,
     /// Time 0 on every machine. Nodes start at once, so leave them time to get ready.
     #[arg(long, value_name = "UNIX_TIME", requires = "machine", value_parser = at_least_0)]
@@ -76,15 +76,12 @@ struct Output {
     /// Write the report as JSON.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Write the report as one self-contained page.
-    #[arg(long, value_name = "FILE")]
-    html: Option<PathBuf>,
 }
 
 pub fn run(args: RunArgs) -> Result<ExitCode> {
     let progress = Progress::start();
     let scenario = args.scenario.as_deref().map(Scenario::load).transpose()?;
-    for path in [&args.output.report, &args.output.html, &args.history].into_iter().flatten() {
+    for path in [&args.output.report, &args.history].into_iter().flatten() {
         check_writable(path)?;
     }
     let share = args.machine.zip(args.start_at.map(|seconds| Wall((seconds * 1e9) as u64)));
@@ -101,7 +98,11 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
     let part = tessa_lab::run::run(options, &progress)?;
     let Some(path) = part_file else { return conclude(vec![part], &args.output) };
     part.save(path)?;
-    writeln!(io::stdout(), "This machine's part is in {}; merge all with `tessa lab report`.", path.display())?;
+    writeln!(
+        io::stdout(),
+        "This machine's part is in {}; merge all with `tessa lab report`.",
+        path.display()
+    )?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -122,10 +123,7 @@ fn conclude(parts: Vec<Part>, output: &Output) -> Result<ExitCode> {
     if let Some(path) = &output.report {
         report.save(path)?;
     }
-    if let Some(path) = &output.html {
-        fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    write!(io::stdout(), "\n{}", report.text())?;
+    write!(io::stdout(), "\n{report}")?;
     Ok(if report.promises_held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
