@@ -71,8 +71,8 @@ fn refresh_at(cx: &Cx, local: &Local, egress: Option<&Port>, to: LinkTo) -> Wall
     let Some(beacon) = originated(cx, egress.map_or(0, |port| port.id)).filter(up_to_date) else {
         return Wall(0);
     };
-    // The signature is random, and the same for every replica.
-    let draw = beacon.version().tie as f64 / u64::MAX as f64;
+    // The SegID is random, and the same for every replica.
+    let draw = f64::from(beacon.last_hop().beta) / f64::from(u16::MAX);
     let share = REFRESH[0] + draw * (REFRESH[1] - REFRESH[0]);
     let born = beacon.originated_at();
     point_in_life(born, beacon.expiry(), share).max(born + RETRY)
