@@ -33,6 +33,7 @@ mod packet;
 mod paths;
 mod ranges;
 mod session;
+pub mod sim;
 pub mod tunnel;
 
 pub use address::{Address, BadAddress, EndpointId};

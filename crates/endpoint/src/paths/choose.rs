@@ -144,8 +144,8 @@ impl Paths {
     }
 
     fn own_penalty(&self, lane: &Lane) -> Duration {
-        let tolerated = self.usual_excess * 2 + SLOW_MARGIN;
-        let slowness = lane.excess.unwrap_or_default().saturating_sub(tolerated);
+        let tolerated = || self.least_excess(lane) + self.usual_queue * 2 + SLOW_MARGIN;
+        let slowness = lane.excess.map_or(Duration::ZERO, |it| it.saturating_sub(tolerated()));
         if lane.is_failing() { slowness + FAILING } else { slowness }
     }
 }

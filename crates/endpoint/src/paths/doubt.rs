@@ -19,6 +19,8 @@ pub(crate) struct Doubt {
     size: u16,
     /// When the doubt arose.
     since: Mono,
+    /// The last receipt that counted in its favour.
+    credited: u32,
 }
 
 /// The chance that a part in good standing is faulty, and so the level at which one is cleared.
@@ -96,11 +98,13 @@ impl Doubt {
         }
     }
 
-    /// A packet of `size` bytes, sent at `sent`, has crossed this part both ways.
-    pub fn credit(&mut self, size: u16, sent: Mono) {
-        if !self.exists() || size < self.size || sent < self.since {
+    /// A packet of `size` bytes, sent at `sent`, has crossed this part, and `receipt` has crossed
+    /// back. A receipt counts once, however many packets it answers: the loss may be on its way.
+    pub fn credit(&mut self, size: u16, sent: Mono, receipt: u32) {
+        if !self.exists() || size < self.size || sent < self.since || receipt == self.credited {
             return;
         }
+        self.credited = receipt;
         self.chance = self.chance * PASS_RATE / (1.0 - self.chance * (1.0 - PASS_RATE));
         if self.strikes == 0 || self.chance < PRIOR {
             *self = Doubt::default();
@@ -134,10 +138,10 @@ mod tests {
     fn clearing_takes_many_successes_of_the_lost_size() {
         let mut parts = [Doubt::default(); 5];
         lose(&mut parts, &[0, 1, 2, 3, 4], 1400);
-        (0..1000).for_each(|_| parts[0].credit(300, Mono(1)));
-        (0..50).for_each(|_| parts[0].credit(1400, Mono(1)));
+        (1..1000).for_each(|receipt| parts[0].credit(300, Mono(1), receipt));
+        (50..1000).for_each(|packet| parts[0].credit(1400, Mono(1), packet / 20));
         assert!(parts[0].exists());
-        (0..20).for_each(|_| parts[0].credit(1400, Mono(1)));
+        (50..70).for_each(|receipt| parts[0].credit(1400, Mono(1), receipt));
         assert!(!parts[0].exists());
     }
 
@@ -145,9 +149,9 @@ mod tests {
     fn one_later_success_refutes_a_hint() {
         let mut link = Doubt::default();
         link.hint(Mono(10));
-        link.credit(100, Mono(9));
+        link.credit(100, Mono(9), 1);
         assert!(link.is_convicted());
-        link.credit(100, Mono(11));
+        link.credit(100, Mono(11), 2);
         assert!(!link.exists());
     }
 }

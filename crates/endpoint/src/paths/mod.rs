@@ -54,6 +54,9 @@ pub enum Request {
 const SAFE_MTU: u16 = 1232;
 /// How long a withdrawn path is remembered, for the packets still in flight on it.
 const LINGER: Duration = Duration::from_secs(5);
+/// A lane this much slower than its route's best is treated as one that loses packets, so a link
+/// cannot hold messages up by teaching senders to wait.
+const MAX_QUEUE: Duration = Duration::from_millis(250);
 const ASK_MORE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -61,13 +64,15 @@ pub(crate) struct Paths {
     pub routes: SlotMap<RouteKey, Route>,
     pub lanes: SlotMap<LaneKey, Lane>,
     pub parts: Parts,
+    /// Counts receipts, so that each is credited once.
+    pub receipts: u32,
     pub requests: VecDeque<Request>,
     /// The router that owns each of this network's interfaces.
     routers: BTreeMap<IfId, SocketAddr>,
     by_purpose: BTreeMap<(IsdAs, Policy), RouteKey>,
     withdrawn: VecDeque<(Mono, LaneKey)>,
-    /// What a round trip usually takes beyond the announced latency, over all lanes.
-    usual_excess: Duration,
+    /// What a round trip usually spends in queues, over all lanes.
+    usual_queue: Duration,
 }
 
 #[derive(Default)]
@@ -81,10 +86,32 @@ pub(crate) struct Route {
     policy: Policy,
     /// For each path. Most paths are never looked at, and never get a lane.
     slots: Vec<Slot>,
-    /// The latest and the least excess of any of its lanes.
-    excess: Option<(Duration, Duration)>,
+    least_excess: Least,
     ask_more_at: Mono,
     retest_at: Mono,
+}
+
+/// The least of the recent samples: those of the present period and of the one before.
+#[derive(Default)]
+struct Least {
+    periods: Option<[Duration; 2]>,
+    period_end: Mono,
+}
+
+impl Least {
+    const PERIOD: Duration = Duration::from_secs(5);
+
+    fn get(&self) -> Duration {
+        self.periods.map_or(Duration::ZERO, |[before, present]| before.min(present))
+    }
+
+    fn add(&mut self, sample: Duration, now: Mono) {
+        let [before, present] = self.periods.get_or_insert([sample; 2]);
+        if now >= self.period_end {
+            (*before, *present, self.period_end) = (*present, sample, now + Self::PERIOD);
+        }
+        *present = sample.min(*present);
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -228,8 +255,14 @@ impl Paths {
 
     /// The round trip to expect on a lane.
     pub fn round_trip(&self, lane: &Lane) -> Duration {
-        let of_route = || self.routes.get(lane.route)?.excess.map(|(latest, _)| latest);
-        lane.announced_round_trip() + lane.excess.or_else(of_route).unwrap_or(self.usual_excess)
+        let least = self.least_excess(lane);
+        let excess = lane.excess.unwrap_or(least + self.usual_queue).min(least + MAX_QUEUE);
+        lane.announced_round_trip() + excess
+    }
+
+    /// The least that round trips on the lane's route have lately taken beyond what was announced.
+    fn least_excess(&self, lane: &Lane) -> Duration {
+        self.routes.get(lane.route).map_or(Duration::ZERO, |route| route.least_excess.get())
     }
 
     /// The largest packet to send on a lane. One in doubt may be swallowing large packets.
@@ -243,18 +276,19 @@ impl Paths {
         let over_usual = (now - sent).saturating_sub(self.round_trip(self.lanes.get(key)?));
         let lane = &mut self.lanes[key];
         lane.answered = lane.answered.max(sent);
-        let size = if size >= lane.path.mtu() { u16::MAX } else { size };
-        for &part in &lane.parts {
-            self.parts[part].doubt.credit(size, sent);
-        }
         let excess = (now - sent).saturating_sub(lane.announced_round_trip());
-        let smoothed = lane.excess.map_or(excess, |old| blend(old, excess, 4));
-        lane.excess = Some(smoothed);
-        self.usual_excess = blend(self.usual_excess, excess, 64);
-        let route = self.routes.get_mut(lane.route)?;
-        let least = route.excess.map_or(excess, |(_, least)| least.min(excess));
-        route.excess = Some((smoothed, least));
-        Some(Timing { over_usual, queued: excess - least })
+        lane.excess = Some(lane.excess.map_or(excess, |old| blend(old, excess, 4)));
+        let least = &mut self.routes.get_mut(lane.route)?.least_excess;
+        least.add(excess, now);
+        let queued = excess - least.get();
+        if queued < MAX_QUEUE {
+            self.usual_queue = blend(self.usual_queue, queued, 64);
+            let size = if size >= lane.path.mtu() { u16::MAX } else { size };
+            for &part in &lane.parts {
+                self.parts[part].doubt.credit(size, sent, self.receipts);
+            }
+        }
+        Some(Timing { over_usual, queued })
     }
 }
 

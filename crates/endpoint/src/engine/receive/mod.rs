@@ -180,7 +180,9 @@ impl Receiver {
             self.to_answer.push(id);
         }
         let Frame::Chunk(chunk) = frame else {
+            // Each probe gets a receipt of its own, so that it tests the way back too.
             session.note(Verdict::Arrived, number);
+            session.answer(id, cx.out);
             return Some(());
         };
         let taken = session.inbox.take(chunk, &mut cx.endpoints.get_mut(&session.to)?.inbox_bytes);

@@ -57,6 +57,7 @@ impl Session {
     pub fn on_receipt(&mut self, below: u32, notes: impl Iterator<Item = Note>, cx: &mut Shared) {
         self.heard = cx.now.mono;
         self.peer = Doubt::default();
+        cx.paths.receipts = cx.paths.receipts.wrapping_add(1);
         let mut completed = None;
         for note in notes {
             for number in note.numbers() {
@@ -103,7 +104,9 @@ impl Session {
             && !matches!(sent.piece.cargo, Cargo::Hello)
         {
             cx.patience.observe(timing.over_usual);
-            cx.throttle.observe(timing.queued < Patience::MOST, now);
+            if sent.piece.is_first_try() {
+                cx.throttle.observe(timing.queued < Patience::MOST, now);
+            }
             if sent.fate == Fate::Leading && timing.queued < SHORT_QUEUE {
                 self.window.grow(sent.size.into());
             }
@@ -189,7 +192,7 @@ impl Session {
             return 0;
         }
         let any = Doubt::any(lane.parts.iter().map(|&part| parts[part].doubt).chain([self.peer]));
-        if any < CONVICTED && matches!(piece.cargo, Cargo::Part { .. }) {
+        if any < CONVICTED && piece.is_first_try() {
             cx.throttle.observe(false, now);
         }
         self.peer.blame(any, size, now);

@@ -54,6 +54,13 @@ pub(super) struct Piece {
     pub round: u8,
 }
 
+impl Piece {
+    /// Such pieces take the best lane, so their fate shows the state of the network as a whole.
+    pub fn is_first_try(self) -> bool {
+        self.round == 0 && matches!(self.cargo, Cargo::Part { .. })
+    }
+}
+
 impl Session {
     /// Sends what paths, windows and budgets allow. Whatever lifts the limit calls it again.
     pub fn pump(&mut self, cx: &mut Shared) {

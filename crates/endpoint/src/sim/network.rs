@@ -1,0 +1,152 @@
+//! Links that delay, lose and damage packets, and routers that do nothing but follow the path.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Wall};
+use tessa_path::{Path, PathHop};
+use tessa_wire::{HopField, IfId, InfoField, IsdAs, Packet, RawPath, ScionPath};
+
+/// The most paths that a host is given, and the most networks on one.
+const MAX_PATHS: usize = 50;
+const MAX_HOPS: usize = 7;
+/// The MTU that every path announces.
+const MTU: u16 = 1472;
+
+/// A link between two networks. Its number, counted from 1, is the interface at both ends.
+#[derive(Clone, Debug)]
+pub struct Link {
+    /// The networks that it joins.
+    pub ends: [IsdAs; 2],
+    /// Its one-way delay, which paths announce.
+    pub latency: Duration,
+    /// What happens to packets that each end sends.
+    pub faults: [Fault; 2],
+    /// Packets put on it so far.
+    pub packets: u64,
+}
+
+/// What a link silently does to packets in one direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Fault {
+    /// The share that vanishes.
+    pub loss: f64,
+    /// The share in which one bit of the payload flips.
+    pub corrupt: f64,
+    /// The share that comes again up to 2 s later.
+    pub replay: f64,
+    /// Added to the delay of each.
+    pub delay: Duration,
+    /// Packets longer than this vanish.
+    pub mtu: Option<usize>,
+}
+
+impl Fault {
+    /// Everything vanishes.
+    pub const CUT: Fault =
+        Fault { loss: 1.0, corrupt: 0.0, replay: 0.0, delay: Duration::ZERO, mtu: None };
+}
+
+/// When a packet reaches which network. The count keeps equal times in order.
+type Travelling = (Mono, u64, IsdAs, Vec<u8>);
+
+pub(super) struct Network {
+    pub links: Vec<Link>,
+    travelling: BinaryHeap<Reverse<Travelling>>,
+    count: u64,
+    random: fastrand::Rng,
+}
+
+impl Network {
+    pub fn new(links: Vec<Link>, seed: u64) -> Network {
+        let random = fastrand::Rng::with_seed(seed);
+        Network { links, travelling: BinaryHeap::new(), count: 0, random }
+    }
+
+    /// The fastest loop-free paths that `allowed` accepts.
+    pub fn paths(&self, src: IsdAs, dst: IsdAs, allowed: impl Fn(&[PathHop]) -> bool) -> Vec<Path> {
+        let mut found = Vec::new();
+        let mut open = vec![(vec![PathHop { isd_as: src, ingress: 0, egress: 0 }], Duration::ZERO)];
+        while let Some((hops, latency)) = open.pop() {
+            let at = hops[hops.len() - 1].isd_as;
+            if at == dst {
+                found.extend(allowed(&hops).then(|| path(&hops, latency)));
+                continue;
+            }
+            for (id, link) in (1..).zip(&self.links).filter(|(_, link)| link.ends.contains(&at)) {
+                let next = link.ends[usize::from(link.ends[0] == at)];
+                if hops.len() < MAX_HOPS && hops.iter().all(|hop| hop.isd_as != next) {
+                    let mut longer = hops.clone();
+                    longer[hops.len() - 1].egress = id;
+                    longer.push(PathHop { isd_as: next, ingress: id, egress: 0 });
+                    open.push((longer, latency + link.latency));
+                }
+            }
+        }
+        found.sort_by_key(Path::latency);
+        found.truncate(MAX_PATHS);
+        found
+    }
+
+    /// A packet reaches network `at` at `when`.
+    pub fn put(&mut self, when: Mono, at: IsdAs, packet: Vec<u8>) {
+        self.count += 1;
+        self.travelling.push(Reverse((when, self.count, at, packet)));
+    }
+
+    pub fn deadline(&self) -> Mono {
+        self.travelling.peek().map_or(Mono::NEVER, |next| next.0.0)
+    }
+
+    /// Moves the packets that are due. Returns the next that is at the end of its path.
+    pub fn next_arrival(&mut self, now: Mono) -> Option<(IsdAs, Vec<u8>)> {
+        while self.deadline() <= now {
+            let Reverse((_, _, at, mut packet)) = self.travelling.pop()?;
+            match advance(&mut packet) {
+                Some(egress) => self.cross(at, egress, packet, now),
+                None => return Some((at, packet)),
+            }
+        }
+        None
+    }
+
+    fn cross(&mut self, from: IsdAs, egress: IfId, mut packet: Vec<u8>, now: Mono) {
+        let link = &mut self.links[usize::from(egress) - 1];
+        let side = usize::from(link.ends[1] == from);
+        let (fault, to) = (link.faults[side], link.ends[1 - side]);
+        let when = now + link.latency + fault.delay;
+        link.packets += 1;
+        if self.random.f64() < fault.loss || fault.mtu.is_some_and(|mtu| packet.len() > mtu) {
+            return;
+        }
+        if self.random.f64() < fault.corrupt {
+            let from_end = self.random.usize(1..=14);
+            let at = packet.len() - from_end;
+            packet[at] ^= 1 << self.random.u8(..8);
+        }
+        if self.random.f64() < fault.replay {
+            let later = Duration::from_millis(self.random.u64(..2000));
+            self.put(when + later, to, packet.clone());
+        }
+        self.put(when, to, packet);
+    }
+}
+
+/// Moves a packet's path on by one hop, and returns the interface to leave by.
+fn advance(packet: &mut [u8]) -> Option<IfId> {
+    let mut packet = Packet::parse(packet).ok()?;
+    let mut path = ScionPath::parse(packet.path_bytes_mut()).ok()?;
+    let (_, egress) = path.hop().travelled(path.info().cons_dir);
+    path.advance().ok().map(|()| egress)
+}
+
+fn path(hops: &[PathHop], latency: Duration) -> Path {
+    let fields: Vec<_> =
+        hops.iter().map(|it| HopField::new(63, it.ingress, it.egress, [0; 6])).collect();
+    let info = InfoField { cons_dir: true, ..InfoField::default() };
+    match RawPath::scion(&[(info, fields)]) {
+        Ok(raw) if hops.len() > 1 => Path::new(hops, raw, Wall::NEVER, MTU, latency),
+        _ => Path::local(hops[0].isd_as, MTU),
+    }
+}

@@ -1,0 +1,157 @@
+//! One seeded run: flows over a random mesh, of which a busy link turns hostile.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessa_clock::Mono;
+use tessa_path::Policy;
+use tessa_wire::{IfId, IsdAs};
+
+use super::{Fault, World};
+use crate::{EndpointOptions, Outcome};
+
+/// The promised bound on a message's delay, and on a flow's use of a link that loses its packets.
+const LIMIT: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_millis(5);
+const SIZES: [usize; 8] = [16, 256, 256, 256, 256, 1028, 2425, 21_345];
+
+/// What a run that kept the promises measured.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Trial {
+    /// What the link did, in each direction.
+    pub faults: [Fault; 2],
+    /// Messages sent, and those sent more than once.
+    pub messages: usize,
+    /// See `messages`.
+    pub resent: usize,
+    /// The longest delay of any message.
+    pub worst_delay: Duration,
+}
+
+/// Plays the run of `seed`. The error says which promise broke.
+pub fn trial(seed: u64) -> Result<Trial, String> {
+    let mut random = Rng::with_seed(seed);
+    let (mut world, sources, sinks, shunned) = mesh(&mut random);
+    let policy =
+        Policy::new(&[format!("- {shunned}"), "+".into()], None).map_err(|e| e.to_string())?;
+    for &network in sources.iter().chain(&sinks) {
+        world.start(network, EndpointOptions { policy: policy.clone(), ..Default::default() });
+    }
+    // From one message in two seconds to a hundred a second.
+    let mut rate = || [0.5, 2.0, 10.0, 100.0][random.usize(..4)] * TICK.as_secs_f64();
+    let pairs = sources.iter().flat_map(|&from| sinks.map(|to| (from, to)));
+    let flows: Vec<_> = pairs.map(|(from, to)| (from, to, rate())).collect();
+    for &(from, to, _) in &flows {
+        world.send(from, to, 16);
+    }
+    world.run(LIMIT);
+    load(&mut world, &flows, 1, &mut random);
+
+    let used = &world.messages[random.usize(..world.messages.len())].packets[0].1;
+    let link = used.hops()[random.usize(..used.hops().len() - 1)].egress;
+    let (faults, began) = (draw_faults(&mut random), world.now.mono);
+    world.link(link).faults = faults;
+    load(&mut world, &flows, 4, &mut random);
+    world.run(5 * LIMIT);
+
+    let can_avoid = |[from, to]: [IsdAs; 2]| {
+        let paths = world.paths(from, to, &policy);
+        paths.iter().any(|path| path.hops().iter().all(|hop| hop.egress != link))
+    };
+    let spared: Vec<_> = flows.iter().map(|it| [it.0, it.1]).filter(|&it| can_avoid(it)).collect();
+    let judged = judge(&world, &spared, shunned).and_then(|worst_delay| {
+        if faults.iter().any(|fault| fault.loss + fault.corrupt >= 0.2) {
+            spared.iter().try_for_each(|&ends| moved_off(&world, ends, link, began))?;
+        }
+        let was_resent = |it: &&super::Record| it.settled.as_ref().is_some_and(|it| it.resent);
+        let resent = world.messages.iter().filter(was_resent).count();
+        Ok(Trial { faults, messages: world.messages.len(), resent, worst_delay })
+    });
+    judged.map_err(|broken| format!("seed {seed}: {broken}, with link {link} at {faults:?}"))
+}
+
+/// Two layers of cores between two senders and two receivers, up to 100 ms apart. Returns also a
+/// core that the senders' policy forbids.
+fn mesh(random: &mut Rng) -> (World, [IsdAs; 2], [IsdAs; 2], IsdAs) {
+    let layer = |first: u64, count| (first..first + count).map(|asn| IsdAs::new(1, asn)).collect();
+    let layers: [Vec<IsdAs>; 4] = [layer(10, 2), layer(20, 4), layer(30, 3), layer(40, 2)];
+    let span = [3, 20, 80][random.usize(..3)];
+    let mut links = Vec::new();
+    for (near, far, most) in [(0, 1, 10), (1, 2, span), (2, 3, 10)] {
+        for &a in &layers[near] {
+            links.extend(layers[far].iter().map(|&b| (a, b, random.u64(most / 2..=most))));
+        }
+    }
+    let pair = |layer: &[IsdAs]| [layer[0], layer[1]];
+    (World::new(&links, random.u64(..)), pair(&layers[0]), pair(&layers[3]), layers[1][0])
+}
+
+fn draw_faults(random: &mut Rng) -> [Fault; 2] {
+    let (share, sound) = (0.2 + 0.7 * random.f64(), Fault::default());
+    let fault = match random.u8(..7) {
+        0 | 1 => Fault::CUT,
+        2 => Fault { loss: share, ..sound },
+        3 => Fault { corrupt: share, replay: 0.3, ..sound },
+        4 => Fault { delay: Duration::from_millis(random.u64(50..3000)), ..sound },
+        5 => Fault { mtu: Some(random.usize(200..1400)), ..sound },
+        _ => Fault { replay: share, loss: 0.05, ..sound },
+    };
+    [[fault, fault], [fault, sound], [sound, fault]][random.usize(..3)]
+}
+
+fn load(world: &mut World, flows: &[(IsdAs, IsdAs, f64)], seconds: u32, random: &mut Rng) {
+    for _ in 0..seconds * 200 {
+        for &(from, to, chance) in flows {
+            if random.f64() < chance {
+                world.send(from, to, SIZES[random.usize(..SIZES.len())]);
+            }
+        }
+        world.run(TICK);
+    }
+}
+
+/// Checks delivery and policy for all flows, and delay for the `spared`. Returns their worst.
+fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Result<Duration, String> {
+    if world.strays > 0 {
+        return Err("a message was damaged or settled twice".into());
+    }
+    let mut worst = Duration::ZERO;
+    for (place, message) in world.messages.iter().enumerate() {
+        let outcome = message.settled.as_ref().map(|settled| &settled.outcome);
+        let is_truthful = match (outcome, message.delivered.len()) {
+            (Some(Outcome::Acknowledged), 1) => true,
+            (Some(Outcome::NotSent(_)), 0) | (Some(Outcome::Unknown(_)), 0 | 1) => {
+                !spared.contains(&message.ends)
+            }
+            _ => false,
+        };
+        if !is_truthful {
+            let times = message.delivered.len();
+            return Err(format!(
+                "message {place} was delivered {times} times and ended {outcome:?}"
+            ));
+        }
+        let mut hops = message.packets.iter().flat_map(|(_, path)| path.hops());
+        if hops.any(|hop| hop.isd_as == shunned) {
+            return Err(format!("message {place} crossed {shunned}, which its policy forbids"));
+        }
+        let delay = message.delay().filter(|_| spared.contains(&message.ends)).unwrap_or_default();
+        if delay > LIMIT {
+            return Err(format!("message {place} took {delay:?}"));
+        }
+        worst = worst.max(delay);
+    }
+    Ok(worst)
+}
+
+/// Checks that a flow left `link` within the limit of the first message that it had to resend.
+fn moved_off(world: &World, ends: [IsdAs; 2], link: IfId, began: Mono) -> Result<(), String> {
+    let messages = || world.messages.iter().filter(|message| message.ends == ends);
+    let lost = messages().filter(|it| it.settled.as_ref().is_some_and(|settled| settled.resent));
+    let first_loss = lost.filter(|it| it.last_use(link).is_some()).map(|it| it.submitted).min();
+    let last_use = messages().filter_map(|message| message.last_use(link)).max();
+    match first_loss.zip(last_use).map(|(first, last)| last - first.max(began)) {
+        Some(span) if span > LIMIT => Err(format!("{ends:?} used the link {span:?} after a loss")),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,194 @@
+//! Traffic leaves a failed link, whichever of the three signals tells of it.
+
+use tessa_endpoint::sim::{Fault, trial};
+use tessa_endpoint::{NotSent, Prefix};
+use tessa_wire::scmp::ScmpError;
+use tessa_wire::{Header, Packet, RawPath, Scmp};
+
+use super::*;
+
+fn hostile_faults() -> [Fault; 6] {
+    let sound = Fault::default();
+    [
+        Fault::CUT,
+        Fault { loss: 0.3, ..sound },
+        Fault { corrupt: 0.5, ..sound },
+        Fault { delay: 2 * SECOND, ..sound },
+        Fault { loss: 0.3, replay: 1.0, ..sound },
+        Fault { mtu: Some(100), ..sound },
+    ]
+}
+
+/// Fifty paths of about 100 ms. All but the slowest cross link 1, and the slowest shares links
+/// with the others while they share no more with each other.
+fn one_way_out_of_fifty() -> World {
+    let mut links = vec![(ALICE, NEAR, 30), (ALICE, FAR, 40), (FAR, BOB, 60)];
+    for asn in 2..=50 {
+        links.extend([(NEAR, IsdAs::new(2, asn), 30), (IsdAs::new(2, asn), BOB, 35)]);
+    }
+    let world = warmed(&links);
+    assert_eq!(world.paths(ALICE, BOB, &Default::default()).len(), 50);
+    world
+}
+
+#[test]
+fn every_hostile_link_is_left_within_a_second_by_busy_and_quiet_flows() {
+    for fault in hostile_faults() {
+        for (side, gap) in [(0, ms(10)), (1, ms(10)), (0, ms(1500)), (1, ms(1500))] {
+            let mut world = one_way_out_of_fifty();
+            world.link(1).faults[side] = fault;
+            stream(&mut world, 2425, gap, 6 * SECOND);
+            world.run(2 * SECOND);
+            println!("{fault:?} on side {side}, a message every {gap:?}");
+            assert_all_delivered(&world, SECOND);
+            let first_loss = world.messages.iter().find(|it| it.settled.as_ref().unwrap().resent);
+            let last_use = world.messages.iter().filter_map(|it| it.last_use(1)).max().unwrap();
+            assert!(first_loss.is_none_or(|first| last_use - first.submitted <= SECOND));
+        }
+    }
+}
+
+#[test]
+fn seeded_meshes_keep_the_promises_and_replay_the_same() {
+    let trials: Vec<_> = (0..60).map(|seed| trial(seed).unwrap()).collect();
+    assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 30);
+    assert_eq!(trial(5).unwrap(), trials[5]);
+}
+
+#[test]
+fn one_flows_loss_moves_the_hosts_other_flows_before_they_lose_anything() {
+    let carol = IsdAs::new(1, 3);
+    let mut world = warmed(&[
+        (ALICE, NEAR, 10),
+        (NEAR, BOB, 10),
+        (ALICE, FAR, 30),
+        (FAR, BOB, 30),
+        (NEAR, carol, 10),
+        (FAR, carol, 30),
+    ]);
+    world.start(carol, Default::default());
+    world.send(ALICE, carol, 100);
+    world.run(SECOND);
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(10), SECOND);
+    let quiet = world.send(ALICE, carol, 100);
+    world.run(SECOND);
+    assert_eq!(world.messages[quiet].last_use(1), None);
+    assert_all_delivered(&world, ms(300));
+}
+
+#[test]
+fn traffic_returns_to_a_link_once_it_has_proved_good() {
+    let mut world = diamond();
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(10), 2 * SECOND);
+    world.link(1).faults = Default::default();
+    stream(&mut world, 100, ms(10), 3 * SECOND);
+    world.run(SECOND);
+    assert_eq!(world.messages.last().unwrap().delay(), Some(ms(20)));
+    let probes = world.host(ALICE).stats().probes;
+    world.run(20 * SECOND);
+    assert_eq!(world.host(ALICE).stats().probes, probes, "probing ends with the doubt");
+}
+
+#[test]
+fn a_large_message_finishes_when_the_way_back_is_cut_under_it() {
+    let mut world = diamond();
+    world.send(ALICE, BOB, 4 << 20);
+    world.run(ms(100));
+    world.link(2).faults[1] = Fault::CUT;
+    world.run(3 * SECOND);
+    assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn a_message_survives_failover_to_a_path_that_passes_less_than_it_announces() {
+    let mut world = diamond();
+    world.link(4).faults = [Fault { mtu: Some(1280), ..Fault::default() }; 2];
+    world.send(ALICE, BOB, 2 << 20);
+    world.run(ms(50));
+    world.link(1).faults = [Fault::CUT; 2];
+    world.run(5 * SECOND);
+    assert_all_delivered(&world, 3 * SECOND);
+}
+
+/// A router's notice that link 1 is down, quoting `packet`.
+fn link_down_notice(packet: &[u8]) -> Vec<u8> {
+    let (src, dst) = Packet::parse(packet).unwrap().addresses().unwrap();
+    let error = ScmpError::InterfaceDown { isd_as: ALICE, interface: 1 };
+    let mut notice = Vec::new();
+    Header::new(dst, src, &RawPath::empty())
+        .write_scmp(&mut notice, &Scmp::Error { error, quote: packet });
+    notice
+}
+
+#[test]
+fn a_notice_or_a_signed_link_state_resends_what_is_in_flight_at_once() {
+    for signed in [false, true] {
+        let mut world = diamond();
+        world.link(1).faults = [Fault::CUT; 2];
+        stream(&mut world, 100, ms(1), ms(5));
+        let (notice, now) = (link_down_notice(&world.last_packets[&ALICE]), world.now);
+        if signed {
+            world.host(ALICE).set_link(NEAR, 1, true, now);
+        } else {
+            world.inject(ALICE, &notice);
+        }
+        world.run(SECOND);
+        assert_all_delivered(&world, ms(65));
+    }
+}
+
+#[test]
+fn false_and_replayed_notices_remove_no_healthy_path() {
+    let mut world = diamond();
+    let genuine_quote = link_down_notice(&world.last_packets[&ALICE]);
+    let mut guessed = world.last_packets[&ALICE].clone();
+    let payload = Packet::parse(&guessed[..]).unwrap().udp().unwrap().payload;
+    assert!(Prefix::parse(payload).is_some());
+    let session_at = guessed.len() - payload.len() + 1;
+    guessed[session_at] ^= 1;
+
+    world.inject(ALICE, &link_down_notice(&guessed));
+    stream(&mut world, 100, ms(100), ms(100));
+    assert_eq!(world.messages[1].delay(), Some(ms(20)));
+    for _ in 0..3 {
+        world.inject(ALICE, &genuine_quote);
+        stream(&mut world, 100, ms(50), ms(500));
+        assert_eq!(world.messages.last().unwrap().delay(), Some(ms(20)));
+    }
+    let stats = world.host(ALICE).stats();
+    assert_eq!((stats.hints, stats.hints_ignored), (3, 1));
+
+    // With no other way, a notice is not even a reason to wait.
+    let mut lone = warmed(&[(ALICE, BOB, 10)]);
+    lone.inject(ALICE, &link_down_notice(&lone.last_packets[&ALICE]));
+    stream(&mut lone, 100, ms(100), SECOND);
+    assert_eq!(lone.messages[1].delay(), Some(ms(10)));
+}
+
+#[test]
+fn a_link_signed_down_is_not_used_until_both_ends_say_up() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    let now = world.now;
+    [ALICE, BOB].into_iter().for_each(|end| world.host(ALICE).set_link(end, 1, true, now));
+    world.host(ALICE).set_link(ALICE, 1, false, now);
+    let refused = world.send(ALICE, BOB, 100);
+    world.run(6 * SECOND);
+    assert_eq!(outcome(&world, refused), Outcome::NotSent(NotSent::PathsDown));
+
+    let (waiting, now) = (world.send(ALICE, BOB, 100), world.now);
+    world.host(ALICE).set_link(BOB, 1, false, now);
+    world.run(SECOND);
+    assert_eq!(world.messages[waiting].delay(), Some(ms(10)));
+}
+
+#[test]
+fn a_dead_peer_causes_no_storm() {
+    let mut world = one_way_out_of_fifty();
+    (1..=2).for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+    let before = world.host(ALICE).stats().packets_sent;
+    stream(&mut world, 256, ms(1), 10 * SECOND);
+    let sent = world.host(ALICE).stats().packets_sent - before;
+    assert!(sent < 40_000, "{sent} packets for 10,000 messages");
+}

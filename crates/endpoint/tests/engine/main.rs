@@ -1,0 +1,60 @@
+//! Engines on a simulated network, in virtual time.
+
+mod delivery;
+mod failover;
+mod policy;
+
+use std::time::Duration;
+
+use tessa_endpoint::sim::World;
+use tessa_endpoint::{IsdAs, Outcome};
+
+const ALICE: IsdAs = IsdAs::new(1, 1);
+const BOB: IsdAs = IsdAs::new(1, 2);
+/// The networks on the fast and the slow way between them.
+const NEAR: IsdAs = IsdAs::new(2, 1);
+const FAR: IsdAs = IsdAs::new(3, 1);
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Links 1 and 2 lead from Alice to Bob in 20 ms, links 3 and 4 in 60 ms. Their session is open.
+fn diamond() -> World {
+    warmed(&[(ALICE, NEAR, 10), (NEAR, BOB, 10), (ALICE, FAR, 30), (FAR, BOB, 30)])
+}
+
+fn warmed(links: &[(IsdAs, IsdAs, u64)]) -> World {
+    let mut world = World::new(links, 7);
+    world.start(ALICE, Default::default());
+    world.start(BOB, Default::default());
+    world.send(ALICE, BOB, 20);
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    world
+}
+
+/// Sends a message of `len` bytes from Alice to Bob every `gap`, for `duration`.
+fn stream(world: &mut World, len: usize, gap: Duration, duration: Duration) {
+    for _ in 0..duration.as_micros() / gap.as_micros() {
+        world.send(ALICE, BOB, len);
+        world.run(gap);
+    }
+}
+
+#[track_caller]
+fn outcome(world: &World, message: usize) -> Outcome {
+    world.messages[message].settled.as_ref().expect("the send has ended").outcome.clone()
+}
+
+#[track_caller]
+fn assert_all_delivered(world: &World, within: Duration) {
+    assert_eq!(world.strays, 0);
+    for (place, message) in world.messages.iter().enumerate() {
+        assert_eq!(outcome(world, place), Outcome::Acknowledged, "message {place}");
+        let delay = message.delay().expect("it was delivered once");
+        assert!(delay <= within, "message {place} took {delay:?}");
+    }
+}

@@ -1,0 +1,78 @@
+//! No message, handshake or resend crosses a network that its sender's policy forbids.
+
+use tessa_endpoint::directory::NoPaths;
+use tessa_endpoint::sim::Fault;
+use tessa_endpoint::{EndpointOptions, NotSent, Policy, Unknown};
+
+use super::*;
+
+fn without(network: IsdAs) -> Policy {
+    Policy::new(&[format!("- {}", network.isd()), "+".into()], None).unwrap()
+}
+
+fn restart_with(world: &mut World, network: IsdAs, policy: Policy) {
+    world.start(network, EndpointOptions { policy, ..Default::default() });
+}
+
+#[test]
+fn nothing_enters_a_forbidden_domain_even_when_it_is_the_only_way_left() {
+    let mut world = diamond();
+    restart_with(&mut world, ALICE, without(NEAR));
+    let before = world.link(1).packets;
+    let first = world.send(ALICE, BOB, 100);
+    world.run(SECOND);
+
+    // Even a directory that hands over forbidden paths changes nothing.
+    let (all, now) = (world.paths(ALICE, BOB, &Policy::default()), world.now);
+    let (_, route) = *world.routes.last().unwrap();
+    world.host(ALICE).set_paths(route, Ok(all.into()), now);
+    world.link(4).faults = [Fault::CUT; 2];
+    let second = world.send(ALICE, BOB, 100);
+    world.run(6 * SECOND);
+    assert_eq!(outcome(&world, first), Outcome::Acknowledged);
+    assert_eq!(outcome(&world, second), Outcome::Unknown(Unknown::TimedOut));
+    assert_eq!(world.link(1).packets, before);
+}
+
+#[test]
+fn a_forbidden_destination_is_refused_at_once_with_the_reason() {
+    let mut world = diamond();
+    restart_with(&mut world, ALICE, without(NEAR));
+    let message = world.send(ALICE, NEAR, 100);
+    world.run(ms(1));
+    let refusal = outcome(&world, message);
+    assert!(
+        matches!(refusal, Outcome::NotSent(NotSent::NoPaths(NoPaths::Policy(_)))),
+        "{refusal:?}"
+    );
+}
+
+#[test]
+fn a_reply_takes_the_repliers_own_paths() {
+    let mut world = diamond();
+    restart_with(&mut world, BOB, without(NEAR));
+    world.start(ALICE, Default::default());
+    let (request, reply) = (world.send(ALICE, BOB, 100), world.send(BOB, ALICE, 100));
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    assert!(world.messages[request].last_use(2).is_some());
+    assert_eq!(world.messages[reply].last_use(2), None);
+}
+
+#[test]
+fn reloading_under_load_leaves_no_gap_and_loses_nothing() {
+    let mut world = diamond();
+    for round in 0..40 {
+        let (forbidden, link) = [(NEAR, 1), (FAR, 3)][round % 2];
+        // Messages are in flight, on a link that loses some of them, as the policy changes.
+        world.link(link).faults[0].loss = 0.2;
+        stream(&mut world, 3000, ms(5), ms(20));
+        let now = world.now;
+        world.host(ALICE).set_policy(0, without(forbidden), now);
+        world.link(link).faults[0].loss = 0.0;
+        stream(&mut world, 3000, ms(5), ms(300));
+        assert!(world.messages.iter().all(|it| it.last_use(link).is_none_or(|at| at <= now.mono)));
+    }
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
+}
