@@ -37,7 +37,7 @@ pub mod sim;
 pub mod tunnel;
 
 pub use address::{Address, BadAddress, EndpointId};
-pub use driver::{Driver, HostOptions, OpenError, Waker};
+pub use driver::{Answer, Driver, HostOptions, OpenError, Pinger, Waker};
 pub use engine::{Engine, NumberTaken};
 pub use host::{
     Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, SendError,

@@ -1,8 +1,10 @@
 //! Runs an [`Engine`] over real sockets, on the caller's thread.
 
 mod membership;
+mod pinger;
 mod socket;
 
+pub use pinger::{Answer, Pinger};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;

@@ -5,10 +5,12 @@ mod doctor;
 mod host;
 mod lab;
 mod paths;
+mod ping;
 mod pki;
 mod recv;
 mod router;
 mod send;
+mod traceroute;
 mod tunnel;
 
 use std::process::ExitCode;
@@ -18,6 +20,10 @@ pub enum Command {
     Control(control::Args),
     /// Start whole networks, load them, break them and check the promises.
     Lab(lab::Args),
+    /// Send echo requests over one path.
+    Ping(ping::Args),
+    /// Ask each router of one path to name itself.
+    Traceroute(traceroute::Args),
     /// Name what is wrong with a member.
     Doctor(doctor::Args),
     /// List the verified paths to another network.
@@ -40,6 +46,8 @@ impl Command {
         match self {
             Command::Control(args) => control::run(args),
             Command::Lab(args) => lab::run(args),
+            Command::Ping(args) => ping::run(args),
+            Command::Traceroute(args) => traceroute::run(args),
             Command::Doctor(args) => doctor::run(args),
             Command::Paths(args) => paths::run(args),
             Command::Pki(args) => pki::run(args),

@@ -8,3 +8,5 @@ mod launcher;
 mod machines;
 mod operations;
 mod outside_faults;
+mod routers;
+mod stock_router;

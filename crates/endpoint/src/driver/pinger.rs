@@ -1,0 +1,118 @@
+//! Echo and traceroute requests, one at a time.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+use tessa_config::Member;
+use tessa_path::Path;
+use tessa_underlay::HostSocket;
+use tessa_wire::scmp::{Probe, ScmpError};
+use tessa_wire::{Header, IfId, IsdAs, Packet, RawPath, ScionAddr, Scmp};
+
+use super::{OpenError, socket};
+
+/// Tests one path. Its answers are not authenticated.
+pub struct Pinger {
+    socket: HostSocket,
+    src: ScionAddr,
+    dst: ScionAddr,
+    path: RawPath,
+    next_hop: SocketAddr,
+    sequence: u16,
+}
+
+/// What came back for one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The echo, and the round trip.
+    Echo(Duration),
+    /// A router's network and interface, and the round trip.
+    Interface(IsdAs, IfId, Duration),
+    /// A router in that network reported an error.
+    Error(IsdAs, ScmpError),
+    /// Nothing, in the time allowed.
+    Silence,
+}
+
+impl Pinger {
+    /// A socket for requests to `dst` over `path`, which leaves the member's network.
+    pub fn open(member: &Member, dst: ScionAddr, path: &Path) -> Result<Pinger, OpenError> {
+        let router = member.topology.router_of(path.first_egress());
+        let router =
+            router.ok_or_else(|| io::Error::other("the path leaves by no router of ours"))?;
+        let socket = socket::bind(member, None)?;
+        let src = ScionAddr::new(member.topology.isd_as, socket.local_addr());
+        Ok(Pinger {
+            socket,
+            src,
+            dst,
+            path: path.raw().clone(),
+            next_hop: router.internal_addr,
+            sequence: 0,
+        })
+    }
+
+    /// Sends an echo request with `size` bytes of data.
+    pub fn ping(&mut self, size: usize, timeout: Duration) -> io::Result<Answer> {
+        let data = vec![0; size];
+        self.ask(&self.path.clone(), |probe| Scmp::EchoRequest(probe, &data), timeout)
+    }
+
+    /// Asks the router of the path's `index`th interface to name itself. `None` past the last.
+    pub fn trace(&mut self, index: usize, timeout: Duration) -> io::Result<Option<Answer>> {
+        let path = self.path.traceroute_probes().into_iter().nth(index);
+        path.map(|path| self.ask(&path, Scmp::TracerouteRequest, timeout)).transpose()
+    }
+
+    fn ask<'a>(
+        &mut self,
+        path: &RawPath,
+        request: impl FnOnce(Probe) -> Scmp<'a>,
+        timeout: Duration,
+    ) -> io::Result<Answer> {
+        self.sequence = self.sequence.wrapping_add(1);
+        let probe = Probe { id: self.src.port, sequence: self.sequence };
+        let header = Header::new(self.src, self.dst, path);
+        self.socket.queue(self.next_hop, |out| header.write_scmp(out, &request(probe)));
+        let sent = Instant::now();
+        self.socket.flush();
+        let mut answer = None;
+        while answer.is_none()
+            && let Some(left) = timeout.checked_sub(sent.elapsed())
+        {
+            let mut readable = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
+            match ppoll(&mut readable, Some(left.into()), None) {
+                Ok(_) | Err(Errno::EINTR) => {}
+                Err(errno) => return Err(errno.into()),
+            }
+            self.socket
+                .receive(|_, bytes| answer = answer.or(read(bytes, probe, sent.elapsed())))?;
+        }
+        Ok(answer.unwrap_or(Answer::Silence))
+    }
+}
+
+/// What `bytes` say about `probe`, if anything.
+fn read(bytes: &[u8], probe: Probe, round_trip: Duration) -> Option<Answer> {
+    let packet = Packet::parse(bytes).ok().filter(Packet::checksum_is_right)?;
+    let (about, answer) = match packet.scmp().ok()? {
+        Scmp::EchoReply(about, _) => (about, Answer::Echo(round_trip)),
+        Scmp::TracerouteReply(about, isd_as, id) => {
+            (about, Answer::Interface(isd_as, id, round_trip))
+        }
+        Scmp::Error { error, quote } => {
+            match Scmp::parse(Packet::parse(quote).ok()?.payload()).ok()? {
+                Scmp::EchoRequest(about, _) | Scmp::TracerouteRequest(about) => {
+                    (about, Answer::Error(packet.src_isd_as(), error))
+                }
+                _ => return None,
+            }
+        }
+        _ => return None,
+    };
+    (about == probe).then_some(answer)
+}
