@@ -67,6 +67,7 @@ pub struct EventFindings {
     /// What it was aimed at; `None` if it was never played.
     pub target: Option<String>,
     /// The links that it touched.
+    #[serde(skip)]
     pub links: Vec<usize>,
     /// Senders that used those links in the 5 s before it.
     pub endpoints_hit: Option<u64>,
@@ -76,6 +77,8 @@ pub struct EventFindings {
     pub moved_off: Option<Nanos>,
     /// From the cut to the start of the last lookup whose answer held the link.
     pub excluded: Option<Nanos>,
+    /// Whether it touched any, so that the promise of failover applies.
+    pub(crate) is_link_fault: bool,
     /// What a message that never arrives counts as.
     pub(crate) rest_of_run: Nanos,
     /// Messages of its window, sent to other machines, that may or may not have arrived.
@@ -136,6 +139,13 @@ impl Promises {
     }
 }
 
+impl Findings {
+    /// In the scenario's order.
+    pub fn events(&self) -> &[EventFindings] {
+        &self.events
+    }
+}
+
 impl Verdict {
     /// Joins the findings of all machines of one run.
     pub fn of(parts: impl IntoIterator<Item = Findings>) -> Verdict {
@@ -158,7 +168,7 @@ impl Verdict {
                     event.worst_delay = event.worst_delay.max(Some(event.rest_of_run));
                     let what =
                         || format!("message {seq} of flow {flow} is not known to have arrived");
-                    promises.failover_1s.fail(u64::from(!event.links.is_empty()), what);
+                    promises.failover_1s.fail(event.is_link_fault.into(), what);
                 }
             }
         }
@@ -169,7 +179,7 @@ impl Verdict {
 impl EventFindings {
     fn merge(&mut self, other: EventFindings) {
         if self.target.is_none() {
-            (self.target, self.links) = (other.target, other.links);
+            (self.target, self.is_link_fault) = (other.target, other.is_link_fault);
         }
         self.endpoints_hit =
             self.endpoints_hit.into_iter().chain(other.endpoints_hit).reduce(|a, b| a + b);

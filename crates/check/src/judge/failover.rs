@@ -85,7 +85,7 @@ impl Window {
         let period = self.due.start.saturating_sub(RECOVERY)..self.due.end + FAILOVER;
         let down = world.links_down(period.clone());
         let mut judged = Judged::new(world, &down, period);
-        let is_link_fault = !found.links.is_empty();
+
         let (mut worst, mut any_missing) = (0, false);
         for (number, (seen, flow)) in self.flows.iter().zip(&traffic.flows).enumerate() {
             if seen.sent.is_empty() && seen.worst_us == 0 || !judged.includes(flow) {
@@ -104,7 +104,7 @@ impl Window {
             let (delay, missing) = (Nanos::from(seen.worst_us) * 1000, missing.count());
             worst = worst.max(delay);
             any_missing |= missing > 0;
-            if is_link_fault {
+            if found.is_link_fault {
                 tally.check(missing == 0 && delay <= FAILOVER, || {
                     let (event, flow, ms) = (self.index + 1, flow.describe(number), delay / 1_000_000);
                     format!("event {event}: on {flow}, {missing} never arrived and the slowest took {ms} ms")

@@ -352,7 +352,7 @@ impl Judge {
             return Err(BadRecord::Unknown("link"));
         }
         found.target = Some(event.target.clone());
-        found.links = event.links.clone();
+        (found.links, found.is_link_fault) = (event.links.clone(), !event.links.is_empty());
         found.endpoints_hit =
             (!event.links.is_empty()).then(|| self.traffic.senders_over(t, &event.links));
         self.open.iter_mut().filter(|w| w.index == event.index).for_each(|window| window.played(t));

@@ -1,7 +1,10 @@
-//! The report of a run, as JSON and as text. `docs/lab.md` says what each figure means.
+//! The report of a run, as JSON, text or a page. `docs/lab.md` says what each figure means.
 
+mod chart;
 mod figures;
 mod histogram;
+mod html;
+mod map;
 mod part;
 mod stories;
 mod text;
@@ -38,6 +41,8 @@ pub struct Report {
     pub slowest: Vec<Story>,
     pub failed: Vec<Story>,
     pub timeline: Timeline,
+    #[serde(skip)]
+    map: map::Map,
 }
 
 /// How large the network is, over all machines.
@@ -112,8 +117,6 @@ pub struct EventReport {
     pub recovered_ms: Option<f64>,
     pub signatures_made: Option<u64>,
     pub achieved_per_s: Option<f64>,
-    #[serde(skip)]
-    pub links: Vec<usize>,
 }
 
 /// The run in steps. Delays belong to the step in which a message was due.
@@ -153,7 +156,7 @@ impl Report {
     }
 
     fn new(part: Part, verdict: Verdict) -> Report {
-        let Part { size, duration_s, events, measured, mut figures, .. } = part;
+        let Part { map, size, duration_s, events, measured, mut figures, .. } = part;
         measured.remarks.iter().for_each(|remark| figures.remark(remark.clone()));
         let planned = events.into_iter().zip(verdict.events).zip(&figures.events).enumerate();
         let events = planned.map(|(index, (((action, at_s, for_s), found), figures))| {
@@ -172,7 +175,6 @@ impl Report {
                 recovered_ms: figures.recovered.map(millis),
                 signatures_made: measured.signatures_made.get(&index).copied(),
                 achieved_per_s: measured.achieved_per_s.get(&index).map(|rate| rate.round()),
-                links: found.links,
             }
         });
         let delivered = verdict.messages.delivered as f64;
@@ -222,6 +224,7 @@ impl Report {
                 max_delay_ms: steps.iter().map(|step| millis(step.max_delay)).collect(),
                 failed: steps.iter().map(|step| step.failed).collect(),
             },
+            map,
             remarks: figures.remarks,
             details: figures.details,
             slowest: figures.stories.slowest,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessa_check::{Findings, mix};
 
+use super::map::Map;
 use super::{Figures, Size};
 use crate::{Layout, Scenario};
 
@@ -26,6 +27,8 @@ pub struct Part {
     pub(super) measured: Measured,
     pub(super) findings: Findings,
     pub(super) figures: Figures,
+    /// Empty but in the first machine's part.
+    pub(super) map: Map,
 }
 
 /// What is measured from outside the nodes, on one machine.
@@ -90,7 +93,14 @@ impl Part {
         figures: Figures,
     ) -> Part {
         let plan = serde_json::to_vec(&(scenario, &layout.machines)).unwrap_or_default();
+        let harmed = scenario
+            .events
+            .iter()
+            .zip(findings.events())
+            .filter(|(e, _)| e.action.link().is_some());
+        let hit = harmed.flat_map(|(_, found)| found.links.iter().copied());
         Part {
+            map: if machine == 0 { Map::new(&layout.topology, hit) } else { Map::default() },
             run: plan.iter().fold(0, |hash, byte| mix(hash, (*byte).into())),
             machine: (machine, layout.machines[machine].name.clone()),
             size,

@@ -1,0 +1,91 @@
+//! The report as one page that needs no script and no other file.
+
+use super::text::{PROMISES, verdict};
+use super::{Report, chart};
+
+impl Report {
+    /// The page.
+    pub fn html(&self) -> String {
+        let (class, headline) = match self.promises_held {
+            true => ("held", "Every promise held"),
+            false => ("BROKEN", "A promise was broken"),
+        };
+        let summary = self.summary().into_iter();
+        let summary: String =
+            summary.map(|(label, text)| format!("<tr><th>{label}<td>{}", escaped(&text))).collect();
+        let line = &self.timeline;
+        let failed: Vec<_> =
+            line.failed.iter().map(|n| *n as f64 * 1000.0 / line.step_ms).collect();
+        let delays = [("longest", &line.max_delay_ms[..]), ("main", &line.mean_delay_ms)];
+        let rates = [("failed", &failed[..]), ("main", &line.delivered_per_s)];
+        let stories = self.slowest.iter().chain(&self.failed).map(|story| story.to_string());
+        format!(
+            r#"<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<title>Tessa lab: {headline}</title>
+<style>{style}</style>
+<main>
+<p class="quiet">Tessa lab report</p>
+<h1 class="{class}">{headline}</h1>
+<table class="summary">{summary}</table>
+{remarks}
+<h2>Promises</h2>
+<table class="promises">{promises}</table>
+<h2>Delay</h2>
+<p class="quiet">In milliseconds, by when messages were due, in steps of {step} ms:
+<b class="longest">the longest</b> and <b class="main">the mean</b>. Numbers mark the events.</p>
+{delays}
+<h2>Throughput</h2>
+<p class="quiet">Messages a second: <b class="main">delivered</b>, and
+<b class="failed">refused or of unknown outcome</b>.</p>
+{rates}
+{events}
+<h2>Domains</h2>
+<p class="quiet">The cores and the links between them. <b class="failed">Red</b> links were cut or degraded.</p>
+{map}
+<details><summary>The slowest messages, and the first that failed</summary><pre>{stories}</pre></details>
+</main>
+</html>
+"#,
+            style = include_str!("page.css"),
+            remarks = list(&self.remarks),
+            promises = self.promise_rows(),
+            step = line.step_ms,
+            delays = chart::svg(line, &delays, &self.events),
+            rates = chart::svg(line, &rates, &self.events),
+            events = self.event_list(),
+            map = self.map.svg(),
+            stories = escaped(&stories.collect::<Vec<_>>().join("\n\n")),
+        )
+    }
+
+    fn promise_rows(&self) -> String {
+        let rows = self.promises.all().into_iter().zip(PROMISES).map(|((name, tally), meaning)| {
+            let ((word, checks), examples) = (verdict(tally), list(&tally.examples));
+            format!(r#"<tr><td class="{word}">{word}<td>{meaning}{examples}<td><code>{name}</code><td class="quiet">{checks}"#)
+        });
+        rows.collect()
+    }
+
+    fn event_list(&self) -> String {
+        let items = self
+            .events
+            .iter()
+            .map(|e| format!("<li><b>{}</b>{}", escaped(&e.title()), list(&e.findings())));
+        let items: String = items.collect();
+        if items.is_empty() { items } else { format!("<h2>Events</h2><ol>{items}</ol>") }
+    }
+}
+
+fn list(items: &[String]) -> String {
+    let items: String = items.iter().map(|item| format!("<li>{}", escaped(item))).collect();
+    if items.is_empty() { items } else { format!("<ul>{items}</ul>") }
+}
+
+/// Text that stays text between tags.
+fn escaped(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
+}
