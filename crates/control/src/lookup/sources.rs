@@ -36,7 +36,9 @@ pub(super) fn of(cx: &Cx, name: SetName) -> Vec<Source> {
         let others = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().filter(|&&core| core != cx.me);
         others.map(|&core| Source::Core(core)).collect()
     } else if cx.member.topology.core {
-        vec![Source::AnyCore(domain_of(cx, name))]
+        // A domain without a TRC does not exist, so nobody is missed.
+        let isd = domain_of(cx, name);
+        Vec::from_iter(cx.trust.latest(isd, cx.now.wall).map(|_| Source::AnyCore(isd)))
     } else {
         vec![Source::AnyCore(cx.me.isd())]
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Gaps, SegmentSet, SetName};
+use tessa_path::set::{Breadth, Gaps, SegmentSet, SetName, Standing};
 use tessa_path::{Segment, Verified};
 
 use crate::links::Verdict;
@@ -22,7 +22,7 @@ const MAX_ANSWER_BYTES: usize = 3 << 20;
 pub(super) struct View {
     pub set: SegmentSet,
     pub gaps: Gaps,
-    /// Some segments have expired or lost trust, so their replacements should exist.
+    /// Some segments have expired or are losing trust, so their replacements should exist.
     pub lapsed: bool,
     /// The digest of all servable segments, of which `set` is a selection.
     whole: u64,
@@ -48,10 +48,13 @@ impl View {
     ) {
         let (mut gaps, mut lapsed, mut servable) = (Gaps::default(), false, Vec::new());
         for segment in candidates {
-            if !segment.servable(cx.now.wall + LIFE)
-                || segment.still_trusted(&cx.trust, cx.now.wall).is_err()
-            {
-                lapsed = true;
+            let standing = Standing::of(segment, &cx.trust, cx.now.wall);
+            let current = segment.servable(cx.now.wall + LIFE);
+            lapsed |= !current || standing != Standing::Good;
+            // Those who ask for few are replacing superseded segments.
+            let worst =
+                if name.breadth == Breadth::Few { Standing::Good } else { Standing::Superseded };
+            if !current || standing > worst {
                 continue;
             }
             match cx.links.segment_verdict(cx.store.link_states(), segment, cx.now) {

@@ -10,6 +10,8 @@ mod news;
 mod replicas;
 mod route;
 mod routes;
+#[cfg(test)]
+mod tests;
 mod uncached;
 
 use std::collections::VecDeque;
@@ -80,7 +82,7 @@ pub struct Directory {
     routes_fetching: usize,
     /// The trust store's counters, when they were last acted on.
     generation: u64,
-    losses: u64,
+    upheavals: (u64, usize),
     /// Routes whose signers must be judged again, and from when.
     doubted: (Vec<RouteId>, Mono),
     /// When routes hear of link states, and whether links went down and came up.
@@ -100,7 +102,7 @@ impl Directory {
         let mut rng = fastrand::Rng::with_seed(seed);
         let replicas = Replicas::new(topology.replicas.len(), &mut rng, now.mono);
         let me = topology.isd_as;
-        let (generation, losses) = (trust.generation(), trust.losses());
+        let (generation, upheavals) = (trust.generation(), upheavals(&trust));
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
             host: Host { me, options, routers, trust, link_states, rng },
@@ -113,7 +115,7 @@ impl Directory {
             events: VecDeque::new(),
             routes_fetching: 0,
             generation,
-            losses,
+            upheavals,
             doubted: (Vec::new(), Mono::NEVER),
             links_news: None,
             stats: Stats::default(),
@@ -299,9 +301,10 @@ impl Directory {
         let next_change = now.mono + (trust.next_change() - now.wall);
         if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
             self.events.push_back(Event::Trust);
-        }
-        if std::mem::replace(&mut self.losses, trust.losses()) != trust.losses() {
-            self.doubted = (self.route_ids(), self.doubted.1.min(now.mono + DOUBT_DELAY));
+            let upheavals = upheavals(trust);
+            if std::mem::replace(&mut self.upheavals, upheavals) != upheavals {
+                self.doubted = (self.route_ids(), self.doubted.1.min(now.mono + DOUBT_DELAY));
+            }
         }
         if self.doubted.1 <= now.mono {
             let rest = self.doubted.0.len().saturating_sub(4 * ROUTES_PER_POLL);
@@ -396,4 +399,11 @@ fn routers_of(topology: &Topology) -> std::collections::BTreeMap<IfId, usize> {
     routers
         .flat_map(|(index, router)| router.interfaces.iter().map(move |i| (i.id, index)))
         .collect()
+}
+
+/// Changes whenever a path may have lost trust, or a member has got a new key.
+fn upheavals(trust: &TrustStore) -> (u64, usize) {
+    let members = trust.domains().flat_map(|isd| trust.members(isd));
+    let chains = members.flat_map(|member| trust.chains(member).array_windows());
+    (trust.losses(), chains.filter(|[older, newer]| older.key_id() != newer.key_id()).count())
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
-use tessa_path::set::{Breadth, Fetched, Gaps};
-use tessa_path::{LinkStates, Path, Policy, Query, Rejected, combine};
-use tessa_trust::{TrustError, TrustStore};
+use tessa_path::set::{Breadth, Fetched, Gaps, Standing};
+use tessa_path::{LinkStates, Path, Policy, Query, combine};
+use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
 use super::{NoPaths, Options, Outcome};
@@ -102,7 +102,7 @@ impl Route {
             if paths.len() < self.limit
                 && paths.iter().all(|path| path.hops() != old.hops())
                 && is_current(old, now.wall)
-                && (found == 0 || trust_of(old, host, now.wall).is_ok())
+                && (found == 0 || standing(old, host, now.wall) == Standing::Good)
             {
                 paths.push(old.clone());
             }
@@ -121,7 +121,7 @@ impl Route {
         let enough = if recovering { 1 } else { host.options.enough.max(self.limit / 2) };
         self.settled = !(found < enough && gaps.truncated && self.breadth < Breadth::All);
         if !self.settled {
-            (self.breadth, self.due) = (self.breadth.wider(), now.mono);
+            (self.breadth, self.due, self.why) = (self.breadth.wider(), now.mono, None);
             return;
         }
         let settling = sets.iter().any(|fetched| fetched.set.is_settling(now.wall));
@@ -193,9 +193,12 @@ impl Route {
         let mut keep: Vec<bool> =
             self.paths.iter().map(|path| is_current(path, now.wall)).collect();
         if doubt || self.distrusted_since.is_some() {
-            let verdicts: Vec<_> = self.paths.iter().map(|p| trust_of(p, host, now.wall)).collect();
-            let trusted = verdicts.iter().filter(|verdict| verdict.is_ok()).count();
-            let lost = verdicts.iter().zip(&keep).any(|(verdict, kept)| *kept && verdict.is_err());
+            let verdicts: Vec<_> = self.paths.iter().map(|p| standing(p, host, now.wall)).collect();
+            let trusted = verdicts.iter().filter(|&&verdict| verdict == Standing::Good).count();
+            let lost = verdicts
+                .iter()
+                .zip(&keep)
+                .any(|(verdict, kept)| *kept && *verdict != Standing::Good);
             if lost && self.distrusted_since.is_none() {
                 let (pause, breadth) = match trusted {
                     ..FEW_PATHS => (SECOND / 2, Breadth::Few),
@@ -208,8 +211,7 @@ impl Route {
             let in_grace = lost && trusted < FEW_PATHS && now.mono - since < DISTRUST_GRACE;
             self.distrusted_since = in_grace.then_some(since);
             for (kept, verdict) in keep.iter_mut().zip(verdicts) {
-                let banned = matches!(verdict, Err(Rejected::Untrusted(_, TrustError::Banned(_))));
-                *kept &= verdict.is_ok() || in_grace && !banned;
+                *kept &= verdict == Standing::Good || in_grace && verdict != Standing::Banned;
             }
         }
         if keep.contains(&false) {
@@ -266,8 +268,9 @@ fn is_current(path: &Path, now: Wall) -> bool {
     now + MAX_SKEW < path.expiry()
 }
 
-fn trust_of(path: &Path, host: &Host, now: Wall) -> Result<(), Rejected> {
-    path.segments().try_for_each(|segment| segment.still_trusted(&host.trust, now))
+fn standing(path: &Path, host: &Host, now: Wall) -> Standing {
+    let standings = path.segments().map(|segment| Standing::of(segment, &host.trust, now));
+    standings.max().unwrap_or(Standing::Good)
 }
 
 /// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%

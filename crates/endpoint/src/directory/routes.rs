@@ -93,17 +93,10 @@ impl Routes {
 
 /// The route's state as an event, unless there is nothing to tell yet.
 pub(super) fn news(id: RouteId, route: &Route) -> Option<Event> {
-    match &route.why {
-        _ if !route.paths.is_empty() => Some(Event::Paths {
-            route: id,
-            paths: Arc::clone(&route.paths),
-            settled: route.settled,
-        }),
-        Some(why) if route.settled || why.is_transient() => {
-            Some(Event::NoPaths { route: id, why: why.clone() })
-        }
-        _ => None,
+    if route.paths.is_empty() {
+        return route.why.clone().map(|why| Event::NoPaths { route: id, why });
     }
+    Some(Event::Paths { route: id, paths: Arc::clone(&route.paths), settled: route.settled })
 }
 
 fn reschedule(timers: &mut BTreeSet<(Mono, RouteId)>, set: &mut Mono, due: Mono, id: RouteId) {

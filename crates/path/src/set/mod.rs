@@ -6,6 +6,7 @@
 
 mod intake;
 mod name;
+mod standing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tessa_clock::Wall;
 
 pub use self::intake::{Fetched, Gaps, Intake};
 pub use self::name::{BadQuestion, Breadth, SetKind, SetName};
+pub use self::standing::Standing;
 use crate::segment::truncated;
 use crate::{Segment, Verified};
 

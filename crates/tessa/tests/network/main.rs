@@ -10,3 +10,4 @@ mod operations;
 mod outside_faults;
 mod routers;
 mod stock_router;
+mod paths;

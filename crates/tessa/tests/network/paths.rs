@@ -1,0 +1,214 @@
+//! Lookups and `tessa paths`.
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, UdpSocket};
+use std::process::Command;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use tessa_check::{End, Graph, Kind, Link, Name, Policy, Towards};
+use tessa_wire::{Header, LinkTo, Packet, PathType, RawPath, ScionAddr};
+
+use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, folder_from};
+
+/// A chain with a fork at its foot, and peering from core to leaf, across domains and above both
+/// ends. The shortest way between the two cores of domain 1 leads through domain 2.
+const TANGLE: &str = r#"
+ASes:
+  "1-1": {core: true, replicas: 1}
+  "1-2": {core: true, replicas: 1}
+  "1-3": {replicas: 1}
+  "1-4": {replicas: 1}
+  "1-5": {replicas: 1}
+  "1-6": {replicas: 1}
+  "2-1": {core: true, replicas: 1}
+  "2-2": {replicas: 1}
+links:
+  - {a: "1-1-A#1", b: "1-2-A#1", linkAtoB: CORE, latency_ms: 9}
+  - {a: "1-1-A#2", b: "2-1-A#1", linkAtoB: CORE}
+  - {a: "1-2-A#2", b: "2-1-A#2", linkAtoB: CORE}
+  - {a: "1-1-A#3", b: "1-3-A#1", linkAtoB: CHILD}
+  - {a: "1-3-A#2", b: "1-4-A#1", linkAtoB: CHILD}
+  - {a: "1-4-A#2", b: "1-5-A#1", linkAtoB: CHILD}
+  - {a: "1-4-B#3", b: "1-6-A#1", linkAtoB: CHILD}
+  - {a: "2-1-A#3", b: "2-2-A#1", linkAtoB: CHILD}
+  - {a: "1-2-A#3", b: "1-5-A#2", linkAtoB: PEER}
+  - {a: "1-3-A#3", b: "2-2-A#2", linkAtoB: PEER}
+  - {a: "1-3-A#4", b: "2-1-A#4", linkAtoB: PEER}
+"#;
+
+/// A path as the interfaces that it leaves by.
+fn exits(path: &Value) -> Vec<String> {
+    let hops = path["hops"].as_array().unwrap().iter().filter(|hop| hop["egress"] != 0);
+    hops.map(|hop| format!("{}#{}", hop["isd_as"].as_str().unwrap(), hop["egress"])).collect()
+}
+
+fn graph(lab: &Lab) -> Graph {
+    let topology = tessa_lab::LabDir::new(&lab.dir()).unwrap().layout().unwrap().topology;
+    let end = |end: &tessa_lab::topology::End| End(Name(end.isd_as.0), end.id);
+    let links = topology.links.iter().map(|link| {
+        let kind = match link.kind {
+            LinkTo::Core => Kind::Core,
+            LinkTo::Parent => Kind::Parent,
+            LinkTo::Child => Kind::Child,
+            LinkTo::Peer => Kind::Peer,
+        };
+        Link { a: end(&link.a), b: end(&link.b), kind, latency_us: 0 }
+    });
+    Graph::new(topology.networks.iter().map(|n| Name(n.isd_as.0)).collect(), links.collect())
+}
+
+/// A socket in a network, on the address of its routers.
+fn host_socket(lab: &Lab, network: &str) -> (UdpSocket, ScionAddr) {
+    let topology = tessa_config::Member::load(lab.net(network)).unwrap().topology;
+    let socket = UdpSocket::bind((topology.routers[0].internal_addr.ip(), 0)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    let addr = ScionAddr::new(topology.isd_as, socket.local_addr().unwrap());
+    (socket, addr)
+}
+
+/// Holds `tessa paths` against the checker's enumeration, and sends a packet along each path.
+fn assert_all_pairs(lab: &Lab) {
+    let (graph, policy) = (graph(lab), Policy::default());
+    let names: Vec<String> = graph.networks().iter().map(Name::to_string).collect();
+    let sockets: Vec<_> = names.iter().map(|name| host_socket(lab, name)).collect();
+    for (to, dst) in names.iter().enumerate() {
+        let towards = Towards::new(&graph, &policy, &[], to);
+        for (from, src) in names.iter().enumerate().filter(|(from, _)| *from != to) {
+            let name = |exit: &tessa_check::Exit| format!("{}#{}", exit.from.0, exit.from.1);
+            let all = towards.paths(from, usize::MAX);
+            let all: BTreeSet<Vec<_>> = all.iter().map(|p| p.iter().map(name).collect()).collect();
+            let paths = lab.paths(src, dst);
+            let found: BTreeSet<_> = paths.iter().map(exits).collect();
+            assert!(found.is_subset(&all), "{src} to {dst}: {found:?} against {all:?}");
+            assert_eq!(found.len(), all.len().min(50), "{src} to {dst}: {found:?} against {all:?}");
+            for path in &paths {
+                assert_carries(path, &sockets[from], &sockets[to]);
+            }
+        }
+    }
+}
+
+fn assert_carries(path: &Value, from: &(UdpSocket, ScionAddr), to: &(UdpSocket, ScionAddr)) {
+    let raw = hex::decode(path["raw"].as_str().unwrap()).unwrap();
+    let (header, mut packet) = (RawPath::from_bytes(PathType::Scion, &raw).unwrap(), Vec::new());
+    Header::new(from.1, to.1, &header).write_udp(&mut packet, &raw);
+    let next_hop: SocketAddr = path["next_hop"].as_str().unwrap().parse().unwrap();
+    from.0.send_to(&packet, next_hop).unwrap();
+    let mut buffer = [0; 2048];
+    let length = to.0.recv(&mut buffer).unwrap_or_else(|error| panic!("{error} on {path}"));
+    assert_eq!(Packet::parse(&buffer[..length]).unwrap().udp().unwrap().payload, raw);
+}
+
+#[test]
+fn every_peering_shortcut_and_core_path_is_found_and_carries_a_packet() {
+    let lab = Lab::up(TANGLE);
+    assert_all_pairs(&lab);
+
+    // Every cache is warm now. A cut link leaves them all, a peering link too.
+    let uses =
+        |from, to, end: &str| lab.paths(from, to).iter().any(|p| exits(p).iter().any(|e| e == end));
+    let cases = [("1-6", "2-2", "1-3#3"), ("1-6", "2-1", "1-1#2"), ("2-2", "1-6", "1-1#3")];
+    assert!(cases.iter().all(|(from, to, end)| uses(from, to, end)));
+    for (from, to, end) in [cases[0], cases[1]] {
+        lab.fault(&format!("{{do: cut, link: '{end}'}}"));
+        eventually(5, "the cut link is left out", || !uses(from, to, end));
+        assert!(!lab.paths(from, to).is_empty());
+    }
+}
+
+#[test]
+fn scions_default_topology_has_all_its_paths() {
+    let Some(samples) = folder_from("TESSA_SCION_SAMPLES") else { return };
+    assert_all_pairs(&Lab::up(
+        &std::fs::read_to_string(samples.join("topologies/default.topo")).unwrap(),
+    ));
+}
+
+#[test]
+fn paths_obeys_a_policy_and_names_each_cause_of_having_none() {
+    let lab = Lab::up(SMALL);
+    let with = |policy: &str, more: &[&str]| {
+        let mut command = lab.at(ALICE, &[&["paths", BOB], more].concat());
+        command.arg("--policy").arg(lab.file("policy.yaml", policy));
+        command
+    };
+    let around = "\u{feff}# Not through 110\r\nacl: ['- 1-ff00:0:110', '+']\r\n";
+    let listing: Value = serde_json::from_str(&with(around, &["--json"]).succeeds()).unwrap();
+    let (allowed, rejected) =
+        (listing["paths"].as_array().unwrap(), listing["rejected"].as_array().unwrap());
+    assert_eq!((allowed.len(), allowed.len() + rejected.len()), (2, lab.paths(ALICE, BOB).len()));
+    assert!(!listing["paths"].to_string().contains("1-ff00:0:110"));
+    assert!(with(around, &[]).succeeds().contains("acl entry \"- 1-ff00:0:110\" denies"));
+
+    assert!(with("acl: ['- 2', '+']", &[]).fails(1).contains("the policy forbids every path"));
+    assert!(with("acl: ['- 2']", &[]).fails(2).contains("no default"));
+    let mistyped = with("acl: ['+']\nsequenze: '0*'", &[]).fails(2);
+    assert!(mistyped.contains("policy.yaml") && mistyped.contains("line 2"), "{mistyped}");
+    for nobody in ["2-ff00:0:999", "9-1"] {
+        assert!(lab.at(ALICE, &["paths", nobody]).fails(1).contains("exists"));
+    }
+
+    // With the only permitted way cut, nothing else is offered in its place.
+    lab.fault("{do: cut, link: '1-ff00:0:120#1', for_s: 4}");
+    let permitted = || with(around, &[]).output().unwrap().status.success();
+    eventually(5, "no path is permitted", || !permitted());
+    eventually(15, "the link's segments are served again", permitted);
+
+    lab.fault("{do: kill, nodes: ['1-ff00:0:111/control-*']}");
+    assert!(
+        lab.at(ALICE, &["paths", BOB, "--timeout", "1"])
+            .fails(1)
+            .contains("no path server replies")
+    );
+}
+
+#[test]
+fn lookups_pass_lying_frozen_and_dead_servers() {
+    let lab = Lab::up(SMALL);
+    let all = || {
+        lab.paths(ALICE, BOB).iter().map(|path| path["raw"].to_string()).collect::<BTreeSet<_>>()
+    };
+    let honest = all();
+    assert_eq!(honest.len(), 8);
+    lab.fault("{do: lie, nodes: ['1-ff00:0:111/control-*'], for_s: 1}");
+    assert_eq!(all(), honest);
+
+    for frozen in ["1-ff00:0:111/control-2", "1-ff00:0:111/control-3"] {
+        lab.signal(frozen, Signal::SIGSTOP);
+        assert_eq!(all(), honest);
+        lab.signal(frozen, Signal::SIGCONT);
+    }
+
+    // The near core is gone, and so are the segments registered with it; the other core serves.
+    lab.fault("{do: kill, nodes: ['2-ff00:0:210/control-*']}");
+    let fresh = lab.at(ALICE, &["paths", BOB, "--fresh"]).succeeds();
+    assert!(fresh.contains("2-ff00:0:220 3>2 2-ff00:0:211"), "{fresh}");
+}
+
+#[test]
+fn stock_showpaths_verifies_and_probes_our_paths() {
+    let Some(stock) = folder_from("TESSA_SCION_BIN") else { return };
+    let lab = Lab::up(SMALL);
+    // Stock tools fetch no other domain's first TRC.
+    let trc = "certs/ISD2-B1-S1.trc";
+    for (from, to) in [(ALICE, BOB), (ALICE, "1-ff00:0:120"), ("1-ff00:0:110", BOB)] {
+        std::fs::copy(lab.net(BOB).join(trc), lab.net(from).join(trc)).unwrap();
+        let mut showpaths = Command::new(stock.join("scion"));
+        showpaths
+            .args(["showpaths", to, "-m", "50", "--format", "json", "--config-dir"])
+            .arg(lab.net(from));
+        let listing: Value = serde_json::from_str(&showpaths.succeeds()).unwrap();
+        let theirs = listing["paths"].as_array().unwrap();
+        assert!(theirs.iter().all(|path| path["status"] == "alive"), "{listing}");
+        let exits_of = |path: &Value| {
+            let exits = path["hops"].as_array().unwrap().iter().step_by(2);
+            exits
+                .map(|hop| format!("{}#{}", hop["isd_as"].as_str().unwrap(), hop["interface"]))
+                .collect()
+        };
+        let ours: BTreeSet<_> = lab.paths(from, to).iter().map(exits).collect();
+        assert_eq!(theirs.iter().map(exits_of).collect::<BTreeSet<Vec<_>>>(), ours);
+    }
+}
