@@ -87,6 +87,11 @@ fn nanos(duration: Duration) -> u64 {
     u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
 }
 
+impl Mono {
+    /// What a process's clock shows at its start, which leaves room to date what happened before.
+    pub const START: Mono = Mono(86_400_000_000_000);
+}
+
 impl Wall {
     /// The time `secs` after the Unix epoch.
     pub const fn from_secs(secs: u64) -> Wall {
@@ -134,13 +139,13 @@ impl Clock {
     /// Reads the monotonic clock alone.
     #[inline]
     pub fn mono(&self) -> Mono {
-        Mono(nanos(self.origin.elapsed()))
+        Mono::START + self.origin.elapsed()
     }
 
     /// `at` as the standard library's type, for sleeping. Capped at a day from now.
     pub fn instant(&self, at: Mono) -> Instant {
         let latest = self.mono() + Duration::from_secs(86_400);
-        self.origin + Duration::from_nanos(at.min(latest).0)
+        self.origin + (at.min(latest) - Mono::START)
     }
 }
 

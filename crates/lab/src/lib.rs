@@ -20,6 +20,7 @@ pub mod report;
 pub mod rollover;
 pub mod run;
 pub mod scenario;
+pub mod sim;
 pub mod topology;
 
 pub use input::InputError;

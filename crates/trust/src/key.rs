@@ -1,5 +1,7 @@
 //! ECDSA keys on the three curves that SCION allows.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -12,6 +14,22 @@ use crate::asn1::{self, Cursor, SEQUENCE, oid};
 use crate::error::{FormatError, require};
 
 const EC_PUBLIC_KEY: ObjectIdentifier = oid("1.2.840.10045.2.1");
+
+/// When so many signatures are remembered, all are forgotten.
+const MAX_GOOD_SIGNATURES: usize = 1 << 18;
+
+/// A key, a digest, and that key's signature of it.
+type Good = (Bytes, Vec<u8>, Vec<u8>);
+
+thread_local! {
+    static GOOD_SIGNATURES: RefCell<Option<HashSet<Good>>> = const { RefCell::new(None) };
+}
+
+/// From now on, this thread checks each good signature once and then remembers it. No outcome
+/// changes. It is for a simulation, in which thousands of replicas check the same ones.
+pub fn remember_signatures() {
+    GOOD_SIGNATURES.with_borrow_mut(|good| *good = good.take().or_else(|| Some(HashSet::new())));
+}
 
 /// A verification key. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -69,7 +87,16 @@ impl PublicKey {
             (Curve::P521, Hash::Sha512) => &ecdsa::ECDSA_P521_SHA512_ASN1,
         };
         let key = UnparsedPublicKey::new(algorithm, &self.point);
-        key.verify_digest(&hash.of(parts), signature).is_ok()
+        let digest = hash.of(parts);
+        let check = || key.verify_digest(&digest, signature).is_ok();
+        GOOD_SIGNATURES.with_borrow_mut(|good| {
+            let Some(good) = good else { return check() };
+            let all = (self.point.clone(), digest.as_ref().to_vec(), signature.to_vec());
+            if good.len() >= MAX_GOOD_SIGNATURES {
+                good.clear();
+            }
+            good.contains(&all) || check() && good.insert(all)
+        })
     }
 }
 

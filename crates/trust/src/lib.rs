@@ -32,7 +32,7 @@ pub use chain::Chain;
 pub use credentials::Credentials;
 pub use domain::{Domain, Handover, MemberPlan};
 pub use error::{FormatError, PlanError, TrcError, TrustError};
-pub use key::{Hash, PrivateKey, PublicKey};
+pub use key::{Hash, PrivateKey, PublicKey, remember_signatures};
 pub use material::{Material, MaterialId};
 pub use register::{Enrolment, Register};
 pub use signed::Signed;

@@ -209,9 +209,7 @@ impl Gather {
             .filter(|((member, _), _)| {
                 answer.scope() == Scope::All || member.isd() == from.isd_as.isd()
             })
-            .filter_map(|((member, &number), &age)| {
-                Some((member, number, Mono(answered_at.0.checked_sub(u64::from(age) * 1_000_000)?)))
-            });
+            .map(|((member, &number), &age)| (member, number, answered_at - ms(age.into())));
         // An answer that was slow is still the best that we can get, so the wait for it ends now.
         if reports::take(cx, from, reports) || source.good_until(&UPSTREAM) > cx.now.mono {
             source.answered_at = Some(answered_at.max(cx.now.mono - UPSTREAM.ask_every));

@@ -238,6 +238,11 @@ impl Replica {
         self.cx.speaker || self.caught_up() && self.cx.links.clock_ok()
     }
 
+    /// What it holds.
+    pub fn store(&self) -> &Store {
+        &self.cx.store
+    }
+
     /// The member as last read.
     pub fn member(&self) -> &Member {
         &self.cx.member

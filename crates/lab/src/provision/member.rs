@@ -11,7 +11,7 @@ use crate::topology::Network;
 use crate::{LabDir, Layout};
 
 /// Every member's configuration.
-pub(super) fn all(dir: &LabDir, layout: &Layout) -> Vec<Member> {
+pub(crate) fn all(dir: &LabDir, layout: &Layout) -> Vec<Member> {
     let networks = layout.topology.networks.iter();
     let mut members: BTreeMap<IsdAs, Member> =
         networks.map(|network| (network.isd_as, without_nodes(dir, layout, network))).collect();

@@ -8,6 +8,8 @@ use std::fs;
 
 use anyhow::Result;
 
+pub(crate) use self::credentials::found;
+pub(crate) use self::member::all as members;
 use crate::layout;
 use crate::{LabDir, Layout, Scenario, parallel};
 

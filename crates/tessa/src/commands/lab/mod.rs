@@ -2,6 +2,7 @@
 
 mod network;
 mod run;
+mod simulate;
 mod topology;
 
 use std::path::PathBuf;
@@ -47,6 +48,8 @@ enum Command {
     Plan(run::PlanArgs),
     /// Merge the parts that the machines of a plan wrote, and check the promises.
     Report(run::ReportArgs),
+    /// Run small networks through random faults in virtual time, and check the promises.
+    Simulate(simulate::Args),
     /// Print a made-up topology.
     Topology(topology::Args),
     /// Be the parent of a lab's nodes.
@@ -103,6 +106,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Fault { event, dir } => network::fault(&event, &dir.path)?,
         Command::Start { node, dir } => network::start(&node, &dir.path)?,
         Command::Down(dir) => network::down(&dir.path)?,
+        Command::Simulate(args) => return Ok(simulate::run(args)),
         Command::Topology(args) => topology::run(args)?,
         Command::Keep { temporary, dir } => {
             tessa_lab::keeper::serve(&LabDir::new(&dir.path)?, temporary)?

@@ -1,0 +1,285 @@
+//! Holds what clients saw against the promises. It knows the truth about links and disks, and asks
+//! no replica for its opinion.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use tessa_clock::MAX_SKEW;
+use tessa_endpoint::directory::{Attempt, Event, Lookup, LookupId, Outcome};
+use tessa_path::{Segment, SegmentId, Version};
+use tessa_store::Shelf;
+use tessa_wire::IsdAs;
+
+use super::Blueprint;
+use super::world::{NodeId, Observation, World};
+
+const EXCLUDED_WITHIN: Duration = Duration::from_secs(5);
+/// A repaired link may be held down for this long: detection, damping and the flood.
+const RESTORED_WITHIN: Duration = Duration::from_secs(40);
+
+/// What the simulator checks, by the names of the lab's report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// A saved segment is on a majority of disks, and in every complete answer that it belongs in.
+    SavedSegmentsStay,
+    /// No answer holds an expired segment.
+    OnlyValidSegments,
+    /// No answer holds a link that has been dead for 5 s.
+    RevokedExcluded5s,
+    /// A running replica always replies, and answers in full once the faults are over.
+    BusyWhenOverloaded,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// When, since the start.
+    pub at: Duration,
+    /// What happened.
+    pub what: String,
+}
+
+/// How often each promise was put to the test.
+pub type Tally = BTreeMap<Promise, u64>;
+
+/// Runs a world and watches it.
+#[derive(Default)]
+pub struct Checker {
+    /// The checks so far.
+    pub checked: Tally,
+    /// Those that failed.
+    pub violations: Vec<Violation>,
+    /// The last try of each lookup that has ended, by host.
+    pub ended: Vec<(NodeId, Attempt)>,
+    saved: BTreeMap<(Shelf, SegmentId), Saved>,
+    /// When each segment was last withdrawn. A withdrawal may take a while to arrive.
+    withdrawn: BTreeSet<(Shelf, SegmentId)>,
+    asked: BTreeMap<(NodeId, LookupId), IsdAs>,
+    /// When each replica was last known to be dead or paused.
+    last_away: BTreeMap<NodeId, Duration>,
+}
+
+struct Saved {
+    holder: IsdAs,
+    /// Each version, and when it was saved; the newest last.
+    versions: Vec<(Duration, Segment)>,
+}
+
+impl Checker {
+    /// Has `host` ask one replica for every segment to `dst`, past all caches.
+    pub fn look_up(&mut self, world: &mut World, host: NodeId, dst: IsdAs, replica: Option<usize>) {
+        let (directory, now) = world.directory(host);
+        let id = directory.lookup(Lookup { dst, replica, fresh: true, wide: true }, now);
+        self.asked.insert((host, id), dst);
+    }
+
+    /// How many lookups are still being tried.
+    pub fn open_lookups(&self) -> usize {
+        self.asked.len()
+    }
+
+    /// Runs the world for `duration`. Faults must begin and end between calls.
+    pub fn run_for(&mut self, world: &mut World, duration: Duration) {
+        let until = world.elapsed() + duration;
+        let away =
+            |&node: &NodeId| world.replica(node).is_none() || world.nodes[node].backlog.is_some();
+        self.last_away.extend(world.replicas().filter(away).map(|node| (node, until)));
+        while let Some(observation) = world.next_observation(until) {
+            match observation {
+                Observation::Saved(holder, shelf, segment) => {
+                    self.on_saved(world, holder, shelf, segment)
+                }
+                Observation::Withdrawn(shelf, id) => drop(self.withdrawn.insert((shelf, id))),
+                Observation::Directory(host, Event::Lookup(attempt)) => {
+                    self.on_attempt(world, host, attempt)
+                }
+                Observation::Directory(..) => {}
+            }
+        }
+    }
+
+    /// Counts one check.
+    pub fn expect(
+        &mut self,
+        world: &World,
+        promise: Promise,
+        held: bool,
+        what: impl FnOnce() -> String,
+    ) {
+        *self.checked.entry(promise).or_default() += 1;
+        if !held {
+            self.violations.push(Violation { promise, at: world.elapsed(), what: what() });
+        }
+    }
+
+    fn on_saved(&mut self, world: &mut World, holder: IsdAs, shelf: Shelf, segment: Segment) {
+        let saved = self
+            .saved
+            .entry((shelf, segment.id()))
+            .or_insert(Saved { holder, versions: Vec::new() });
+        if saved.versions.last().is_none_or(|(_, newest)| newest.version() < segment.version()) {
+            saved.versions.push((world.elapsed(), segment));
+            self.check_disks(world, Some(holder));
+        }
+    }
+
+    /// Every saved segment must be on a majority of its holder's disks, counting those that were
+    /// lost and are still being restored. Call it after a fault too.
+    pub fn check_disks(&mut self, world: &mut World, only: Option<IsdAs>) {
+        let holders: BTreeSet<IsdAs> = self.saved.values().map(|saved| saved.holder).collect();
+        for holder in holders.into_iter().filter(|&holder| only.is_none_or(|only| only == holder)) {
+            let replicas = world.replicas_of(holder);
+            let lost: Vec<bool> = replicas.clone().map(|node| world.has_lost_data(node)).collect();
+            let disks: Vec<_> =
+                replicas.map(|node| versions_on(&world.nodes[node].disk.durable)).collect();
+            let mut short = None;
+            for (key, saved) in self
+                .saved
+                .iter()
+                .filter(|(key, saved)| saved.holder == holder && !self.withdrawn.contains(key))
+            {
+                let Some((_, segment)) =
+                    saved.versions.last().filter(|(_, newest)| newest.servable(world.wall()))
+                else {
+                    continue;
+                };
+                let holds = |&(disk, &lost): &(&BTreeMap<_, _>, &bool)| {
+                    lost || disk.get(key) >= Some(&segment.version())
+                };
+                if disks.iter().zip(&lost).filter(holds).count() <= disks.len() / 2 {
+                    short = Some(format!(
+                        "{segment:?} is saved at {holder}, but on no majority of its disks"
+                    ));
+                }
+            }
+            self.expect(world, Promise::SavedSegmentsStay, short.is_none(), || {
+                short.unwrap_or_default()
+            });
+        }
+    }
+
+    fn on_attempt(&mut self, world: &World, host: NodeId, attempt: Attempt) {
+        let Some(&dst) = self.asked.get(&(host, attempt.id)) else { return };
+        let (src, began) = (world.isd_as(host), attempt.started.wall - Blueprint::START);
+        let node = world.replicas_of(src).start + attempt.replica;
+        let asked =
+            || format!("{src}/control-{} was asked for {dst} at {began:.3?}", attempt.replica + 1);
+
+        // A host takes a moment to connect again to a replica that was away.
+        let was_there =
+            self.last_away.get(&node).is_none_or(|&away| away + 2 * EXCLUDED_WITHIN < began);
+        if was_there {
+            let replied = attempt.outcome != Outcome::NoReply;
+            self.expect(world, Promise::BusyWhenOverloaded, replied, || {
+                format!("{}, and did not reply", asked())
+            });
+        }
+        if let Outcome::Answered { partial } = attempt.outcome {
+            let expired = attempt.segments().find(|segment| segment.expiry() <= world.wall());
+            self.expect(world, Promise::OnlyValidSegments, expired.is_none(), || {
+                format!("{}, and gave the expired {expired:?}", asked())
+            });
+            let is_revoked = |slot: usize| {
+                world.links.ends[slot]
+                    .broken_since
+                    .is_some_and(|since| since + EXCLUDED_WITHIN <= began)
+            };
+            if (0..world.links.ends.len()).any(is_revoked) {
+                let revoked =
+                    attempt.segments().find(|segment| slots(world, segment).any(is_revoked));
+                self.expect(world, Promise::RevokedExcluded5s, revoked.is_none(), || {
+                    format!("{}, and gave {revoked:?}", asked())
+                });
+            }
+            if !partial {
+                let missing = self.missing(world, &attempt, [src, dst], began).cloned();
+                self.expect(world, Promise::SavedSegmentsStay, missing.is_none(), || {
+                    format!("{}, and left out {missing:?}", asked())
+                });
+            }
+        }
+        if attempt.last {
+            self.asked.remove(&(host, attempt.id));
+            self.ended.push((host, attempt));
+        }
+    }
+
+    /// An up segment of `src` or a down segment of `dst` that was saved before the lookup began,
+    /// and that nothing excuses from the answer.
+    fn missing(
+        &self,
+        world: &World,
+        attempt: &Attempt,
+        [src, dst]: [IsdAs; 2],
+        began: Duration,
+    ) -> Option<&Segment> {
+        let is_disturbed = |slot: usize| {
+            let end = &world.links.ends[slot];
+            end.broken_since.is_some()
+                || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
+        };
+        // With a dead link anywhere, a core may be out of reach, and its down segments of no use.
+        let all_connected = !(0..world.links.ends.len()).any(is_disturbed);
+        let due = self.saved.iter().filter(|(key, _)| !self.withdrawn.contains(key)).filter_map(
+            |(&(shelf, _), saved)| {
+                let (_, segment) = saved.versions.iter().rfind(|&&(at, _)| at < began)?;
+                let belongs = match shelf {
+                    Shelf::Up => segment.last() == src,
+                    Shelf::Down => segment.last() == dst && all_connected,
+                    Shelf::Core | Shelf::Beacon => false,
+                };
+                let lives = segment.servable(world.wall() + MAX_SKEW) && segment.hops().len() > 1;
+                (belongs && lives && !slots(world, segment).any(is_disturbed)).then_some(segment)
+            },
+        );
+        due.into_iter().find(|due| {
+            !attempt.segments().any(|got| got.id() == due.id() && got.version() >= due.version())
+        })
+    }
+}
+
+/// One end of each link that a segment crosses.
+fn slots<'a>(world: &'a World, segment: &'a Segment) -> impl Iterator<Item = usize> + 'a {
+    segment.hops().iter().filter_map(|hop| world.blueprint.slot(hop.isd_as, hop.ingress))
+}
+
+/// The newest version of each segment in a log, read from the documented format alone.
+fn versions_on(log: &[u8]) -> BTreeMap<(Shelf, SegmentId), Version> {
+    const SHELVES: [Shelf; 4] = [Shelf::Beacon, Shelf::Up, Shelf::Core, Shelf::Down];
+    let (mut versions, mut rest) = (BTreeMap::new(), log.get(16..).unwrap_or_default());
+    while let Some((frame, after)) = rest
+        .first_chunk()
+        .and_then(|&length| rest.split_at_checked(8 + u32::from_be_bytes(length) as usize))
+    {
+        // After the frame's header come the tag and length of the entry's head, and then its kind.
+        if let Some(&shelf) =
+            frame.get(10).and_then(|kind| SHELVES.get(usize::from(kind.checked_sub(3)?)))
+            && let Some((&id, version)) = frame.get(19..55).and_then(<[u8]>::split_first_chunk)
+            && let Ok(version) = version.try_into()
+        {
+            versions.insert((shelf, SegmentId(id)), Version::from_bytes(version));
+        }
+        rest = after;
+    }
+    versions
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Promise::SavedSegmentsStay => "saved_segments_stay",
+            Promise::OnlyValidSegments => "only_valid_segments",
+            Promise::RevokedExcluded5s => "revoked_excluded_5s",
+            Promise::BusyWhenOverloaded => "busy_when_overloaded",
+        })
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} broke at {:.3?}: {}", self.promise, self.at, self.what)
+    }
+}

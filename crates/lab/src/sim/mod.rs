@@ -1,0 +1,30 @@
+//! A seeded simulator: the real replicas and directories of a whole network, in one thread and in
+//! virtual time.
+//!
+//! Everything that they are given is modelled: clocks, disks, connections, and what routers say of
+//! their links. Keys and signatures are real. A seed fixes a run.
+//!
+//! ```text
+//! Blueprint --seed--> World <--faults-- chaos
+//!                       \--observations--> Checker
+//! ```
+
+mod blueprint;
+mod chaos;
+mod check;
+mod disk;
+mod fault;
+mod hosts;
+mod links;
+mod replicas;
+mod transport;
+mod world;
+
+#[cfg(test)]
+mod tests;
+
+pub use blueprint::Blueprint;
+pub use chaos::{Batch, Run, run_batch, run_seed};
+pub use check::{Checker, Promise, Tally, Violation};
+pub use fault::{DiskAfter, Fault};
+pub use world::{NodeId, Observation, Traffic, World};

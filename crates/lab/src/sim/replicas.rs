@@ -1,0 +1,116 @@
+//! Stands in for the daemon: starts a replica and carries out its actions.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_config::Member;
+use tessa_control::{Action, Replica, Setup};
+use tessa_ops::Snapshot;
+use tessa_rpc::Peer;
+use tessa_store::Shelf;
+use tessa_wire::IsdAs;
+
+use super::world::{NodeId, Observation, Process, World};
+
+impl World {
+    /// A replica, unless it is dead.
+    pub fn replica(&self, node: NodeId) -> Option<&Replica> {
+        match &self.nodes[node].process {
+            Process::Replica(replica) => Some(replica),
+            _ => None,
+        }
+    }
+
+    pub(super) fn replica_mut(&mut self, node: NodeId) -> Option<&mut Replica> {
+        match &mut self.nodes[node].process {
+            Process::Replica(replica) => Some(replica),
+            _ => None,
+        }
+    }
+
+    /// A running replica's metrics, alarms and status.
+    pub fn snapshot(&mut self, node: NodeId) -> Option<Snapshot> {
+        let now = self.now(node);
+        Some(self.replica_mut(node)?.snapshot(now))
+    }
+
+    /// The sum of one metric over all running replicas.
+    pub fn metric_sum(&mut self, series: &str) -> f64 {
+        let snapshots = self.replicas().filter_map(|node| self.snapshot(node));
+        snapshots.map(|snapshot| tessa_ops::metric_sum(&snapshot.metrics_text(), series)).sum()
+    }
+
+    /// A replica's place among its siblings.
+    pub(super) fn index(&self, node: NodeId) -> u8 {
+        (node - self.replicas_of[self.nodes[node].member].start) as u8
+    }
+
+    /// Changes a member's folder, and has its running replicas read it again.
+    pub fn reload(&mut self, isd_as: IsdAs, change: impl FnOnce(&mut Member)) {
+        let member = self.blueprint.member_index(isd_as);
+        change(
+            self.changed_folders
+                .entry(member)
+                .or_insert_with(|| self.blueprint.members[member].clone()),
+        );
+        for node in self.replicas_of(isd_as) {
+            let (setup, now) = (self.setup(node), self.now(node));
+            if let Some(replica) = self.replica_mut(node) {
+                replica.on_reload(setup, now);
+                self.wake(node, Mono(0));
+            }
+        }
+    }
+
+    fn setup(&self, node: NodeId) -> Setup {
+        let member = self.nodes[node].member;
+        self.blueprint.setup(
+            self.changed_folders.get(&member).unwrap_or(&self.blueprint.members[member]).clone(),
+        )
+    }
+
+    pub(super) fn start_replica(&mut self, node: NodeId) {
+        self.nodes[node].started_at = self.elapsed();
+        let (index, seed, now) = (self.index(node), self.rng.u64(..), self.now(node));
+        let replica =
+            Replica::new(self.setup(node), index, &self.nodes[node].disk.open(), seed, now);
+        self.nodes[node].process = Process::Replica(Box::new(replica));
+        (0..index).for_each(|earlier| self.dial(node, Peer::Sibling(earlier)));
+        let delay = Duration::from_millis(self.rng.u64(..100));
+        self.wake(node, now.mono + delay);
+    }
+
+    pub(super) fn poll_replica(&mut self, node: NodeId) {
+        let now = self.now(node);
+        let deadline = self.replica_mut(node).map_or(Mono::NEVER, |replica| replica.poll(now));
+        self.wake(node, deadline);
+        self.carry_out(node);
+    }
+
+    pub(super) fn carry_out(&mut self, node: NodeId) {
+        while let Some(action) = self.replica_mut(node).and_then(Replica::next_action) {
+            match action {
+                Action::Send(peer, body) => self.send(node, peer, body),
+                Action::Dial(peer) => self.dial(node, peer),
+                Action::Release(peer) => {
+                    self.nodes[node].dials.remove(&peer);
+                    self.close(node, peer);
+                }
+                Action::HangUp(peer) => self.close(node, peer),
+                Action::ToRouter(router, datagram) => self.ask_router(node, router, &datagram),
+                Action::Disk(write) => self.start_write(node, write),
+                Action::Identity(signer) => {
+                    self.nodes[node].identity = Some(signer.chain().clone())
+                }
+                Action::Saved(shelf, segment, _) => {
+                    let holder =
+                        if shelf == Shelf::Down { segment.first() } else { self.isd_as(node) };
+                    self.observations.push_back(Observation::Saved(holder, shelf, segment));
+                }
+                Action::Withdrawn(shelf, id) => {
+                    self.observations.push_back(Observation::Withdrawn(shelf, id))
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,344 @@
+//! Connections as replicas know them: ordered, and lossless until they break.
+//!
+//! This models the real transports' timing. What cannot pass waits; a connection between members
+//! tries another route, and is given up after a second for another of the far end's replicas.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use prost::Message;
+use tessa_clock::Mono;
+use tessa_control::Sender;
+use tessa_proto::tessa::Envelope;
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::{Peer, Routes};
+
+use super::world::{Happening, Input, NodeId, Process, World};
+
+const RETRY: Duration = Duration::from_millis(250);
+const INSIDE_MEMBER: Duration = Duration::from_micros(200);
+const JITTER: Duration = Duration::from_micros(500);
+/// How long a silent connection lasts: at the member that dialled it, and everywhere else.
+const DIALLER_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(5);
+/// An idle connection to another member finds out within this long that its far end is dead.
+const KEEP_ALIVE: Duration = Duration::from_secs(8);
+
+pub(super) type ConnectionId = u64;
+
+#[derive(Default)]
+pub(super) struct Transport {
+    connections: BTreeMap<ConnectionId, Connection>,
+    opened: u64,
+    /// Nothing passes from the first node to the second.
+    pub blocked: BTreeSet<(NodeId, NodeId)>,
+}
+
+/// A standing wish for a connection.
+#[derive(Default)]
+pub(super) struct Dial {
+    next_replica: usize,
+    /// Attempts that were planned for earlier are void.
+    not_before: Duration,
+}
+
+struct Connection {
+    /// The dialler's first.
+    ends: [End; 2],
+    /// The link ends that the dialler's packets leave by. Empty inside a member.
+    route: Vec<usize>,
+    latency: Duration,
+    /// Since when it has been silent; it is being tended while it is.
+    silent_since: Option<Duration>,
+}
+
+struct End {
+    node: NodeId,
+    life: u32,
+    /// What this end calls the other.
+    peer: Peer,
+    waiting: VecDeque<Body>,
+    /// When the last thing that it sent arrives.
+    last_arrival: Duration,
+}
+
+impl World {
+    pub(super) fn dial(&mut self, node: NodeId, peer: Peer) {
+        if self.nodes[node].dials.insert(peer, Dial::default()).is_none() {
+            self.send_input(Duration::ZERO, node, Input::Attempt(peer));
+        }
+    }
+
+    fn redial(&mut self, node: NodeId, peer: Peer, after: Duration) {
+        let at = self.elapsed() + after;
+        if let Some(dial) = self.nodes[node].dials.get_mut(&peer) {
+            dial.not_before = at;
+            self.send_input(after, node, Input::Attempt(peer));
+        }
+    }
+
+    pub(super) fn attempt(&mut self, node: NodeId, peer: Peer) {
+        let (now, this) = (self.elapsed(), &self.nodes[node]);
+        let Some(dial) = this.dials.get(&peer).filter(|dial| dial.not_before <= now) else {
+            return;
+        };
+        if this.connections.contains_key(&peer) {
+            return;
+        }
+        let (member, turn, route) = match peer {
+            Peer::Sibling(sibling) => (this.member, usize::from(sibling), Vec::new()),
+            _ => match self.working_route(node, peer) {
+                Some((member, route)) => (member, dial.next_replica, route),
+                None => return self.redial(node, peer, RETRY),
+            },
+        };
+        let replicas = self.replicas_of[member].clone();
+        let callee = replicas.start + turn % replicas.len();
+        self.nodes[node].dials.entry(peer).and_modify(|dial| dial.next_replica += 1);
+        let round_trip = 2 * self.latency(&route);
+        let name: fn(u64, u8) -> Peer =
+            if route.is_empty() { |_, me| Peer::Sibling(me) } else { |id, _| Peer::Caller(id) };
+        let is_there = self.reaches(node, callee)
+            && self.reaches(callee, node)
+            && self.nodes[callee].backlog.is_none();
+        match self.replica(callee).filter(|_| is_there) {
+            Some(replica) if route.is_empty() || replica.accepts_callers() => {
+                let index = self.index(node);
+                self.connect([node, callee], peer, |id| name(id, index), route);
+                self.redial(node, peer, 2 * round_trip + RETRY);
+            }
+            Some(_) => self.redial(node, peer, round_trip + RETRY / 10),
+            None => self.redial(node, peer, round_trip + RETRY),
+        }
+    }
+
+    /// Opens a connection that the first node calls `peer`, and the second by `name`.
+    pub(super) fn connect(
+        &mut self,
+        nodes: [NodeId; 2],
+        peer: Peer,
+        name: impl Fn(u64) -> Peer,
+        route: Vec<usize>,
+    ) -> ConnectionId {
+        self.transport.opened += 1;
+        let (id, latency) = (self.transport.opened, self.latency(&route));
+        let end = |side: usize, peer| End {
+            node: nodes[side],
+            life: self.nodes[nodes[side]].life,
+            peer,
+            waiting: VecDeque::new(),
+            last_arrival: self.elapsed() + 3 * latency,
+        };
+        let ends = [end(0, peer), end(1, name(id))];
+        self.transport
+            .connections
+            .insert(id, Connection { ends, route, latency, silent_since: None });
+        self.send_input(2 * latency, nodes[0], Input::Opened(id, 0));
+        self.send_input(3 * latency, nodes[1], Input::Opened(id, 1));
+        id
+    }
+
+    pub(super) fn on_opened(&mut self, id: ConnectionId, side: usize) {
+        let Some(connection) = self.transport.connections.get(&id) else { return };
+        let (End { node, peer, .. }, far) =
+            (connection.ends[side].name(), connection.ends[1 - side].node);
+        let one_hop = matches!(connection.ends[0].peer, Peer::Neighbour(_));
+        let interface = one_hop.then(|| self.blueprint.topology.end(connection.route[0] ^ side).id);
+        let chain = self.nodes[far].identity.clone().filter(|_| !connection.route.is_empty());
+        let (sender, now) = (Sender { peer, isd_as: self.isd_as(far), interface }, self.now(node));
+        if self.replica(node).is_none() {
+            return;
+        }
+        self.close(node, peer);
+        self.carry_out(node);
+        self.nodes[node].connections.insert(peer, (id, side));
+        self.replica_mut(node).map(|replica| replica.on_opened(sender, chain, now));
+        let released = side == 0 && !self.nodes[node].dials.contains_key(&peer);
+        if released {
+            self.close(node, peer);
+        }
+    }
+
+    pub(super) fn send(&mut self, node: NodeId, peer: Peer, mut body: Body) {
+        let Some(&(id, side)) = self.nodes[node].connections.get(&peer) else { return };
+        let Some(connection) = self.transport.connections.get_mut(&id) else { return };
+        if let Some(traffic) = self.traffic.as_mut().filter(|_| !connection.route.is_empty()) {
+            let (messages, bytes) = traffic.entry(protocol(&body)).or_default();
+            let envelope = Envelope { body: Some(body) };
+            (*messages, *bytes) = (*messages + 1, *bytes + envelope.encoded_len() as u64);
+            body = envelope.body.expect("it was just put there");
+        }
+        connection.ends[side].waiting.push_back(body);
+        if !self.flush(id, side) {
+            self.suspect(id, Duration::ZERO);
+        }
+    }
+
+    /// Ends a connection at this node. The far end hears of it if it can.
+    pub(super) fn close(&mut self, node: NodeId, peer: Peer) {
+        if !self.hang_up(node, peer) {
+            return;
+        }
+        let now = self.now(node);
+        match &mut self.nodes[node].process {
+            Process::Replica(replica) => replica.on_closed(peer, now),
+            Process::Host(host) => host.on_closed(peer, now),
+            Process::Dead => {}
+        }
+        self.wake(node, Mono(0));
+        self.redial(node, peer, RETRY / 10);
+    }
+
+    /// Ends a connection without telling this node's process. Returns whether there was one.
+    pub(super) fn hang_up(&mut self, node: NodeId, peer: Peer) -> bool {
+        let open = self.nodes[node].connections.remove(&peer);
+        open.map(|(id, side)| self.abandon(id, side, true)).is_some()
+    }
+
+    /// The node has died. Its kernel resets its TCP connections, unless that died too.
+    pub(super) fn drop_connections(&mut self, node: NodeId, power_loss: bool) {
+        self.nodes[node].dials.clear();
+        for (id, side) in std::mem::take(&mut self.nodes[node].connections).into_values() {
+            let is_tcp = self
+                .transport
+                .connections
+                .get(&id)
+                .is_some_and(|connection| connection.route.is_empty());
+            if is_tcp && !power_loss {
+                self.abandon(id, side, true);
+            } else {
+                self.suspect(id, self.jitter(id, KEEP_ALIVE));
+            }
+        }
+    }
+
+    fn abandon(&mut self, id: ConnectionId, side: usize, says_so: bool) {
+        let heard = says_so && self.passes(id, side);
+        let Some(Connection { ends, latency, .. }) = self.transport.connections.remove(&id) else {
+            return;
+        };
+        let (near, far) = (&ends[side], &ends[1 - side]);
+        let after = near.last_arrival.saturating_sub(self.elapsed())
+            + if heard { latency } else { PATIENCE };
+        self.schedule(after, Happening::Input(far.node, far.life, Input::Closed(id, far.peer)));
+    }
+
+    /// Has the connection looked at, as silent from `after` on.
+    fn suspect(&mut self, id: ConnectionId, after: Duration) {
+        let since = self.elapsed() + after;
+        let Some(connection) = self.transport.connections.get_mut(&id) else { return };
+        if connection.silent_since.is_none_or(|earlier| since < earlier) {
+            connection.silent_since = Some(since);
+            let patience = 2 * connection.latency + RETRY / 2;
+            self.schedule(after + patience, Happening::Tend(id));
+        }
+    }
+
+    pub(super) fn tend(&mut self, id: ConnectionId) {
+        let Some(connection) = self.transport.connections.get(&id) else { return };
+        let Some(since) = connection.silent_since.filter(|&since| since <= self.elapsed()) else {
+            return;
+        };
+        let End { node, life, peer, .. } = connection.ends[0].name();
+        let dials = self.nodes[node].life == life && self.nodes[node].backlog.is_none();
+        let is_mesh = !connection.route.is_empty();
+        if dials
+            && let Peer::Member(_) = peer
+            && let Some((_, route)) = self.working_route(node, peer)
+        {
+            let latency = self.latency(&route);
+            self.transport
+                .connections
+                .entry(id)
+                .and_modify(|open| (open.route, open.latency) = (route, latency));
+        }
+        if self.flush(id, 0) & self.flush(id, 1) {
+            self.transport
+                .connections
+                .entry(id)
+                .and_modify(|connection| connection.silent_since = None);
+        } else if self.elapsed()
+            >= since + if is_mesh && dials { DIALLER_PATIENCE } else { PATIENCE }
+        {
+            self.abandon(id, 0, !is_mesh);
+            self.schedule(Duration::ZERO, Happening::Input(node, life, Input::Closed(id, peer)));
+        } else {
+            self.schedule(RETRY, Happening::Tend(id));
+        }
+    }
+
+    /// Sends what waits at one end. Returns whether that direction works.
+    fn flush(&mut self, id: ConnectionId, side: usize) -> bool {
+        if !self.passes(id, side) {
+            return false;
+        }
+        let (now, jitter) = (self.elapsed(), self.jitter((id, side), JITTER));
+        let Some(connection) = self.transport.connections.get_mut(&id) else { return false };
+        let End { node, life, peer, .. } = connection.ends[1 - side].name();
+        let (is_mesh, near) = (!connection.route.is_empty(), &mut connection.ends[side]);
+        near.last_arrival = near.last_arrival.max(now + connection.latency + jitter);
+        let after = near.last_arrival - now;
+        while let Some(body) = self
+            .transport
+            .connections
+            .get_mut(&id)
+            .and_then(|open| open.ends[side].waiting.pop_front())
+        {
+            self.schedule(
+                after,
+                Happening::Input(node, life, Input::Message(id, peer, Box::new(body))),
+            );
+        }
+        // A paused process's socket takes packets, but only a kernel acknowledges them.
+        !(is_mesh && self.nodes[node].backlog.is_some())
+    }
+
+    fn passes(&self, id: ConnectionId, side: usize) -> bool {
+        let Some(Connection { ends, route, .. }) = self.transport.connections.get(&id) else {
+            return false;
+        };
+        self.nodes[ends[1 - side].node].life == ends[1 - side].life
+            && self.reaches(ends[side].node, ends[1 - side].node)
+            && route.iter().all(|&slot| self.link_carries(slot ^ side))
+    }
+
+    /// Hosts reach even an isolated replica.
+    fn reaches(&self, from: NodeId, to: NodeId) -> bool {
+        let between_replicas = from.max(to) < self.replicas().end;
+        let isolated = self.nodes[from].isolated || self.nodes[to].isolated;
+        !(between_replicas && isolated || self.transport.blocked.contains(&(from, to)))
+    }
+
+    /// The first of the replica's own routes that works both ways, and the member that it leads to.
+    fn working_route(&self, node: NodeId, peer: Peer) -> Option<(usize, Vec<usize>)> {
+        self.replica(node)?.routes(peer).into_iter().find_map(|route| {
+            let slots = route.links.iter().map(|&(isd_as, id)| self.blueprint.slot(isd_as, id));
+            let slots: Vec<usize> = slots.collect::<Option<_>>()?;
+            let works =
+                slots.iter().all(|&slot| self.link_carries(slot) && self.link_carries(slot ^ 1));
+            works.then(|| (self.blueprint.member_index(route.to), slots))
+        })
+    }
+
+    fn latency(&self, route: &[usize]) -> Duration {
+        route.iter().map(|&slot| self.link_latency(slot)).sum::<Duration>() + INSIDE_MEMBER
+    }
+}
+
+impl End {
+    /// The same end without its queue.
+    fn name(&self) -> End {
+        End { waiting: VecDeque::new(), ..*self }
+    }
+}
+
+fn protocol(body: &Body) -> &'static str {
+    match body {
+        Body::Trust(_) => "trust",
+        Body::Links(_) => "links",
+        Body::Beacon(_) => "beacon",
+        Body::Register(_) => "register",
+        Body::Lookup(_) => "lookup",
+        Body::Store(_) | Body::Heartbeat(_) => "replication",
+    }
+}
