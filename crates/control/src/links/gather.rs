@@ -56,7 +56,7 @@ const UPSTREAM: Pace = Pace {
 };
 /// After this, the next core is asked too.
 const HEDGE_AFTER: Duration = ms(400);
-/// A core needs only one answer to a question, so it keeps asking a silent source this rarely.
+/// Questions would only pile up at a silent source, so it is asked this rarely.
 const ASK_SILENT_EVERY: Duration = ms(1_000);
 
 #[derive(Default)]
@@ -84,6 +84,7 @@ struct Source {
     ask_at: Mono,
     answered_at: Option<Mono>,
     awaited_since: Option<Mono>,
+    wanted_at: Mono,
 }
 
 impl Source {
@@ -102,6 +103,10 @@ impl Source {
     /// Asks if it is time, and returns when to look again.
     fn ask(&mut self, cx: &mut Cx, peer: Peer, pace: &Pace) -> Mono {
         let now = cx.now.mono;
+        if now - mem::replace(&mut self.wanted_at, now) > 2 * ASK_SILENT_EVERY {
+            // Its silence is old news, and it may well answer by now.
+            (self.awaited_since, self.ask_at) = (None, now);
+        }
         if now >= self.ask_at {
             let since = *self.awaited_since.get_or_insert(now);
             let connected =

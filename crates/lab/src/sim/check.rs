@@ -55,11 +55,13 @@ pub struct Checker {
     /// The last try of each lookup that has ended, by host.
     pub ended: Vec<(NodeId, Attempt)>,
     saved: BTreeMap<(Shelf, SegmentId), Saved>,
-    /// When each segment was last withdrawn. A withdrawal may take a while to arrive.
+    /// No promise is made for these any more.
     withdrawn: BTreeSet<(Shelf, SegmentId)>,
     asked: BTreeMap<(NodeId, LookupId), IsdAs>,
     /// When each replica was last known to be dead or paused.
     last_away: BTreeMap<NodeId, Duration>,
+    /// When each host's first try after that began and ended.
+    tried_again: BTreeMap<(NodeId, NodeId), (Duration, Duration)>,
 }
 
 struct Saved {
@@ -168,9 +170,14 @@ impl Checker {
         let asked =
             || format!("{src}/control-{} was asked for {dst} at {began:.3?}", attempt.replica + 1);
 
-        // A host takes a moment to connect again to a replica that was away.
+        // After a replica was away, a host's first try may still go into the old connection.
+        let (away, tried) =
+            (self.last_away.get(&node), self.tried_again.get(&(host, node)).copied());
         let was_there =
-            self.last_away.get(&node).is_none_or(|&away| away + 2 * EXCLUDED_WITHIN < began);
+            away.is_none_or(|&away| tried.is_some_and(|(start, end)| away < start && end < began));
+        if away.is_some_and(|&away| away < began && tried.is_none_or(|(start, _)| start <= away)) {
+            self.tried_again.insert((host, node), (began, world.elapsed()));
+        }
         if was_there {
             let replied = attempt.outcome != Outcome::NoReply;
             self.expect(world, Promise::BusyWhenOverloaded, replied, || {

@@ -169,6 +169,13 @@ impl World {
             body = envelope.body.expect("it was just put there");
         }
         connection.ends[side].waiting.push_back(body);
+        let End { node: far, life, .. } = connection.ends[1 - side].name();
+        let round_trip = 2 * connection.latency;
+        if self.nodes[far].life != life && self.replica(far).is_some() && self.path_works(id, side)
+        {
+            // A restarted process resets a connection that it does not know.
+            self.send_input(round_trip, node, Input::Closed(id, peer));
+        }
         if !self.flush(id, side) {
             self.suspect(id, Duration::ZERO);
         }
@@ -294,11 +301,15 @@ impl World {
     }
 
     fn passes(&self, id: ConnectionId, side: usize) -> bool {
+        let far = self.transport.connections.get(&id).map(|connection| &connection.ends[1 - side]);
+        far.is_some_and(|far| self.nodes[far.node].life == far.life) && self.path_works(id, side)
+    }
+
+    fn path_works(&self, id: ConnectionId, side: usize) -> bool {
         let Some(Connection { ends, route, .. }) = self.transport.connections.get(&id) else {
             return false;
         };
-        self.nodes[ends[1 - side].node].life == ends[1 - side].life
-            && self.reaches(ends[side].node, ends[1 - side].node)
+        self.reaches(ends[side].node, ends[1 - side].node)
             && route.iter().all(|&slot| self.link_carries(slot ^ side))
     }
 
