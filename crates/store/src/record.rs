@@ -121,6 +121,7 @@ impl Record {
 }
 
 impl Checks<'_> {
+    /// Verifies anything but a segment; those go in batches.
     pub(crate) fn verify(&mut self, kind: Kind, body: &[u8], now: Wall) -> Option<Record> {
         let Checks { trust, verifier } = self;
         match kind {
@@ -138,10 +139,7 @@ impl Checks<'_> {
                 .verify(trust, Withdrawal::decode(body).ok()?, now)
                 .ok()
                 .map(Record::Withdrawal),
-            Kind::Segment(shelf) => Some(Record::Segment(
-                shelf,
-                verifier.verify(trust, Segment::decode(body).ok()?, now).ok()?,
-            )),
+            Kind::Segment(_) => None,
         }
     }
 }

@@ -14,7 +14,7 @@ use tessa_wire::IsdAs;
 use crate::group::{Group, State};
 use crate::log::{self, DiskWrite, Log, Soundness};
 use crate::pull::Pulls;
-use crate::record::{Checks, Head, Key, Record, Shelf};
+use crate::record::{Checks, Head, Key, Kind as RecordKind, Record, Shelf};
 use crate::table::{Quotas, Table};
 use crate::write::Writes;
 
@@ -356,6 +356,9 @@ impl Store {
     }
 
     /// Verifies and inserts what a sibling or the disk offers. Returns whether all of it verified.
+    ///
+    /// Our clock may be wrong, and "down" outlives its key, so what fails now is tried as of when it
+    /// was first verified. Expiry and trust are judged again at each use.
     pub(crate) fn ingest(
         &mut self,
         entries: impl IntoIterator<Item = Entry>,
@@ -363,22 +366,40 @@ impl Store {
         now: Now,
     ) -> bool {
         let rejected = self.counters.rejected;
+        let mut segments = Vec::new();
         for entry in entries {
-            let head = Head::from_bytes(&entry.head);
-            if head.is_some_and(|head| self.table.covers(&head)) {
-                continue;
-            }
-            // Our clock may be wrong, and "down" outlives its key: so what fails now is tried as of
-            // when it was first verified. Expiry and trust are judged again at each use.
-            let verified = [now.wall, Wall(entry.verified_at)]
-                .into_iter()
-                .find_map(|at| Some((checks.verify(head?.key.kind, &entry.body, at)?, at)));
-            match verified {
-                Some((record, at)) => drop(self.insert(record, at)),
+            match Head::from_bytes(&entry.head) {
+                Some(head) if self.table.covers(&head) => {}
+                Some(Head { key: Key { kind: RecordKind::Segment(shelf), .. }, .. }) => {
+                    match Segment::decode(&entry.body) {
+                        Ok(segment) => segments.push((shelf, segment, Wall(entry.verified_at))),
+                        Err(_) => self.counters.rejected += 1,
+                    }
+                }
+                Some(head) => {
+                    let verify = |at| Some((checks.verify(head.key.kind, &entry.body, at)?, at));
+                    self.take([now.wall, Wall(entry.verified_at)].into_iter().find_map(verify));
+                }
                 None => self.counters.rejected += 1,
             }
         }
+        // Together, so that the verifier can spread them over threads.
+        let batch = segments.iter().map(|(_, segment, _)| segment.clone()).collect();
+        let outcomes = checks.verifier.verify_all(checks.trust, batch, now.wall);
+        for ((shelf, segment, then), outcome) in segments.into_iter().zip(outcomes) {
+            let verified = (outcome.map(|segment| (segment, now.wall))).or_else(|_| {
+                checks.verifier.verify(checks.trust, segment, then).map(|segment| (segment, then))
+            });
+            self.take(verified.ok().map(|(segment, at)| (Record::Segment(shelf, segment), at)));
+        }
         self.counters.rejected == rejected
+    }
+
+    fn take(&mut self, verified: Option<(Record, Wall)>) {
+        match verified {
+            Some((record, at)) => drop(self.insert(record, at)),
+            None => self.counters.rejected += 1,
+        }
     }
 
     /// Returns whether the record was new.

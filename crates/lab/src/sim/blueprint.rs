@@ -38,8 +38,7 @@ impl Blueprint {
             segment_lifetime_s: segment_lifetime.as_secs() as u32,
             ..Scenario::idle(topology)
         };
-        let underlay = Underlay { plain: false, mtu: Underlay::LOOPBACK_MTU };
-        let mut layout = Layout::unplaced(&scenario, Vec::new(), underlay);
+        let mut layout = Layout::unplaced(&scenario, Vec::new(), Underlay::default());
         let mut addresses =
             (0x0a00_0001..).map(|ip| SocketAddr::from((Ipv4Addr::from_bits(ip), 31_000)));
         layout.nodes.iter_mut().zip(&mut addresses).for_each(|(node, addr)| node.addr = addr);

@@ -264,8 +264,7 @@ impl Chaos {
     }
 
     fn describe(&self, fault: Fault) -> String {
-        let name =
-            |node| format!("{}/control-{}", self.world.isd_as(node), self.world.index(node) + 1);
+        let name = |node| self.world.name(node);
         let end = |slot| self.world.blueprint.topology.end(slot).name();
         match fault {
             Fault::Kill(node, disk) => format!("kill {} (disk: {disk:?})", name(node)),

@@ -69,6 +69,19 @@ impl World {
         )
     }
 
+    /// As in the lab.
+    pub(super) fn name(&self, node: NodeId) -> String {
+        match self.replicas().contains(&node) {
+            true => format!("{}/control-{}", self.isd_as(node), self.index(node) + 1),
+            false => format!("{}/host", self.isd_as(node)),
+        }
+    }
+
+    /// Marks what a node logs with its name and the virtual time.
+    pub(super) fn span(&self, node: NodeId) -> tracing::span::EnteredSpan {
+        tracing::info_span!("node", name = self.name(node), at = ?self.elapsed()).entered()
+    }
+
     pub(super) fn start_replica(&mut self, node: NodeId) {
         self.nodes[node].started_at = self.elapsed();
         let (index, seed, now) = (self.index(node), self.rng.u64(..), self.now(node));

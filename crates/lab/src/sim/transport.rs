@@ -149,6 +149,7 @@ impl World {
         if self.replica(node).is_none() {
             return;
         }
+        tracing::debug!(?peer, far = self.name(far), "opened");
         self.close(node, peer);
         self.carry_out(node);
         self.nodes[node].connections.insert(peer, (id, side));
@@ -168,6 +169,7 @@ impl World {
             (*messages, *bytes) = (*messages + 1, *bytes + envelope.encoded_len() as u64);
             body = envelope.body.expect("it was just put there");
         }
+        tracing::trace!(?peer, ?body, "sends");
         connection.ends[side].waiting.push_back(body);
         let End { node: far, life, .. } = connection.ends[1 - side].name();
         let round_trip = 2 * connection.latency;
@@ -186,6 +188,7 @@ impl World {
         if !self.hang_up(node, peer) {
             return;
         }
+        tracing::debug!(?peer, "closed");
         let now = self.now(node);
         match &mut self.nodes[node].process {
             Process::Replica(replica) => replica.on_closed(peer, now),

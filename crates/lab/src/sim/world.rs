@@ -278,7 +278,7 @@ impl World {
         if let Some(backlog) = &mut self.nodes[node].backlog {
             return backlog.push(input);
         }
-        let now = self.now(node);
+        let (now, _span) = (self.now(node), self.span(node));
         let is_current =
             |id, peer| self.nodes[node].connections.get(&peer).is_some_and(|&(open, _)| open == id);
         match input {
@@ -308,6 +308,7 @@ impl World {
     }
 
     fn poll(&mut self, node: NodeId) {
+        let _span = self.span(node);
         self.nodes[node].wake_at = Duration::MAX;
         match self.nodes[node].process {
             _ if self.nodes[node].backlog.is_some() => {}

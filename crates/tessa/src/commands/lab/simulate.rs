@@ -10,7 +10,7 @@ use tessa_lab::sim::{self, Tally};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Run this seed alone, and print its network and faults.
+    /// Run this seed alone, and print its network, its faults and what the nodes log.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
     /// How many seeds to run.
@@ -33,6 +33,7 @@ pub fn run(args: Args) -> ExitCode {
 }
 
 fn one(seed: u64) -> bool {
+    tessa_ops::init_logs();
     let run = sim::run_seed(seed);
     run.story.iter().for_each(|line| println!("{line}"));
     print_checks(&run.checked);
