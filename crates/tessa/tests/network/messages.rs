@@ -32,7 +32,8 @@ fn files_arrive_whole_and_mistakes_are_named_before_anything_is_sent() {
     let no_domain_2 = file("strict.yaml", b"acl: ['- 2', '+']");
     assert!(send(&[&small, "--policy", &no_domain_2]).fails(1).contains("policy forbids"));
 
-    let detour = file("detour.yaml", b"\xef\xbb\xbf# Not by 110\r\nacl: ['- 1-ff00:0:110', '+']\r\n");
+    let detour =
+        file("detour.yaml", b"\xef\xbb\xbf# Not by 110\r\nacl: ['- 1-ff00:0:110', '+']\r\n");
     let evidence = send(&[&empty, &small, &large, "--policy", &detour]).succeeds();
     assert_eq!(evidence.matches("acknowledged").count(), 3, "{evidence}");
     assert!(evidence.contains("1-ff00:0:120") && !evidence.contains("1-ff00:0:110"), "{evidence}");

@@ -154,7 +154,7 @@ impl Lab {
     /// Starts `tessa recv` in a network.
     pub fn receiver(&self, network: &str) -> Receiver {
         let folder = tempfile::tempdir_in(self.folder.path()).unwrap().keep();
-        let mut process = self.at(network, &["recv", "--out"]).arg(&folder).background();
+        let mut process = self.at(network, &["recv"]).arg("--out").arg(&folder).background();
         Receiver { address: process.line(), folder, process }
     }
 

@@ -1,0 +1,70 @@
+//! Times one sender: its round trip, its rate, and a 16 MiB message.
+//!
+//! ```sh
+//! cargo run --release -p tessa-endpoint --example speed -- FROM_NETDIR TO_NETDIR
+//! ```
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tessa_endpoint::{Address, Endpoint, EndpointOptions, Host, MAX_MESSAGE, SendError};
+use tokio::task::JoinSet;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let [_, from, to] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: speed FROM_NETDIR TO_NETDIR".into());
+    };
+    let began = Instant::now();
+    let host = Host::open(from)?;
+    let sender = Arc::new(host.endpoint(EndpointOptions::default()).await?);
+    let receiver = Host::open(to)?.endpoint(EndpointOptions::default()).await?;
+    let to = receiver.address();
+    let mut noise = vec![0; MAX_MESSAGE];
+    fastrand::fill(&mut noise);
+    let noise = Bytes::from(noise);
+    let expected = noise.clone();
+    tokio::spawn(async move {
+        while let Ok(message) = receiver.recv().await {
+            assert!(expected.starts_with(&message.body), "a message was damaged");
+        }
+    });
+    sender.send(to, "").await?;
+    println!("open, look up, shake hands and send: {:.1?}", began.elapsed());
+
+    for (len, at_once) in [(256, 1), (256, 64), (256, 4096), (2425, 4096), (MAX_MESSAGE, 1)] {
+        let (mut senders, began) = (JoinSet::new(), Instant::now());
+        for _ in 0..at_once {
+            senders.spawn(repeat(Arc::clone(&sender), to, noise.slice(..len), began));
+        }
+        let times = senders.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut times = times.concat();
+        let rate = times.len() as f64 / began.elapsed().as_secs_f64();
+        times.sort();
+        let [p50, p99, max] = [50, 99, 100].map(|share| times[(times.len() - 1) * share / 100]);
+        println!(
+            "{len:>8} bytes, {at_once:>4} at once: {rate:>9.1}/s; \
+             acknowledged in {p50:.2?} (p99 {p99:.2?}, max {max:.2?})"
+        );
+    }
+    println!("{:?}", host.stats().await?);
+    Ok(())
+}
+
+/// Sends `body` again and again for three seconds. Returns how long each send took.
+async fn repeat(
+    sender: Arc<Endpoint>,
+    to: Address,
+    body: Bytes,
+    began: Instant,
+) -> Result<Vec<Duration>, SendError> {
+    let mut times = Vec::new();
+    while times.is_empty() || began.elapsed() < Duration::from_secs(3) {
+        let sent = Instant::now();
+        sender.send(to, body.clone()).await?;
+        times.push(sent.elapsed());
+    }
+    Ok(times)
+}
