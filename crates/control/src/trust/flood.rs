@@ -16,6 +16,7 @@ use tessa_trust::{Material, MaterialId};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::{live, send, send_batches};
+use crate::budget::Budget;
 use crate::replica::{Cx, Sender};
 
 /// The least time between two rounds of offers.
@@ -28,10 +29,11 @@ const COMPARE_GAP: Duration = Duration::from_secs(30);
 const COMPARE_SOON: Duration = Duration::from_secs(1);
 /// How many offers are remembered per connection. The next comparison brings the rest.
 const MAX_OFFERS: usize = 16_384;
-/// The bytes that one link, or all hosts together, may cost at once and per second, counting
+/// The bytes that one link, or all hosts together, may cost per second and at once, counting
 /// what they send and what they ask for. Past that, their messages are dropped and counted.
-const BURST_BYTES: u64 = 16 << 20;
-const BYTES_PER_S: u64 = 512 << 10;
+const BUDGET: Budget = Budget::new(512 << 10, 16 << 20);
+/// What a message costs beyond its size.
+const MESSAGE_BYTES: usize = 256;
 
 pub struct Flood {
     neighbours: BTreeMap<Peer, Neighbour>,
@@ -42,8 +44,8 @@ pub struct Flood {
     offered_up_to: u64,
     next_offer: Mono,
     next_compare: Mono,
-    /// When each link's debt is paid off. Hosts share the entry `None`.
-    debts: BTreeMap<Option<IfId>, Mono>,
+    /// By link. Hosts share the entry `None`.
+    budgets: BTreeMap<Option<IfId>, Budget>,
     pub over_budget: u64,
 }
 
@@ -64,7 +66,7 @@ impl Flood {
             offered_up_to: cx.trust.generation(),
             next_offer: cx.now.mono,
             next_compare: Mono::NEVER,
-            debts: BTreeMap::new(),
+            budgets: BTreeMap::new(),
             over_budget: 0,
         }
     }
@@ -102,12 +104,10 @@ impl Flood {
     }
 
     fn charge(&mut self, cx: &Cx, from: Sender, bytes: usize) -> bool {
-        let time = |bytes: u64| Duration::from_micros(bytes * 1_000_000 / BYTES_PER_S);
-        let debt = self.debts.entry(from.interface).or_default();
-        let paid_off = (*debt).max(cx.now.mono) + time(bytes as u64 + 256);
-        let within = paid_off - cx.now.mono <= time(BURST_BYTES);
+        let budget = self.budgets.entry(from.interface).or_insert(BUDGET);
+        let within = bytes + MESSAGE_BYTES <= budget.available(cx.now.mono);
         match within {
-            true => *debt = paid_off,
+            true => budget.spend(bytes + MESSAGE_BYTES, cx.now.mono),
             false => self.over_budget += 1,
         }
         within

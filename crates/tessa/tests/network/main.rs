@@ -12,3 +12,6 @@ mod outside_faults;
 mod paths;
 mod routers;
 mod stock_router;
+mod ceremony;
+mod joining;
+mod trust;

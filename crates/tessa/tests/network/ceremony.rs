@@ -1,0 +1,172 @@
+//! `tessa pki` without a network: what it refuses, and that SCION's `scion-pki` agrees with it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::harness::{Run, folder_from, tessa};
+
+/// A folder in which commands run.
+struct Desk(TempDir);
+
+impl Desk {
+    /// Domain 7 with the voters `a` (also the CA) and `b`, and the request of a member `m`.
+    fn founded() -> Desk {
+        let desk = Desk(tempfile::tempdir().unwrap());
+        desk.all(
+            "cert 7-1 sensitive regular root --net a --out a.crt
+             cert 7-2 sensitive regular --net b --out b.crt
+             trc build a.crt b.crt --cores 7-1 --out 1.pld",
+        );
+        desk.vote(1);
+        desk.all("keys --net m\n request 7-20 --net m --out m.csr");
+        desk
+    }
+
+    /// Has both voters sign `SERIAL.pld`, and everybody install the result.
+    fn vote(&self, serial: u8) {
+        let steps = "trc sign N.pld --net a --out N.a
+                     trc sign N.pld --net b --out N.b
+                     trc combine N.a N.b --out N.trc
+                     trc publish N.trc --net a
+                     trc publish N.trc --net b
+                     trc publish N.trc --net m";
+        self.all(&steps.replace('N', &serial.to_string()));
+    }
+
+    fn within(&self, mut program: Command, line: &str) -> Command {
+        program.args(line.split_whitespace()).current_dir(self.0.path());
+        program
+    }
+
+    fn pki(&self, line: &str) -> Command {
+        self.within(tessa(&["pki"]), line)
+    }
+
+    fn stock(&self, programs: &Path, line: &str) -> String {
+        self.within(Command::new(programs.join("scion-pki")), line).succeeds()
+    }
+
+    #[track_caller]
+    fn all(&self, lines: &str) {
+        lines.lines().for_each(|line| drop(self.pki(line).succeeds()));
+    }
+
+    #[track_caller]
+    fn refuses(&self, line: &str, cause: &str) {
+        let said = self.pki(line).fails(2);
+        assert!(said.contains(cause), "{line}: {said}");
+    }
+}
+
+#[test]
+fn an_update_needs_a_grace_period_and_every_vote() {
+    let desk = Desk::founded();
+    desk.refuses("trc build --after 1.trc --out 2.pld", "needs --grace");
+    desk.refuses("trc build --after 1.trc --grace 1h --voters 7-1 --out 2.pld", "quorum is 2");
+    desk.all("trc build --after 1.trc --grace 1h --out 2.pld\n trc sign 2.pld --net a --out 2.a");
+    desk.refuses("trc verify 1.trc 2.a", "lacks the signature of: regular-voting \"7-2");
+    desk.refuses("trc publish 2.a --net m", "lacks the signature");
+    assert!(!desk.0.path().join("m/certs/ISD7-B1-S2.trc").exists());
+    desk.refuses("trc sign 2.pld --net b --out 2.b --digest 00", "the digest is");
+    desk.refuses("trc sign 2.pld --net m --out 2.m", "needs no key");
+    desk.refuses("trc combine 2.a 1.b --out 2.trc", "payloads differ");
+    desk.vote(2);
+    desk.refuses("trc verify 2.trc", "predecessor ISD7-B1-S1");
+}
+
+#[test]
+fn a_new_base_needs_the_operators_word() {
+    let desk = Desk::founded();
+    desk.all(
+        "cert 7-3 sensitive regular root --net c --out c.crt
+         trc build c.crt --cores 7-3 --base 2 --out 2.pld
+         trc sign 2.pld --net c --out 2.trc",
+    );
+    desk.refuses("trc publish 2.trc --net m", "conflicts");
+    desk.all(
+        "trc publish 2.trc --net m --reset
+         trc publish 2.trc --net c
+         approve m.csr --net a --out old.pem
+         approve m.csr --net c --out new.pem
+         accept new.pem --net m",
+    );
+    desk.refuses("accept old.pem --net m", "is not trusted");
+    desk.refuses("trc publish 1.trc --net m --reset", "must be above");
+}
+
+#[test]
+fn a_ca_does_not_hand_a_members_name_to_other_keys() {
+    let desk = Desk::founded();
+    desk.refuses("approve m.csr --net b --out m.pem", "has no CA");
+    desk.refuses("approve m.csr --net a --out m.pem --digest 00", "the digest is");
+    desk.refuses("approve a.crt --net a --out m.pem", "holds no CERTIFICATE REQUEST");
+    desk.all(
+        "approve m.csr --net a --out m.pem
+         keys --net x --next 0
+         request 7-20 --net x --out x.csr
+         request 8-20 --net x --out abroad.csr",
+    );
+    desk.refuses("approve x.csr --net a --out x.pem", "enrolled with other keys");
+    desk.refuses("approve abroad.csr --net a --out x.pem", "not in domain 7");
+    desk.refuses("accept m.pem --net x", "that is not in x");
+    desk.all("retire 7-20 --net a\n retire --all --net a");
+    desk.refuses("retire 7-20 --net a", "no next key");
+    desk.refuses("ban 7-20 --net a", "no replica took it");
+}
+
+#[test]
+fn scion_pki_verifies_our_trcs_and_chains() {
+    let Some(programs) = folder_from("TESSA_SCION_BIN") else { return };
+    let desk = Desk::founded();
+    desk.all("approve m.csr --net a --out m.pem");
+    desk.stock(&programs, "certificate verify --trc 1.trc m.pem");
+    desk.all("cert 7-1 root regular --net a --out a.crt");
+    assert!(desk.pki("trc build a.crt --after 1.trc --grace 0s --out 2.pld").succeeds().contains("must sign      cp-root"));
+    desk.vote(2);
+    desk.all("trc build --after 2.trc --grace 1h --quorum 1 --out 3.pld");
+    desk.vote(3);
+    desk.all("approve m.csr --net a --out m.pem");
+    let ours = desk.pki("trc verify 1.trc 2.trc 3.trc").succeeds();
+    assert!(ours.contains("S2 is a valid regular") && ours.contains("S3 is a valid sensitive"));
+    desk.stock(&programs, "trc verify --anchor 1.trc 2.trc 3.trc");
+    desk.stock(&programs, "certificate verify --trc 3.trc m.pem");
+}
+
+#[test]
+fn we_accept_what_scion_pki_makes() {
+    let Some(programs) = folder_from("TESSA_SCION_BIN") else { return };
+    let desk = Desk::founded();
+    let write = |name: &str, text: &str| fs::write(desk.0.path().join(name), text).unwrap();
+    write(
+        "net.topo",
+        r#"ASes:
+  "1-ff00:0:110": {core: true, voting: true, authoritative: true, issuing: true}
+  "1-ff00:0:111": {cert_issuer: "1-ff00:0:110"}
+"#,
+    );
+    desk.stock(&programs, "testcrypto -t net.topo -o gen");
+    desk.stock(&programs, "testcrypto update -o gen --scenario extend");
+    desk.all(
+        "trc verify gen/trcs/ISD1-B1-S1.trc gen/trcs/ISD1-B1-S2.trc --chain gen/certs/ISD1-ASff00_0_111.pem
+         trc publish gen/trcs/ISD1-B1-S1.trc gen/trcs/ISD1-B1-S2.trc --net gen/ASff00_0_111
+         accept gen/certs/ISD1-ASff00_0_111.pem --net gen/ASff00_0_111",
+    );
+
+    // Its request on another curve, and its signature in our ceremony.
+    write("subject.json", r#"{"common_name": "stock", "isd_as": "7-30"}"#);
+    desk.stock(&programs, "certificate create --csr --curve P-384 subject.json s.csr s.key");
+    desk.all("approve s.csr --net a --out s.pem");
+    desk.stock(&programs, "certificate verify --trc 1.trc s.pem");
+    let voter = "--profile regular-voting --curve P-521 --not-before -1m --not-after 400d";
+    desk.stock(&programs, &format!("certificate create {voter} subject.json v.crt v.key"));
+    desk.all(
+        "trc build v.crt --after 1.trc --grace 1h --out 2.pld
+         trc sign 2.pld --net a --out 2.a
+         trc sign 2.pld --net b --out 2.b",
+    );
+    desk.stock(&programs, "trc sign 2.pld v.crt v.key --out 2.v");
+    desk.all("trc combine 2.a 2.b 2.v --out 2.trc\n trc verify 1.trc 2.trc");
+}

@@ -1,0 +1,61 @@
+//! Runs the commands of `docs/joining.md`.
+
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
+
+use crate::harness::{eventually, turn};
+
+const PAGE: &str = include_str!("../../../../docs/joining.md");
+
+/// A shell that takes its children with it.
+struct Shell(Child, PathBuf);
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        let _ = killpg(Pid::from_raw(self.0.id().cast_signed()), Signal::SIGKILL);
+        let _ = self.0.wait();
+        if std::thread::panicking() {
+            eprintln!("{}", fs::read_to_string(&self.1).unwrap_or_default());
+        }
+    }
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn the_page_leads_from_nothing_to_a_payment() {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let (dir, log) = (folder.path(), folder.path().join("shell.log"));
+    let blocks = PAGE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    // The page's ports are fixed, so each run takes a loopback address of its own.
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let script = blocks.collect::<String>().replace("127.0.0.1", &format!("127.254.{high}.{low}"));
+    let programs = Path::new(env!("CARGO_BIN_EXE_tessa")).parent().unwrap().display();
+    let output = File::create(&log).unwrap();
+    let mut bash = Command::new("bash");
+    bash.args(["-exc", &script]).current_dir(dir).process_group(0);
+    bash.env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap()));
+    let mut shell =
+        Shell(bash.stderr(output.try_clone().unwrap()).stdout(output).spawn().unwrap(), log);
+    eventually(60, "the page's commands end", || shell.0.try_wait().unwrap().is_some());
+    assert!(shell.0.wait().unwrap().success());
+
+    let inbox = files(&dir.join("inbox"));
+    assert_eq!(inbox.iter().map(|f| fs::read(f).unwrap()).collect::<Vec<_>>(), [b"pay 100 EUR\n"]);
+    for file in files(dir) {
+        let is_key = file.extension().is_some_and(|extension| extension == "key");
+        let text = String::from_utf8_lossy(&fs::read(&file).unwrap()).into_owned();
+        assert!(is_key || !text.contains("PRIVATE KEY"), "{}", file.display());
+        let mode = fs::metadata(&file).unwrap().permissions().mode() & 0o777;
+        assert!(!is_key || mode == 0o600 && file.parent() != Some(dir), "{}", file.display());
+    }
+}
