@@ -29,9 +29,11 @@ pub fn play(lab: &Lab, isd: Isd, grace_s: u32, new_keys: bool, starts: Wall) -> 
     let members = || lab.layout.topology.networks.iter().filter(|net| net.isd_as.isd() == isd);
     let issuers: Vec<IsdAs> = members().filter(|net| net.issuing).map(|net| net.isd_as).collect();
 
-    let trcs = folder(*issuers.first().context("the domain has no issuing member")?).trcs()?;
-    let before = trcs.into_iter().filter(|trc| trc.id().isd == isd).max_by_key(Trc::id);
-    let before = before.context("the issuing member has no TRC")?;
+    // The folder may already hold this rollover's TRC, if another machine was quicker.
+    let first = folder(*issuers.first().context("the domain has no issuing member")?);
+    let ca = first.authority()?.context("an issuing member has no CA")?;
+    let handed_over = first.trcs()?.into_iter().filter(|trc| ca.root(trc).is_some());
+    let before = handed_over.max_by_key(Trc::id).context("the issuing member has no TRC")?;
     let mut signers = Vec::new();
     for member in members().filter(|net| net.voting || net.issuing) {
         signers.extend(folder(member.isd_as).identities(Some(&before))?);

@@ -105,7 +105,9 @@ pub enum TrustError {
     #[error("TRC {0} is refused: {1}")]
     Trc(TrcId, TrcError),
     /// A TRC disagrees with one that is already trusted.
-    #[error("TRC {0} conflicts with the trusted TRCs of its domain; a reset goes into certs/")]
+    #[error(
+        "TRC {0} conflicts with the trusted TRCs of its domain; see `tessa pki trc publish --reset`"
+    )]
     Conflict(TrcId),
     /// The store holds as many of these as it may.
     #[error("the limit on {0} is reached")]

@@ -150,7 +150,21 @@ impl Folder {
 
     /// Installs a TRC.
     pub fn save_trc(&self, trc: &Trc) -> Result<PathBuf, FolderError> {
-        self.write(&format!("{CERTS}/{}.trc", trc.id()), &to_pem("TRC", [trc.raw()]))
+        self.write(&trc_name(trc), &to_pem("TRC", [trc.raw()]))
+    }
+
+    /// Installs a TRC unless the folder has one of that name.
+    pub fn keep_trc(&self, trc: &Trc) -> Result<(), FolderError> {
+        if self.root.join(trc_name(trc)).exists() { Ok(()) } else { self.save_trc(trc).map(drop) }
+    }
+
+    /// Removes the TRCs that `unwanted` picks.
+    pub fn remove_trcs(&self, unwanted: impl Fn(&Trc) -> bool) -> Result<(), FolderError> {
+        let remove = |path: &Path| match unwanted(&read_trc(path)?) {
+            true => at(path, fs::remove_file(path)),
+            false => Ok(()),
+        };
+        self.each(CERTS, "trc", remove).map(drop)
     }
 
     /// Installs a ban or its lifting, in place of an earlier one.
@@ -211,10 +225,15 @@ impl Folder {
     pub fn write(&self, name: &str, text: &str) -> Result<PathBuf, FolderError> {
         let path = self.root.join(name);
         let write = if name.ends_with(".key") { write_private } else { write_public };
-        write(&path, text.as_bytes())?;
-        for written in path.ancestors().take(if self.durable { 2 } else { 0 }) {
-            at(written, File::open(written).and_then(|file| file.sync_all()))?;
+        if !self.durable {
+            return write(&path, text.as_bytes()).map(|()| path);
         }
+        let sync = |path: &Path| at(path, File::open(path).and_then(|file| file.sync_all()));
+        let draft = path.with_added_extension(std::process::id().to_string());
+        write(&draft, text.as_bytes())?;
+        sync(&draft)?;
+        at(&path, fs::rename(&draft, &path))?;
+        path.parent().map_or(Ok(()), sync)?;
         Ok(path)
     }
 
@@ -243,6 +262,10 @@ impl Folder {
 /// A member as SCION names it in files, as in `ISD1-ASff00_0_110`.
 pub fn file_stem(isd_as: IsdAs) -> String {
     format!("ISD{}-AS{}", isd_as.isd(), isd_as.asn_text().replace(':', "_"))
+}
+
+fn trc_name(trc: &Trc) -> String {
+    format!("{CERTS}/{}.trc", trc.id())
 }
 
 fn identity_stem(kind: Kind, key: &PrivateKey) -> String {

@@ -255,6 +255,7 @@ impl Driver {
                     }
                 }
                 Action::Disk(write) => self.disk.submit(write),
+                Action::SaveTrcs(trcs) => super::certs::save(&self.replica.member().dir, trcs),
                 Action::Identity(signer) => {
                     if let Err(error) = self.mesh.set_identity(&signer, now) {
                         tracing::error!(%error, "the member's key cannot be used for TLS");

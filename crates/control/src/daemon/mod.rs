@@ -5,6 +5,7 @@
 //! the disk thread, the operator's thread ────────────┴─ Input ─▶ Driver ◀─ UDP: members, routers
 //! ```
 
+mod certs;
 mod driver;
 mod handle;
 mod listen;

@@ -9,7 +9,7 @@ use tessa_path::{Segment, SegmentId, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Checks, DiskWrite, Shelf, Store};
-use tessa_trust::{Signer, TrustStore};
+use tessa_trust::{Signer, Trc, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs};
 
 use super::sessions::Sessions;
@@ -152,6 +152,8 @@ pub enum Action {
     ToRouter(usize, Vec<u8>),
     /// Carry out a write for the store, then call `on_written`.
     Disk(DiskWrite),
+    /// Put these into the member's `certs/` unless they are there. Nothing waits for it.
+    SaveTrcs(Vec<Trc>),
     /// From now on, prove our identity with this.
     Identity(Signer),
     /// These replicas have acknowledged this segment. For the record only.

@@ -26,7 +26,7 @@ use tessa_wire::{Isd, LinkTo};
 
 use self::flood::Flood;
 use self::issuer::Issuer;
-use crate::replica::{Cx, Event, Module, Sender};
+use crate::replica::{Action, Cx, Event, Module, Sender};
 
 /// How long a piece waits for the TRC that it needs, which another neighbour may be sending.
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -205,7 +205,7 @@ impl Trust {
         }
     }
 
-    /// Gives the hosts whatever is new, and looks for a better chain of our own.
+    /// Gives the hosts and the folder whatever is new, and looks for a better chain of our own.
     fn pass_on(&mut self, cx: &mut Cx) {
         let since = std::mem::replace(&mut self.passed_on, cx.trust.generation());
         if since == self.passed_on {
@@ -214,6 +214,15 @@ impl Trust {
         if !self.hosts.is_empty() {
             let batches = Material::pack(cx.trust.since(since).map(|(_, piece)| piece));
             self.hosts.iter().for_each(|&host| send_batches(cx, host, &batches));
+        }
+        let updated = cx.trust.since(since).filter_map(|(_, piece)| match piece {
+            Material::Trc(trc) if !self.own.trcs.contains(trc) => Some(trc.id().isd),
+            _ => None,
+        });
+        let lines = updated.collect::<BTreeSet<Isd>>().into_iter().map(|isd| cx.trust.trcs(isd));
+        let trcs: Vec<_> = lines.flatten().cloned().collect();
+        if !trcs.is_empty() {
+            cx.act(Action::SaveTrcs(trcs));
         }
         self.choose_signer(cx);
     }
@@ -270,7 +279,7 @@ impl Module for Trust {
         health::report(cx, snapshot);
         for isd in &self.disputed {
             snapshot.alarm(format!(
-                "a neighbour has a conflicting TRC for domain {isd}; put the right one in certs/"
+                "a neighbour has a conflicting TRC for domain {isd}; compare `tessa pki trc digest`"
             ));
         }
         snapshot.counter("tessa_trust_refused_total", &[], self.refused);

@@ -94,7 +94,13 @@ fn a_new_base_needs_the_operators_word() {
          accept new.pem --net m",
     );
     desk.refuses("accept old.pem --net m", "is not trusted");
-    desk.refuses("trc publish 1.trc --net m --reset", "must be above");
+    desk.refuses("trc publish 1.trc --net m --reset", "is older than");
+
+    // Another base under the same number, as a lying neighbour might have sent.
+    desk.all("trc build c.crt --cores 7-3 --out 1.pld\n trc sign 1.pld --net c --out other.trc");
+    desk.refuses("trc publish other.trc --net b", "conflicts");
+    desk.all("trc publish other.trc --net b --reset");
+    desk.refuses("trc publish 1.trc --net b", "conflicts");
 }
 
 #[test]
@@ -124,7 +130,11 @@ fn scion_pki_verifies_our_trcs_and_chains() {
     desk.all("approve m.csr --net a --out m.pem");
     desk.stock(&programs, "certificate verify --trc 1.trc m.pem");
     desk.all("cert 7-1 root regular --net a --out a.crt");
-    assert!(desk.pki("trc build a.crt --after 1.trc --grace 0s --out 2.pld").succeeds().contains("must sign      cp-root"));
+    assert!(
+        desk.pki("trc build a.crt --after 1.trc --grace 0s --out 2.pld")
+            .succeeds()
+            .contains("must sign      cp-root")
+    );
     desk.vote(2);
     desk.all("trc build --after 2.trc --grace 1h --quorum 1 --out 3.pld");
     desk.vote(3);

@@ -1,9 +1,11 @@
 //! End-to-end tests: the `tessa` binary against real labs, one lab at a time.
 
 mod beaconing;
+mod ceremony;
 mod doctor;
 mod every_path;
 mod harness;
+mod joining;
 mod launcher;
 mod machines;
 mod messages;

@@ -58,7 +58,9 @@ fn a_member_that_missed_two_rollovers_rejoins_unaided() {
     }
     // No message passes between the domains, and still the other one hears of it.
     let far = format!("{BOB}/control-3");
-    eventually(5, "the other domain has the TRC", || lists(&status(&lab, &far), "trcs", "ISD1-B1-S3"));
+    eventually(5, "the other domain has the TRC", || {
+        lists(&status(&lab, &far), "trcs", "ISD1-B1-S3")
+    });
     std::thread::sleep(tessa_trust::CHANGEOVER);
 
     start_replicas(&lab, ALICE);
@@ -110,7 +112,8 @@ fn a_ban_takes_a_member_out_of_every_lookup_until_it_is_lifted() {
         (!paths.is_empty()).then(|| hops.any(|hop| hop["isd_as"] == member))
     };
     let both_ways = |expected| {
-        crosses(BOB, ALICE, SECOND_CA) == Some(expected) && crosses(ALICE, BOB, SECOND_CA) == Some(expected)
+        crosses(BOB, ALICE, SECOND_CA) == Some(expected)
+            && crosses(ALICE, BOB, SECOND_CA) == Some(expected)
     };
     assert!(both_ways(true));
     let start = Instant::now();

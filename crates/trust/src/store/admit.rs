@@ -58,14 +58,15 @@ impl TrustStore {
     /// Trusts `trc` on the operator's word, in place of whatever contradicts it.
     pub fn pin(&mut self, trc: Trc, now: Wall) -> Result<(), TrustError> {
         let id = trc.id();
+        if self.add_trc(trc.clone(), now).is_ok() && self.trc(id) == Some(&trc) {
+            return Ok(());
+        }
         match trc.verify(None) {
             Ok(_) | Err(TrcError::NeedsPredecessor(_)) => {}
             Err(error) => return Err(TrustError::Trc(id, error)),
         }
-        if self.add_trc(trc.clone(), now).is_err() || self.trc(id) != Some(&trc) {
-            self.forget_domain(id.isd);
-            self.accept_trc(trc, now);
-        }
+        self.forget_domain(id.isd);
+        self.accept_trc(trc, now);
         Ok(())
     }
 

@@ -314,7 +314,7 @@ pub struct PublishArgs {
     trcs: Vec<PathBuf>,
     #[command(flatten)]
     net: Net,
-    /// Accept a new base TRC for a domain that has one.
+    /// Trust this base TRC in place of the one that its domain has here.
     #[arg(long)]
     reset: bool,
 }
@@ -329,8 +329,9 @@ fn publish(args: PublishArgs, now: Wall) -> Result<()> {
             installed.iter().filter(|old| old.id().isd == id.isd).max_by_key(|old| old.id());
         match newest.filter(|_| args.reset && id.predecessor().is_none()) {
             Some(old) => {
-                ensure!(!old.payload().no_trust_reset, "{} rules out a trust reset", old.id());
-                ensure!(id.base > old.id().serial, "a reset's base must be above {}", old.id());
+                ensure!(id.base >= old.id().base, "{id} is older than {}", old.id());
+                let allowed = id.base == old.id().base || !old.payload().no_trust_reset;
+                ensure!(allowed, "{} rules out a trust reset", old.id());
                 trust.pin(trc.clone(), now)?;
             }
             // The operator's word goes before a neighbour's.
@@ -343,6 +344,11 @@ fn publish(args: PublishArgs, now: Wall) -> Result<()> {
     }
     let domains = trust.domains().filter(|&isd| trcs.iter().any(|trc| trc.id().isd == isd));
     let lines: Vec<&Trc> = domains.flat_map(|isd| trust.trcs(isd)).collect();
+    let replaced = |old: &Trc| {
+        let same_base = |new: &&Trc| (new.id().isd, new.id().base) == (old.id().isd, old.id().base);
+        args.reset && lines.iter().any(same_base) && !lines.contains(&old)
+    };
+    folder.remove_trcs(replaced)?;
     for trc in lines.iter().filter(|trc| !installed.contains(trc)) {
         let path = folder.save_trc(trc)?;
         println!("installed {}, digest {}", path.display(), digest(trc.raw_payload()));
