@@ -14,6 +14,4 @@ mod outside_faults;
 mod paths;
 mod routers;
 mod stock_router;
-mod ceremony;
-mod joining;
 mod trust;
