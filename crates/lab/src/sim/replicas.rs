@@ -112,6 +112,7 @@ impl World {
                 Action::HangUp(peer) => self.close(node, peer),
                 Action::ToRouter(router, datagram) => self.ask_router(node, router, &datagram),
                 Action::Disk(write) => self.start_write(node, write),
+                Action::SaveTrcs(_) => {}
                 Action::Identity(signer) => {
                     self.nodes[node].identity = Some(signer.chain().clone())
                 }
