@@ -89,7 +89,7 @@ impl Entry {
             for (&source, part) in &self.parts {
                 gaps |= part.fetched.gaps;
                 if !self.serves(cx, part, request, conditions) {
-                    let hopeless = overdue || upstreams.is_silent(source);
+                    let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);
                     if !(part.unreachable || can_do_without && hopeless) {
                         return true;
                     }

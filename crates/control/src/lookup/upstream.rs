@@ -70,9 +70,10 @@ impl Upstreams {
         true
     }
 
-    /// Whether an answer from this source is not worth waiting for.
-    pub fn is_silent(&self, source: Source) -> bool {
-        matches!(source, Source::Core(core) if self.members.get(&core).is_some_and(|u| u.silent))
+    /// Whether an answer from this source is not worth waiting for. An old silence proves nothing.
+    pub fn is_silent(&self, source: Source, now: Mono) -> bool {
+        let Source::Core(core) = source else { return false };
+        self.members.get(&core).is_some_and(|core| core.silent && now < core.avoid_until)
     }
 
     /// The question that this reply is for.

@@ -79,7 +79,7 @@ impl World {
 
     /// Marks what a node logs with its name and the virtual time.
     pub(super) fn span(&self, node: NodeId) -> tracing::span::EnteredSpan {
-        tracing::info_span!("node", name = self.name(node), at = ?self.elapsed()).entered()
+        tracing::info_span!("node", node = self.name(node), at = ?self.elapsed()).entered()
     }
 
     pub(super) fn start_replica(&mut self, node: NodeId) {
