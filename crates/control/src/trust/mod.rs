@@ -8,6 +8,8 @@
 mod flood;
 mod health;
 mod issuer;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -77,6 +79,7 @@ pub(crate) struct Trust {
 
 /// Pieces from one peer that cannot be verified yet.
 struct Waiting {
+    from: Sender,
     pieces: Vec<Material>,
     until: Mono,
 }
@@ -137,21 +140,21 @@ impl Trust {
     }
 
     fn receive(&mut self, cx: &mut Cx, from: Sender, batch: &Batch) {
-        let link = from.interface.and_then(|id| cx.member.topology.interface(id));
-        let upstream =
-            link.is_some_and(|link| matches!(link.link_to, LinkTo::Parent | LinkTo::Core));
         let before = cx.trust.generation();
         for piece in Material::unpack(batch) {
-            match piece {
-                // Nothing vouches for a domain's first TRC but the neighbour that sends it.
-                Ok(Material::Trc(trc)) if !upstream && cx.trust.trcs(trc.id().isd).is_empty() => {
-                    self.refuse(from.peer, TrustError::UnknownDomain(trc.id().isd));
-                }
-                Ok(piece) => {
-                    self.flood.on_piece(cx, from, piece.id());
-                    self.add(cx, from.peer, piece);
-                }
+            let piece = match piece {
+                Ok(piece) => piece,
                 Err(error) => return self.refuse(from.peer, error.into()),
+            };
+            self.flood.on_piece(cx, from, piece.id());
+            match admit(cx, from, &piece) {
+                Ok(_) => {}
+                Err(error) if error.is_unknown() => {
+                    let fresh = Waiting { from, pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
+                    let pieces = &mut self.waiting.entry(from.peer).or_insert(fresh).pieces;
+                    pieces.extend((pieces.len() < MAX_WAITING).then_some(piece));
+                }
+                Err(error) => self.refuse(from.peer, error),
             }
         }
         if cx.trust.since(before).any(|(_, piece)| matches!(piece, Material::Trc(_))) {
@@ -159,28 +162,12 @@ impl Trust {
         }
     }
 
-    fn add(&mut self, cx: &mut Cx, from: Peer, piece: Material) {
-        match cx.trust.add(piece.clone(), cx.now.wall) {
-            Ok(_) => {}
-            Err(error) if error.is_unknown() => {
-                let fresh = Waiting { pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
-                let pieces = &mut self.waiting.entry(from).or_insert(fresh).pieces;
-                if pieces.len() < MAX_WAITING {
-                    pieces.push(piece);
-                }
-            }
-            Err(error) => self.refuse(from, error),
-        }
-    }
-
     fn retry_waiting(&mut self, cx: &mut Cx) {
         let mut tried_at = None;
         while tried_at.replace(cx.trust.generation()) != Some(cx.trust.generation()) {
-            self.waiting.retain(|_, waiting| {
-                waiting.pieces.retain(|piece| {
-                    cx.trust.add(piece.clone(), cx.now.wall).is_err_and(|error| error.is_unknown())
-                });
-                !waiting.pieces.is_empty()
+            self.waiting.retain(|_, Waiting { from, pieces, .. }| {
+                pieces.retain(|piece| admit(cx, *from, piece).is_err_and(|e| e.is_unknown()));
+                !pieces.is_empty()
             });
         }
     }
@@ -243,6 +230,9 @@ impl Module for Trust {
         self.pass_on(cx);
         match *event {
             Event::Opened(sender) => self.flood.on_opened(cx, sender),
+            Event::Connected(sender) if self.waiting.contains_key(&sender.peer) => {
+                self.retry_waiting(cx);
+            }
             Event::Gone(peer) => {
                 self.hosts.remove(&peer);
                 self.waiting.remove(&peer);
@@ -288,6 +278,24 @@ impl Module for Trust {
             issuer.report(snapshot);
         }
     }
+}
+
+/// Adds a piece that `from` sent.
+///
+/// Nothing vouches for a domain's first TRC but its sender. So that must be a parent or a core
+/// neighbour, and have proven who it is, unless the TRC is the very one that it needs for that.
+fn admit(cx: &mut Cx, from: Sender, piece: &Material) -> Result<bool, TrustError> {
+    if let Material::Trc(trc) = piece
+        && let isd = trc.id().isd
+        && cx.trust.trcs(isd).is_empty()
+    {
+        let link = from.interface.and_then(|id| cx.member.topology.interface(id));
+        let upstream = link.is_some_and(|l| matches!(l.link_to, LinkTo::Parent | LinkTo::Core));
+        if !(upstream && (cx.is_connected(from.peer) || from.isd_as.isd() == isd)) {
+            return Err(TrustError::UnknownDomain(isd));
+        }
+    }
+    cx.trust.add(piece.clone(), cx.now.wall)
 }
 
 /// The pieces added after `generation` that are worth passing on.
