@@ -84,19 +84,6 @@ impl Flows {
         flows.sort_by_key(|flow| flow.from);
         Ok(Flows { endpoints, flows, setup })
     }
-
-    /// For each flow, its fastest permitted path that avoids the links `down`, as the slots of the
-    /// ends that it leaves by. Empty for a flow with no path.
-    pub fn expected_paths(&self, down: &[usize]) -> Result<Vec<Vec<usize>>, BadPolicy> {
-        let world = World::new(&self.setup)?;
-        let mut reach = world.reach(down);
-        let path = |flow: &Flow| {
-            let (from, to) = (self.endpoints[flow.from].network, self.endpoints[flow.to].network);
-            let exits = reach.towards(from, to).paths(from, 1).into_iter().flatten();
-            exits.map(|exit| slot(&self.setup.links, &exit)).collect()
-        };
-        Ok(self.flows.iter().map(path).collect())
-    }
 }
 
 /// The slot of the link end that `exit` leaves by.

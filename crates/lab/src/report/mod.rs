@@ -10,14 +10,16 @@ mod stories;
 mod text;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use figures::Figures;
 pub use part::{Control, Cost, Measured, Part};
 use serde::{Deserialize, Serialize};
 pub use stories::Story;
-use tessa_check::{Counts, Promises, Verdict};
+use tessa_check::{Counts, Promises, Verdict, judge_history};
 pub use text::promises_text;
 
 /// What a run showed. Its `Display` is the summary for people.
@@ -237,6 +239,15 @@ impl Report {
         let json = serde_json::to_string_pretty(self)? + "\n";
         std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Holds the histories of all machines of one run against the promises.
+pub fn check_histories(paths: &[PathBuf]) -> Result<Promises> {
+    let judge = |path: &PathBuf| Ok(judge_history(BufReader::new(File::open(path)?))?);
+    let named = |path: &PathBuf| {
+        Result::<_>::with_context(judge(path), || format!("cannot check {}", path.display()))
+    };
+    Ok(Verdict::of(paths.iter().map(named).collect::<Result<Vec<_>>>()?).promises)
 }
 
 /// Microseconds as milliseconds, rounded up to a tenth.

@@ -176,7 +176,7 @@ pub fn promises_text(promises: &Promises) -> String {
         text += &format!("  {verdict:<9}{meaning:<50}{checks}\n");
         tally.examples.iter().for_each(|example| text += &format!("{:11}- {example}\n", ""));
     }
-    text + if promises.held() { "\nEvery promise held." } else { "\nA PROMISE WAS BROKEN." }
+    text + if promises.held() { "\nEvery promise held.\n" } else { "\nA PROMISE WAS BROKEN.\n" }
 }
 
 /// A word for how a promise fared, and what that rests on.

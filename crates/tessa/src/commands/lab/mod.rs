@@ -50,6 +50,14 @@ enum Command {
     Report(run::ReportArgs),
     /// Run small networks through random faults in virtual time, and check the promises.
     Simulate(simulate::Args),
+    /// Hold a history against the promises.
+    ///
+    /// Exit code 0: every promise held; 1: one broke; 2: bad input.
+    Check {
+        /// What `tessa lab run --history` wrote; of a run on many machines, every machine's.
+        #[arg(value_name = "HISTORY", required = true)]
+        histories: Vec<PathBuf>,
+    },
     /// Print a made-up topology.
     Topology(topology::Args),
     /// Be the parent of a lab's nodes.
@@ -100,6 +108,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
         Command::Run(args) => return run::run(args),
         Command::Report(args) => return run::report(args),
+        Command::Check { histories } => return run::check(&histories),
         Command::Plan(args) => run::plan(args)?,
         Command::Up(args) => network::up(args)?,
         Command::Status(dir) => network::status(&dir.path)?,

@@ -1,4 +1,4 @@
-//! `tessa lab run`, `plan` and `report`: playing a scenario on one machine or on many.
+//! `tessa lab run`, `plan`, `report` and `check`: playing a scenario on one machine or on many.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use tessa_clock::Wall;
 use tessa_lab::Scenario;
 use tessa_lab::launch::Progress;
-use tessa_lab::report::{Part, Report};
+use tessa_lab::report::{self, Part, Report};
 use tessa_lab::run::Options;
 
 use super::{Dir, UnderlayArgs};
@@ -31,7 +31,7 @@ pub struct RunArgs {
     #[command(flatten)]
     underlay: UnderlayArgs,
     /// Play this machine's share of the plan in DIR, and write its part to the --report file.
-    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed"])]
+    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed", "html"])]
     machine: Option<String>,
     /// Time 0 on every machine. Nodes start at once, so leave them time to get ready.
     #[arg(long, value_name = "UNIX_TIME", requires = "machine", value_parser = at_least_0)]
@@ -76,12 +76,15 @@ struct Output {
     /// Write the report as JSON.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Write it as one self-contained page, with charts.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
 }
 
 pub fn run(args: RunArgs) -> Result<ExitCode> {
     let progress = Progress::start();
     let scenario = args.scenario.as_deref().map(Scenario::load).transpose()?;
-    for path in [&args.output.report, &args.history].into_iter().flatten() {
+    for path in [&args.output.report, &args.output.html, &args.history].into_iter().flatten() {
         check_writable(path)?;
     }
     let share = args.machine.zip(args.start_at.map(|seconds| Wall((seconds * 1e9) as u64)));
@@ -118,10 +121,20 @@ pub fn report(args: ReportArgs) -> Result<ExitCode> {
     conclude(args.parts.iter().map(|path| Part::load(path)).collect::<Result<_>>()?, &args.output)
 }
 
+pub fn check(histories: &[PathBuf]) -> Result<ExitCode> {
+    let promises = report::check_histories(histories)?;
+    write!(io::stdout(), "{}", report::promises_text(&promises))?;
+    Ok(if promises.held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
 fn conclude(parts: Vec<Part>, output: &Output) -> Result<ExitCode> {
     let report = Report::merge(parts)?;
     if let Some(path) = &output.report {
         report.save(path)?;
+    }
+    if let Some(path) = &output.html {
+        fs::write(path, report.html())
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
     write!(io::stdout(), "\n{report}")?;
     Ok(if report.promises_held { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -1,0 +1,95 @@
+//! `listed_networks_only`, `policy_respected`, `failover_1s` and `revoked_excluded_5s`.
+
+use serde_json::{Value, json};
+
+use crate::{History, at};
+
+/// A packet whose header lists the cores of the domains `route`, on its way to the hop at
+/// `towards`, seen leaving `from`.
+fn crossing(route: &[u16], towards: u8, from: (&str, u16)) -> Value {
+    let mut header = vec![0, 0, 0, 0, 17, 0, 0, 0, 1, 0, 0, 0];
+    for domain in [route[route.len() - 1], route[0]] {
+        header.extend((u64::from(domain) << 48 | 1).to_be_bytes());
+    }
+    header.extend([0; 8]);
+    header.extend((u32::from(towards) << 24 | (route.len() as u32) << 12).to_be_bytes());
+    header.extend([1, 0, 0, 0, 0, 0, 0, 0]);
+    let padded = [&[0], route, &[0]].concat();
+    for hop in padded.windows(3) {
+        header.extend([0, hop[0], hop[2], 0, 0, 0].into_iter().flat_map(u16::to_be_bytes));
+    }
+    json!({"type": "crossing", "from": from, "digest": 7, "header": hex::encode(header), "returning": false})
+}
+
+#[test]
+fn listed_networks_only_is_broken_by_a_detour() {
+    let round = History::new().with(1, crossing(&[1, 3, 2], 1, ("1-1", 3)));
+    round.with(2, crossing(&[1, 3, 2], 2, ("3-1", 2))).keeps("listed_networks_only");
+    History::new().with(1, crossing(&[1, 2], 1, ("1-1", 3))).breaks("listed_networks_only");
+}
+
+#[test]
+fn listed_networks_only_is_broken_by_a_packet_that_outlives_its_bad_hop() {
+    let mut altered = crossing(&[1, 3, 2], 1, ("1-1", 3));
+    altered["bad_hop"] = 1.into();
+    let ended = History::new().with(1, altered);
+    assert_eq!(
+        ended.clone().keeps("listed_networks_only").promises.listed_networks_only.checked,
+        2
+    );
+    ended.with(2, crossing(&[1, 3, 2], 2, ("3-1", 2))).breaks("listed_networks_only");
+}
+
+#[test]
+fn policy_respected_is_broken_by_what_the_links_see_or_the_sender_admits() {
+    History::new().with(1, crossing(&[2, 1], 1, ("2-1", 1))).keeps("policy_respected");
+    let mut forbidden = crossing(&[2, 3, 1], 1, ("2-1", 3));
+    History::new().with(1, forbidden.clone()).breaks("policy_respected");
+    let transmit = |path| json!({"type": "transmit", "flow": 1, "seq": 0, "path": path});
+    History::new().with(1, transmit(2)).with(2, transmit(3)).breaks("policy_respected");
+
+    // A receipt travels within the policy of the message's sender.
+    forbidden["returning"] = true.into();
+    History::new().with(1, forbidden).keeps("policy_respected");
+    let mut receipt = crossing(&[1, 3, 2], 1, ("1-1", 3));
+    receipt["returning"] = true.into();
+    History::new().with(1, receipt).breaks("policy_respected");
+}
+
+#[test]
+fn failover_1s_is_broken_by_a_late_or_refused_message() {
+    let before = History::new().delivered(0, 8000, 0, 8010).cut();
+    let event = &before.clone().delivered(1, 14_000, 1, 14_900).keeps("failover_1s").events[0];
+    assert_eq!((event.endpoints_hit, event.worst_delay), (Some(1), Some(900_000_000)));
+    before.clone().delivered(1, 14_000, 1, 15_100).breaks("failover_1s");
+    assert!(before.clone().delivered(1, 15_100, 1, 17_000).verdict().promises.held());
+    let refused = before.message(11_000, "send", 1, 11_000).message(11_000, "refuse", 1, 11_000);
+    assert_eq!(refused.breaks("failover_1s").events[0].worst_delay, Some(30_000_000_000));
+}
+
+#[test]
+fn failover_1s_excuses_a_flow_whose_policy_leaves_it_no_path() {
+    let line = |kind| json!({"type": kind, "flow": 1, "seq": 0, "due": at(11_000), "size": 0});
+    let history = History::new().cut().with(11_000, line("send")).with(11_000, line("refuse"));
+    assert!(history.verdict().promises.held());
+}
+
+#[test]
+fn failover_1s_is_broken_by_a_flow_that_stays_on_a_lossy_link() {
+    let lossy = json!({"type": "event", "do": "degrade", "links": [0], "harm": "lossy"});
+    let resend = json!({"type": "transmit", "flow": 0, "seq": 1, "path": 1, "lost": {"t": at(12_000), "path": 0}});
+    let history = History::new().with(10_000, lossy).delivered(0, 10_100, 0, 10_110);
+    let history = history.delivered(1, 12_000, 0, 12_200).with(12_100, resend);
+    let left = history.clone().delivered(2, 12_800, 0, 12_810).keeps("failover_1s");
+    assert_eq!(left.events[0].moved_off, Some(800_000_000));
+    history.delivered(2, 13_100, 0, 13_110).breaks("failover_1s");
+}
+
+#[test]
+fn revoked_excluded_5s_is_broken_by_an_answer_that_still_holds_the_link() {
+    let probe = |holds: &[usize]| json!({"by": "checker", "about": [0], "holds": holds});
+    let history = History::new().cut().lookup(14_900, 15_200, probe(&[0]));
+    let in_time = history.clone().lookup(15_300, 15_310, probe(&[])).keeps("revoked_excluded_5s");
+    assert_eq!(in_time.events[0].excluded, Some(4_900_000_000));
+    history.lookup(15_300, 15_310, probe(&[0])).breaks("revoked_excluded_5s");
+}

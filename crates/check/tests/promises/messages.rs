@@ -1,0 +1,91 @@
+//! `delivered_once` and `busy_when_overloaded`.
+
+use serde_json::json;
+use tessa_check::Verdict;
+
+use crate::{History, at, broken};
+
+#[test]
+fn delivered_once_holds_when_every_sender_is_told_the_truth() {
+    let history = History::new().delivered(0, 5, 0, 9);
+    let history = history.message(6, "send", 1, 6).message(6, "refuse", 1, 6);
+    let history =
+        history.message(7, "send", 2, 7).message(8, "deliver", 2, 7).message(5007, "unknown", 2, 7);
+    let history = history
+        .message(8, "send", 3, 8)
+        .with(9, json!({"type": "abandon", "flow": 0, "below": 6, "killed": true}));
+    let counts = history.keeps("delivered_once").messages;
+    assert_eq!(
+        [counts.offered, counts.delivered, counts.refused, counts.unknown, counts.lost],
+        [6, 2, 1, 4, 0]
+    );
+}
+
+#[test]
+fn delivered_once_is_broken_by_a_twin_a_loss_a_false_refusal_or_damage() {
+    let sent = || History::new().message(5, "send", 0, 5);
+    let twice = History::new().delivered(0, 5, 0, 9).message(20, "deliver", 0, 5);
+    assert_eq!(twice.breaks("delivered_once").messages.duplicated, 1);
+    assert_eq!(sent().message(9, "ack", 0, 5).breaks("delivered_once").messages.lost, 1);
+    assert_eq!(sent().breaks("delivered_once").messages.lost, 1);
+    sent().message(6, "refuse", 0, 5).message(9, "deliver", 0, 5).breaks("delivered_once");
+    let damaged = History::new().with(9, json!({"type": "corrupt", "host": "2-1/host-1"}));
+    assert_eq!(damaged.breaks("delivered_once").messages.corrupted, 1);
+}
+
+/// 2,000 messages, one a millisecond from 9.5 s on, and a cut at 10 s. Only the parts travel.
+fn two_machines(told: impl Fn(u32) -> &'static str, arrives: impl Fn(u32) -> bool) -> Verdict {
+    let (mut sender, mut receiver) =
+        (History::on_machine(true, false).cut(), History::on_machine(false, true).cut());
+    for seq in 0..2000 {
+        let due = 9500 + u64::from(seq);
+        sender = sender.message(due, "send", seq, due).message(due + 9, told(seq), seq, due);
+        if arrives(seq) {
+            receiver = receiver.message(due + 5, "deliver", seq, due);
+        }
+    }
+    let part = |history: History| serde_json::from_value(json!(history.findings())).unwrap();
+    Verdict::of([part(sender), part(receiver)])
+}
+
+#[test]
+fn across_machines_one_lost_message_is_found_though_the_counts_agree() {
+    let told = |seq| if seq == 7 { "unknown" } else { "ack" };
+    let sound = two_machines(told, |_| true);
+    assert!(sound.promises.held() && sound.promises.delivered_once.checked == 2000);
+    assert_eq!(sound.events[0].worst_delay, Some(5_000_000));
+
+    let swapped = two_machines(told, |seq| seq != 1234);
+    assert_eq!((broken(&swapped), swapped.messages.lost), (vec!["delivered_once"], 1));
+
+    let vanished = two_machines(told, |seq| seq != 7);
+    assert_eq!((broken(&vanished), vanished.messages.lost), (vec!["failover_1s"], 0));
+    assert_eq!(vanished.events[0].worst_delay, Some(30_000_000_000));
+}
+
+#[test]
+fn across_machines_too_much_doubt_is_admitted() {
+    let verdict = two_machines(|seq| if seq % 2 == 0 { "unknown" } else { "ack" }, |_| true);
+    assert_eq!(verdict.messages.unreconciled, 2000);
+    assert!(verdict.promises.delivered_once.checked < 10);
+}
+
+#[test]
+fn busy_when_overloaded_is_broken_by_silence_from_a_running_replica() {
+    History::new().lookup(1000, 2900, json!({"outcome": "busy"})).keeps("busy_when_overloaded");
+    let silent =
+        |history: History| history.lookup(11_000, 13_000, json!({"outcome": "unanswered"}));
+    silent(History::new()).breaks("busy_when_overloaded");
+    let pause = |node| json!({"type": "event", "do": "pause", "stopped": [node]});
+    assert!(silent(History::new().with(10_000, pause("1-1/control-1"))).verdict().promises.held());
+    silent(History::new().with(10_000, pause("1-1/control-2"))).breaks("busy_when_overloaded");
+}
+
+#[test]
+fn busy_when_overloaded_is_broken_by_staying_busy() {
+    let healed = History::new().cut().with(15_000, json!({"type": "undo", "index": 0}));
+    let answered =
+        |ms| healed.clone().lookup(ms - 10, ms, json!({"asked": at(11_000), "last": true}));
+    answered(19_900).keeps("busy_when_overloaded");
+    answered(20_100).breaks("busy_when_overloaded");
+}

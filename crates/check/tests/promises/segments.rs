@@ -1,0 +1,98 @@
+//! `saved_segments_stay` and `only_valid_segments`.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tessa_path::testing::{Link, Net, ia};
+
+use crate::{History, at};
+
+fn saved(replicas: &[u8]) -> History {
+    let line = json!({"type": "saved", "network": "1-1", "shelf": {"core": 2}, "segment": "ab",
+                      "exits": [["2-1", 1]], "expiry": at(30_000), "replicas": replicas});
+    History::new().with(1000, line)
+}
+
+#[test]
+fn saved_segments_stay_is_broken_by_a_minority() {
+    saved(&[0, 2]).keeps("saved_segments_stay");
+    saved(&[2, 2]).breaks("saved_segments_stay");
+}
+
+#[test]
+fn saved_segments_stay_is_broken_by_a_whole_answer_without_the_segment() {
+    let whole = |segments: &[&str]| json!({"complete_for": {"core": 2}, "segments": segments});
+    let kept = saved(&[0, 1]).lookup(12_000, 12_010, whole(&["ab"])).keeps("saved_segments_stay");
+    assert_eq!(kept.promises.saved_segments_stay.checked, 2);
+    let missing = |history: History| history.lookup(12_000, 12_010, whole(&["cd"]));
+    missing(saved(&[0, 1])).breaks("saved_segments_stay");
+
+    // Partial, expired, withdrawn, declared down, and cut.
+    for excused in [
+        saved(&[0, 1]).lookup(12_000, 12_010, json!({})),
+        saved(&[0, 1]).lookup(29_000, 29_010, whole(&[])),
+        missing(saved(&[0, 1])).with(11_990, json!({"type": "withdrawn", "segment": "ab"})),
+        missing(saved(&[0, 1]))
+            .with(12_100, json!({"type": "link_state", "network": "1-1", "down": [2]})),
+        missing(saved(&[0, 1]).cut()),
+    ] {
+        excused.keeps("saved_segments_stay");
+    }
+}
+
+/// Adds the TRCs and chains that `net` has now.
+fn trusting(mut history: History, ms: u64, net: &Net) -> History {
+    for domain in net.domains.values() {
+        history = history.with(ms, json!({"type": "trc", "der": hex::encode(domain.trc().raw())}));
+        for chain in domain.chains() {
+            let der = [&chain.member().raw()[..], chain.ca().raw()].concat();
+            history = history.with(ms, json!({"type": "chain", "der": hex::encode(der)}));
+        }
+    }
+    history
+}
+
+/// A network of two cores, and a segment between them as a line of history.
+fn beaconed() -> (Net, Vec<u8>) {
+    let mut net = Net::new(&[Link::core(ia("1-1"), ia("2-1"))]);
+    let bytes = net.segment(&[ia("1-1"), ia("2-1")]).bytes().to_vec();
+    (net, bytes)
+}
+
+fn passed_on(bytes: &[u8]) -> Value {
+    json!({"type": "segment", "node": "2-1/host-1", "bytes": hex::encode(bytes)})
+}
+
+#[test]
+fn only_valid_segments_is_broken_by_forgery_tampering_or_expiry() {
+    let (net, genuine) = beaconed();
+    let history = trusting(History::new(), 0, &net);
+    history.clone().with(1000, passed_on(&genuine)).keeps("only_valid_segments");
+    history.clone().with(86_400_000, passed_on(&genuine)).breaks("only_valid_segments");
+    history.clone().with(1000, passed_on(&beaconed().1)).breaks("only_valid_segments");
+    for place in (0..genuine.len()).step_by(7) {
+        let mut tampered = genuine.clone();
+        tampered[place] ^= 1;
+        history.clone().with(1000, passed_on(&tampered)).breaks("only_valid_segments");
+    }
+}
+
+#[test]
+fn only_valid_segments_is_broken_by_an_old_root_5_s_after_a_rollover() {
+    for new_keys in [false, true] {
+        let (mut net, old) = beaconed();
+        let rollover = json!({"type": "event", "do": "rollover", "momentary": true,
+                              "rollover": {"domain": 1, "grace": 0, "new_keys": new_keys}});
+        let history = trusting(History::new(), 0, &net).with(10_000, rollover);
+        let then = net.now + Duration::from_secs(10);
+        net.domains.get_mut(&1).unwrap().roll_over(Duration::ZERO, new_keys, then).unwrap();
+        let history = trusting(history, 11_000, &net);
+        history.clone().with(14_900, passed_on(&old)).keeps("only_valid_segments");
+        let late = history.with(15_100, passed_on(&old));
+        if new_keys {
+            late.breaks("only_valid_segments")
+        } else {
+            late.keeps("only_valid_segments")
+        };
+    }
+}
