@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use nix::unistd::{Pid, setpgid};
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use super::faults::Faults;
@@ -57,7 +58,8 @@ pub fn serve(dir: &LabDir, temporary: bool) -> Result<()> {
 
 fn listen(dir: &LabDir) -> Result<(File, Receiver<Input>)> {
     // Out of reach of the terminal's Ctrl-C: the owner decides when the lab stops.
-    nix::unistd::setsid()?;
+    // A session of its own would make Linux weigh the whole lab as one process (autogroup).
+    setpgid(Pid::this(), Pid::this())?;
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let lock = File::open(dir.path())?;
@@ -66,12 +68,12 @@ fn listen(dir: &LabDir) -> Result<(File, Receiver<Input>)> {
     }
     let _ = with_socket_path(dir, fs::remove_file);
     let listener = with_socket_path(dir, UnixListener::bind).context("cannot make keeper.sock")?;
-    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
+    let mut signals = Signals::new([SIGCHLD, SIGHUP, SIGINT, SIGTERM])?;
 
     let (sender, inputs) = mpsc::channel();
     let to_loop = sender.clone();
     thread::spawn(move || {
-        for signal in signals.forever() {
+        for signal in signals.forever().filter(|signal| *signal != SIGHUP) {
             let _ = to_loop.send(if signal == SIGCHLD { Input::ChildChanged } else { Input::Stop });
         }
     });
