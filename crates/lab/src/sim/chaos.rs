@@ -85,6 +85,7 @@ pub fn run_seed(seed: u64) -> Run {
     chaos.end_faults(Duration::MAX);
     chaos.checker.run_for(&mut chaos.world, RECOVERY);
     chaos.check_recovery();
+    chaos.check_failover(seed);
     let Chaos { story, checker: Checker { checked, violations, .. }, world, .. } = chaos;
     Run { story, checked, violations, steps: world.steps() }
 }
@@ -104,6 +105,15 @@ struct Chaos {
 }
 
 impl Chaos {
+    /// Failover asks no replica, so it is tried on a network of its own.
+    fn check_failover(&mut self, seed: u64) {
+        let (promise, at) = (Promise::Failover1s, self.world.elapsed());
+        match tessa_endpoint::sim::trial(seed) {
+            Ok(trial) => *self.checker.checked.entry(promise).or_default() += trial.messages as u64,
+            Err(what) => self.checker.violations.push(Violation { promise, at, what }),
+        }
+    }
+
     fn new(seed: u64) -> Chaos {
         let mut rng = Rng::with_seed(seed);
         let blueprint = network(rng.usize(..NETWORKS));

@@ -29,6 +29,8 @@ pub enum Promise {
     RevokedExcluded5s,
     /// A running replica always replies, and answers in full once the faults are over.
     BusyWhenOverloaded,
+    /// Across a hostile link, each message arrives once, within 1 s and within its policy.
+    Failover1s,
 }
 
 /// A broken promise.
@@ -281,6 +283,7 @@ impl fmt::Display for Promise {
             Promise::OnlyValidSegments => "only_valid_segments",
             Promise::RevokedExcluded5s => "revoked_excluded_5s",
             Promise::BusyWhenOverloaded => "busy_when_overloaded",
+            Promise::Failover1s => "failover_1s",
         })
     }
 }
