@@ -132,7 +132,7 @@ impl ClockGuard {
                 for clock in &answer.neighbours {
                     let witness = Witness::Neighbour(IsdAs(clock.isd_as));
                     let own_is_recent = |own: &Reading| {
-                        own.first_hand && now < own.taken_at + ASK_EVERY && cx.speaker
+                        own.first_hand && now < own.taken_at + ASK_EVERY && cx.watches_links
                     };
                     if !self.readings.get(&witness).is_some_and(own_is_recent) {
                         self.readings.insert(witness, reading(clock.earliest, clock.latest, false));

@@ -121,7 +121,7 @@ impl Flood {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
-        if cx.speaker && now >= self.digest_at {
+        if cx.watches_links && now >= self.digest_at {
             self.digest_at = now + DIGEST_EVERY;
             neighbours(cx).into_values().for_each(|peer| on_connected(cx, peer));
         }
@@ -142,7 +142,7 @@ impl Flood {
                 );
             }
         }
-        let digest = if cx.speaker { self.digest_at } else { Mono::NEVER };
+        let digest = if cx.watches_links { self.digest_at } else { Mono::NEVER };
         if self.changed.is_empty() { digest } else { digest.min(self.not_before) }
     }
 

@@ -190,8 +190,9 @@ impl Gather {
 
     pub fn on_question(&mut self, cx: &Cx, from: Sender, question: Question) {
         // Siblings ask each other for everything, but only the speaker gathers it.
-        let ours =
-            cx.speaker || question.scope() != Scope::All || !matches!(from.peer, Peer::Sibling(_));
+        let ours = cx.watches_links
+            || question.scope() != Scope::All
+            || !matches!(from.peer, Peer::Sibling(_));
         if cx.member.topology.core && ours {
             self.open.insert((from.peer, question.scope()), (question.token, cx.now.mono));
         }
@@ -228,7 +229,7 @@ impl Gather {
         let is_asked = |scope| self.open.keys().any(|&(_, asked)| asked == scope);
         let (all_wanted, member_wanted) =
             (self.lookups_wait || is_asked(Scope::All), is_asked(Scope::Member));
-        let gathers = cx.member.topology.core && cx.speaker;
+        let gathers = cx.member.topology.core && cx.watches_links;
 
         let (mut member_until, mut next) = (Mono(0), Mono::NEVER);
         if self.siblings.is_wanted(member_wanted || gathers && all_wanted, &SIBLINGS, now) {

@@ -25,6 +25,8 @@ const UNKNOWN_FOR: Duration = Duration::from_millis(1_500);
 const FIRST_START_GRACE: Duration = Duration::from_secs(30);
 /// Segments may name a removed interface for as long as SCION lets them live.
 const REMOVED_FOR: Duration = Duration::from_secs(24 * 3_600);
+/// "Up" lifts a revocation only if it is this recent. An older one may precede a router's death.
+const LIFTS_FOR: Duration = Duration::from_millis(1_200);
 const PROBE_EVERY: Duration = Duration::from_millis(300);
 const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -136,7 +138,7 @@ impl OwnLinks {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
-        if !cx.speaker {
+        if !cx.watches_links {
             if std::mem::replace(&mut self.judge_at, Mono::NEVER) <= now {
                 let up = self
                     .links
@@ -185,7 +187,7 @@ impl OwnLinks {
                     down.insert(id);
                     continue;
                 }
-                if router.is_silent() {
+                if router.is_doubted() {
                     probed.insert(id);
                 }
                 match link.find(id, router, now < self.starting_until, now) {
@@ -194,6 +196,8 @@ impl OwnLinks {
                         if listed_down && now < from {
                             down.insert(id);
                             self.judge_at = self.judge_at.min(from);
+                        } else if listed_down && now >= at + LIFTS_FOR {
+                            down.insert(id);
                         } else {
                             up.insert(id);
                             as_of = as_of.min(Some(at));
@@ -274,7 +278,7 @@ impl Link {
     fn find(&mut self, id: IfId, router: &Router, member_is_starting: bool, now: Mono) -> Finding {
         let state = match self.probed_at {
             // A probe finds a dead link as quickly as a router would, so it vouches for the present.
-            Some(at) if router.is_silent() && now < at + UNKNOWN_FOR => {
+            Some(at) if router.is_doubted() && now < at + UNKNOWN_FOR => {
                 Some((InterfaceState::Up, now))
             }
             _ => router.state(id).filter(|_| !router.is_silent()),

@@ -14,6 +14,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Unanswered asks after which a router is silent. We count asks and not time, so that a stall of
 /// our own is not held against the router.
 const MISSES_TO_SILENCE: usize = 6;
+const MISSES_TO_DOUBT: usize = 2;
 /// We are in contact while something that we sent this recently has been answered.
 const CONTACT_FOR: Duration = Duration::from_millis(1_400);
 
@@ -31,6 +32,8 @@ pub(super) struct Router {
     /// The latest asks, by nonce and time.
     asks: VecDeque<(u64, Mono)>,
     misses: usize,
+    /// It has missed several asks since its last report.
+    doubted: bool,
     /// The ask and the sequence number of the newest report.
     heard: Option<(Mono, u64)>,
     interfaces: Vec<(IfId, InterfaceState)>,
@@ -39,6 +42,11 @@ pub(super) struct Router {
 impl Router {
     pub fn is_silent(&self) -> bool {
         self.misses > MISSES_TO_SILENCE
+    }
+
+    /// Whether it is time to find out by other means whether its links work.
+    pub fn is_doubted(&self) -> bool {
+        self.doubted
     }
 
     /// What it last said of `interface`, and a time at which that was so.
@@ -75,7 +83,7 @@ impl Routers {
 
     /// Something sent at `asked_at` has been answered.
     pub fn on_contact(&mut self, asked_at: Mono, now: Mono) {
-        if self.contact.is_some() && !self.in_contact(now) {
+        if !self.in_contact(now) {
             // The silence may have been our own, so every router gets its full time again.
             self.routers.iter_mut().for_each(|router| router.misses = router.misses.min(1));
         }
@@ -96,6 +104,7 @@ impl Routers {
         }
         (router.heard, router.interfaces) = (Some((asked_at, sequence)), interfaces);
         router.misses = router.asks.iter().filter(|&&(_, at)| at > asked_at).count().min(1);
+        router.doubted = false;
         self.on_contact(asked_at, now);
         true
     }
@@ -116,6 +125,7 @@ impl Routers {
                 }
                 router.asks.push_back((nonce, now));
                 router.misses += 1;
+                router.doubted |= router.misses > MISSES_TO_DOUBT;
                 cx.act(Action::ToRouter(index, self.key.seal(&Status::Ask { nonce })));
                 asked = true;
             }

@@ -48,6 +48,9 @@ pub(crate) struct Cx {
     pub rng: fastrand::Rng,
     /// Whether this replica speaks for the member. Two may, briefly.
     pub speaker: bool,
+    /// Whether it keeps the member's link state current. The speaker does; so does a replica with a
+    /// wrong clock when no sibling can, although it must date no segment.
+    pub watches_links: bool,
     pub(super) sessions: Sessions,
     pub(super) events: VecDeque<Event>,
     pub(super) actions: VecDeque<Action>,

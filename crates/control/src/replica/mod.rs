@@ -110,6 +110,7 @@ impl Replica {
             member,
             rng,
             speaker: false,
+            watches_links: false,
             sessions: Sessions::default(),
             events: VecDeque::new(),
             actions: VecDeque::new(),
@@ -235,7 +236,7 @@ impl Replica {
 
     /// Whether other members should be let in. If not, they try a sibling.
     pub fn accepts_callers(&self) -> bool {
-        self.cx.speaker || self.caught_up() && self.cx.links.clock_ok()
+        self.cx.watches_links || self.caught_up() && self.cx.links.clock_ok()
     }
 
     /// What it holds.
@@ -324,9 +325,9 @@ impl Replica {
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         let (able, speaking) =
             (caught_up && clock_ok, self.speaker.speaks(caught_up, clock_ok, now));
-        if speaking != self.cx.speaker {
-            tracing::info!(speaking, "the speaker changed");
-            self.cx.speaker = speaking;
+        if (speaking, speaking && clock_ok) != (self.cx.watches_links, self.cx.speaker) {
+            tracing::info!(speaking, clock_ok, "the speaker changed");
+            (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);
             self.cx.raise(Event::SpeakerChanged);
         }
         if self.speaker.beat_due(Beat { able, speaking }, now) {
@@ -342,7 +343,7 @@ impl Replica {
         let cx = &mut self.cx;
         let wanted: BTreeSet<IfId> = (cx.member.topology.interfaces())
             .filter(|link| {
-                cx.speaker
+                cx.watches_links
                     && (link.link_to != LinkTo::Peer && cx.links.is_up(link.id)
                         || cx.links.is_probed(link.id))
             })

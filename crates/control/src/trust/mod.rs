@@ -187,7 +187,7 @@ impl Trust {
     /// Lets the CA do what is due, and returns when more will be.
     fn issue(&mut self, cx: &mut Cx) -> Wall {
         match &mut self.issuer {
-            Some(issuer) if cx.speaker && cx.links.clock_ok() => issuer.poll(&mut cx.trust, cx.now),
+            Some(issuer) if cx.speaker => issuer.poll(&mut cx.trust, cx.now),
             _ => Wall::NEVER,
         }
     }

@@ -125,7 +125,7 @@ impl Chaos {
         let lifetime = members[0].settings.segment_lifetime();
         Chaos {
             story: vec![format!("{}segments live for {lifetime:?}", blueprint.topology)],
-            mix: (0..rng.usize(2..8)).map(|_| rng.u8(..14)).collect(),
+            mix: (0..rng.usize(2..8)).map(|_| rng.u8(..15)).collect(),
             faults_per_s: 0.3 + 2.0 * rng.f64(),
             world,
             checker: Checker::default(),
@@ -188,6 +188,7 @@ impl Chaos {
             10 => Fault::SlowDisk(node, Duration::from_millis(rng.u64(20..1_500))),
             11 => Fault::Cut(slot),
             12 => Fault::CutOneWay(slot),
+            13 => Fault::MuteRouter(topology.isd_as, rng.usize(..topology.routers.len())),
             _ => Fault::KillRouter(topology.isd_as, rng.usize(..topology.routers.len())),
         };
         vec![fault]

@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use tessa_clock::MAX_SKEW;
+use tessa_clock::{MAX_SKEW, Mono};
 use tessa_endpoint::directory::{Attempt, Event, Lookup, LookupId, Outcome};
 use tessa_path::{Segment, SegmentId, Version};
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
-use super::Blueprint;
 use super::world::{NodeId, Observation, World};
 
 const EXCLUDED_WITHIN: Duration = Duration::from_secs(5);
@@ -167,7 +166,8 @@ impl Checker {
 
     fn on_attempt(&mut self, world: &World, host: NodeId, attempt: Attempt) {
         let Some(&dst) = self.asked.get(&(host, attempt.id)) else { return };
-        let (src, began) = (world.isd_as(host), attempt.started.wall - Blueprint::START);
+        let (src, began) =
+            (world.isd_as(host), attempt.started.mono - Mono::START + world.nodes[host].started_at);
         let node = world.replicas_of(src).start + attempt.replica;
         let asked =
             || format!("{src}/control-{} was asked for {dst} at {began:.3?}", attempt.replica + 1);
@@ -232,12 +232,15 @@ impl Checker {
         };
         // With a dead link anywhere, a core may be out of reach, and its down segments of no use.
         let all_connected = !(0..world.links.ends.len()).any(is_disturbed);
+        // Until beacons from a domain have arrived, nothing tells it from one that does not exist.
+        let knows_domain =
+            src.isd() == dst.isd() || attempt.segments().any(|got| got.first().isd() == dst.isd());
         let due = self.saved.iter().filter(|(key, _)| !self.withdrawn.contains(key)).filter_map(
             |(&(shelf, _), saved)| {
                 let (_, segment) = saved.versions.iter().rfind(|&&(at, _)| at < began)?;
                 let belongs = match shelf {
                     Shelf::Up => segment.last() == src,
-                    Shelf::Down => segment.last() == dst && all_connected,
+                    Shelf::Down => segment.last() == dst && all_connected && knows_domain,
                     Shelf::Core | Shelf::Beacon => false,
                 };
                 let lives = segment.servable(world.wall() + MAX_SKEW) && segment.hops().len() > 1;

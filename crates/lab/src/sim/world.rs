@@ -278,6 +278,8 @@ impl World {
         if let Some(backlog) = &mut self.nodes[node].backlog {
             return backlog.push(input);
         }
+        // A real clock moves between two inputs, and so tells two signatures apart.
+        self.nodes[node].clock_offset_ns += 1;
         let (now, _span) = (self.now(node), self.span(node));
         let is_current =
             |id, peer| self.nodes[node].connections.get(&peer).is_some_and(|&(open, _)| open == id);
@@ -309,6 +311,7 @@ impl World {
 
     fn poll(&mut self, node: NodeId) {
         let _span = self.span(node);
+        self.nodes[node].clock_offset_ns += 1;
         self.nodes[node].wake_at = Duration::MAX;
         match self.nodes[node].process {
             _ if self.nodes[node].backlog.is_some() => {}
