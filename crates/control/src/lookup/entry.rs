@@ -73,31 +73,18 @@ impl Entry {
         upstreams: &mut Upstreams,
         mut reply: impl FnMut(Request, Segments),
     ) {
-        self.renew(cx, name, conditions.epoch);
+        // Making a view is the costly step. It can wait while the outcome is "wait" anyway.
+        let asking = self.parts.values().any(|part| part.asking);
+        let verdict = |request| self.verdict(cx, request, conditions, upstreams);
+        if !asking || self.waiting.iter().any(|request| verdict(request).is_some()) {
+            self.renew(cx, name, conditions.epoch);
+        }
         self.ask(cx, name, conditions, upstreams);
-        let uses_shelf = sources::uses_shelf(cx, name);
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|request| {
-            let synced = conditions.synced.filter(|(began, _)| *began >= request.arrived);
-            if uses_shelf && synced.is_none() {
-                return true;
-            }
-            let mut gaps = self.view.gaps;
-            gaps.partial |= uses_shelf && synced.is_some_and(|(_, partial)| partial);
-            let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
-            let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
-            for (&source, part) in &self.parts {
-                gaps |= part.fetched.gaps;
-                if !self.serves(cx, part, request, conditions) {
-                    let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);
-                    if !(part.unreachable || can_do_without && hopeless) {
-                        return true;
-                    }
-                    gaps.partial = true;
-                }
-            }
-            reply(*request, self.answer(request, gaps));
-            false
+            let current = self.view.is_current(conditions.epoch, cx.now.mono);
+            let gaps = self.verdict(cx, request, conditions, upstreams).filter(|_| current);
+            gaps.map(|gaps| reply(*request, self.answer(request, gaps))).is_none()
         });
         self.waiting = waiting;
     }
@@ -169,6 +156,34 @@ impl Entry {
                 (part.asking, part.unreachable) = (asking, !asking);
             }
         }
+    }
+
+    /// What an answer to this request would lack, or `None` if it must wait.
+    fn verdict(
+        &self,
+        cx: &Cx,
+        request: &Request,
+        conditions: Conditions,
+        upstreams: &Upstreams,
+    ) -> Option<Gaps> {
+        let (mut gaps, uses_shelf) = (self.view.gaps, sources::uses_shelf(cx, request.name));
+        if uses_shelf {
+            let (_, partial) = conditions.synced.filter(|(began, _)| *began >= request.arrived)?;
+            gaps.partial |= partial;
+        }
+        let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
+        let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
+        for (&source, part) in &self.parts {
+            gaps |= part.fetched.gaps;
+            if !self.serves(cx, part, request, conditions) {
+                let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);
+                if !(part.unreachable || can_do_without && hopeless) {
+                    return None;
+                }
+                gaps.partial = true;
+            }
+        }
+        Some(gaps)
     }
 
     /// Whether a part is recent enough for a request.

@@ -62,8 +62,15 @@ pub(super) fn on_shelf(cx: &Cx, name: SetName) -> Vec<&Verified<Segment>> {
 pub(super) fn nearest_cores(cx: &Cx, isd: Isd) -> Vec<IsdAs> {
     let shelf = if cx.member.topology.core { Shelf::Core } else { Shelf::Up };
     let distance = |core: IsdAs| {
-        let segments = cx.store.starting_at(shelf, core).filter(|s| s.servable(cx.now.wall));
-        segments.map(|s| (cx.store.link_states().blocks(s), s.latency_us(), s.hops().len())).min()
+        let mut best = None;
+        for segment in cx.store.starting_at(shelf, core).filter(|s| s.servable(cx.now.wall)) {
+            let if_intact = (false, segment.latency_us(), segment.hops().len());
+            if best.is_none_or(|best| if_intact < best) {
+                let own = (cx.store.link_states().blocks(segment), if_intact.1, if_intact.2);
+                best = Some(best.map_or(own, |best| own.min(best)));
+            }
+        }
+        best
     };
     let cores = cx.trust.cores(isd, cx.now.wall).iter();
     let mut cores: Vec<_> = cores.filter_map(|&core| Some((distance(core)?, core))).collect();

@@ -26,7 +26,7 @@ const LOST_AFTER: Duration = Duration::from_secs(10);
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
 /// How long a domain's cores keep their order of preference.
-const RANKING_LIFE: Duration = Duration::from_millis(500);
+const RANKING_LIFE: Duration = Duration::from_secs(2);
 
 /// A question for one source's part of a set.
 #[derive(Clone, Copy, Debug)]

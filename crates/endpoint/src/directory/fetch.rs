@@ -16,6 +16,7 @@ use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
 use super::replicas::Replicas;
+use super::route::Lane;
 use super::{LookupId, Outcome, Output, RouteId};
 
 /// A replica that owes a reply and sends none for this long is left.
@@ -42,7 +43,7 @@ pub(super) struct Fetch {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Owner {
-    Route(RouteId),
+    Route(RouteId, Lane),
     Uncached(LookupId),
 }
 

@@ -7,6 +7,7 @@
 mod client;
 mod fetch;
 mod news;
+mod pace;
 mod replicas;
 mod route;
 mod routes;
@@ -31,13 +32,11 @@ use tessa_wire::{IfId, IsdAs};
 pub use self::client::Client;
 use self::fetch::{Ending, Fetch, Fetcher, Owner};
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
+use self::pace::Pace;
 use self::replicas::Replicas;
-use self::route::{Host, Route};
+use self::route::{Host, Lane, Route};
 use self::routes::Routes;
 use self::uncached::Uncached;
-
-/// Routes that are looked up at once. The others wait their turn.
-const WINDOW: usize = 64;
 
 /// The work of one poll, about a millisecond each, so that messages are not kept waiting.
 const SIGNATURES_PER_POLL: u64 = 24;
@@ -79,7 +78,9 @@ pub struct Directory {
     routes: Routes,
     uncached: Uncached,
     events: VecDeque<Event>,
-    routes_fetching: usize,
+    /// By lane.
+    paces: [Pace; 2],
+    next_sweep: Mono,
     /// The trust store's counters, when they were last acted on.
     generation: u64,
     upheavals: (u64, usize),
@@ -113,7 +114,8 @@ impl Directory {
             routes: Routes::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
-            routes_fetching: 0,
+            paces: Default::default(),
+            next_sweep: now.mono,
             generation,
             upheavals,
             doubted: (Vec::new(), Mono::NEVER),
@@ -236,7 +238,7 @@ impl Directory {
         while routes < ROUTES_PER_POLL
             && let Some((fetch, ending)) = self.fetcher.ended.pop_front()
         {
-            routes += usize::from(matches!(fetch.owner, Owner::Route(_)));
+            routes += usize::from(matches!(fetch.owner, Owner::Route(..)));
             self.on_ended(fetch, ending, now);
         }
         if let Some((due, id)) = self.routes.next_review() {
@@ -246,7 +248,10 @@ impl Directory {
             }
             deadline = deadline.min(due);
         }
-        deadline = deadline.min(self.start_routes(now)).min(self.start_uncached(now));
+        for lane in [Lane::First, Lane::Retry] {
+            deadline = deadline.min(self.start_routes(lane, now));
+        }
+        deadline = deadline.min(self.start_uncached(now));
         self.fetcher.flush(&self.host.trust);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));
         deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));
@@ -321,14 +326,15 @@ impl Directory {
     }
 
     fn on_ended(&mut self, fetch: Fetch, ending: Ending, now: Now) {
-        let id = match fetch.owner {
-            Owner::Route(id) => id,
+        let (id, lane) = match fetch.owner {
+            Owner::Route(id, lane) => (id, lane),
             Owner::Uncached(id) => {
                 let attempt = self.uncached.on_ended(id, &fetch, ending, now.mono);
                 return self.events.push_back(Event::Lookup(attempt));
             }
         };
-        self.routes_fetching -= 1;
+        let busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
+        self.paces[lane as usize].on_end(fetch.started.mono, busy, now.mono);
         let replicas = self.fetcher.replicas.count() as u32;
         self.routes.update(id, &mut self.events, now, |route| {
             route.fetching = false;
@@ -340,21 +346,21 @@ impl Directory {
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }
         });
-        if self.routes_fetching == 0 {
+        if self.next_sweep <= now.mono {
+            self.next_sweep = now.mono + Duration::from_secs(60);
             self.fetcher.forget_unused(now.mono);
         }
     }
 
-    fn start_routes(&mut self, now: Now) -> Mono {
-        while self.routes_fetching < WINDOW
-            && let Some((due, id)) = self.routes.next_lookup()
-        {
+    fn start_routes(&mut self, lane: Lane, now: Now) -> Mono {
+        while let Some((due, id)) = self.routes.next_lookup(lane) {
+            let due = due.max(self.paces[lane as usize].next_start());
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
             let (names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
-            let (owner, replica) = (Owner::Route(id), self.fetcher.replicas.primary());
+            let (owner, replica) = (Owner::Route(id, lane), self.fetcher.replicas.primary());
             self.fetcher.start(Fetch { owner, names, max_age, replica, started: now });
             self.routes.update(id, &mut self.events, now, |route| route.fetching = true);
-            self.routes_fetching += 1;
+            self.paces[lane as usize].on_start();
             self.stats.route_lookups += 1;
         }
         Mono::NEVER

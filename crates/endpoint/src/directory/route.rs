@@ -41,6 +41,13 @@ pub(super) struct Host {
     pub rng: fastrand::Rng,
 }
 
+/// Lookups are paced in two lanes, so that unreachable destinations do not hold up others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    First,
+    Retry,
+}
+
 pub(super) struct Route {
     pub dst: IsdAs,
     pub policy: Policy,
@@ -85,6 +92,11 @@ impl Route {
             distrusted_since: None,
             more_from: now,
         }
+    }
+
+    /// The lane of its next lookup.
+    pub fn lane(&self) -> Lane {
+        if self.failures > 0 || self.shortfalls > 0 { Lane::Retry } else { Lane::First }
     }
 
     /// Makes paths of an answer. Earlier paths that are still valid fill the places left: their

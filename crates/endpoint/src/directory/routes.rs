@@ -7,7 +7,7 @@ use tessa_clock::{Mono, Now};
 use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
 
-use super::route::Route;
+use super::route::{Lane, Route};
 use super::{Event, RouteId};
 
 #[derive(Default)]
@@ -15,13 +15,14 @@ pub(super) struct Routes {
     by_key: BTreeMap<(IsdAs, Policy), RouteId>,
     slots: BTreeMap<RouteId, Slot>,
     /// When each route that is not being looked up will be, and when each is next reviewed.
-    lookups: BTreeSet<(Mono, RouteId)>,
+    lookups: [BTreeSet<(Mono, RouteId)>; 2],
     reviews: BTreeSet<(Mono, RouteId)>,
     next_id: u32,
 }
 
 struct Slot {
     route: Route,
+    lane: Lane,
     lookup: Mono,
     review: Mono,
 }
@@ -33,7 +34,8 @@ impl Routes {
             self.next_id += 1;
             RouteId(self.next_id)
         });
-        let slot = || Slot { route: new(), lookup: Mono::NEVER, review: Mono::NEVER };
+        let slot =
+            || Slot { route: new(), lane: Lane::First, lookup: Mono::NEVER, review: Mono::NEVER };
         self.slots.entry(id).or_insert_with(slot).route.users += 1;
         id
     }
@@ -42,7 +44,7 @@ impl Routes {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         slot.route.users -= 1;
         if slot.route.users == 0 {
-            self.lookups.remove(&(slot.lookup, id));
+            self.lookups[slot.lane as usize].remove(&(slot.lookup, id));
             self.reviews.remove(&(slot.review, id));
             self.by_key.remove(&(slot.route.dst, slot.route.policy.clone()));
             self.slots.remove(&id);
@@ -65,7 +67,7 @@ impl Routes {
         now: Now,
         change: impl FnOnce(&mut Route),
     ) {
-        let Some(Slot { route, lookup, review }) = self.slots.get_mut(&id) else { return };
+        let Some(Slot { route, lane, lookup, review }) = self.slots.get_mut(&id) else { return };
         let (paths, why, settled) = (Arc::clone(&route.paths), route.why.clone(), route.settled);
         change(route);
         if !Arc::ptr_eq(&paths, &route.paths) && are_same(&paths, &route.paths) {
@@ -76,13 +78,15 @@ impl Routes {
             events.extend(news(id, route));
         }
         let due = if route.fetching { Mono::NEVER } else { route.due };
-        reschedule(&mut self.lookups, lookup, due, id);
+        reschedule(&mut self.lookups[*lane as usize], lookup, Mono::NEVER, id);
+        *lane = route.lane();
+        reschedule(&mut self.lookups[*lane as usize], lookup, due, id);
         reschedule(&mut self.reviews, review, route.review_due(now), id);
     }
 
     /// The route that is next to be looked up, and when.
-    pub fn next_lookup(&self) -> Option<(Mono, RouteId)> {
-        self.lookups.first().copied()
+    pub fn next_lookup(&self, lane: Lane) -> Option<(Mono, RouteId)> {
+        self.lookups[lane as usize].first().copied()
     }
 
     /// The route that is next to be reviewed, and when.
