@@ -36,7 +36,7 @@ pub(super) struct Stories {
     /// The slowest first: delay in microseconds, flow, number and due time. One for each flow.
     #[serde(skip)]
     delays: Vec<(u64, u32, u32, Nanos)>,
-    /// Trails of acknowledged messages, with when they were settled.
+    /// Trails, with when they were settled.
     #[serde(skip)]
     slow_trails: Vec<(Nanos, Trail)>,
     #[serde(skip)]
@@ -45,7 +45,7 @@ pub(super) struct Stories {
 
 const MAX_SLOWEST: usize = 6;
 const MAX_FAILED: usize = 3;
-/// So many of the slowest acknowledgements are kept, in the hope that the slowest deliveries are
+/// So many of the slowest to settle are kept, in the hope that the slowest deliveries are
 /// among them.
 const MAX_TRAILS: usize = 4096;
 
@@ -64,11 +64,10 @@ impl Stories {
     }
 
     pub fn trail(&mut self, settled: Nanos, trail: Trail) {
-        if trail.failure.is_none() {
-            self.slow_trails.push((settled, trail));
-        } else if self.failed_trails.len() < MAX_FAILED {
-            self.failed_trails.push((settled, trail));
+        if trail.failure.is_some() && self.failed_trails.len() < MAX_FAILED {
+            self.failed_trails.push((settled, trail.clone()));
         }
+        self.slow_trails.push((settled, trail));
         if self.slow_trails.len() >= 2 * MAX_TRAILS {
             self.slow_trails
                 .sort_by_key(|(t, trail)| std::cmp::Reverse(t.saturating_sub(trail.due)));

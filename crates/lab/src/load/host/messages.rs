@@ -148,7 +148,7 @@ impl<'a> Messages<'a> {
                 flow: flight.flow,
                 seq: flight.seq,
                 path,
-                lost: before.filter(|_| resend),
+                lost: before.filter(|before| resend && before.t < t),
             },
         );
     }
