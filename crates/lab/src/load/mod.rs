@@ -11,6 +11,7 @@
 //! `tessa lab run`, which no event kills.
 
 mod board;
+mod clocks;
 mod collector;
 mod content;
 mod duty;
@@ -23,7 +24,7 @@ mod tap;
 mod unnumbered;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -40,6 +41,7 @@ use crate::report::{Measured, Part, Size};
 use crate::scenario::Action;
 use crate::{LabDir, Layout, Scenario};
 use board::{Board, Order};
+use clocks::{Clocks, Offset};
 
 /// One machine's share of a run's load. Dropping it ends its threads.
 pub struct Load {
@@ -48,6 +50,9 @@ pub struct Load {
     machine: usize,
     size: Size,
     board: Board,
+    clocks: Clocks,
+    /// What time 0 was moved by.
+    offset: OnceLock<Option<Offset>>,
     collector: Arc<Mutex<Collector>>,
     /// By event, the nodes that it has stopped.
     stopped: Mutex<Vec<Vec<usize>>>,
@@ -126,6 +131,8 @@ impl Load {
             flows,
             options,
         )?));
+        let clocks = Clocks::start(&layout.machines, options.machine)
+            .context("cannot compare clocks with the other machines")?;
         let shared = Shared(Arc::downgrade(&collector));
         probe::start(Arc::clone(&layout), options.machine, shared.clone())?;
         thread::Builder::new().name("collector".into()).spawn(move || {
@@ -140,6 +147,8 @@ impl Load {
             machine: options.machine,
             size,
             board,
+            clocks,
+            offset: OnceLock::new(),
             collector,
             stopped,
         })
@@ -150,10 +159,14 @@ impl Load {
         self.collector().readiness()
     }
 
-    /// Fixes time 0, which should be at least 300 ms away so that every host hears of it.
-    pub fn start(&self, time_0: Wall) {
-        self.collector().record(time_0.0, Fact::Start);
-        self.board.set_start(time_0.0);
+    /// Fixes time 0 by the first machine's clock, and returns it by this machine's. It should be at
+    /// least 300 ms away, so that every host hears of it.
+    pub fn start(&self, time_0: Wall) -> Wall {
+        let offset = self.offset.get_or_init(|| self.clocks.offset()).unwrap_or_default();
+        let time_0 = time_0.0.saturating_add_signed(offset.nanos);
+        self.collector().record(time_0, Fact::Start);
+        self.board.set_start(time_0);
+        Wall(time_0)
     }
 
     /// By slot: the endpoints whose messages left by that link end in the last 5 s.
@@ -246,7 +259,11 @@ impl Load {
             }
             thread::sleep(Duration::from_millis(1));
         };
-        let (findings, figures) = collector.finish()?;
+        let (findings, mut figures) = collector.finish()?;
+        match self.offset.get().copied().flatten().zip(self.clocks.offset()) {
+Some((first, last)) => figures.clock(first.nanos.unsigned_abs(), first.error_until(last)),
+None => figures.remark(format!("the clock of {} could not be compared with the first machine's, so delays include its offset", self.layout.machines[self.machine].name)),
+}
         Ok(Part::new(
             &self.scenario,
             &self.layout,

@@ -24,6 +24,8 @@ pub struct Figures {
     pub(super) flows_short: u64,
     pub(super) resent: u64,
     pub(super) wire_bytes: u64,
+    /// The largest offset of a machine's clock, and the largest error that remains of one.
+    pub(super) clock: (u64, u64),
     pub(super) events: Vec<EventFigures>,
     pub(super) step: Nanos,
     pub(super) timeline: Vec<Step>,
@@ -185,6 +187,11 @@ impl Figures {
         }
     }
 
+    /// This machine's clock was `offset` off, which was corrected to within `error`.
+    pub(crate) fn clock(&mut self, offset: Nanos, error: Nanos) {
+        self.clock = (offset.div_ceil(1000), error.div_ceil(1000));
+    }
+
     /// Adds something that a reader of the report should know.
     pub(crate) fn remark(&mut self, remark: String) {
         if self.remarks.len() < MAX_REMARKS && !self.remarks.contains(&remark) {
@@ -219,6 +226,7 @@ impl Figures {
         self.paths.merge(&other.paths);
         self.lookups.iter_mut().zip(other.lookups).for_each(|(count, other)| *count += other);
         self.flows_short += other.flows_short;
+        self.clock = (self.clock.0.max(other.clock.0), self.clock.1.max(other.clock.1));
         self.resent += other.resent;
         self.wire_bytes += other.wire_bytes;
         for (event, other) in self.events.iter_mut().zip(other.events) {

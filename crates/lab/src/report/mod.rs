@@ -34,6 +34,7 @@ pub struct Report {
     pub paths_per_flow: PathsPerFlow,
     pub messages: Messages,
     pub delay_ms: Delays,
+    pub clocks: Clocks,
     pub lookups: Lookups,
     pub control: Control,
     pub cost: Cost,
@@ -88,6 +89,15 @@ pub struct Delays {
     pub p99: f64,
     pub p999: f64,
     pub max: f64,
+}
+
+/// How the machines' clocks enter the delays. Both figures are 0 on one machine.
+#[derive(Clone, Debug, Serialize)]
+pub struct Clocks {
+    /// The furthest that a clock was from the first machine's. This is taken out of the delays.
+    pub max_offset_ms: f64,
+    /// By how much a delay between two machines can still be wrong.
+    pub delay_error_ms: f64,
 }
 
 /// How each try of the scenario's lookups ended, and how long they took with all their tries.
@@ -205,6 +215,10 @@ impl Report {
                 p99: delay(0.99),
                 p999: delay(0.999),
                 max: delay(1.0),
+            },
+            clocks: Clocks {
+                max_offset_ms: millis(figures.clock.0),
+                delay_error_ms: millis(figures.clock.1.saturating_mul(2)),
             },
             lookups: Lookups {
                 answered,

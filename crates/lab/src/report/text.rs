@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use tessa_check::{Counts, Promises, Tally};
 
-use super::{EventReport, Report, Story};
+use super::{Clocks, EventReport, Report, Story};
 
 /// What each promise says, in the order of [`Promises::all`].
 pub(super) const PROMISES: [&str; 8] = [
@@ -112,6 +112,10 @@ impl Report {
                 ),
             ),
         ];
+        if size.machines > 1 {
+            let Clocks { max_offset_ms, delay_error_ms } = self.clocks;
+            lines.push(("Clocks", format!("up to {max_offset_ms} ms from the first machine's; corrected, delays are right to {delay_error_ms} ms")));
+        }
         if messages.counts.unreconciled > 0 {
             let count = grouped(messages.counts.unreconciled);
             lines.push((

@@ -70,8 +70,8 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
 
     let ready_s = (progress.elapsed() + IDLE).as_secs_f64();
     let wall = options.share.map_or_else(|| Clock::system().now().wall + IDLE, |(_, at)| at);
-    let time_0 = time_0.map_or_else(|| instant_of(wall), Ok)?;
-    load.start(wall);
+    let (ahead, now) = (load.start(wall), Clock::system().now().wall);
+    let time_0 = Instant::now() + (ahead - now) - (now - ahead);
     let mut measured = stage.play(time_0, wall)?;
     measured.ready_s = ready_s;
     measured.remarks.extend(remarks);
