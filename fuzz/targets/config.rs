@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(init: seed("config", SEEDS), |text: &str| {
     for router in &topology.routers {
         let keys = Keys { current: HopKey::new([0; 16]), other: None, status: None };
         let table = Arc::new(Table::new(&topology, &router.name, keys).unwrap());
-        let mut watch = Watch::new(table.clone(), NOW.mono, 1);
+        let mut watch = Watch::new(table.clone(), NOW, 1);
         Forwarder::new(table).consult(NOW, &mut watch, |_| true, &mut Default::default());
         assert!(watch.deadline(NOW.mono, |_| true) > NOW.mono);
     }

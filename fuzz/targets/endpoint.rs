@@ -67,6 +67,7 @@ fn seeds() -> (Engine, TrustStore, Now) {
     }
     assert!(inputs.len() >= 7, "a hello and a welcome");
     seed("endpoint", inputs);
-    let [_, receiver] = engines;
+    let mut receiver = Engine::new(host(2), net.signer(LEAF).clone(), 3);
+    receiver.add_endpoint(Default::default(), NOW).unwrap();
     (receiver, net.trust, NOW)
 }

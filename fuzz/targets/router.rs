@@ -55,7 +55,7 @@ fn seeds() {
 
 fn check(bytes: &[u8]) {
     let mut forwarder = Forwarder::new(TABLE.clone());
-    let (mut now, mut watch) = (NOW, Watch::new(TABLE.clone(), NOW.mono, 1));
+    let (mut now, mut watch) = (NOW, Watch::new(TABLE.clone(), NOW, 1));
     _ = bundle::unpack(&mut bytes.to_vec(), |entry| {
         let [sender, wait, packet @ ..] = entry else { return };
         let route = match *sender % 5 {

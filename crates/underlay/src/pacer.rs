@@ -1,5 +1,6 @@
 //! Batching by load: no wait when idle, a short one when busy.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -10,13 +11,15 @@ use crate::Batch;
 const MAX_WAIT: Duration = Duration::from_millis(4);
 /// Shorter waits than this are not worth a timer.
 const MIN_WAIT: Duration = Duration::from_micros(125);
-/// So many rounds with packets within [`WINDOW`] start the waiting.
-const BUSY_ROUNDS: u32 = 12;
+/// So many rounds within [`WINDOW`] are more than waiting would allow, and start it.
+const BUSY_ROUNDS: u32 = 6;
 const WINDOW: Duration = Duration::from_millis(20);
-/// So many waits in a row that gathered nothing worth having end it.
-const FRUITLESS_WAITS: u32 = 3;
-/// How long not to try again if the waiting never bore fruit, as with one request at a time.
-const BACK_OFF: Duration = Duration::from_secs(1);
+/// So many waits in a row that gathered nothing end it.
+const EMPTY_WAITS: u32 = 2;
+/// If waiting cuts the rate of packets by this factor, their senders are waiting for answers.
+const THROTTLED: u32 = 4;
+/// How long not to try again after that. It doubles each time.
+const BACK_OFF: RangeInclusive<Duration> = Duration::from_millis(40)..=Duration::from_secs(4);
 /// A batch of so many bytes is as cheap per packet as any; a longer wait only fills buffers.
 const FULL_BYTES: usize = 192 << 10;
 const FULL_PACKETS: usize = 512;
@@ -28,48 +31,68 @@ const FULL_PACKETS: usize = 512;
 #[derive(Debug, Default)]
 pub struct Pacer {
     wait: Duration,
-    window_ends: Mono,
-    rounds: u32,
-    fruitless: u32,
-    bore_fruit: bool,
+    window: Window,
+    /// The window that started the waiting, until the next has been compared with it.
+    before: Option<(Duration, u32)>,
+    empty_waits: u32,
+    back_off: Duration,
     not_before: Mono,
+}
+
+/// What has happened since one round.
+#[derive(Debug, Default)]
+struct Window {
+    began: Mono,
+    rounds: u32,
+    packets: u32,
 }
 
 impl Pacer {
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
+        self.window.rounds += 1;
+        self.window.packets += batch.packets as u32;
+        let length = began - self.window.began;
         if self.wait.is_zero() {
-            self.consider_waiting(began, batch);
+            if length < WINDOW && self.window.rounds >= BUSY_ROUNDS && began >= self.not_before {
+                (self.wait, self.before) = (MAX_WAIT, Some((length, self.window.packets)));
+                (self.window, self.empty_waits) = (Window { began, ..Window::default() }, 0);
+            }
         } else {
-            self.adjust(began, batch);
+            self.fit_to(batch);
+            if length >= WINDOW / 2 || self.wait.is_zero() {
+                self.stop_if_throttling(began, length);
+            }
+        }
+        if length >= WINDOW {
+            // One packet a round is what not waiting gives too.
+            if self.window.packets <= self.window.rounds {
+                self.wait = Duration::ZERO;
+            }
+            self.window = Window { began, ..Window::default() };
         }
         (!self.wait.is_zero() && !batch.more).then(|| began + self.wait)
     }
 
-    fn consider_waiting(&mut self, now: Mono, batch: Batch) {
-        if now >= self.window_ends {
-            (self.window_ends, self.rounds) = (now + WINDOW, 0);
-        }
-        self.rounds += u32::from(batch.packets > 0);
-        if self.rounds >= BUSY_ROUNDS && now >= self.not_before {
-            (self.wait, self.fruitless, self.bore_fruit) = (MAX_WAIT, 0, false);
-        }
-    }
-
-    fn adjust(&mut self, now: Mono, batch: Batch) {
-        if batch.more || batch.bytes >= FULL_BYTES || batch.packets >= FULL_PACKETS {
+    fn fit_to(&mut self, batch: Batch) {
+        self.empty_waits = if batch.packets == 0 { self.empty_waits + 1 } else { 0 };
+        if self.empty_waits >= EMPTY_WAITS {
+            (self.wait, self.window.rounds) = (Duration::ZERO, 0);
+        } else if batch.more || batch.bytes >= FULL_BYTES || batch.packets >= FULL_PACKETS {
             self.wait = (self.wait * 3 / 4).max(MIN_WAIT);
         } else if batch.bytes < FULL_BYTES / 2 && batch.packets < FULL_PACKETS / 2 {
             self.wait = (self.wait * 9 / 8).min(MAX_WAIT);
         }
-        // One exchange at a time yields at most a message and a receipt per wait.
-        let fruitful = batch.packets > 2;
-        self.bore_fruit |= fruitful;
-        self.fruitless = if fruitful { 0 } else { self.fruitless + 1 };
-        if self.fruitless >= FRUITLESS_WAITS {
-            (self.wait, self.rounds) = (Duration::ZERO, 0);
-            self.not_before = if self.bore_fruit { now } else { now + BACK_OFF };
+    }
+
+    fn stop_if_throttling(&mut self, now: Mono, length: Duration) {
+        let Some((length_before, packets_before)) = self.before.take() else { return };
+        if length_before * self.window.packets * THROTTLED < length * packets_before {
+            self.back_off = (self.back_off * 2).clamp(*BACK_OFF.start(), *BACK_OFF.end());
+            (self.wait, self.not_before) = (Duration::ZERO, now + self.back_off);
+        } else {
+            self.back_off = Duration::ZERO;
         }
     }
 }
@@ -104,7 +127,14 @@ mod tests {
     }
 
     #[test]
+    fn a_thin_stream_costs_no_more_rounds_than_a_thick_one() {
+        let (rounds, _) = run(Duration::from_millis(2), |since| since.as_millis() as usize / 2);
+        assert!(rounds < 300, "{rounds} rounds for 500 packets");
+    }
+
+    #[test]
     fn one_exchange_at_a_time_hardly_waits() {
-        assert!(run(Duration::from_micros(100), |_| 1).1 <= MAX_WAIT * FRUITLESS_WAITS);
+        let (rounds, waited) = run(Duration::from_micros(100), |_| 1);
+        assert!(rounds > 9000, "{rounds} rounds, {waited:?} of waiting");
     }
 }

@@ -64,7 +64,7 @@ pub fn run(
 
     let mut setup = Setup::read(&member, name)?;
     let mut sockets = setup.open(&mut Vec::new())?;
-    let watch = Watch::new(setup.table.clone(), clock.mono(), fastrand::u64(..));
+    let watch = Watch::new(setup.table.clone(), clock.now(), fastrand::u64(..));
     let board = Arc::new(Mutex::new(Board::new(watch)));
     if let Some(addr) = member.metrics_addr(name) {
         let board = board.clone();
@@ -111,7 +111,7 @@ pub fn run(
                 if new.bundling != setup.bundling {
                     agreements = Arc::new(Agreements::new(new.bundling));
                 }
-                board.watch.reload(new.table.clone(), clock.mono());
+                board.watch.reload(new.table.clone(), clock.now());
                 board.reloads += 1;
                 (sockets, setup) = (opened, new);
                 tracing::info!("reloaded");

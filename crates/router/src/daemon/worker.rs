@@ -21,6 +21,9 @@ use crate::table::Table;
 const STOP: u64 = u64::MAX;
 /// Waking so much later than planned means that the process, or the whole machine, was stalled.
 const STALL: Duration = Duration::from_millis(20);
+/// Neighbours send their keepalives when we send ours. So many are worth reading in one round.
+const CHORUS: usize = 4;
+const CHORUS_LASTS: Duration = Duration::from_millis(4);
 
 /// Listens to every `threads`th socket, and may send on any.
 pub struct Worker<'a> {
@@ -76,7 +79,7 @@ impl Worker<'_> {
             if now.mono - planned > STALL {
                 board.watch.excuse(now.mono, now.mono - planned);
             }
-            forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
+            let keepalives = forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
             let deadline = board.watch.deadline(now.mono, listens);
             board.workers[self.index] =
                 Totals { forwarding: forwarder.counters(), traffic: underlay.traffic(), rounds };
@@ -86,7 +89,8 @@ impl Worker<'_> {
                 return Ok(());
             }
 
-            match pacer.next_round(now.mono, batch) {
+            let gather = (keepalives >= CHORUS).then(|| now.mono + CHORUS_LASTS);
+            match pacer.next_round(now.mono, batch).or(gather) {
                 _ if batch.more => planned = self.clock.mono(),
                 Some(next) => {
                     planned = next;

@@ -76,15 +76,16 @@ impl Forwarder {
 
     /// After each round: tells the watch what the links carried, has it judge those that
     /// `listens` to (by socket), and warns the recent users of any that has fallen silent.
+    /// Returns the number of keepalives sent.
     pub fn consult(
         &mut self,
         now: Now,
         watch: &mut Watch,
         listens: impl Fn(usize) -> bool,
         out: &mut Outbox,
-    ) {
+    ) -> usize {
         watch.observe(now.mono, &mut self.activity, self.heard.drain(..), out);
-        watch.poll(now, listens, out);
+        let keepalives = watch.poll(now, listens, out);
         for (link, condition) in watch.conditions().enumerate() {
             if std::mem::replace(&mut self.conditions[link], condition) == Condition::Up
                 && condition != Condition::Up
@@ -95,6 +96,7 @@ impl Forwarder {
                 }
             }
         }
+        keepalives
     }
 
     /// How many packets it has dropped for `reason`.

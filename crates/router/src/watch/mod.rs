@@ -20,6 +20,11 @@ use crate::table::{Far, INTERNAL, Link, Table};
 const STARTING: Duration = Duration::from_secs(3);
 /// How often a thread looks at a busy link that another thread listens to.
 const GLANCE_EVERY: Duration = Duration::from_millis(25);
+/// A machine that stalls this process may well stall a neighbour's for longer. For a while after,
+/// the detection time grows by a multiple of the stall.
+const STALL_COUNTS_FOR: Duration = Duration::from_secs(5);
+const GRACE_PER_STALL: u32 = 8;
+const MAX_GRACE: Duration = Duration::from_millis(1500);
 /// As the reference router marks its keepalives.
 const KEEPALIVE_CLASS: u8 = 0xb8;
 
@@ -31,6 +36,8 @@ pub struct Watch {
     /// Each replica's latest nonce.
     replicas: BTreeMap<SocketAddr, u64>,
     reports: u64,
+    /// The longest recent stall of this process, and until when it counts.
+    stall: (Duration, Mono),
     rng: Rng,
 }
 
@@ -90,14 +97,21 @@ pub(crate) struct Claim {
 
 impl Watch {
     /// Starts a session on every link of `table`. `seed` differs from start to start.
-    pub fn new(table: Arc<Table>, now: Mono, seed: u64) -> Watch {
+    pub fn new(table: Arc<Table>, now: Now, seed: u64) -> Watch {
         let mut rng = Rng::with_seed(seed);
         let links = table.links.iter().map(|link| Watched::new(link, now, &mut rng)).collect();
-        Watch { table, links, replicas: BTreeMap::new(), reports: 0, rng }
+        Watch {
+            table,
+            links,
+            replicas: BTreeMap::new(),
+            reports: 0,
+            stall: Default::default(),
+            rng,
+        }
     }
 
     /// Switches to `table`. A link that still leads to the same place keeps its session.
-    pub fn reload(&mut self, table: Arc<Table>, now: Mono) {
+    pub fn reload(&mut self, table: Arc<Table>, now: Now) {
         let ends =
             |link: &Link| (link.route.remote, link.interface().map(|i| (i.id, i.local, i.isd_as)));
         let carry_over = |link: &Link| {
@@ -117,6 +131,9 @@ impl Watch {
     /// This process did not run for `stall`, so that much silence says nothing about the links.
     pub fn excuse(&mut self, now: Mono, stall: Duration) {
         self.links.iter_mut().for_each(|link| link.session.excuse(now, stall));
+        if stall >= self.stall.0 || now >= self.stall.1 {
+            self.stall = (stall, now + STALL_COUNTS_FOR);
+        }
     }
 
     /// When the thread that `listens` to some sockets must consult the watch at the latest.
@@ -181,16 +198,25 @@ impl Watch {
         }
     }
 
-    /// Judges the links whose sockets the caller has just read, and sends what is due.
-    pub(crate) fn poll(&mut self, now: Now, listens: impl Fn(usize) -> bool, out: &mut Outbox) {
-        let mut changed = false;
+    /// Judges the links whose sockets the caller has just read, and sends what is due. Returns the
+    /// number of keepalives sent.
+    pub(crate) fn poll(
+        &mut self,
+        now: Now,
+        listens: impl Fn(usize) -> bool,
+        out: &mut Outbox,
+    ) -> usize {
+        let stall = if now.mono < self.stall.1 { self.stall.0 } else { Duration::ZERO };
+        let grace = (stall * GRACE_PER_STALL).min(MAX_GRACE);
+        let (mut changed, mut keepalives) = (false, 0);
         for (link, watched) in self.table.links.iter().zip(&mut self.links) {
             if !listens(link.route.socket) {
                 continue;
             }
             if !link.bfd().disable
-                && let Some(control) = watched.session.poll(now.mono)
+                && let Some(control) = watched.session.poll(now.mono, grace)
             {
+                keepalives += 1;
                 out.queue_urgent(link.route, |out| {
                     write_keepalive(&self.table, link, now, control, out)
                 });
@@ -202,6 +228,7 @@ impl Watch {
                 self.report(replica, nonce, out);
             }
         }
+        keepalives
     }
 
     fn report(&mut self, replica: SocketAddr, nonce: u64, out: &mut Outbox) {
@@ -220,10 +247,10 @@ impl Watch {
 }
 
 impl Watched {
-    fn new(link: &Link, now: Mono, rng: &mut Rng) -> Watched {
+    fn new(link: &Link, now: Now, rng: &mut Rng) -> Watched {
         Watched {
             session: Session::new(link.bfd(), rng.u32(1..), now),
-            starting_until: now + STARTING,
+            starting_until: now.mono + STARTING,
             state: InterfaceState::Unknown,
             condition: Condition::Up,
             claim: None,

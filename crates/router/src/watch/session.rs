@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Now};
 use tessa_config::Bfd;
 use tessa_wire::bfd::{Control, State};
 
@@ -36,6 +36,10 @@ const PATH_DOWN: u8 = 5;
 pub struct Session {
     settings: Bfd,
     discriminator: u32,
+    /// The wall clock less the monotonic one.
+    phase_ns: u64,
+    /// Added to the detection time.
+    grace: Duration,
     state: State,
     diagnostic: u8,
     /// The far end's latest keepalive, while it counts.
@@ -53,10 +57,12 @@ pub struct Session {
 
 impl Session {
     /// `discriminator` is random, and not zero.
-    pub fn new(settings: Bfd, discriminator: u32, now: Mono) -> Session {
+    pub fn new(settings: Bfd, discriminator: u32, Now { mono: now, wall }: Now) -> Session {
         Session {
             settings,
             discriminator,
+            phase_ns: wall.0.saturating_sub(now.0),
+            grace: Duration::ZERO,
             state: State::Down,
             diagnostic: 0,
             far: None,
@@ -131,8 +137,9 @@ impl Session {
     }
 
     /// Judges the silence, and returns a keepalive if one is due. Call it only after reading
-    /// what waits at the link's socket.
-    pub fn poll(&mut self, now: Mono) -> Option<Control> {
+    /// what waits at the link's socket. `grace` is added to the detection time.
+    pub fn poll(&mut self, now: Mono, grace: Duration) -> Option<Control> {
+        self.grace = grace;
         self.turn_window(now);
         if let Some((doubt_at, down_at)) = self.verdicts_at() {
             self.silent = now >= doubt_at;
@@ -168,7 +175,7 @@ impl Session {
     fn verdicts_at(&self) -> Option<(Mono, Mono)> {
         let far = self.far?;
         let interval = micros(far.desired_min_tx_us).max(self.required_rx());
-        let down_at = self.last_heard + interval * far.detect_mult.into();
+        let down_at = self.last_heard + interval * far.detect_mult.into() + self.grace;
         Some(((self.last_heard + interval * DOUBT_TENTHS / 10).min(down_at), down_at))
     }
 
@@ -192,12 +199,19 @@ impl Session {
     fn keepalive_at(&self) -> Mono {
         let Some((last, _)) = self.last_keepalive else { return Mono(0) };
         let interval = self.interval();
-        let regular =
-            next_multiple(last, interval.max(interval * self.detect_mult().into() / 3) * 9 / 10);
+        let regular = self
+            .next_multiple(last, interval.max(interval * self.detect_mult().into() / 3) * 9 / 10);
         if interval >= SLOW || interval <= GRID {
-            return regular.min(next_multiple(last, interval * 9 / 10));
+            return regular.min(self.next_multiple(last, interval * 9 / 10));
         }
-        regular.min(next_multiple(self.last_sent + (interval - GRID), GRID))
+        regular.min(self.next_multiple(self.last_sent + (interval - GRID), GRID))
+    }
+
+    /// The first multiple of `period` on the wall clock after `time`. Sessions of one pace thus
+    /// send in one wake-up, and their neighbours' keepalives all arrive for the next.
+    fn next_multiple(&self, time: Mono, period: Duration) -> Mono {
+        let period = period.as_nanos() as u64;
+        Mono(time.0 + period - (time.0 + self.phase_ns) % period)
     }
 
     fn desired_tx(&self) -> Duration {
@@ -229,10 +243,4 @@ impl Session {
 
 fn micros(count: u32) -> Duration {
     Duration::from_micros(count.into())
-}
-
-/// The first multiple of `period` after `time`. Sessions of one pace thus share their wake-ups.
-fn next_multiple(time: Mono, period: Duration) -> Mono {
-    let period = period.as_nanos() as u64;
-    Mono((time.0 / period + 1) * period)
 }

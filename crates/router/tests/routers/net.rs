@@ -133,7 +133,7 @@ impl Node {
             network,
             config: topology.router(name).unwrap().clone(),
             forwarder: Forwarder::new(table.clone()),
-            watch: Watch::new(table, now.mono, now.mono.0 + u64::from(network)),
+            watch: Watch::new(table, now, now.mono.0 + u64::from(network)),
             paused: false,
             waiting: VecDeque::new(),
         }

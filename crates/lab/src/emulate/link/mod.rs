@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use tessa_config::Topology;
 use tessa_underlay::bundle::{self, Offer};
 use tessa_underlay::{Arrival, Route, Seam};
-use tessa_wire::{IfId, IsdAs, Packet};
+use tessa_wire::{IfId, IsdAs, Packet, bfd, protocol};
 
 use super::FaultTable;
 use super::damage::{self, Fate};
@@ -58,6 +58,8 @@ struct End {
     slot: usize,
     far: (IsdAs, IfId),
     latency: Duration,
+    /// The latest keepalive that came in a datagram of its own.
+    keepalive: Option<bfd::Control>,
 }
 
 #[derive(Default)]
@@ -84,7 +86,15 @@ impl Links {
     ) -> Links {
         let ends = spec.ends.iter().map(|end| {
             let latency = Duration::from_secs_f64(end.latency_ms / 1e3);
-            (end.local, End { slot: end.slot, far: (end.neighbour, end.remote_id), latency })
+            (
+                end.local,
+                End {
+                    slot: end.slot,
+                    far: (end.neighbour, end.remote_id),
+                    latency,
+                    keepalive: None,
+                },
+            )
         });
         let routers = topology.routers.iter().map(|router| router.internal_addr);
         Links {
@@ -148,7 +158,8 @@ impl Seam for Links {
         if self.isolates(arrival.local, arrival.route.remote) {
             return false;
         }
-        let Some(&end) = self.ends.get(&arrival.local) else { return true };
+        let Some(end) = self.ends.get_mut(&arrival.local) else { return true };
+        let (is_repeat, end) = (end.repeats_keepalive(datagram), *end);
         if self.table.is_cut(end.slot ^ 1) {
             return false;
         }
@@ -159,10 +170,12 @@ impl Seam for Links {
         if let Some(mut sample) = Sample::of(&mut self.witness, end) {
             _ = bundle::unpack(datagram, |packet| sample.offer(packet, None));
         }
-        if !end.latency.is_zero() {
+        // Delaying an unchanging series only shifts its phase, and would cost a wake-up for each.
+        let passes = is_repeat || end.latency.is_zero();
+        if !passes {
             self.held.hold(end, Duration::ZERO, arrival, datagram);
         }
-        end.latency.is_zero()
+        passes
     }
 
     fn release(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, &mut [u8])) {
@@ -177,6 +190,18 @@ impl Seam for Links {
 
     fn next_due(&self) -> Option<Instant> {
         self.held.datagrams.first_key_value().map(|((due, _), _)| *due)
+    }
+}
+
+impl End {
+    /// Whether `datagram` is a keepalive of a link that is up, and the same as the last.
+    fn repeats_keepalive(&mut self, datagram: &[u8]) -> bool {
+        let packet = Packet::parse(datagram).ok().filter(|p| p.next_header() == protocol::BFD);
+        packet.and_then(|packet| bfd::Control::parse(packet.payload()).ok()).is_some_and(
+            |control| {
+                self.keepalive.replace(control) == Some(control) && control.state == bfd::State::Up
+            },
+        )
     }
 }
 

@@ -14,7 +14,7 @@ fn addr(port: u16) -> SocketAddr {
 /// One link at port 1, and a sibling router at port 9.
 fn links() -> Links {
     let folder = tempfile::tempdir().unwrap();
-    let end = End { slot: 0, far: (IsdAs(2), 2), latency: LATENCY };
+    let end = End { slot: 0, far: (IsdAs(2), 2), latency: LATENCY, keepalive: None };
     Links {
         table: FaultTable::create(&folder.path().join("faults"), 2, 1).unwrap(),
         node: 0,
