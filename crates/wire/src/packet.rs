@@ -226,6 +226,13 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Packet<B> {
     pub fn path_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes.as_mut()[self.path_at..self.header_len]
     }
+
+    /// Changes the traffic class, which no checksum or MAC covers.
+    pub fn set_traffic_class(&mut self, class: u8) {
+        let bytes = self.bytes.as_mut();
+        bytes[0] = bytes[0] & 0xf0 | class >> 4;
+        bytes[1] = bytes[1] & 0x0f | class << 4;
+    }
 }
 
 impl<'a> Packet<&'a [u8]> {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessa_ops::Snapshot;
-use tessa_path::{Malformed, Rejected, Segment, SegmentId, Withdrawal};
+use tessa_path::{Malformed, Rejected, Segment, Withdrawal};
 use tessa_proto::tessa::beacon::register_message::Kind;
 use tessa_proto::tessa::beacon::registered::Outcome;
 use tessa_proto::tessa::beacon::{Holdings, Register, Registered, Saved};

@@ -24,10 +24,10 @@ pub struct Fate {
     pub corrupt: bool,
 }
 
-/// Whether a packet is an endpoint's, rather than BFD, SCMP or control traffic.
+/// Whether a packet is an endpoint's, rather than BFD, SCMP, control traffic or a flood.
 #[inline]
 pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
-    packet.traffic_class() != CONTROL_CLASS
+    ![CONTROL_CLASS, crate::flood::CLASS].contains(&packet.traffic_class())
         && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP)
 }
 

@@ -32,6 +32,9 @@ use crate::launch::Lab;
 use crate::layout::Role;
 use crate::scenario::FloodKind;
 
+/// The flood's traffic class. It earns no priority, and tells the checker that no endpoint sent it.
+pub(crate) const CLASS: u8 = 0x20;
+
 /// Segments that one thread can be trusted to sign in a second on a busy machine.
 const PER_THREAD: f64 = 12_500.0;
 const MAX_THREADS: usize = 8;

@@ -15,7 +15,7 @@ use tessa_proto::tessa::beacon::{
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::{Mesh, MeshEvent, Peer, Route, Routes};
 use tessa_underlay::HostSocket;
-use tessa_wire::ScionAddr;
+use tessa_wire::{Packet, ScionAddr};
 
 use super::Insider;
 use super::press::Batch;
@@ -107,7 +107,13 @@ impl<'a> Sender<'a> {
     fn exchange(&mut self) -> Result<()> {
         let Sender { mesh, socket, .. } = self;
         mesh.poll(self.insider, Instant::now(), |next_hop, packet| {
-            socket.queue(next_hop, |out| out.extend_from_slice(packet));
+            socket.queue(next_hop, |out| {
+                let start = out.len();
+                out.extend_from_slice(packet);
+                if let Ok(mut packet) = Packet::parse(&mut out[start..]) {
+                    packet.set_traffic_class(super::CLASS);
+                }
+            });
         });
         socket.flush();
         poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], 1u8)?;

@@ -9,6 +9,7 @@
 //!                       \--observations--> Checker
 //! ```
 
+mod beaconing;
 mod blueprint;
 mod chaos;
 mod check;
@@ -23,6 +24,7 @@ mod world;
 #[cfg(test)]
 mod tests;
 
+pub use beaconing::Census;
 pub use blueprint::Blueprint;
 pub use chaos::{Batch, Run, run_batch, run_seed};
 pub use check::{Checker, Promise, Tally, Violation};

@@ -16,3 +16,5 @@ mod reports;
 mod routers;
 mod stock_router;
 mod trust;
+mod routers;
+mod stock_router;

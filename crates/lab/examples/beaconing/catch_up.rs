@@ -1,0 +1,105 @@
+//! How fast one replica takes in segments that it has never seen.
+//!
+//! A sibling holds every segment that the whole network has beaconed. The replica starts with an
+//! empty store and only its own domain's TRC, and catches up from that sibling. The time that it
+//! spends is measured: decoding, verifying and storing. The sibling's time and the disk's are not.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use tessa_clock::Now;
+use tessa_lab::sim::World;
+use tessa_path::Verifier;
+use tessa_store::{Checks, Config, Output, Record, Shelf, Store};
+use tessa_trust::TrustStore;
+
+struct Side {
+    store: Store,
+    trust: TrustStore,
+    verifier: Verifier,
+}
+
+pub fn measure(world: &World, threads: usize) {
+    let stores = || world.replicas().filter_map(|node| Some(world.replica(node)?.store()));
+    let segments =
+        stores().flat_map(|store| store.segments(Shelf::Core).chain(store.segments(Shelf::Up)));
+    let segments: BTreeMap<_, _> = segments.map(|segment| (segment.id(), segment)).collect();
+    let hops = segments.values().map(|segment| segment.hops().len()).sum::<usize>();
+    println!(
+        "{} distinct segments of {:.2} entries",
+        segments.len(),
+        hops as f64 / segments.len() as f64
+    );
+
+    for _ in 0..5 {
+        let mut now = world.now(0);
+        let [mut sibling, mut replica] = [0, 1].map(|index| Side::new(world, index, threads, now));
+        for member in &world.blueprint.topology.networks {
+            let credentials = world.blueprint.credentials(member.isd_as);
+            credentials
+                .add_to(&mut sibling.trust, now.wall)
+                .expect("the lab's credentials are valid");
+        }
+        sibling.step(Vec::new(), 1, now);
+        sibling
+            .store
+            .share(segments.values().map(|&s| Record::Segment(Shelf::Down, s.clone())), now);
+        sibling.step(Vec::new(), 1, now);
+        sibling.store.on_connected(1);
+        replica.store.on_connected(0);
+
+        let (mut messages, mut spent, mut cpu) = (Vec::new(), Duration::ZERO, Duration::ZERO);
+        while replica.store.counters().segments < segments.len() as u64 {
+            now = now + Duration::from_millis(1);
+            messages = sibling.step(messages, 1, now);
+            let (start, cpu_before) = (Instant::now(), cpu_time());
+            messages = replica.step(messages, 0, now);
+            (spent, cpu) = (spent + start.elapsed(), cpu + (cpu_time() - cpu_before));
+        }
+        println!(
+            "{:.0} segments/s on {threads} threads, using {:.1} cores; {:.2} signatures checked for each",
+            segments.len() as f64 / spent.as_secs_f64(),
+            cpu.as_secs_f64() / spent.as_secs_f64(),
+            replica.verifier.signatures_checked() as f64 / segments.len() as f64,
+        );
+    }
+}
+
+type Messages = Vec<tessa_proto::tessa::store::StoreMessage>;
+
+impl Side {
+    fn new(world: &World, index: u8, threads: usize, now: Now) -> Side {
+        let credentials = world.blueprint.credentials(world.isd_as(0));
+        let mut trust = credentials.trust_store(now.wall).expect("the lab's credentials are valid");
+        let mut verifier = Verifier::with_threads(threads);
+        let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
+        Side {
+            store: Store::new(Config::new(index, 3, index.into()), &[], checks, now),
+            trust,
+            verifier,
+        }
+    }
+
+    /// Takes the other side's messages, and returns this side's.
+    fn step(&mut self, messages: Messages, other: u8, now: Now) -> Messages {
+        let checks = &mut Checks { trust: &mut self.trust, verifier: &mut self.verifier };
+        messages.into_iter().for_each(|message| self.store.on_message(other, message, checks, now));
+        self.store.poll(checks, now);
+        let mut sent = Vec::new();
+        while let Some(output) = self.store.next_output() {
+            match output {
+                Output::Send(_, message) => sent.push(message),
+                Output::Write(_) => self.store.on_written(Ok(()), now),
+                Output::Event(_) => {}
+            }
+        }
+        sent
+    }
+}
+
+fn cpu_time() -> Duration {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).expect("a process can read its own usage");
+    Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64)
+}
