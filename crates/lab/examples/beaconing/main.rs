@@ -3,6 +3,7 @@
 //! `cargo run --release -p tessa-lab --example beaconing -- STUDY TOPOLOGY [NUMBER]`
 
 mod catch_up;
+mod scion_default;
 
 use std::path::Path;
 use std::time::Duration;
@@ -15,7 +16,8 @@ use tessa_wire::IsdAs;
 
 const USAGE: &str = "usage: beaconing STUDY TOPOLOGY [NUMBER]
   start     what a cold start costs each member
-  failures  how many of NUMBER pairs (20,000) keep a cached path after one and two link failures
+  failures  how many of NUMBER pairs (20,000) keep a cached path after up to three link failures
+  scion     the same for SCION's default beaconing, and what each of its rounds costs
   day       how signing spreads over NUMBER hours (24), and whether there is ever a gap
   catch-up  how fast one replica verifies the network's segments on NUMBER threads (6)";
 
@@ -34,6 +36,7 @@ fn main() -> Result<()> {
     match study.as_str() {
         "start" => drop(started()?),
         "failures" => failures(&Census::of(&started()?), &topology, number.unwrap_or(20_000)),
+        "scion" => failures(&scion_default::run(&topology), &topology, number.unwrap_or(20_000)),
         "day" => day(started()?, number.unwrap_or(24)),
         "catch-up" => {
             // The simulator's thread remembers good signatures, so it must not be the one measured.
@@ -110,14 +113,14 @@ fn failures(census: &Census, topology: &Topology, count: usize) {
         ("pairs of members", drawn.filter(distinct).take(count).collect()),
     ] {
         let judge = |pairs: &[[IsdAs; 2]]| -> Vec<usize> {
-            pairs.iter().filter_map(|&pair| census.weakness(topology, &graph, pair, 2)).collect()
+            pairs.iter().filter_map(|&pair| census.weakness(topology, &graph, pair, 3)).collect()
         };
         let weak: Vec<usize> = thread::scope(|scope| {
             let shares = pairs.chunks(pairs.len().div_ceil(8).max(1));
             let threads: Vec<_> = shares.map(|share| scope.spawn(|| judge(share))).collect();
             threads.into_iter().flat_map(|thread| thread.join().expect("judging")).collect()
         });
-        for failures in [1, 2] {
+        for failures in 1..=3 {
             let lost = weak.iter().filter(|&&links| links <= failures).count();
             let share = 100.0 * (1.0 - lost as f64 / pairs.len() as f64);
             println!(

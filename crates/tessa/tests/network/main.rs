@@ -14,7 +14,5 @@ mod outside_faults;
 mod paths;
 mod reports;
 mod routers;
-mod routers;
-mod stock_router;
 mod stock_router;
 mod trust;
