@@ -113,25 +113,38 @@ pub(super) struct Throttle {
     good: u32,
     bad: u32,
     bad_periods: u8,
+    stressed_until: Mono,
 }
 
 impl Throttle {
     const PERIOD: Duration = Duration::from_millis(250);
-    const LEAST: usize = 16 << 10;
+    const LEAST: usize = 8 << 10;
     const MOST: usize = 32 << 20;
 
     pub fn new() -> Throttle {
         let (limit, period_end) = (Self::MOST, Mono(0));
-        Throttle { in_flight: 0, limit, period_end, good: 0, bad: 0, bad_periods: 0 }
+        Throttle {
+            in_flight: 0,
+            limit,
+            period_end,
+            good: 0,
+            bad: 0,
+            bad_periods: 0,
+            stressed_until: period_end,
+        }
     }
 
     pub fn is_open(&self) -> bool {
         self.in_flight < self.limit
     }
 
-    /// Whether the network has been overloaded of late.
-    pub fn is_engaged(&self) -> bool {
+    fn is_engaged(&self) -> bool {
         self.limit < Self::MOST
+    }
+
+    /// Whether trouble has lasted longer than a failover, so that more packets would add to it.
+    pub fn is_stressed(&self, now: Mono) -> bool {
+        now < self.stressed_until
     }
 
     /// How many bytes may wait for the throttle before senders are told "not sent".
@@ -150,6 +163,9 @@ impl Throttle {
     fn close_period(&mut self, now: Mono) {
         let overloaded = self.bad >= 8 && self.bad * 3 > self.good;
         self.bad_periods = if overloaded { self.bad_periods.saturating_add(1) } else { 0 };
+        if self.bad_periods >= 3 || overloaded && self.is_engaged() {
+            self.stressed_until = now + 2 * Self::PERIOD;
+        }
         if self.bad_periods >= 4 || overloaded && self.is_engaged() {
             self.limit = (self.limit.min(self.in_flight) / 2).max(Self::LEAST);
         } else if !overloaded {

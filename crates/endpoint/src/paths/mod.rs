@@ -57,7 +57,8 @@ const LINGER: Duration = Duration::from_secs(5);
 /// A lane this much slower than its route's best is treated as one that loses packets, so a link
 /// cannot hold messages up by teaching senders to wait.
 const MAX_QUEUE: Duration = Duration::from_millis(250);
-const ASK_MORE_EVERY: Duration = Duration::from_secs(1);
+/// The first and the longest gap between requests for more paths, while the trouble lasts.
+const ASK_MORE_GAP: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
 
 #[derive(Default)]
 pub(crate) struct Paths {
@@ -88,6 +89,7 @@ pub(crate) struct Route {
     slots: Vec<Slot>,
     least_excess: Least,
     ask_more_at: Mono,
+    ask_more_gap: Duration,
     retest_at: Mono,
 }
 
@@ -220,7 +222,10 @@ impl Paths {
     pub fn ask_for_more(&mut self, key: RouteKey, now: Mono) {
         let route = &mut self.routes[key];
         if now >= route.ask_more_at && !route.paths.is_empty() {
-            route.ask_more_at = now + ASK_MORE_EVERY;
+            let is_same_trouble = now - route.ask_more_at < ASK_MORE_GAP.1;
+            let gap = if is_same_trouble { route.ask_more_gap * 2 } else { Duration::ZERO };
+            route.ask_more_gap = gap.clamp(ASK_MORE_GAP.0, ASK_MORE_GAP.1);
+            route.ask_more_at = now + route.ask_more_gap;
             self.requests.push_back(Request::More(key));
         }
     }

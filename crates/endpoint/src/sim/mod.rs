@@ -102,12 +102,7 @@ impl World {
             (isd, domain)
         });
         let domains = domains.collect();
-        let links = links.iter().map(|&(a, b, ms)| Link {
-            ends: [a, b],
-            latency: Duration::from_millis(ms),
-            faults: Default::default(),
-            packets: 0,
-        });
+        let links = links.iter().map(|&(a, b, ms)| Link::new([a, b], Duration::from_millis(ms)));
         World {
             now: START,
             trust,

@@ -25,6 +25,22 @@ pub struct Link {
     pub faults: [Fault; 2],
     /// Packets put on it so far.
     pub packets: u64,
+    /// The time that each packet takes to send, and the longest queue. By default none.
+    pub capacity: Option<(Duration, Duration)>,
+    free_at: Mono,
+}
+
+impl Link {
+    pub(super) fn new(ends: [IsdAs; 2], latency: Duration) -> Link {
+        Link {
+            ends,
+            latency,
+            faults: Default::default(),
+            packets: 0,
+            capacity: None,
+            free_at: Mono(0),
+        }
+    }
 }
 
 /// What a link silently does to packets in one direction.
@@ -115,8 +131,13 @@ impl Network {
         let link = &mut self.links[usize::from(egress) - 1];
         let side = usize::from(link.ends[1] == from);
         let (fault, to) = (link.faults[side], link.ends[1 - side]);
-        let when = now + link.latency + fault.delay;
         link.packets += 1;
+        let (each, longest_queue) = link.capacity.unwrap_or_default();
+        if link.free_at - now > longest_queue {
+            return;
+        }
+        link.free_at = link.free_at.max(now) + each;
+        let when = link.free_at + link.latency + fault.delay;
         if self.random.f64() < fault.loss || fault.mtu.is_some_and(|mtu| packet.len() > mtu) {
             return;
         }

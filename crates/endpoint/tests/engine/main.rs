@@ -2,6 +2,7 @@
 
 mod delivery;
 mod failover;
+mod overload;
 mod policy;
 
 use std::time::Duration;

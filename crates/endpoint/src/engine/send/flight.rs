@@ -150,7 +150,7 @@ impl Session {
             cargo if sent.fate == Fate::Leading => cargo,
             _ => return,
         };
-        self.again.push_back(Piece { cargo, round: 0 });
+        self.again.push_back(Piece::new(cargo));
     }
 
     /// The timer of packet `number` has fired. The caller pumps afterwards.
@@ -172,7 +172,7 @@ impl Session {
             }
         }
         // A hello may be lost because nobody is at that address, which is no link's fault.
-        let struck = if is_hello { 0 } else { self.blame(lane, size, piece, cx) };
+        let struck = if is_hello { 0 } else { self.blame(lane, size, piece, at, cx) };
         if fate == Fate::Leading && !matches!(piece.cargo, Cargo::Ask(_)) {
             self.again.push_back(Piece { round: piece.round.saturating_add(1), ..piece });
         }
@@ -184,7 +184,14 @@ impl Session {
     }
 
     /// Spreads the blame for a loss over the lane's parts and the peer. Returns who took a strike.
-    fn blame(&mut self, lane: LaneKey, size: u16, piece: Piece, cx: &mut Shared) -> u32 {
+    fn blame(
+        &mut self,
+        lane: LaneKey,
+        size: u16,
+        piece: Piece,
+        sent: Mono,
+        cx: &mut Shared,
+    ) -> u32 {
         let now = cx.now.mono;
         let (lanes, parts) = (&cx.paths.lanes, &mut cx.paths.parts);
         let Some(lane) = lanes.get(lane) else { return 0 };
@@ -192,7 +199,8 @@ impl Session {
             return 0;
         }
         let any = Doubt::any(lane.parts.iter().map(|&part| parts[part].doubt).chain([self.peer]));
-        if any < CONVICTED && piece.is_first_try() {
+        // A peer that is gone, or behind a cut, is no sign of overload. One that answers in part is.
+        if piece.is_first_try() && (any < CONVICTED || self.heard > sent) {
             cx.throttle.observe(false, now);
         }
         self.peer.blame(any, size, now);

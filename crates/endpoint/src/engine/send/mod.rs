@@ -96,7 +96,7 @@ impl Sender {
             to_pump: Vec::new(),
             patience: Patience::new(),
             resends: Budget::new(8192.0, 1000.0),
-            probes: Budget::new(128.0, 400.0),
+            probes: Budget::new(160.0, 50.0),
             throttle: Throttle::new(),
             throttled: VecDeque::new(),
             held: 0,

@@ -106,7 +106,7 @@ impl Sender {
                 // The next hello must carry the endpoint's credential as it is by then.
                 session.stage = Stage::New;
             }
-            session.again = [Piece { cargo: Cargo::Hello, round: 0 }].into();
+            session.again = [Piece::new(Cargo::Hello)].into();
             session.pump(cx);
         } else if !session.retired {
             session.sent.get(prefix.number)?;

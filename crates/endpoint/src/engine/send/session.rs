@@ -234,7 +234,7 @@ impl Session {
             if message.ask_at <= now {
                 message.ask_at = now + ASK_EVERY;
                 if asks < ASKS_AT_ONCE && self.again.len() < ASKS_AT_ONCE {
-                    self.again.push_back(Piece { cargo: Cargo::Ask(number), round: 0 });
+                    self.again.push_back(Piece::new(Cargo::Ask(number)));
                     asks += 1;
                 }
             }

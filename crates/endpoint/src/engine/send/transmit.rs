@@ -1,12 +1,13 @@
 //! Turns what a session has waiting into packets.
 //!
-//! A piece goes out on one lane at first. If it is lost, it goes again on the best two that share
-//! little, and after that on every lane at once, so the one good path of fifty is found on the
-//! third try.
+//! A piece goes out on one lane at first. Each time it is lost, it goes again on the best two that
+//! share little. When half of its second is used up it goes on every lane at once, which finds the
+//! one good path of fifty in time. A host that sees overload sends no such copies.
 
 use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
+use tessa_clock::Mono;
 
 use super::Shared;
 use super::flight::{Fate, Sent};
@@ -17,18 +18,24 @@ use crate::packet::{Chunk, Frame, Kind, Prefix};
 use crate::paths::{Lane, LaneKey};
 use crate::session::{Opening, TAG_LEN};
 
-/// The round in which a piece is sent on every lane, and the one that includes even lanes known
-/// to be broken. Later rounds back off.
-const WIDE_ROUND: u8 = 2;
-const LAST_QUICK_ROUND: u8 = 3;
-/// The most patience that a piece gets once it has been lost.
-const RESEND_PATIENCE: Duration = Duration::from_millis(60);
-/// What later rounds add to each wait, and the patience for a hello that no message waits for.
+/// The age at which a piece that keeps getting lost is sent on every lane, and the one at which
+/// that includes lanes known to be broken.
+const WIDE_AGE: Duration = Duration::from_millis(450);
+const DESPERATE_AGE: Duration = Duration::from_millis(700);
+/// Past this age hurrying no longer helps, and a piece backs off.
+const HURRY_AGE: Duration = Duration::from_secs(1);
+/// The least time between a session's pieces on every lane.
+const WIDE_GAP: Duration = Duration::from_millis(20);
+/// The least and the most patience for a piece in a hurry.
+const RESEND_PATIENCE: (Duration, Duration) =
+    (Duration::from_millis(50), Duration::from_millis(120));
+/// The patience when nothing is gained by hurrying.
 const LEISURE: Duration = Duration::from_millis(500);
 /// How long resends wait when their budget is spent.
 const BUDGET_PAUSE: Duration = Duration::from_millis(10);
-/// The resends that each new packet pays for.
+/// The resends and the probes that each new packet pays for.
 const RESENDS_PER_PACKET: f32 = 0.25;
+const PROBES_PER_PACKET: f32 = 0.04;
 /// Bytes of a data packet's payload that are not the message's.
 const FRAMING: usize = Prefix::LEN + Frame::OVERHEAD + TAG_LEN;
 
@@ -47,14 +54,19 @@ pub(super) enum Cargo {
     Probe(u16),
 }
 
-/// Cargo, and how often it has been lost.
+/// Cargo, how often it has been lost, and when it was first sent.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Piece {
     pub cargo: Cargo,
     pub round: u8,
+    pub since: Mono,
 }
 
 impl Piece {
+    pub fn new(cargo: Cargo) -> Piece {
+        Piece { cargo, round: 0, since: Mono::NEVER }
+    }
+
     /// Such pieces take the best lane, so their fate shows the state of the network as a whole.
     pub fn is_first_try(self) -> bool {
         self.round == 0 && matches!(self.cargo, Cargo::Part { .. })
@@ -85,6 +97,7 @@ impl Session {
             };
             if piece.round == 0 {
                 cx.resends.earn(RESENDS_PER_PACKET);
+                cx.probes.earn(PROBES_PER_PACKET);
             } else if !cx.resends.take(cx.now.mono) {
                 return self.wake_by(cx.now.mono + BUDGET_PAUSE, cx);
             }
@@ -107,7 +120,7 @@ impl Session {
         cx.by_id.insert(self.id, self.key);
         self.stage = Stage::Opening(Box::new(opening));
         self.again.clear();
-        self.again.push_back(Piece { cargo: Cargo::Hello, round: 0 });
+        self.again.push_back(Piece::new(Cargo::Hello));
         true
     }
 
@@ -123,7 +136,7 @@ impl Session {
             if let Some(waiting) = self.messages.get(self.next_unsent) {
                 let (offset, len) = (waiting.sent, waiting.len() - waiting.sent);
                 let cargo = Cargo::Part { message: self.next_unsent, offset, len };
-                return Some((Piece { cargo, round: 0 }, true));
+                return Some((Piece::new(cargo), true));
             }
             self.next_unsent += 1;
         }
@@ -144,6 +157,7 @@ impl Session {
 
     /// Sends as much of the next piece as fits one packet, and leaves the rest next in line.
     fn send_piece(&mut self, mut piece: Piece, is_new: bool, best: LaneKey, cx: &mut Shared) {
+        piece.since = piece.since.min(cx.now.mono);
         let lanes = self.lanes_for(piece, best, cx);
         if !is_new {
             self.again.pop_front();
@@ -178,25 +192,23 @@ impl Session {
     ) -> SmallVec<[LaneKey; 2]> {
         let now = cx.now.mono;
         let mut lanes = smallvec![best];
-        if piece.round == 0 || cx.throttle.is_engaged() || self.is_at_leisure() {
+        if piece.round == 0 || cx.throttle.is_stressed(cx.now.mono) || self.is_at_leisure() {
             return lanes;
         }
+        let age = now - piece.since;
+        if age >= WIDE_AGE && now - self.heard >= WIDE_AGE {
+            cx.paths.ask_for_more(self.route, now);
+        }
         let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
-        let is_quick = piece.round <= LAST_QUICK_ROUND;
-        let count = if piece.round >= WIDE_ROUND && (now >= self.fan_out_at || is_quick && !is_bulk)
-        {
-            self.fan_out_at = now + if is_quick { RESEND_PATIENCE } else { 2 * LEISURE };
-            if piece.round >= LAST_QUICK_ROUND {
-                cx.paths.ask_for_more(self.route, now);
-            }
+        let count = if piece.round > 1 && age >= WIDE_AGE && now >= self.fan_out_at {
+            self.fan_out_at = now + if age < HURRY_AGE { WIDE_GAP } else { HURRY_AGE };
             usize::MAX
-        } else if is_quick && !is_bulk {
+        } else if age < HURRY_AGE && !is_bulk {
             2
         } else {
             return lanes;
         };
-        let desperate = piece.round >= LAST_QUICK_ROUND;
-        cx.paths.add_spares(self.chooser(), &mut lanes, count, desperate, cx.now);
+        cx.paths.add_spares(self.chooser(), &mut lanes, count, age >= DESPERATE_AGE, cx.now);
         let affordable = (1..lanes.len()).take_while(|_| cx.resends.take_above(0.5, now)).count();
         lanes.truncate(1 + affordable);
         lanes
@@ -224,10 +236,11 @@ impl Session {
 
     /// Sends a probe of up to `size` bytes, if the host's budget for probes allows.
     pub fn probe(&mut self, lane: LaneKey, size: u16, cx: &mut Shared) -> bool {
-        let allowed = self.is_open() && cx.probes.take(cx.now.mono);
+        let allowed =
+            self.is_open() && !cx.throttle.is_stressed(cx.now.mono) && cx.probes.take(cx.now.mono);
         if allowed {
             cx.out.stats.probes += 1;
-            self.transmit(Piece { cargo: Cargo::Probe(size), round: 0 }, lane, false, cx);
+            self.transmit(Piece::new(Cargo::Probe(size)), lane, false, cx);
         }
         allowed
     }
@@ -261,13 +274,13 @@ impl Session {
                 cx.out.send(way, prefix(Kind::Data), Some(&keys.sealing), |out| frame.write(out))
             }
         };
-        let patience = match piece.round {
-            _ if self.is_at_leisure() => LEISURE,
-            0 => cx.patience.get(),
-            1..=LAST_QUICK_ROUND => cx.patience.get().min(RESEND_PATIENCE),
+        let at = cx.now.mono;
+        let patience = match at - piece.since {
+            _ if self.is_at_leisure() || cx.throttle.is_stressed(cx.now.mono) => LEISURE,
+            _ if piece.round == 0 => cx.patience.get(),
+            age if age < HURRY_AGE => (age / 4).clamp(RESEND_PATIENCE.0, RESEND_PATIENCE.1),
             _ => LEISURE / 2,
         };
-        let at = cx.now.mono;
         let due = at + cx.paths.round_trip(lane) + patience;
         let fate = if lead { Fate::Leading } else { Fate::Spare };
         if lead {

@@ -1,0 +1,41 @@
+//! Past capacity, senders are pushed back, and the network recovers by itself.
+
+use tessa_endpoint::NotSent;
+
+use super::*;
+
+/// Ten senders share a link that carries 2,000 messages and their receipts a second.
+#[test]
+fn twice_the_capacity_is_pushed_back_and_half_of_it_recovers() {
+    for longest_queue in [ms(100), 2 * SECOND] {
+        let senders: Vec<_> = (10..20).map(|asn| IsdAs::new(1, asn)).collect();
+        let mut links = vec![(NEAR, BOB, 10), (ALICE, NEAR, 5)];
+        links.extend(senders.iter().map(|&sender| (sender, NEAR, 5)));
+        let mut world = warmed(&links);
+        senders.iter().for_each(|&sender| world.start(sender, Default::default()));
+        world.link(1).capacity = Some((Duration::from_micros(250), longest_queue));
+        let mut offer = |gap: Duration, seconds: u32| {
+            let first = world.messages.len();
+            for turn in 0..(seconds * SECOND).as_micros() / gap.as_micros() {
+                world.send(senders[turn as usize % senders.len()], BOB, 256);
+                world.run(gap);
+            }
+            first..world.messages.len()
+        };
+        offer(ms(1), 1);
+        let overload = offer(Duration::from_micros(250), 8);
+        offer(ms(1), 3);
+        let recovered = offer(ms(1), 2);
+        world.run(6 * SECOND);
+
+        let count =
+            |wanted: Outcome| overload.clone().filter(|&it| outcome(&world, it) == wanted).count();
+        let (delivered, refused) =
+            (count(Outcome::Acknowledged), count(Outcome::NotSent(NotSent::Busy)));
+        let worst = recovered.map(|it| world.messages[it].delay().unwrap_or(Duration::MAX)).max();
+        println!("{longest_queue:?}: {delivered} delivered, {refused} refused, then {worst:?}");
+        assert!(delivered > 8 * 2000 * 7 / 10, "the link was wasted");
+        assert_eq!(delivered + refused, overload.len(), "outcomes were left unknown");
+        assert!(worst < Some(ms(50)));
+    }
+}
