@@ -26,8 +26,8 @@ const MAX_CLIENTS: usize = 8192;
 const MAX_GREETINGS: usize = 1024;
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const MAX_HOST_FRAME_BYTES: usize = 512 << 10;
-/// Siblings send heartbeats at least every second.
-const SIBLING_SILENCE_LIMIT: Duration = Duration::from_secs(5);
+/// Siblings send heartbeats at least every 1.5 s.
+const SIBLING_SILENCE_LIMIT: Duration = Duration::from_secs(6);
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// What every connection's task needs.

@@ -7,17 +7,31 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-/// The speaker's heartbeat gap. Siblings take over after [`MISSED_BEATS`] of them.
-const SPEAKER_GAP: Duration = Duration::from_millis(300);
-/// The other replicas' heartbeat gap.
-const STANDBY_GAP: Duration = Duration::from_secs(1);
-const MISSED_BEATS: u32 = 3;
+/// The gaps between the speaker's heartbeats, and between the other replicas'.
+const SPEAKER_GAP: Duration = Duration::from_millis(500);
+const STANDBY_GAP: Duration = Duration::from_millis(1_500);
+/// How late a heartbeat may be before its sender counts as gone.
+const PATIENCE: Duration = Duration::from_millis(600);
+/// Replaces that for a while after any heartbeat was really late: on a starved machine, changing
+/// speakers only adds work.
+const STARVED_PATIENCE: Duration = Duration::from_millis(2_500);
+const STARVED_FOR: Duration = Duration::from_secs(10);
+/// A heartbeat or a poll that is later than this shows starvation.
+const LATE: Duration = Duration::from_millis(200);
 
 pub(super) struct Speaker {
     me: u8,
-    /// Until when each sibling counts as alive and able.
-    able_until: Vec<Mono>,
+    siblings: Vec<Sibling>,
     last_beat: Option<(Mono, Beat)>,
+    starved_until: Mono,
+    wake_at: Mono,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sibling {
+    /// Until when it counts as alive and able.
+    able_until: Mono,
+    beat_due: Option<Mono>,
 }
 
 /// What a heartbeat says.
@@ -35,7 +49,8 @@ impl Beat {
 
 impl Speaker {
     pub fn new(me: u8, replicas: usize) -> Speaker {
-        Speaker { me, able_until: vec![Mono(0); replicas], last_beat: None }
+        let siblings = vec![Sibling::default(); replicas];
+        Speaker { me, siblings, last_beat: None, starved_until: Mono(0), wake_at: Mono::NEVER }
     }
 
     /// A sibling that has just connected is taken for able until it says otherwise, so that
@@ -47,24 +62,28 @@ impl Speaker {
 
     /// A sibling that is catching up keeps its turn for one gap, for the same reason.
     pub fn on_beat(&mut self, sibling: u8, beat: Beat, now: Mono) {
-        if let Some(until) = self.able_until.get_mut(usize::from(sibling)) {
-            *until = match beat.able {
-                true => now + beat.gap() * MISSED_BEATS,
-                false => (*until).min(now + SPEAKER_GAP),
-            };
+        let Some(sibling) = self.siblings.get_mut(usize::from(sibling)) else { return };
+        if sibling.beat_due.replace(now + beat.gap()).is_some_and(|due| now > due + LATE) {
+            self.starved_until = now + STARVED_FOR;
         }
+        let patience = if now < self.starved_until { STARVED_PATIENCE } else { PATIENCE };
+        sibling.able_until = match beat.able {
+            true => now + beat.gap() + patience,
+            false => sibling.able_until.min(now + SPEAKER_GAP),
+        };
     }
 
     pub fn on_gone(&mut self, sibling: u8) {
-        if let Some(until) = self.able_until.get_mut(usize::from(sibling)) {
-            *until = Mono(0);
+        if let Some(sibling) = self.siblings.get_mut(usize::from(sibling)) {
+            *sibling = Sibling::default();
         }
     }
 
     /// Whether we speak. A replica with a doubtful clock speaks only if no sibling can.
-    pub fn speaks(&self, caught_up: bool, clock_ok: bool, now: Mono) -> bool {
-        let ahead = if clock_ok { usize::from(self.me) } else { self.able_until.len() };
-        caught_up && self.able_until[..ahead].iter().all(|until| *until <= now)
+    pub fn speaks(&mut self, caught_up: bool, clock_ok: bool, now: Mono) -> bool {
+        self.excuse_own_stall(now);
+        let ahead = if clock_ok { usize::from(self.me) } else { self.siblings.len() };
+        caught_up && self.siblings[..ahead].iter().all(|sibling| sibling.able_until <= now)
     }
 
     /// Whether `beat` is due to be sent. If so, it counts as sent.
@@ -76,12 +95,25 @@ impl Speaker {
         due
     }
 
-    pub fn deadline(&self, now: Mono) -> Mono {
-        if self.able_until.len() == 1 {
-            return Mono::NEVER;
+    pub fn deadline(&mut self, now: Mono) -> Mono {
+        if self.siblings.len() > 1 {
+            let next_beat = self.last_beat.map_or(now, |(at, last)| at + last.gap());
+            let lapses = self.siblings.iter().map(|sibling| sibling.able_until);
+            self.wake_at = lapses.filter(|until| *until > now).fold(next_beat, Mono::min);
         }
-        let next_beat = self.last_beat.map_or(now, |(at, last)| at + last.gap());
-        self.able_until.iter().copied().filter(|until| *until > now).fold(next_beat, Mono::min)
+        self.wake_at
+    }
+
+    /// If we were not run on time, siblings' heartbeats may be waiting unread.
+    fn excuse_own_stall(&mut self, now: Mono) {
+        let wake_at = std::mem::replace(&mut self.wake_at, Mono::NEVER);
+        if now > wake_at + LATE {
+            self.starved_until = now + STARVED_FOR;
+            for sibling in self.siblings.iter_mut().filter(|sibling| sibling.able_until >= wake_at)
+            {
+                sibling.able_until = sibling.able_until.max(now + PATIENCE);
+            }
+        }
     }
 }
 
@@ -96,16 +128,28 @@ mod tests {
     }
 
     #[test]
-    fn the_next_replica_takes_over_within_a_second_and_hands_back() {
+    fn the_next_replica_takes_over_after_a_missed_beat_and_hands_back() {
         let mut second = Speaker::new(1, 3);
         second.on_beat(0, SPEAKING, ms(1_000));
-        assert!(!second.speaks(true, true, ms(1_800)));
-        assert!(second.speaks(true, true, ms(1_900)));
-        assert!(!second.speaks(false, true, ms(1_900)));
-        second.on_beat(0, SPEAKING, ms(2_000));
         assert!(!second.speaks(true, true, ms(2_000)));
+        assert!(second.speaks(true, true, ms(2_100)));
+        assert!(!second.speaks(false, true, ms(2_100)));
+        second.on_beat(0, SPEAKING, ms(2_200));
+        assert!(!second.speaks(true, true, ms(2_200)));
         second.on_gone(0);
-        assert!(second.speaks(true, true, ms(2_000)));
+        assert!(second.speaks(true, true, ms(2_200)));
+    }
+
+    #[test]
+    fn starvation_does_not_change_the_speaker() {
+        let mut second = Speaker::new(1, 3);
+        second.on_beat(0, SPEAKING, ms(1_000));
+        second.beat_due(Beat { able: true, speaking: false }, ms(1_000));
+        assert_eq!(second.deadline(ms(1_000)), ms(2_100));
+        assert!(!second.speaks(true, true, ms(9_000)), "its own stall");
+        second.on_beat(0, SPEAKING, ms(9_000));
+        assert!(!second.speaks(true, true, ms(11_900)), "the speaker's next stall");
+        assert!(second.speaks(true, true, ms(12_000)));
     }
 
     #[test]
