@@ -182,14 +182,14 @@ impl ClockGuard {
             let alone =
                 siblings(cx).next().is_none() && cx.member.topology.interfaces().next().is_none();
             cx.store.set_clock_confirmed(
-                alone || !is_off && self.readings.values().any(|other| other.agrees(offset)),
+                alone || !is_off && !self.readings.is_empty(),
             );
         }
         self.ask_at.min(self.tell_at)
     }
 
     /// Neighbours decide if they can, since siblings may share a wrong time source. We count as
-    /// one voice for ourselves, so a single dissenter never outvotes us.
+    /// one voice for ourselves, but need at least one other once anybody dissents.
     fn is_off(&self) -> bool {
         let margin = |of_neighbours: bool| -> i32 {
             let votes = self
@@ -198,6 +198,9 @@ impl ClockGuard {
                 .filter(|(witness, _)| matches!(witness, Witness::Neighbour(_)) == of_neighbours);
             votes.map(|(_, reading)| if reading.agrees(self.offset) { 1 } else { -1 }).sum()
         };
+        if !self.readings.values().any(|reading| reading.agrees(self.offset)) {
+            return !self.readings.is_empty();
+        }
         match margin(true) {
             ..=-2 => true,
             1.. => false,

@@ -211,9 +211,7 @@ impl OwnLinks {
                     Finding::Starting => {}
                     Finding::Down | Finding::Pending => {
                         // Nothing changes on a mere doubt, but nothing is vouched for either.
-                        up.extend(
-                            cx.links.is_up(id).then_some(id).filter(|_| now >= self.starting_until),
-                        );
+                        up.extend(cx.links.is_up(id).then_some(id));
                         as_of = None;
                     }
                 }

@@ -227,8 +227,7 @@ impl Checker {
     ) -> Option<&Segment> {
         let is_disturbed = |slot: usize| {
             let end = &world.links.ends[slot];
-            end.broken_since.is_some()
-                || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
+            world.links.was_mute(slot) || end.broken_since.is_some() || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
         };
         // With a dead link anywhere, a core may be out of reach, and its down segments of no use.
         let all_connected = !(0..world.links.ends.len()).any(is_disturbed);

@@ -113,7 +113,8 @@ impl World {
                 self.set_router_dead(self.blueprint.member_index(isd_as), router, on)
             }
             Fault::MuteRouter(isd_as, router) => {
-                self.links.routers[self.blueprint.member_index(isd_as)][router].mute = on
+                let router = &mut self.links.routers[self.blueprint.member_index(isd_as)][router];
+(router.mute, router.was_mute) = (on, true);
             }
         }
     }

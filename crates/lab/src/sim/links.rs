@@ -38,6 +38,7 @@ pub(super) struct Router {
     pub dead: bool,
     /// It forwards but reports nothing, as a stock router does.
     pub mute: bool,
+    pub was_mute: bool,
     slots: Vec<usize>,
     askers: BTreeMap<NodeId, u64>,
     sequence: u64,
@@ -74,6 +75,12 @@ impl Links {
 
     fn is_alive(&self, slot: usize) -> bool {
         !self.routers[self.ends[slot].member][self.ends[slot].router].dead
+    }
+
+    /// Whether a router at either end of the link has ever been mute. Only the replicas at the far
+    /// end vouch for such a link, so it is revoked whenever they cannot be reached.
+    pub fn was_mute(&self, slot: usize) -> bool {
+        [slot, slot ^ 1].iter().any(|&slot| self.routers[self.ends[slot].member][self.ends[slot].router].was_mute)
     }
 
     fn passes(&self, slot: usize) -> bool {

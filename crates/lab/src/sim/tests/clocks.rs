@@ -1,0 +1,59 @@
+//! A replica whose clock is wrong neither serves nor deletes, and says so.
+
+use tessa_store::Shelf;
+
+use super::{A, C, E, Script, Y, is_complete};
+use crate::sim::{DiskAfter, Fault};
+
+const DAY_MS: i64 = 86_400_000;
+
+#[test]
+fn two_seconds_of_skew_are_tolerated() {
+    let mut script = Script::new();
+    let node = script.replica(E, 0);
+    script.world.begin(Fault::Skew(node, 1_980));
+    script.run_ms(35_000);
+    assert!(is_complete(&script.look_up(E, Some(0), Y).unwrap()));
+    assert_eq!(script.alarms(node), "");
+}
+
+#[test]
+fn a_wrong_clock_neither_serves_nor_deletes_and_recovers_unaided() {
+    for (skew_ms, restarts) in [(3_000, false), (-3_000, false), (DAY_MS, false), (DAY_MS, true), (-DAY_MS, true)] {
+        let mut script = Script::new();
+        let node = script.replica(E, 0);
+        let stored = |script: &Script| script.world.replica(node).unwrap().store().segments(Shelf::Up).count();
+        let (before, skew) = (stored(&script), Fault::Skew(node, skew_ms));
+        script.world.begin(skew);
+        if restarts {
+            script.world.begin(Fault::Kill(node, DiskAfter::Kept));
+            script.world.end(Fault::Kill(node, DiskAfter::Kept));
+        }
+        assert!(script.look_up(E, Some(0), Y).is_none());
+        script.run_ms(200_000);
+        assert!(script.alarms(node).contains("clock"));
+        assert_eq!(stored(&script), before);
+        let sibling = script.replica(E, 1);
+        assert_eq!(script.alarms(sibling), "");
+        assert!(is_complete(&script.look_up(E, None, Y).unwrap()));
+
+        script.world.end(skew);
+        script.run_ms(2_000);
+        assert!(is_complete(&script.look_up(E, Some(0), Y).unwrap()));
+    }
+}
+
+#[test]
+fn neighbours_outvote_replicas_that_share_a_wrong_clock() {
+    for wrong in [2, 3] {
+        let mut script = Script::new();
+        (0..wrong).for_each(|replica| script.world.begin(Fault::Skew(script.replica(C, replica), 30_000)));
+        script.run_ms(200_000);
+        for replica in 0..3 {
+            let node = script.replica(C, replica);
+            assert_eq!(script.alarms(node).contains("clock"), replica < wrong);
+        }
+        let parent = script.replica(A, 0);
+        assert_eq!(script.alarms(parent), "");
+    }
+}

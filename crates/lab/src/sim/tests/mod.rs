@@ -1,0 +1,132 @@
+//! Random runs, and one small network for the scripted ones.
+
+mod clocks;
+mod replicas;
+mod revocation;
+
+use std::time::Duration;
+
+use tessa_endpoint::directory::{Attempt, Outcome};
+use tessa_path::testing::ia;
+use tessa_wire::IfId;
+
+use super::{Blueprint, Checker, NodeId, Promise, World, run_batch, run_seed};
+use crate::Topology;
+
+#[test]
+fn a_quick_batch_of_seeds_keeps_every_promise() {
+    let batch = run_batch(0..60, 2, |_, _| ());
+    assert!(batch.failures.is_empty(), "{:#?}", batch.failures);
+    assert!(batch.checked[&Promise::RevokedExcluded5s] > 0 && batch.checked[&Promise::SavedSegmentsStay] > 1_000);
+}
+
+#[test]
+fn a_seed_reproduces_its_run() {
+    for seed in 0..4 {
+        let (first, second) = (run_seed(seed), run_seed(seed));
+        assert_eq!((first.steps, first.story), (second.steps, second.story));
+    }
+}
+
+/// Cores A, B and X. C is A's child and has the children D and E; E is also B's child, and peers
+/// with Y, which is X's child.
+const TOPOLOGY: &str = r#"
+ASes:
+  "1-ff00:0:a": {core: true, voting: true, authoritative: true, issuing: true}
+  "1-ff00:0:b": {core: true, voting: true, authoritative: true, issuing: true}
+  "1-ff00:0:c": {cert_issuer: "1-ff00:0:a"}
+  "1-ff00:0:d": {cert_issuer: "1-ff00:0:a"}
+  "1-ff00:0:e": {cert_issuer: "1-ff00:0:a"}
+  "2-ff00:0:1": {core: true, voting: true, authoritative: true, issuing: true}
+  "2-ff00:0:2": {cert_issuer: "2-ff00:0:1"}
+links:
+  - {a: "1-ff00:0:a-A#1", b: "1-ff00:0:b-A#1", linkAtoB: CORE, latency_ms: 5}
+  - {a: "1-ff00:0:a-B#2", b: "2-ff00:0:1-A#1", linkAtoB: CORE, latency_ms: 80}
+  - {a: "1-ff00:0:b-B#2", b: "2-ff00:0:1-B#2", linkAtoB: CORE, latency_ms: 90}
+  - {a: "1-ff00:0:a-A#3", b: "1-ff00:0:c-A#1", linkAtoB: CHILD, latency_ms: 3}
+  - {a: "1-ff00:0:c-B#2", b: "1-ff00:0:d-A#1", linkAtoB: CHILD, latency_ms: 3}
+  - {a: "1-ff00:0:c-B#3", b: "1-ff00:0:e-A#1", linkAtoB: CHILD, latency_ms: 3}
+  - {a: "1-ff00:0:b-A#3", b: "1-ff00:0:e-B#2", linkAtoB: CHILD, latency_ms: 3}
+  - {a: "2-ff00:0:1-A#3", b: "2-ff00:0:2-A#1", linkAtoB: CHILD, latency_ms: 3}
+  - {a: "1-ff00:0:e-B#3", b: "2-ff00:0:2-B#2", linkAtoB: PEER, latency_ms: 40}
+"#;
+const A: &str = "1-ff00:0:a";
+const B: &str = "1-ff00:0:b";
+const C: &str = "1-ff00:0:c";
+const D: &str = "1-ff00:0:d";
+const E: &str = "1-ff00:0:e";
+const X: &str = "2-ff00:0:1";
+const Y: &str = "2-ff00:0:2";
+
+/// That network, settled, with a host in each member. Dropping it asserts that no promise broke.
+struct Script {
+    world: World,
+    checker: Checker,
+    hosts: Vec<NodeId>,
+}
+
+impl Script {
+    fn new() -> Script {
+        let topology = Topology::parse("test", TOPOLOGY).unwrap();
+        let mut world = World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
+        let hosts = [A, B, C, D, E, X, Y].map(|member| world.add_host(ia(member))).to_vec();
+        let mut script = Script { world, checker: Checker::default(), hosts };
+        script.run_ms(5_000);
+        script
+    }
+
+    fn run_ms(&mut self, millis: u64) {
+        self.checker.run_for(&mut self.world, Duration::from_millis(millis));
+    }
+
+    fn slot(&self, member: &str, interface: IfId) -> usize {
+        self.world.blueprint.slot(ia(member), interface).unwrap()
+    }
+
+    fn replica(&self, member: &str, index: usize) -> NodeId {
+        self.world.replicas_of(ia(member)).start + index
+    }
+
+    fn host(&self, member: &str) -> NodeId {
+        self.hosts[self.world.blueprint.member_index(ia(member))]
+    }
+
+    /// Starts a lookup, at one replica or at whichever works.
+    fn ask(&mut self, from: &str, replica: Option<usize>, to: &str) {
+        let host = self.host(from);
+        self.checker.look_up(&mut self.world, host, ia(to), replica);
+    }
+
+    /// The lookups that have ended since the last call.
+    fn answers(&mut self) -> Vec<Attempt> {
+        self.checker.ended.drain(..).map(|(_, attempt)| attempt).collect()
+    }
+
+    /// The answer to one lookup, if it comes within 2 s.
+    fn look_up(&mut self, from: &str, replica: Option<usize>, to: &str) -> Option<Attempt> {
+        self.answers();
+        let began = self.world.now(self.host(from)).mono;
+        self.ask(from, replica, to);
+        self.run_ms(2_000);
+        self.answers().into_iter().find(|answer| answer.started.mono >= began)
+    }
+
+    fn alarms(&mut self, node: NodeId) -> String {
+        self.world.snapshot(node).unwrap().alarms().join("\n")
+    }
+}
+
+impl Drop for Script {
+    fn drop(&mut self) {
+        assert!(std::thread::panicking() || self.checker.violations.is_empty(), "{:#?}", self.checker.violations);
+    }
+}
+
+fn is_complete(answer: &Attempt) -> bool {
+    answer.outcome == Outcome::Answered { partial: false }
+}
+
+fn crosses(answer: &Attempt, member: &str, interface: IfId) -> bool {
+    let mut hops = answer.segments().flat_map(|segment| segment.hops());
+    hops.any(|hop| hop.isd_as == ia(member) && [hop.ingress, hop.egress].contains(&interface))
+}

@@ -1,0 +1,207 @@
+//! A dead link leaves every answer within 5 s, and a healthy one never does.
+
+use tessa_path::testing::ia;
+use tessa_path::{LinkState, Policy};
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, States, links_message::Kind};
+use tessa_rpc::Peer;
+
+use super::{A, B, C, D, E, Script, X, Y, crosses, is_complete};
+use crate::sim::{DiskAfter, Fault};
+
+#[test]
+fn a_cut_link_leaves_every_replica_near_and_far_and_returns_without_new_beacons() {
+    let mut script = Script::new();
+    let ask_everywhere = |script: &mut Script| {
+        for from in [A, B, D, X, Y] {
+            (0..3).for_each(|replica| script.ask(from, Some(replica), E));
+        }
+        script.run_ms(2_000);
+        let answers = script.answers();
+        assert!(answers.len() == 15 && answers.iter().all(is_complete));
+        answers.iter().filter(|answer| crosses(answer, C, 3)).count()
+    };
+    assert_eq!(ask_everywhere(&mut script), 15);
+    let beacons = script.world.metric_sum("tessa_beacons_sent_total");
+    let cut = Fault::Cut(script.slot(C, 3));
+    script.world.begin(cut);
+    script.run_ms(2_000);
+    assert_eq!(ask_everywhere(&mut script), 0);
+    script.world.end(cut);
+    script.run_ms(2_000);
+    assert_eq!(ask_everywhere(&mut script), 15);
+    assert_eq!(script.world.metric_sum("tessa_beacons_sent_total"), beacons);
+}
+
+#[test]
+fn a_member_that_slept_through_a_revocation_does_not_serve_the_link() {
+    let mut script = Script::new();
+    assert!(crosses(&script.look_up(E, Some(0), A).unwrap(), E, 2));
+    let pauses = [0, 1, 2].map(|replica| Fault::Pause(script.replica(E, replica)));
+    pauses.into_iter().for_each(|pause| script.world.begin(pause));
+    script.world.begin(Fault::Cut(script.slot(A, 3)));
+    script.run_ms(6_000);
+    // The questions are the first thing that the replicas read.
+    (0..3).for_each(|replica| script.ask(E, Some(replica), B));
+    script.run_ms(10);
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    script.run_ms(4_000);
+    let answers = script.answers();
+    assert!(answers.len() == 3 && answers.iter().all(|answer| crosses(answer, E, 2) && !crosses(answer, A, 3)));
+}
+
+#[test]
+fn an_isolated_replica_answers_busy_and_revokes_nothing() {
+    let mut script = Script::new();
+    let isolation = Fault::Isolate(script.replica(E, 0));
+    script.world.begin(isolation);
+    script.run_ms(6_000);
+    assert!(script.look_up(E, Some(0), A).is_none());
+    assert!(script.look_up(E, Some(1), A).is_some_and(|answer| is_complete(&answer)));
+    script.world.end(isolation);
+    script.run_ms(5_000);
+    assert_eq!(script.checker.open_lookups(), 0);
+    assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), 0.0);
+}
+
+#[test]
+fn a_link_whose_ends_both_fell_silent_is_left_out_and_other_lookups_go_on() {
+    let mut script = Script::new();
+    for node in [C, D].into_iter().flat_map(|member| script.world.replicas_of(ia(member))).collect::<Vec<_>>() {
+        script.world.begin(Fault::Pause(node));
+    }
+    script.world.begin(Fault::Cut(script.slot(C, 2)));
+    script.run_ms(5_000);
+    let answer = script.look_up(Y, None, D).unwrap();
+    assert!(!is_complete(&answer) && !crosses(&answer, C, 2));
+    let answer = script.look_up(Y, None, E).unwrap();
+    assert!(is_complete(&answer) && crosses(&answer, C, 3), "the other end vouches for each of C's other links");
+}
+
+#[test]
+fn no_healthy_link_drops_out_when_every_speaker_dies_at_once() {
+    let mut script = Script::new();
+    let whole = script.look_up(Y, Some(2), D).unwrap().segments().count();
+    for member in [A, B, C, D, E, X, Y] {
+        script.world.begin(Fault::Kill(script.replica(member, 0), DiskAfter::Synced));
+    }
+    for _ in 0..40 {
+        script.ask(Y, Some(2), D);
+        script.run_ms(200);
+    }
+    script.run_ms(2_000);
+    let answers = script.answers();
+    assert_eq!(answers.len(), 40);
+    let short: Vec<_> = answers.iter().filter(|answer| answer.segments().count() != whole).map(|answer| (answer.started.mono, answer.outcome.clone(), answer.segments().count())).collect();
+    assert!(short.is_empty(), "{short:?}");
+    assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), 0.0);
+}
+
+#[test]
+fn a_dead_peering_link_reaches_the_hosts_of_an_uninvolved_network() {
+    let mut script = Script::new();
+    script.look_up(D, None, Y).unwrap();
+    script.world.begin(Fault::Cut(script.slot(E, 3)));
+    script.run_ms(2_000);
+    let (directory, _) = script.world.directory(script.host(D));
+    assert!(directory.is_down(ia(E), 3) && directory.is_down(ia(Y), 2));
+}
+
+#[test]
+fn two_children_keep_their_shortcut_when_the_link_above_them_is_cut() {
+    let mut script = Script::new();
+    let host = script.host(D);
+    let (directory, now) = script.world.directory(host);
+    let route = directory.want(ia(E), &Policy::default(), now);
+    script.run_ms(2_000);
+    script.world.begin(Fault::Cut(script.slot(A, 3)));
+    script.run_ms(600_000);
+    let paths = script.world.directory(host).0.paths(route);
+    assert!(paths.iter().any(|path| path.hops().iter().map(|hop| hop.isd_as).eq([D, C, E].map(ia))));
+}
+
+#[test]
+fn a_notice_from_a_non_owner_and_a_replayed_one_remove_nothing_and_are_counted() {
+    let mut script = Script::new();
+    let (cut, target) = (Fault::Cut(script.slot(C, 3)), script.replica(A, 0));
+    script.world.begin(cut);
+    script.run_ms(2_000);
+    let old = script.world.replica(target).unwrap().store().link_states().get(ia(C)).unwrap().bytes().clone();
+    script.world.end(cut);
+    script.run_ms(3_000);
+
+    // B's signature, on a record that names C as its signer.
+    let signed_by = |member| {
+        let signer = script.world.blueprint.credentials(ia(member)).installed_signer().clone();
+        LinkState::sign(&signer, u64::MAX, [3], script.world.wall()).bytes().clone()
+    };
+    let decode = |bytes| <tessa_proto::proto::crypto::v1::SignedMessage as prost::Message>::decode(bytes).unwrap();
+    let mut forged = decode(signed_by(C));
+    forged.signature = decode(signed_by(B)).signature;
+
+    let dropped = |script: &mut Script, reason: &str| {
+        let text = script.world.snapshot(target).unwrap().metrics_text();
+        tessa_ops::metric_sum(&text, &format!("tessa_link_states_dropped_total{{reason=\"{reason}\"}}"))
+    };
+    let outdated = dropped(&mut script, "outdated");
+    let states = States { states: vec![old, prost::Message::encode_to_vec(&forged).into()] };
+    let sender = script.replica(B, 0);
+    script.world.send(sender, Peer::Neighbour(1), Body::Links(LinksMessage { kind: Some(Kind::States(states)) }));
+    assert!(crosses(&script.look_up(A, Some(0), E).unwrap(), C, 3));
+    assert!(crosses(&script.look_up(Y, None, E).unwrap(), C, 3));
+    assert_eq!((dropped(&mut script, "outdated"), dropped(&mut script, "rejected")), (outdated + 1.0, 1.0));
+}
+
+#[test]
+fn a_drained_link_is_left_out_until_it_is_undrained() {
+    let mut script = Script::new();
+    for drained in [true, false] {
+        script.world.reload(ia(C), |member| member.settings.drained = drained.then_some(3).into_iter().collect());
+        script.run_ms(500);
+        assert_eq!(crosses(&script.look_up(Y, None, E).unwrap(), C, 3), !drained);
+    }
+}
+
+#[test]
+fn a_flapping_link_is_held_down() {
+    let mut script = Script::new();
+    let cut = Fault::Cut(script.slot(C, 3));
+    for _ in 0..30 {
+        script.world.begin(cut);
+        script.run_ms(2_000);
+        script.world.end(cut);
+        script.run_ms(2_000);
+    }
+    let signed = script.world.metric_sum("tessa_link_states_signed_total");
+    assert!(signed <= 24.0, "{signed} link states for 60 changes at each end");
+    script.run_ms(35_000);
+    assert!(crosses(&script.look_up(Y, None, E).unwrap(), C, 3));
+}
+
+#[test]
+fn links_behind_a_stock_router_stay_up_and_are_revoked_when_it_dies() {
+    let mut script = Script::new();
+    script.world.begin(Fault::MuteRouter(ia(E), 1));
+    script.world.begin(Fault::MuteRouter(ia(B), 0));
+    script.run_ms(20_000);
+    assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), 0.0);
+    assert!(crosses(&script.look_up(Y, None, E).unwrap(), B, 3));
+    script.world.begin(Fault::KillRouter(ia(E), 1));
+    script.run_ms(3_000);
+    let answer = script.look_up(Y, None, E).unwrap();
+    assert!(crosses(&answer, C, 3) && !crosses(&answer, B, 3));
+}
+
+#[test]
+fn a_speaker_back_from_a_pause_does_not_take_a_dead_router_for_alive() {
+    let mut script = Script::new();
+    script.world.begin(Fault::KillRouter(ia(C), 1));
+    script.run_ms(4_000);
+    let signed = script.world.metric_sum("tessa_link_states_signed_total");
+    let pause = Fault::Pause(script.replica(C, 0));
+    script.world.begin(pause);
+    script.run_ms(2_000);
+    script.world.end(pause);
+    script.run_ms(4_000);
+    assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), signed);
+}
