@@ -181,9 +181,7 @@ impl ClockGuard {
             }
             let alone =
                 siblings(cx).next().is_none() && cx.member.topology.interfaces().next().is_none();
-            cx.store.set_clock_confirmed(
-                alone || !is_off && !self.readings.is_empty(),
-            );
+            cx.store.set_clock_confirmed(alone || !is_off && !self.readings.is_empty());
         }
         self.ask_at.min(self.tell_at)
     }

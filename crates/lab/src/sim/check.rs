@@ -225,9 +225,18 @@ impl Checker {
         [src, dst]: [IsdAs; 2],
         began: Duration,
     ) -> Option<&Segment> {
+        let is_drained = |slot: usize| {
+            let end = world.blueprint.topology.end(slot);
+            let folder = world.changed_folders.get(&world.blueprint.member_index(end.isd_as));
+            folder.is_some_and(|member| member.settings.drained.contains(&end.id))
+        };
         let is_disturbed = |slot: usize| {
             let end = &world.links.ends[slot];
-            world.links.was_mute(slot) || end.broken_since.is_some() || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
+            is_drained(slot)
+                || is_drained(slot ^ 1)
+                || world.links.was_mute(slot)
+                || end.broken_since.is_some()
+                || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
         };
         // With a dead link anywhere, a core may be out of reach, and its down segments of no use.
         let all_connected = !(0..world.links.ends.len()).any(is_disturbed);

@@ -114,7 +114,7 @@ impl World {
             }
             Fault::MuteRouter(isd_as, router) => {
                 let router = &mut self.links.routers[self.blueprint.member_index(isd_as)][router];
-(router.mute, router.was_mute) = (on, true);
+                (router.mute, router.was_mute) = (on, true);
             }
         }
     }

@@ -80,7 +80,9 @@ impl Links {
     /// Whether a router at either end of the link has ever been mute. Only the replicas at the far
     /// end vouch for such a link, so it is revoked whenever they cannot be reached.
     pub fn was_mute(&self, slot: usize) -> bool {
-        [slot, slot ^ 1].iter().any(|&slot| self.routers[self.ends[slot].member][self.ends[slot].router].was_mute)
+        [slot, slot ^ 1]
+            .iter()
+            .any(|&slot| self.routers[self.ends[slot].member][self.ends[slot].router].was_mute)
     }
 
     fn passes(&self, slot: usize) -> bool {

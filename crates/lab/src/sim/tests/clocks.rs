@@ -19,14 +19,19 @@ fn two_seconds_of_skew_are_tolerated() {
 
 #[test]
 fn a_wrong_clock_neither_serves_nor_deletes_and_recovers_unaided() {
-    for (skew_ms, restarts) in [(3_000, false), (-3_000, false), (DAY_MS, false), (DAY_MS, true), (-DAY_MS, true)] {
+    for (skew_ms, restarts) in
+        [(3_000, false), (-3_000, false), (DAY_MS, false), (DAY_MS, true), (-DAY_MS, true)]
+    {
         let mut script = Script::new();
         let node = script.replica(E, 0);
-        let stored = |script: &Script| script.world.replica(node).unwrap().store().segments(Shelf::Up).count();
+        let stored = |script: &Script| {
+            script.world.replica(node).unwrap().store().segments(Shelf::Up).count()
+        };
         let (before, skew) = (stored(&script), Fault::Skew(node, skew_ms));
         script.world.begin(skew);
         if restarts {
             script.world.begin(Fault::Kill(node, DiskAfter::Kept));
+            script.run_ms(10);
             script.world.end(Fault::Kill(node, DiskAfter::Kept));
         }
         assert!(script.look_up(E, Some(0), Y).is_none());
@@ -47,7 +52,9 @@ fn a_wrong_clock_neither_serves_nor_deletes_and_recovers_unaided() {
 fn neighbours_outvote_replicas_that_share_a_wrong_clock() {
     for wrong in [2, 3] {
         let mut script = Script::new();
-        (0..wrong).for_each(|replica| script.world.begin(Fault::Skew(script.replica(C, replica), 30_000)));
+        (0..wrong).for_each(|replica| {
+            script.world.begin(Fault::Skew(script.replica(C, replica), 30_000))
+        });
         script.run_ms(200_000);
         for replica in 0..3 {
             let node = script.replica(C, replica);

@@ -17,7 +17,10 @@ use crate::Topology;
 fn a_quick_batch_of_seeds_keeps_every_promise() {
     let batch = run_batch(0..60, 2, |_, _| ());
     assert!(batch.failures.is_empty(), "{:#?}", batch.failures);
-    assert!(batch.checked[&Promise::RevokedExcluded5s] > 0 && batch.checked[&Promise::SavedSegmentsStay] > 1_000);
+    assert!(
+        batch.checked[&Promise::RevokedExcluded5s] > 0
+            && batch.checked[&Promise::SavedSegmentsStay] > 1_000
+    );
 }
 
 #[test]
@@ -68,7 +71,8 @@ struct Script {
 impl Script {
     fn new() -> Script {
         let topology = Topology::parse("test", TOPOLOGY).unwrap();
-        let mut world = World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
+        let mut world =
+            World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
         let hosts = [A, B, C, D, E, X, Y].map(|member| world.add_host(ia(member))).to_vec();
         let mut script = Script { world, checker: Checker::default(), hosts };
         script.run_ms(5_000);
@@ -118,7 +122,11 @@ impl Script {
 
 impl Drop for Script {
     fn drop(&mut self) {
-        assert!(std::thread::panicking() || self.checker.violations.is_empty(), "{:#?}", self.checker.violations);
+        assert!(
+            std::thread::panicking() || self.checker.violations.is_empty(),
+            "{:#?}",
+            self.checker.violations
+        );
     }
 }
 

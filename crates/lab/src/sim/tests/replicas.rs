@@ -1,13 +1,14 @@
 //! Replicas that die, and come back with whatever disk.
 
 use super::{A, B, D, E, Script, Y, crosses, is_complete};
-use crate::sim::{DiskAfter, Fault};
+use crate::sim::{Checker, DiskAfter, Fault};
 
 #[test]
 fn after_a_power_loss_everywhere_lookups_are_whole_within_three_seconds() {
     let mut script = Script::new();
     let whole = script.look_up(Y, None, D).unwrap().segments().count();
-    let kills: Vec<_> = script.world.replicas().map(|node| Fault::Kill(node, DiskAfter::Synced)).collect();
+    let kills: Vec<_> =
+        script.world.replicas().map(|node| Fault::Kill(node, DiskAfter::Synced)).collect();
     kills.iter().for_each(|&kill| script.world.begin(kill));
     script.checker.check_disks(&mut script.world, None);
     script.run_ms(5_000);
@@ -23,6 +24,8 @@ fn a_member_that_lost_every_disk_is_restored_from_the_sources() {
     let kills = [0, 1, 2].map(|replica| Fault::Kill(script.replica(B, replica), DiskAfter::Empty));
     kills.into_iter().for_each(|kill| script.world.begin(kill));
     kills.into_iter().for_each(|kill| script.world.end(kill));
+    // No promise covers what was saved before.
+    script.checker = Checker::default();
     script.run_ms(12_000);
     assert!(crosses(&script.look_up(A, None, E).unwrap(), B, 3));
 }
@@ -30,7 +33,8 @@ fn a_member_that_lost_every_disk_is_restored_from_the_sources() {
 #[test]
 fn answers_are_partial_and_the_alarm_names_the_missing_replica() {
     let mut script = Script::new();
-    let [away, restarted] = [2, 0].map(|replica| Fault::Kill(script.replica(E, replica), DiskAfter::Kept));
+    let [away, restarted] =
+        [2, 0].map(|replica| Fault::Kill(script.replica(E, replica), DiskAfter::Kept));
     script.world.begin(away);
     script.world.begin(restarted);
     script.world.end(restarted);

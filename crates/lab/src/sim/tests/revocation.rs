@@ -47,7 +47,10 @@ fn a_member_that_slept_through_a_revocation_does_not_serve_the_link() {
     pauses.into_iter().for_each(|pause| script.world.end(pause));
     script.run_ms(4_000);
     let answers = script.answers();
-    assert!(answers.len() == 3 && answers.iter().all(|answer| crosses(answer, E, 2) && !crosses(answer, A, 3)));
+    assert!(
+        answers.len() == 3
+            && answers.iter().all(|answer| crosses(answer, E, 2) && !crosses(answer, A, 3))
+    );
 }
 
 #[test]
@@ -67,7 +70,11 @@ fn an_isolated_replica_answers_busy_and_revokes_nothing() {
 #[test]
 fn a_link_whose_ends_both_fell_silent_is_left_out_and_other_lookups_go_on() {
     let mut script = Script::new();
-    for node in [C, D].into_iter().flat_map(|member| script.world.replicas_of(ia(member))).collect::<Vec<_>>() {
+    for node in [C, D]
+        .into_iter()
+        .flat_map(|member| script.world.replicas_of(ia(member)))
+        .collect::<Vec<_>>()
+    {
         script.world.begin(Fault::Pause(node));
     }
     script.world.begin(Fault::Cut(script.slot(C, 2)));
@@ -75,7 +82,10 @@ fn a_link_whose_ends_both_fell_silent_is_left_out_and_other_lookups_go_on() {
     let answer = script.look_up(Y, None, D).unwrap();
     assert!(!is_complete(&answer) && !crosses(&answer, C, 2));
     let answer = script.look_up(Y, None, E).unwrap();
-    assert!(is_complete(&answer) && crosses(&answer, C, 3), "the other end vouches for each of C's other links");
+    assert!(
+        is_complete(&answer) && crosses(&answer, C, 3),
+        "the other end vouches for each of C's other links"
+    );
 }
 
 #[test]
@@ -92,7 +102,8 @@ fn no_healthy_link_drops_out_when_every_speaker_dies_at_once() {
     script.run_ms(2_000);
     let answers = script.answers();
     assert_eq!(answers.len(), 40);
-    let short: Vec<_> = answers.iter().filter(|answer| answer.segments().count() != whole).map(|answer| (answer.started.mono, answer.outcome.clone(), answer.segments().count())).collect();
+    let short: Vec<_> =
+        answers.iter().filter(|answer| answer.segments().count() != whole).collect();
     assert!(short.is_empty(), "{short:?}");
     assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), 0.0);
 }
@@ -117,7 +128,9 @@ fn two_children_keep_their_shortcut_when_the_link_above_them_is_cut() {
     script.world.begin(Fault::Cut(script.slot(A, 3)));
     script.run_ms(600_000);
     let paths = script.world.directory(host).0.paths(route);
-    assert!(paths.iter().any(|path| path.hops().iter().map(|hop| hop.isd_as).eq([D, C, E].map(ia))));
+    assert!(
+        paths.iter().any(|path| path.hops().iter().map(|hop| hop.isd_as).eq([D, C, E].map(ia)))
+    );
 }
 
 #[test]
@@ -126,7 +139,16 @@ fn a_notice_from_a_non_owner_and_a_replayed_one_remove_nothing_and_are_counted()
     let (cut, target) = (Fault::Cut(script.slot(C, 3)), script.replica(A, 0));
     script.world.begin(cut);
     script.run_ms(2_000);
-    let old = script.world.replica(target).unwrap().store().link_states().get(ia(C)).unwrap().bytes().clone();
+    let old = script
+        .world
+        .replica(target)
+        .unwrap()
+        .store()
+        .link_states()
+        .get(ia(C))
+        .unwrap()
+        .bytes()
+        .clone();
     script.world.end(cut);
     script.run_ms(3_000);
 
@@ -135,28 +157,42 @@ fn a_notice_from_a_non_owner_and_a_replayed_one_remove_nothing_and_are_counted()
         let signer = script.world.blueprint.credentials(ia(member)).installed_signer().clone();
         LinkState::sign(&signer, u64::MAX, [3], script.world.wall()).bytes().clone()
     };
-    let decode = |bytes| <tessa_proto::proto::crypto::v1::SignedMessage as prost::Message>::decode(bytes).unwrap();
+    let decode = |bytes| {
+        <tessa_proto::proto::crypto::v1::SignedMessage as prost::Message>::decode(bytes).unwrap()
+    };
     let mut forged = decode(signed_by(C));
     forged.signature = decode(signed_by(B)).signature;
 
     let dropped = |script: &mut Script, reason: &str| {
         let text = script.world.snapshot(target).unwrap().metrics_text();
-        tessa_ops::metric_sum(&text, &format!("tessa_link_states_dropped_total{{reason=\"{reason}\"}}"))
+        tessa_ops::metric_sum(
+            &text,
+            &format!("tessa_link_states_dropped_total{{reason=\"{reason}\"}}"),
+        )
     };
     let outdated = dropped(&mut script, "outdated");
     let states = States { states: vec![old, prost::Message::encode_to_vec(&forged).into()] };
     let sender = script.replica(B, 0);
-    script.world.send(sender, Peer::Neighbour(1), Body::Links(LinksMessage { kind: Some(Kind::States(states)) }));
+    script.world.send(
+        sender,
+        Peer::Neighbour(1),
+        Body::Links(LinksMessage { kind: Some(Kind::States(states)) }),
+    );
     assert!(crosses(&script.look_up(A, Some(0), E).unwrap(), C, 3));
     assert!(crosses(&script.look_up(Y, None, E).unwrap(), C, 3));
-    assert_eq!((dropped(&mut script, "outdated"), dropped(&mut script, "rejected")), (outdated + 1.0, 1.0));
+    assert_eq!(
+        (dropped(&mut script, "outdated"), dropped(&mut script, "rejected")),
+        (outdated + 1.0, 1.0)
+    );
 }
 
 #[test]
 fn a_drained_link_is_left_out_until_it_is_undrained() {
     let mut script = Script::new();
     for drained in [true, false] {
-        script.world.reload(ia(C), |member| member.settings.drained = drained.then_some(3).into_iter().collect());
+        script.world.reload(ia(C), |member| {
+            member.settings.drained = drained.then_some(3).into_iter().collect()
+        });
         script.run_ms(500);
         assert_eq!(crosses(&script.look_up(Y, None, E).unwrap(), C, 3), !drained);
     }
