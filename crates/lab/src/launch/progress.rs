@@ -28,7 +28,8 @@ impl Progress {
 
     /// Writes one line. A closed terminal is no reason to stop a run.
     pub fn say(&self, line: impl Display) {
-        let _ = writeln!(std::io::stderr(), "{:6.1} s  {line}", self.elapsed().as_secs_f64());
+        let line = format!("{:6.1} s  {line}\n", self.elapsed().as_secs_f64());
+        let _ = std::io::stderr().write_all(line.as_bytes());
     }
 
     pub(crate) fn waiting(&self) -> Waiting<'_> {

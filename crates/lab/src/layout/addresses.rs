@@ -32,14 +32,28 @@ impl Layout {
             true => Ipv6Addr::LOCALHOST.into(),
             false => own[&network].into(),
         };
-        let start = fastrand::u16(LOOPBACK_PORTS);
-        self.address(ip, Ports { usual: LOOPBACK_PORTS, start, probe: true, ..Ports::none() })
+        self.address(ip, Ports::new(LOOPBACK_PORTS, fastrand::u16(LOOPBACK_PORTS)))
     }
 
-    /// Gives each node its machine's address, whatever underlay the topology asks for. The same
-    /// layout gets the same ports on every machine.
-    pub(crate) fn address_on_machines(&mut self, ips: &[IpAddr]) -> Result<()> {
-        self.address(|_, machine, _| ips[machine], Ports::none())
+    /// Gives each node its machine's address, whatever underlay the topology asks for.
+    pub(crate) fn address_on_machines(&mut self) -> Result<()> {
+        // Ports are counted per address, so each machine has a made-up one for now.
+        let stand_in = |_, machine, _| Ipv4Addr::from(0x7ffe_0001 + machine as u32).into();
+        self.address(stand_in, Ports::new(MACHINE_PORTS, *LOOPBACK_PORTS.start()))?;
+        self.follow_machines();
+        Ok(())
+    }
+
+    /// Moves every node to its machine's address, keeping the ports.
+    pub(crate) fn follow_machines(&mut self) {
+        for node in &mut self.nodes {
+            let ip = self.machines[node.machine].ip;
+            node.addr.set_ip(ip);
+            node.metrics.set_ip(if ip.is_loopback() { ip } else { Ipv4Addr::LOCALHOST.into() });
+        }
+        for (addr, router) in self.end_addrs.iter_mut().zip(&self.end_routers) {
+            addr.set_ip(self.nodes[*router].addr.ip());
+        }
     }
 
     fn address(
@@ -56,11 +70,7 @@ impl Layout {
                 Role::Control | Role::Host => network.dispatched_ports,
             };
             node.addr = ports.take(ip(node.network, node.machine, network.ipv6), range)?;
-            let own = ip(node.network, node.machine, false);
-            node.metrics = ports.take(own, PortRange::ALL)?;
-            if !own.is_loopback() {
-                node.metrics.set_ip(Ipv4Addr::LOCALHOST.into());
-            }
+            node.metrics = ports.take(ip(node.network, node.machine, false), PortRange::ALL)?;
         }
         self.end_addrs.clear();
         for (slot, end) in self.topology.ends() {
@@ -72,20 +82,17 @@ impl Layout {
     }
 }
 
-/// Hands out each port of each address once.
+/// Hands out each port of each address once, passing over those that are held on this machine.
 struct Ports {
     usual: RangeInclusive<u16>,
     start: u16,
-    /// Whether to pass over ports that something on this machine holds.
-    probe: bool,
     last: BTreeMap<IpAddr, u16>,
     taken: BTreeSet<SocketAddr>,
 }
 
 impl Ports {
-    fn none() -> Ports {
-        let (last, taken) = Default::default();
-        Ports { usual: MACHINE_PORTS, start: *MACHINE_PORTS.start(), probe: false, last, taken }
+    fn new(usual: RangeInclusive<u16>, start: u16) -> Ports {
+        Ports { usual, start, last: BTreeMap::new(), taken: BTreeSet::new() }
     }
 
     fn take(&mut self, ip: IpAddr, allowed: PortRange) -> Result<SocketAddr> {
@@ -99,7 +106,8 @@ impl Ports {
         };
         let free = |addr: &SocketAddr| {
             !self.taken.contains(addr)
-                && (!self.probe || UdpSocket::bind(addr).is_ok() && TcpListener::bind(addr).is_ok())
+                && UdpSocket::bind(addr).is_ok()
+                && TcpListener::bind(addr).is_ok()
         };
         let addr = (usual.filter(|port| allowed.contains(*port)))
             .chain(unprivileged().skip(skip))

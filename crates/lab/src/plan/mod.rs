@@ -50,7 +50,7 @@ pub fn write(
     let traffic = Forecast::new(&flows, &[])?.traffic(&layout);
     let cores = place::place(&mut layout, &traffic);
     layout.choices = settle_events(scenario, &layout, &flows)?;
-    assign_addresses(&mut layout)?;
+    layout.address_on_machines()?;
     provision::create(&dir, &layout, scenario)?;
     Ok(Plan { notes: notes(&layout), layout, cores })
 }
@@ -112,7 +112,7 @@ pub(crate) fn join(dir: &Path, name: &str) -> Result<Lab> {
             .with_context(|| format!("no address is known for the machine {:?}", machine.name))?;
     }
     check(&layout.machines)?;
-    assign_addresses(&mut layout)?;
+    layout.follow_machines();
     let ip = layout.machines[machine].ip;
     std::net::UdpSocket::bind((ip, 0)).with_context(|| {
         format!("this is not the machine {name}: it cannot use the address {ip}")
@@ -125,15 +125,6 @@ pub(crate) fn join(dir: &Path, name: &str) -> Result<Lab> {
     }
     lab.prepare()?;
     Ok(lab)
-}
-
-/// Machines whose addresses are not known yet stand in with made-up ones.
-fn assign_addresses(layout: &mut Layout) -> Result<()> {
-    let stand_in = |index: usize| Ipv4Addr::from(0xf000_0001 + index as u32).into();
-    let ips = (layout.machines.iter().enumerate()).map(|(index, machine)| {
-        if machine.ip.is_unspecified() { stand_in(index) } else { machine.ip }
-    });
-    layout.address_on_machines(&ips.collect::<Vec<_>>())
 }
 
 /// An IPv4 address if the name has one.

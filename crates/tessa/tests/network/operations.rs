@@ -2,12 +2,16 @@
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tessa_config::Secret;
+use tessa_endpoint::Host;
 
 use crate::harness::{ALICE, BOB, Lab, SMALL, assert_all_delivered, eventually};
 
@@ -41,15 +45,47 @@ fn interfaces<'a>(topology: &'a mut Value, router: &str) -> &'a mut serde_json::
     topology["border_routers"][router]["interfaces"].as_object_mut().unwrap()
 }
 
+/// Has Alice pay Bob all through `meanwhile`. A scenario would not do: its checker refuses paths
+/// over a link that the lab's topology does not have.
+fn paying(lab: &Lab, meanwhile: impl FnOnce()) {
+    let (alice, bob, over) = (lab.net(ALICE), lab.net(BOB), AtomicBool::new(false));
+    let pay = async {
+        let open = async |dir| Host::open(dir).unwrap().endpoint(Default::default()).await.unwrap();
+        let (alice, bob) = (open(alice).await, open(bob).await);
+        for number in (0u32..).take_while(|_| !over.load(Relaxed)) {
+            let (body, began) = (number.to_be_bytes().to_vec(), Instant::now());
+            let received = async { bob.recv().await.map_err(|error| error.to_string()) };
+            let sent =
+                async { alice.send(bob.address(), body.clone()).await.map_err(|e| e.to_string()) };
+            assert_eq!(tokio::try_join!(received, sent).unwrap().0.body, body);
+            assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .unwrap()
+                .block_on(pay)
+        });
+        let outcome = catch_unwind(AssertUnwindSafe(meanwhile));
+        over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+}
+
 #[test]
 fn links_are_added_drained_and_removed() {
     let lab = Lab::up(SMALL);
-    let report = lab.play_while(&load(9), || {
+    paying(&lab, || {
         let (near, far) = (free_addr(&lab, ALICE), free_addr(&lab, CORE));
         let ends = [(ALICE, near, far, CORE, "parent"), (CORE, far, near, ALICE, "child")];
         for (network, local, remote, isd_as, link_to) in ends {
             let end = json!({"underlay": {"local": local, "remote": remote}, "isd_as": isd_as, "link_to": link_to, "mtu": 1472});
-            lab.edit(network, "topology.json", |json| drop(interfaces(json, "router-B").insert("9".into(), end)));
+            lab.edit(network, "topology.json", |json| {
+                drop(interfaces(json, "router-B").insert("9".into(), end))
+            });
             lab.reload(network);
         }
         eventually(10, "the new link has paths", || exits(&lab) == [1, 2, 9]);
@@ -57,7 +93,8 @@ fn links_are_added_drained_and_removed() {
         lab.edit(ALICE, "tessa.json", |json| json["drained"] = json!([1]));
         lab.reload(ALICE);
         eventually(5, "the drained link has no paths", || exits(&lab) == [2, 9]);
-        let sent = || lab.metric(&format!("{ALICE}/router-A"), "tessa_link_packets_out_total{link=\"1\"}");
+        let sent =
+            || lab.metric(&format!("{ALICE}/router-A"), "tessa_link_packets_out_total{link=\"1\"}");
         eventually(5, "the drained link carries only keepalives", || {
             let before = sent();
             sleep(Duration::from_millis(500));
@@ -75,8 +112,6 @@ fn links_are_added_drained_and_removed() {
         sleep(Duration::from_secs(1));
         assert_eq!(exits(&lab), [2, 9]);
     });
-    assert_all_delivered(&report);
-    assert!(report["delay_ms"]["max"].as_f64() < Some(1000.0), "{}", report["delay_ms"]);
 }
 
 #[test]
