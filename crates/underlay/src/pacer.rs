@@ -7,13 +7,20 @@ use tessa_clock::Mono;
 
 use crate::Batch;
 
-/// The longest that a packet waits for others at one hop.
-const MAX_WAIT: Duration = Duration::from_millis(4);
+/// The longest that a packet waits for others at one hop, on a machine with time to spare.
+const USUAL_WAIT: Duration = Duration::from_millis(4);
+/// How much longer it may wait on a machine that has none.
+const MAX_EXTRA: Duration = Duration::from_millis(8);
+/// A round that begins so much later than planned had to queue for a core.
+const LATE: Duration = Duration::from_millis(1);
+/// The extra wait rises after a late round and falls after a punctual one. It settles where one
+/// round in five is late.
+const RISE: Duration = Duration::from_micros(200);
+const FALL: Duration = Duration::from_micros(50);
 /// Shorter waits than this are not worth a timer.
 const MIN_WAIT: Duration = Duration::from_micros(125);
-/// So many rounds within [`WINDOW`] are more than waiting would allow, and start it.
+/// So many rounds in the time that one fewer would take with waiting start it.
 const BUSY_ROUNDS: u32 = 6;
-const WINDOW: Duration = Duration::from_millis(20);
 /// So many waits in a row that gathered nothing end it.
 const EMPTY_WAITS: u32 = 2;
 /// If waiting cuts the rate of packets by this factor, their senders are waiting for answers.
@@ -31,6 +38,9 @@ const FULL_PACKETS: usize = 512;
 #[derive(Debug, Default)]
 pub struct Pacer {
     wait: Duration,
+    extra: Duration,
+    /// When this round was to begin.
+    planned: Option<Mono>,
     window: Window,
     /// The window that started the waiting, until the next has been compared with it.
     before: Option<(Duration, u32)>,
@@ -51,28 +61,39 @@ impl Pacer {
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
+        self.extra = match self.planned {
+            Some(planned) if began - planned > LATE => (self.extra + RISE).min(MAX_EXTRA),
+            _ => self.extra.saturating_sub(FALL),
+        };
         self.window.rounds += 1;
         self.window.packets += batch.packets as u32;
         let length = began - self.window.began;
         if self.wait.is_zero() {
-            if length < WINDOW && self.window.rounds >= BUSY_ROUNDS && began >= self.not_before {
-                (self.wait, self.before) = (MAX_WAIT, Some((length, self.window.packets)));
+            let is_busy = self.window.rounds >= BUSY_ROUNDS && length < self.window_length();
+            if is_busy && began >= self.not_before {
+                (self.wait, self.before) =
+                    (USUAL_WAIT + self.extra, Some((length, self.window.packets)));
                 (self.window, self.empty_waits) = (Window { began, ..Window::default() }, 0);
             }
         } else {
             self.fit_to(batch);
-            if length >= WINDOW / 2 || self.wait.is_zero() {
+            if length >= self.window_length() / 2 || self.wait.is_zero() {
                 self.stop_if_throttling(began, length);
             }
         }
-        if length >= WINDOW {
+        if length >= self.window_length() {
             // One packet a round is what not waiting gives too.
             if self.window.packets <= self.window.rounds {
                 self.wait = Duration::ZERO;
             }
             self.window = Window { began, ..Window::default() };
         }
-        (!self.wait.is_zero() && !batch.more).then(|| began + self.wait)
+        self.planned = (!self.wait.is_zero() && !batch.more).then(|| began + self.wait);
+        self.planned
+    }
+
+    fn window_length(&self) -> Duration {
+        (USUAL_WAIT + self.extra) * (BUSY_ROUNDS - 1)
     }
 
     fn fit_to(&mut self, batch: Batch) {
@@ -82,7 +103,7 @@ impl Pacer {
         } else if batch.more || batch.bytes >= FULL_BYTES || batch.packets >= FULL_PACKETS {
             self.wait = (self.wait * 3 / 4).max(MIN_WAIT);
         } else if batch.bytes < FULL_BYTES / 2 && batch.packets < FULL_PACKETS / 2 {
-            self.wait = (self.wait * 9 / 8).min(MAX_WAIT);
+            self.wait = (self.wait * 9 / 8).min(USUAL_WAIT + self.extra);
         }
     }
 
@@ -130,6 +151,23 @@ mod tests {
     fn a_thin_stream_costs_no_more_rounds_than_a_thick_one() {
         let (rounds, _) = run(Duration::from_millis(2), |since| since.as_millis() as usize / 2);
         assert!(rounds < 300, "{rounds} rounds for 500 packets");
+    }
+
+    #[test]
+    fn the_wait_grows_while_rounds_begin_late_and_shrinks_after() {
+        let (mut pacer, mut now) = (Pacer::default(), Mono(0));
+        let mut wait_after = |late| {
+            let batch = Batch { packets: 20, bytes: 500, more: false };
+            let mut wait = Duration::ZERO;
+            for _ in 0..500 {
+                wait = pacer.next_round(now, batch).map_or(USUAL_WAIT / 2, |next| next - now);
+                now += wait + late;
+            }
+            wait
+        };
+        assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
+        assert_eq!(wait_after(LATE * 2), USUAL_WAIT + MAX_EXTRA);
+        assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
     }
 
     #[test]
