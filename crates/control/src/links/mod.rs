@@ -23,7 +23,8 @@ use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
 use tessa_rpc::Peer;
-use tessa_store::Record;
+use tessa_store::Event::{Changed, Removed};
+use tessa_store::{Record, Shelf};
 
 use self::clock::ClockGuard;
 use self::flood::Flood;
@@ -94,11 +95,15 @@ impl Module for Links {
                 self.reports.on_gone(peer);
                 self.gather.on_gone(peer);
             }
-            Event::Store(tessa_store::Event::Changed(Record::LinkState(ref state))) => {
+            Event::Store(Changed(Record::LinkState(ref state))) => {
+                cx.links.cores = None;
                 cx.links.on_record(state.isd_as(), state.number());
                 self.flood.on_changed(state.isd_as());
                 self.own.on_record(cx, state.isd_as());
             }
+            Event::Store(
+                Changed(Record::Segment(Shelf::Up, _)) | Removed(Record::Segment(Shelf::Up, _)),
+            ) => cx.links.cores = None,
             Event::Store(tessa_store::Event::State(_)) => self.own.on_caught_up(cx),
             Event::TrustChanged => self.flood.on_trust_changed(cx),
             Event::SpeakerChanged => self.own.start_over(cx),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_proto::tessa::links::{Report, Token, Want, links_message::Kind};
 use tessa_rpc::Peer;
-use tessa_store::Shelf;
+use tessa_store::{Shelf, Store};
 use tessa_wire::IsdAs;
 
 use super::send;
@@ -128,16 +128,23 @@ pub(super) fn take(
 
 /// The cores that our up segments reach over links that are up: those we are connected to first,
 /// then the nearest.
-pub(super) fn nearby_cores(cx: &Cx) -> Vec<IsdAs> {
-    let mut latencies = BTreeMap::new();
-    for segment in cx.store.segments(Shelf::Up) {
-        let rank = (cx.store.link_states().blocks(segment), segment.latency_us());
-        let best = latencies.entry(segment.first()).or_insert(rank);
-        *best = rank.min(*best);
-    }
-    let mut cores: Vec<_> = latencies.into_iter().collect();
+pub(super) fn nearby_cores(cx: &mut Cx) -> Vec<IsdAs> {
+    let mut cores = cx.links.cores.get_or_insert_with(|| rank_cores(&cx.store)).clone();
     cores.sort_by_key(|&(core, (blocked, latency))| {
         (blocked, !cx.is_connected(Peer::Member(core)), latency)
     });
     cores.into_iter().map(|(core, _)| core).collect()
+}
+
+/// Whether a core is behind a dead link, and how many microseconds away it is.
+pub(super) type Distance = (bool, u32);
+
+fn rank_cores(store: &Store) -> Vec<(IsdAs, Distance)> {
+    let mut distances = BTreeMap::new();
+    for segment in store.segments(Shelf::Up) {
+        let distance = (store.link_states().blocks(segment), segment.latency_us());
+        let least = distances.entry(segment.first()).or_insert(distance);
+        *least = distance.min(*least);
+    }
+    distances.into_iter().collect()
 }

@@ -7,6 +7,8 @@ use tessa_clock::{Mono, Now};
 use tessa_path::{LinkStates, Segment};
 use tessa_wire::{IfId, IsdAs};
 
+use super::reports::Distance;
+
 /// How long a report vouches for a member's links. With the 1.5 s in which a router notices a dead
 /// link and the 0.1 s for which lookup reuses a verdict, this stays under the 5 s in which lookups must exclude it.
 pub(super) const FRESH_FOR: Duration = Duration::from_millis(3_300);
@@ -23,6 +25,8 @@ pub(crate) struct LinkView {
     as_of: BTreeMap<IsdAs, Mono>,
     /// Reports that name a link state which has yet to reach us.
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
+    /// The cores above us; `None` once an up segment or a link state has changed.
+    pub(super) cores: Option<Vec<(IsdAs, Distance)>>,
     pub(super) wanted: bool,
     /// Until then, asking for reports again is not worth waiting for.
     pub(super) gathered_until: Mono,
