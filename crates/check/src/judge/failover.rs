@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::messages::{MAX_SPANS, Span};
+use super::messages::Span;
 use super::traffic::{Flow, Traffic};
 use super::world::{Reach, World};
 use crate::findings::{EventFindings, FAILOVER, Tally};
@@ -74,13 +74,15 @@ impl Window {
     }
 
     /// Works out the worst delay, once every message of the window has had its time.
-    /// Returns whether a message never arrived.
+    /// Returns whether a message never arrived. Of those that only another machine knows about,
+    /// `room` more runs can be listed; the rest count as never arrived.
     pub fn close(
         self,
         world: &World,
         traffic: &Traffic,
         found: &mut EventFindings,
         tally: &mut Tally,
+        room: &mut usize,
     ) -> bool {
         let period = self.due.start.saturating_sub(RECOVERY)..self.due.end + FAILOVER;
         let down = world.links_down(period.clone());
@@ -95,8 +97,9 @@ impl Window {
                 if flow.received_here { &flow.ledger.delivered } else { &flow.ledger.acked };
             let mut missing = Runs::from_iter(Some(seen.sent.clone())).without(known);
             let refused = || missing.runs().flatten().any(|seq| flow.ledger.was_refused(seq));
-            let room = MAX_SPANS.saturating_sub(found.in_doubt.len());
-            if !flow.received_here && !refused() && missing.runs().count() <= room {
+
+            if !flow.received_here && !refused() && missing.runs().count() <= *room {
+                *room -= missing.runs().count();
                 let spans = missing.runs().map(|run| Span(number as u32, run.start, run.end));
                 found.in_doubt.extend(spans);
                 missing = Runs::default();

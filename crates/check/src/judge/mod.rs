@@ -23,7 +23,7 @@ use crate::policy::BadPolicy;
 use crate::signed::Trust;
 use crossings::Crossings;
 use failover::{Losses, Window};
-use messages::{Book, Ledger};
+use messages::{Book, Ledger, MAX_SPANS};
 use saved::Shelves;
 use segments::Segments;
 use traffic::Flow;
@@ -42,6 +42,7 @@ pub struct Judge {
     open: Vec<Window>,
     /// The events in whose window a message never arrived.
     wanting: Vec<usize>,
+    room_for_doubt: usize,
     losses: Vec<Losses>,
     crossings: Crossings,
     shelves: Shelves,
@@ -95,6 +96,7 @@ impl Judge {
             coming: VecDeque::new(),
             open: Vec::new(),
             wanting: Vec::new(),
+            room_for_doubt: 2 * MAX_SPANS,
             losses: Vec::new(),
             crossings: Crossings::default(),
             shelves: Shelves::default(),
@@ -253,7 +255,13 @@ impl Judge {
         for window in self.open.extract_if(.., |window| window.due.end + SETTLED <= now) {
             let (index, found) = (window.index, &mut self.events[window.index]);
             if found.target.is_some()
-                && window.close(world, traffic, found, &mut promises.failover_1s)
+                && window.close(
+                    world,
+                    traffic,
+                    found,
+                    &mut promises.failover_1s,
+                    &mut self.room_for_doubt,
+                )
             {
                 self.wanting.push(index);
             }

@@ -119,7 +119,7 @@ impl Collector {
             schedule: Schedule::new(scenario),
             sources,
             judge: Judge::new(&flows.setup)?,
-            figures: Figures::new(scenario),
+            figures: Figures::new(scenario, layout.machines.len()),
             watchlist: Watchlist::new(Arc::clone(&layout), options.machine),
             history: history.map(|file| BufWriter::with_capacity(1 << 20, file)),
             unnumbered: Unnumbered::default(),

@@ -75,14 +75,16 @@ enum Recovery {
 
 /// The timeline's steps are this long, or a multiple of it in a long run.
 const STEP: Nanos = SECOND / 10;
-const MAX_STEPS: f64 = 350.0;
+const MAX_STEPS: f64 = 1200.0;
+/// Fewer, where they must fit a part.
+const MAX_STEPS_IN_PART: f64 = 300.0;
 /// How long after an event its lookups are counted.
 const AFTERMATH: Nanos = 5 * SECOND;
 const MAX_REMARKS: usize = 8;
 const MAX_DETAILS: usize = 32;
 
 impl Figures {
-    pub(crate) fn new(scenario: &Scenario) -> Figures {
+    pub(crate) fn new(scenario: &Scenario, machines: usize) -> Figures {
         let event = |event: &crate::scenario::Event| EventFigures {
             kind: match event.action {
                 Action::Stampede { .. } => Recovery::Stampede,
@@ -92,7 +94,8 @@ impl Figures {
             ..EventFigures::default()
         };
         let duration = scenario.duration_s * 1e9;
-        let step = STEP * (duration / STEP as f64 / MAX_STEPS).ceil().max(1.0) as u64;
+        let most = if machines > 1 { MAX_STEPS_IN_PART } else { MAX_STEPS };
+        let step = STEP * (duration / STEP as f64 / most).ceil().max(1.0) as u64;
         Figures {
             events: scenario.events.iter().map(event).collect(),
             step,
@@ -234,6 +237,7 @@ impl Figures {
             event.lookups_answered += other.lookups_answered;
             event.recovered = event.recovered.max(other.recovered);
         }
+        self.timeline.truncate(other.timeline.len());
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(step, other)| step.merge(other));
         self.stories.merge(other.stories);
         other.details.iter().for_each(|(name, count)| self.detail(name, *count));

@@ -273,3 +273,6 @@ fn millis(micros: u64) -> f64 {
 fn ratio(amount: f64, per: f64) -> f64 {
     if per > 0.0 { (amount / per * 100.0).round() / 100.0 } else { 0.0 }
 }
+
+#[cfg(test)]
+mod tests;

@@ -13,6 +13,7 @@ use crate::{Layout, Scenario};
 
 /// The version of a part's file.
 const VERSION: u32 = 1;
+const MAX_BYTES: usize = 50_000;
 
 /// One machine's share of a report. As JSON it stays under 50 KB, whatever the load.
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,9 +117,23 @@ impl Part {
         }
     }
 
-    /// Writes the part as JSON.
+    /// Writes the part as JSON. If it is too large, what only explains a run is left out, the least
+    /// useful first; no count or verdict is.
     pub fn save(&self, path: &Path) -> Result<()> {
-        let json = serde_json::to_vec(&File { part_version: VERSION, part: self })?;
+        let mut file = File { part_version: VERSION, part: self.clone() };
+        let savings: [fn(&mut Part); 4] = [
+            |part| part.figures.stories.shorten(),
+            |part| part.map = Map::default(),
+            |part| part.figures.details.clear(),
+            |part| part.figures.timeline.clear(),
+        ];
+        let mut json = serde_json::to_vec(&file)?;
+        for leave_out in savings {
+            if json.len() >= MAX_BYTES {
+                leave_out(&mut file.part);
+                json = serde_json::to_vec(&file)?;
+            }
+        }
         std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
     }
 

@@ -108,6 +108,12 @@ impl Stories {
             self.failed_trails.iter().map(|t| story(t.1.flow, t.1.seq, t.1.due, Some(t))).collect();
     }
 
+    /// Keeps one story of each kind.
+    pub fn shorten(&mut self) {
+        self.slowest.truncate(1);
+        self.failed.truncate(1);
+    }
+
     pub fn merge(&mut self, other: Stories) {
         self.slowest.extend(other.slowest);
         self.slowest

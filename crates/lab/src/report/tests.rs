@@ -1,0 +1,72 @@
+use tessa_check::Judge;
+use tessa_check::history::{Event, Fact, Flow, Record, SECOND};
+
+use super::*;
+use crate::layout::{Machine, Underlay};
+use crate::load::{Trail, setup};
+use crate::{Layout, Scenario};
+
+const MARKUP: &str = "<script>alert(1)</script>";
+
+/// One of two machines' parts, after a run in which all that can make a part large has happened.
+fn part(machine: usize, seed: u64) -> Part {
+    let scenario = Scenario { duration_s: 30.0, seed, ..Scenario::built_in() };
+    let machines = [1, 2].map(|n| Machine { name: format!("m{n}"), ip: [127, 0, 0, n].into() });
+    let layout = Layout::unplaced(&scenario, machines.to_vec(), Underlay::default());
+    let mut judge = Judge::new(&setup(&scenario)).unwrap();
+    let mut figures = Figures::new(&scenario, 2);
+    let [from, to] = [0, 1].map(|n| format!("{}/host-1", scenario.topology.networks[n].isd_as));
+    let sends = machine == 0;
+    let flow = Flow { sender: 0, from, to, sent_here: sends, received_here: !sends };
+    let cut = Event { target: MARKUP.into(), links: vec![0], ..Event::default() };
+    let mut facts = vec![(0, Fact::Flow(Box::new(flow))); 200];
+    facts.extend([(0, Fact::Start), (0, Fact::Event(Box::new(cut)))]);
+    for n in 0..100_000u32 {
+        let (flow, seq, due) = (n % 200, n / 200, u64::from(n) * 300_000);
+        facts.push((due + u64::from(n % 5000).pow(2) * 200, Fact::Deliver { flow, seq, due }));
+        facts.push((due, Fact::Send { flow, seq: 2 * seq + 1, due, size: 0 }));
+        facts.push((due, Fact::Refuse { flow, seq: 2 * seq }));
+    }
+    for (t, fact) in facts {
+        let record = Record { t, fact };
+        judge.observe(&record).unwrap();
+        figures.observe(&record);
+    }
+    for flow in 0..9 {
+        let failure = Some(MARKUP.repeat(100));
+        figures
+            .trail(0, Trail { flow, seq: 0, due: 0, submitted: 0, attempts: Vec::new(), failure });
+    }
+    figures.close(40 * SECOND, 0, judge.traffic(), |_| "x".repeat(1000));
+    let size = Size { networks: 1, links: 1, processes: 1, endpoints: 1, flows: 1, machines: 2 };
+    let measured = Measured { remarks: vec![MARKUP.into()], ..Measured::default() };
+    Part::new(&scenario, &layout, machine, size, measured, judge.finish(), figures)
+}
+
+#[test]
+fn a_part_stays_under_50_kb_and_keeps_its_counts() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let parts = [0, 1].map(|machine| {
+        part(machine, 1).save(file.path()).unwrap();
+        assert!(file.path().metadata().unwrap().len() < 50_000);
+        Part::load(file.path()).unwrap()
+    });
+    let report = Report::merge(parts.to_vec()).unwrap();
+    assert_eq!((report.messages.counts.refused, report.promises_held), (200_000, false));
+    assert_eq!(report.timeline.failed.iter().sum::<u64>(), 200_000);
+}
+
+#[test]
+fn parts_that_are_missing_doubled_or_foreign_are_refused() {
+    let (first, foreign) = (part(0, 1), part(1, 2));
+    let refusal = |parts| Report::merge(parts).unwrap_err().to_string();
+    assert_eq!(refusal(vec![first.clone()]), "only 1 parts are given, and the run had 2 machines");
+    assert_eq!(refusal(vec![first.clone(), first.clone()]), "the part of m1 is given twice");
+    assert_eq!(refusal(vec![first, foreign]), "the part of m2 is from another plan or scenario");
+}
+
+#[test]
+fn text_stays_text_on_the_page() {
+    let page = Report::merge(vec![part(0, 1), part(1, 1)]).unwrap().html();
+    assert!(!page.contains("<script") && page.contains("&lt;script&gt;"));
+}
