@@ -18,6 +18,7 @@ mod fault;
 mod hosts;
 mod links;
 mod replicas;
+mod rollover;
 mod transport;
 mod world;
 
@@ -29,4 +30,5 @@ pub use blueprint::Blueprint;
 pub use chaos::{Batch, Run, run_batch, run_seed};
 pub use check::{Checker, Promise, Tally, Violation};
 pub use fault::{DiskAfter, Fault};
+pub use rollover::{Aftermath, Routes};
 pub use world::{NodeId, Observation, Traffic, World};

@@ -64,9 +64,15 @@ impl World {
 
     fn setup(&self, node: NodeId) -> Setup {
         let member = self.nodes[node].member;
-        self.blueprint.setup(
-            self.changed_folders.get(&member).unwrap_or(&self.blueprint.members[member]).clone(),
-        )
+        let folder = self.changed_folders.get(&member).unwrap_or(&self.blueprint.members[member]);
+        let (mut setup, isd_as) = (self.blueprint.setup(folder.clone()), self.isd_as(node));
+        if let Some(domain) = self.rolled.get(&isd_as.isd())
+            && let Some(authority) = domain.authority(isd_as)
+        {
+            setup.credentials.authority = Some(authority.clone());
+            setup.credentials.member.trcs = domain.credentials(isd_as).trcs;
+        }
+        setup
     }
 
     /// As in the lab.

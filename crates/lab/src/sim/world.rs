@@ -15,8 +15,8 @@ use tessa_path::{Segment, SegmentId};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
-use tessa_trust::Chain;
-use tessa_wire::IsdAs;
+use tessa_trust::{Chain, Domain};
+use tessa_wire::{Isd, IsdAs};
 
 use super::Blueprint;
 use super::disk::Disk;
@@ -40,6 +40,8 @@ pub struct World {
     /// Each member's replicas.
     pub(super) replicas_of: Vec<Range<NodeId>>,
     pub(super) changed_folders: BTreeMap<usize, Member>,
+    /// The domains that have had a rollover.
+    pub(super) rolled: BTreeMap<Isd, Domain>,
     pub(super) links: Links,
     pub(super) transport: Transport,
     pub(super) rng: fastrand::Rng,
@@ -122,6 +124,7 @@ impl World {
             nodes: Vec::new(),
             replicas_of: Vec::new(),
             changed_folders: BTreeMap::new(),
+            rolled: BTreeMap::new(),
             links: Links::new(blueprint),
             transport: Transport::default(),
             rng: fastrand::Rng::with_seed(seed),
