@@ -8,6 +8,7 @@ use tessa_control::{Action, Replica, Setup};
 use tessa_ops::Snapshot;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
+use tessa_trust::Chain;
 use tessa_wire::IsdAs;
 
 use super::world::{NodeId, Observation, Process, World};
@@ -106,6 +107,16 @@ impl World {
         self.carry_out(node);
     }
 
+    /// As in the daemon, a new key ends the connections to other members.
+    fn set_identity(&mut self, node: NodeId, chain: &Chain) {
+        let old = self.nodes[node].identity.replace(chain.clone());
+        if old.is_some_and(|old| old.key() != chain.key()) {
+            let peers = self.nodes[node].connections.keys().copied();
+            let members = peers.filter(|peer| !matches!(peer, Peer::Sibling(_) | Peer::Host(_)));
+            members.collect::<Vec<_>>().into_iter().for_each(|peer| self.close(node, peer));
+        }
+    }
+
     pub(super) fn carry_out(&mut self, node: NodeId) {
         while let Some(action) = self.replica_mut(node).and_then(Replica::next_action) {
             match action {
@@ -119,9 +130,7 @@ impl World {
                 Action::ToRouter(router, datagram) => self.ask_router(node, router, &datagram),
                 Action::Disk(write) => self.start_write(node, write),
                 Action::SaveTrcs(_) => {}
-                Action::Identity(signer) => {
-                    self.nodes[node].identity = Some(signer.chain().clone())
-                }
+                Action::Identity(signer) => self.set_identity(node, signer.chain()),
                 Action::Saved(shelf, segment, _) => {
                     let holder =
                         if shelf == Shelf::Down { segment.first() } else { self.isd_as(node) };
