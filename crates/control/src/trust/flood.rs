@@ -44,6 +44,8 @@ pub struct Flood {
     offered_up_to: u64,
     next_offer: Mono,
     next_compare: Mono,
+    /// With the generation that it was made at.
+    digest: (u64, [u8; 16]),
     /// By link. Hosts share the entry `None`.
     budgets: BTreeMap<Option<IfId>, Budget>,
     pub over_budget: u64,
@@ -66,6 +68,7 @@ impl Flood {
             offered_up_to: cx.trust.generation(),
             next_offer: cx.now.mono,
             next_compare: Mono::NEVER,
+            digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
             over_budget: 0,
         }
@@ -132,10 +135,19 @@ impl Flood {
     }
 
     pub fn on_digest(&mut self, cx: &mut Cx, from: Sender, theirs: &[u8]) {
-        let cost = cx.trust.since(0).count() * size_of::<MaterialId>();
-        if self.charge(cx, from, cost) && digest(cx) != theirs {
+        let cost = || cx.trust.since(0).count() * size_of::<MaterialId>();
+        if self.digest(cx) != theirs && self.charge(cx, from, cost()) {
             offer_all(cx, from.peer);
         }
+    }
+
+    /// Equal on both sides if they hold the same.
+    pub fn digest(&mut self, cx: &Cx) -> [u8; 16] {
+        if self.digest.0 != cx.trust.generation() {
+            let sum = live(cx, 0).fold(0, |sum, (id, _)| sum ^ u128::from_be_bytes(id.0));
+            self.digest = (cx.trust.generation(), sum.to_be_bytes());
+        }
+        self.digest.1
     }
 
     /// Notes that a neighbour has sent this piece, and so needs no offer of it.
@@ -246,7 +258,7 @@ impl Flood {
     }
 
     fn compare(&mut self, cx: &mut Cx) {
-        let (now, digest) = (cx.now.mono, digest(cx));
+        let (now, digest) = (cx.now.mono, self.digest(cx));
         // Those that are nearly due go along, so that an idle replica wakes rarely.
         let due = now + COMPARE_GAP / 2;
         for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, n)| n.compare_at <= due) {
@@ -265,9 +277,4 @@ fn is_dialled(peer: Peer) -> bool {
 fn offer_all(cx: &mut Cx, to: Peer) {
     let ids = MaterialId::join(live(cx, 0).map(|(id, _)| id));
     send(cx, to, Kind::Have(ids));
-}
-
-/// Equal on both sides if they hold the same.
-pub fn digest(cx: &Cx) -> [u8; 16] {
-    live(cx, 0).fold(0, |sum, (id, _)| sum ^ u128::from_be_bytes(id.0)).to_be_bytes()
 }

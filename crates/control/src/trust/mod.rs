@@ -135,7 +135,7 @@ impl Trust {
             let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
             let batches = Material::pack(lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
-            send(cx, host, Kind::Digest(flood::digest(cx).to_vec().into()));
+            send(cx, host, Kind::Digest(self.flood.digest(cx).to_vec().into()));
         }
     }
 
