@@ -12,7 +12,8 @@ use tessa_lab::sim::{Blueprint, World};
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [topology, peers, seed] = &args[..] else { bail!("give TOPOLOGY PEERS_PER_MEMBER SEED") };
-    let blueprint = Blueprint::new(Topology::load(topology.as_ref())?, Duration::from_secs(21_600))?;
+    let blueprint =
+        Blueprint::new(Topology::load(topology.as_ref())?, Duration::from_secs(21_600))?;
     let mut world = World::new(&blueprint, seed.parse()?);
     world.forget_disks();
     world.run_for(Duration::from_secs(30));
@@ -20,8 +21,14 @@ fn main() -> Result<()> {
     println!("{} routes", routes.count());
     for (isd, new_keys) in [(2, false), (1, true)] {
         world.measure_traffic();
-        println!("domain {isd}, new keys {new_keys}: {:?}", world.watch_rollover(isd, new_keys, &routes));
-        println!("  messages and bytes between members: {:?}", world.traffic.take().unwrap_or_default());
+        println!(
+            "domain {isd}, new keys {new_keys}: {:?}",
+            world.watch_rollover(isd, new_keys, &routes)
+        );
+        println!(
+            "  messages and bytes between members: {:?}",
+            world.traffic.take().unwrap_or_default()
+        );
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
-use tessa_path::{Rejected, Segment, SegmentId, Stamp, Verified};
+use tessa_path::{Rejected, Segment, SegmentId, Stamp, Verified, set};
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::IfId;
@@ -325,11 +325,10 @@ impl Entry {
         self.terms().map(|terms| terms.stale_at).max().unwrap_or_default()
     }
 
-    /// Whether what is held can be served.
+    /// Whether what is held can be served, and none of its signers has moved on to a new key.
     fn is_sound(&self, cx: &Cx) -> bool {
-        self.held
-            .as_ref()
-            .is_some_and(|held| held.segment.still_trusted(&cx.trust, cx.now.wall).is_ok())
+        let standing = |held: &Held| set::Standing::of(&held.segment, &cx.trust, cx.now.wall);
+        self.held.as_ref().map(standing) == Some(set::Standing::Good)
     }
 
     /// What is held, if all that may be wrong with it is our own entry, which is judged last.

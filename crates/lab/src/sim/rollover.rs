@@ -35,13 +35,16 @@ pub struct Aftermath {
 impl World {
     /// Gives each member a host with routes to so many random others, and waits for their paths.
     pub fn keep_routes(&mut self, peers: usize) -> Routes {
-        let members: Vec<IsdAs> = self.blueprint.members.iter().map(|m| m.topology.isd_as).collect();
+        let members: Vec<IsdAs> =
+            self.blueprint.members.iter().map(|m| m.topology.isd_as).collect();
         let mut routes = Vec::new();
         for &member in &members {
             let others = members.iter().copied().filter(|&other| other != member);
             let (chosen, host) = (self.rng.choose_multiple(others, peers), self.add_host(member));
             let (directory, now) = self.directory(host);
-            routes.extend(chosen.into_iter().map(|to| (host, directory.want(to, &Policy::default(), now))));
+            routes.extend(
+                chosen.into_iter().map(|to| (host, directory.want(to, &Policy::default(), now))),
+            );
         }
         self.run_for(Duration::from_secs(10));
         routes.retain(|&(host, route)| !self.directory(host).0.paths(route).is_empty());
@@ -62,7 +65,8 @@ impl World {
     /// Rolls a domain over, and watches what becomes of `routes`.
     pub fn watch_rollover(&mut self, isd: Isd, new_keys: bool, routes: &Routes) -> Aftermath {
         let signatures = |world: &mut World| {
-            ["made", "checked"].map(|what| world.metric_sum(&format!("tessa_signatures_{what}_total")) as u64)
+            ["made", "checked"]
+                .map(|what| world.metric_sum(&format!("tessa_signatures_{what}_total")) as u64)
         };
         let (before, start) = (signatures(self), self.elapsed());
         let (trc, mut aftermath) = (self.roll_over(isd, new_keys), Aftermath::default());
@@ -130,7 +134,8 @@ mod tests {
     fn paths_follow_a_rollover_in_time_and_kept_keys_sign_nothing_again() {
         let topology = Shape::new(18, 2, 5).generate().unwrap();
         let members = topology.networks.iter().filter(|net| net.isd_as.isd() == 1).count() as u64;
-        let mut world = World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
+        let mut world =
+            World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
         world.run_for(Duration::from_secs(60));
         let routes = world.keep_routes(17);
         assert_eq!(routes.count(), 18 * 17);
