@@ -14,7 +14,7 @@ const MAX_SETS: usize = 32_768;
 const MAX_BYTES: usize = 128 << 20;
 
 /// A set that nobody asked for in this time is dropped at a later request.
-const UNUSED_FOR: Duration = Duration::from_secs(3_600);
+const UNUSED_FOR: Duration = Duration::from_secs(7_200);
 
 #[derive(Default)]
 pub(super) struct Cache {

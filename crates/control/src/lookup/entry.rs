@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Fetched, Gaps, SegmentSet, SetKind, SetName};
+use tessa_path::set::{Breadth, Fetched, Gaps, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::lookup::Segments;
 use tessa_wire::IsdAs;
 
@@ -14,10 +14,15 @@ use super::upstream::{Ask, Upstreams};
 use super::view::View;
 use crate::replica::Cx;
 
-/// The oldest that a served part may be, counted from its source through every cache.
-const MAX_AGE: Duration = Duration::from_secs(300);
+/// The oldest that a served part may be, counted from its source through every cache. Age can
+/// only hide newer segments: expiry, trust and links are judged at each answer.
+const MAX_AGE: Duration = Duration::from_secs(3_600);
 
-/// A part that is used after this long is compared with its source, without making anybody wait.
+/// The same for a set that claims to hold every segment.
+const MAX_AGE_OF_ALL: Duration = Duration::from_secs(60);
+
+/// A part that is used after this long is compared with its source, without making anybody wait,
+/// as far as the budget for that goes.
 const RECHECK_AFTER: Duration = Duration::from_secs(30);
 
 /// The same, while a link that is down keeps segments out of the set.
@@ -136,11 +141,12 @@ impl Entry {
                 continue;
             }
             let unserved = self.waiting.iter().filter(|r| !self.serves(cx, part, r, conditions));
-            let needed = unserved.map(|r| r.max_age.min(MAX_AGE) + (now - r.arrived)).min();
+            let needed = unserved.map(|r| max_age(r) + (now - r.arrived)).min();
             let reduced = self.view.gaps.reduced || part.fetched.gaps.reduced;
             let after = if reduced { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
-            let recheck = part.asked.is_some_and(|at| now - at >= after).then_some(after);
-            if let Some(max_age) = needed.or(recheck) {
+            let due = part.asked.is_some_and(|at| now - at >= after);
+            let recheck = || (due && upstreams.may_recheck(now)).then_some(after);
+            if let Some(max_age) = needed.or_else(recheck) {
                 asks.push(Ask {
                     name,
                     source,
@@ -193,10 +199,13 @@ impl Entry {
         let is_core = |dst: IsdAs| cx.trust.cores(dst.isd(), cx.now.wall).contains(&dst);
         let empty = self.view.set.segments().is_empty()
             && !matches!(request.name.kind, SetKind::Down(dst) if is_core(dst));
-        let restorable = part.fetched.gaps.reduced && asked < conditions.links_changed;
+        // An asker that takes any age does not wait for the segments of a link that is up again.
+        let restorable = part.fetched.gaps.reduced
+            && asked < conditions.links_changed
+            && request.max_age < MAX_AGE;
         let doubtful =
             empty || restorable || part.settling || part.fetched.gaps.partial || self.view.lapsed;
-        part.age_at(request.arrived) <= request.max_age.min(MAX_AGE)
+        part.age_at(request.arrived) <= max_age(request)
             && !(doubtful && request.arrived - asked > DOUBTFUL_FOR)
     }
 
@@ -213,6 +222,10 @@ impl Entry {
             age_ms: u32::try_from(age.unwrap_or_default().as_millis()).unwrap_or(u32::MAX),
         }
     }
+}
+
+fn max_age(request: &Request) -> Duration {
+    request.max_age.min(if request.name.breadth == Breadth::All { MAX_AGE_OF_ALL } else { MAX_AGE })
 }
 
 impl Part {

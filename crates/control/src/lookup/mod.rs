@@ -37,7 +37,7 @@ use crate::replica::{Cx, Event, Module, Sender};
 const DEADLINE: Duration = Duration::from_millis(1_200);
 
 /// How often deadlines are looked at while anything is outstanding.
-const TICK: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(100);
 
 /// The work of one poll, after which link states and beacons have their turn: about 2 ms each.
 const REQUESTS_PER_POLL: usize = 256;
@@ -91,13 +91,13 @@ impl Lookup {
         }
         cx.links.want();
         if readiness(cx) == Freshness::Stale {
-            return Err(busy(cx, Cause::Stale));
+            return Err(busy(Cause::Stale));
         }
         let max_age = Duration::from_millis(question.max_age_ms.into());
         let (client, id, held) = (sender.peer, question.id, question.held);
         if !self.admission.offer(Request { client, id, name, held, max_age, arrived: cx.now.mono })
         {
-            return Err(busy(cx, Cause::Overloaded));
+            return Err(busy(Cause::Overloaded));
         }
         self.wants_sync |= sources::uses_shelf(cx, name);
         Ok(())
@@ -229,7 +229,7 @@ impl Lookup {
         for (request, cause) in overdue {
             let cause = if readiness == Freshness::Fresh { cause } else { Cause::Stale };
             self.admission.close(request.client);
-            self.replies.push(request.client, request.id, busy(cx, cause));
+            self.replies.push(request.client, request.id, busy(cause));
         }
         self.stirred.extend(&self.awaited);
         if self.admission.open() > 0 {

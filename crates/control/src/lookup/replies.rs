@@ -1,7 +1,6 @@
 //! Collects replies, so that each client gets few messages, and counts them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
@@ -44,6 +43,7 @@ impl Replies {
     pub fn flush(&mut self, cx: &mut Cx) {
         self.bytes = 0;
         for (client, mut answers) in std::mem::take(&mut self.unsent) {
+            set_retry_times(&mut answers, &mut cx.rng);
             answers.sort_by_cached_key(size);
             let (mut message, mut bytes) = (LookupMessage::default(), 0);
             let mut answers = answers.into_iter().peekable();
@@ -65,14 +65,21 @@ impl Replies {
     }
 }
 
-/// "Busy", with a retry time that is spread out, so that those told together return apart.
-pub(super) fn busy(cx: &mut Cx, cause: Cause) -> Outcome {
-    let typical = match cause {
-        Cause::Fetching => Duration::from_millis(50),
-        Cause::Overloaded | Cause::Stale => Duration::from_millis(250),
-    };
-    let retry_ms = typical.mul_f32(0.5 + cx.rng.f32()).as_millis() as u32;
-    Outcome::Busy(Busy { cause: cause.into(), retry_ms })
+/// "Busy". The retry time is filled in when it is sent.
+pub(super) fn busy(cause: Cause) -> Outcome {
+    Outcome::Busy(Busy { cause: cause.into(), retry_ms: 0 })
+}
+
+/// Clients that are told together come back apart, but each with all its questions at once: one
+/// message costs far less than many.
+fn set_retry_times(answers: &mut [Answer], rng: &mut fastrand::Rng) {
+    let spread = 0.5 + rng.f32();
+    for answer in answers {
+        if let Some(Outcome::Busy(busy)) = &mut answer.outcome {
+            let typical_ms = if busy.cause() == Cause::Fetching { 100.0 } else { 300.0 };
+            busy.retry_ms = (typical_ms * spread) as u32;
+        }
+    }
 }
 
 /// Roughly, on the wire.

@@ -11,6 +11,7 @@ use tessa_rpc::Peer;
 use tessa_wire::{Isd, IsdAs};
 
 use super::sources::{self, Source};
+use crate::budget::Budget;
 use crate::replica::Cx;
 
 /// Questions that one member may owe us. Others wait their turn, one per cached set at most.
@@ -28,6 +29,11 @@ const AVOID_FOR: Duration = Duration::from_secs(3);
 /// How long a domain's cores keep their order of preference.
 const RANKING_LIFE: Duration = Duration::from_secs(2);
 
+/// Questions that nobody waits for go at this pace at most, so that a stampede of lookups that the
+/// cache can answer does not travel on.
+const RECHECKS_PER_S: u64 = 4;
+const RECHECK_BURST: u64 = 8;
+
 /// A question for one source's part of a set.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ask {
@@ -43,8 +49,17 @@ pub(super) struct Ask {
 pub(super) struct Upstreams {
     members: BTreeMap<IsdAs, Upstream>,
     nearest: BTreeMap<Isd, (Mono, Vec<IsdAs>)>,
+    rechecks: Rechecks,
     /// How many questions were sent, which numbers them too.
     pub sent: u64,
+}
+
+struct Rechecks(Budget);
+
+impl Default for Rechecks {
+    fn default() -> Rechecks {
+        Rechecks(Budget::new(RECHECKS_PER_S, RECHECK_BURST))
+    }
 }
 
 #[derive(Default)]
@@ -68,6 +83,13 @@ impl Upstreams {
         }
         upstream.queued.push_back(ask);
         true
+    }
+
+    /// Takes one question that nobody waits for from the budget, if there is room.
+    pub fn may_recheck(&mut self, now: Mono) -> bool {
+        let allowed = self.rechecks.0.available(now) > 0;
+        self.rechecks.0.spend(allowed.into(), now);
+        allowed
     }
 
     /// Whether an answer from this source is not worth waiting for. An old silence proves nothing.

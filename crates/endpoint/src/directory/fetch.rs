@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const LOST_AFTER: Duration = Duration::from_secs(10);
 
 /// A set that no fetch asked for in this time is dropped. Paths keep their own segments.
-const UNUSED_FOR: Duration = Duration::from_secs(600);
+const UNUSED_FOR: Duration = Duration::from_secs(7_200);
 
 /// The longest retry time that is obeyed.
 const MAX_RETRY: Duration = Duration::from_secs(5);
@@ -75,8 +75,11 @@ struct Question {
     max_age: Duration,
     held: Held,
     asked: Mono,
-    fetches: SmallVec<[u64; 1]>,
+    fetches: Waiting,
 }
+
+/// The numbers of the fetches that wait for a question.
+type Waiting = SmallVec<[u64; 1]>;
 
 #[derive(Clone, Default)]
 struct Held {
@@ -111,7 +114,13 @@ impl Fetcher {
         for name in fetch.names {
             match self.joinable(&fetch, name) {
                 Some(question) => question.fetches.push(number),
-                None => self.ask(&fetch, name, number),
+                None => self.ask(
+                    fetch.replica,
+                    name,
+                    fetch.max_age,
+                    fetch.started.mono,
+                    smallvec![number],
+                ),
             }
         }
     }
@@ -121,13 +130,16 @@ impl Fetcher {
         self.heard.insert(replica, now);
         let outcome = match answer.outcome {
             Some(answer::Outcome::Segments(segments)) => {
+                self.replicas.on_answered(replica);
                 let intake =
                     Intake::new(question.name, self.me, question.held.set.clone(), segments);
                 return self.intakes.push_back((replica, answer.id, question, intake));
             }
             Some(answer::Outcome::Busy(busy)) => {
-                if busy.cause() == Cause::Stale {
-                    self.replicas.pass_over(replica);
+                if busy.cause() == Cause::Stale
+                    && let Some(other) = self.replicas.on_stale(replica, now)
+                {
+                    self.ask(other, SetName::UP, Duration::MAX, now, SmallVec::new());
                 }
                 Outcome::Busy { retry: Duration::from_millis(busy.retry_ms.into()).min(MAX_RETRY) }
             }
@@ -224,15 +236,19 @@ impl Fetcher {
         (question.max_age <= fetch.max_age).then_some(question)
     }
 
-    fn ask(&mut self, fetch: &Fetch, name: SetName, for_fetch: u64) {
-        let (number, max_age) = (self.number(), fetch.max_age);
-        let held = self.held.get(&name).cloned().unwrap_or_default();
-        let message = self.unsent.entry(fetch.replica).or_default();
+    fn ask(
+        &mut self,
+        replica: usize,
+        name: SetName,
+        max_age: Duration,
+        asked: Mono,
+        fetches: Waiting,
+    ) {
+        let (number, held) = (self.number(), self.held.get(&name).cloned().unwrap_or_default());
+        let message = self.unsent.entry(replica).or_default();
         message.questions.push(name.question(number, held.set.digest(), max_age));
-        let (asked, fetches) = (fetch.started.mono, smallvec![for_fetch]);
-        self.questions
-            .insert((fetch.replica, number), Question { name, max_age, held, asked, fetches });
-        self.newest.insert((fetch.replica, name), number);
+        self.questions.insert((replica, number), Question { name, max_age, held, asked, fetches });
+        self.newest.insert((replica, name), number);
     }
 
     fn end(

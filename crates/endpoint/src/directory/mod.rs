@@ -334,7 +334,12 @@ impl Directory {
             }
         };
         let busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
-        self.paces[lane as usize].on_end(fetch.started.mono, busy, now.mono);
+        self.paces[lane as usize].on_end(
+            now.mono - fetch.started.mono,
+            busy,
+            &mut self.host.rng,
+            now.mono,
+        );
         let replicas = self.fetcher.replicas.count() as u32;
         self.routes.update(id, &mut self.events, now, |route| {
             route.fetching = false;

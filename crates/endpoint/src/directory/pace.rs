@@ -1,56 +1,80 @@
-//! How many lookups for routes a host has under way.
+//! When a host starts the lookups for its routes.
 //!
 //! When a whole network starts, or replaces its keys, every host needs hundreds of answers at
 //! once. Servers that are asked for all of them fall behind on their link-state reports and can
-//! then answer none. So the window grows while answers are prompt, and halves when they are not.
+//! then answer none, while a trickle of single lookups costs them a wake-up each. So a host asks
+//! in rounds, and rests after a round for as much longer as it was slow.
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
-const FIRST_WINDOW: f32 = 4.0;
-const MAX_WINDOW: f32 = 64.0;
+/// A round doubles after a full one, and halves after "busy", within these bounds.
+const SMALLEST_ROUND: u32 = 8;
+const LARGEST_ROUND: u32 = 48;
 
-/// What a window's worth of prompt answers adds to it.
-const GROWTH: f32 = 2.0;
+/// About what an uncached lookup takes on idle servers: three round trips, one between domains.
+const PROMPT: Duration = Duration::from_millis(450);
 
-/// Longer than any uncached lookup takes on idle servers: three round trips, one between domains.
-const SLOW: Duration = Duration::from_millis(600);
+/// The rest after a full round, as a multiple of the time that its lookups took beyond that.
+const REST_FACTOR: f32 = 4.0;
+const LONGEST_REST: Duration = Duration::from_secs(4);
 
 pub(super) struct Pace {
-    window: f32,
+    size: u32,
+    round: Round,
+    rests_until: Mono,
+}
+
+/// Ends when none of its lookups is open.
+#[derive(Default)]
+struct Round {
+    started: u32,
     open: u32,
-    /// Lookups that started before the window last shrank do not shrink it again.
-    shrunk_at: Mono,
-    paused_until: Mono,
+    /// Summed over its lookups.
+    lateness: Duration,
+    /// The longest retry time that it was told.
+    busy: Option<Duration>,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { window: FIRST_WINDOW, open: 0, shrunk_at: Mono(0), paused_until: Mono(0) }
+        Pace { size: SMALLEST_ROUND, round: Round::default(), rests_until: Mono(0) }
     }
 }
 
 impl Pace {
-    /// When the next lookup may start; never, until one ends.
+    /// When the next lookup may start; never, until this round ends.
     pub fn next_start(&self) -> Mono {
-        if self.open < self.window as u32 { self.paused_until } else { Mono::NEVER }
+        if self.round.started < self.size { self.rests_until } else { Mono::NEVER }
     }
 
     pub fn on_start(&mut self) {
-        self.open += 1;
+        self.round.started += 1;
+        self.round.open += 1;
     }
 
-    /// `busy` is the retry time, if that was the reply. It holds for all lookups.
-    pub fn on_end(&mut self, started: Mono, busy: Option<Duration>, now: Mono) {
-        self.open -= 1;
-        if let Some(retry) = busy {
-            self.paused_until = self.paused_until.max(now + retry);
+    /// `busy` is the retry time, if that was the reply.
+    pub fn on_end(
+        &mut self,
+        took: Duration,
+        busy: Option<Duration>,
+        rng: &mut fastrand::Rng,
+        now: Mono,
+    ) {
+        self.round.open -= 1;
+        self.round.lateness += took.saturating_sub(PROMPT);
+        self.round.busy = self.round.busy.max(busy);
+        if self.round.open > 0 {
+            return;
         }
-        if busy.is_none() && now - started < SLOW {
-            self.window = (self.window + GROWTH / self.window).min(MAX_WINDOW);
-        } else if started >= self.shrunk_at {
-            (self.window, self.shrunk_at) = ((self.window / 2.0).max(1.0), now);
+        let Round { started, lateness, busy, .. } = std::mem::take(&mut self.round);
+        let rest = (lateness / self.size).mul_f32(REST_FACTOR).min(LONGEST_REST);
+        self.rests_until = now + rest.mul_f32(0.5 + rng.f32()) + busy.unwrap_or_default();
+        if busy.is_some() {
+            self.size = (self.size / 2).max(SMALLEST_ROUND);
+        } else if started == self.size {
+            self.size = (self.size * 2).min(LARGEST_ROUND);
         }
     }
 }
@@ -59,30 +83,38 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// Fills the window, ends all those lookups after `millis`, and returns how many they were.
-    fn round(pace: &mut Pace, now: &mut Mono, millis: u64, busy: Option<Duration>) -> usize {
-        let mut count = 0;
-        while pace.next_start() <= *now {
+    const fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    /// Runs a round of at most `wanted` lookups, and returns its size and the rest after it.
+    fn round(
+        pace: &mut Pace,
+        wanted: u32,
+        took: Duration,
+        busy: Option<Duration>,
+    ) -> (u32, Duration) {
+        let (now, mut count) = (pace.next_start() + took, 0);
+        while count < wanted && pace.next_start() != Mono::NEVER {
             pace.on_start();
             count += 1;
         }
-        let started = std::mem::replace(now, *now + Duration::from_millis(millis));
-        (0..count).for_each(|_| pace.on_end(started, busy, *now));
-        count
+        (0..count).for_each(|_| pace.on_end(took, busy, &mut fastrand::Rng::with_seed(1), now));
+        (count, pace.next_start() - now)
     }
 
     #[test]
-    fn the_window_grows_with_prompt_answers_and_halves_once_for_a_slow_round() {
-        let (mut pace, mut now) = (Pace::default(), Mono(1));
-        let rounds =
-            [50, 50, 50, 900, 900, 900, 900].map(|ms| round(&mut pace, &mut now, ms, None));
-        assert_eq!(rounds, [4, 5, 7, 9, 4, 2, 1]);
+    fn prompt_rounds_grow_and_follow_each_other_at_once() {
+        let pace = &mut Pace::default();
+        let rounds = [(); 5].map(|()| round(pace, 99, ms(200), None));
+        assert_eq!(rounds, [8, 16, 32, 48, 48].map(|size| (size, Duration::ZERO)));
+        assert_eq!(round(pace, 99, ms(1), Some(ms(300))), (48, ms(300)));
+        assert_eq!(round(pace, 99, ms(1), None).0, 24);
     }
 
     #[test]
-    fn busy_pauses_every_lookup() {
-        let (mut pace, mut now, retry) = (Pace::default(), Mono(1), Duration::from_millis(300));
-        round(&mut pace, &mut now, 1, Some(retry));
-        assert_eq!(pace.next_start(), now + retry);
+    fn a_slow_round_brings_a_rest_but_one_slow_lookup_hardly_does() {
+        assert!(round(&mut Pace::default(), 99, ms(950), None).1 >= ms(1_000));
+        assert!(round(&mut Pace::default(), 1, ms(950), None).1 <= ms(375));
     }
 }

@@ -17,12 +17,27 @@ const STANDBY_AFTER: Duration = Duration::from_secs(1);
 /// The pause before a replica whose connection ended is connected to unasked.
 const RECONNECT_GAP: Duration = Duration::from_millis(500);
 
+/// While the primary has been stale for this long, another replica is asked this often whether it
+/// is any better.
+const PROBE_GAP: Duration = Duration::from_millis(400);
+
 pub(super) struct Replicas {
     /// For each: `None` if it is connected or connecting, otherwise when it may be again.
     closed_until: Vec<Option<Mono>>,
     primary: usize,
+    standing: Standing,
     standby_from: Mono,
     pub outputs: VecDeque<Output>,
+}
+
+/// How the primary has served since it became the primary.
+#[derive(Default)]
+struct Standing {
+    has_answered: bool,
+    /// While it says that it is stale: when to probe next, and how many probes were sent.
+    stale: Option<(Mono, usize)>,
+    /// A replica that has answered meanwhile.
+    better: Option<usize>,
 }
 
 impl Replicas {
@@ -31,6 +46,7 @@ impl Replicas {
         Replicas {
             closed_until: vec![Some(now); count.max(1)],
             primary: if count > 1 { rng.usize(1..count) } else { 0 },
+            standing: Standing::default(),
             standby_from: now + STANDBY_AFTER,
             outputs: VecDeque::new(),
         }
@@ -48,8 +64,41 @@ impl Replicas {
     /// Stops asking this replica until the others have failed too.
     pub fn pass_over(&mut self, replica: usize) {
         if self.primary == replica {
-            self.primary = (replica + 1) % self.count();
+            (self.primary, self.standing) = ((replica + 1) % self.count(), Standing::default());
         }
+    }
+
+    pub fn on_answered(&mut self, replica: usize) {
+        if replica == self.primary {
+            self.standing = Standing { has_answered: true, ..Standing::default() };
+        } else if self.standing.stale.is_some() {
+            self.standing.better = Some(replica);
+        }
+    }
+
+    /// A replica says that it is stale. Returns another one to probe, if it is time.
+    ///
+    /// The primary's cache holds what this host needs, and an overload makes all replicas stale
+    /// alike. So it is left only for one that answers while it still does not.
+    pub fn on_stale(&mut self, replica: usize, now: Mono) -> Option<usize> {
+        let count = self.count();
+        if replica != self.primary || count == 1 {
+            return None;
+        }
+        if !self.standing.has_answered {
+            self.pass_over(replica);
+            return None;
+        }
+        if let Some(better) = self.standing.better {
+            (self.primary, self.standing) =
+                (better, Standing { has_answered: true, ..Standing::default() });
+            return None;
+        }
+        let (next_probe, probes) = self.standing.stale.get_or_insert((now + PROBE_GAP, 0));
+        (*next_probe <= now).then(|| {
+            (*next_probe, *probes) = (now + PROBE_GAP, *probes + 1);
+            (replica + 1 + (*probes - 1) % (count - 1)) % count
+        })
     }
 
     pub fn send(&mut self, replica: usize, body: Body, trust: &TrustStore) {

@@ -21,6 +21,7 @@ enum Manner {
     Dead,
     Refuses,
     Busy,
+    Stale,
     Tampers,
 }
 
@@ -113,6 +114,7 @@ impl Bench {
         let outcome = match manner {
             Manner::Refuses => answer::Outcome::Refused("no".into()),
             Manner::Busy => answer::Outcome::Busy(pb::Busy { cause: 0, retry_ms: 400 }),
+            Manner::Stale => answer::Outcome::Busy(pb::Busy { cause: 2, retry_ms: 300 }),
             _ => answer::Outcome::Segments(pb::Segments {
                 segments,
                 unchanged,
@@ -346,4 +348,24 @@ fn uncached_lookups_are_each_answered_but_a_held_set_is_not_sent_again() {
         assert!(!busy.last && answered.last && answered.segments().count() > 4);
     }
     assert_eq!(bench.segments_sent, sent);
+}
+
+#[test]
+fn a_stale_replica_is_left_only_for_one_that_answers() {
+    use Manner::*;
+    for (manners, leaves) in [([Stale, Stale, Stale], false), ([Stale, Stale, Honest], true)] {
+        let mut bench = Bench::new(1);
+        bench.want();
+        bench.run(SECOND / 4);
+        bench.manners = manners;
+        bench.directory.lookup(Lookup { dst: ia(BOB), ..Lookup::default() }, bench.now);
+        bench.run(SECOND * 2);
+        bench.manners[0] = Honest;
+        bench.run(SECOND);
+        let answered = bench.events.iter().find_map(|event| match event {
+            Event::Lookup(attempt) if attempt.last => Some(attempt.replica),
+            _ => None,
+        });
+        assert_eq!(answered, Some((bench.first + if leaves { 2 } else { 0 }) % 3));
+    }
 }
