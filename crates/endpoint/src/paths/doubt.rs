@@ -34,6 +34,9 @@ const CEILING: f32 = 0.999;
 const PASS_RATE: f32 = 0.8;
 /// A conviction that has stood this long outweighs any number of fresh suspicions.
 const SETTLED: Duration = Duration::from_millis(500);
+/// A router waits longer than this before it sends a notice, so a packet that passed and was sent
+/// this shortly before refutes it.
+const NOTICE_LAG: Duration = Duration::from_millis(30);
 
 impl Doubt {
     pub fn exists(&self) -> bool {
@@ -42,6 +45,11 @@ impl Doubt {
 
     pub fn is_convicted(&self) -> bool {
         self.chance >= CONVICTED
+    }
+
+    /// Whether it rests on a notice alone, so that one success ends it.
+    pub fn is_hearsay(&self) -> bool {
+        self.strikes == 0
     }
 
     pub fn size(&self) -> u16 {
@@ -84,7 +92,7 @@ impl Doubt {
     /// real loss has confirmed it by then.
     pub fn hint(&mut self, now: Mono) {
         if !self.exists() {
-            self.since = now;
+            self.since = now - NOTICE_LAG;
         }
         self.chance = self.chance.max(0.99);
         self.size = 0;
@@ -148,10 +156,10 @@ mod tests {
     #[test]
     fn one_later_success_refutes_a_hint() {
         let mut link = Doubt::default();
-        link.hint(Mono(10));
-        link.credit(100, Mono(9), 1);
+        link.hint(Mono::START);
+        link.credit(100, Mono::START - 2 * NOTICE_LAG, 1);
         assert!(link.is_convicted());
-        link.credit(100, Mono(11), 2);
+        link.credit(100, Mono::START, 2);
         assert!(!link.exists());
     }
 }

@@ -9,7 +9,8 @@ use tessa_wire::{IfId, IsdAs};
 use super::Sender;
 use crate::paths::PartId;
 
-/// Probes per round for a part that may well be sound, and for one that keeps failing.
+/// Probes per round for a part that may well be sound, and for one that keeps failing or that
+/// a single probe would clear.
 const EAGER_PROBES: usize = 12;
 const WARY_PROBES: usize = 2;
 /// The least time between rounds, for each kind.
@@ -47,7 +48,14 @@ impl Sender {
 
     /// Sends again whatever is in flight over the parts that have just failed.
     pub(super) fn rescue(&mut self) {
-        let failed = std::mem::take(&mut self.cx.failed);
+        let mut failed = std::mem::take(&mut self.cx.failed);
+        if self.cx.throttle.is_stressed(self.cx.now.mono) {
+            // Under overload, sound links look dead too.
+            failed.retain(|&part| self.cx.paths.parts[part].down);
+        }
+        if failed.is_empty() {
+            return;
+        }
         let mut in_flight: Vec<_> = self.cx.timers.iter().map(|&Reverse(timer)| timer).collect();
         in_flight.sort_unstable();
         for (_, key, number) in in_flight {
@@ -91,7 +99,7 @@ impl Sender {
             cx.paths.parts[id].witness = None;
             return cx.now.mono + WARY_GAP;
         };
-        let wary = cx.paths.lanes[lane].is_failing();
+        let wary = cx.paths.lanes[lane].is_failing() || cx.paths.parts[id].doubt.is_hearsay();
         let (count, gap) = if wary { (WARY_PROBES, WARY_GAP) } else { (EAGER_PROBES, EAGER_GAP) };
         let size = cx.paths.parts[id].doubt.size();
         if (0..count).take_while(|_| session.probe(lane, size, cx)).count() == 0 {
