@@ -17,10 +17,15 @@ use crate::layout::Role;
 use crate::lie::Liar;
 use crate::load::{self, Tap};
 
+/// All nodes yield alike to the lab itself, which must play events on time and keep up with its
+/// measuring even when a thousand of them want to run.
+const NICENESS: i32 = 12;
+
 /// Runs the node called `name`, as a child of the process `keeper`, until either is stopped.
 pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     ensure!(getppid().as_raw() == keeper, "the lab was stopped");
+    rustix::process::nice(NICENESS)?;
     tessa_ops::init_logs();
     let spec = dir.spec(name)?;
     let table = FaultTable::open(&dir.faults())?;

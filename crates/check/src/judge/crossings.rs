@@ -69,8 +69,12 @@ impl Crossings {
             });
         }
 
-        let key =
-            header.hop_fields.iter().fold(crossing.digest, |key, byte| mix(key, (*byte).into()));
+        let key = header
+            .hop_fields
+            .as_chunks()
+            .0
+            .iter()
+            .fold(crossing.digest, |key, word| mix(key, u32::from_be_bytes(*word).into()));
         let packet =
             self.packets.entry(key).or_insert(Packet { seen: t, reached: 0, bad_hop: None });
         packet.reached = packet.reached.max(header.current);

@@ -1,8 +1,8 @@
 //! Promise 5, and the second half of promise 4: how replicas answer, and with which links.
 
-use super::world::World;
+use super::world::{Fault, World};
 use crate::findings::{EventFindings, Tally};
-use crate::history::{Asker, Harm, Lookup, Nanos, Outcome, SECOND};
+use crate::history::{Asker, Harm, Lookup, Nanos, Outcome, SECOND, network_of};
 
 /// How soon a running replica must reply.
 const REPLY: Nanos = 2 * SECOND;
@@ -19,9 +19,13 @@ pub(crate) fn check_reply(world: &World, t: Nanos, lookup: &Lookup, tally: &mut 
     let took = t.saturating_sub(*start);
     let period = start.saturating_sub(STARTING)..start + REPLY;
     // A paused host hears its replies late, and nobody can tell when they came.
-    let excused =
-        |node: &String| node == replica || node.contains("/host") && same_network(node, replica);
-    let running = !world.faults_in(period).flat_map(|fault| &fault.event.stopped).any(excused);
+    let host_stopped = |fault: &Fault| {
+        !fault.without_host.is_empty()
+            && network_of(replica).is_some_and(|network| fault.without_host.contains(&network))
+    };
+    let running = !world
+        .faults_in(period)
+        .any(|fault| fault.stopped.contains(replica) || host_stopped(fault));
     if running && (*outcome != Outcome::Unanswered || took >= REPLY) {
         tally.check(*outcome != Outcome::Unanswered && took <= REPLY, || {
             format!("{replica} gave no reply in 2 s ({outcome:?} after {} ms)", took / 1_000_000)
@@ -38,10 +42,6 @@ pub(crate) fn check_reply(world: &World, t: Nanos, lookup: &Lookup, tally: &mut 
             });
         }
     }
-}
-
-fn same_network(a: &str, b: &str) -> bool {
-    a.split('/').next() == b.split('/').next()
 }
 
 /// Holds an answer against the links that were cut all through its lookup.

@@ -367,8 +367,7 @@ impl Judge {
         if matches!(event.harm, Harm::Cut | Harm::Lossy) {
             self.losses.push(Losses::new(self.world.faults.len()));
         }
-        let during = t..if event.momentary { t } else { Nanos::MAX };
-        self.world.faults.push(Fault { event: event.clone(), during });
+        self.world.faults.push(Fault::new(t, event));
         Ok(())
     }
 }

@@ -1,10 +1,10 @@
 //! The network under test, and what the lab has done to it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use crate::graph::{Graph, Name};
-use crate::history::{Event, Harm, Nanos, Setup};
+use crate::history::{Event, Harm, Nanos, Setup, network_of};
 use crate::paths::Towards;
 use crate::policy::{BadPolicy, Policy};
 
@@ -23,6 +23,10 @@ pub struct World {
 /// An event that was played.
 pub(crate) struct Fault {
     pub event: Event,
+    /// The nodes that it stops.
+    pub stopped: HashSet<String>,
+    /// The networks in which it stops a host.
+    pub without_host: HashSet<Name>,
     /// Ends at `Nanos::MAX` until it is undone.
     pub during: Range<Nanos>,
 }
@@ -78,6 +82,18 @@ impl World {
     pub(crate) fn links_down(&self, period: Range<Nanos>) -> Vec<usize> {
         let harmful = self.faults_in(period).filter(|fault| fault.event.harm != Harm::Slight);
         harmful.flat_map(|fault| fault.event.links.iter().copied()).collect()
+    }
+}
+
+impl Fault {
+    pub fn new(t: Nanos, event: &Event) -> Fault {
+        let hosts = event.stopped.iter().filter(|node| node.contains("/host"));
+        Fault {
+            event: event.clone(),
+            stopped: event.stopped.iter().cloned().collect(),
+            without_host: hosts.filter_map(|host| network_of(host)).collect(),
+            during: t..if event.momentary { t } else { Nanos::MAX },
+        }
     }
 }
 

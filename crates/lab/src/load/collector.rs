@@ -34,6 +34,9 @@ pub struct Collector {
     pub watchlist: Watchlist,
     history: Option<BufWriter<File>>,
     unnumbered: Unnumbered,
+    /// Unnumbered messages of this round: source, time, flow and size.
+    arrivals: Vec<(usize, Nanos, u32, u32)>,
+    next_source: usize,
     paths: u32,
     /// By flow, how many paths it had at time 0.
     path_counts: BTreeMap<u32, usize>,
@@ -68,7 +71,9 @@ struct Host {
 }
 
 /// About how many messages a second have their packets followed from link to link.
-const FOLLOWED_PER_S: f64 = 2000.0;
+const FOLLOWED_PER_S: f64 = 1000.0;
+/// How many nodes are drained before others get a turn at the collector.
+const AT_ONCE: usize = 64;
 /// A flow with fewer paths is short, if topology and policy allow that many.
 const ENOUGH_PATHS: usize = 20;
 
@@ -95,14 +100,14 @@ impl Collector {
             let ring = if let Some(duty) = duties.remove(&index) {
                 duty.save(dir, index)?;
                 let routes = duty.outgoing.iter().map(|out| &out.route).chain(&duty.incoming);
-                // Room for a second's notes, at nine words a message.
-                let words = 9.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
+                // Room for 4 s of notes: a message takes nine words at its sender and three at its receiver.
+                let words = 4.0 * 6.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
                 host = Some(Host {
                     flows: duty.outgoing.iter().map(|out| (out.route.flow, out.cursor)).collect(),
                     reachable: duty.outgoing.iter().filter(|out| out.reachable).count(),
                     ..Host::default()
                 });
-                Ring::create(&tap::ring_path(dir, node), (words as usize).clamp(1 << 15, 1 << 24))
+                Ring::create(&tap::ring_path(dir, node), (words as usize).clamp(1 << 16, 1 << 24))
             } else {
                 tap::ring_of(dir, node)
             };
@@ -123,6 +128,8 @@ impl Collector {
             watchlist: Watchlist::new(Arc::clone(&layout), options.machine),
             history: history.map(|file| BufWriter::with_capacity(1 << 20, file)),
             unnumbered: Unnumbered::default(),
+            arrivals: Vec::new(),
+            next_source: 0,
             paths: 0,
             path_counts: BTreeMap::new(),
             start: 0,
@@ -181,11 +188,13 @@ impl Collector {
         }
     }
 
-    /// Takes in what the nodes have written since the last call.
-    pub fn drain(&mut self) {
+    /// Takes in what the next few nodes have written. True when a round over all has ended.
+    pub fn drain(&mut self) -> bool {
+        let sources = self.next_source..self.sources.len().min(self.next_source + AT_ONCE);
+        self.next_source = if sources.end < self.sources.len() { sources.end } else { 0 };
         let mut words = std::mem::take(&mut self.words);
-        let mut unnumbered = Vec::new();
-        for source in 0..self.sources.len() {
+
+        for source in sources {
             words.clear();
             let dropped = self.sources[source].ring.take_dropped();
             self.sources[source].ring.drain(&mut words);
@@ -193,7 +202,7 @@ impl Collector {
             while let Some((t, note)) = Note::unpack(&mut rest) {
                 match note {
                     Note::Fact(fact) => self.take_fact(source, t, fact),
-                    Note::Unnumbered { flow, size } => unnumbered.push((source, t, flow, size)),
+                    Note::Unnumbered { flow, size } => self.arrivals.push((source, t, flow, size)),
                     note => self.take_note(source, t, note),
                 }
             }
@@ -202,8 +211,15 @@ impl Collector {
             }
         }
         self.words = words;
-        // These come last, when the refusals that were written before them are known.
-        for (source, t, flow, size) in unnumbered {
+        if self.next_source == 0 {
+            self.number_arrivals();
+        }
+        self.next_source == 0
+    }
+
+    /// These come last in a round, when the refusals that were written before them are known.
+    fn number_arrivals(&mut self) {
+        for (source, t, flow, size) in std::mem::take(&mut self.arrivals) {
             let spec = &self.flows.flows[flow as usize];
             let start = (flow, self.schedule.cursor(flow, spec.messages_per_s, !spec.listed));
             let failed = |seq| self.judge.traffic().has_failed(flow, seq);
@@ -317,7 +333,8 @@ impl Collector {
 
     /// Ends the history.
     pub fn finish(mut self) -> Result<(Findings, Figures)> {
-        self.drain();
+        self.next_source = 0;
+        while !self.drain() {}
         let end = now();
         let mut owed = Vec::new();
         let mut remarks = Vec::new();

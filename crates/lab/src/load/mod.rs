@@ -53,7 +53,7 @@ pub struct Load {
     clocks: Clocks,
     /// What time 0 was moved by.
     offset: OnceLock<Option<Offset>>,
-    collector: Arc<Mutex<Collector>>,
+    collector: Arc<Turns>,
     /// By event, the nodes that it has stopped.
     stopped: Mutex<Vec<Vec<usize>>>,
 }
@@ -124,20 +124,17 @@ impl Load {
             machines: layout.machines.len(),
         };
         let board = Board::create(dir).context("cannot make the hosts' board")?;
-        let collector = Arc::new(Mutex::new(Collector::new(
-            dir,
-            Arc::clone(&layout),
-            scenario,
-            flows,
-            options,
-        )?));
+        let collector = Collector::new(dir, Arc::clone(&layout), scenario, flows, options)?;
+        let collector = Arc::new(Turns { queue: Mutex::new(()), collector: Mutex::new(collector) });
         let clocks = Clocks::start(&layout.machines, options.machine)
             .context("cannot compare clocks with the other machines")?;
         let shared = Shared(Arc::downgrade(&collector));
         probe::start(Arc::clone(&layout), options.machine, shared.clone())?;
         thread::Builder::new().name("collector".into()).spawn(move || {
-            while shared.with(Collector::drain).is_some() {
-                thread::sleep(DRAIN_EVERY);
+            while let Some(round_ended) = shared.with(Collector::drain) {
+                if round_ended {
+                    thread::sleep(DRAIN_EVERY);
+                }
             }
         })?;
         let stopped = Mutex::new(vec![Vec::new(); scenario.events.len()]);
@@ -252,7 +249,7 @@ impl Load {
         let mut shared = self.collector;
         let collector = loop {
             match Arc::try_unwrap(shared) {
-                Ok(collector) => {
+                Ok(Turns { collector, .. }) => {
                     break collector.into_inner().unwrap_or_else(PoisonError::into_inner);
                 }
                 Err(in_use) => shared = in_use,
@@ -276,7 +273,7 @@ None => figures.remark(format!("the clock of {} could not be compared with the f
     }
 
     fn collector(&self) -> MutexGuard<'_, Collector> {
-        lock(&self.collector)
+        self.collector.take()
     }
 }
 
@@ -288,12 +285,25 @@ pub fn stampede(dir: &LabDir, endpoints: u32) -> Result<()> {
 
 /// Other threads' way to the collector, for as long as the run lasts.
 #[derive(Clone)]
-pub(crate) struct Shared(Weak<Mutex<Collector>>);
+pub(crate) struct Shared(Weak<Turns>);
 
 impl Shared {
     /// `None` once the run is over.
     pub fn with<T>(&self, work: impl FnOnce(&mut Collector) -> T) -> Option<T> {
-        self.0.upgrade().map(|collector| work(&mut lock(&collector)))
+        self.0.upgrade().map(|collector| work(&mut collector.take()))
+    }
+}
+
+/// The collector behind a fair lock: a thread that lets go cannot take it again past one that waits.
+struct Turns {
+    queue: Mutex<()>,
+    collector: Mutex<Collector>,
+}
+
+impl Turns {
+    fn take(&self) -> MutexGuard<'_, Collector> {
+        let _next = lock(&self.queue);
+        lock(&self.collector)
     }
 }
 

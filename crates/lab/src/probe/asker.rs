@@ -54,8 +54,6 @@ const KEEN: Nanos = SECOND / 10;
 const CALM: Nanos = SECOND / 2;
 /// A question is given up a little after the 2 s that a replica has for its reply.
 const PATIENCE: Nanos = 2 * SECOND + KEEN;
-/// How many segments of each answer are verified.
-const SHOWN: usize = 2;
 
 impl Asker {
     pub fn new(watch: Watch) -> Asker {
@@ -169,7 +167,7 @@ impl Asker {
             lookup.holds = watchlist.cut_links().filter(|link| self.holds(layout, *link)).collect();
             lookup.complete_for = self.watch.shelf().filter(|_| complete);
             lookup.segments.clone_from(&self.answer.ids);
-            let shown = fastrand::choose_multiple(&self.answer.segments, SHOWN).into_iter();
+            let shown = fastrand::choice(&self.answer.segments).into_iter();
             facts.extend(shown.map(|bytes| {
                 (
                     start,

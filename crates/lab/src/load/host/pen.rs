@@ -42,7 +42,7 @@ pub enum Source {
 }
 
 /// How many samples a second the hosts of one machine show from each source.
-const SAMPLES_PER_S: u64 = 50;
+const SAMPLES_PER_S: u64 = 20;
 const MAX_SHOWN: usize = 4096;
 
 impl Pen {
