@@ -21,6 +21,8 @@ use crate::table::Table;
 const STOP: u64 = u64::MAX;
 /// Waking so much later than planned means that the process, or the whole machine, was stalled.
 const STALL: Duration = Duration::from_millis(20);
+/// A round takes so long only under overload. It then sends keepalives as it goes.
+const LONG_ROUND: Duration = Duration::from_millis(10);
 /// Neighbours send their keepalives when we send ours. So many are worth reading in one round.
 const CHORUS: usize = 4;
 const CHORUS_LASTS: Duration = Duration::from_millis(4);
@@ -65,12 +67,18 @@ impl Worker<'_> {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
             let count = interruptible(epoll.wait(&mut events, EpollTimeout::ZERO))?;
-            let mut batch = Batch::default();
+            let (mut batch, mut last_sent) = (Batch::default(), now.mono);
             let mut handle = |route: Route, packet: &mut [u8], out: &mut Outbox| {
                 forwarder.handle(now, route, packet, out);
             };
             for event in events[..count].iter().filter(|event| event.data() != STOP) {
                 batch += underlay.receive(event.data() as usize, &mut handle)?;
+                if self.clock.mono() - last_sent > LONG_ROUND {
+                    batch += underlay.receive_held(&mut handle);
+                    lock(self.board).watch.keep_alive(self.clock.now(), underlay.outbox());
+                    underlay.flush();
+                    last_sent = self.clock.mono();
+                }
             }
             batch += underlay.receive_held(&mut handle);
             rounds += 1;

@@ -86,7 +86,8 @@ impl Forwarder {
     ) -> usize {
         watch.observe(now.mono, &mut self.activity, self.heard.drain(..), out);
         let keepalives = watch.poll(now, listens, out);
-        for (link, condition) in watch.conditions().enumerate() {
+        for (link, (condition, is_busy)) in watch.conditions().enumerate() {
+            self.recent[link].is_wanted = is_busy;
             if std::mem::replace(&mut self.conditions[link], condition) == Condition::Up
                 && condition != Condition::Up
             {

@@ -25,6 +25,8 @@ const QUOTED: usize = 8 + 32;
 /// One link's recent senders.
 #[derive(Debug, Default)]
 pub struct Recent {
+    /// An idle link is missed too late for a warning to help, so nothing is noted there.
+    pub is_wanted: bool,
     /// When each sender was noted, and where in `notes`. It is small, since every packet reads it.
     index: std::collections::HashMap<u64, (Mono, usize), FixedState>,
     notes: Vec<Note>,
@@ -40,9 +42,12 @@ struct Note {
 }
 
 impl Recent {
-    /// Notes a packet on its way to `egress`. Returns false if its sender was noted only just now.
+    /// Notes a packet on its way to `egress`. Returns false if there was no need to.
     #[inline]
     pub fn note(&mut self, now: Mono, original: Original<'_>, egress: IfId) -> bool {
+        if !self.is_wanted {
+            return false;
+        }
         let key = sender_key(&original.packet) ^ u64::from(egress);
         let is_fresh = self.index.get(&key).is_some_and(|(at, _)| now < *at + RENEW_EVERY);
         !is_fresh && self.renew(now, key, original, egress)

@@ -160,8 +160,9 @@ impl Watch {
         self.table.links.iter().zip(&self.links)
     }
 
-    pub(crate) fn conditions(&self) -> impl Iterator<Item = Condition> {
-        self.links.iter().map(|link| link.condition)
+    /// Each link's condition, and whether it is busy.
+    pub(crate) fn conditions(&self) -> impl Iterator<Item = (Condition, bool)> {
+        self.links.iter().map(|link| (link.condition, link.session.is_busy()))
     }
 
     /// Takes in, and clears, what a forwarder saw.
@@ -208,24 +209,32 @@ impl Watch {
     ) -> usize {
         let stall = if now.mono < self.stall.1 { self.stall.0 } else { Duration::ZERO };
         let grace = (stall * GRACE_PER_STALL).min(MAX_GRACE);
-        let (mut changed, mut keepalives) = (false, 0);
+        let mut changed = false;
         for (link, watched) in self.table.links.iter().zip(&mut self.links) {
-            if !listens(link.route.socket) {
-                continue;
+            if listens(link.route.socket) {
+                watched.session.judge(now.mono, grace);
+                changed |= watched.judge(link, now.mono) && link.interface().is_some();
             }
-            if !link.bfd().disable
-                && let Some(control) = watched.session.poll(now.mono, grace)
-            {
-                keepalives += 1;
-                out.queue_urgent(link.route, |out| {
-                    write_keepalive(&self.table, link, now, control, out)
-                });
-            }
-            changed |= watched.judge(link, now.mono) && link.interface().is_some();
         }
         if changed {
             for (replica, nonce) in self.replicas.clone() {
                 self.report(replica, nonce, out);
+            }
+        }
+        self.keep_alive(now, out)
+    }
+
+    /// Sends the keepalives that are due, and judges nothing. Returns how many they were.
+    pub(crate) fn keep_alive(&mut self, now: Now, out: &mut Outbox) -> usize {
+        let mut keepalives = 0;
+        for (link, watched) in self.table.links.iter().zip(&mut self.links) {
+            if !link.bfd().disable
+                && let Some(control) = watched.session.take_keepalive(now.mono)
+            {
+                out.queue_urgent(link.route, |out| {
+                    write_keepalive(&self.table, link, now, control, out)
+                });
+                keepalives += 1;
             }
         }
         keepalives

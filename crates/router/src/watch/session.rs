@@ -107,7 +107,7 @@ impl Session {
 
     /// Packets went over the link, `for_endpoints` of them not control traffic.
     pub fn sent(&mut self, now: Mono, for_endpoints: u64) {
-        self.last_sent = now;
+        self.last_sent = self.last_sent.max(now);
         self.turn_window(now);
         self.window_packets += for_endpoints;
         self.busy |= self.window_packets >= BUSY_PACKETS;
@@ -136,9 +136,9 @@ impl Session {
         };
     }
 
-    /// Judges the silence, and returns a keepalive if one is due. Call it only after reading
-    /// what waits at the link's socket. `grace` is added to the detection time.
-    pub fn poll(&mut self, now: Mono, grace: Duration) -> Option<Control> {
+    /// Judges the silence. Call it only after reading what waits at the link's socket. `grace` is
+    /// added to the detection time.
+    pub fn judge(&mut self, now: Mono, grace: Duration) {
         self.grace = grace;
         self.turn_window(now);
         if let Some((doubt_at, down_at)) = self.verdicts_at() {
@@ -148,6 +148,10 @@ impl Session {
                     (State::Down, EXPIRED, None, false);
             }
         }
+    }
+
+    /// The keepalive to send now, if one is due.
+    pub fn take_keepalive(&mut self, now: Mono) -> Option<Control> {
         let control = self.keepalive();
         let is_news = self.last_keepalive.is_none_or(|(_, last)| last != control);
         if !is_news && !self.owes_final && now < self.keepalive_at() {
@@ -157,7 +161,7 @@ impl Session {
         Some(Control { is_final: std::mem::take(&mut self.owes_final), ..control })
     }
 
-    /// When to [`poll`](Self::poll) at the latest.
+    /// When to judge and take a keepalive at the latest.
     pub fn deadline(&self) -> Mono {
         let verdict =
             self.verdicts_at().map(|(doubt, down)| if self.silent { down } else { doubt });
