@@ -1,0 +1,62 @@
+# A checker that can fail
+
+## The problem
+
+A run's verdict is worth only as much as the checker's power to say no. Two things can take that
+away: sharing code with the product, so that one mistake is made twice, and counting checks that
+could never have failed.
+
+## What it shares
+
+`tessa-check` depends on no other Tessa crate. It has its own path search (over the graph, with no
+segments), policy matcher, SCION header reader, protobuf and DER readers, and chain verification.
+Only the ECDSA library is common. The lab's probers do use the product's framing to reach a replica,
+but hand the segments to the checker as bytes.
+
+One `Judge` reads the history line by line. The running lab feeds it directly and `tessa lab check`
+feeds it from a file, so the file cannot be judged more kindly than the run.
+
+It takes two things on trust from the product: which TRCs exist, and the list of replicas that
+acknowledged a segment. The second is covered from the other side, by asking each replica.
+
+## Breaking the product on purpose
+
+Each break was switched on by an environment variable in a build that was never committed, and run
+on the built-in topology (21 networks) at 1,000 messages/s. The same scenario on the same build
+without the variable held every promise.
+
+| Break | Scenario | Caught as | Broken / checked |
+| --- | --- | --- | --- |
+| Routers skip the MAC check | `bad_hop: 0.5` on the busiest core link | `listed_networks_only` | 232 / 71,552 |
+| Saved after one acknowledgement | none needed | `saved_segments_stay` | 198 / 310 |
+| Answer before catching up | every `control-1` killed, back with an empty disk | `saved_segments_stay` | 24 / 2,245 |
+| No freshness rule | one replica a network, all isolated, then a cut | `revoked_excluded_5s` | 318 / 363 |
+| Policy ignored once a host has had to resend | domain 1 forbids domain 3; core links cut | `policy_respected` | 5,014 / 62,854 |
+| No `fsync` | | The lab cannot cut power; see [the simulator](simulator.md) | |
+
+**A wrong guess.** The first scenario for the freshness rule isolated one replica of three, and the
+broken build passed it. That is right: a replica that cannot reach its siblings fails the majority
+round first, and answers busy. The rule matters only when a whole member is out of touch, which the
+scenario with one replica a network brings about.
+
+**Catch-up lasts milliseconds,** and a spot check of a random replica every 50 ms would seldom meet
+it. So the probers watch up to eight of the replicas that an event has just given back, every 100 ms
+from the moment of the restart.
+
+## What counts as a check
+
+- `revoked_excluded_5s` counts only answers to lookups that began more than 5 s after a cut. A run
+  whose cuts are shorter prints "untested", not "held".
+- A `bad_hop` in the last network is not counted, since no later link could show the packet.
+- An answer marked partial proves nothing about saved segments, and is not counted.
+
+## What is excused, and why
+
+Each excuse is a place where a fault could hide, so there are few.
+
+| Excuse | Why |
+| --- | --- |
+| A flow with no permitted path, or a stopped end, from 6 s before an event to 6 s after | A link that has just come back needs its keepalives and its link state before it carries anything |
+| A saved segment over a link that was faulted or declared down in the last 10 s | It is revoked, and damping may hold it back |
+| A replica in the first 2 s after its restart | A thousand processes do not start at once |
+| A lookup from a network whose host was paused | The reply may have come in time and been read late |

@@ -1,0 +1,65 @@
+# Measuring two million messages a second, exactly
+
+## The problem
+
+The report must account for every message, although hosts are killed and paused, a run can last
+half an hour, and each machine may hand in only 50 KB. And the measuring runs on the machine that it
+measures.
+
+## Where the counting happens
+
+| Option | Why not, or why |
+| --- | --- |
+| Each host counts, and reports at the end | A killed host takes its counts along, and "delivered once" cannot be checked across its restart |
+| Each host logs to a file | 96 bytes a message is 5.8 GB for the 30 s peak, on the disk that 1,260 replicas sync to |
+| **Hosts write notes into mapped queues; the run's own process counts** | No system call and no wake-up for the host; notes survive SIGKILL; one checker sees both ends |
+
+Only the last was built. Send times, sizes and contents are pure functions of the seed, the flow and
+the message's number. So the receiver can check every byte, a restarted host finds its place, and the
+collector knows what a dead host still owed. Each flow's acknowledged and delivered messages are kept
+as runs, so memory follows the gaps and not the count.
+
+Messages under 12 bytes cannot carry their number. They are matched to the oldest such message
+still on its way, which can overstate a delay but never understate it, and are judged by count.
+
+## Across machines
+
+Counts alone can hide a loss: one message that is acknowledged but never arrives cancels one that
+arrives but is never acknowledged. Lists of exceptions do not fit a part under overload. So each
+machine adds what was acknowledged to an invertible Bloom lookup table and subtracts what arrived. In
+the sum over machines all that agrees has cancelled, and the rest can be read back by name. The table
+holds the ends of runs, not single messages, so it costs nothing during the run, and a burst of
+failures takes two entries. It is 21 KB, and reads back about 450 differing runs.
+
+That is not enough when a whole busy machine is cut off. The report then says
+`messages.unreconciled`, and `delivered_once.checked` drops to the two comparisons of totals that
+were really made.
+
+Clock offsets would go straight into the delays, so each machine measures its offset from the first
+as NTP does, and moves its time 0. The report states the error that is left.
+
+## What went wrong: the collector starved
+
+I had assumed that one thread with under a core of work would keep up. It did on small networks. At
+full size and 200,000 messages/s the machine saturated, and a fair scheduler gave the lab's own
+process 0.2 cores among about a thousand runnable ones. The queues, sized for 1 s, filled; hosts
+waited for room 13.6 million times, a millisecond each; and an event planned for 6 s came 47 s late,
+because it queued for the collector's lock. The measuring turned an overload into a collapse.
+
+Hosts still wait when their queue is full, since dropping a note would falsify the count. But now:
+
+- All nodes run at nice 12, so the lab's threads get about fifteen times a node's share.
+- The queues hold 4 s, and the collector's lock is fair and taken for 64 nodes at a time.
+- A profile showed the collector verifying segments and, for every lookup, searching the names of
+  all stopped nodes. It now verifies under half as many, and the search is a hash lookup.
+
+`details.host_waits_for_collector` appears in the report if a host ever waited.
+
+## What the figures mean where the definition leaves room
+
+- `endpoints_hit` counts the senders that used the link in the 5 s before. Counting those that lost
+  a message would reward a host for being slow to move its quiet flows.
+- The links cannot tell a probe from a message, by design. So `moved_off_ms` rests on the sender's
+  own note of each transmission, while the networks crossed come from the links.
+- On a cut link, every transmission counts as a loss. On a lossy one, a loss is a transmission that
+  was followed by a resend.
