@@ -33,12 +33,14 @@ pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> 
     let (mut next, mut records) = (Wall::NEVER, Vec::new());
     for (egress, to) in links.chain(alone) {
         let due = refresh_at(cx, local, egress, to);
-        if cx.now.wall < due {
+        if let Some(due) = due.filter(|&due| cx.now.wall < due) {
             next = next.min(due);
             continue;
         }
         next = next.min(cx.now.wall + RETRY);
-        let (seg_id, lifetime) = (cx.rng.u16(..), cx.member.settings.segment_lifetime());
+        // An odd SegID tells the networks downstream that nothing has changed but the time.
+        let seg_id = cx.rng.u16(..) & !1 | u16::from(due.is_some());
+        let lifetime = cx.member.settings.segment_lifetime();
         let Ok(beacon) = local.extender(cx, to).originate(egress, lifetime, seg_id) else {
             continue;
         };
@@ -61,19 +63,18 @@ pub(super) fn originated(cx: &Cx, egress: IfId) -> Option<&Verified<Segment>> {
     cx.store.segment(shelf, cx.me, SegmentId::of([(cx.me, 0, egress)]))
 }
 
-fn refresh_at(cx: &Cx, local: &Local, egress: Option<&Port>, to: LinkTo) -> Wall {
+/// When the stored beacon is due, unless it is missing or outdated already.
+fn refresh_at(cx: &Cx, local: &Local, egress: Option<&Port>, to: LinkTo) -> Option<Wall> {
     let up_to_date = |beacon: &&Verified<Segment>| {
         let foreseen = local.extender(cx, to).foresee(beacon, None, egress);
         foreseen.is_ok_and(|(stamp, _)| beacon.stamp(0) == Some(stamp))
             && beacon.owner() == egress.map_or(cx.me, |port| port.neighbour)
             && beacon.still_trusted(&cx.trust, cx.now.wall).is_ok()
     };
-    let Some(beacon) = originated(cx, egress.map_or(0, |port| port.id)).filter(up_to_date) else {
-        return Wall(0);
-    };
+    let beacon = originated(cx, egress.map_or(0, |port| port.id)).filter(up_to_date)?;
     // The SegID is random, and the same for every replica.
     let draw = f64::from(beacon.last_hop().beta) / f64::from(u16::MAX);
     let share = REFRESH[0] + draw * (REFRESH[1] - REFRESH[0]);
     let born = beacon.originated_at();
-    point_in_life(born, beacon.expiry(), share).max(born + RETRY)
+    Some(point_in_life(born, beacon.expiry(), share).max(born + RETRY))
 }

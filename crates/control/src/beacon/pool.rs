@@ -28,6 +28,9 @@ const SETTLE: Duration = Duration::from_millis(250);
 /// A route is replaced at most this often, whatever its neighbour offers.
 const REPLACE_GAP: Duration = Duration::from_secs(1);
 
+/// The most time before going stale that a routine refresh takes its share of.
+const MAX_SPARE: Duration = Duration::from_secs(3600);
+
 /// An offer that was not honoured is ignored for this long.
 const PENALTY: Duration = Duration::from_secs(3);
 
@@ -70,6 +73,7 @@ struct Held {
     segment: Verified<Segment>,
     terms: Terms,
     own_stamp: Option<Stamp>,
+    since: Mono,
 }
 
 /// What it takes to have a chosen route's segment up to date.
@@ -135,6 +139,9 @@ impl Pool {
         let entry = self.entries.entry(id).or_insert_with(|| Entry::new(route));
         let was_current = entry.terms().any(|terms| cx.now.wall < terms.stale_at);
         let same_latency = entry.terms().any(|known| known.latency_us == terms.latency_us);
+        if !entry.failed {
+            entry.not_before = entry.fetch_at(cx, id, &terms);
+        }
         entry.offer = Some(terms);
         // A mere refresh changes nothing that the choice depends on.
         if !was_current || !same_latency || self.parked.contains(&id) {
@@ -174,7 +181,7 @@ impl Pool {
             return;
         }
         let own_stamp = segment.stamp(segment.hops().len() - 1);
-        entry.held = Some(Held { segment: segment.clone(), terms, own_stamp });
+        entry.held = Some(Held { segment: segment.clone(), terms, own_stamp, since: cx.now.mono });
         (entry.failed, entry.not_before) = (false, cx.now.mono + REPLACE_GAP);
         self.review_at = cx.now.mono;
         if !self.is_chosen(id) {
@@ -323,6 +330,19 @@ impl Entry {
 
     fn stale_at(&self) -> Wall {
         self.terms().map(|terms| terms.stale_at).max().unwrap_or_default()
+    }
+
+    /// When to fetch a new offer. One origin's beacon can be the start of thousands of segments,
+    /// so after a routine refresh each waits for its own share of the time that is to spare.
+    fn fetch_at(&self, cx: &Cx, id: SegmentId, offer: &Terms) -> Mono {
+        let Some(Held { terms: held, since, .. }) = &self.held else { return self.not_before };
+        let repeated = self.offer.is_some_and(|earlier| earlier.timestamp == offer.timestamp);
+        let mut at = *since + REPLACE_GAP;
+        if offer.routine && offer.timestamp > held.timestamp && !repeated {
+            let spare = (held.stale_at - cx.now.wall).min(MAX_SPARE);
+            at = at.max(cx.now.mono + spare / 6 * u32::from(id.0[0]) / 256);
+        }
+        at
     }
 
     /// Whether what is held can be served, and none of its signers has moved on to a new key.

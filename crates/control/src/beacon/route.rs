@@ -114,13 +114,16 @@ pub(super) struct Terms {
     pub expiry: Wall,
     /// That of the sender's entry.
     pub stamp: Stamp,
+    /// Whether the origin replaced the one before only for its age, so that there is no hurry.
+    pub routine: bool,
 }
 
 impl Terms {
     /// The terms of a beacon that starts as `segment` does.
     pub fn new(segment: &Segment, latency_us: u32, stamp: Stamp, expiry: Wall) -> Terms {
         let stale_at = point_in_life(segment.originated_at(), expiry, STALE_AFTER);
-        Terms { latency_us, timestamp: segment.timestamp(), stale_at, expiry, stamp }
+        let routine = segment.hops()[0].beta % 2 == 1;
+        Terms { latency_us, timestamp: segment.timestamp(), stale_at, expiry, stamp, routine }
     }
 
     /// The terms of the beacon that a terminated segment was made from.
@@ -136,6 +139,7 @@ impl Terms {
             stale_at: Wall(0) + Duration::from_millis(offer.stale_at_ms),
             expiry: Wall::from_secs(offer.expiry.into()),
             stamp: Stamp(offer.stamp),
+            routine: offer.routine,
         }
     }
 
@@ -147,6 +151,7 @@ impl Terms {
             stale_at_ms: self.stale_at.0 / 1_000_000,
             expiry: self.expiry.as_secs().try_into().unwrap_or(u32::MAX),
             stamp: self.stamp.0,
+            routine: self.routine,
         }
     }
 

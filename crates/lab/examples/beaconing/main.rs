@@ -18,7 +18,8 @@ const USAGE: &str = "usage: beaconing STUDY TOPOLOGY [NUMBER]
   start     what a cold start costs each member
   failures  how many of NUMBER pairs (20,000) keep a cached path after up to three link failures
   scion     the same for SCION's default beaconing, and what each of its rounds costs
-  day       how signing spreads over NUMBER hours (24), and whether there is ever a gap
+  day       how signing spreads over 24 hours, and whether there is ever a gap; NUMBER (1) divides
+            the segments' lifetime and all reported times alike, to finish sooner
   catch-up  how fast one replica verifies the network's segments on NUMBER threads (6)";
 
 const LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -32,12 +33,15 @@ fn main() -> Result<()> {
     let mut topology = Topology::load(Path::new(file))?;
     // A member's other replicas sign nothing and send no beacon. Each repeats the checks.
     topology.networks.iter_mut().for_each(|network| network.replicas = 1);
-    let started = || cold_start(&topology);
+    let started = || cold_start(&topology, LIFETIME);
     match study.as_str() {
         "start" => drop(started()?),
         "failures" => failures(&Census::of(&started()?), &topology, number.unwrap_or(20_000)),
         "scion" => failures(&scion_default::run(&topology), &topology, number.unwrap_or(20_000)),
-        "day" => day(started()?, number.unwrap_or(24)),
+        "day" => {
+            let speed = number.unwrap_or(1).clamp(1, 60) as u32;
+            day(cold_start(&topology, LIFETIME / speed)?, MINUTE / speed);
+        }
         "catch-up" => {
             // The simulator's thread remembers good signatures, so it must not be the one measured.
             let world = thread::scope(|scope| scope.spawn(started).join().expect("simulating"))?;
@@ -49,8 +53,8 @@ fn main() -> Result<()> {
 }
 
 /// Runs until nothing has been signed for three seconds.
-fn cold_start(topology: &Topology) -> Result<World> {
-    let blueprint = Blueprint::new(topology.clone(), LIFETIME)?;
+fn cold_start(topology: &Topology, lifetime: Duration) -> Result<World> {
+    let blueprint = Blueprint::new(topology.clone(), lifetime)?;
     let resident_before = resident_kib()?;
     let mut world = World::new(&blueprint, 1);
     world.forget_disks();
@@ -131,14 +135,15 @@ fn failures(census: &Census, topology: &Topology, count: usize) {
     }
 }
 
-fn day(mut world: World, hours: usize) {
+fn day(mut world: World, minute: Duration) {
     let topology = world.blueprint.topology.clone();
     let graph = topology.graph();
     let (mut made, mut by_minute, mut gaps) = (world.metric_sum(MADE), Vec::new(), 0);
-    for hour in 1..=hours {
+    let at_start = made;
+    for hour in 1..=24 {
         for _ in 0..60 {
-            gaps += Census::of(&world).gaps(&topology, &graph, world.wall() + MINUTE).len();
-            world.run_for(MINUTE);
+            gaps += Census::of(&world).gaps(&topology, &graph, world.wall() + minute).len();
+            world.run_for(minute);
             let now = world.metric_sum(MADE);
             by_minute.push(now - std::mem::replace(&mut made, now));
         }
@@ -155,11 +160,12 @@ fn day(mut world: World, hours: usize) {
             world.metric_sum("tessa_segments_stored"),
         );
     }
-    let per_lifetime = by_minute.iter().sum::<f64>() * 6.0 / hours as f64;
+    let per_lifetime = by_minute.iter().sum::<f64>() / 4.0;
     let busiest = by_minute.iter().skip(60).fold(0.0, |a: f64, &b| a.max(b));
     println!(
         "after the first hour the busiest minute holds {busiest} signatures: {:.2}% of the {per_lifetime:.0} \
-         that a lifetime takes on average",
-        100.0 * busiest / per_lifetime
+         that a lifetime takes on average, and {:.2}% of the {at_start} of the cold start",
+        100.0 * busiest / per_lifetime,
+        100.0 * busiest / at_start
     );
 }

@@ -85,6 +85,7 @@ impl Segment {
             version: Version { timestamp, signed_at, tie },
             originated_at: originated_at.unwrap_or_default(),
             expiry: hop_expiry(timestamp, exp_time),
+            latency_us: hops.iter().fold(0, |sum, hop| sum.saturating_add(hop.latency_us)),
             next,
             hops: hops.as_slice().into(),
         })))

@@ -35,6 +35,7 @@ struct Inner {
     version: Version,
     originated_at: Wall,
     expiry: Wall,
+    latency_us: u32,
     /// Where the last entry leads; zero once terminated.
     next: IsdAs,
     /// Never empty.
@@ -183,7 +184,7 @@ impl Segment {
 
     /// The declared latency from end to end, a beacon's last link included.
     pub fn latency_us(&self) -> u32 {
-        self.hops().iter().fold(0, |sum, hop| sum.saturating_add(hop.latency_us))
+        self.0.latency_us
     }
 
     /// The smallest MTU on the way.

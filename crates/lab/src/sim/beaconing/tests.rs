@@ -222,6 +222,7 @@ fn a_neighbour_that_offers_wonders_and_delivers_nothing_displaces_no_path() {
             stale_at_ms: later.as_secs() * 1000,
             expiry: later.as_secs() as u32,
             stamp: i.into(),
+            routine: false,
         };
         let offers =
             Offers { reset: true, added: (0..500).map(offer).collect(), removed: Vec::new() };
