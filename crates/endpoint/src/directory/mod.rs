@@ -106,7 +106,7 @@ impl Directory {
         let (generation, upheavals) = (trust.generation(), upheavals(&trust));
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
-            host: Host { me, options, routers, trust, link_states, rng },
+            host: Host { me, options, routers, trust, link_states, rng, more_paid_at: now.mono },
             core: topology.core,
             mtu: topology.mtu,
             verifier: Verifier::new(),
@@ -161,10 +161,12 @@ impl Directory {
         self.routes.get(route).map(|route| Arc::clone(&route.paths)).unwrap_or_default()
     }
 
-    /// Looks for more paths, past every cache, because none of the present ones works. Calls
-    /// within a second of the last are ignored.
+    /// Looks for more paths, past every cache, because none of the present ones works. Past
+    /// about one call a second on the whole host, calls are ignored.
     pub fn more(&mut self, route: RouteId, now: Now) {
-        self.routes.update(route, &mut self.events, now, |route| route.want_more(now.mono));
+        self.routes.update(route, &mut self.events, now, |route| {
+            route.want_more(&mut self.host, now.mono)
+        });
     }
 
     /// Asks a replica, and again as it tells, for 30 s at most. Each try ends in [`Event::Lookup`].

@@ -1,7 +1,7 @@
 //! One destination under one policy: its paths, and when and how they are next looked up.
 //!
-//! A route with enough paths asks again only before they expire, or about hourly. A failure that
-//! leaves it a few paths causes no lookup.
+//! A route with enough paths asks again only before they expire, or about hourly. A failure
+//! causes a prompt lookup only if it leaves no path.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use super::{NoPaths, Options, Outcome};
 
-/// With fewer paths that are up and trusted, a route looks for more without delay.
+/// With fewer paths that are up and trusted, a route looks for more.
 const FEW_PATHS: usize = 4;
 
 /// How long a path that lost its trust stays in use if nothing replaces it.
@@ -25,8 +25,10 @@ const DISTRUST_GRACE: Duration = Duration::from_millis(9_500);
 const ANY_AGE: Duration = Duration::from_secs(300);
 const RECENT: Duration = Duration::from_millis(500);
 
-/// The least time between two lookups that the sender asks for.
+/// A host's senders may ask for more paths at this pace, and a few times at once. When many routes
+/// fail together the cause is overload or a dead peer, which wide lookups would only make worse.
 const MORE_GAP: Duration = Duration::from_secs(1);
+const MORE_AT_ONCE: u32 = 4;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -39,6 +41,8 @@ pub(super) struct Host {
     pub trust: TrustStore,
     pub link_states: LinkStates,
     pub rng: fastrand::Rng,
+    /// When the requests for more paths so far will have been paid for.
+    pub more_paid_at: Mono,
 }
 
 /// Lookups are paced in two lanes, so that unreachable destinations do not hold up others.
@@ -69,7 +73,6 @@ pub(super) struct Route {
     /// The last answer lacked segments because a link was down.
     reduced: bool,
     distrusted_since: Option<Mono>,
-    more_from: Mono,
 }
 
 impl Route {
@@ -90,7 +93,6 @@ impl Route {
             shortfalls: 0,
             reduced: false,
             distrusted_since: None,
-            more_from: now,
         }
     }
 
@@ -177,9 +179,10 @@ impl Route {
     }
 
     /// The sender gets through on none of the paths.
-    pub fn want_more(&mut self, now: Mono) {
-        if self.more_from <= now && self.due != Mono::NEVER {
-            self.more_from = now + MORE_GAP;
+    pub fn want_more(&mut self, host: &mut Host, now: Mono) {
+        let allowed = host.more_paid_at - now < MORE_GAP * MORE_AT_ONCE;
+        if allowed && !self.fetching && now < self.due && self.due != Mono::NEVER {
+            host.more_paid_at = host.more_paid_at.max(now) + MORE_GAP;
             (self.limit, self.breadth) = (self.limit.max(50), self.breadth.wider());
             (self.due, self.max_age) = (now, Duration::ZERO);
         }
@@ -190,12 +193,14 @@ impl Route {
         let is_up = |path: &&Path| {
             path.links().flat_map(|link| link.0).all(|(ia, id)| !host.link_states.is_down(ia, id))
         };
-        let few = FEW_PATHS.min(self.paths.len());
-        let starved = went_down && self.paths.iter().filter(is_up).take(few).count() < few;
-        if starved || came_up && (self.reduced || self.paths.is_empty()) && self.due != Mono::NEVER
-        {
-            self.due = self.due.min(now + spread(SECOND / 4, &mut host.rng));
-            (self.max_age, self.shortfalls) = (self.max_age.min(RECENT), 0);
+        let usable = self.paths.iter().filter(is_up).take(FEW_PATHS).count();
+        let thinned = went_down && usable < FEW_PATHS.min(self.paths.len());
+        let restorable = came_up && (self.reduced || usable == 0) && self.due != Mono::NEVER;
+        if thinned || restorable {
+            // Every host hears of a link at the same moment. Only those that cannot send hurry.
+            let pause = if usable == 0 { SECOND / 4 } else { SECOND * 20 };
+            self.due = self.due.min(now + spread(pause, &mut host.rng));
+            (self.max_age, self.shortfalls) = (self.max_age.min(RECENT.max(pause / 8)), 0);
         }
     }
 

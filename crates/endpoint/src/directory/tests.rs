@@ -277,7 +277,7 @@ fn three_lifetimes_pass_with_no_gap_and_few_lookups() {
 }
 
 #[test]
-fn a_cut_causes_a_lookup_only_when_few_paths_are_left() {
+fn a_cut_causes_a_prompt_lookup_only_when_no_path_is_left() {
     let mut bench = Bench::new(6);
     bench.want();
     bench.run(SECOND);

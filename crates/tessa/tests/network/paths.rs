@@ -191,10 +191,7 @@ fn lookups_pass_lying_frozen_and_dead_servers() {
 fn stock_showpaths_verifies_and_probes_our_paths() {
     let Some(stock) = folder_from("TESSA_SCION_BIN") else { return };
     let lab = Lab::up(SMALL);
-    // Stock tools fetch no other domain's first TRC.
-    let trc = "certs/ISD2-B1-S1.trc";
     for (from, to) in [(ALICE, BOB), (ALICE, "1-ff00:0:120"), ("1-ff00:0:110", BOB)] {
-        std::fs::copy(lab.net(BOB).join(trc), lab.net(from).join(trc)).unwrap();
         let mut showpaths = Command::new(stock.join("scion"));
         showpaths
             .args(["showpaths", to, "-m", "50", "--format", "json", "--config-dir"])
