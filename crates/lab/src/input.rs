@@ -34,14 +34,23 @@ pub(crate) struct Source<'a>(pub &'a str);
 
 impl Source<'_> {
     pub fn parse<T: DeserializeOwned>(self, text: &str) -> Result<T, InputError> {
+        if text.trim().is_empty() {
+            return Err(self.whole("it is empty"));
+        }
         serde_saphyr::from_str(text).map_err(|error| {
             let message = error.without_snippet().to_string();
             let message = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
-            InputError {
-                file: self.0.to_owned(),
-                line: error.location().map(|at| at.line()).filter(|line| *line > 0),
-                message: with_likely_key(message),
-            }
+            let line = error.location().map(|at| at.line()).filter(|line| *line > 0);
+            let message = match wanted(message) {
+                Some(wanted) => {
+                    let (line, column) = error.location().map_or((1, 1), |at| (at.line(), at.column()));
+                    let rest = text.lines().nth(line.saturating_sub(1) as usize).unwrap_or_default();
+                    let rest = rest.chars().skip(column.saturating_sub(1) as usize).take(40);
+                    format!("expected {wanted}, but found {:?}", rest.collect::<String>())
+                }
+                None => with_likely_key(message),
+            };
+            InputError { file: self.0.to_owned(), line, message }
         })
     }
 
@@ -102,6 +111,20 @@ pub(crate) fn likely<S: AsRef<str>>(typed: &str, known: impl IntoIterator<Item =
         .filter(|(likeness, _)| *likeness > 0.8)
         .reduce(|best, next| if next.0 > best.0 { next } else { best })
         .map_or_else(String::new, |(_, name)| format!("; did you mean `{}`?", name.as_ref()))
+}
+
+/// What belongs where the parser found a value of the wrong type, in a user's words.
+fn wanted(complaint: &str) -> Option<&'static str> {
+    Some(match complaint {
+        "invalid u8" => "a whole number from 0 to 255, without quotes",
+        "invalid u16" => "a whole number from 0 to 65535, without quotes",
+        "invalid u32" | "invalid u64" => "a whole number that is 0 or more, without quotes",
+        "invalid floating point" => "a number such as 2.5, without quotes or a unit",
+        "invalid boolean" => "true or false",
+        "expected mapping start" => "`key: value` pairs",
+        "expected sequence start" => "a list such as [a, b]",
+        _ => return None,
+    })
 }
 
 /// Adds the nearest known name to serde's complaint about an unknown one.

@@ -16,8 +16,10 @@ use crate::report::{Control, Cost, Measured};
 
 /// How long after `duration_s` a run ends at the latest.
 const GRACE: Duration = Duration::from_secs(10);
-/// Targets are chosen this long before their event, so that choosing does not delay it.
-const CHOOSE_AHEAD: Duration = Duration::from_millis(200);
+/// Targets are chosen this long before their event, so that choosing does not delay it; and
+/// earlier still, the more endpoints there are to count.
+const CHOOSE_AHEAD: Duration = Duration::from_millis(100);
+const CHOOSE_AHEAD_PER_ENDPOINT: Duration = Duration::from_micros(40);
 
 impl Stage<'_> {
     /// Returns all that the lab measures itself, but for the time to get ready.
@@ -95,7 +97,8 @@ impl Stage<'_> {
     ) -> Result<Option<f64>> {
         let event = &self.scenario.events[index];
         let at = time_0 + Duration::from_secs_f64(event.at_s);
-        sleep_until(at - CHOOSE_AHEAD);
+        let endpoints = self.lab.layout.nodes.iter().map(|node| node.endpoints).sum();
+ sleep_until(at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints);
         let choice = self.choose(index)?;
         sleep_until(at);
         let target = Target {

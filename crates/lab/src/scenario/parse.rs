@@ -228,7 +228,11 @@ mod tests {
     fn refusals_give_the_line_and_a_fix() {
         let cases = [
             ("load: {message_per_s: 5}", "mean `messages_per_s`?"),
-            ("load: {messages_per_s: lots}", ""),
+            ("load: {messages_per_s: lots}", "expected a number such as 2.5"),
+            ("seed: '4'", "without quotes, but found \"'4'\""),
+            ("events: [{at_s: 1, do: cut, link: any, one_way: 2}]", "true or false"),
+            ("events: {at_s: 1}", "expected a list"),
+            ("load: 5", "`key: value` pairs"),
             ("load: {sizes: {1: 0.5, 2: 0.2}}", "add up to 0.700"),
             ("load: {flows: [{from: 1-ff00:1:1, to: 9-9, messages_per_s: 1}]}", "9-9 matches no"),
             ("policies: [{networks: [7-0], acl: ['+']}]", "7-0 matches no"),
