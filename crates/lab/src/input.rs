@@ -43,8 +43,10 @@ impl Source<'_> {
             let line = error.location().map(|at| at.line()).filter(|line| *line > 0);
             let message = match wanted(message) {
                 Some(wanted) => {
-                    let (line, column) = error.location().map_or((1, 1), |at| (at.line(), at.column()));
-                    let rest = text.lines().nth(line.saturating_sub(1) as usize).unwrap_or_default();
+                    let (line, column) =
+                        error.location().map_or((1, 1), |at| (at.line(), at.column()));
+                    let rest =
+                        text.lines().nth(line.saturating_sub(1) as usize).unwrap_or_default();
                     let rest = rest.chars().skip(column.saturating_sub(1) as usize).take(40);
                     format!("expected {wanted}, but found {:?}", rest.collect::<String>())
                 }

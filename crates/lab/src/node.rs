@@ -13,22 +13,18 @@ use tessa_store::Shelf;
 
 use crate::LabDir;
 use crate::emulate::{FaultTable, Links};
-use crate::layout::Role;
+use crate::layout::{NodeSpec, Role};
 use crate::lie::Liar;
 use crate::load::{self, Tap};
-
-/// All nodes yield alike to the lab itself, which must play events on time and keep up with its
-/// measuring even when a thousand of them want to run.
-const NICENESS: i32 = 12;
 
 /// Runs the node called `name`, as a child of the process `keeper`, until either is stopped.
 pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     ensure!(getppid().as_raw() == keeper, "the lab was stopped");
-    rustix::process::nice(NICENESS)?;
     tessa_ops::init_logs();
     let spec = dir.spec(name)?;
     let table = FaultTable::open(&dir.faults())?;
+    rustix::process::nice(niceness(&spec))?;
     let clock = table.clock(spec.index);
     let netdir = dir.network(spec.node.network);
     match spec.node.role {
@@ -52,6 +48,19 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
         Role::Host => load::host::run(dir, &spec, clock)?,
     }
     Ok(())
+}
+
+/// Who goes first when the nodes that share a machine want more than it has.
+///
+/// With equal shares the busiest routers starve first, their links are taken for dead, and the
+/// news of that starves more. All yield to the lab itself, which must play events on time.
+fn niceness(spec: &NodeSpec) -> i32 {
+    match (spec.node.role, spec.core) {
+        (Role::Router, true) => 2,
+        (Role::Router, false) => 6,
+        (Role::Host, _) | (Role::Control, true) => 9,
+        (Role::Control, false) => 14,
+    }
 }
 
 /// What the lab does to a replica, and learns from it.

@@ -96,6 +96,8 @@ pub struct NodeSpec {
     pub index: usize,
     /// The node.
     pub node: Node,
+    /// Whether its network is a core.
+    pub core: bool,
     /// A router's link ends.
     pub ends: Vec<EndSpec>,
 }
@@ -166,8 +168,14 @@ impl Layout {
 
     /// Every node's own view, by index.
     pub fn specs(&self) -> Vec<NodeSpec> {
+        let is_core = |network| self.topology.network(network).is_some_and(|n| n.core);
         let mut specs: Vec<NodeSpec> = (self.nodes.iter().cloned().enumerate())
-            .map(|(index, node)| NodeSpec { index, node, ends: Vec::new() })
+            .map(|(index, node)| NodeSpec {
+                index,
+                core: is_core(node.network),
+                node,
+                ends: Vec::new(),
+            })
             .collect();
         for (slot, end) in self.topology.ends() {
             specs[self.end_routers[slot]].ends.push(EndSpec {

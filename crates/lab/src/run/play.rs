@@ -98,7 +98,7 @@ impl Stage<'_> {
         let event = &self.scenario.events[index];
         let at = time_0 + Duration::from_secs_f64(event.at_s);
         let endpoints = self.lab.layout.nodes.iter().map(|node| node.endpoints).sum();
- sleep_until(at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints);
+        sleep_until(at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints);
         let choice = self.choose(index)?;
         sleep_until(at);
         let target = Target {
