@@ -37,6 +37,8 @@ struct Driver {
     streams: BTreeMap<Peer, Outbox>,
     front: Rc<Front>,
     clock: Clock,
+    /// Whether a connection's task has been given something to write.
+    wrote: bool,
 }
 
 pub(super) async fn run(
@@ -70,7 +72,10 @@ pub(super) async fn run(
         batch.drain(..).for_each(|input| driver.take(input));
         let deadline = driver.work();
         timer.as_mut().reset(if more { Instant::now() } else { deadline }.into());
-        yield_now().await;
+        if more || !inputs.is_empty() || std::mem::take(&mut driver.wrote) {
+            // The connections' tasks share this thread.
+            yield_now().await;
+        }
     }
 }
 
@@ -126,7 +131,17 @@ impl Driver {
         let replica = Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
         tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
         let arrivals = UdpSocket::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        Ok(Driver { replica, mesh, socket, arrivals, disk, streams: BTreeMap::new(), front, clock })
+        Ok(Driver {
+            replica,
+            mesh,
+            socket,
+            arrivals,
+            disk,
+            streams: BTreeMap::new(),
+            front,
+            clock,
+            wrote: false,
+        })
     }
 
     fn reload(&mut self, netdir: &Path) -> Result<(), Error> {
@@ -237,6 +252,7 @@ impl Driver {
                     hooks.outgoing(peer, &mut body);
                     match self.streams.get(&peer) {
                         Some(outbox) => {
+                            self.wrote = true;
                             if !outbox.push(body) {
                                 self.drop_stream(peer);
                             }

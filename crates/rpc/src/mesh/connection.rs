@@ -17,6 +17,9 @@ use crate::frame::{self, Decoder};
 /// Past this many bytes that QUIC has not taken yet, the connection is closed.
 const MAX_BACKLOG_BYTES: usize = 8 * frame::MAX_FRAME_BYTES;
 
+const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
+const MAX_SLOWNESS: Duration = Duration::from_secs(3);
+
 pub struct Connection {
     pub quic: quinn_proto::Connection,
     pub peer: Peer,
@@ -28,6 +31,8 @@ pub struct Connection {
     pub last_heard: Instant,
     /// When we first sent something that the far end has not reacted to.
     pub waiting_since: Option<Instant>,
+    /// The longest recent wait that did end, and when it ended.
+    slowest: (Duration, Instant),
     asked: u64,
     outgoing: Option<StreamId>,
     incoming: Option<StreamId>,
@@ -64,6 +69,7 @@ impl Connection {
             began: now,
             last_heard: now,
             waiting_since: None,
+            slowest: (Duration::ZERO, now),
             asked: 0,
             outgoing: None,
             incoming: None,
@@ -84,7 +90,11 @@ impl Connection {
         let authentic = frames(&self.quic) != before;
         if authentic {
             self.last_heard = now;
-            self.waiting_since = None;
+            if let Some(waited) = self.waiting_since.take().map(|since| now - since)
+                && waited * 3 >= self.slowness(now)
+            {
+                self.slowest = (waited, now);
+            }
         }
         authentic
     }
@@ -100,6 +110,13 @@ impl Connection {
     /// How long an answer may take before the path is doubted.
     pub fn patience(&self) -> Duration {
         self.quic.rtt() * 2 + Duration::from_millis(100)
+    }
+
+    /// What to allow for a far end that was slow lately. A starved replica's idle siblings answer
+    /// first, and moving to them would only add work.
+    pub fn slowness(&self, now: Instant) -> Duration {
+        let (waited, at) = self.slowest;
+        if now < at + SLOWNESS_MEMORY { (waited * 3).min(MAX_SLOWNESS) } else { Duration::ZERO }
     }
 
     /// The chain that the far end showed.

@@ -8,10 +8,12 @@ use tessa_wire::ScionAddr;
 use super::carrier::{Carrier, Packer};
 use super::connection::{Connection, Stage};
 use super::dial::Dial;
+use super::timers::Timer;
 use super::{Mesh, alias};
 use crate::{Peer, Route, Routes, tls};
 
-/// A connection that is silent for this long, beyond one [`Connection::patience`], gets rivals.
+/// A connection that is silent for this long, beyond its patience and its recent slowness, gets
+/// rivals.
 const SILENCE_LIMIT: Duration = Duration::from_millis(500);
 
 /// When a dial next needs something done.
@@ -28,35 +30,33 @@ impl Due {
         let (since, patience) = (connection.waiting_since, connection.patience());
         Due {
             switch: since.map(|since| since.max(dial.switched.unwrap_or(since)) + patience),
-            attempt: since.map(|since| dial.next_attempt.max(since + patience + SILENCE_LIMIT)),
+            attempt: since.map(|since| {
+                dial.next_attempt.max(since + patience + SILENCE_LIMIT + connection.slowness(since))
+            }),
         }
     }
 }
 
 impl Mesh {
-    fn due(&self) -> impl Iterator<Item = (Peer, Due)> + '_ {
-        self.dials.iter().filter(|_| self.identity.is_some()).map(|(peer, dial)| {
-            let open = self.open.get(peer).and_then(|handle| self.connections.get(handle));
-            (*peer, Due::of(dial, open.map(Box::as_ref)))
-        })
+    fn due(&self, peer: Peer) -> Option<Due> {
+        let open = || self.open.get(&peer).and_then(|handle| self.connections.get(handle));
+        Some(Due::of(self.dials.get(&peer)?, open().map(Box::as_ref)))
     }
 
-    pub(super) fn dials_deadline(&self) -> Option<Instant> {
-        self.due().flat_map(|(_, due)| [due.switch, due.attempt]).flatten().min()
+    pub(super) fn schedule_dial(&mut self, peer: Peer) {
+        let due = self.due(peer).and_then(|due| due.switch.into_iter().chain(due.attempt).min());
+        self.timers.set(Timer::Dial(peer), due);
     }
 
-    pub(super) fn tend_dials(&mut self, routes: &dyn Routes, now: Instant) {
-        let passed = |at: Option<Instant>| at.is_some_and(|at| at <= now);
-        let due: Vec<_> =
-            self.due().filter(|(_, due)| passed(due.switch) || passed(due.attempt)).collect();
-        for (peer, due) in due {
-            if passed(due.switch) {
-                self.leave_silent_route(peer, routes, now);
-            }
-            if passed(due.attempt) {
-                self.attempt(peer, routes, now);
-            }
+    pub(super) fn tend_dial(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
+        let Some(due) = self.due(peer) else { return };
+        if due.switch.is_some_and(|at| at <= now) {
+            self.leave_silent_route(peer, routes, now);
         }
+        if due.attempt.is_some_and(|at| at <= now) {
+            self.attempt(peer, routes, now);
+        }
+        self.schedule_dial(peer);
     }
 
     /// The open connection to `peer` works, so its rivals can go.
@@ -106,10 +106,9 @@ impl Mesh {
     }
 
     fn attempt(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
-        let (Some(dial), Some((config, _))) = (self.dials.get_mut(&peer), &self.identity) else {
-            return;
-        };
-        let Some((route, replica)) = dial.attempt(peer, routes, now) else { return };
+        let Some(dial) = self.dials.get_mut(&peer) else { return };
+        let attempt = dial.attempt(peer, routes, now);
+        let (Some((route, replica)), Some((config, _))) = (attempt, &self.identity) else { return };
         let number = fastrand::u64(..);
         let remote = alias(route.to, number, true);
         match self.endpoint.connect(now, config.clone(), remote, tls::SERVER_NAME) {

@@ -13,6 +13,7 @@ mod incoming;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv6Addr, SocketAddr};
@@ -27,6 +28,7 @@ use tessa_wire::{IfId, IsdAs, ScionAddr};
 use self::carrier::{Carrier, Halves, Packer};
 use self::connection::{Connection, Stage};
 use self::dial::Dial;
+use self::timers::{Timer, Timers};
 use crate::{CallerId, Peer, Routes};
 
 /// A handshake that takes longer is given up.
@@ -45,6 +47,7 @@ pub struct Mesh {
     dials: BTreeMap<Peer, Dial>,
     /// Connections that may have something to do.
     stirred: BTreeSet<ConnectionHandle>,
+    timers: Timers,
     /// Refusals and resets, which belong to no connection.
     loose: Vec<(Carrier, Vec<u8>)>,
     events: VecDeque<MeshEvent>,
@@ -100,6 +103,7 @@ impl Mesh {
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
             stirred: BTreeSet::new(),
+            timers: Timers::default(),
             loose: Vec::new(),
             events: VecDeque::new(),
             next_caller: 0,
@@ -134,6 +138,7 @@ impl Mesh {
     /// Keeps a connection to a neighbour or member until [`Mesh::release`].
     pub fn dial(&mut self, peer: Peer, now: Instant) {
         self.dials.entry(peer).or_insert_with(|| Dial::new(now));
+        self.schedule_dial(peer);
     }
 
     /// Closes the connection to `peer`, and dials it no more.
@@ -182,14 +187,12 @@ impl Mesh {
         now: Instant,
         mut out: impl FnMut(SocketAddr, &[u8]),
     ) -> Option<Instant> {
-        for (handle, connection) in &mut self.connections {
-            if connection.quic.poll_timeout().is_some_and(|at| at <= now) {
-                connection.quic.handle_timeout(now);
-                self.stirred.insert(*handle);
+        while let Some(timer) = self.timers.pop(now) {
+            match timer {
+                Timer::Connection(handle) => self.on_timeout(handle, now),
+                Timer::Dial(peer) => self.tend_dial(peer, routes, now),
             }
         }
-        self.close_where(|c| c.stage == Stage::Handshake && now >= c.began + HANDSHAKE_LIMIT, now);
-        self.tend_dials(routes, now);
         while let Some(handle) = self.stirred.pop_first() {
             self.digest(handle, now);
             self.refresh_route(handle, routes, now);
@@ -198,8 +201,16 @@ impl Mesh {
         for (carrier, datagram) in self.loose.drain(..) {
             self.packer.pack(&carrier, &datagram, &mut out);
         }
-        let dials = self.dials_deadline();
-        self.connections.values_mut().filter_map(|c| c.quic.poll_timeout()).chain(dials).min()
+        self.timers.next()
+    }
+
+    fn on_timeout(&mut self, handle: ConnectionHandle, now: Instant) {
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        connection.quic.handle_timeout(now);
+        self.stirred.insert(handle);
+        if connection.stage == Stage::Handshake && now >= connection.began + HANDSHAKE_LIMIT {
+            self.close(handle, now);
+        }
     }
 
     /// Turns what QUIC has taken in into events.
@@ -238,11 +249,13 @@ impl Mesh {
                 connection.quic.handle_event(answer);
             }
         }
+        let peer = connection.peer;
         if connection.quic.is_drained() {
             self.close(handle, now);
             self.stirred.remove(&handle);
             self.connections.remove(&handle);
-            return;
+            self.timers.set(Timer::Connection(handle), None);
+            return self.schedule_dial(peer);
         }
         loop {
             self.datagram.clear();
@@ -253,6 +266,11 @@ impl Mesh {
             self.packer.pack(&connection.carrier, &self.datagram[..transmit.size], out);
         }
         connection.note_sent(now);
+        let limit =
+            (connection.stage == Stage::Handshake).then_some(connection.began + HANDSHAKE_LIMIT);
+        let deadline = connection.quic.poll_timeout().into_iter().chain(limit).min();
+        self.timers.set(Timer::Connection(handle), deadline);
+        self.schedule_dial(peer);
     }
 
     fn on_handshake_done(&mut self, handle: ConnectionHandle, now: Instant) {
