@@ -32,7 +32,7 @@ impl Patience {
 }
 
 /// A token bucket.
-pub(crate) struct Budget {
+pub(super) struct Budget {
     tokens: f32,
     most: f32,
     per_second: f32,

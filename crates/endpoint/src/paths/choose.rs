@@ -35,8 +35,17 @@ pub(crate) struct Chooser {
 
 pub(crate) struct Choice {
     pub lane: LaneKey,
+    pub favourite: Option<Favourite>,
     /// A lane that would have won but for its own record, and is due for a probe.
     pub retest: Option<LaneKey>,
+}
+
+/// A lane that won with no penalty on it or on any faster one. It goes on winning until it gets
+/// a penalty itself, or its route gets new paths.
+#[derive(Clone, Copy)]
+pub(crate) struct Favourite {
+    pub key: LaneKey,
+    edition: u32,
 }
 
 struct Cost {
@@ -46,17 +55,25 @@ struct Cost {
     doubted: SmallVec<[PartId; 4]>,
 }
 
+impl Cost {
+    fn is_plain(&self) -> bool {
+        self.own.is_zero() && self.doubted.is_empty()
+    }
+}
+
 impl Paths {
     /// The cheapest lane, if any path is unexpired and not signed down.
     pub fn best(&mut self, by: Chooser, now: Now) -> Option<Choice> {
         let mut best: Option<(Duration, LaneKey)> = None;
-        let mut retest = None;
+        let (mut retest, mut is_unhindered) = (None, true);
         for index in 0..self.routes[by.route].paths.len() {
             let least = self.routes[by.route].paths[index].latency() * 2;
             if best.is_some_and(|(cost, _)| cost <= least) {
                 break;
             }
-            let Some((lane, cost)) = self.price(by, index, now) else { continue };
+            let priced = self.price(by, index, now);
+            is_unhindered &= priced.as_ref().is_some_and(|(_, cost)| cost.is_plain());
+            let Some((lane, cost)) = priced else { continue };
             for &id in &cost.doubted {
                 let part = &mut self.parts[id];
                 part.missed_at = now.mono;
@@ -76,7 +93,20 @@ impl Paths {
         if retest.is_some() {
             self.routes[by.route].retest_at = now.mono + RETEST_EVERY;
         }
-        Some(Choice { lane, retest })
+        let edition = self.routes[by.route].edition;
+        let favourite = is_unhindered.then_some(Favourite { key: lane, edition });
+        Some(Choice { lane, favourite, retest })
+    }
+
+    /// Whether a favourite still wins on `route`.
+    pub fn is_sound(&self, favourite: Favourite, route: RouteKey, now: Now) -> bool {
+        self.lanes.get(favourite.key).is_some_and(|lane| {
+            lane.route == route
+                && self.routes[route].edition == favourite.edition
+                && now.wall < lane.path.expiry()
+                && !lane.parts.iter().any(|&part| self.parts.is_marked(part))
+                && self.own_penalty(lane).is_zero()
+        })
     }
 
     /// Adds lanes to `chosen` until it has `count`, each sharing little with those before it.
@@ -128,9 +158,9 @@ impl Paths {
             return None;
         }
         let own = self.own_penalty(lane);
-        let total = lane.announced_round_trip() + own + spread(lane, key, by.salt);
+        let total = lane.announced + own + spread(lane, key, by.salt);
         let mut cost = Cost { total, own, doubted: SmallVec::new() };
-        for &id in &lane.parts {
+        for &id in lane.parts.iter().filter(|&&id| self.parts.is_marked(id)) {
             let part = &self.parts[id];
             if part.down {
                 return None;
@@ -152,7 +182,7 @@ impl Paths {
 
 /// A cost of up to 2 ms and a sixteenth of the round trip, fixed for each session and lane.
 fn spread(lane: &Lane, key: LaneKey, salt: u32) -> Duration {
-    let most = 2_000_000 + lane.announced_round_trip().as_nanos() as u64 / 16;
+    let most = 2_000_000 + lane.announced.as_nanos() as u64 / 16;
     let draw = fastrand::Rng::with_seed(key.data().as_ffi() ^ u64::from(salt) << 24).u64(..most);
     Duration::from_nanos(draw)
 }

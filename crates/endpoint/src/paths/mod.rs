@@ -19,7 +19,7 @@ use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
-pub(crate) use self::choose::Chooser;
+pub(crate) use self::choose::{Choice, Chooser, Favourite};
 pub(crate) use self::doubt::{CONVICTED, Doubt};
 pub(crate) use self::parts::{PartId, Parts};
 use crate::SharedPath;
@@ -87,6 +87,8 @@ pub(crate) struct Route {
     policy: Policy,
     /// For each path. Most paths are never looked at, and never get a lane.
     slots: Vec<Slot>,
+    /// Counts the sets of paths that it has had.
+    edition: u32,
     least_excess: Least,
     ask_more_at: Mono,
     ask_more_gap: Duration,
@@ -129,6 +131,8 @@ pub(crate) struct Lane {
     pub router: Option<SocketAddr>,
     pub parts: SmallVec<[PartId; 8]>,
     route: RouteKey,
+    /// Twice the announced latency.
+    announced: Duration,
     /// The smoothed round trip beyond twice the announced latency.
     excess: Option<Duration>,
     /// When the latest packets that were answered, and that were lost, had been sent.
@@ -148,10 +152,6 @@ impl Lane {
 
     pub fn note_loss(&mut self, sent: Mono) {
         self.lost = self.lost.max(sent);
-    }
-
-    fn announced_round_trip(&self) -> Duration {
-        self.path.latency() * 2
     }
 }
 
@@ -210,24 +210,28 @@ impl Paths {
             match paths.iter().position(same) {
                 Some(index) => {
                     lane.path = SharedPath::new(&paths, index);
+                    lane.announced = lane.path.latency() * 2;
                     route.slots[index] = slot;
                 }
                 None => self.withdrawn.push_back((now, key)),
             }
         }
         route.paths = paths;
+        route.edition = route.edition.wrapping_add(1);
     }
 
-    /// Asks the directory for other paths, unless that was done a moment ago.
+    /// Whether a route has paths, and has not asked for others a moment ago.
+    pub fn may_ask_for_more(&self, key: RouteKey, now: Mono) -> bool {
+        now >= self.routes[key].ask_more_at && !self.routes[key].paths.is_empty()
+    }
+
     pub fn ask_for_more(&mut self, key: RouteKey, now: Mono) {
         let route = &mut self.routes[key];
-        if now >= route.ask_more_at && !route.paths.is_empty() {
-            let is_same_trouble = now - route.ask_more_at < ASK_MORE_GAP.1;
-            let gap = if is_same_trouble { route.ask_more_gap * 2 } else { Duration::ZERO };
-            route.ask_more_gap = gap.clamp(ASK_MORE_GAP.0, ASK_MORE_GAP.1);
-            route.ask_more_at = now + route.ask_more_gap;
-            self.requests.push_back(Request::More(key));
-        }
+        let is_same_trouble = now - route.ask_more_at < ASK_MORE_GAP.1;
+        let gap = if is_same_trouble { route.ask_more_gap * 2 } else { Duration::ZERO };
+        route.ask_more_gap = gap.clamp(ASK_MORE_GAP.0, ASK_MORE_GAP.1);
+        route.ask_more_at = now + route.ask_more_gap;
+        self.requests.push_back(Request::More(key));
     }
 
     /// The lane of a route's path. Every packet that a session sends takes its path from here, so
@@ -251,8 +255,9 @@ impl Paths {
         parts.extend(path.hops().array_windows().map(|[near, far]| {
             self.parts.link([(near.isd_as, near.egress), (far.isd_as, far.ingress)])
         }));
-        let (answered, lost) = (Mono(0), Mono(0));
-        let lane = Lane { path, router, parts, route: key, excess: None, answered, lost };
+        let (announced, answered, lost) = (path.latency() * 2, Mono(0), Mono(0));
+        let lane =
+            Lane { path, router, parts, route: key, announced, excess: None, answered, lost };
         let lane = self.lanes.insert(lane);
         route.slots[index] = Slot::Lane(lane);
         Some(lane)
@@ -262,7 +267,7 @@ impl Paths {
     pub fn round_trip(&self, lane: &Lane) -> Duration {
         let least = self.least_excess(lane);
         let excess = lane.excess.unwrap_or(least + self.usual_queue).min(least + MAX_QUEUE);
-        lane.announced_round_trip() + excess
+        lane.announced + excess
     }
 
     /// The least that round trips on the lane's route have lately taken beyond what was announced.
@@ -272,7 +277,8 @@ impl Paths {
 
     /// The largest packet to send on a lane. One in doubt may be swallowing large packets.
     pub fn mtu(&self, lane: &Lane) -> u16 {
-        let doubted = lane.parts.iter().any(|&part| self.parts[part].doubt.exists());
+        let doubted =
+            lane.parts.iter().any(|&it| self.parts.is_marked(it) && self.parts[it].doubt.exists());
         lane.path.mtu().min(if doubted || lane.is_failing() { SAFE_MTU } else { u16::MAX })
     }
 
@@ -281,7 +287,7 @@ impl Paths {
         let over_usual = (now - sent).saturating_sub(self.round_trip(self.lanes.get(key)?));
         let lane = &mut self.lanes[key];
         lane.answered = lane.answered.max(sent);
-        let excess = (now - sent).saturating_sub(lane.announced_round_trip());
+        let excess = (now - sent).saturating_sub(lane.announced);
         lane.excess = Some(lane.excess.map_or(excess, |old| blend(old, excess, 4)));
         let least = &mut self.routes.get_mut(lane.route)?.least_excess;
         least.add(excess, now);
@@ -290,7 +296,9 @@ impl Paths {
             self.usual_queue = blend(self.usual_queue, queued, 64);
             let size = if size >= lane.path.mtu() { u16::MAX } else { size };
             for &part in &lane.parts {
-                self.parts[part].doubt.credit(size, sent, self.receipts);
+                if self.parts.is_marked(part) {
+                    self.parts[part].doubt.credit(size, sent, self.receipts);
+                }
             }
         }
         Some(Timing { over_usual, queued })

@@ -39,8 +39,9 @@ pub(crate) struct Parts {
     links: HashMap<End, PartId>,
     routers: HashMap<SocketAddr, PartId>,
     down: BTreeSet<End>,
-    /// Holds every part that is in doubt, and may hold some that have since been cleared.
-    pub doubted: BTreeSet<PartId>,
+    /// A bit for each part that is down or in doubt, or was when last reviewed. Every packet looks
+    /// at its lane's parts, and this spares it a cache miss for each.
+    marks: Vec<u64>,
 }
 
 impl Parts {
@@ -49,6 +50,9 @@ impl Parts {
         known.unwrap_or_else(|| {
             let down = ends.iter().any(|end| self.down.contains(end));
             let id = self.push(Part { ends, down, ..Part::default() });
+            if down {
+                self.mark(id);
+            }
             self.links.extend(ends.map(|end| (end, id)));
             id
         })
@@ -64,6 +68,7 @@ impl Parts {
 
     fn push(&mut self, part: Part) -> PartId {
         self.parts.push(part);
+        self.marks.resize(self.parts.len().div_ceil(64), 0);
         (self.parts.len() - 1) as PartId
     }
 
@@ -80,7 +85,35 @@ impl Parts {
         }
         let id = self.find(end)?;
         self[id].down = self[id].ends.iter().any(|end| self.down.contains(end));
+        self.mark(id);
         Some(id)
+    }
+
+    /// Must follow whatever casts doubt on a part.
+    pub fn mark(&mut self, id: PartId) {
+        self.marks[id as usize / 64] |= 1 << (id % 64);
+    }
+
+    /// False only for a part that is up and in good standing.
+    pub fn is_marked(&self, id: PartId) -> bool {
+        self.marks[id as usize / 64] >> (id % 64) & 1 == 1
+    }
+
+    /// Unmarks the parts that have been cleared, and returns those that are up but in doubt.
+    pub fn review(&mut self) -> Vec<PartId> {
+        let mut doubted = Vec::new();
+        for (word, marks) in self.marks.iter_mut().enumerate().filter(|(_, marks)| **marks != 0) {
+            for (bit, part) in self.parts[word * 64..].iter().take(64).enumerate() {
+                if *marks >> bit & 1 == 0 || part.down {
+                    continue;
+                } else if part.doubt.exists() {
+                    doubted.push((word * 64 + bit) as PartId);
+                } else {
+                    *marks &= !(1 << bit);
+                }
+            }
+        }
+        doubted
     }
 }
 

@@ -47,6 +47,8 @@ pub struct World {
     pub last_packets: BTreeMap<IsdAs, Vec<u8>>,
     /// Every route that a host has asked for.
     pub routes: Vec<(IsdAs, RouteKey)>,
+    /// When hosts asked for more paths. Nobody answers.
+    pub pleas: Vec<Mono>,
     network: Network,
     domains: BTreeMap<u16, Domain>,
     hosts: BTreeMap<IsdAs, Engine>,
@@ -112,6 +114,7 @@ impl World {
             strays: 0,
             last_packets: BTreeMap::new(),
             routes: Vec::new(),
+            pleas: Vec::new(),
             network: Network::new(links.collect(), seed),
             domains,
             hosts: BTreeMap::new(),
@@ -203,6 +206,7 @@ impl World {
         let now = self.now;
         host.advance(now);
         while let Some(request) = host.next_request() {
+            self.pleas.extend(matches!(request, Request::More(_)).then_some(now.mono));
             let Request::Want { route, dst, policy } = request else { continue };
             let found = match (policy.check_ends(network, dst), self.paths(network, dst, &policy)) {
                 (Err(rejection), _) => Err(NoPaths::Policy(rejection)),

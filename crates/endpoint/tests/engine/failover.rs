@@ -192,3 +192,16 @@ fn a_dead_peer_causes_no_storm() {
     let sent = world.host(ALICE).stats().packets_sent - before;
     assert!(sent < 40_000, "{sent} packets for 10,000 messages");
 }
+
+#[test]
+fn more_paths_are_asked_for_only_when_none_works() {
+    let mut world = diamond();
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(10), 3 * SECOND);
+    assert_eq!(world.pleas, []);
+
+    world.link(3).faults = [Fault::CUT; 2];
+    let cut = world.now.mono;
+    stream(&mut world, 100, ms(10), 20 * SECOND);
+    assert!(world.pleas[0] - cut < SECOND && world.pleas.len() <= 6, "{:?}", world.pleas);
+}

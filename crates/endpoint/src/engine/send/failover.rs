@@ -40,7 +40,7 @@ impl Sender {
         if !parts[link].doubt.is_convicted() {
             parts[link].doubt.hint(now);
             parts[link].missed_at = now;
-            parts.doubted.insert(link);
+            parts.mark(link);
             self.cx.failed.push(link);
             self.cx.probe_at = now;
         }
@@ -69,15 +69,11 @@ impl Sender {
     /// Probes the parts in doubt whose turn it is.
     pub(super) fn probe_doubts(&mut self) {
         let now = self.cx.now.mono;
-        let mut doubted = std::mem::take(&mut self.cx.paths.parts.doubted);
+        let doubted = self.cx.paths.parts.review();
         let parts = &self.cx.paths.parts;
-        doubted.retain(|&id| parts[id].doubt.exists());
-        let mut turns: Vec<_> = (doubted.iter())
-            .filter(|&&id| !parts[id].down && now - parts[id].missed_at < MISSED_WITHIN)
-            .map(|&id| (parts[id].probe_at, id))
-            .collect();
+        let missed = doubted.iter().filter(|&&id| now - parts[id].missed_at < MISSED_WITHIN);
+        let mut turns: Vec<_> = missed.map(|&id| (parts[id].probe_at, id)).collect();
         turns.sort_unstable();
-        self.cx.paths.parts.doubted = doubted;
         self.cx.probe_at = Mono::NEVER;
         for (mut at, id) in turns {
             if at <= now {

@@ -218,7 +218,7 @@ impl Session {
                 (part.witness, part.missed_at) = (Some(self.key), now);
                 part.probe_at = now + FIRST_PROBE;
                 cx.probe_at = cx.probe_at.min(part.probe_at);
-                parts.doubted.insert(id);
+                parts.mark(id);
             }
         }
         struck

@@ -35,8 +35,6 @@ new_key_type! {
 const MAX_HOST_BYTES: usize = 256 << 20;
 /// The most outgoing sessions of one host, at about 2 KB each. Past it, likewise.
 const MAX_SESSIONS: usize = 100_000;
-/// How often the doubts that are not being probed are looked at, while there is traffic.
-const REVIEW_DOUBTS: Duration = Duration::from_millis(250);
 
 pub(super) struct Sender {
     pub cx: Shared,
@@ -63,6 +61,7 @@ pub(super) struct Shared {
     patience: Patience,
     resends: Budget,
     probes: Budget,
+    lookups: Budget,
     throttle: Throttle,
     throttled: VecDeque<SessionKey>,
     /// Bytes of unsettled messages, and those of them that have never been sent.
@@ -74,9 +73,6 @@ pub(super) struct Shared {
 impl Shared {
     fn expect(&mut self, due: Mono, session: SessionKey, packet: u32) {
         self.timers.push(Reverse((due, session, packet)));
-        if !self.paths.parts.doubted.is_empty() {
-            self.probe_at = self.probe_at.min(self.now.mono + REVIEW_DOUBTS);
-        }
     }
 }
 
@@ -97,6 +93,7 @@ impl Sender {
             patience: Patience::new(),
             resends: Budget::new(8192.0, 1000.0),
             probes: Budget::new(160.0, 50.0),
+            lookups: Budget::new(3.0, 0.5),
             throttle: Throttle::new(),
             throttled: VecDeque::new(),
             held: 0,

@@ -13,7 +13,7 @@ use super::{SessionKey, Shared};
 use crate::engine::numbered::Numbered;
 use crate::engine::pace::Window;
 use crate::engine::{MAX_OPEN_MESSAGES, MAX_SESSION_BYTES, SENDER_IDLE};
-use crate::paths::{Chooser, Doubt, RouteKey};
+use crate::paths::{Chooser, Doubt, Favourite, RouteKey};
 use crate::ranges::Ranges;
 use crate::session::{Keys, Opening};
 use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, SharedPath, Unknown};
@@ -32,6 +32,7 @@ pub(super) struct Session {
     pub from: EndpointId,
     pub to: Address,
     pub route: RouteKey,
+    pub favourite: Option<Favourite>,
     pub stage: Stage,
     /// Its name on the wire, once it has a hello.
     pub id: u64,
@@ -108,6 +109,7 @@ impl Session {
             from,
             to,
             route,
+            favourite: None,
             stage: Stage::New,
             id: 0,
             replaces: None,

@@ -15,7 +15,7 @@ use super::session::{Session, Stage};
 use crate::Event;
 use crate::engine::outbox::Way;
 use crate::packet::{Chunk, Frame, Kind, Prefix};
-use crate::paths::{Lane, LaneKey};
+use crate::paths::{Choice, Lane, LaneKey};
 use crate::session::{Opening, TAG_LEN};
 
 /// The age at which a piece that keeps getting lost is sent on every lane, and the one at which
@@ -31,6 +31,8 @@ const RESEND_PATIENCE: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(120));
 /// The patience when nothing is gained by hurrying.
 const LEISURE: Duration = Duration::from_millis(500);
+/// How soon doubts are looked at again after a message has had to avoid one.
+const REVIEW_DOUBTS: Duration = Duration::from_millis(250);
 /// How long resends wait when their budget is spent.
 const BUDGET_PAUSE: Duration = Duration::from_millis(10);
 /// The resends and the probes that each new packet pays for.
@@ -92,8 +94,8 @@ impl Session {
                 }
                 return;
             }
-            let Some(choice) = cx.paths.best(self.chooser(), cx.now) else {
-                return cx.paths.ask_for_more(self.route, cx.now.mono);
+            let Some(choice) = self.choose(cx) else {
+                return self.ask_for_more(cx);
             };
             if piece.round == 0 {
                 cx.resends.earn(RESENDS_PER_PACKET);
@@ -106,6 +108,29 @@ impl Session {
                 self.probe(lane, u16::MAX, cx);
             }
         }
+    }
+
+    /// The best lane. While the session's favourite is sound, no other needs a look.
+    fn choose(&mut self, cx: &mut Shared) -> Option<Choice> {
+        if let Some(lane) = self.favourite.filter(|&it| cx.paths.is_sound(it, self.route, cx.now)) {
+            return Some(Choice { lane: lane.key, favourite: self.favourite, retest: None });
+        }
+        let choice = cx.paths.best(self.chooser(), cx.now)?;
+        self.favourite = choice.favourite;
+        if choice.favourite.is_none() {
+            cx.probe_at = cx.probe_at.min(cx.now.mono + REVIEW_DOUBTS);
+        }
+        Some(choice)
+    }
+
+    /// No path works, so the directory should look for others. A whole network that is slow looks
+    /// the same, and lookups would make it slower: they have a small budget.
+    fn ask_for_more(&mut self, cx: &mut Shared) {
+        let now = cx.now.mono;
+        if cx.paths.may_ask_for_more(self.route, now) && cx.lookups.take(now) {
+            cx.paths.ask_for_more(self.route, now);
+        }
+        self.wake_by(now + HURRY_AGE, cx);
     }
 
     /// Makes a hello, if there is a path to send it on.
@@ -196,8 +221,8 @@ impl Session {
             return lanes;
         }
         let age = now - piece.since;
-        if age >= WIDE_AGE && now - self.heard >= WIDE_AGE {
-            cx.paths.ask_for_more(self.route, now);
+        if age.min(now - self.heard) >= DESPERATE_AGE {
+            self.ask_for_more(cx);
         }
         let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
         let count = if piece.round > 1 && age >= WIDE_AGE && now >= self.fan_out_at {
