@@ -22,8 +22,9 @@ const MAX_ENTRY_BYTES: usize = 4 << 20;
 
 /// The least time between two commits, so that a burst shares few syncs.
 const COMMIT_GAP: Duration = Duration::from_millis(20);
-/// How long a change that nobody waits for may stay in memory alone.
-const LAZY_COMMIT: Duration = Duration::from_secs(2);
+/// How long a change that nobody waits for may stay in memory alone: from this to three times
+/// this, so that one flooded link state does not make every replica on a machine sync at once.
+const LAZY_COMMIT: Duration = Duration::from_secs(4);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A log below this size is never compacted.
 const COMPACT_ABOVE_BYTES: usize = 1 << 20;
@@ -115,6 +116,7 @@ pub(crate) struct Log {
     length: usize,
     in_flight: Option<InFlight>,
     dirty_since: Option<Mono>,
+    lazy_for: Duration,
     not_before: Mono,
     compact_not_before: Mono,
     /// The last write failed, as on a full disk.
@@ -129,13 +131,14 @@ struct InFlight {
 
 impl Log {
     /// A log of `length` bytes, from which the changes up to `loaded` came.
-    pub fn new(length: usize, loaded: u64) -> Log {
+    pub fn new(length: usize, loaded: u64, seed: u64) -> Log {
         Log {
             written: loaded,
             synced: false,
             length,
             in_flight: None,
             dirty_since: None,
+            lazy_for: LAZY_COMMIT + 2 * LAZY_COMMIT * u32::from(seed as u8) / 255,
             not_before: Mono(0),
             compact_not_before: Mono(0),
             failing: false,
@@ -153,7 +156,7 @@ impl Log {
         if self.in_flight.is_some() || self.holds(table.changes()) {
             return Err(Mono::NEVER);
         }
-        let lazily = *self.dirty_since.get_or_insert(now) + LAZY_COMMIT;
+        let lazily = *self.dirty_since.get_or_insert(now) + self.lazy_for;
         let due = if awaited { self.not_before } else { self.not_before.max(lazily) };
         if now < due {
             return Err(due);

@@ -140,7 +140,7 @@ impl Store {
             // The clock only makes a good first guess: siblings tell us if it is not the greatest.
             group: Group::new(config.me, config.replicas, now.wall.0 ^ (config.seed & 0xffff)),
             table: Table::default(),
-            log: Log::new(0, 0),
+            log: Log::new(0, 0, config.seed),
             writes: Writes::default(),
             pulls: Pulls::new(config.replicas.into(), now.mono),
             quotas: config.quotas,
@@ -164,7 +164,7 @@ impl Store {
         });
         store.ingest(newest.into_values(), checks, now);
         if let Soundness::Sound(length) | Soundness::Damaged(length) = soundness {
-            store.log = Log::new(length, store.table.changes());
+            store.log = Log::new(length, store.table.changes(), config.seed);
         }
         store
     }

@@ -11,13 +11,16 @@ use tessa_path::{LinkState, LinkStates};
 use tessa_proto::tessa::links::{Digest, Have, States, Want, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::Record;
-use tessa_wire::IsdAs;
+use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::send;
-use crate::replica::{Cx, Sender};
+use crate::replica::{Cx, Event, Sender};
 
-/// The least time between two floods, so that a burst of changes shares messages.
-const BATCH_GAP: Duration = Duration::from_millis(5);
+/// The time between two floods doubles while changes keep coming, so that one cut spreads at once
+/// and a storm shares messages.
+const LEAST_GAP: Duration = Duration::from_millis(25);
+const LONGEST_GAP: Duration = Duration::from_millis(400);
+const CALM_AFTER: Duration = Duration::from_secs(1);
 const DIGEST_EVERY: Duration = Duration::from_secs(30);
 const STATES_PER_MESSAGE: usize = 64;
 /// Link states that wait for their signer's key. Past this the oldest goes, and a digest brings it back.
@@ -33,8 +36,11 @@ pub(super) struct Flood {
     changed: BTreeSet<IsdAs>,
     /// The neighbours that are known to hold a changed link state, by its signer.
     known_to: BTreeSet<(IsdAs, IsdAs)>,
-    parked: VecDeque<(IsdAs, LinkState)>,
+    /// Those that came from a parent. The other parents get them from the cores too.
+    from_above: BTreeSet<IsdAs>,
+    parked: VecDeque<(Sender, LinkState)>,
     budget: Budget,
+    gap: Duration,
     not_before: Mono,
     digest_at: Mono,
     replayed: u64,
@@ -66,7 +72,7 @@ impl Flood {
     pub fn on_states(&mut self, cx: &mut Cx, from: Sender, states: States) {
         for bytes in states.states.iter().take(STATES_PER_MESSAGE) {
             match LinkState::decode(bytes) {
-                Ok(state) => self.take(cx, from.isd_as, state),
+                Ok(state) => self.take(cx, from, state),
                 Err(_) => self.rejected += 1,
             }
         }
@@ -78,8 +84,8 @@ impl Flood {
         }
     }
 
-    fn take(&mut self, cx: &mut Cx, from: IsdAs, state: LinkState) {
-        let signer = state.isd_as();
+    fn take(&mut self, cx: &mut Cx, sender: Sender, state: LinkState) {
+        let (signer, from) = (state.isd_as(), sender.isd_as);
         if let Some(held) =
             cx.store.link_states().get(signer).filter(|held| !state.supersedes(held))
         {
@@ -104,13 +110,18 @@ impl Flood {
             Ok(state) => {
                 *self.budget.signed.entry(signer).or_default() += 1;
                 self.known_to.insert((signer, from));
+                if sender.interface.is_some_and(|id| leads_to_parent(cx, id)) {
+                    self.from_above.insert(signer);
+                } else {
+                    self.from_above.remove(&signer);
+                }
                 cx.store.share([Record::LinkState(state)], cx.now);
             }
             Err(why) if why.is_unknown_key() => {
                 if self.parked.len() == MAX_PARKED {
                     self.parked.pop_front();
                 }
-                self.parked.push_back((from, state));
+                self.parked.push_back((sender, state));
             }
             Err(_) => {
                 *self.budget.forged.entry(from).or_default() += 1;
@@ -125,25 +136,30 @@ impl Flood {
             self.digest_at = now + DIGEST_EVERY;
             neighbours(cx).into_values().for_each(|peer| on_connected(cx, peer));
         }
-        if !self.changed.is_empty() && now >= self.not_before {
-            self.not_before = now + BATCH_GAP;
-            let (changed, known_to) = (mem::take(&mut self.changed), mem::take(&mut self.known_to));
-            for &host in &self.hosts {
-                send_those(cx, host, changed.iter().copied());
-            }
-            for (neighbour, peer) in neighbours(cx) {
-                send_those(
-                    cx,
-                    peer,
-                    changed
-                        .iter()
-                        .copied()
-                        .filter(|&signer| !known_to.contains(&(signer, neighbour))),
-                );
-            }
+        if self.changed.contains(&cx.me) || !self.changed.is_empty() && now >= self.not_before {
+            self.flood(cx);
         }
         let digest = if cx.watches_links { self.digest_at } else { Mono::NEVER };
         if self.changed.is_empty() { digest } else { digest.min(self.not_before) }
+    }
+
+    fn flood(&mut self, cx: &mut Cx) {
+        let is_calm = cx.now.mono >= self.not_before + CALM_AFTER;
+        self.gap = if is_calm { LEAST_GAP } else { (2 * self.gap).clamp(LEAST_GAP, LONGEST_GAP) };
+        self.not_before = cx.now.mono + self.gap;
+        let (changed, known_to) = (mem::take(&mut self.changed), mem::take(&mut self.known_to));
+        let from_above = mem::take(&mut self.from_above);
+        for &host in &self.hosts {
+            send_those(cx, host, changed.iter().copied());
+        }
+        for (neighbour, peer) in neighbours(cx) {
+            let upwards = matches!(peer, Peer::Neighbour(id) if leads_to_parent(cx, id));
+            let has_it = |signer| {
+                known_to.contains(&(signer, neighbour)) || upwards && from_above.contains(&signer)
+            };
+            send_those(cx, peer, changed.iter().copied().filter(|&signer| !has_it(signer)));
+        }
+        cx.raise(Event::LinksChanged);
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {
@@ -158,6 +174,10 @@ impl Flood {
             self.rejected,
         );
     }
+}
+
+fn leads_to_parent(cx: &Cx, interface: IfId) -> bool {
+    cx.member.topology.interface(interface).is_some_and(|link| link.link_to == LinkTo::Parent)
 }
 
 /// One connection to each neighbour that we dial.

@@ -113,11 +113,10 @@ impl OwnLinks {
         self.judge_at = cx.now.mono;
     }
 
-    pub fn on_record(&mut self, cx: &mut Cx, member: IsdAs) {
+    pub fn on_record(&mut self, cx: &Cx, member: IsdAs) {
         if member == cx.me {
             self.judge_at = cx.now.mono;
         }
-        cx.raise(Event::LinksChanged);
     }
 
     pub fn on_router(&mut self, cx: &Cx, router: usize, datagram: &[u8]) {

@@ -75,7 +75,7 @@ impl Cluster {
         (0..size).for_each(|replica| cluster.start(replica));
         // The others learn all trust material from the first.
         cluster.net.domains[&1].add_to(&mut cluster.replicas[0].trust, Net::START).unwrap();
-        cluster.run_ms(3_000);
+        cluster.run_ms(5_000);
         assert!((0..size).all(|replica| cluster.state(replica) == State::Ready));
         cluster
     }

@@ -174,7 +174,7 @@ fn a_full_disk_acknowledges_nothing_but_still_answers_and_recovers() {
     assert!(cluster.store(0).disk_is_failing());
 
     cluster.replicas[0].disk = DiskIs::Fine;
-    cluster.run_ms(3_000);
+    cluster.run_ms(5_000);
     (0..3).for_each(|replica| cluster.kill(replica));
     cluster.start(0);
     assert!(cluster.holds(0, &segment));

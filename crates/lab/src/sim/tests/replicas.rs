@@ -51,6 +51,7 @@ fn answers_are_partial_and_the_alarm_names_the_missing_replica() {
 #[test]
 fn an_idle_network_writes_nothing_and_sends_little() {
     let mut script = Script::new();
+    script.run_ms(10_000);
     let commits = script.world.metric_sum("tessa_store_commits_total");
     script.world.measure_traffic();
     script.run_ms(600_000);
