@@ -50,10 +50,3 @@ pub use packet::{Kind, Prefix};
 pub use paths::{Request, RouteKey};
 pub use tessa_path::{Path, Policy};
 pub use tessa_wire::IsdAs;
-
-/// Whether `TESSA_VARIANT` picks this design in place of the usual one, for a comparison.
-pub(crate) fn variant(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TESSA_VARIANT").unwrap_or_default());
-    *CHOSEN == name
-}

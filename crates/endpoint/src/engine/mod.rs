@@ -277,9 +277,6 @@ impl Engine {
             ScmpError::ConnectivityDown { isd_as, egress, .. } => (isd_as, egress),
             _ => return Some(()),
         };
-        if crate::variant("receipts-alone") {
-            return Some(());
-        }
         let is_ours = |id| self.sender.knows(id) || self.receiver.knows(id);
         if quoted_session(quote).is_some_and(is_ours) {
             self.sender.cx.out.stats.hints += 1;

@@ -182,9 +182,6 @@ impl Paths {
 
 /// A cost of up to 2 ms and a sixteenth of the round trip, fixed for each session and lane.
 fn spread(lane: &Lane, key: LaneKey, salt: u32) -> Duration {
-    if crate::variant("fastest-for-all") {
-        return Duration::ZERO;
-    }
     let most = 2_000_000 + lane.announced.as_nanos() as u64 / 16;
     let draw = fastrand::Rng::with_seed(key.data().as_ffi() ^ u64::from(salt) << 24).u64(..most);
     Duration::from_nanos(draw)
