@@ -60,7 +60,7 @@ impl Authority {
         let (key, lifetime_s) = enrolled
             .and_then(|entry| Some((entry.keys.first()?.clone(), entry.lifetime_s)))
             .ok_or(CannotIssue::NotEnrolled(member))?;
-        let wanted = Validity::around(now, tessa_clock::MAX_SKEW, Duration::from_secs(lifetime_s.into()));
+        let wanted = Validity::around(now, BACKDATE, Duration::from_secs(lifetime_s.into()));
         let ca = Identity { cert: self.certificate(wanted, trc, now)?, key: self.key.clone() };
         let cert = ca.certify(Kind::Member, member, &key, wanted.within(ca.cert.validity()))?;
         Ok(Chain::new(cert, ca.cert)?)

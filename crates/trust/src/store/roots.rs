@@ -9,7 +9,7 @@ use crate::{Certificate, Chain, Kind, Trc, TrcId, TrustError, Validity};
 /// A replaced TRC stays active this long after its successor starts, even with no grace period.
 /// Start times are whole seconds and clocks differ by two, so a member could otherwise drop the
 /// old roots before the CAs have seen the new TRC start.
-pub const CHANGEOVER: Duration = Duration::ZERO;
+pub const CHANGEOVER: Duration = Duration::from_secs(3);
 
 /// A domain's unbroken line of TRCs, oldest first and never empty.
 #[derive(Clone, Debug)]
