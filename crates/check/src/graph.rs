@@ -1,9 +1,9 @@
 //! The networks and links of a topology, as the checker sees them.
 
-use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 /// A topology. Networks and links are known by their positions in the lists it was made from.
@@ -52,6 +52,8 @@ pub struct End(pub Name, pub u16);
 pub struct Exit {
     /// The link's position.
     pub link: usize,
+    /// Twice that, plus one if it is seen from its second end.
+    pub slot: u32,
     /// Where a packet leaves.
     pub from: End,
     /// Where it arrives.
@@ -73,7 +75,15 @@ impl Exit {
             same => same,
         };
         let (from_network, to_network) = (self.to_network, self.from_network);
-        Exit { link: self.link, from: self.to, to: self.from, from_network, to_network, kind }
+        Exit {
+            link: self.link,
+            slot: self.slot ^ 1,
+            from: self.to,
+            to: self.from,
+            from_network,
+            to_network,
+            kind,
+        }
     }
 }
 
@@ -82,12 +92,20 @@ impl Graph {
     pub fn new(networks: Vec<Name>, links: Vec<Link>) -> Graph {
         let positions: HashMap<_, _> = networks.iter().enumerate().map(|(i, n)| (*n, i)).collect();
         let mut exits = vec![Vec::new(); networks.len()];
-        let mut by_end = HashMap::new();
+        let mut by_end = HashMap::default();
         for (link, &Link { a, b, kind, .. }) in links.iter().enumerate() {
             let (Some(&at_a), Some(&at_b)) = (positions.get(&a.0), positions.get(&b.0)) else {
                 continue;
             };
-            let out = Exit { link, from: a, to: b, from_network: at_a, to_network: at_b, kind };
+            let out = Exit {
+                link,
+                slot: 2 * link as u32,
+                from: a,
+                to: b,
+                from_network: at_a,
+                to_network: at_b,
+                kind,
+            };
             for exit in [out, out.reversed()] {
                 exits[exit.from_network].push(exit);
                 by_end.insert(exit.from, exit);
@@ -114,6 +132,12 @@ impl Graph {
     /// The links of the network at `position`.
     pub fn exits(&self, position: usize) -> &[Exit] {
         &self.exits[position]
+    }
+
+    /// The link that starts at the end with this number: see [`Exit::slot`].
+    pub fn exit_at(&self, slot: u32) -> Option<Exit> {
+        let link = self.links.get(slot as usize / 2)?;
+        self.exit(if slot.is_multiple_of(2) { link.a } else { link.b })
     }
 
     /// The link that starts at `end`.

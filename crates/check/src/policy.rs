@@ -69,6 +69,11 @@ impl Policy {
             })
     }
 
+    /// Whether there could be a path that it forbids.
+    pub(crate) fn forbids_any(&self) -> bool {
+        self.sequence.is_some() || self.acl.iter().any(|(allow, _)| !allow)
+    }
+
     /// Whether the ACL lets a packet over this link, in this direction.
     pub(crate) fn allows_link(&self, exit: &Exit) -> bool {
         self.allows_interface(exit.from, false) && self.allows_interface(exit.to, true)

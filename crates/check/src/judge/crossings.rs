@@ -1,6 +1,6 @@
 //! Promise 1 and the second half of promise 6: where packets really went.
 
-use std::collections::HashMap;
+use foldhash::HashMap;
 
 use super::world::World;
 use crate::findings::Promises;
@@ -55,7 +55,11 @@ impl Crossings {
 
         let chooser = if crossing.returning { destination } else { source };
         let towards_peer = |exit: &Exit| if crossing.returning { exit.reversed() } else { *exit };
-        let policy = world.graph.position(chooser).map(|position| world.policy(position));
+        let policy = world
+            .graph
+            .position(chooser)
+            .map(|position| world.policy(position))
+            .filter(|policy| policy.forbids_any());
         if let (Some(policy), Some(crossed)) = (policy, world.graph.exit(crossing.from)) {
             let mut path: Vec<_> = listed.iter().map(towards_peer).collect();
             if crossing.returning {

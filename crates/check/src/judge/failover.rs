@@ -134,7 +134,9 @@ impl Losses {
         lost: Option<Attempt>,
     ) {
         let fault = &world.faults[self.fault];
-        let crosses = |path| traffic.path(path).iter().any(|e| fault.event.links.contains(&e.link));
+        let crosses = |path| {
+            traffic.path(path).iter().any(|slot| fault.event.links.contains(&(*slot as usize / 2)))
+        };
         if now.t < fault.during.start {
             return;
         }

@@ -312,7 +312,8 @@ impl Judge {
         if path as usize != self.traffic.paths.len() {
             return Err(BadRecord::Unknown("path number: paths are numbered in order, from 0"));
         }
-        let exits: Option<_> = exits.iter().map(|end| self.world.graph.exit(*end)).collect();
+        let exits: Option<_> =
+            exits.iter().map(|end| Some(self.world.graph.exit(*end)?.slot)).collect();
         self.traffic.paths.push(exits.ok_or(BadRecord::Unknown("link"))?);
         Ok(())
     }
@@ -327,8 +328,12 @@ impl Judge {
         let Traffic { flows, paths, .. } = &mut self.traffic;
         let flow = flows.get_mut(number as usize).ok_or(BadRecord::Unknown("flow"))?;
         let path = paths.get(now.path as usize).ok_or(BadRecord::Unknown("path"))?;
-        if flow.used(now.t, now.path) {
-            self.promises.policy_respected.check(self.world.policy(flow.from).allows(path), || {
+        let policy = self.world.policy(flow.from);
+        // A sender with no policy cannot break one, so its paths count as no checks.
+        if flow.used(now.t, now.path) && policy.forbids_any() {
+            let path: Vec<_> =
+                path.iter().filter_map(|slot| self.world.graph.exit_at(*slot)).collect();
+            self.promises.policy_respected.check(policy.allows(&path), || {
                 format!(
                     "{} was sent on a path that its policy forbids",
                     flow.describe(number as usize)

@@ -4,14 +4,15 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use super::messages::Ledger;
-use crate::graph::Exit;
+
 use crate::history::{Nanos, SECOND};
 
 /// Every flow and every path that a sender has named.
 #[derive(Default)]
 pub struct Traffic {
     pub(crate) flows: Vec<Flow>,
-    pub(crate) paths: Vec<Box<[Exit]>>,
+    /// Each as the slots of the link ends that it leaves by.
+    pub(crate) paths: Vec<Box<[u32]>>,
     names: HashSet<Arc<str>>,
 }
 
@@ -35,25 +36,25 @@ pub(crate) struct Flow {
 const RECENT: Nanos = 5 * SECOND;
 
 impl Traffic {
-    /// The links that messages took in the 5 s before `now`, each with the sender. One sender's
+    /// The slots that messages left by in the 5 s before `now`, each after its sender. One sender's
     /// come together, and may repeat.
-    pub fn recent(&self, now: Nanos) -> impl Iterator<Item = (u32, &Exit)> {
+    pub fn recent(&self, now: Nanos) -> impl Iterator<Item = (u32, u32)> + '_ {
         self.flows.iter().flat_map(move |flow| {
             let used = flow.earlier.iter().chain([&flow.latest]);
             let used = used.filter(move |(t, _)| *t > 0 && t + RECENT >= now);
-            used.flat_map(|(_, path)| self.path(*path)).map(|exit| (flow.sender, exit))
+            used.flat_map(|(_, path)| self.path(*path)).map(|slot| (flow.sender, *slot))
         })
     }
 
     /// How many endpoints sent a message over any of `links` in the 5 s before `now`.
     pub(crate) fn senders_over(&self, now: Nanos, links: &[usize]) -> u64 {
         let links: BTreeSet<_> = links.iter().collect();
-        let over = self.recent(now).filter(|(_, exit)| links.contains(&exit.link));
+        let over = self.recent(now).filter(|(_, slot)| links.contains(&(*slot as usize / 2)));
         over.map(|(sender, _)| sender).collect::<BTreeSet<_>>().len() as u64
     }
 
-    /// The links of a numbered path; none if the number is unknown.
-    pub fn path(&self, path: u32) -> &[Exit] {
+    /// The slots that a numbered path leaves by; none if the number is unknown.
+    pub fn path(&self, path: u32) -> &[u32] {
         self.paths.get(path as usize).map_or(&[], |exits| exits)
     }
 

@@ -1,7 +1,8 @@
 //! The network under test, and what the lab has done to it.
 
-use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+
+use foldhash::{HashMap, HashMapExt, HashSet};
 
 use crate::graph::{Graph, Name};
 use crate::history::{Event, Harm, Nanos, Setup, network_of};

@@ -50,7 +50,7 @@ fn policy_respected_is_broken_by_what_the_links_see_or_the_sender_admits() {
 
     // A receipt travels within the policy of the message's sender.
     forbidden["returning"] = true.into();
-    History::new().with(1, forbidden).keeps("policy_respected");
+    assert!(History::new().with(1, forbidden).verdict().promises.held());
     let mut receipt = crossing(&[1, 3, 2], 1, ("1-1", 3));
     receipt["returning"] = true.into();
     History::new().with(1, receipt).breaks("policy_respected");

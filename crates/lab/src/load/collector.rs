@@ -386,7 +386,7 @@ impl Collector {
                 .map(|end| format!("{}/{}", self.layout.nodes[end.host].name, end.number));
             format!("{from} to {to}")
         };
-        self.figures.close(end, hosts, self.judge.traffic(), describe);
+        self.figures.close(end, hosts, &self.judge, describe);
         Ok((self.judge.finish(), self.figures))
     }
 }

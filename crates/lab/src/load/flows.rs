@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use tessa_check::history::{self, PolicyText, Setup};
-use tessa_check::{BadPolicy, End, Exit, Kind, Link, Name, Reach, World};
+use tessa_check::{BadPolicy, End, Kind, Link, Name, Reach, World};
 use tessa_wire::{IsdAs, LinkTo};
 
 use super::content;
@@ -84,11 +84,6 @@ impl Flows {
         flows.sort_by_key(|flow| flow.from);
         Ok(Flows { endpoints, flows, setup })
     }
-}
-
-/// The slot of the link end that `exit` leaves by.
-pub(super) fn slot(links: &[Link], exit: &Exit) -> usize {
-    2 * exit.link + usize::from(links[exit.link].a != exit.from)
 }
 
 fn draw_peers(

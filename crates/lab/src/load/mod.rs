@@ -125,7 +125,8 @@ impl Load {
         };
         let board = Board::create(dir).context("cannot make the hosts' board")?;
         let collector = Collector::new(dir, Arc::clone(&layout), scenario, flows, options)?;
-        let collector = Arc::new(Turns { queue: Mutex::new(()), collector: Mutex::new(collector) });
+        let collector =
+            Arc::new(Turns { queue: Mutex::new(()), collector: Mutex::new(Some(collector)) });
         let clocks = Clocks::start(&layout.machines, options.machine)
             .context("cannot compare clocks with the other machines")?;
         let shared = Shared(Arc::downgrade(&collector));
@@ -153,7 +154,7 @@ impl Load {
 
     /// How far the flows are.
     pub fn readiness(&self) -> Readiness {
-        self.collector().readiness()
+        self.with(|collector| collector.readiness())
     }
 
     /// Fixes time 0 by the first machine's clock, and returns it by this machine's. It should be at
@@ -161,7 +162,7 @@ impl Load {
     pub fn start(&self, time_0: Wall) -> Wall {
         let offset = self.offset.get_or_init(|| self.clocks.offset()).unwrap_or_default();
         let time_0 = time_0.0.saturating_add_signed(offset.nanos);
-        self.collector().record(time_0, Fact::Start);
+        self.with(|collector| collector.record(time_0, Fact::Start));
         self.board.set_start(time_0);
         Wall(time_0)
     }
@@ -169,14 +170,14 @@ impl Load {
     /// By slot: the endpoints whose messages left by that link end in the last 5 s.
     pub fn senders_by_slot(&self) -> Vec<Vec<u32>> {
         let mut senders = vec![Vec::new(); self.layout.end_routers.len()];
-        let collector = self.collector();
-        let links = collector.judge.world().graph.links();
-        for (sender, exit) in collector.judge.traffic().recent(now()) {
-            let over: &mut Vec<u32> = &mut senders[flows::slot(links, exit)];
-            if over.last() != Some(&sender) {
-                over.push(sender);
+        self.with(|collector| {
+            for (sender, slot) in collector.judge.traffic().recent(now()) {
+                let over: &mut Vec<u32> = &mut senders[slot as usize];
+                if over.last() != Some(&sender) {
+                    over.push(sender);
+                }
             }
-        }
+        });
         senders
     }
 
@@ -216,46 +217,41 @@ impl Load {
             let own = ends.filter(|(_, routers)| routers.iter().any(|r| target.nodes.contains(r)));
             (event.links, event.harm) = (own.map(|(link, _)| link).collect(), Harm::Unusable);
         }
-        let mut collector = self.collector();
-        if !event.stopped.is_empty() {
-            collector.set_stopped(&target.nodes, true, matches!(action, Action::Kill { .. }));
-            lock(&self.stopped)[index].clone_from(&target.nodes);
-        }
-        collector.record(now(), Fact::Event(Box::new(event)));
-        Ok(match *action {
-            Action::Stampede { endpoints } => self.board.post(Order::Stampede { endpoints }),
-            Action::Rollover { isd, .. } => {
-                let serial = collector.judge.trust().serial(isd) as u32 + 1;
-                self.board.post(Order::Rollover { index: index as u32, isd, serial })
+        self.with(|collector| {
+            if !event.stopped.is_empty() {
+                collector.set_stopped(&target.nodes, true, matches!(action, Action::Kill { .. }));
+                lock(&self.stopped)[index].clone_from(&target.nodes);
             }
-            _ => Ok(()),
-        }?)
+            collector.record(now(), Fact::Event(Box::new(event)));
+            let order = match *action {
+                Action::Stampede { endpoints } => Order::Stampede { endpoints },
+                Action::Rollover { isd, .. } => {
+                    let serial = collector.judge.trust().serial(isd) as u32 + 1;
+                    Order::Rollover { index: index as u32, isd, serial }
+                }
+                _ => return Ok(()),
+            };
+            Ok(self.board.post(order)?)
+        })
     }
 
     /// Call this when the event at `index` has been undone, or a flood has ended.
     pub fn ended(&self, index: usize) {
-        let (t, mut collector) = (now(), self.collector());
-        collector.set_stopped(&lock(&self.stopped)[index], false, false);
-        collector.record(t, Fact::Undo { index });
+        let t = now();
+        self.with(|collector| {
+            collector.set_stopped(&lock(&self.stopped)[index], false, false);
+            collector.record(t, Fact::Undo { index });
+        });
     }
 
     /// Whether the scenario's time is up and this machine's messages and lookups are all settled.
     pub fn settled(&self) -> bool {
-        self.collector().settled()
+        self.with(|collector| collector.settled())
     }
 
     /// Ends the run. Call it while the hosts are still there.
     pub fn finish(self, measured: Measured) -> Result<Part> {
-        let mut shared = self.collector;
-        let collector = loop {
-            match Arc::try_unwrap(shared) {
-                Ok(Turns { collector, .. }) => {
-                    break collector.into_inner().unwrap_or_else(PoisonError::into_inner);
-                }
-                Err(in_use) => shared = in_use,
-            }
-            thread::sleep(Duration::from_millis(1));
-        };
+        let collector = self.collector.take().take().expect("only this takes the collector");
         let (findings, mut figures) = collector.finish()?;
         match self.offset.get().copied().flatten().zip(self.clocks.offset()) {
 Some((first, last)) => figures.clock(first.nanos.unsigned_abs(), first.error_until(last)),
@@ -272,8 +268,8 @@ None => figures.remark(format!("the clock of {} could not be compared with the f
         ))
     }
 
-    fn collector(&self) -> MutexGuard<'_, Collector> {
-        self.collector.take()
+    fn with<T>(&self, work: impl FnOnce(&mut Collector) -> T) -> T {
+        work(self.collector.take().as_mut().expect("only `finish` takes the collector"))
     }
 }
 
@@ -290,18 +286,19 @@ pub(crate) struct Shared(Weak<Turns>);
 impl Shared {
     /// `None` once the run is over.
     pub fn with<T>(&self, work: impl FnOnce(&mut Collector) -> T) -> Option<T> {
-        self.0.upgrade().map(|collector| work(&mut collector.take()))
+        self.0.upgrade()?.take().as_mut().map(work)
     }
 }
 
 /// The collector behind a fair lock: a thread that lets go cannot take it again past one that waits.
 struct Turns {
     queue: Mutex<()>,
-    collector: Mutex<Collector>,
+    /// `None` once the run is over.
+    collector: Mutex<Option<Collector>>,
 }
 
 impl Turns {
-    fn take(&self) -> MutexGuard<'_, Collector> {
+    fn take(&self) -> MutexGuard<'_, Option<Collector>> {
         let _next = lock(&self.queue);
         lock(&self.collector)
     }

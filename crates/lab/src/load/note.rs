@@ -78,9 +78,12 @@ const RESEND: u64 = 2;
 const DELIVER: u64 = 3;
 const ACK: u64 = 4;
 const REFUSE: u64 = 5;
+const UNKNOWN: u64 = 6;
+// For this, the flow is how many interfaces follow.
+const PATH: u64 = 7;
 // For these, the number is the length of the bytes that end the note.
-const CROSSING: u64 = 6;
-const JSON: u64 = 7;
+const CROSSING: u64 = 8;
+const JSON: u64 = 9;
 
 /// The most flows that notes can name.
 pub const MAX_FLOWS: usize = 1 << 24;
@@ -107,6 +110,11 @@ impl Note {
             }
             Note::Fact(Fact::Ack { flow, seq }) => words.extend([head(ACK, flow, seq), t]),
             Note::Fact(Fact::Refuse { flow, seq }) => words.extend([head(REFUSE, flow, seq), t]),
+            Note::Fact(Fact::Unknown { flow, seq }) => words.extend([head(UNKNOWN, flow, seq), t]),
+            Note::Fact(Fact::Path { path, ref exits }) => {
+                words.extend([head(PATH, exits.len() as u32, path), t]);
+                words.extend(exits.iter().flat_map(|End(network, id)| [network.0, u64::from(*id)]));
+            }
             Note::Fact(Fact::Crossing(ref crossing)) => {
                 let Crossing { from, digest, ref header, returning, bad_hop } = **crossing;
                 let flags =
@@ -144,6 +152,11 @@ impl Note {
             DELIVER => Fact::Deliver { flow, seq, due: next()? },
             ACK => Fact::Ack { flow, seq },
             REFUSE => Fact::Refuse { flow, seq },
+            UNKNOWN => Fact::Unknown { flow, seq },
+            PATH => {
+                let exits = (0..flow).map(|_| Some(End(Name(next()?), next()? as u16)));
+                Fact::Path { path: seq, exits: exits.collect::<Option<_>>()? }
+            }
             CROSSING => {
                 let (network, flags, digest) = (next()?, next()?, next()?);
                 Fact::Crossing(Box::new(Crossing {
@@ -197,6 +210,7 @@ mod tests {
             Fact::Deliver { flow, seq, due: 6 },
             Fact::Ack { flow, seq },
             Fact::Refuse { flow, seq },
+            Fact::Unknown { flow, seq },
             Fact::Crossing(Box::new(crossing)),
             Fact::Path { path: 0, exits: vec![from] },
         ];

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessa_check::history::{Asker, Fact, Lookup, Nanos, Outcome, Record, SECOND};
-use tessa_check::{Name, Traffic};
+use tessa_check::{Judge, Name};
 
 use super::histogram::Histogram;
 use super::stories::Stories;
@@ -212,7 +212,7 @@ impl Figures {
         &mut self,
         end: Nanos,
         hosts: usize,
-        traffic: &Traffic,
+        judge: &Judge,
         describe: impl Fn(u32) -> String,
     ) {
         for event in &mut self.events {
@@ -220,7 +220,7 @@ impl Figures {
                 event.recover(end);
             }
         }
-        self.stories.tell(self.start, traffic, describe);
+        self.stories.tell(self.start, judge, describe);
     }
 
     pub(super) fn merge(&mut self, other: Figures) {

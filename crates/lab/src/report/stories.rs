@@ -1,7 +1,7 @@
 //! The slowest and the first failed messages, each with what happened to it on the way.
 
 use serde::{Deserialize, Serialize};
-use tessa_check::Traffic;
+use tessa_check::Judge;
 use tessa_check::history::{Attempt, Nanos};
 
 use super::millis;
@@ -76,12 +76,16 @@ impl Stories {
     }
 
     /// Puts what was picked into words.
-    pub fn tell(&mut self, start: Nanos, traffic: &Traffic, describe: impl Fn(u32) -> String) {
+    pub fn tell(&mut self, start: Nanos, judge: &Judge, describe: impl Fn(u32) -> String) {
         let story = |flow, seq, due: Nanos, trail: Option<&(Nanos, Trail)>| {
             let since = |t: Nanos| millis(t.saturating_sub(due) / 1000);
             let attempt = |attempt: &Attempt| {
-                let exits: Vec<_> =
-                    traffic.path(attempt.path).iter().map(|e| e.from.to_string()).collect();
+                let exits: Vec<_> = judge
+                    .traffic()
+                    .path(attempt.path)
+                    .iter()
+                    .filter_map(|slot| Some(judge.world().graph.exit_at(*slot)?.from.to_string()))
+                    .collect();
                 (since(attempt.t), exits.join(" "))
             };
             Story {

@@ -37,7 +37,7 @@ fn part(machine: usize, seed: u64) -> Part {
         figures
             .trail(0, Trail { flow, seq: 0, due: 0, submitted: 0, attempts: Vec::new(), failure });
     }
-    figures.close(40 * SECOND, 0, judge.traffic(), |_| "x".repeat(1000));
+    figures.close(40 * SECOND, 0, &judge, |_| "x".repeat(1000));
     let size = Size { networks: 1, links: 1, processes: 1, endpoints: 1, flows: 1, machines: 2 };
     let measured = Measured { remarks: vec![MARKUP.into()], ..Measured::default() };
     Part::new(&scenario, &layout, machine, size, measured, judge.finish(), figures)

@@ -36,6 +36,7 @@ pub struct Messages<'a> {
     /// The longest time from due to acknowledged so far.
     longest: Nanos,
     failures: BTreeMap<String, u64>,
+    failure_trails: u32,
 }
 
 /// A message that is not settled yet.
@@ -55,6 +56,8 @@ const DEADLINE: Nanos = 5 * SECOND;
 /// The most messages submitted between two looks at the socket.
 const BATCH: usize = 2048;
 const MAX_EARLIER: usize = 3;
+/// How many failed messages a host tells the story of.
+const MAX_FAILURE_TRAILS: u32 = 4;
 
 impl<'a> Messages<'a> {
     pub fn new(duty: &'a Duty) -> Messages<'a> {
@@ -70,6 +73,7 @@ impl<'a> Messages<'a> {
             resent: 0,
             longest: 0,
             failures: BTreeMap::new(),
+            failure_trails: 0,
         }
     }
 
@@ -170,13 +174,15 @@ impl<'a> Messages<'a> {
         let took = t.saturating_sub(due);
         let notable = match &failure {
             None => {
-                self.longest = self.longest.max(took);
-                took > self.longest - self.longest / 16 && (settled.resent || took == self.longest)
+                let longest = self.longest;
+                self.longest = longest.max(took);
+                took > longest
             }
             Some(failure) => {
                 let count = self.failures.entry(failure.clone()).or_default();
                 *count += 1;
-                *count == 1
+                self.failure_trails += u32::from(*count == 1);
+                *count == 1 && self.failure_trails <= MAX_FAILURE_TRAILS
             }
         };
         if notable {

@@ -31,8 +31,10 @@ use sessions::Sessions;
 
 /// The longest that a host sleeps without a look at the board.
 const GLANCE: Nanos = SECOND / 10;
-/// How often it passes on its counters.
-const COUNT_EVERY: Nanos = SECOND / 10;
+/// How often it passes on its counters, and how often while it makes lookups of its own, which are
+/// counted by their time.
+const COUNT_EVERY: Nanos = 2 * SECOND;
+const COUNT_LOOKUPS_EVERY: Nanos = SECOND / 10;
 
 /// Runs the host until it is killed.
 pub fn run(dir: &LabDir, spec: &NodeSpec, clock: Clock) -> Result<()> {
@@ -113,7 +115,7 @@ impl Host<'_> {
             let ends =
                 !done && due == Nanos::MAX && self.messages.settled() && self.lookups.settled();
             let ends = ends && t >= start + self.duty.schedule.duration();
-            if ends || t >= self.counted.0 + COUNT_EVERY {
+            if ends || self.is_count_due(t) {
                 self.count(t);
             }
             if ends {
@@ -172,6 +174,16 @@ impl Host<'_> {
                 }
             }
         }
+    }
+
+    fn is_count_due(&self, t: Nanos) -> bool {
+        let (then, counted) = &self.counted;
+        let looked_up = || {
+            let stats = self.driver.known().stats();
+            (stats.route_lookups, stats.route_answers)
+                != (counted.lookups_caused, counted.lookups_answered)
+        };
+        t >= then + COUNT_EVERY || t >= then + COUNT_LOOKUPS_EVERY && looked_up()
     }
 
     fn count(&mut self, t: Nanos) {
