@@ -2,7 +2,7 @@
 
 use crate::graph::{End, Exit, Name};
 
-/// What a sender allows. The default allows everything.
+/// What a sender allows. The default forbids only what all do: to leave a domain and enter it again.
 #[derive(Clone, Debug, Default)]
 pub struct Policy {
     acl: Vec<(bool, Predicate)>,
@@ -62,16 +62,17 @@ impl Policy {
 
     /// Whether a sender with this policy may use the path.
     pub fn allows(&self, path: &[Exit]) -> bool {
-        path.iter().all(|exit| self.allows_link(exit))
+        let returns = |(place, exit): (usize, &Exit)| {
+            let there = exit.to.0.domain();
+            exit.from.0.domain() != there
+                && path[..place].iter().any(|e| e.from.0.domain() == there)
+        };
+        !path.iter().enumerate().any(returns)
+            && path.iter().all(|exit| self.allows_link(exit))
             && self.sequence.as_ref().is_none_or(|pattern| {
                 let hops = hops(path);
                 pattern.ends(&hops, 1, false) >> hops.len() & 1 == 1
             })
-    }
-
-    /// Whether there could be a path that it forbids.
-    pub(crate) fn forbids_any(&self) -> bool {
-        self.sequence.is_some() || self.acl.iter().any(|(allow, _)| !allow)
     }
 
     /// Whether the ACL lets a packet over this link, in this direction.

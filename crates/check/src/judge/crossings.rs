@@ -55,11 +55,7 @@ impl Crossings {
 
         let chooser = if crossing.returning { destination } else { source };
         let towards_peer = |exit: &Exit| if crossing.returning { exit.reversed() } else { *exit };
-        let policy = world
-            .graph
-            .position(chooser)
-            .map(|position| world.policy(position))
-            .filter(|policy| policy.forbids_any());
+        let policy = world.graph.position(chooser).map(|position| world.policy(position));
         if let (Some(policy), Some(crossed)) = (policy, world.graph.exit(crossing.from)) {
             let mut path: Vec<_> = listed.iter().map(towards_peer).collect();
             if crossing.returning {

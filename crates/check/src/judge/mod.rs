@@ -329,8 +329,8 @@ impl Judge {
         let flow = flows.get_mut(number as usize).ok_or(BadRecord::Unknown("flow"))?;
         let path = paths.get(now.path as usize).ok_or(BadRecord::Unknown("path"))?;
         let policy = self.world.policy(flow.from);
-        // A sender with no policy cannot break one, so its paths count as no checks.
-        if flow.used(now.t, now.path) && policy.forbids_any() {
+
+        if flow.used(now.t, now.path) {
             let path: Vec<_> =
                 path.iter().filter_map(|slot| self.world.graph.exit_at(*slot)).collect();
             self.promises.policy_respected.check(policy.allows(&path), || {

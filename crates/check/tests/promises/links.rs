@@ -48,9 +48,11 @@ fn policy_respected_is_broken_by_what_the_links_see_or_the_sender_admits() {
     let transmit = |path| json!({"type": "transmit", "flow": 1, "seq": 0, "path": path});
     History::new().with(1, transmit(2)).with(2, transmit(3)).breaks("policy_respected");
 
+    History::new().with(1, crossing(&[1, 3, 1], 1, ("1-1", 3))).breaks("policy_respected");
+
     // A receipt travels within the policy of the message's sender.
     forbidden["returning"] = true.into();
-    assert!(History::new().with(1, forbidden).verdict().promises.held());
+    History::new().with(1, forbidden).keeps("policy_respected");
     let mut receipt = crossing(&[1, 3, 2], 1, ("1-1", 3));
     receipt["returning"] = true.into();
     History::new().with(1, receipt).breaks("policy_respected");
