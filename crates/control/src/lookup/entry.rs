@@ -11,7 +11,7 @@ use tessa_wire::IsdAs;
 use super::admission::Request;
 use super::sources::{self, Source};
 use super::upstream::{Ask, Upstreams};
-use super::view::View;
+use super::view::{Versions, View};
 use crate::replica::Cx;
 
 /// The oldest that a served part may be, counted from its source through every cache. Age can
@@ -33,6 +33,9 @@ const DOUBTFUL_FOR: Duration = Duration::from_millis(300);
 
 /// After this long, a request is answered with the parts that there are, marked partial.
 const PARTIAL_AFTER: Duration = Duration::from_millis(800);
+
+/// How long a set is held back when one of its links has just lost its fresh report.
+const REPORT_WAIT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Entry {
@@ -60,8 +63,9 @@ struct Part {
 /// What an entry needs to know of the replica's other affairs.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Conditions {
-    /// Grows whenever views must be made again.
-    pub epoch: u64,
+    /// How often the shelves and the link states have changed.
+    pub shelf_changes: u64,
+    pub link_changes: u64,
     /// When a link state last changed.
     pub links_changed: Mono,
     /// When the last completed round with a majority began, and whether a replica was missing.
@@ -78,16 +82,22 @@ impl Entry {
         upstreams: &mut Upstreams,
         mut reply: impl FnMut(Request, Segments),
     ) {
+        let shelves = if sources::uses_shelf(cx, name) { conditions.shelf_changes } else { 0 };
+        let versions =
+            Versions { trust: cx.trust.generation(), shelves, links: conditions.link_changes };
         // Making a view is the costly step. It can wait while the outcome is "wait" anyway.
         let asking = self.parts.values().any(|part| part.asking);
         let verdict = |request| self.verdict(cx, request, conditions, upstreams);
-        if !asking || self.waiting.iter().any(|request| verdict(request).is_some()) {
-            self.renew(cx, name, conditions.epoch);
+        if !asking
+            || self.view.gaps.partial
+            || self.waiting.iter().any(|request| verdict(request).is_some())
+        {
+            self.renew(cx, name, versions);
         }
         self.ask(cx, name, conditions, upstreams);
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|request| {
-            let current = self.view.is_current(conditions.epoch, cx.now.mono);
+            let current = self.view.is_current(versions, cx.now.mono);
             let gaps = self.verdict(cx, request, conditions, upstreams).filter(|_| current);
             gaps.map(|gaps| reply(*request, self.answer(request, gaps))).is_none()
         });
@@ -120,16 +130,16 @@ impl Entry {
         segments.map(|segment| segment.bytes().len()).sum()
     }
 
-    fn renew(&mut self, cx: &Cx, name: SetName, epoch: u64) {
-        if self.generation.replace(cx.trust.generation()) != Some(cx.trust.generation()) {
+    fn renew(&mut self, cx: &Cx, name: SetName, versions: Versions) {
+        if self.generation.replace(versions.trust) != Some(versions.trust) {
             let mut old = std::mem::take(&mut self.parts);
             let sources = sources::of(cx, name).into_iter();
             self.parts = sources.map(|s| (s, old.remove(&s).unwrap_or_default())).collect();
         }
-        if !self.view.is_current(epoch, cx.now.mono) {
+        if !self.view.is_current(versions, cx.now.mono) {
             let fetched = self.parts.values().flat_map(|part| part.fetched.set.segments());
-            let candidates = sources::on_shelf(cx, name).into_iter().chain(fetched);
-            self.view.renew(cx, name, epoch, candidates);
+            let candidates = || sources::on_shelf(cx, name).into_iter().chain(fetched);
+            self.view.renew(cx, name, versions, candidates);
         }
     }
 
@@ -179,6 +189,11 @@ impl Entry {
         }
         let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
         let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
+        // A missing report is usually just late, and a partial answer would be asked for again.
+        if !overdue && self.view.unsure_since.is_some_and(|since| cx.now.mono - since < REPORT_WAIT)
+        {
+            return None;
+        }
         for (&source, part) in &self.parts {
             gaps |= part.fetched.gaps;
             if !self.serves(cx, part, request, conditions) {

@@ -249,15 +249,14 @@ impl Module for Lookup {
             Event::Store(StoreEvent::Synced { ticket, partial }) => {
                 self.on_synced(*ticket, *partial)
             }
-            Event::Store(StoreEvent::Changed(record) | StoreEvent::Removed(record)) => {
-                let beacon = matches!(record, Record::Segment(Shelf::Beacon, _));
-                self.conditions.epoch += u64::from(!beacon);
-            }
+            Event::Store(
+                StoreEvent::Changed(Record::Segment(shelf, _))
+                | StoreEvent::Removed(Record::Segment(shelf, _)),
+            ) => self.conditions.shelf_changes += u64::from(*shelf != Shelf::Beacon),
             Event::LinksChanged => {
-                self.conditions.epoch += 1;
+                self.conditions.link_changes += 1;
                 self.conditions.links_changed = cx.now.mono;
             }
-            Event::TrustChanged | Event::Reloaded => self.conditions.epoch += 1,
             _ => {}
         }
     }

@@ -12,7 +12,7 @@ use tessa_path::{Segment, Verified};
 use crate::links::Verdict;
 use crate::replica::Cx;
 
-/// How long a view serves, unless the store, a link state or trust changes first.
+/// How long the verdicts on links and expiry serve, unless a link state changes first.
 const LIFE: Duration = Duration::from_millis(100);
 
 /// The most segment bytes in one answer, which must fit a frame. The slowest are left out.
@@ -21,56 +21,91 @@ const MAX_ANSWER_BYTES: usize = 3 << 20;
 #[derive(Default)]
 pub(super) struct View {
     pub set: SegmentSet,
+    /// `partial` here means that a link has no fresh report.
     pub gaps: Gaps,
     /// Some segments have expired or are losing trust, so their replacements should exist.
     pub lapsed: bool,
-    /// The digest of all servable segments, of which `set` is a selection.
-    whole: u64,
-    until: Mono,
-    epoch: u64,
+    /// Since when `gaps.partial` has held.
+    pub unsure_since: Option<Mono>,
+    /// The candidates that are trusted, and whether others are not.
+    trusted: (SegmentSet, bool),
+    /// Which of those may be served. `set` is a selection from them.
+    servable: Vec<bool>,
+    made: Option<(Versions, Mono)>,
+}
+
+/// Counters that grow when something changes that views depend on.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Versions {
+    pub trust: u64,
+    pub shelves: u64,
+    pub links: u64,
 }
 
 impl View {
-    pub fn is_current(&self, epoch: u64, now: Mono) -> bool {
-        self.epoch == epoch && now < self.until
+    pub fn is_current(&self, versions: Versions, now: Mono) -> bool {
+        self.made.is_some_and(|(made_of, at)| made_of == versions && now - at < LIFE)
     }
 
+    /// The candidates have changed.
     pub fn invalidate(&mut self) {
-        self.until = Mono(0);
+        self.made = None;
     }
 
-    pub fn renew<'a>(
+    /// Signers are judged again only if trust or the candidates have changed, and a new selection
+    /// is made only if other segments are servable than before.
+    pub fn renew<'a, C: Iterator<Item = &'a Verified<Segment>>>(
         &mut self,
         cx: &Cx,
         name: SetName,
-        epoch: u64,
-        candidates: impl Iterator<Item = &'a Verified<Segment>>,
+        versions: Versions,
+        candidates: impl FnOnce() -> C,
     ) {
-        let (mut gaps, mut lapsed, mut servable) = (Gaps::default(), false, Vec::new());
-        for segment in candidates {
-            let standing = Standing::of(segment, &cx.trust, cx.now.wall);
-            let current = segment.servable(cx.now.wall + LIFE);
-            lapsed |= !current || standing != Standing::Good;
-            // Those who ask for few are replacing superseded segments.
-            let worst =
-                if name.breadth == Breadth::Few { Standing::Good } else { Standing::Superseded };
-            if !current || standing > worst {
-                continue;
-            }
-            match cx.links.segment_verdict(cx.store.link_states(), segment, cx.now) {
-                Verdict::Up => servable.push(segment.clone()),
-                Verdict::Unknown => gaps.partial = true,
-                Verdict::Down => gaps.reduced = true,
-            }
+        let before = self.trusted.0.digest();
+        let made_of = self.made.replace((versions, cx.now.mono));
+        if made_of
+            .is_none_or(|(old, _)| (old.trust, old.shelves) != (versions.trust, versions.shelves))
+        {
+            self.trusted = trusted(cx, name, candidates());
         }
-        let whole = SegmentSet::new(servable);
-        if whole.digest() != self.whole {
-            self.set = SegmentSet::new(fitting(name.select(whole.segments())));
+        let (segments, truncated) = (self.trusted.0.segments(), self.gaps.truncated);
+        (self.gaps, self.lapsed) = (Gaps { truncated, ..Gaps::default() }, self.trusted.1);
+        let is_servable = |segment: &Verified<Segment>| {
+            if !segment.servable(cx.now.wall + LIFE) {
+                self.lapsed = true;
+                return false;
+            }
+            let verdict = cx.links.segment_verdict(cx.store.link_states(), segment, cx.now);
+            self.gaps.partial |= verdict == Verdict::Unknown;
+            self.gaps.reduced |= verdict == Verdict::Down;
+            verdict == Verdict::Up
+        };
+        let servable: Vec<bool> = segments.iter().map(is_servable).collect();
+        self.unsure_since = self.gaps.partial.then(|| self.unsure_since.unwrap_or(cx.now.mono));
+        if before != self.trusted.0.digest() || servable != self.servable {
+            let whole = segments.iter().zip(&servable).filter(|(_, servable)| **servable);
+            let whole: Vec<_> = whole.map(|(segment, _)| segment.clone()).collect();
+            self.set = SegmentSet::new(fitting(name.select(&whole)));
+            self.gaps.truncated = self.set.segments().len() < whole.len();
+            self.servable = servable;
         }
-        gaps.truncated = self.set.segments().len() < whole.segments().len();
-        (self.gaps, self.lapsed, self.whole) = (gaps, lapsed, whole.digest());
-        (self.epoch, self.until) = (epoch, cx.now.mono + LIFE);
     }
+}
+
+fn trusted<'a>(
+    cx: &Cx,
+    name: SetName,
+    candidates: impl Iterator<Item = &'a Verified<Segment>>,
+) -> (SegmentSet, bool) {
+    // Those who ask for few are replacing superseded segments.
+    let worst = if name.breadth == Breadth::Few { Standing::Good } else { Standing::Superseded };
+    let mut lapsed = false;
+    let kept = candidates.filter(|segment| {
+        let standing = Standing::of(segment, &cx.trust, cx.now.wall);
+        lapsed |= standing != Standing::Good;
+        standing <= worst
+    });
+    (SegmentSet::new(kept.cloned().collect()), lapsed)
 }
 
 fn fitting(mut segments: Vec<Verified<Segment>>) -> Vec<Verified<Segment>> {

@@ -158,7 +158,9 @@ impl Route {
         }
         let pause = spread(pause, &mut host.rng).min(renew_in);
         self.due = now.mono + pause;
-        self.max_age = (pause / 8).clamp(RECENT, ANY_AGE);
+        // Servers fetch the missing part of a partial set again without being told to.
+        let only_partial = gaps.partial && found >= enough && pause < renew_in;
+        self.max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
     }
 
     /// Tries the next replica at once, and slows down when all have failed.

@@ -209,3 +209,20 @@ fn stock_showpaths_verifies_and_probes_our_paths() {
         assert_eq!(theirs.iter().map(exits_of).collect::<BTreeSet<Vec<_>>>(), ours);
     }
 }
+
+#[test]
+fn many_long_segments_arrive_whole_over_narrow_lossy_links() {
+    // A chain of seven with doubled links, and a second child of the core that asks about its foot.
+    let mut topology = "ASes:\n  '1-1': {core: true, replicas: 1}\n".to_owned();
+    (2..=8).for_each(|n| topology += &format!("  '1-{n}': {{replicas: 1}}\n"));
+    topology += "links:\n  - {a: '1-1-A#9', b: '1-8-A#1', linkAtoB: CHILD, mtu: 1280}\n";
+    for (n, id) in (1..=6).flat_map(|n| [(n, 1), (n, 2)]) {
+        let ends = format!("a: '1-{n}-A#{}', b: '1-{}-A#{id}'", id + 2, n + 1);
+        topology += &format!("  - {{{ends}, linkAtoB: CHILD, mtu: 1280}}\n");
+    }
+    let lab = Lab::up(&topology);
+    let registered = lab.paths("1-1", "1-7").len();
+    assert!(registered >= 32);
+    lab.fault("{do: degrade, link: '1-1#9', loss: 0.01, mtu: 1280}");
+    assert_eq!(lab.paths("1-8", "1-7").len(), registered);
+}

@@ -1,6 +1,7 @@
 //! Random runs, and one small network for the scripted ones.
 
 mod clocks;
+mod lookups;
 mod replicas;
 mod revocation;
 
