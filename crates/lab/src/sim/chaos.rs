@@ -85,6 +85,7 @@ pub fn run_seed(seed: u64) -> Run {
     chaos.end_faults(Duration::MAX);
     chaos.checker.run_for(&mut chaos.world, RECOVERY);
     chaos.check_recovery();
+    chaos.check_beaconing();
     chaos.check_failover(seed);
     let Chaos { story, checker: Checker { checked, violations, .. }, world, .. } = chaos;
     Run { story, checked, violations, steps: world.steps() }
@@ -112,6 +113,13 @@ impl Chaos {
             Ok(trial) => *self.checker.checked.entry(promise).or_default() += trial.messages as u64,
             Err(what) => self.checker.violations.push(Violation { promise, at, what }),
         }
+    }
+
+    fn check_beaconing(&mut self) {
+        let topology = &self.world.blueprint.topology;
+        let flaws = super::Census::of(&self.world).flaws(topology, &topology.graph());
+        let held = flaws.is_empty();
+        self.checker.expect(&self.world, Promise::BeaconingRecovers, held, || flaws.join("; "));
     }
 
     fn new(seed: u64) -> Chaos {

@@ -30,6 +30,8 @@ pub enum Promise {
     BusyWhenOverloaded,
     /// Across a hostile link, each message arrives once, within 1 s and within its policy.
     Failover1s,
+    /// Once the faults are over, every member has its segments, within bounds and registered.
+    BeaconingRecovers,
 }
 
 /// A broken promise.
@@ -295,6 +297,7 @@ impl fmt::Display for Promise {
             Promise::RevokedExcluded5s => "revoked_excluded_5s",
             Promise::BusyWhenOverloaded => "busy_when_overloaded",
             Promise::Failover1s => "failover_1s",
+            Promise::BeaconingRecovers => "beaconing_recovers",
         })
     }
 }
