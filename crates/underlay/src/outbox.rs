@@ -37,22 +37,20 @@ pub(crate) struct Queue {
     pub route: Route,
     pub body: Vec<u8>,
     pub packets: usize,
-    urgent_end: usize,
+    /// Joins the front of `body` when the queue is drained.
+    urgent: Vec<u8>,
 }
 
 impl Outbox {
     /// Queues the packet that `fill` appends to the buffer that it is given.
     #[inline]
     pub fn queue(&mut self, route: Route, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, fill);
+        self.append(route, false, fill);
     }
 
     /// Like [`queue`](Self::queue), but ahead of all packets that are not urgent.
     pub fn queue_urgent(&mut self, route: Route, fill: impl FnOnce(&mut Vec<u8>)) {
-        let len = self.append(route, fill);
-        let queue = &mut self.queues[self.latest];
-        queue.body[queue.urgent_end..].rotate_right(len);
-        queue.urgent_end += len;
+        self.append(route, true, fill);
     }
 
     /// Takes out every packet, for a network that has no sockets.
@@ -77,10 +75,15 @@ impl Outbox {
     pub(crate) fn drain(&mut self, mut send: impl FnMut(&Queue)) {
         for at in self.filled.drain(..) {
             let queue = &mut self.queues[at];
+            if !queue.urgent.is_empty() {
+                queue.urgent.extend_from_slice(&queue.body);
+                std::mem::swap(&mut queue.urgent, &mut queue.body);
+                queue.urgent.clear();
+            }
             send(queue);
             queue.body.clear();
             queue.body.shrink_to(KEPT_BYTES);
-            (queue.packets, queue.urgent_end) = (0, 0);
+            queue.packets = 0;
         }
         self.bytes = 0;
         if self.queues.len() > KEPT_QUEUES {
@@ -88,24 +91,40 @@ impl Outbox {
         }
     }
 
-    /// Returns by how much the queue grew, and leaves its place in `latest`.
     #[inline]
-    fn append(&mut self, route: Route, fill: impl FnOnce(&mut Vec<u8>)) -> usize {
+    fn append(&mut self, route: Route, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
         if self.queues.get(self.latest).is_none_or(|queue| queue.route != route) {
             self.latest = *self.index.entry(route).or_insert_with(|| {
-                self.queues.push(Queue { route, body: Vec::new(), packets: 0, urgent_end: 0 });
+                self.queues.push(Queue { route, body: Vec::new(), packets: 0, urgent: Vec::new() });
                 self.queues.len() - 1
             });
         }
         let queue = &mut self.queues[self.latest];
-        let before = queue.body.len();
-        if bundle::append(&mut queue.body, fill) {
-            if before == 0 {
+        let buffer = if is_urgent { &mut queue.urgent } else { &mut queue.body };
+        let before = buffer.len();
+        if bundle::append(buffer, fill) {
+            self.bytes += buffer.len() - before;
+            if queue.packets == 0 {
                 self.filled.push(self.latest);
             }
             queue.packets += 1;
         }
-        self.bytes += queue.body.len() - before;
-        queue.body.len() - before
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urgent_packets_go_first_and_each_kind_keeps_its_order() {
+        let route = Route { socket: 0, remote: ([127, 0, 0, 1], 1).into() };
+        let mut outbox = Outbox::default();
+        outbox.queue(route, |out| out.push(3));
+        outbox.queue_urgent(route, |out| out.push(1));
+        outbox.queue(route, |out| out.push(4));
+        outbox.queue_urgent(route, |out| out.push(2));
+        assert_eq!(outbox.take_packets(), [1, 2, 3, 4].map(|byte| (route, vec![byte])));
+        assert_eq!((outbox.bytes(), outbox.take_packets()), (0, vec![]));
     }
 }

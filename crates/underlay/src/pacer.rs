@@ -12,7 +12,7 @@ const USUAL_WAIT: Duration = Duration::from_millis(4);
 /// How much longer it may wait on a machine that has none.
 const MAX_EXTRA: Duration = Duration::from_millis(8);
 /// A round that begins so much later than planned had to queue for a core.
-const LATE: Duration = Duration::from_millis(1);
+const LATE: Duration = Duration::from_micros(500);
 /// The extra wait rises after a late round and falls after a punctual one. It settles where one
 /// round in five is late.
 const RISE: Duration = Duration::from_micros(200);
