@@ -87,6 +87,14 @@ pub struct Bfd {
     pub required_min_rx_interval: Option<Duration>,
 }
 
+impl Bfd {
+    fn has_sane_intervals(&self) -> bool {
+        let sane = Duration::from_millis(1)..=Duration::from_secs(60);
+        let intervals = [self.desired_min_tx_interval, self.required_min_rx_interval];
+        intervals.iter().flatten().all(|interval| sane.contains(interval))
+    }
+}
+
 impl Topology {
     /// Every interface of every router.
     pub fn interfaces(&self) -> impl Iterator<Item = &Interface> {
@@ -137,6 +145,9 @@ impl Topology {
                 }
                 Interface { link_to: LinkTo::Peer, remote_id: 0, .. } => {
                     "is a peering link, so it needs remote_interface_id"
+                }
+                Interface { bfd, .. } if !bfd.has_sane_intervals() => {
+                    "needs bfd intervals from 1ms to 60s"
                 }
                 _ => continue,
             };

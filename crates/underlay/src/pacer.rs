@@ -14,8 +14,8 @@ const MAX_EXTRA: Duration = Duration::from_millis(8);
 /// A round that begins so much later than planned had to queue for a core.
 const LATE: Duration = Duration::from_micros(500);
 /// The extra wait rises after a late round and falls after a punctual one. It settles where one
-/// round in five is late.
-const RISE: Duration = Duration::from_micros(200);
+/// round in nine is late.
+const RISE: Duration = Duration::from_micros(400);
 const FALL: Duration = Duration::from_micros(50);
 /// Shorter waits than this are not worth a timer.
 const MIN_WAIT: Duration = Duration::from_micros(125);
@@ -63,7 +63,8 @@ impl Pacer {
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
         self.extra = match self.planned {
             Some(planned) if began - planned > LATE => (self.extra + RISE).min(MAX_EXTRA),
-            _ => self.extra.saturating_sub(FALL),
+            Some(_) => self.extra.saturating_sub(FALL),
+            None => self.extra.saturating_sub(FALL / 4),
         };
         self.window.rounds += 1;
         self.window.packets += batch.packets as u32;
@@ -109,7 +110,9 @@ impl Pacer {
 
     fn stop_if_throttling(&mut self, now: Mono, length: Duration) {
         let Some((length_before, packets_before)) = self.before.take() else { return };
-        if length_before * self.window.packets * THROTTLED < length * packets_before {
+        // On a full machine packets come in lumps, which looks the same.
+        let has_time = self.extra < MAX_EXTRA / 2;
+        if has_time && length_before * self.window.packets * THROTTLED < length * packets_before {
             self.back_off = (self.back_off * 2).clamp(*BACK_OFF.start(), *BACK_OFF.end());
             (self.wait, self.not_before) = (Duration::ZERO, now + self.back_off);
         } else {

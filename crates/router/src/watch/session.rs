@@ -23,6 +23,9 @@ const GRID: Duration = Duration::from_millis(10);
 /// Silence for so many tenths of the far end's interval puts the link in doubt.
 const DOUBT_TENTHS: u32 = 28;
 
+/// After a false alarm, doubt takes half as long again as that silence did, for this long.
+const FALSE_ALARM_COUNTS_FOR: Duration = Duration::from_secs(3);
+
 /// A link is busy from so many packets in one [`BUSY_WINDOW`], until a window has half as many.
 const BUSY_PACKETS: u64 = 20;
 const BUSY_WINDOW: Duration = Duration::from_millis(500);
@@ -46,6 +49,8 @@ pub struct Session {
     far: Option<Control>,
     last_heard: Mono,
     silent: bool,
+    /// The longest recent silence that ended well, and until when it counts.
+    false_alarm: (Duration, Mono),
     /// When anything last went over the link, and when a keepalive last did, and which.
     last_sent: Mono,
     last_keepalive: Option<(Mono, Control)>,
@@ -68,6 +73,7 @@ impl Session {
             far: None,
             last_heard: now,
             silent: false,
+            false_alarm: Default::default(),
             last_sent: now,
             last_keepalive: None,
             owes_final: false,
@@ -102,6 +108,9 @@ impl Session {
     /// Any packet that passed its checks shows that the link works, even if an overloaded
     /// socket dropped the keepalives.
     pub fn heard(&mut self, now: Mono) {
+        if self.silent {
+            self.false_alarm = (now - self.last_heard, now + FALSE_ALARM_COUNTS_FOR);
+        }
         (self.last_heard, self.silent) = (self.last_heard.max(now), false);
     }
 
@@ -137,9 +146,12 @@ impl Session {
     }
 
     /// Judges the silence. Call it only after reading what waits at the link's socket. `grace` is
-    /// added to the detection time.
+    /// added to the detection time, and a quarter of it to the time before doubt.
     pub fn judge(&mut self, now: Mono, grace: Duration) {
         self.grace = grace;
+        if now >= self.false_alarm.1 {
+            self.false_alarm.0 = Duration::ZERO;
+        }
         self.turn_window(now);
         if let Some((doubt_at, down_at)) = self.verdicts_at() {
             self.silent = now >= doubt_at;
@@ -180,7 +192,9 @@ impl Session {
         let far = self.far?;
         let interval = micros(far.desired_min_tx_us).max(self.required_rx());
         let down_at = self.last_heard + interval * far.detect_mult.into() + self.grace;
-        Some(((self.last_heard + interval * DOUBT_TENTHS / 10).min(down_at), down_at))
+        let patience =
+            (interval * DOUBT_TENTHS / 10 + self.grace / 4).max(self.false_alarm.0 * 3 / 2);
+        Some(((self.last_heard + patience).min(down_at), down_at))
     }
 
     fn keepalive(&self) -> Control {
@@ -220,8 +234,7 @@ impl Session {
 
     fn desired_tx(&self) -> Duration {
         let usual = if self.busy { QUICK } else { SLOW };
-        let wish =
-            self.settings.desired_min_tx_interval.unwrap_or(usual).max(Duration::from_millis(1));
+        let wish = self.settings.desired_min_tx_interval.unwrap_or(usual);
         if self.is_up() { wish } else { wish.max(NOT_UP) }
     }
 

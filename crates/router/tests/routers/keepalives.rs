@@ -106,6 +106,20 @@ fn a_frozen_router_is_reported_by_its_sibling_and_a_short_stall_loses_nothing() 
 }
 
 #[test]
+fn a_router_that_keeps_stalling_causes_one_false_alarm_and_not_a_series() {
+    let mut net = Net::new(Routers::One);
+    net.load(1000);
+    let mut stall = || {
+        net.node(1, 2).paused = true;
+        let warnings = net.load(120).len();
+        net.node(1, 2).paused = false;
+        warnings + net.load(100).len()
+    };
+    assert!(stall() > 0);
+    assert_eq!((0..10).map(|_| stall()).sum::<usize>(), 0);
+}
+
+#[test]
 fn an_overloaded_link_that_loses_every_keepalive_stays_up_until_really_cut() {
     let mut net = Net::new(Routers::One);
     net.load(1000);
