@@ -40,10 +40,11 @@ const SIBLINGS: Pace = Pace {
     patience: ms(150),
     linger: ms(1_000),
 };
+/// An answer is good until patience with the next runs out, so one dead core holds up no lookup.
 const CORES: Pace = Pace {
     scope: Scope::Member,
     ask_every: ms(600),
-    good_for: ms(1_100),
+    good_for: ms(1_500),
     patience: ms(900),
     linger: ms(3_000),
 };

@@ -57,10 +57,12 @@ pub struct Checker {
     pub violations: Vec<Violation>,
     /// The last try of each lookup that has ended, by host.
     pub ended: Vec<(NodeId, Attempt)>,
+    /// The longest that one of them took, retries included.
+    pub slowest: Duration,
     saved: BTreeMap<(Shelf, SegmentId), Saved>,
     /// No promise is made for these any more.
     withdrawn: BTreeSet<(Shelf, SegmentId)>,
-    asked: BTreeMap<(NodeId, LookupId), IsdAs>,
+    asked: BTreeMap<(NodeId, LookupId), (Lookup, Duration)>,
     /// When each replica was last known to be dead or paused.
     last_away: BTreeMap<NodeId, Duration>,
     /// When each host's first try after that began and ended.
@@ -76,9 +78,18 @@ struct Saved {
 impl Checker {
     /// Has `host` ask one replica for every segment to `dst`, past all caches.
     pub fn look_up(&mut self, world: &mut World, host: NodeId, dst: IsdAs, replica: Option<usize>) {
+        self.ask(world, host, Lookup { dst, replica, fresh: true, wide: true });
+    }
+
+    /// Has `host` ask as endpoints do: any replica, for a diverse few segments from its caches.
+    pub fn look_up_cached(&mut self, world: &mut World, host: NodeId, dst: IsdAs) {
+        self.ask(world, host, Lookup { dst, ..Lookup::default() });
+    }
+
+    fn ask(&mut self, world: &mut World, host: NodeId, lookup: Lookup) {
         let (directory, now) = world.directory(host);
-        let id = directory.lookup(Lookup { dst, replica, fresh: true, wide: true }, now);
-        self.asked.insert((host, id), dst);
+        let id = directory.lookup(lookup, now);
+        self.asked.insert((host, id), (lookup, world.elapsed()));
     }
 
     /// How many lookups are still being tried.
@@ -167,7 +178,11 @@ impl Checker {
     }
 
     fn on_attempt(&mut self, world: &World, host: NodeId, attempt: Attempt) {
-        let Some(&dst) = self.asked.get(&(host, attempt.id)) else { return };
+        let Some(&(Lookup { dst, fresh, wide, .. }, first_try)) =
+            self.asked.get(&(host, attempt.id))
+        else {
+            return;
+        };
         let (src, began) =
             (world.isd_as(host), attempt.started.mono - Mono::START + world.nodes[host].started_at);
         let node = world.replicas_of(src).start + attempt.replica;
@@ -205,7 +220,7 @@ impl Checker {
                     format!("{}, and gave {revoked:?}", asked())
                 });
             }
-            if !partial {
+            if !partial && fresh && wide {
                 let missing = self.missing(world, &attempt, [src, dst], began).cloned();
                 self.expect(world, Promise::SavedSegmentsStay, missing.is_none(), || {
                     format!("{}, and left out {missing:?}", asked())
@@ -214,6 +229,7 @@ impl Checker {
         }
         if attempt.last {
             self.asked.remove(&(host, attempt.id));
+            self.slowest = self.slowest.max(world.elapsed() - first_try);
             self.ended.push((host, attempt));
         }
     }
