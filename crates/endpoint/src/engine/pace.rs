@@ -114,10 +114,12 @@ pub(super) struct Throttle {
     bad: u32,
     bad_periods: u8,
     stressed_until: Mono,
+    free_at: Mono,
 }
 
 impl Throttle {
     const PERIOD: Duration = Duration::from_millis(250);
+    const JAM: Duration = Duration::from_secs(1);
     const LEAST: usize = 8 << 10;
     const MOST: usize = 32 << 20;
 
@@ -131,6 +133,7 @@ impl Throttle {
             bad: 0,
             bad_periods: 0,
             stressed_until: period_end,
+            free_at: period_end,
         }
     }
 
@@ -147,9 +150,20 @@ impl Throttle {
         now < self.stressed_until
     }
 
-    /// How many bytes may wait for the throttle before senders are told "not sent".
-    pub fn backlog_limit(&self) -> usize {
-        2 * self.limit
+    /// Notes that no session waits for the throttle.
+    pub fn note_free(&mut self, now: Mono) {
+        self.free_at = now;
+    }
+
+    /// Whether senders should be told "not sent", with `waiting` bytes in the queue. A short jam
+    /// only delays messages.
+    pub fn is_backed_up(&self, waiting: usize, now: Mono) -> bool {
+        !self.is_open() && waiting > 2 * self.limit && now - self.free_at > Self::JAM
+    }
+
+    /// Whether a message that has waited since `submitted` should make way for fresh ones.
+    pub fn sheds(&self, submitted: Mono, now: Mono) -> bool {
+        self.is_engaged() && now - submitted.max(self.free_at) > Self::JAM
     }
 
     /// Counts a packet that was answered in fair time, or was not.

@@ -106,7 +106,7 @@ impl Sender {
     pub fn submit(&mut self, Submission { from, to, body, tag, timeout }: Submission) {
         match self.admit(from, to, body.len()) {
             Ok(key) => {
-                let message = Message::new(body, tag, self.cx.now.mono + timeout);
+                let message = Message::new(body, tag, self.cx.now.mono, timeout);
                 self.sessions[key].add(message, &mut self.cx);
                 self.sessions[key].pump(&mut self.cx);
             }
@@ -146,7 +146,7 @@ impl Sender {
         if let Some(lack) = cx.paths.routes[session.route].lack.clone().filter(is_final) {
             return Err(NotSent::NoPaths(lack));
         }
-        let is_backed_up = !cx.throttle.is_open() && cx.unsent > cx.throttle.backlog_limit();
+        let is_backed_up = cx.throttle.is_backed_up(cx.unsent, cx.now.mono);
         if is_backed_up || cx.held + len > MAX_HOST_BYTES || !session.has_room(len) {
             return Err(NotSent::Busy);
         }
@@ -236,6 +236,9 @@ impl Sender {
                 session.throttled = false;
                 session.pump(&mut self.cx);
             }
+        }
+        if self.cx.throttled.is_empty() {
+            self.cx.throttle.note_free(self.cx.now.mono);
         }
         if self.cx.probe_at <= self.cx.now.mono {
             self.probe_doubts();

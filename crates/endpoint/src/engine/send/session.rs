@@ -75,6 +75,7 @@ pub(super) enum Stage {
 pub(super) struct Message {
     pub body: Bytes,
     pub tag: u64,
+    pub submitted: Mono,
     pub deadline: Mono,
     /// Bytes that have been sent at least once.
     pub sent: u32,
@@ -87,9 +88,18 @@ pub(super) struct Message {
 }
 
 impl Message {
-    pub fn new(body: Bytes, tag: u64, deadline: Mono) -> Message {
-        let (arrived, paths) = (Ranges::default(), SmallVec::new());
-        Message { body, tag, deadline, sent: 0, arrived, ask_at: Mono::NEVER, resent: false, paths }
+    pub fn new(body: Bytes, tag: u64, submitted: Mono, timeout: Duration) -> Message {
+        Message {
+            body,
+            tag,
+            submitted,
+            deadline: submitted + timeout,
+            sent: 0,
+            arrived: Ranges::default(),
+            ask_at: Mono::NEVER,
+            resent: false,
+            paths: SmallVec::new(),
+        }
     }
 
     pub fn len(&self) -> u32 {

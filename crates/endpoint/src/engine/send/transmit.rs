@@ -11,12 +11,12 @@ use tessa_clock::Mono;
 
 use super::Shared;
 use super::flight::{Fate, Sent};
-use super::session::{Session, Stage};
-use crate::Event;
+use super::session::{Message, Session, Stage};
 use crate::engine::outbox::Way;
 use crate::packet::{Chunk, Frame, Kind, Prefix};
 use crate::paths::{Choice, Lane, LaneKey};
 use crate::session::{Opening, TAG_LEN};
+use crate::{Event, NotSent, Outcome};
 
 /// The age at which a piece that keeps getting lost is sent on every lane, and the one at which
 /// that includes lanes known to be broken.
@@ -85,6 +85,12 @@ impl Session {
             return;
         }
         while let Some((piece, is_new)) = self.next_piece() {
+            let is_stale =
+                |it: &Message| it.sent == 0 && cx.throttle.sheds(it.submitted, cx.now.mono);
+            if is_new && self.messages.get(self.next_unsent).is_some_and(is_stale) {
+                self.settle(self.next_unsent, Outcome::NotSent(NotSent::Busy), cx);
+                continue;
+            }
             if !self.window.is_open() {
                 return;
             }
