@@ -9,12 +9,16 @@ use crate::Batch;
 
 /// The longest that a packet waits for others at one hop, on a machine with time to spare.
 const USUAL_WAIT: Duration = Duration::from_millis(4);
-/// How much longer it may wait on a machine that has none.
-const MAX_EXTRA: Duration = Duration::from_millis(8);
-/// A round that begins so much later than planned had to queue for a core.
-const LATE: Duration = Duration::from_micros(500);
-/// The extra wait rises after a late round and falls after a punctual one. It settles where one
-/// round in nine is late.
+/// A round that begins later than planned had to queue for a core. For each degree of that, how
+/// late it is and how much longer the wait may then become: a busy machine, and an overloaded one.
+const LATENESS: [(Duration, Duration); 2] = [
+    (Duration::from_micros(500), Duration::from_millis(8)),
+    (Duration::from_millis(3), Duration::from_millis(28)),
+];
+/// With less extra wait than this, the machine has time to spare.
+const SLACK: Duration = Duration::from_millis(4);
+/// The extra wait rises after a late round and falls after a punctual one. It settles where about
+/// one round in nine is late.
 const RISE: Duration = Duration::from_micros(400);
 const FALL: Duration = Duration::from_micros(50);
 /// Shorter waits than this are not worth a timer.
@@ -61,11 +65,7 @@ impl Pacer {
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
-        self.extra = match self.planned {
-            Some(planned) if began - planned > LATE => (self.extra + RISE).min(MAX_EXTRA),
-            Some(_) => self.extra.saturating_sub(FALL),
-            None => self.extra.saturating_sub(FALL / 4),
-        };
+        self.fit_to_machine(began);
         self.window.rounds += 1;
         self.window.packets += batch.packets as u32;
         let length = began - self.window.began;
@@ -84,13 +84,36 @@ impl Pacer {
         }
         if length >= self.window_length() {
             // One packet a round is what not waiting gives too.
-            if self.window.packets <= self.window.rounds {
+            if self.window.packets <= self.window.rounds && self.extra < SLACK {
                 self.wait = Duration::ZERO;
             }
             self.window = Window { began, ..Window::default() };
         }
         self.planned = (!self.wait.is_zero() && !batch.more).then(|| began + self.wait);
         self.planned
+    }
+
+    /// Notes a timer that was set in place of a wait, so that its lateness counts too.
+    pub fn expect_round(&mut self, at: Mono) {
+        self.planned = Some(at);
+    }
+
+    /// How much longer than usual the wait is, for lack of a free core.
+    pub fn extra_wait(&self) -> Duration {
+        self.extra
+    }
+
+    fn fit_to_machine(&mut self, began: Mono) {
+        let Some(planned) = self.planned.filter(|planned| began >= *planned) else {
+            self.extra = self.extra.saturating_sub(FALL / 4);
+            return;
+        };
+        let degree = LATENESS.iter().rev().find(|(late, _)| began - planned > *late);
+        self.extra = match degree {
+            Some((_, most)) if self.extra <= *most => (self.extra + RISE).min(*most),
+            // A long wait makes few rounds, and should end as quickly as a short one.
+            _ => self.extra.saturating_sub(FALL.max(self.extra / 128)),
+        };
     }
 
     fn window_length(&self) -> Duration {
@@ -111,8 +134,9 @@ impl Pacer {
     fn stop_if_throttling(&mut self, now: Mono, length: Duration) {
         let Some((length_before, packets_before)) = self.before.take() else { return };
         // On a full machine packets come in lumps, which looks the same.
-        let has_time = self.extra < MAX_EXTRA / 2;
-        if has_time && length_before * self.window.packets * THROTTLED < length * packets_before {
+        if self.extra < SLACK
+            && length_before * self.window.packets * THROTTLED < length * packets_before
+        {
             self.back_off = (self.back_off * 2).clamp(*BACK_OFF.start(), *BACK_OFF.end());
             (self.wait, self.not_before) = (Duration::ZERO, now + self.back_off);
         } else {
@@ -169,7 +193,9 @@ mod tests {
             wait
         };
         assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
-        assert_eq!(wait_after(LATE * 2), USUAL_WAIT + MAX_EXTRA);
+        for (late, most) in LATENESS {
+            assert_eq!(wait_after(late * 2), USUAL_WAIT + most);
+        }
         assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
     }
 

@@ -21,6 +21,8 @@ use crate::table::Table;
 const STOP: u64 = u64::MAX;
 /// Waking so much later than planned means that the process, or the whole machine, was stalled.
 const STALL: Duration = Duration::from_millis(20);
+/// The quick keepalives leave room for so much extra wait at both ends.
+const EXPECTED_EXTRA: Duration = Duration::from_millis(8);
 /// A round takes so long only under overload. It then sends keepalives as it goes.
 const LONG_ROUND: Duration = Duration::from_millis(10);
 /// Neighbours send their keepalives when we send ours. So many are worth reading in one round.
@@ -87,6 +89,7 @@ impl Worker<'_> {
             if now.mono - planned > STALL {
                 board.watch.excuse(now.mono, now.mono - planned);
             }
+            board.watch.be_patient(now.mono, pacer.extra_wait().saturating_sub(EXPECTED_EXTRA));
             let keepalives = forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
             let deadline = board.watch.deadline(now.mono, listens);
             board.workers[self.index] =
@@ -111,6 +114,7 @@ impl Worker<'_> {
                         .into_iter()
                         .fold(self.clock.instant(deadline), Instant::min);
                     let timeout = until.saturating_duration_since(Instant::now());
+                    pacer.expect_round(self.clock.mono() + timeout);
                     let mut any = [PollFd::new(epoll.0.as_fd(), PollFlags::POLLIN)];
                     interruptible(ppoll(&mut any, Some(timeout.into()), None))?;
                 }

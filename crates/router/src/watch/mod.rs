@@ -131,6 +131,11 @@ impl Watch {
     /// This process did not run for `stall`, so that much silence says nothing about the links.
     pub fn excuse(&mut self, now: Mono, stall: Duration) {
         self.links.iter_mut().for_each(|link| link.session.excuse(now, stall));
+        self.be_patient(now, stall);
+    }
+
+    /// This process has been slow by `stall`, so its neighbours may be too.
+    pub(crate) fn be_patient(&mut self, now: Mono, stall: Duration) {
         if stall >= self.stall.0 || now >= self.stall.1 {
             self.stall = (stall, now + STALL_COUNTS_FOR);
         }
