@@ -1,4 +1,4 @@
-//! Simulates a day of replica faults on a large topology, under 200 uncached lookups a second, and
+//! Simulates replica faults on a large topology, under 200 uncached lookups a second, and
 //! prints how the lookups fared and what freshness cost in each second.
 //!
 //! `cargo run --release -p tessa-lab --example replica_faults TOPOLOGY`
@@ -29,7 +29,7 @@ fn main() -> Result<()> {
 
     let faults = faults(&world, &members);
     let (mut checker, mut rng) = (Checker::default(), fastrand::Rng::with_seed(1));
-    println!("second  complete  partial  open  slowest_ms  link_messages  link_kib");
+    println!("second  complete  partial  open  slowest_ms  link_messages  link_kib  unvouched");
     for second in 0..SECONDS {
         for (during, fault) in &faults {
             if during.start == second {
@@ -51,10 +51,11 @@ fn main() -> Result<()> {
         };
         let (messages, bytes) =
             world.traffic.as_ref().and_then(|all| all.get("links").copied()).unwrap_or_default();
+        let unvouched = world.metric_sum("tessa_links_unvouched_total");
         let slowest = std::mem::take(&mut checker.slowest).as_millis();
         let (complete, partial, open) = (count(false), count(true), checker.open_lookups());
         println!(
-            "{second:>6}{complete:>10}{partial:>9}{open:>6}{slowest:>12}{messages:>15}{:>10}",
+            "{second:>6}{complete:>10}{partial:>9}{open:>6}{slowest:>12}{messages:>15}{:>10}{unvouched:>11}",
             bytes >> 10
         );
     }

@@ -125,6 +125,7 @@ impl Module for Links {
         status::peers(cx, &self.clock, snapshot);
         self.own.report(cx, snapshot);
         self.flood.report(snapshot);
+        snapshot.counter("tessa_links_unvouched_total", &[], cx.links.unknown_verdicts.get());
         snapshot.gauge(
             "tessa_fresh_members",
             &[],

@@ -12,9 +12,15 @@ use crate::replica::{Action, Cx};
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Unanswered asks after which a router is silent. We count asks and not time, so that a stall of
-/// our own is not held against the router.
-const MISSES_TO_SILENCE: usize = 6;
-const MISSES_TO_DOUBT: usize = 2;
+/// our own is not held against the router. There is no hurry: meanwhile we vouch for nothing, and
+/// the far ends revoke the links if the router is really dead.
+const MISSES_TO_SILENCE: usize = 12;
+/// Unanswered asks after which its links are probed. Probes add load to a router that may merely
+/// be slow, so one that has answered before gets longer.
+const MISSES_TO_DOUBT: usize = 8;
+const MISSES_TO_DOUBT_A_STRANGER: usize = 3;
+/// An ask that we send this late shows the machine to be overloaded, and is not counted.
+const LATE: Duration = Duration::from_millis(125);
 /// We are in contact while something that we sent this recently has been answered.
 const CONTACT_FOR: Duration = Duration::from_millis(1_400);
 
@@ -119,13 +125,19 @@ impl Routers {
         let mut asked = round;
         for (index, router) in self.routers.iter_mut().enumerate() {
             if now >= router.ask_again_at() || round && router.ask_again_at() == Mono::NEVER {
+                let is_late = now - router.ask_again_at() > LATE;
                 let nonce = cx.rng.u64(..);
                 if router.asks.len() > MISSES_TO_SILENCE {
                     router.asks.pop_front();
                 }
                 router.asks.push_back((nonce, now));
-                router.misses += 1;
-                router.doubted |= router.misses > MISSES_TO_DOUBT;
+                router.misses += usize::from(!is_late);
+                let patience = if router.heard.is_some() {
+                    MISSES_TO_DOUBT
+                } else {
+                    MISSES_TO_DOUBT_A_STRANGER
+                };
+                router.doubted |= router.misses > patience;
                 cx.act(Action::ToRouter(index, self.key.seal(&Status::Ask { nonce })));
                 asked = true;
             }

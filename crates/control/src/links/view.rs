@@ -1,5 +1,6 @@
 //! What the other modules may know of links.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub(crate) struct LinkView {
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
     /// The cores above us; `None` once an up segment or a link state has changed.
     pub(super) cores: Option<Vec<(IsdAs, Distance)>>,
+    /// How often a link was left out for want of a fresh report.
+    pub(super) unknown_verdicts: Cell<u64>,
     pub(super) wanted: bool,
     /// Until then, asking for reports again is not worth waiting for.
     pub(super) gathered_until: Mono,
@@ -104,6 +107,7 @@ impl LinkView {
         } else if self.is_fresh(a.0, now) || self.is_fresh(b.0, now) {
             Verdict::Up
         } else {
+            self.unknown_verdicts.update(|count| count + 1);
             Verdict::Unknown
         }
     }

@@ -105,6 +105,7 @@ fn no_healthy_link_drops_out_when_every_speaker_dies_at_once() {
     let short: Vec<_> =
         answers.iter().filter(|answer| answer.segments().count() != whole).collect();
     assert!(short.is_empty(), "{short:?}");
+    assert_eq!(script.world.metric_sum("tessa_links_unvouched_total"), 0.0);
     assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), 0.0);
 }
 
