@@ -3,7 +3,6 @@
 //! `cargo run --release -p tessa-lab --example beaconing -- STUDY TOPOLOGY [NUMBER]`
 
 mod catch_up;
-mod scion_default;
 
 use std::path::Path;
 use std::time::Duration;
@@ -17,7 +16,6 @@ use tessa_wire::IsdAs;
 const USAGE: &str = "usage: beaconing STUDY TOPOLOGY [NUMBER]
   start     what a cold start costs each member
   failures  how many of NUMBER pairs (20,000) keep a cached path after up to three link failures
-  scion     the same for SCION's default beaconing, and what each of its rounds costs
   day       how signing spreads over 24 hours, and whether there is ever a gap; NUMBER (1) divides
             the segments' lifetime and all reported times alike, to finish sooner
   catch-up  how fast one replica verifies the network's segments on NUMBER threads (6)";
@@ -37,7 +35,6 @@ fn main() -> Result<()> {
     match study.as_str() {
         "start" => drop(started()?),
         "failures" => failures(&Census::of(&started()?), &topology, number.unwrap_or(20_000)),
-        "scion" => failures(&scion_default::run(&topology), &topology, number.unwrap_or(20_000)),
         "day" => {
             let speed = number.unwrap_or(1).clamp(1, 60) as u32;
             day(cold_start(&topology, LIFETIME / speed)?, MINUTE / speed);
