@@ -176,8 +176,12 @@ fn threads_give_the_same_verdicts_and_check_shared_prefixes_once() {
         *segment = Segment::decode(&bytes).unwrap();
     }
     let mut verifier = Verifier::with_threads(3);
-    let verdicts = verifier.verify_all(&net.trust, segments.clone(), net.now);
-    assert_eq!(verdicts, Verifier::new().verify_all(&net.trust, segments, net.now));
+    let encoded: Vec<_> = segments.iter().map(|segment| segment.bytes().clone()).collect();
+    let mut verdicts = Vec::new();
+    verifier.verify_each(&net.trust, &encoded, net.now, |i, verdict| verdicts.insert(i, verdict));
+    let alone =
+        segments.into_iter().map(|segment| Verifier::new().verify(&net.trust, segment, net.now));
+    assert_eq!(verdicts, alone.collect::<Vec<_>>());
     assert!(verdicts.iter().enumerate().all(|(i, verdict)| verdict.is_err() == (i % 7 == 0)));
     assert_eq!(verifier.signatures_checked(), 202);
 }

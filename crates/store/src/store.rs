@@ -366,15 +366,13 @@ impl Store {
         now: Now,
     ) -> bool {
         let rejected = self.counters.rejected;
-        let mut segments = Vec::new();
+        let (mut segments, mut places) = (Vec::new(), Vec::new());
         for entry in entries {
             match Head::from_bytes(&entry.head) {
                 Some(head) if self.table.covers(&head) => {}
                 Some(Head { key: Key { kind: RecordKind::Segment(shelf), .. }, .. }) => {
-                    match Segment::decode(&entry.body) {
-                        Ok(segment) => segments.push((shelf, segment, Wall(entry.verified_at))),
-                        Err(_) => self.counters.rejected += 1,
-                    }
+                    places.push((shelf, Wall(entry.verified_at)));
+                    segments.push(entry.body);
                 }
                 Some(head) => {
                     let verify = |at| Some((checks.verify(head.key.kind, &entry.body, at)?, at));
@@ -384,13 +382,20 @@ impl Store {
             }
         }
         // Together, so that the verifier can spread them over threads.
-        let batch = segments.iter().map(|(_, segment, _)| segment.clone()).collect();
-        let outcomes = checks.verifier.verify_all(checks.trust, batch, now.wall);
-        for ((shelf, segment, then), outcome) in segments.into_iter().zip(outcomes) {
-            let verified = (outcome.map(|segment| (segment, now.wall))).or_else(|_| {
-                checks.verifier.verify(checks.trust, segment, then).map(|segment| (segment, then))
-            });
-            self.take(verified.ok().map(|(segment, at)| (Record::Segment(shelf, segment), at)));
+        let mut failed = Vec::new();
+        checks.verifier.verify_each(checks.trust, &segments, now.wall, |index, verdict| {
+            match verdict {
+                Ok(segment) => {
+                    self.take(Some((Record::Segment(places[index].0, segment), now.wall)))
+                }
+                Err(_) => failed.push(index),
+            }
+        });
+        for index in failed {
+            let (shelf, then) = places[index];
+            let segment = Segment::decode(&segments[index]).ok();
+            let segment = segment.and_then(|s| checks.verifier.verify(checks.trust, s, then).ok());
+            self.take(segment.map(|segment| (Record::Segment(shelf, segment), then)));
         }
         self.counters.rejected == rejected
     }

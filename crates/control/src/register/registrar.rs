@@ -162,8 +162,9 @@ impl Registrar {
                 cx.now.wall,
             )?));
         }
-        for segment in cx.verifier.verify_all(&cx.trust, segments, cx.now.wall) {
-            records.push(Record::Segment(Shelf::Down, segment?));
+        for segment in segments {
+            let segment = cx.verifier.verify(&cx.trust, segment, cx.now.wall)?;
+            records.push(Record::Segment(Shelf::Down, segment));
         }
         if records.is_empty() {
             // The registrant will take what we list for saved, so have a majority confirm it.

@@ -1,97 +1,98 @@
 //! Verifying many segments at once, on several threads.
 
 use std::collections::HashMap;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
 
+use bytes::Bytes;
 use foldhash::fast::RandomState;
-use smallvec::SmallVec;
 use tessa_clock::Wall;
 use tessa_trust::TrustStore;
 
-use super::memory::{Fingerprint, Prefixes};
+use super::memory::{Fingerprint, Memory, Prefixes};
 use super::{Rejected, Verified, Verifier};
 use crate::Segment;
 
 /// Segments that make it worth starting one more thread.
-const PER_THREAD: usize = 32;
+const PER_THREAD: usize = 16;
+
+type Verdict = Result<Verified<Segment>, Rejected>;
 
 impl Verifier {
-    /// Verifies each segment, as [`Verifier::verify`] would. A prefix that several share is
-    /// checked once.
-    pub fn verify_all(
+    /// Decodes and verifies each segment, and gives `take` the verdicts in order.
+    ///
+    /// `take` runs on this thread while the others go on verifying, so storing costs no extra time.
+    pub fn verify_each(
         &mut self,
         trust: &TrustStore,
-        segments: Vec<Segment>,
+        encoded: &[Bytes],
         now: Wall,
-    ) -> Vec<Result<Verified<Segment>, Rejected>> {
-        let helpers = self.helpers.min(segments.len() / PER_THREAD);
-        if helpers == 0 {
-            return segments.into_iter().map(|segment| self.verify(trust, segment, now)).collect();
-        }
-        let prefixes = spread(helpers, segments.len(), |i| Prefixes::of(&segments[i], trust, now));
-
-        // Each distinct signature that we do not recall gets a slot for its verdict.
-        let mut slots = HashMap::<Fingerprint, usize, RandomState>::default();
-        let mut fingerprints = Vec::new();
-        let mut unchecked = vec![SmallVec::<[_; 4]>::new(); segments.len()];
-        for (prefixes, unchecked) in prefixes.iter().zip(&mut unchecked) {
-            for entry in prefixes.iter().flat_map(|prefixes| prefixes.0.iter().rev()) {
-                if !self.memory.recalls(&entry.fingerprint) {
-                    let slot = slots.entry(entry.fingerprint).or_insert_with(|| {
-                        fingerprints.push(entry.fingerprint);
-                        fingerprints.len() - 1
-                    });
-                    unchecked.push((entry, *slot));
-                }
+        mut take: impl FnMut(usize, Verdict),
+    ) {
+        let batch = Batch {
+            trust,
+            encoded,
+            now,
+            memory: &self.memory,
+            next: AtomicUsize::new(0),
+            signatures: Mutex::default(),
+            verdicts: encoded.iter().map(|_| OnceLock::new()).collect(),
+        };
+        thread::scope(|scope| {
+            for _ in 0..self.helpers.min(encoded.len() / PER_THREAD) {
+                // If the system has no thread to spare, the others do this one's share.
+                drop(thread::Builder::new().spawn_scoped(scope, || while batch.work() {}));
             }
-        }
-
-        let verdicts = vec![OnceLock::new(); fingerprints.len()];
-        let outcomes = spread(helpers, segments.len(), |i| {
-            prefixes[i].as_ref().map_err(Rejected::clone)?;
-            unchecked[i].iter().try_for_each(|&(entry, slot)| {
-                verdicts[slot].get_or_init(|| entry.check(&segments[i])).clone()
-            })
+            for (index, verdict) in batch.verdicts.iter().enumerate() {
+                while verdict.get().is_none() && batch.work() {}
+                take(index, verdict.wait().clone());
+            }
         });
-        for (fingerprint, verdict) in fingerprints.into_iter().zip(verdicts) {
-            self.signatures_checked += u64::from(verdict.get().is_some());
-            if verdict.get() == Some(&Ok(())) {
+        let signatures = batch.signatures.into_inner().unwrap_or_else(PoisonError::into_inner);
+        self.signatures_checked += signatures.len() as u64;
+        for (fingerprint, outcome) in signatures {
+            if outcome.get() == Some(&Ok(())) {
                 self.memory.remember(fingerprint);
             }
         }
-        let verified = segments.into_iter().zip(outcomes);
-        verified.map(|(segment, outcome)| outcome.map(|()| Verified(segment))).collect()
     }
 }
 
-/// `work(0)` to `work(count - 1)`, in order, computed by this thread and `helpers` others.
-fn spread<T: Send + Sync>(
-    helpers: usize,
-    count: usize,
-    work: impl Fn(usize) -> T + Sync,
-) -> Vec<T> {
-    const STRIDE: usize = 8;
-    let results: Vec<OnceLock<T>> = (0..count).map(|_| OnceLock::new()).collect();
-    let next = AtomicUsize::new(0);
-    let run = || {
-        loop {
-            let start = next.fetch_add(STRIDE, Ordering::Relaxed);
-            if start >= count {
-                return;
-            }
-            for (index, result) in results.iter().enumerate().skip(start).take(STRIDE) {
-                result.get_or_init(|| work(index));
+/// What the threads share.
+struct Batch<'a> {
+    trust: &'a TrustStore,
+    encoded: &'a [Bytes],
+    now: Wall,
+    memory: &'a Memory,
+    /// The first segment that no thread has taken on.
+    next: AtomicUsize,
+    /// The signatures that were new. A prefix that several segments share is checked once.
+    signatures: Mutex<HashMap<Fingerprint, Arc<Outcome>, RandomState>>,
+    verdicts: Vec<OnceLock<Verdict>>,
+}
+
+type Outcome = OnceLock<Result<(), Rejected>>;
+
+impl Batch<'_> {
+    /// Judges one segment. Returns false if none was left.
+    fn work(&self) -> bool {
+        let index = self.next.fetch_add(1, Ordering::Relaxed);
+        let Some(bytes) = self.encoded.get(index) else { return false };
+        self.verdicts[index].get_or_init(|| self.judge(bytes));
+        true
+    }
+
+    fn judge(&self, bytes: &[u8]) -> Verdict {
+        let segment = Segment::decode(bytes)?;
+        for entry in Prefixes::of(&segment, self.trust, self.now)?.0.iter().rev() {
+            if !self.memory.contains(&entry.fingerprint) {
+                let mut signatures = self.signatures.lock().unwrap_or_else(PoisonError::into_inner);
+                let outcome = Arc::clone(signatures.entry(entry.fingerprint).or_default());
+                drop(signatures);
+                outcome.get_or_init(|| entry.check(&segment)).clone()?;
             }
         }
-    };
-    thread::scope(|scope| {
-        for _ in 0..helpers {
-            // If the system has no thread to spare, the others do this one's share.
-            drop(thread::Builder::new().spawn_scoped(scope, run));
-        }
-        run();
-    });
-    results.into_iter().filter_map(OnceLock::into_inner).collect()
+        Ok(Verified(segment))
+    }
 }

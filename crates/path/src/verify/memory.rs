@@ -28,6 +28,11 @@ pub(super) struct Memory {
 }
 
 impl Memory {
+    pub fn contains(&self, fingerprint: &Fingerprint) -> bool {
+        self.young.contains(fingerprint) || self.old.contains(fingerprint)
+    }
+
+    /// As `contains`, and keeps the fingerprint for longer.
     pub fn recalls(&mut self, fingerprint: &Fingerprint) -> bool {
         if self.young.contains(fingerprint) {
             return true;

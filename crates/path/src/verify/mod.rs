@@ -11,7 +11,7 @@ use tessa_wire::{IsdAs, hop_expiry};
 
 use crate::segment::EXP_TIME_UNIT;
 use crate::statement::Statement;
-use crate::{Hop, LinkState, Segment, Withdrawal};
+use crate::{Hop, LinkState, Malformed, Segment, Withdrawal};
 use memory::{Memory, Prefixes};
 
 /// Something whose signatures were good. Time passes and trust changes, so ask
@@ -36,6 +36,9 @@ impl<T: Verifiable> Verified<T> {
 /// Why something signed is not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejected {
+    /// It could not be read. Only [`Verifier::verify_each`] reads.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
     /// Its life is over.
     #[error("it expired at {0}")]
     Expired(Wall),
