@@ -37,8 +37,9 @@ pub(crate) fn check_reply(world: &World, t: Nanos, lookup: &Lookup, tally: &mut 
         let late = t > calm.saturating_add(ANSWER);
         if late || *outcome == Outcome::Answered {
             tally.check(!late, || {
-                let ms = (t - calm) / 1_000_000;
-                format!("a lookup, last tried at {replica}, had no answer until {ms} ms after all was calm")
+                let (network, ms) =
+                    (network_of(replica).unwrap_or_default(), (t - calm) / 1_000_000);
+                format!("a lookup in {network} still had no answer {ms} ms after all was calm")
             });
         }
     }

@@ -4,12 +4,13 @@ use std::io;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 
 use tessa_check::history::Nanos;
-use tessa_wire::Isd;
+use tessa_wire::{Isd, IsdAs};
 
 use crate::LabDir;
 use crate::emulate::SharedWords;
+use crate::topology::LinkEnd;
 
-/// Time 0, and the orders given so far.
+/// Time 0, the orders given so far, and the cut links. Only the hosts' measuring reads those.
 pub struct Board(SharedWords);
 
 /// Something that every host must do once.
@@ -23,7 +24,10 @@ pub enum Order {
 
 const START: usize = 0;
 const POSTED: usize = 1;
-const ORDERS: usize = 2;
+/// Two words for each cut link: the network of its first end, then the link and that interface.
+const CUTS: usize = 2;
+const MAX_CUTS: usize = 15;
+const ORDERS: usize = CUTS + 2 * MAX_CUTS;
 const MAX_ORDERS: usize = 1 << 16;
 
 impl Board {
@@ -42,6 +46,26 @@ impl Board {
     /// Time 0, once it is fixed.
     pub fn start(&self) -> Option<Nanos> {
         Some(self.0[START].load(Acquire)).filter(|start| *start > 0)
+    }
+
+    /// Lists the first few links that are cut, each by its index and one end.
+    pub fn set_cuts(&self, mut cuts: impl Iterator<Item = (usize, LinkEnd)>) {
+        for [network, rest] in self.0[CUTS..ORDERS].as_chunks().0 {
+            network.store(0, Release);
+            if let Some((link, end)) = cuts.next() {
+                rest.store((link as u64) << 16 | u64::from(end.id), Release);
+                network.store(end.isd_as.0, Release);
+            }
+        }
+    }
+
+    /// What [`set_cuts`](Self::set_cuts) listed. An entry that is being replaced is left out.
+    pub fn cuts(&self) -> impl Iterator<Item = (usize, LinkEnd)> {
+        self.0[CUTS..ORDERS].as_chunks().0.iter().filter_map(|[network, rest]| {
+            let (isd_as, rest) = (network.load(Acquire), rest.load(Acquire));
+            let end = LinkEnd { isd_as: IsdAs(isd_as), id: rest as u16 };
+            (isd_as != 0 && isd_as == network.load(Acquire)).then_some(((rest >> 16) as usize, end))
+        })
     }
 
     pub fn post(&self, order: Order) -> io::Result<()> {

@@ -223,6 +223,7 @@ impl Load {
                 lock(&self.stopped)[index].clone_from(&target.nodes);
             }
             collector.record(now(), Fact::Event(Box::new(event)));
+            self.show_cuts(collector);
             let order = match *action {
                 Action::Stampede { endpoints } => Order::Stampede { endpoints },
                 Action::Rollover { isd, .. } => {
@@ -241,6 +242,7 @@ impl Load {
         self.with(|collector| {
             collector.set_stopped(&lock(&self.stopped)[index], false, false);
             collector.record(t, Fact::Undo { index });
+            self.show_cuts(collector);
         });
     }
 
@@ -266,6 +268,11 @@ None => figures.remark(format!("the clock of {} could not be compared with the f
             findings,
             figures,
         ))
+    }
+
+    fn show_cuts(&self, collector: &Collector) {
+        let first_end = |link| (link, self.layout.topology.end(2 * link).name());
+        self.board.set_cuts(collector.watchlist.cut_links().map(first_end));
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut Collector) -> T) -> T {

@@ -11,8 +11,10 @@ use tessa_wire::IsdAs;
 
 use super::pen::{Pen, Source};
 use crate::emulate::FaultTable;
+use crate::load::board::Board;
 use crate::load::duty::Duty;
 use crate::load::schedule::Cursor;
+use crate::topology::LinkEnd;
 
 /// One host's share of `lookups_per_s` and of stampedes.
 pub struct Lookups<'a> {
@@ -76,7 +78,7 @@ impl<'a> Lookups<'a> {
     }
 
     /// One try has ended at `t`.
-    pub fn ended(&mut self, t: Nanos, attempt: &Attempt, pen: &mut Pen) {
+    pub fn ended(&mut self, t: Nanos, attempt: &Attempt, board: &Board, pen: &mut Pen) {
         let Some(&(by, asked)) = self.open.get(&attempt.id) else { return };
         if attempt.last {
             self.open.remove(&attempt.id);
@@ -95,6 +97,14 @@ impl<'a> Lookups<'a> {
                 .for_each(|segment| pen.show(t, segment, Source::Lookup));
         }
         let took = self.clock.mono() - attempt.started.mono;
+        let held = |(_, end): &(usize, LinkEnd)| {
+            let mut hops = attempt.segments().flat_map(|segment| segment.hops());
+            by == Asker::Load
+                && t >= self.wary_until
+                && hops.any(|hop| {
+                    hop.isd_as == end.isd_as && [hop.ingress, hop.egress].contains(&end.id)
+                })
+        };
         let listed = attempt.segments().filter(|_| self.duty.history);
         let lookup = history::Lookup {
             by,
@@ -108,10 +118,30 @@ impl<'a> Lookups<'a> {
                 Outcome::NoReply => history::Outcome::Unanswered,
             },
             last: attempt.last,
+            holds: board.cuts().filter(held).map(|(link, _)| link).collect(),
             segments: listed.map(|segment| segment.id().to_string()).collect(),
             ..history::Lookup::default()
         };
         pen.fact(t, Fact::Lookup(Box::new(lookup)));
+    }
+
+    /// Notes that the lookups which are still open got no answer before the run ended.
+    pub fn give_up(&mut self, t: Nanos, pen: &mut Pen) {
+        for (by, asked) in std::mem::take(&mut self.open).into_values() {
+            let replica =
+                self.duty.replicas.first().map(|(_, name)| name.clone()).unwrap_or_default();
+            let outcome = history::Outcome::Unanswered;
+            let lookup = history::Lookup {
+                by,
+                asked,
+                start: t,
+                replica,
+                outcome,
+                last: true,
+                ..Default::default()
+            };
+            pen.fact(t, Fact::Lookup(Box::new(lookup)));
+        }
     }
 
     /// Whether no lookup waits for its answer.

@@ -31,6 +31,8 @@ use sessions::Sessions;
 
 /// The longest that a host sleeps without a look at the board.
 const GLANCE: Nanos = SECOND / 10;
+/// So long after the load has ended, the run is about to end too.
+const LAST_CALL: Nanos = 9 * SECOND;
 /// How often it passes on its counters, and how often while it makes lookups of its own, which are
 /// counted by their time.
 const COUNT_EVERY: Nanos = 2 * SECOND;
@@ -108,6 +110,9 @@ impl Host<'_> {
         loop {
             let t = now();
             self.obey(t);
+            if t >= start + self.duty.schedule.duration() + LAST_CALL {
+                self.lookups.give_up(t, &mut self.pen);
+            }
             let due = self.messages.submit_due(t, &mut self.driver, &mut self.pen);
             let due = due.min(self.lookups.ask_due(t, &mut self.driver));
             let due =
@@ -155,7 +160,7 @@ impl Host<'_> {
                     self.sessions.ended(t, from, to, result.map(drop))
                 }
                 Event::Directory(directory::Event::Lookup(attempt)) => {
-                    self.lookups.ended(now(), &attempt, pen);
+                    self.lookups.ended(now(), &attempt, &self.board, pen);
                 }
                 Event::Directory(_) => {}
             }
