@@ -58,6 +58,11 @@ impl Links {
         self.own.on_router(cx, router, datagram);
     }
 
+    /// Notices at once if the wall clock has jumped, before anything is dated by it.
+    pub fn check_clock(&mut self, cx: &mut Cx) {
+        self.clock.poll(cx);
+    }
+
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: LinksMessage) {
         let Some(kind) = message.kind else { return };
         match (kind, from.peer) {
@@ -104,7 +109,6 @@ impl Module for Links {
             Event::Store(
                 Changed(Record::Segment(Shelf::Up, _)) | Removed(Record::Segment(Shelf::Up, _)),
             ) => cx.links.cores = None,
-            Event::Store(tessa_store::Event::State(_)) => self.own.on_caught_up(cx),
             Event::TrustChanged => self.flood.on_trust_changed(cx),
             Event::SpeakerChanged => self.own.start_over(cx),
             Event::Reloaded => self.own.on_reloaded(cx),

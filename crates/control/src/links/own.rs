@@ -85,7 +85,8 @@ impl OwnLinks {
         self.confirmed
     }
 
-    pub fn on_caught_up(&mut self, cx: &Cx) {
+    /// With segments, some link has been up, whether or not this replica saw it.
+    fn end_grace_if_started(&mut self, cx: &Cx) {
         if [Shelf::Up, Shelf::Core, Shelf::Down]
             .iter()
             .any(|&shelf| cx.store.segments(shelf).next().is_some())
@@ -107,6 +108,7 @@ impl OwnLinks {
 
     /// Forgets what the routers said.
     pub fn start_over(&mut self, cx: &mut Cx) {
+        self.end_grace_if_started(cx);
         self.routers = Routers::new(cx);
         self.links.values_mut().for_each(|link| link.unknown_since = None);
         self.confirmed = None;

@@ -211,6 +211,7 @@ impl Replica {
     /// Does what is due, and returns when to be polled again at the latest.
     pub fn poll(&mut self, now: Now) -> Mono {
         self.cx.now = now;
+        self.modules.links.check_clock(&mut self.cx);
         if self.next_sweep <= now.mono {
             self.sweep();
         }

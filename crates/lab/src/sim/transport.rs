@@ -208,7 +208,12 @@ impl World {
     /// The node has died. Its kernel resets its TCP connections, unless that died too.
     pub(super) fn drop_connections(&mut self, node: NodeId, power_loss: bool) {
         self.nodes[node].dials.clear();
-        for (id, side) in std::mem::take(&mut self.nodes[node].connections).into_values() {
+        self.nodes[node].connections.clear();
+        // Those that it has yet to hear of are among them.
+        let is_its = |end: &End| (end.node, end.life) == (node, self.nodes[node].life);
+        let its = (self.transport.connections.iter())
+            .filter_map(|(&id, open)| Some((id, open.ends.iter().position(is_its)?)));
+        for (id, side) in its.collect::<Vec<_>>() {
             let is_tcp = self
                 .transport
                 .connections
