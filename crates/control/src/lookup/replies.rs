@@ -1,7 +1,9 @@
 //! Collects replies, so that each client gets few messages, and counts them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
@@ -13,12 +15,18 @@ use crate::replica::Cx;
 /// A message takes no further answer once it is this large.
 const MESSAGE_BYTES: usize = 64 << 10;
 
+/// Retry times, before each client's is spread by half either way.
+const RETRY: Duration = Duration::from_millis(300);
+const LONGEST_RETRY: Duration = Duration::from_millis(1_200);
+
 #[derive(Default)]
 pub(super) struct Replies {
     unsent: BTreeMap<Peer, Vec<Answer>>,
     /// The size of the segments in `unsent`.
     pub bytes: usize,
     counts: BTreeMap<&'static str, u64>,
+    /// The first and the last "stale" of the present run of them.
+    stale: Option<(Mono, Mono)>,
 }
 
 impl Replies {
@@ -43,7 +51,7 @@ impl Replies {
     pub fn flush(&mut self, cx: &mut Cx) {
         self.bytes = 0;
         for (client, mut answers) in std::mem::take(&mut self.unsent) {
-            set_retry_times(&mut answers, &mut cx.rng);
+            self.set_retry_times(&mut answers, cx);
             answers.sort_by_cached_key(size);
             let (mut message, mut bytes) = (LookupMessage::default(), 0);
             let mut answers = answers.into_iter().peekable();
@@ -58,6 +66,26 @@ impl Replies {
         }
     }
 
+    /// Clients that are told together come back apart, but each with all its questions at once:
+    /// one message costs far less than many. The longer this server is stale, the later.
+    fn set_retry_times(&mut self, answers: &mut [Answer], cx: &mut Cx) {
+        let (now, spread) = (cx.now.mono, 0.5 + cx.rng.f32());
+        for answer in answers {
+            let Some(Outcome::Busy(busy)) = &mut answer.outcome else { continue };
+            let typical = match busy.cause() {
+                Cause::Fetching => RETRY / 3,
+                Cause::Overloaded => RETRY,
+                Cause::Stale => {
+                    let run = self.stale.filter(|(_, last)| now - *last < LONGEST_RETRY * 2);
+                    let first = run.map_or(now, |(first, _)| first);
+                    self.stale = Some((first, now));
+                    ((now - first) / 2).clamp(RETRY, LONGEST_RETRY)
+                }
+            };
+            busy.retry_ms = typical.mul_f32(spread).as_millis() as u32;
+        }
+    }
+
     pub fn report(&self, snapshot: &mut Snapshot) {
         for (&outcome, &count) in &self.counts {
             snapshot.counter("tessa_lookup_replies_total", &[("outcome", outcome)], count);
@@ -68,18 +96,6 @@ impl Replies {
 /// "Busy". The retry time is filled in when it is sent.
 pub(super) fn busy(cause: Cause) -> Outcome {
     Outcome::Busy(Busy { cause: cause.into(), retry_ms: 0 })
-}
-
-/// Clients that are told together come back apart, but each with all its questions at once: one
-/// message costs far less than many.
-fn set_retry_times(answers: &mut [Answer], rng: &mut fastrand::Rng) {
-    let spread = 0.5 + rng.f32();
-    for answer in answers {
-        if let Some(Outcome::Busy(busy)) = &mut answer.outcome {
-            let typical_ms = if busy.cause() == Cause::Fetching { 100.0 } else { 300.0 };
-            busy.retry_ms = (typical_ms * spread) as u32;
-        }
-    }
 }
 
 /// Roughly, on the wire.

@@ -106,7 +106,7 @@ impl Directory {
         let (generation, upheavals) = (trust.generation(), upheavals(&trust));
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
-            host: Host { me, options, routers, trust, link_states, rng, more_paid_at: now.mono },
+            host: Host { me, options, routers, trust, link_states, rng, more_from: [now.mono; 2] },
             core: topology.core,
             mtu: topology.mtu,
             verifier: Verifier::new(),
@@ -161,8 +161,8 @@ impl Directory {
         self.routes.get(route).map(|route| Arc::clone(&route.paths)).unwrap_or_default()
     }
 
-    /// Looks for more paths, past every cache, because none of the present ones works. Past
-    /// about one call a second on the whole host, calls are ignored.
+    /// Looks for more paths, because none of the present ones works. Calls are rationed for the
+    /// whole host, so repeat them while that lasts.
     pub fn more(&mut self, route: RouteId, now: Now) {
         self.routes.update(route, &mut self.events, now, |route| {
             route.want_more(&mut self.host, now.mono)

@@ -25,10 +25,13 @@ const DISTRUST_GRACE: Duration = Duration::from_millis(9_500);
 const ANY_AGE: Duration = Duration::from_secs(300);
 const RECENT: Duration = Duration::from_millis(500);
 
-/// A host's senders may ask for more paths at this pace, and a few times at once. When many routes
-/// fail together the cause is overload or a dead peer, which wide lookups would only make worse.
-const MORE_GAP: Duration = Duration::from_secs(1);
-const MORE_AT_ONCE: u32 = 4;
+/// A host's senders may ask for more paths once in this time: for a route that has few, and for one
+/// that has plenty. When plenty of diverse paths fail together the cause is nearly always overload
+/// or a dead peer, and a wide lookup costs as much as twenty usual ones.
+const MORE_GAPS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(20)];
+
+/// How many paths a route keeps once its sender has asked for more.
+const MORE_PATHS: usize = 50;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -41,8 +44,8 @@ pub(super) struct Host {
     pub trust: TrustStore,
     pub link_states: LinkStates,
     pub rng: fastrand::Rng,
-    /// When the requests for more paths so far will have been paid for.
-    pub more_paid_at: Mono,
+    /// When each of [`MORE_GAPS`] has passed.
+    pub more_from: [Mono; 2],
 }
 
 /// Lookups are paced in two lanes, so that unreachable destinations do not hold up others.
@@ -132,7 +135,7 @@ impl Route {
         });
         (self.failures, self.reduced) = (0, gaps.reduced);
 
-        let enough = if recovering { 1 } else { host.options.enough.max(self.limit / 2) };
+        let enough = if recovering { 1 } else { host.options.enough };
         self.settled = !(found < enough && gaps.truncated && self.breadth < Breadth::All);
         if !self.settled {
             (self.breadth, self.due, self.why) = (self.breadth.wider(), now.mono, None);
@@ -182,12 +185,17 @@ impl Route {
 
     /// The sender gets through on none of the paths.
     pub fn want_more(&mut self, host: &mut Host, now: Mono) {
-        let allowed = host.more_paid_at - now < MORE_GAP * MORE_AT_ONCE;
-        if allowed && !self.fetching && now < self.due && self.due != Mono::NEVER {
-            host.more_paid_at = host.more_paid_at.max(now) + MORE_GAP;
-            (self.limit, self.breadth) = (self.limit.max(50), self.breadth.wider());
-            (self.due, self.max_age) = (now, Duration::ZERO);
+        let plenty = self.paths.len() >= host.options.enough;
+        let from = &mut host.more_from[usize::from(plenty)];
+        if now < *from || self.fetching || self.due <= now || self.due == Mono::NEVER {
+            return;
         }
+        (*from, self.due) = (now + MORE_GAPS[usize::from(plenty)], now);
+        // The segments that it has may give more paths; only then are the servers troubled.
+        if self.paths.len() < self.limit || self.limit >= MORE_PATHS {
+            (self.breadth, self.max_age) = (self.breadth.wider(), Duration::ZERO);
+        }
+        self.limit = self.limit.max(MORE_PATHS);
     }
 
     /// Link states have changed.

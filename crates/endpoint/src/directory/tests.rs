@@ -369,3 +369,17 @@ fn a_stale_replica_is_left_only_for_one_that_answers() {
         assert_eq!(answered, Some((bench.first + if leaves { 2 } else { 0 }) % 3));
     }
 }
+
+#[test]
+fn a_sender_that_keeps_asking_for_more_than_plenty_causes_few_lookups() {
+    let mut bench = Bench::new(20);
+    let route = bench.want();
+    bench.run(SECOND);
+    let (lookups, sent) = (bench.lookups(), bench.segments_sent);
+    for _ in 0..100 {
+        bench.directory.more(route, bench.now);
+        bench.run(SECOND / 10);
+    }
+    assert_eq!((bench.lookups() - lookups, bench.segments_sent - sent), (1, 0));
+    assert_eq!(bench.directory.paths(route).len(), 40);
+}
