@@ -178,6 +178,12 @@ impl ClockGuard {
             let is_off = self.is_off();
             if is_off != std::mem::replace(&mut cx.links.clock_is_off, is_off) {
                 tracing::warn!(is_off, "the clock's agreement with our peers' has changed");
+                // What we offered them was judged by the wrong time. They come again, or to a sibling.
+                let callers = cx
+                    .connected()
+                    .map(|sender| sender.peer)
+                    .filter(|peer| matches!(peer, Peer::Caller(_)));
+                callers.collect::<Vec<_>>().into_iter().for_each(|caller| cx.hang_up(caller));
             }
             let alone =
                 siblings(cx).next().is_none() && cx.member.topology.interfaces().next().is_none();
