@@ -22,6 +22,8 @@ pub struct Settings {
     pub bundles: bool,
     /// The largest IP packet that the underlay carries whole. Bundles stay within it.
     pub underlay_mtu: u16,
+    /// How long a busy router or host lets packets gather, on a machine with time to spare.
+    pub batch_wait_ms: f64,
     /// How long the segments that this member originates last.
     pub segment_lifetime_s: f64,
     /// Each link's one-way delay, which beacons announce.
@@ -57,6 +59,7 @@ impl Default for Settings {
             version: VERSION,
             bundles: true,
             underlay_mtu: 1500,
+            batch_wait_ms: 1.0,
             segment_lifetime_s: 21_600.0,
             latency_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
@@ -67,6 +70,11 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// `batch_wait_ms` as a duration.
+    pub fn batch_wait(&self) -> Duration {
+        Duration::from_secs_f64(self.batch_wait_ms / 1e3)
+    }
+
     /// `segment_lifetime_s` as a duration.
     pub fn segment_lifetime(&self) -> Duration {
         Duration::from_secs_f64(self.segment_lifetime_s)
@@ -80,6 +88,9 @@ impl Settings {
     pub(crate) fn check(&self, topology: &Topology) -> Result<(), String> {
         if self.version != VERSION {
             return Err(format!("has version {}; this release reads {VERSION}", self.version));
+        }
+        if !(0.2..=12.0).contains(&self.batch_wait_ms) {
+            return Err("batch_wait_ms must be from 0.2 to 12".to_owned());
         }
         if self.underlay_mtu < 1280 {
             return Err(format!("underlay_mtu is {}; the least is 1280", self.underlay_mtu));

@@ -8,6 +8,7 @@
 mod agreement;
 pub mod bundle;
 mod host;
+mod nap;
 mod outbox;
 mod pacer;
 mod seam;
@@ -19,6 +20,7 @@ mod underlay;
 
 pub use agreement::{Agreements, Bundling};
 pub use host::HostSocket;
+pub use nap::nap;
 pub use outbox::{Outbox, Route};
 pub use pacer::Pacer;
 pub use seam::{Arrival, Seam};

@@ -7,16 +7,14 @@ use tessa_clock::Mono;
 
 use crate::Batch;
 
-/// The longest that a packet waits for others at one hop, on a machine with time to spare.
-const USUAL_WAIT: Duration = Duration::from_millis(4);
 /// A round that begins later than planned had to queue for a core. For each degree of that, how
-/// late it is and how much longer the wait may then become: a busy machine, and an overloaded one.
+/// late it is and how long the wait may then become: a busy machine, and an overloaded one.
 const LATENESS: [(Duration, Duration); 2] = [
-    (Duration::from_micros(500), Duration::from_millis(8)),
-    (Duration::from_millis(3), Duration::from_millis(28)),
+    (Duration::from_micros(500), Duration::from_millis(12)),
+    (Duration::from_millis(3), Duration::from_millis(32)),
 ];
 /// With less extra wait than this, the machine has time to spare.
-const SLACK: Duration = Duration::from_millis(4);
+const SLACK: Duration = Duration::from_millis(3);
 /// The extra wait rises after a late round and falls after a punctual one. It settles where about
 /// one round in nine is late.
 const RISE: Duration = Duration::from_micros(400);
@@ -39,8 +37,9 @@ const FULL_PACKETS: usize = 512;
 ///
 /// Waking up costs more than handling a packet. Under load it pays to let packets gather; when
 /// they come rarely, or each waits for the answer to the last, waiting would only add delay.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Pacer {
+    usual: Duration,
     wait: Duration,
     extra: Duration,
     /// When this round was to begin.
@@ -62,6 +61,21 @@ struct Window {
 }
 
 impl Pacer {
+    /// `usual` is the longest wait on a machine with time to spare.
+    pub fn new(usual: Duration) -> Pacer {
+        Pacer {
+            usual: usual.max(MIN_WAIT),
+            wait: Duration::ZERO,
+            extra: Duration::ZERO,
+            planned: None,
+            window: Window::default(),
+            before: None,
+            empty_waits: 0,
+            back_off: Duration::ZERO,
+            not_before: Mono(0),
+        }
+    }
+
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
@@ -73,7 +87,7 @@ impl Pacer {
             let is_busy = self.window.rounds >= BUSY_ROUNDS && length < self.window_length();
             if is_busy && began >= self.not_before {
                 (self.wait, self.before) =
-                    (USUAL_WAIT + self.extra, Some((length, self.window.packets)));
+                    (self.longest_wait(), Some((length, self.window.packets)));
                 (self.window, self.empty_waits) = (Window { began, ..Window::default() }, 0);
             }
         } else {
@@ -98,9 +112,9 @@ impl Pacer {
         self.planned = Some(at);
     }
 
-    /// How much longer than usual the wait is, for lack of a free core.
-    pub fn extra_wait(&self) -> Duration {
-        self.extra
+    /// The longest wait at present: the usual one, or more for lack of a free core.
+    pub fn longest_wait(&self) -> Duration {
+        self.usual + self.extra
     }
 
     fn fit_to_machine(&mut self, began: Mono) {
@@ -109,15 +123,15 @@ impl Pacer {
             return;
         };
         let degree = LATENESS.iter().rev().find(|(late, _)| began - planned > *late);
-        self.extra = match degree {
-            Some((_, most)) if self.extra <= *most => (self.extra + RISE).min(*most),
+        self.extra = match degree.map(|(_, most)| most.saturating_sub(self.usual)) {
+            Some(most) if self.extra <= most => (self.extra + RISE).min(most),
             // A long wait makes few rounds, and should end as quickly as a short one.
             _ => self.extra.saturating_sub(FALL.max(self.extra / 128)),
         };
     }
 
     fn window_length(&self) -> Duration {
-        (USUAL_WAIT + self.extra) * (BUSY_ROUNDS - 1)
+        self.longest_wait() * (BUSY_ROUNDS - 1)
     }
 
     fn fit_to(&mut self, batch: Batch) {
@@ -127,7 +141,7 @@ impl Pacer {
         } else if batch.more || batch.bytes >= FULL_BYTES || batch.packets >= FULL_PACKETS {
             self.wait = (self.wait * 3 / 4).max(MIN_WAIT);
         } else if batch.bytes < FULL_BYTES / 2 && batch.packets < FULL_PACKETS / 2 {
-            self.wait = (self.wait * 9 / 8).min(USUAL_WAIT + self.extra);
+            self.wait = (self.wait * 9 / 8).min(self.longest_wait());
         }
     }
 
@@ -149,10 +163,12 @@ impl Pacer {
 mod tests {
     use super::*;
 
+    const USUAL_WAIT: Duration = Duration::from_millis(4);
+
     /// Runs for a second; `arrivals` says how many packets a round finds after a gap.
     /// Returns the number of rounds and the time spent in deliberate waits.
     fn run(gap: Duration, arrivals: impl Fn(Duration) -> usize) -> (u32, Duration) {
-        let (mut pacer, mut now, mut since) = (Pacer::default(), Mono(0), gap);
+        let (mut pacer, mut now, mut since) = (Pacer::new(USUAL_WAIT), Mono(0), gap);
         let (mut rounds, mut waited) = (0, Duration::ZERO);
         while now < Mono(1_000_000_000) {
             let batch = Batch { packets: arrivals(since), bytes: 500, more: false };
@@ -182,7 +198,7 @@ mod tests {
 
     #[test]
     fn the_wait_grows_while_rounds_begin_late_and_shrinks_after() {
-        let (mut pacer, mut now) = (Pacer::default(), Mono(0));
+        let (mut pacer, mut now) = (Pacer::new(USUAL_WAIT), Mono(0));
         let mut wait_after = |late| {
             let batch = Batch { packets: 20, bytes: 500, more: false };
             let mut wait = Duration::ZERO;
@@ -194,7 +210,7 @@ mod tests {
         };
         assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
         for (late, most) in LATENESS {
-            assert_eq!(wait_after(late * 2), USUAL_WAIT + most);
+            assert_eq!(wait_after(late * 2), most);
         }
         assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
     }

@@ -106,6 +106,7 @@ impl Driver {
     pub fn open(netdir: impl AsRef<FilePath>, options: HostOptions) -> Result<Driver, OpenError> {
         let now = options.clock.now();
         let (membership, trust) = Membership::load(netdir.as_ref(), now)?;
+        let pacer = Pacer::new(membership.member.settings.batch_wait());
         let socket = socket::bind(&membership.member, options.bind)?;
         let signer = membership.signer(&trust, now);
         let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
@@ -122,7 +123,7 @@ impl Driver {
             route_keys: BTreeMap::new(),
             lookups: VecDeque::new(),
             directory_due: now.mono,
-            pacer: Pacer::default(),
+            pacer,
             round: (now.mono, Batch::default()),
             advanced: now.mono,
         })
@@ -210,7 +211,7 @@ impl Driver {
         let due = until.min(self.engine.deadline()).min(self.directory_due);
         let due = if has_events || batch.more { Mono(0) } else { due };
         if let Some(next) = self.pacer.next_round(began, batch) {
-            std::thread::sleep(next - self.clock.mono());
+            tessa_underlay::nap(next - self.clock.mono());
         }
         let directory_is_ready = self.wait(due)?;
 

@@ -64,9 +64,19 @@ fn without_nodes(dir: &LabDir, layout: &Layout, network: &Network) -> Member {
         settings: Settings {
             bundles: !layout.underlay.plain,
             underlay_mtu: layout.underlay.mtu,
+            batch_wait_ms: batch_wait_ms(layout),
             segment_lifetime_s: layout.segment_lifetime_s.into(),
             ..Settings::default()
         },
+    }
+}
+
+/// The more processes share a machine, the fewer wake-ups each can afford.
+fn batch_wait_ms(layout: &Layout) -> f64 {
+    match (layout.machines.len(), layout.nodes.len() / layout.machines.len()) {
+        (1, ..64) => Settings::default().batch_wait_ms,
+        (_, ..1000) => 4.0,
+        _ => 8.0,
     }
 }
 

@@ -9,6 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::panic::resume_unwind;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
+use std::time::Duration;
 
 use signal_hook::consts::SIGHUP;
 use tessa_clock::Clock;
@@ -81,6 +82,7 @@ pub fn run(
         let worker = |index| Worker {
             index,
             threads,
+            batch_wait: setup.batch_wait,
             table: setup.table.clone(),
             sockets: sockets.clone(),
             agreements: agreements.clone(),
@@ -128,6 +130,7 @@ pub fn run(
 struct Setup {
     table: Arc<Table>,
     bundling: Bundling,
+    batch_wait: Duration,
     threads: usize,
 }
 
@@ -146,6 +149,7 @@ impl Setup {
         })?;
         Ok(Setup {
             table: Arc::new(table),
+            batch_wait: settings.batch_wait(),
             bundling: Bundling { enabled: settings.bundles, mtu: settings.underlay_mtu },
             threads: settings.nodes.get(name).and_then(|node| node.threads).map_or(1, usize::from),
         })

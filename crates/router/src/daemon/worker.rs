@@ -21,18 +21,18 @@ use crate::table::Table;
 const STOP: u64 = u64::MAX;
 /// Waking so much later than planned means that the process, or the whole machine, was stalled.
 const STALL: Duration = Duration::from_millis(20);
-/// The quick keepalives leave room for so much extra wait at both ends.
-const EXPECTED_EXTRA: Duration = Duration::from_millis(8);
+/// The quick keepalives leave room for so long a wait at both ends.
+const EXPECTED_WAIT: Duration = Duration::from_millis(12);
 /// A round takes so long only under overload. It then sends keepalives as it goes.
 const LONG_ROUND: Duration = Duration::from_millis(10);
 /// Neighbours send their keepalives when we send ours. So many are worth reading in one round.
 const CHORUS: usize = 4;
-const CHORUS_LASTS: Duration = Duration::from_millis(4);
 
 /// Listens to every `threads`th socket, and may send on any.
 pub struct Worker<'a> {
     pub index: usize,
     pub threads: usize,
+    pub batch_wait: Duration,
     pub table: Arc<Table>,
     pub sockets: Vec<Arc<Socket>>,
     pub agreements: Arc<Agreements>,
@@ -63,7 +63,7 @@ impl Worker<'_> {
         }
         let mut events = vec![EpollEvent::empty(); self.sockets.len() + 1];
         let mut forwarder = Forwarder::new(self.table.clone());
-        let mut pacer = Pacer::default();
+        let mut pacer = Pacer::new(self.batch_wait);
         let (mut planned, mut rounds) = (self.clock.mono(), 0);
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
@@ -89,7 +89,7 @@ impl Worker<'_> {
             if now.mono - planned > STALL {
                 board.watch.excuse(now.mono, now.mono - planned);
             }
-            board.watch.be_patient(now.mono, pacer.extra_wait().saturating_sub(EXPECTED_EXTRA));
+            board.watch.be_patient(now.mono, pacer.longest_wait().saturating_sub(EXPECTED_WAIT));
             let keepalives = forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
             let deadline = board.watch.deadline(now.mono, listens);
             board.workers[self.index] =
@@ -100,12 +100,12 @@ impl Worker<'_> {
                 return Ok(());
             }
 
-            let gather = (keepalives >= CHORUS).then(|| now.mono + CHORUS_LASTS);
+            let gather = (keepalives >= CHORUS).then(|| now.mono + self.batch_wait);
             match pacer.next_round(now.mono, batch).or(gather) {
                 _ if batch.more => planned = self.clock.mono(),
                 Some(next) => {
                     planned = next;
-                    std::thread::sleep(next - self.clock.mono());
+                    tessa_underlay::nap(next - self.clock.mono());
                 }
                 None => {
                     planned = deadline;
