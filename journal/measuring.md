@@ -48,12 +48,19 @@ because it queued for the collector's lock. The measuring turned an overload int
 
 Hosts still wait when their queue is full, since dropping a note would falsify the count. But now:
 
-- All nodes run at nice 12, so the lab's threads get about fifteen times a node's share.
-- The queues hold 4 s, and the collector's lock is fair and taken for 64 nodes at a time.
+- The nodes run at a lower priority than the lab's own threads, and the collector's lock is fair.
+- Queues of 4 s were still too small: in an overloaded run resends multiply the notes, and hosts
+  waited 820,000 times. Larger queues would have cost their whole size in memory, since a ring touches
+  every page in turn. So an empty queue now rewinds to its first word, and each has at least 8 MB.
+- Paths and failures, which come by the million in a bad run, are packed as words in place of JSON.
 - A profile showed the collector verifying segments and, for every lookup, searching the names of
   all stopped nodes. It now verifies under half as many, and the search is a hash lookup.
 
 `details.host_waits_for_collector` appears in the report if a host ever waited.
+
+I also suspected that page faults on the mapped files would wait for the file system's journal. During
+a full-size run, 4,000 such faults took 16 µs on average and 0.9 ms at most, and none slept (2 µs
+with `memfd`). The files stayed.
 
 ## What the figures mean where the definition leaves room
 

@@ -32,12 +32,13 @@ pub struct Counts {
 
 /// What is known of one flow's messages.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct Ledger {
     pub offered: u32,
     pub acked: Runs,
-    pub delivered: Runs,
     /// Rarely needed, so kept out of the way.
     failed: Option<Box<Failed>>,
+    pub delivered: Runs,
 }
 
 #[derive(Clone, Default)]

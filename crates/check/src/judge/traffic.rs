@@ -16,7 +16,12 @@ pub struct Traffic {
     names: HashSet<Arc<str>>,
 }
 
+/// What a sender's every message touches comes first, and fills one cache line.
+#[repr(C, align(64))]
 pub(crate) struct Flow {
+    /// The last message's time and path; the time is 0 before the first.
+    pub latest: (Nanos, u32),
+    pub ledger: Ledger,
     pub sender: u32,
     /// The networks' positions.
     pub from: usize,
@@ -25,10 +30,7 @@ pub(crate) struct Flow {
     pub to_host: Arc<str>,
     pub sent_here: bool,
     pub received_here: bool,
-    pub ledger: Ledger,
-    /// The last message's time and path; the time is 0 before the first.
-    pub latest: (Nanos, u32),
-    /// The same for other paths of the last few seconds.
+    /// Like `latest`, for the other paths of the last few seconds.
     pub earlier: Vec<(Nanos, u32)>,
 }
 

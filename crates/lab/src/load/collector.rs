@@ -72,8 +72,8 @@ struct Host {
 
 /// About how many messages a second have their packets followed from link to link.
 const FOLLOWED_PER_S: f64 = 1000.0;
-/// How many nodes are drained before others get a turn at the collector.
-const AT_ONCE: usize = 64;
+/// After so many words, others get a turn at the collector.
+const AT_ONCE: usize = 100_000;
 /// A flow with fewer paths is short, if topology and policy allow that many.
 const ENOUGH_PATHS: usize = 20;
 
@@ -100,14 +100,14 @@ impl Collector {
             let ring = if let Some(duty) = duties.remove(&index) {
                 duty.save(dir, index)?;
                 let routes = duty.outgoing.iter().map(|out| &out.route).chain(&duty.incoming);
-                // Room for 4 s of notes: a message takes nine words at its sender and three at its receiver.
-                let words = 4.0 * 6.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
+                // Room for 10 s of notes: a message takes nine words at its sender and three at its receiver.
+                let words = 10.0 * 6.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
                 host = Some(Host {
                     flows: duty.outgoing.iter().map(|out| (out.route.flow, out.cursor)).collect(),
                     reachable: duty.outgoing.iter().filter(|out| out.reachable).count(),
                     ..Host::default()
                 });
-                Ring::create(&tap::ring_path(dir, node), (words as usize).clamp(1 << 16, 1 << 24))
+                Ring::create(&tap::ring_path(dir, node), (words as usize).clamp(1 << 20, 1 << 24))
             } else {
                 tap::ring_of(dir, node)
             };
@@ -190,14 +190,16 @@ impl Collector {
 
     /// Takes in what the next few nodes have written. True when a round over all has ended.
     pub fn drain(&mut self) -> bool {
-        let sources = self.next_source..self.sources.len().min(self.next_source + AT_ONCE);
-        self.next_source = if sources.end < self.sources.len() { sources.end } else { 0 };
+        let mut taken = 0;
         let mut words = std::mem::take(&mut self.words);
 
-        for source in sources {
+        while taken < AT_ONCE && self.next_source < self.sources.len() {
+            let source = self.next_source;
+            self.next_source += 1;
             words.clear();
             let dropped = self.sources[source].ring.take_dropped();
             self.sources[source].ring.drain(&mut words);
+            taken += words.len();
             let mut rest = &words[..];
             while let Some((t, note)) = Note::unpack(&mut rest) {
                 match note {
@@ -211,7 +213,8 @@ impl Collector {
             }
         }
         self.words = words;
-        if self.next_source == 0 {
+        if self.next_source == self.sources.len() {
+            self.next_source = 0;
             self.number_arrivals();
         }
         self.next_source == 0
@@ -358,6 +361,9 @@ impl Collector {
         owed.into_iter().chain([Fact::End]).for_each(|fact| self.record(end, fact));
         remarks.into_iter().for_each(|remark| self.figures.remark(remark));
         self.sources.iter().for_each(|source| source.ring.sampling().store(0, Relaxed));
+        for (node, _) in self.hosts() {
+            std::fs::remove_file(tap::ring_path(&self.dir, &self.layout.nodes[node]))?;
+        }
         self.history
             .take()
             .map(|mut file| file.flush())

@@ -92,7 +92,7 @@ pub struct Target {
 }
 
 /// How often the collector drains the nodes' queues.
-const DRAIN_EVERY: Duration = Duration::from_millis(50);
+const DRAIN_EVERY: Duration = Duration::from_millis(100);
 /// From this share of packets lost, flows must leave a link.
 const LOSSY: f64 = 0.2;
 /// With this much added delay, a link no longer counts as a path.

@@ -1,6 +1,8 @@
 //! A queue of words from one node to the collector, in a file that both map.
 //!
 //! Writing takes no system call and wakes nobody, and what was written survives a SIGKILL.
+//! An empty queue starts again at its first word, so however large it is, it takes only as much
+//! memory as its longest backlog.
 
 use std::io;
 use std::path::Path;
@@ -16,6 +18,8 @@ const FORMAT: u64 = u64::from_be_bytes(*b"notes\0\0\x01");
 // The writer's words and the reader's lie in different cache lines.
 const WRITTEN: usize = 1;
 const DROPPED: usize = 2;
+/// Where the writer went on when it last found the queue empty.
+const REWOUND: usize = 3;
 const READ: usize = 8;
 const SAMPLING: usize = 9;
 const HEADER: usize = 16;
@@ -41,8 +45,14 @@ impl Ring {
     /// Adds all of `words`, or none if there is no room.
     #[inline]
     pub fn push(&self, words: &[u64]) -> bool {
-        let (slots, written) = (self.slots(), self.0[WRITTEN].load(Relaxed) as usize);
-        let fits = written + words.len() <= self.0[READ].load(Acquire) as usize + slots.len();
+        let (slots, mut written) = (self.slots(), self.0[WRITTEN].load(Relaxed) as usize);
+        let mut read = self.0[READ].load(Acquire).max(self.0[REWOUND].load(Relaxed)) as usize;
+        if read >= written {
+            read = read.next_multiple_of(slots.len());
+            written = read;
+            self.0[REWOUND].store(read as u64, Release);
+        }
+        let fits = written + words.len() <= read + slots.len();
         if fits {
             for (at, word) in (written..).zip(words) {
                 slots[at & (slots.len() - 1)].store(*word, Relaxed);
@@ -62,7 +72,8 @@ impl Ring {
     /// Moves all that has been written to the end of `words`.
     #[inline]
     pub fn drain(&self, words: &mut Vec<u64>) {
-        let (read, written) = (self.0[READ].load(Relaxed), self.0[WRITTEN].load(Acquire));
+        let written = self.0[WRITTEN].load(Acquire);
+        let read = self.0[READ].load(Relaxed).max(self.0[REWOUND].load(Acquire));
         if read < written {
             let slots = self.slots();
             words.extend(
@@ -110,5 +121,26 @@ mod tests {
             assert!(reader.take_dropped() && !reader.take_dropped());
         }
         assert_eq!(words, [0, 0, 0, 1, 1, 1, 2, 2, 2]);
+    }
+
+    #[test]
+    fn a_reader_that_races_the_writer_gets_every_word_in_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let ring = Ring::create(&folder.path().join("notes"), 256).unwrap();
+        let mut words = Vec::new();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                for n in (0..60_000).step_by(3) {
+                    while !ring.push(&[n, n + 1, n + 2]) {
+                        std::thread::yield_now();
+                    }
+                }
+            });
+            while words.len() < 60_000 {
+                ring.drain(&mut words);
+                std::thread::yield_now();
+            }
+        });
+        assert!(words.into_iter().eq(0..60_000));
     }
 }
