@@ -58,7 +58,9 @@ fn niceness(spec: &NodeSpec) -> i32 {
     match (spec.node.role, spec.core) {
         (Role::Router, true) => 2,
         (Role::Router, false) => 6,
-        (Role::Host, _) | (Role::Control, true) => 9,
+        // A host adds up to 6 to this, once it knows its load.
+        (Role::Host, _) => 5,
+        (Role::Control, true) => 9,
         (Role::Control, false) => 14,
     }
 }

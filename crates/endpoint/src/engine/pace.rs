@@ -54,11 +54,16 @@ impl Budget {
 
     /// Takes a token only if the share `reserve` of a full bucket stays for more urgent needs.
     pub fn take_above(&mut self, reserve: f32, now: Mono) -> bool {
-        self.earn((now - self.at).as_secs_f32() * self.per_second);
-        self.at = self.at.max(now);
-        let enough = self.tokens >= 1.0 + reserve * self.most;
+        let enough = self.has(reserve, now);
         self.tokens -= f32::from(u8::from(enough));
         enough
+    }
+
+    /// Whether [`Budget::take_above`] would succeed.
+    pub fn has(&mut self, reserve: f32, now: Mono) -> bool {
+        self.earn((now - self.at).as_secs_f32() * self.per_second);
+        self.at = self.at.max(now);
+        self.tokens >= 1.0 + reserve * self.most
     }
 }
 
@@ -175,7 +180,9 @@ impl Throttle {
     }
 
     fn close_period(&mut self, now: Mono) {
-        let overloaded = self.bad >= 8 && self.bad * 3 > self.good;
+        // One bad packet in four starts it. Once it is engaged, one in nine keeps it so.
+        let weight = if self.is_engaged() { 8 } else { 3 };
+        let overloaded = self.bad >= 4 && self.bad * weight > self.good;
         self.bad_periods = if overloaded { self.bad_periods.saturating_add(1) } else { 0 };
         if self.bad_periods >= 3 || overloaded && self.is_engaged() {
             self.stressed_until = now + 2 * Self::PERIOD;
@@ -183,7 +190,8 @@ impl Throttle {
         if self.bad_periods >= 4 || overloaded && self.is_engaged() {
             self.limit = (self.limit.min(self.in_flight) / 2).max(Self::LEAST);
         } else if !overloaded {
-            self.limit = (self.limit + self.limit / 2).min(Self::MOST);
+            let step = self.limit / if self.is_stressed(now) { 8 } else { 2 };
+            self.limit = (self.limit + step).min(Self::MOST);
         }
         (self.good, self.bad, self.period_end) = (0, 0, now + Self::PERIOD);
     }

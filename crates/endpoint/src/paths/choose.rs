@@ -16,8 +16,8 @@ use crate::engine::SessionKey;
 const FAILING: Duration = Duration::from_millis(500);
 /// A lane counts as slow once it takes this much longer than is usual on this host.
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
-/// What a spare copy gives up to avoid one part that another copy crosses.
-const SHARED_PART: Duration = Duration::from_millis(30);
+/// What a spare copy gives up to avoid one more part, and so to save another copy.
+const SHARED_PART: Duration = Duration::from_millis(60);
 /// A spare copy avoids lanes that cost this much more than the best: those known to be broken.
 const HOPELESS: Duration = Duration::from_secs(6);
 const RETEST_EVERY: Duration = Duration::from_secs(2);
@@ -109,29 +109,35 @@ impl Paths {
         })
     }
 
-    /// Adds lanes to `chosen` until it has `count`, each sharing little with those before it.
-    /// Unless `desperate`, lanes known to be broken are left out.
-    pub fn add_spares(
+    /// Adds lanes to `chosen` until every part of `lost_on` that can be avoided is avoided by one of
+    /// them. If one part was to blame, some copy then gets through. Unless `desperate`, lanes known
+    /// to be broken are left out.
+    pub fn cover(
         &mut self,
         by: Chooser,
         chosen: &mut SmallVec<[LaneKey; 2]>,
-        count: usize,
+        lost_on: LaneKey,
         desperate: bool,
         now: Now,
     ) {
+        let Some(mut common) = self.lanes.get(lost_on).map(|lane| lane.parts.clone()) else {
+            return;
+        };
+        common.retain(|part| chosen.iter().all(|&lane| self.lanes[lane].parts.contains(part)));
+        if common.is_empty() {
+            return;
+        }
         let mut others = self.price_all(by, now);
         let least = others.iter().map(|&(cost, _)| cost).min().unwrap_or_default();
-        others.retain(|(cost, lane)| {
-            !chosen.contains(lane) && (desperate || *cost < least + HOPELESS)
-        });
-        while let Some(&last) = chosen.last().filter(|_| chosen.len() < count) {
-            let taken = &self.lanes[last].parts;
-            for (cost, lane) in &mut others {
-                let shared = self.lanes[*lane].parts.iter().filter(|part| taken.contains(part));
-                *cost += SHARED_PART * shared.count() as u32;
-            }
-            let Some(next) = (0..others.len()).min_by_key(|&at| others[at]) else { break };
-            chosen.push(others.swap_remove(next).1);
+        others.retain(|&(cost, _)| desperate || cost < least + HOPELESS);
+        loop {
+            let helpful = others.iter().filter_map(|&(cost, lane)| {
+                let shared = common.iter().filter(|it| self.lanes[lane].parts.contains(it)).count();
+                (shared < common.len()).then(|| (cost + SHARED_PART * shared as u32, lane))
+            });
+            let Some((_, next)) = helpful.min() else { return };
+            common.retain(|part| self.lanes[next].parts.contains(part));
+            chosen.push(next);
         }
     }
 

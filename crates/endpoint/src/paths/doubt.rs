@@ -28,7 +28,7 @@ const PRIOR: f32 = 1e-7;
 /// The least chance of a part that a loss has touched.
 const SUSPECTED: f32 = 0.02;
 /// Above this chance, a part is taken to be the cause.
-pub(crate) const CONVICTED: f32 = 0.9;
+const CONVICTED: f32 = 0.9;
 const CEILING: f32 = 0.999;
 /// The share of packets that pass the least faulty part which must still be avoided.
 const PASS_RATE: f32 = 0.8;

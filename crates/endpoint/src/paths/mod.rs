@@ -20,7 +20,7 @@ use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
 pub(crate) use self::choose::{Choice, Chooser, Favourite};
-pub(crate) use self::doubt::{CONVICTED, Doubt};
+pub(crate) use self::doubt::Doubt;
 pub(crate) use self::parts::{PartId, Parts};
 use crate::SharedPath;
 use crate::directory::NoPaths;
@@ -133,7 +133,8 @@ pub(crate) struct Lane {
     route: RouteKey,
     /// Twice the announced latency.
     announced: Duration,
-    /// The smoothed round trip beyond twice the announced latency.
+    /// The round trip beyond that. It falls at once and rises slowly, so that one stall does not
+    /// make a lane look slow.
     excess: Option<Duration>,
     /// When the latest packets that were answered, and that were lost, had been sent.
     answered: Mono,
@@ -288,7 +289,7 @@ impl Paths {
         let lane = &mut self.lanes[key];
         lane.answered = lane.answered.max(sent);
         let excess = (now - sent).saturating_sub(lane.announced);
-        lane.excess = Some(lane.excess.map_or(excess, |old| blend(old, excess, 4)));
+        lane.excess = Some(lane.excess.map_or(excess, |old| blend(old, excess, 8).min(excess)));
         let least = &mut self.routes.get_mut(lane.route)?.least_excess;
         least.add(excess, now);
         let queued = excess - least.get();

@@ -1,6 +1,7 @@
 //! Past capacity, senders are pushed back, and the network recovers by itself.
 
 use tessa_endpoint::NotSent;
+use tessa_endpoint::sim::Fault;
 
 use super::*;
 
@@ -38,4 +39,19 @@ fn twice_the_capacity_is_pushed_back_and_half_of_it_recovers() {
         assert_eq!(delivered + refused, overload.len(), "outcomes were left unknown");
         assert!(worst < Some(ms(50)));
     }
+}
+
+#[test]
+fn a_peer_that_falls_behind_is_not_buried_in_resends() {
+    let mut world = diamond();
+    let behind = Fault { delay: ms(800), ..Fault::default() };
+    [2, 4].into_iter().for_each(|link| world.link(link).faults[0] = behind);
+    // Few enough that the host as a whole is not stressed.
+    stream(&mut world, 256, ms(200), 2 * SECOND);
+    let before = world.host(ALICE).stats();
+    stream(&mut world, 256, ms(200), 4 * SECOND);
+    let after = world.host(ALICE).stats();
+    assert_eq!(after.packets_sent - after.probes - (before.packets_sent - before.probes), 20);
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
 }

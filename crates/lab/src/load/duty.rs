@@ -28,6 +28,8 @@ pub struct Duty {
     pub replicas: Vec<(usize, String)>,
     /// How many hosts there are on its machine, which share the checker's attention.
     pub hosts: usize,
+    /// The messages that it sends and receives, as a multiple of the mean host's.
+    pub busyness: f64,
     /// Whether a history is written.
     pub history: bool,
 }
@@ -86,6 +88,7 @@ impl Duty {
                 lookups: schedule.cursor(u32::MAX - index as u32, lookups_per_s, false),
                 replicas: replicas.map(|(index, replica)| (index, replica.name.clone())).collect(),
                 hosts,
+                busyness: 0.0,
                 history,
             };
             (index, duty)
@@ -102,6 +105,7 @@ impl Duty {
                 }
             };
             if let Some(duty) = duties.get_mut(&flows.endpoints[flow.from].host) {
+                duty.busyness += flow.messages_per_s;
                 duty.outgoing.push(Outgoing {
                     route: route(flow.from, flow.to),
                     cursor: schedule.cursor(number, flow.messages_per_s, !flow.listed),
@@ -110,9 +114,12 @@ impl Duty {
                 });
             }
             if let Some(duty) = duties.get_mut(&flows.endpoints[flow.to].host) {
+                duty.busyness += flow.messages_per_s;
                 duty.incoming.push(route(flow.to, flow.from));
             }
         }
+        let mean = duties.values().map(|duty| duty.busyness).sum::<f64>() / hosts as f64;
+        duties.values_mut().for_each(|duty| duty.busyness /= mean.max(f64::MIN_POSITIVE));
         duties
     }
 

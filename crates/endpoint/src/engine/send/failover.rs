@@ -76,11 +76,12 @@ impl Sender {
         turns.sort_unstable();
         self.cx.probe_at = Mono::NEVER;
         for (mut at, id) in turns {
-            if at <= now {
+            // A part that finds the budget spent keeps its place in the queue.
+            if at <= now && self.cx.may_probe() {
                 at = self.probe(id);
                 self.cx.paths.parts[id].probe_at = at;
             }
-            self.cx.probe_at = self.cx.probe_at.min(at.max(now + EAGER_GAP / 2));
+            self.cx.probe_at = self.cx.probe_at.min(at.max(now + EAGER_GAP));
         }
     }
 
@@ -98,9 +99,8 @@ impl Sender {
         let wary = cx.paths.lanes[lane].is_failing() || cx.paths.parts[id].doubt.is_hearsay();
         let (count, gap) = if wary { (WARY_PROBES, WARY_GAP) } else { (EAGER_PROBES, EAGER_GAP) };
         let size = cx.paths.parts[id].doubt.size();
-        if (0..count).take_while(|_| session.probe(lane, size, cx)).count() == 0 {
-            // Out of budget: it keeps its place in the queue.
-            return cx.paths.parts[id].probe_at;
+        for _ in 0..count {
+            session.probe(lane, size, cx);
         }
         if session.peer.is_convicted() {
             cx.paths.parts[id].witness = None;

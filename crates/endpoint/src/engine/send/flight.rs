@@ -6,23 +6,24 @@ use tessa_clock::Mono;
 
 use super::Shared;
 use super::session::{ASK_EVERY, Session};
-use super::transmit::{Cargo, Piece};
+use super::transmit::{COVERED_ROUNDS, Cargo, Piece};
 use crate::Outcome;
 use crate::engine::pace::Patience;
 use crate::packet::{Note, Verdict};
-use crate::paths::{CONVICTED, Doubt, LaneKey, PartId};
+use crate::paths::{Doubt, LaneKey, PartId};
 
 /// A receipt this soon after its timeout shows a slow machine, and takes the blame back.
-const FORGIVE_WITHIN: Duration = Duration::from_millis(300);
+const FORGIVE_WITHIN: Duration = Duration::from_millis(600);
 /// How long a lost packet is remembered, so that a very slow path can still be measured.
 const REMEMBER: Duration = Duration::from_secs(3);
+/// The lag that is assumed of a peer which answers nothing on any path.
+const SILENT_LAG: Duration = Duration::from_millis(330);
 /// How long a session waits when the peer has no room.
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(50);
 /// A window does not grow while packets queue for longer than this.
 const SHORT_QUEUE: Duration = Duration::from_millis(50);
-/// The wait before the first probe, in which most false alarms end by themselves.
-const FIRST_PROBE: Duration = Duration::from_millis(40);
 
+#[derive(Clone, Copy)]
 pub(super) struct Sent {
     pub piece: Piece,
     pub lane: LaneKey,
@@ -38,7 +39,10 @@ pub(super) enum Fate {
     Leading,
     /// Another packet answers for its piece. It still tells of its lane.
     Spare,
-    /// Timed out. Bit `n` is set if the lane's part `n` took a strike for it.
+    /// Timed out, and its piece has gone again. Most such packets are only slow, so the blame
+    /// waits until this time.
+    Overdue(Mono),
+    /// Blamed. Bit `n` is set if the lane's part `n` took a strike for it.
     Lost { struck: u32 },
 }
 
@@ -46,6 +50,7 @@ impl Sent {
     /// When its timer is next to fire.
     pub fn timer(&self) -> Mono {
         match self.fate {
+            Fate::Overdue(until) => until,
             Fate::Lost { .. } => self.due + REMEMBER,
             _ => self.due,
         }
@@ -91,8 +96,9 @@ impl Session {
     pub fn answered(&mut self, number: u32, cx: &mut Shared) -> Option<Sent> {
         let now = cx.now.mono;
         let mut sent = self.sent.remove(number)?;
+        let was_missed = matches!(sent.fate, Fate::Overdue(_) | Fate::Lost { .. });
+        cx.out.stats.false_alarms += u64::from(was_missed);
         if let Fate::Lost { struck } = sent.fate {
-            cx.out.stats.false_alarms += 1;
             let lane = cx.paths.lanes.get(sent.lane).filter(|_| now - sent.due < FORGIVE_WITHIN);
             for (place, &part) in lane.iter().flat_map(|lane| &lane.parts).take(32).enumerate() {
                 if struck >> place & 1 == 1 {
@@ -103,7 +109,12 @@ impl Session {
         if let Some(timing) = cx.paths.credit(sent.lane, sent.size, sent.at, now)
             && !matches!(sent.piece.cargo, Cargo::Hello)
         {
-            cx.patience.observe(timing.over_usual);
+            if self.needs(sent.piece.cargo) {
+                self.judge_lag(&sent, timing.queued, cx);
+            }
+            if self.lag(now).is_zero() {
+                cx.patience.observe(timing.over_usual);
+            }
             if sent.piece.is_first_try() {
                 cx.throttle.observe(timing.queued < Patience::MOST, now);
             }
@@ -114,6 +125,17 @@ impl Session {
         let fate = sent.fate;
         self.release(&mut sent.fate, sent.size, cx);
         Some(Sent { fate, ..sent })
+    }
+
+    /// `sent` is the first copy of its piece to be answered. If a resend on other links had time to
+    /// beat it and did not, the delay is at the peer, and resending only adds to its work.
+    fn judge_lag(&mut self, sent: &Sent, queued: Duration, cx: &Shared) {
+        let now = cx.now.mono;
+        let unqueued = (now - sent.at).saturating_sub(queued);
+        let margin =
+            if self.lag(now).is_zero() { unqueued + Patience::MOST } else { Duration::ZERO };
+        let is_behind = queued > cx.patience.get() + margin;
+        self.set_lag(if is_behind { queued } else { Duration::ZERO }, now);
     }
 
     /// Frees the room that a leading packet takes in the windows.
@@ -155,43 +177,59 @@ impl Session {
 
     /// The timer of packet `number` has fired. The caller pumps afterwards.
     pub fn on_timer(&mut self, number: u32, cx: &mut Shared) {
-        let Some(&Sent { piece, lane, size, at, due, mut fate }) = self.sent.get(number) else {
-            return;
-        };
-        let is_hello = matches!(piece.cargo, Cargo::Hello);
-        if matches!(fate, Fate::Lost { .. }) || is_hello && self.is_open() {
-            self.release(&mut fate, size, cx);
+        let Some(mut sent) = self.sent.get(number).copied() else { return };
+        let is_hello = matches!(sent.piece.cargo, Cargo::Hello);
+        if matches!(sent.fate, Fate::Lost { .. }) || is_hello && self.is_open() {
+            self.release(&mut sent.fate, sent.size, cx);
             self.sent.remove(number);
             return;
         }
+        sent.fate = match sent.fate {
+            // A hello may be lost because nobody is at that address, which is no link's fault.
+            Fate::Overdue(_) if is_hello => Fate::Lost { struck: 0 },
+            Fate::Overdue(_) => Fate::Lost { struck: self.blame(&sent, cx) },
+            _ => {
+                self.time_out(sent, cx);
+                Fate::Overdue(cx.now.mono + cx.patience.get())
+            }
+        };
+        cx.expect(sent.timer(), self.key, number);
+        if let Some(record) = self.sent.get_mut(number) {
+            *record = sent;
+        }
+    }
+
+    fn time_out(
+        &mut self,
+        Sent { piece, lane: key, size, at, mut fate, .. }: Sent,
+        cx: &mut Shared,
+    ) {
         cx.out.stats.timeouts += 1;
-        if let Some(lane) = cx.paths.lanes.get_mut(lane) {
+        // A peer that is gone, or behind a cut, is no sign of overload. One that answers in part is.
+        if piece.is_first_try() && (!self.peer.exists() || self.heard > at) {
+            cx.throttle.observe(false, cx.now.mono);
+        }
+        if let Some(lane) = cx.paths.lanes.get_mut(key) {
             lane.note_loss(at);
             if fate == Fate::Leading && (lane.worked_since(at) || piece.round > 1) {
                 self.window.shrink(at, cx.now.mono);
             }
         }
-        // A hello may be lost because nobody is at that address, which is no link's fault.
-        let struck = if is_hello { 0 } else { self.blame(lane, size, piece, at, cx) };
         if fate == Fate::Leading && !matches!(piece.cargo, Cargo::Ask(_)) {
-            self.again.push_back(Piece { round: piece.round.saturating_add(1), ..piece });
+            if piece.round >= COVERED_ROUNDS && self.heard < piece.since {
+                self.set_lag(self.lag(cx.now.mono).max(SILENT_LAG), cx.now.mono);
+            }
+            self.again.push_back(Piece {
+                round: piece.round.saturating_add(1),
+                lost_on: key,
+                ..piece
+            });
         }
         self.release(&mut fate, size, cx);
-        if let Some(sent) = self.sent.get_mut(number) {
-            sent.fate = Fate::Lost { struck };
-        }
-        cx.expect(due + REMEMBER, self.key, number);
     }
 
     /// Spreads the blame for a loss over the lane's parts and the peer. Returns who took a strike.
-    fn blame(
-        &mut self,
-        lane: LaneKey,
-        size: u16,
-        piece: Piece,
-        sent: Mono,
-        cx: &mut Shared,
-    ) -> u32 {
+    fn blame(&mut self, &Sent { lane, size, .. }: &Sent, cx: &mut Shared) -> u32 {
         let now = cx.now.mono;
         let (lanes, parts) = (&cx.paths.lanes, &mut cx.paths.parts);
         let Some(lane) = lanes.get(lane) else { return 0 };
@@ -199,11 +237,10 @@ impl Session {
             return 0;
         }
         let any = Doubt::any(lane.parts.iter().map(|&part| parts[part].doubt).chain([self.peer]));
-        // A peer that is gone, or behind a cut, is no sign of overload. One that answers in part is.
-        if piece.is_first_try() && (any < CONVICTED || self.heard > sent) {
-            cx.throttle.observe(false, now);
-        }
         self.peer.blame(any, size, now);
+        if cx.throttle.is_stressed(now) {
+            return 0;
+        }
         let mut struck = 0;
         for (place, &id) in lane.parts.iter().enumerate() {
             let part = &mut parts[id];
@@ -216,7 +253,7 @@ impl Session {
             }
             if part.doubt.exists() && !before.exists() {
                 (part.witness, part.missed_at) = (Some(self.key), now);
-                part.probe_at = now + FIRST_PROBE;
+                part.probe_at = now;
                 cx.probe_at = cx.probe_at.min(part.probe_at);
                 parts.mark(id);
             }
@@ -245,7 +282,7 @@ impl Session {
             sent.fate = fate;
         }
         cx.out.stats.rescued += 1;
-        self.again.push_back(Piece { round: piece.round.max(1), ..piece });
+        self.again.push_back(Piece { round: piece.round.max(1), lost_on: lane, ..piece });
         true
     }
 }

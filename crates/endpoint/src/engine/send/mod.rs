@@ -71,6 +71,10 @@ pub(super) struct Shared {
 }
 
 impl Shared {
+    fn may_probe(&mut self) -> bool {
+        !self.throttle.is_stressed(self.now.mono) && self.probes.has(0.0, self.now.mono)
+    }
+
     fn expect(&mut self, due: Mono, session: SessionKey, packet: u32) {
         self.timers.push(Reverse((due, session, packet)));
     }

@@ -23,6 +23,9 @@ pub(super) const ASK_EVERY: Duration = Duration::from_millis(250);
 const ASKS_AT_ONCE: usize = 16;
 /// Deadlines are looked at no more often than this.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(20);
+/// The most that a slow peer is waited for, and how long its slowness is remembered.
+const MAX_LAG: Duration = Duration::from_millis(1500);
+const LAG_MEMORY: Duration = Duration::from_secs(1);
 /// A session takes no new messages past this age or this many packets, so keys do not grow old.
 const RETIRE_AGE: Duration = Duration::from_secs(12 * 3600);
 const RETIRE_PACKETS: u32 = 1 << 24;
@@ -56,11 +59,12 @@ pub(super) struct Session {
     /// Until when the application waits to hear that the session is open.
     pub connect_until: Option<Mono>,
     pub hold_until: Mono,
-    pub fan_out_at: Mono,
     pub heard: Mono,
     pub wake: Mono,
     /// It is in the queue for the host's throttle.
     pub throttled: bool,
+    /// How far the peer is behind on every path, and until when that is believed.
+    lag: (Duration, Mono),
     born: Mono,
     salt: u32,
 }
@@ -134,7 +138,7 @@ impl Session {
             obstacle: None,
             connect_until: None,
             hold_until: Mono(0),
-            fan_out_at: Mono(0),
+            lag: (Duration::ZERO, Mono(0)),
             heard: cx.now.mono,
             wake: Mono::NEVER,
             throttled: false,
@@ -150,6 +154,14 @@ impl Session {
     pub fn chooser(&self) -> Chooser {
         let can_probe = self.is_open() && !self.retired && !self.peer.is_convicted();
         Chooser { session: self.key, route: self.route, salt: self.salt, can_probe }
+    }
+
+    pub fn lag(&self, now: Mono) -> Duration {
+        if now < self.lag.1 { self.lag.0 } else { Duration::ZERO }
+    }
+
+    pub fn set_lag(&mut self, lag: Duration, now: Mono) {
+        self.lag = (lag.min(MAX_LAG), now + LAG_MEMORY);
     }
 
     /// Whether new messages belong in a new session.

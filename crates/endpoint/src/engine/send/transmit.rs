@@ -1,8 +1,9 @@
 //! Turns what a session has waiting into packets.
 //!
-//! A piece goes out on one lane at first. Each time it is lost, it goes again on the best two that
-//! share little. When half of its second is used up it goes on every lane at once, which finds the
-//! one good path of fifty in time. A host that sees overload sends no such copies.
+//! A piece goes out on one lane at first. If it is lost, it goes again on the best lane, and on as
+//! few more as it takes for each part of the lost lane to be avoided by one copy. So one resend
+//! finds the one good path of fifty. If two such resends fail, the peer or the whole network is the
+//! likelier cause, more packets would harm it, and the session backs off.
 
 use std::time::Duration;
 
@@ -18,17 +19,13 @@ use crate::paths::{Choice, Lane, LaneKey};
 use crate::session::{Opening, TAG_LEN};
 use crate::{Event, NotSent, Outcome};
 
-/// The age at which a piece that keeps getting lost is sent on every lane, and the one at which
-/// that includes lanes known to be broken.
-const WIDE_AGE: Duration = Duration::from_millis(450);
-const DESPERATE_AGE: Duration = Duration::from_millis(700);
-/// Past this age hurrying no longer helps, and a piece backs off.
-const HURRY_AGE: Duration = Duration::from_secs(1);
-/// The least time between a session's pieces on every lane.
-const WIDE_GAP: Duration = Duration::from_millis(20);
-/// The least and the most patience for a piece in a hurry.
+/// The resends that come with spare copies.
+pub(super) const COVERED_ROUNDS: u8 = 2;
+/// The least and the most patience for a resend. In between, it is the piece's age.
 const RESEND_PATIENCE: (Duration, Duration) =
-    (Duration::from_millis(50), Duration::from_millis(120));
+    (Duration::from_millis(60), Duration::from_millis(200));
+/// After a silence this long, the directory is asked for more paths, and again this often.
+const ASK_FOR_MORE: Duration = Duration::from_millis(700);
 /// The patience when nothing is gained by hurrying.
 const LEISURE: Duration = Duration::from_millis(500);
 /// How soon doubts are looked at again after a message has had to avoid one.
@@ -62,11 +59,13 @@ pub(super) struct Piece {
     pub cargo: Cargo,
     pub round: u8,
     pub since: Mono,
+    /// The lane of its last timeout, or the null key.
+    pub lost_on: LaneKey,
 }
 
 impl Piece {
     pub fn new(cargo: Cargo) -> Piece {
-        Piece { cargo, round: 0, since: Mono::NEVER }
+        Piece { cargo, round: 0, since: Mono::NEVER, lost_on: LaneKey::default() }
     }
 
     /// Such pieces take the best lane, so their fate shows the state of the network as a whole.
@@ -136,7 +135,7 @@ impl Session {
         if cx.paths.may_ask_for_more(self.route, now) && cx.lookups.take(now) {
             cx.paths.ask_for_more(self.route, now);
         }
-        self.wake_by(now + HURRY_AGE, cx);
+        self.wake_by(now + ASK_FOR_MORE, cx);
     }
 
     /// Makes a hello, if there is a path to send it on.
@@ -223,23 +222,19 @@ impl Session {
     ) -> SmallVec<[LaneKey; 2]> {
         let now = cx.now.mono;
         let mut lanes = smallvec![best];
-        if piece.round == 0 || cx.throttle.is_stressed(cx.now.mono) || self.is_at_leisure() {
+        if piece.round == 0 || cx.throttle.is_stressed(now) || self.is_at_leisure() {
             return lanes;
         }
-        let age = now - piece.since;
-        if age.min(now - self.heard) >= DESPERATE_AGE {
+        if now - piece.since.max(self.heard) >= ASK_FOR_MORE {
             self.ask_for_more(cx);
         }
+        // A session whose window is full is better served by the doubts that its losses raise.
         let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
-        let count = if piece.round > 1 && age >= WIDE_AGE && now >= self.fan_out_at {
-            self.fan_out_at = now + if age < HURRY_AGE { WIDE_GAP } else { HURRY_AGE };
-            usize::MAX
-        } else if age < HURRY_AGE && !is_bulk {
-            2
-        } else {
+        if piece.round > COVERED_ROUNDS || is_bulk || !self.lag(now).is_zero() {
             return lanes;
-        };
-        cx.paths.add_spares(self.chooser(), &mut lanes, count, age >= DESPERATE_AGE, cx.now);
+        }
+        let desperate = piece.round == COVERED_ROUNDS && now - piece.since >= LEISURE;
+        cx.paths.cover(self.chooser(), &mut lanes, piece.lost_on, desperate, cx.now);
         let affordable = (1..lanes.len()).take_while(|_| cx.resends.take_above(0.5, now)).count();
         lanes.truncate(1 + affordable);
         lanes
@@ -266,14 +261,11 @@ impl Session {
     }
 
     /// Sends a probe of up to `size` bytes, if the host's budget for probes allows.
-    pub fn probe(&mut self, lane: LaneKey, size: u16, cx: &mut Shared) -> bool {
-        let allowed =
-            self.is_open() && !cx.throttle.is_stressed(cx.now.mono) && cx.probes.take(cx.now.mono);
-        if allowed {
+    pub fn probe(&mut self, lane: LaneKey, size: u16, cx: &mut Shared) {
+        if self.is_open() && cx.may_probe() && cx.probes.take(cx.now.mono) {
             cx.out.stats.probes += 1;
             self.transmit(Piece::new(Cargo::Probe(size)), lane, false, cx);
         }
-        allowed
     }
 
     fn way<'a>(&self, lane: &'a Lane) -> Way<'a> {
@@ -306,12 +298,13 @@ impl Session {
             }
         };
         let at = cx.now.mono;
-        let patience = match at - piece.since {
-            _ if self.is_at_leisure() || cx.throttle.is_stressed(cx.now.mono) => LEISURE,
-            _ if piece.round == 0 => cx.patience.get(),
-            age if age < HURRY_AGE => (age / 4).clamp(RESEND_PATIENCE.0, RESEND_PATIENCE.1),
-            _ => LEISURE / 2,
+        let patience = match piece.round {
+            _ if self.is_at_leisure() || cx.throttle.is_stressed(at) => LEISURE,
+            0 => cx.patience.get(),
+            1..=COVERED_ROUNDS => (at - piece.since).clamp(RESEND_PATIENCE.0, RESEND_PATIENCE.1),
+            _ => LEISURE,
         };
+        let patience = patience.max(self.lag(at) * 3 / 2);
         let due = at + cx.paths.round_trip(lane) + patience;
         let fate = if lead { Fate::Leading } else { Fate::Spare };
         if lead {
