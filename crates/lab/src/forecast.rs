@@ -17,6 +17,7 @@ use crate::{Layout, parallel};
 /// copies of the topology, each with its own noise on the latencies, and take the fastest there.
 const COPIES: u64 = 4;
 const NOISE_US: u32 = 3000;
+const LOOK_BACK_S: f64 = 5.0;
 
 /// Messages a second between two nodes, both ways together, with the lower index first.
 pub(crate) type Traffic = BTreeMap<(usize, usize), f64>;
@@ -57,10 +58,14 @@ impl<'a> Forecast<'a> {
         Ok(Forecast { flows, paths })
     }
 
+    /// A slow flow counts with the chance that it sends in the time that "busiest" looks back.
     pub fn senders(&self) -> Senders {
+        let mut rng = Rng::with_seed(0);
         let mut senders = vec![Vec::new(); 2 * self.flows.setup.links.len()];
         for (flow, path) in self.flows.flows.iter().zip(&self.paths) {
-            path.iter().for_each(|slot| senders[*slot].push(flow.from as u32));
+            if rng.f64() >= (-flow.messages_per_s * LOOK_BACK_S).exp() {
+                path.iter().for_each(|slot| senders[*slot].push(flow.from as u32));
+            }
         }
         senders
     }

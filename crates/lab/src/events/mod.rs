@@ -21,7 +21,10 @@ use crate::{Scenario, flood, rollover};
 pub fn play_now(lab: &Lab, event: &Event) -> Result<String> {
     let mut senders = Senders::new();
     if depends_on_traffic(&event.action) {
-        senders = Forecast::new(&Flows::draw(&lab.dir.scenario()?)?, &[])?.senders();
+        let mut scenario = lab.dir.scenario()?;
+        // At this rate every flow counts, also in a lab that was started with no load.
+        scenario.replace(Some(1e12), None);
+        senders = Forecast::new(&Flows::draw(&scenario)?, &[])?.senders();
     }
     let choice = choose(&event.action, &lab.layout, &senders, &mut Rng::new())?;
     if let Some(fault) = fault(&event.action, &choice) {

@@ -15,10 +15,12 @@ use crate::keeper::Keeper;
 use crate::launch::Lab;
 use crate::layout::{Machine, Role, Underlay};
 use crate::load::Flows;
-use crate::scenario::Event;
+use crate::scenario::{Action, Event};
 use crate::{LabDir, Layout, Scenario, input, parallel, provision};
 
 const MAX_MACHINES: usize = 4096;
+/// A forecast can be too high, so a cut aims at this many times `min_endpoints`.
+const FORECAST_MARGIN: f64 = 1.1;
 
 /// What [`write`] decided.
 pub struct Plan {
@@ -26,6 +28,8 @@ pub struct Plan {
     pub layout: Layout,
     /// Each machine's expected load, in cores.
     pub cores: Vec<f64>,
+    /// The share of the hops between processes that go from one machine to another.
+    pub crossing: f64,
     /// What the planner should know.
     pub notes: Vec<String>,
 }
@@ -52,7 +56,7 @@ pub fn write(
     layout.choices = settle_events(scenario, &layout, &flows)?;
     layout.address_on_machines()?;
     provision::create(&dir, &layout, scenario)?;
-    Ok(Plan { notes: notes(&layout), layout, cores })
+    Ok(Plan { notes: notes(&layout), crossing: place::crossing(&layout, &traffic), layout, cores })
 }
 
 impl fmt::Display for Plan {
@@ -69,6 +73,7 @@ impl fmt::Display for Plan {
             "Expected load in cores: mean {mean:.2}; most on {}.",
             busiest.collect::<Vec<_>>().join(", ")
         )?;
+        writeln!(f, "{:.0}% of the hops cross between machines.", 100.0 * self.crossing)?;
         for (number, choice) in (1..).zip(choices) {
             writeln!(f, "Event {number} hits {}.", choice.label)?;
         }
@@ -90,8 +95,12 @@ fn settle_events(scenario: &Scenario, layout: &Layout, flows: &Flows) -> Result<
                 .collect();
             senders = Forecast::new(flows, &down)?.senders();
         }
+        let mut action = event.action.clone();
+        if let Action::Cut { min_endpoints: Some(least), .. } = &mut action {
+            *least = (f64::from(*least) * FORECAST_MARGIN) as u32;
+        }
         choices[index] =
-            events::choose(&event.action, layout, &senders, &mut events::rng(scenario, index))?;
+            events::choose(&action, layout, &senders, &mut events::rng(scenario, index))?;
     }
     Ok(choices)
 }

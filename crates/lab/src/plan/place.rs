@@ -2,7 +2,7 @@
 //!
 //! Traffic between machines costs several times what it costs within one, so the search keeps
 //! heavy neighbours together while it evens out the load: it lowers the sum of the machines'
-//! loads, cubed, one move at a time.
+//! loads, each raised to a power, one move at a time.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +23,9 @@ const BETWEEN: Price = Price { datagram: 20e-6, message: 5e-6 };
 const HOST_S_PER_MESSAGE: f64 = 3e-6;
 /// Bundling holds a busy exchange near this many datagrams a second each way.
 const MOST_DATAGRAMS_PER_S: f64 = 300.0;
+/// The higher, the more an even load counts against less traffic between machines. The low
+/// one gathers neighbours, and the high one then takes the peaks off.
+const POWERS: [i32; 2] = [3, 10];
 const PASSES: usize = 30;
 
 /// Sets each node's machine, and returns each machine's expected load in cores.
@@ -30,15 +33,23 @@ pub(super) fn place(layout: &mut Layout, traffic: &Traffic) -> Vec<f64> {
     let mut search = Search::new(layout, traffic);
     let mut order: Vec<usize> = (0..layout.nodes.len()).collect();
     order.sort_by(|a, b| search.alone[*b].total_cmp(&search.alone[*a]));
+    for power in POWERS {
     for _ in 0..PASSES {
-        if order.iter().filter(|node| search.improve(**node)).count() == 0 {
+        if order.iter().filter(|node| search.improve(**node, power)).count() == 0 {
             break;
         }
-    }
+    }}
     for (node, machine) in layout.nodes.iter_mut().zip(search.machine_of) {
         node.machine = machine.unwrap_or(0);
     }
     search.load
+}
+
+/// The share of `traffic` that goes from one machine to another.
+pub(super) fn crossing(layout: &Layout, traffic: &Traffic) -> f64 {
+    let apart = |(a, b): &(usize, usize)| layout.nodes[*a].machine != layout.nodes[*b].machine;
+    let between: f64 = traffic.iter().filter(|(pair, _)| apart(pair)).map(|(_, rate)| rate).sum();
+    if between > 0.0 { between / traffic.values().sum::<f64>() } else { 0.0 }
 }
 
 struct Search {
@@ -89,7 +100,7 @@ impl Search {
     }
 
     /// Puts `node` where it does least harm. Returns whether it moved.
-    fn improve(&mut self, node: usize) -> bool {
+    fn improve(&mut self, node: usize, power: i32) -> bool {
         let mut added = vec![self.alone[node]; self.load.len()];
         for (partner, saving) in &self.partners[node] {
             self.machine_of[*partner].inspect(|machine| added[*machine] -= 2.0 * saving);
@@ -105,13 +116,42 @@ impl Search {
         let harm = |machine: usize| {
             let load = self.load[machine];
             // A move must be worth more than rounding.
-            let bonus = if before == Some(machine) { 1e-9 } else { 0.0 };
-            (load + added[machine]).powi(3) - load.powi(3) - bonus
+            let bonus = if before == Some(machine) { 1e-6 } else { 0.0 };
+            let harm = (load + added[machine]).powi(power) - load.powi(power);
+            harm - harm.abs() * bonus
         };
         let best = (0..self.load.len())
             .min_by(|a, b| kin_there[*a].cmp(&kin_there[*b]).then(harm(*a).total_cmp(&harm(*b))));
         best.inspect(|machine| self.load[*machine] += added[*machine]);
         self.machine_of[node] = best;
         best != before
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::Scenario;
+    use crate::forecast::Forecast;
+    use crate::layout::{Machine, Underlay};
+    use crate::load::Flows;
+
+    #[test]
+    fn load_is_even_kin_are_apart_and_neighbours_are_together() {
+        let mut scenario = Scenario::built_in();
+        scenario.load.messages_per_s = 200_000.0;
+        let machine = Machine { name: String::new(), ip: [0; 4].into() };
+        let mut layout = Layout::unplaced(&scenario, vec![machine; 4], Underlay::default());
+        let traffic = Forecast::new(&Flows::draw(&scenario).unwrap(), &[]).unwrap().traffic(&layout);
+        let cores = place(&mut layout, &traffic);
+
+        let mean = cores.iter().sum::<f64>() / 4.0;
+        assert!(cores.iter().all(|cores| *cores < 1.1 * mean), "{cores:?}");
+        let places: BTreeSet<_> = layout.nodes.iter().map(|n| (n.network, n.role, n.machine)).collect();
+        assert_eq!(places.len(), layout.nodes.len());
+        // By chance it would be three in four.
+        assert!(crossing(&layout, &traffic) < 0.6, "{}", crossing(&layout, &traffic));
     }
 }

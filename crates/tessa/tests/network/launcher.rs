@@ -76,3 +76,43 @@ fn an_interrupted_or_killed_start_leaves_no_process() {
         eventually(5, "every process is gone", || processes_in(&dir) == 0);
     }
 }
+
+#[test]
+fn a_run_that_is_interrupted_under_load_leaves_no_process_and_no_folder() {
+    let _turn = turn();
+    let (folder, temporary) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    fs::write(folder.path().join("pair.topo"), PAIR).unwrap();
+    let scenario = "{topology: pair.topo, duration_s: 60, load: {messages_per_s: 50},\n\
+                    events: [{at_s: 0, do: pause, nodes: ['1-2/control-1']}]}";
+    fs::write(folder.path().join("s.yaml"), scenario).unwrap();
+    let mut run = tessa(&["lab", "run", "s.yaml"]);
+    run.current_dir(folder.path()).env("TMPDIR", temporary.path());
+    let mut run = run.stderr(std::process::Stdio::null()).background();
+    let labs = || fs::read_dir(temporary.path()).unwrap().flatten();
+    eventually(30, "time 0", || labs().any(|lab| lab.path().join("run/started").exists()));
+    assert_eq!(processes_in(temporary.path()), 7);
+
+    run.signal(Signal::SIGINT);
+    assert!(!run.finish().0.success());
+    eventually(1, "every process is gone", || processes_in(temporary.path()) == 0);
+    assert_eq!(labs().count(), 0);
+}
+
+#[test]
+fn a_node_that_cannot_start_is_named_and_the_rest_are_stopped() {
+    let _turn = turn();
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("pair.topo"), PAIR).unwrap();
+    fs::write(folder.path().join("s.yaml"), "{topology: pair.topo, duration_s: 1}").unwrap();
+    let lab = |args: &str| {
+        let mut command = tessa(&["lab"]);
+        command.args(args.split(' ')).args(["--dir", "plan"]).current_dir(folder.path());
+        command
+    };
+    lab("plan s.yaml --machines 127.0.0.1").succeeds();
+    fs::write(folder.path().join("plan/networks/1-2/keys/master0.key"), "short").unwrap();
+    let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 60;
+    let message = lab(&format!("run --machine 127.0.0.1 --start-at {start} --report part")).fails(2);
+    assert!(message.contains("1-2/router-1 ended") && message.contains("master0.key"), "{message}");
+    assert_eq!(processes_in(folder.path()), 0);
+}
