@@ -34,11 +34,12 @@ pub(super) fn place(layout: &mut Layout, traffic: &Traffic) -> Vec<f64> {
     let mut order: Vec<usize> = (0..layout.nodes.len()).collect();
     order.sort_by(|a, b| search.alone[*b].total_cmp(&search.alone[*a]));
     for power in POWERS {
-    for _ in 0..PASSES {
-        if order.iter().filter(|node| search.improve(**node, power)).count() == 0 {
-            break;
+        for _ in 0..PASSES {
+            if order.iter().filter(|node| search.improve(**node, power)).count() == 0 {
+                break;
+            }
         }
-    }}
+    }
     for (node, machine) in layout.nodes.iter_mut().zip(search.machine_of) {
         node.machine = machine.unwrap_or(0);
     }
@@ -144,12 +145,14 @@ mod tests {
         scenario.load.messages_per_s = 200_000.0;
         let machine = Machine { name: String::new(), ip: [0; 4].into() };
         let mut layout = Layout::unplaced(&scenario, vec![machine; 4], Underlay::default());
-        let traffic = Forecast::new(&Flows::draw(&scenario).unwrap(), &[]).unwrap().traffic(&layout);
+        let traffic =
+            Forecast::new(&Flows::draw(&scenario).unwrap(), &[]).unwrap().traffic(&layout);
         let cores = place(&mut layout, &traffic);
 
         let mean = cores.iter().sum::<f64>() / 4.0;
         assert!(cores.iter().all(|cores| *cores < 1.1 * mean), "{cores:?}");
-        let places: BTreeSet<_> = layout.nodes.iter().map(|n| (n.network, n.role, n.machine)).collect();
+        let places: BTreeSet<_> =
+            layout.nodes.iter().map(|n| (n.network, n.role, n.machine)).collect();
         assert_eq!(places.len(), layout.nodes.len());
         // By chance it would be three in four.
         assert!(crossing(&layout, &traffic) < 0.6, "{}", crossing(&layout, &traffic));
