@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tessa_path::Segment;
-use tessa_path::set::{Breadth, SetKind, SetName, digest_of};
+use tessa_path::set::{Breadth, SetKind, SetName, digest_of, each_answer};
 use tessa_proto::proto::control_plane::v1 as api;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
@@ -50,7 +50,7 @@ pub(super) async fn serve(mut queue: mpsc::Receiver<Asked>, handle: &Handle) {
                 inlet.send(Body::Lookup(lookups.ask(&place, batch.drain(..)))).await;
             }
             body = outlet.recv() => match body {
-                Some(Body::Lookup(message)) => message.answers.into_iter().for_each(|a| lookups.on_answer(a)),
+                Some(Body::Lookup(message)) => each_answer(message.answers).for_each(|a| lookups.on_answer(a)),
                 Some(_) => {}
                 None => return,
             }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_path::set::{Intake, SetName};
+use tessa_path::set::{Intake, SetName, each_answer};
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, Question};
 use tessa_rpc::Peer;
@@ -72,13 +72,17 @@ impl Lookup {
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, sender: Sender, message: LookupMessage) {
-        for question in message.questions {
-            if let Err(outcome) = self.admit(cx, sender, &question) {
+        let mut questions = message.questions.iter();
+        while let Some(question) = questions.next() {
+            if let Err(mut outcome) = self.admit(cx, sender, question) {
+                if let Outcome::Busy(busy) = &mut outcome {
+                    busy.also.extend(questions.by_ref().map(|question| question.id));
+                }
                 self.replies.push(sender.peer, question.id, outcome);
             }
         }
         if let Peer::Member(member) = sender.peer {
-            for answer in message.answers {
+            for answer in each_answer(message.answers) {
                 self.on_answer(cx, member, answer);
             }
         }

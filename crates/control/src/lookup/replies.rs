@@ -41,7 +41,8 @@ impl Replies {
                 Cause::Stale => "busy_stale",
             },
         };
-        *self.counts.entry(label).or_default() += 1;
+        let others = if let Outcome::Busy(busy) = &outcome { busy.also.len() } else { 0 };
+        *self.counts.entry(label).or_default() += 1 + others as u64;
         let answer = Answer { id, outcome: Some(outcome) };
         self.bytes += size(&answer);
         self.unsent.entry(client).or_default().push(answer);
@@ -95,13 +96,14 @@ impl Replies {
 
 /// "Busy". The retry time is filled in when it is sent.
 pub(super) fn busy(cause: Cause) -> Outcome {
-    Outcome::Busy(Busy { cause: cause.into(), retry_ms: 0 })
+    Outcome::Busy(Busy { cause: cause.into(), retry_ms: 0, also: Vec::new() })
 }
 
 /// Roughly, on the wire.
 fn size(answer: &Answer) -> usize {
     match &answer.outcome {
         Some(Outcome::Segments(set)) => 32 + set.segments.iter().map(|s| s.len()).sum::<usize>(),
+        Some(Outcome::Busy(busy)) => 32 + 4 * busy.also.len(),
         _ => 32,
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_config::Topology;
-use tessa_path::set::{Breadth, SetKind, SetName};
+use tessa_path::set::{Breadth, SetKind, SetName, each_answer};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
@@ -209,7 +209,7 @@ impl Directory {
     pub fn on_message(&mut self, replica: usize, body: Body, now: Now) {
         match body {
             Body::Lookup(message) => {
-                for answer in message.answers {
+                for answer in each_answer(message.answers) {
                     self.fetcher.on_answer(replica, answer, now.mono);
                 }
             }
@@ -348,7 +348,7 @@ impl Directory {
             match ending {
                 Ok(sets) => {
                     self.stats.route_answers += 1;
-                    route.on_answer(&sets, &mut self.host, now)
+                    route.on_answer(sets, &mut self.host, now)
                 }
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }

@@ -18,8 +18,12 @@ use super::{NoPaths, Options, Outcome};
 /// With fewer paths that are up and trusted, a route looks for more.
 const FEW_PATHS: usize = 4;
 
-/// How long a path that lost its trust stays in use if nothing replaces it.
-const DISTRUST_GRACE: Duration = Duration::from_millis(9_500);
+/// How long a path stays in use if nothing replaces it, from when its trust ended, however late
+/// that is noticed. With the changeover before it, this is 8 s of the 10 s allowed after a rollover.
+const DISTRUST_GRACE: Duration = Duration::from_secs(5);
+
+/// Tries for replacements before the lookup is widened. Until then they are just not beaconed yet.
+const NARROW_TRIES: u32 = 4;
 
 /// How old a cached answer may be when nothing is amiss, and when something is.
 const ANY_AGE: Duration = Duration::from_secs(300);
@@ -75,7 +79,8 @@ pub(super) struct Route {
     shortfalls: u32,
     /// The last answer lacked segments because a link was down.
     reduced: bool,
-    distrusted_since: Option<Mono>,
+    /// While it sends on paths that are losing trust: when they are next reviewed.
+    distrusted: Option<Mono>,
 }
 
 impl Route {
@@ -95,7 +100,7 @@ impl Route {
             failures: 0,
             shortfalls: 0,
             reduced: false,
-            distrusted_since: None,
+            distrusted: None,
         }
     }
 
@@ -106,7 +111,13 @@ impl Route {
 
     /// Makes paths of an answer. Earlier paths that are still valid fill the places left: their
     /// segments may be cut above the part that they use, or only for now.
-    pub fn on_answer(&mut self, sets: &[Fetched; 3], host: &mut Host, now: Now) {
+    pub fn on_answer(&mut self, mut sets: [Fetched; 3], host: &mut Host, now: Now) {
+        if self.distrusted.is_some() {
+            let is_good =
+                |segment: &_| Standing::of(segment, &host.trust, now.wall) == Standing::Good;
+            sets.iter_mut().for_each(|fetched| fetched.set = fetched.set.clone().retain(is_good));
+        }
+        let sets = &sets;
         let mut gaps = Gaps::default();
         sets.iter().for_each(|fetched| gaps |= fetched.gaps);
         let mut paths = self.combine(sets, &self.policy, self.limit, host, now.wall);
@@ -126,8 +137,8 @@ impl Route {
         }
         paths.sort_by_key(Path::latency);
         self.paths = paths.into();
-        self.distrusted_since = self.distrusted_since.filter(|_| found == 0);
-        self.why = self.paths.is_empty().then(|| match forbidden {
+        self.distrusted = self.distrusted.filter(|_| found == 0);
+        self.why = self.paths.is_empty().then_some(match forbidden {
             _ if rejected => NoPaths::Unverified(self.dst),
             _ if gaps.partial => NoPaths::Partial(self.dst),
             Some(why) => why,
@@ -136,7 +147,9 @@ impl Route {
         (self.failures, self.reduced) = (0, gaps.reduced);
 
         let enough = if recovering { 1 } else { host.options.enough };
-        self.settled = !(found < enough && gaps.truncated && self.breadth < Breadth::All);
+        let may_widen = self.breadth < Breadth::All
+            && (self.distrusted.is_none() || self.shortfalls >= NARROW_TRIES);
+        self.settled = !(found < enough && gaps.truncated && may_widen);
         if !self.settled {
             (self.breadth, self.due, self.why) = (self.breadth.wider(), now.mono, None);
             return;
@@ -146,7 +159,7 @@ impl Route {
         let pause = if recovering && found >= FEW_PATHS {
             // Everybody else is recovering too; the full set can wait.
             SECOND * 30
-        } else if self.distrusted_since.is_some() {
+        } else if self.distrusted.is_some() {
             SECOND / 2
         } else if found == 0 && !matches!(self.why, Some(NoPaths::Policy(_))) || rejected {
             backoff(SECOND / 4, 2, self.shortfalls, SECOND * 8)
@@ -219,14 +232,14 @@ impl Route {
     pub fn review(&mut self, doubt: bool, host: &mut Host, now: Now) {
         let mut keep: Vec<bool> =
             self.paths.iter().map(|path| is_current(path, now.wall)).collect();
-        if doubt || self.distrusted_since.is_some() {
+        if doubt || self.distrusted.is_some() {
             let verdicts: Vec<_> = self.paths.iter().map(|p| standing(p, host, now.wall)).collect();
             let trusted = verdicts.iter().filter(|&&verdict| verdict == Standing::Good).count();
             let lost = verdicts
                 .iter()
                 .zip(&keep)
                 .any(|(verdict, kept)| *kept && *verdict != Standing::Good);
-            if lost && self.distrusted_since.is_none() {
+            if lost && self.distrusted.is_none() {
                 let (pause, breadth) = match trusted {
                     ..FEW_PATHS => (SECOND / 2, Breadth::Few),
                     _ => (SECOND * 30, self.breadth),
@@ -234,11 +247,12 @@ impl Route {
                 self.due = self.due.min(now.mono + spread(pause, &mut host.rng));
                 (self.breadth, self.max_age, self.shortfalls) = (breadth, RECENT, 0);
             }
-            let since = self.distrusted_since.unwrap_or(now.mono);
-            let in_grace = lost && trusted < FEW_PATHS && now.mono - since < DISTRUST_GRACE;
-            self.distrusted_since = in_grace.then_some(since);
-            for (kept, verdict) in keep.iter_mut().zip(verdicts) {
-                *kept &= verdict == Standing::Good || in_grace && verdict != Standing::Banned;
+            let needed = lost && trusted < FEW_PATHS;
+            self.distrusted = needed.then_some(now.mono + SECOND / 2);
+            for ((kept, verdict), path) in keep.iter_mut().zip(verdicts).zip(self.paths.iter()) {
+                let in_grace =
+                    || standing(path, host, now.wall - DISTRUST_GRACE) < Standing::Lapsed;
+                *kept &= verdict == Standing::Good || needed && in_grace();
             }
         }
         if keep.contains(&false) {
@@ -255,8 +269,7 @@ impl Route {
     /// When [`Route::review`] has a path to drop, whether or not a lookup has ended by then.
     pub fn review_due(&self, now: Now) -> Mono {
         let expiry = self.paths.iter().map(Path::expiry).min().unwrap_or(Wall::NEVER);
-        let grace_ends = self.distrusted_since.map_or(Mono::NEVER, |since| since + DISTRUST_GRACE);
-        grace_ends.min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+        self.distrusted.unwrap_or(Mono::NEVER).min(now.mono + ((expiry - MAX_SKEW) - now.wall))
     }
 
     /// Why the policy rejects the fastest path, if there is one.

@@ -113,8 +113,12 @@ impl Bench {
         let segments = segments.into_iter().map(Bytes::from).collect();
         let outcome = match manner {
             Manner::Refuses => answer::Outcome::Refused("no".into()),
-            Manner::Busy => answer::Outcome::Busy(pb::Busy { cause: 0, retry_ms: 400 }),
-            Manner::Stale => answer::Outcome::Busy(pb::Busy { cause: 2, retry_ms: 300 }),
+            Manner::Busy => {
+                answer::Outcome::Busy(pb::Busy { cause: 0, retry_ms: 400, also: vec![] })
+            }
+            Manner::Stale => {
+                answer::Outcome::Busy(pb::Busy { cause: 2, retry_ms: 300, also: vec![] })
+            }
             _ => answer::Outcome::Segments(pb::Segments {
                 segments,
                 unchanged,
@@ -315,9 +319,9 @@ fn paths_survive_a_rollover_and_with_new_keys_ten_seconds_at_most() {
         let domain = bench.net.domains.get_mut(&2).unwrap();
         domain.roll_over(Duration::ZERO, new_keys, bench.now.wall).unwrap();
         domain.add_to(&mut bench.directory.host.trust, bench.now.wall).unwrap();
-        bench.run(SECOND * 9);
+        bench.run(SECOND * 6);
         assert!(!bench.directory.paths(route).is_empty());
-        bench.run(SECOND + tessa_trust::CHANGEOVER);
+        bench.run(SECOND * 3);
         assert_eq!(bench.directory.paths(route).is_empty(), new_keys);
     }
 }

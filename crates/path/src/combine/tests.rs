@@ -54,16 +54,10 @@ fn networks(path: &Path) -> String {
 }
 
 /// Walks the links themselves: up, then across cores or one peering link, then down.
-fn walk(
-    net: &Net,
-    trail: &mut Vec<PathHop>,
-    stage: u8,
-    dst: IsdAs,
-    found: &mut BTreeSet<Vec<PathHop>>,
-) {
+fn walk(net: &Net, trail: &[PathHop], stage: u8, dst: IsdAs, found: &mut BTreeSet<Vec<PathHop>>) {
     let here = trail[trail.len() - 1].isd_as;
     if here == dst {
-        found.insert(trail.clone());
+        found.insert(trail.to_vec());
         return;
     }
     for (port, to) in net.ports(here) {
@@ -77,10 +71,10 @@ fn walk(
         let returns =
             next.isd() != here.isd() && trail.iter().any(|h| h.isd_as.isd() == next.isd());
         if !returns && trail.iter().all(|hop| hop.isd_as != next) {
-            let mut longer = trail.clone();
+            let mut longer = trail.to_vec();
             longer[trail.len() - 1].egress = port.id;
             longer.push(PathHop { isd_as: next, ingress: port.remote, egress: 0 });
-            walk(net, &mut longer, stage, dst, found);
+            walk(net, &longer, stage, dst, found);
         }
     }
 }
@@ -120,13 +114,7 @@ fn paths_between_all_pairs_match_a_walk_over_the_links() {
     for src in net.members() {
         for dst in net.members().into_iter().filter(|&dst| dst != src) {
             let mut expected = BTreeSet::new();
-            walk(
-                &net,
-                &mut vec![PathHop { isd_as: src, ingress: 0, egress: 0 }],
-                0,
-                dst,
-                &mut expected,
-            );
+            walk(&net, &[PathHop { isd_as: src, ingress: 0, egress: 0 }], 0, dst, &mut expected);
             let paths = combine(&shelves.query(&src.to_string(), &dst.to_string(), &policy));
             let found: BTreeSet<_> = paths.iter().map(|path| path.hops().to_vec()).collect();
             assert_eq!((paths.len(), found), (expected.len(), expected), "{src} to {dst}");

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Wall;
-use tessa_proto::tessa::lookup::Segments;
+use tessa_proto::tessa::lookup::answer::Outcome;
+use tessa_proto::tessa::lookup::{Answer, Segments};
 use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
@@ -57,6 +58,18 @@ impl std::ops::BitOrAssign for Gaps {
         self.truncated |= other.truncated;
         self.reduced |= other.reduced;
     }
+}
+
+/// One answer for each question: a "busy" that covers several questions is repeated.
+pub fn each_answer(answers: Vec<Answer>) -> impl Iterator<Item = Answer> {
+    answers.into_iter().flat_map(|mut answer| {
+        let (also, outcome) = match &mut answer.outcome {
+            Some(Outcome::Busy(busy)) => (std::mem::take(&mut busy.also), answer.outcome.clone()),
+            _ => (Vec::new(), None),
+        };
+        let others = also.into_iter().map(move |id| Answer { id, outcome: outcome.clone() });
+        std::iter::once(answer).chain(others)
+    })
 }
 
 impl Intake {

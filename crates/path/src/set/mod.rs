@@ -14,7 +14,7 @@ use std::time::Duration;
 use aws_lc_rs::digest::{Context, SHA256};
 use tessa_clock::Wall;
 
-pub use self::intake::{Fetched, Gaps, Intake};
+pub use self::intake::{Fetched, Gaps, Intake, each_answer};
 pub use self::name::{BadQuestion, Breadth, SetKind, SetName};
 pub use self::standing::Standing;
 use crate::segment::truncated;

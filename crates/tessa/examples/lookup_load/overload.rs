@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
-use tessa_path::set::{Breadth, SetKind, SetName};
+use tessa_path::set::{Breadth, SetKind, SetName, each_answer};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::LookupMessage;
 use tessa_proto::tessa::lookup::answer::Outcome;
@@ -20,7 +20,7 @@ const MODEST_PER_S: f64 = 100.0;
 #[derive(clap::Args)]
 pub struct Args {
     /// Questions a second, from all greedy clients together. They hold no set and never back off.
-    #[arg(long, value_delimiter = ',', default_value = "2000,25000,50000,100000,500000,1000000")]
+    #[arg(long, value_delimiter = ',', default_value = "2000,100000,200000,300000,400000,3000000")]
     rates: Vec<f64>,
     #[arg(long, default_value_t = 8)]
     greedy: u64,
@@ -113,7 +113,7 @@ fn offer(
                 break;
             };
             let now = began.elapsed().as_secs_f64();
-            for answer in message.answers {
+            for answer in each_answer(message.answers) {
                 let (_, sent) =
                     messages[messages.partition_point(|(first, _)| *first <= answer.id) - 1];
                 tally.millis.push((now - sent) * 1e3);

@@ -1,6 +1,6 @@
 //! Lookups and `tessa paths`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 use std::time::Duration;
@@ -8,6 +8,11 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 use tessa_check::{End, Graph, Kind, Link, Name, Policy, Towards};
+use tessa_path::set::{SetName, each_answer};
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::LookupMessage;
+use tessa_proto::tessa::lookup::answer::Outcome;
+use tessa_rpc::HostLink;
 use tessa_wire::{Header, LinkTo, Packet, PathType, RawPath, ScionAddr};
 
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, folder_from};
@@ -225,4 +230,33 @@ fn many_long_segments_arrive_whole_over_narrow_lossy_links() {
     assert!(registered >= 32);
     lab.fault("{do: degrade, link: '1-1#9', loss: 0.01, mtu: 1280}");
     assert_eq!(lab.paths("1-8", "1-7").len(), registered);
+}
+
+#[test]
+fn past_its_share_a_client_is_told_busy_and_every_question_has_one_reply() {
+    let lab = Lab::up(
+        "ASes:\n  '1-1': {core: true, replicas: 1}\n  '1-2': {replicas: 1}\nlinks:\n  - {a: '1-1#1', b: '1-2#1', linkAtoB: CHILD}\n",
+    );
+    let mut link = HostLink::connect(lab.node("1-2/control-1", "grpc").parse().unwrap()).unwrap();
+    let mut questions: Vec<_> =
+        (0..10_000).map(|id| SetName::UP.question(id, 0, Duration::MAX)).collect();
+    questions[0].kind = 99;
+    link.send(Body::Lookup(LookupMessage { questions, answers: Vec::new() }));
+    let mut replies = BTreeMap::new();
+    eventually(5, "every question has its reply", || {
+        link.flush().unwrap();
+        while let Some(Body::Lookup(message)) = link.receive().unwrap() {
+            for answer in each_answer(message.answers) {
+                assert!(replies.insert(answer.id, answer.outcome.unwrap()).is_none());
+            }
+        }
+        replies.len() == 10_000
+    });
+    let count = |is: fn(&Outcome) -> bool| replies.values().filter(|reply| is(reply)).count();
+    assert!(matches!(replies[&0], Outcome::Refused(_)));
+    assert_eq!(
+        count(|reply| matches!(reply, Outcome::Segments(set) if set.segments.len() == 1)),
+        2_048
+    );
+    assert_eq!(count(|reply| matches!(reply, Outcome::Busy(busy) if busy.retry_ms > 0)), 7_951);
 }
