@@ -4,7 +4,7 @@
 //! so nothing is acknowledged and nothing lost stays lost: a new speaker, or one with an empty
 //! disk, simply sees a larger difference.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use tessa_rpc::Peer;
 use tessa_store::{Record, Shelf};
 use tessa_wire::{IfId, IsdAs};
 
-use super::local::{Local, can_sign};
+use super::local::{Local, UNSIGNED_RETRY, can_sign};
 use super::pool::{MAX_HELD, Needs, Pool, Work};
 use super::route::{Route, Terms};
 use super::shelve::{self, is_stored};
@@ -49,6 +49,8 @@ pub(super) struct Collector {
     /// Wanted beacons that have arrived, to be verified together.
     arrived: Vec<(IfId, Segment)>,
     conditions_at: Mono,
+    /// Whether more than link states has changed.
+    keys_changed: bool,
     /// No work is due before this.
     wake_at: Mono,
 }
@@ -61,8 +63,9 @@ struct Upstream {
     digest: u64,
     offer_counts: BTreeMap<PoolId, usize>,
     compare_at: Mono,
-    /// By rank, so that every origin gets its first segment before any gets its second.
-    queue: BTreeSet<(usize, PoolId, SegmentId)>,
+    /// By rank, so that every origin gets its first segment before any gets its second. A pool
+    /// has one place for each rank, which bounds the queue.
+    queue: BTreeMap<(usize, PoolId), SegmentId>,
     asked: BTreeMap<SegmentId, Asked>,
     budget: Budget,
 }
@@ -82,6 +85,7 @@ impl Collector {
             upstreams: BTreeMap::new(),
             arrived: Vec::new(),
             conditions_at: Mono::NEVER,
+            keys_changed: false,
             wake_at: cx.now.mono,
         };
         for segment in cx.store.ending_at(local.shelf, cx.me) {
@@ -101,12 +105,17 @@ impl Collector {
         for ingress in local.ids().filter(|&id| local.ingress(id).is_some()) {
             self.upstreams.entry(ingress).or_insert_with(Upstream::new).compare_at = cx.now.mono;
         }
-        self.on_conditions_changed(cx.now.mono);
+        self.on_keys_changed(cx.now.mono);
         self.wake_at = cx.now.mono;
     }
 
-    /// Link states, trust or our signer have changed.
-    pub fn on_conditions_changed(&mut self, now: Mono) {
+    /// Trust has changed, or what our own entries would say.
+    pub fn on_keys_changed(&mut self, now: Mono) {
+        self.keys_changed = true;
+        self.on_links_changed(now);
+    }
+
+    pub fn on_links_changed(&mut self, now: Mono) {
         self.conditions_at = self.conditions_at.min(now + CONDITIONS_BATCH);
         self.wake_at = self.wake_at.min(self.conditions_at);
     }
@@ -183,15 +192,20 @@ impl Collector {
         }
         if self.conditions_at <= now {
             self.conditions_at = Mono::NEVER;
-            self.pools.values_mut().for_each(|pool| pool.on_conditions_changed(cx, local));
+            let changed = match mem::take(&mut self.keys_changed) {
+                true => Pool::on_keys_changed,
+                false => Pool::on_links_changed,
+            };
+            self.pools.values_mut().for_each(|pool| changed(pool, cx, local));
             let waiting = self.upstreams.iter().flat_map(|(&ingress, upstream)| {
                 upstream.asked.values().filter_map(move |a| Some((ingress, a.beacon.clone()?)))
             });
             self.arrived = waiting.collect();
         }
         self.wake_at = self.conditions_at;
-        // Without a trusted key of our own, all that we could do is fail. Its arrival wakes us.
+        // Without a trusted key of our own, all that we could do is fail.
         if !can_sign(cx) {
+            self.wake_at = self.wake_at.min(now + UNSIGNED_RETRY);
             return self.wake_at;
         }
         let verified = self.verify_arrivals(cx, counters);
@@ -205,12 +219,12 @@ impl Collector {
             displaced.append(&mut needs.displaced);
             for (rank, ingress, segment) in needs.work {
                 if let Some(upstream) = self.upstreams.get_mut(&ingress) {
-                    upstream.queue.insert((rank, id, segment));
+                    upstream.queue.insert((rank, id), segment);
                 }
             }
         }
         shelve::withdraw(cx, local.shelf, &displaced, counters);
-        self.pools.retain(|_, pool| !pool.is_empty());
+        self.drop_empty_pools();
 
         let mut outdated = Vec::new();
         for (&ingress, upstream) in &mut self.upstreams {
@@ -220,6 +234,14 @@ impl Collector {
         self.terminate(cx, local, outdated, counters);
         self.wake_at = self.pools.values().map(Pool::due_at).fold(self.wake_at, Mono::min);
         self.wake_at
+    }
+
+    fn drop_empty_pools(&mut self) {
+        if self.pools.extract_if(.., |_, pool| pool.is_empty()).count() > 0 {
+            for upstream in self.upstreams.values_mut() {
+                upstream.queue.retain(|(_, pool), _| self.pools.contains_key(pool));
+            }
+        }
     }
 
     fn add_offer(
@@ -364,7 +386,7 @@ impl Upstream {
             digest: 0,
             offer_counts: BTreeMap::new(),
             compare_at: Mono(0),
-            queue: BTreeSet::new(),
+            queue: BTreeMap::new(),
             asked: BTreeMap::new(),
             budget: BUDGET,
         }
@@ -393,7 +415,7 @@ impl Upstream {
                 next = next.min(self.budget.ready_at(WINDOW / 4));
                 break;
             }
-            let Some((_, pool, id)) = self.queue.pop_first() else { break };
+            let Some(((_, pool), id)) = self.queue.pop_first() else { break };
             let work = pools.get(&pool).filter(|_| !self.asked.contains_key(&id));
             match work.and_then(|pool| pool.work(cx, local, id)) {
                 Some(Work::Fetch(route)) => {

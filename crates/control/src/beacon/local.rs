@@ -12,6 +12,9 @@ use tessa_wire::{IfId, LinkTo};
 
 use crate::replica::Cx;
 
+/// How often to look again while [`can_sign`] says no. A clock may be set right unannounced.
+pub(super) const UNSIGNED_RETRY: Duration = Duration::from_secs(5);
+
 /// The member's links, as its entries describe them.
 pub(super) struct Local {
     ports: BTreeMap<IfId, (Port, LinkTo)>,

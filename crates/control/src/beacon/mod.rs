@@ -161,6 +161,9 @@ impl Module for Beaconing {
             Event::SpeakerChanged => {
                 self.collector = cx.speaker.then(|| Collector::new(cx, &self.local))
             }
+            Event::LinksChanged => {
+                self.collector.iter_mut().for_each(|collector| collector.on_links_changed(now))
+            }
             Event::TrustChanged => self.supply.on_trust_changed(now),
             Event::SignerChanged => self.supply.review_all(cx, &self.local),
             Event::Reloaded => {
@@ -175,8 +178,8 @@ impl Module for Beaconing {
             }
             _ => {}
         }
-        if let Event::TrustChanged | Event::SignerChanged | Event::LinksChanged = event {
-            self.collector.iter_mut().for_each(|collector| collector.on_conditions_changed(now));
+        if let Event::TrustChanged | Event::SignerChanged = event {
+            self.collector.iter_mut().for_each(|collector| collector.on_keys_changed(now));
         }
         if let Event::TrustChanged
         | Event::SignerChanged

@@ -11,7 +11,7 @@ use tessa_store::{Record, Shelf};
 use tessa_wire::{IfId, LinkTo};
 
 use super::Counters;
-use super::local::{Local, can_sign, wake_for};
+use super::local::{Local, UNSIGNED_RETRY, can_sign, wake_for};
 use super::route::point_in_life;
 use super::shelve;
 use crate::replica::Cx;
@@ -24,8 +24,11 @@ const RETRY: Duration = Duration::from_secs(1);
 
 /// Originates what is missing, outdated or due, and returns when to be called again.
 pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
-    if !cx.speaker || !cx.member.topology.core || !can_sign(cx) {
+    if !cx.speaker || !cx.member.topology.core {
         return Mono::NEVER;
+    }
+    if !can_sign(cx) {
+        return cx.now.mono + UNSIGNED_RETRY;
     }
     let links = local.ids().filter_map(|id| local.egress(id)).map(|(port, to)| (Some(port), to));
     // A segment that ends where it starts lets paths begin and end on a core's peering links.

@@ -208,18 +208,25 @@ impl Pool {
         self.review_at = cx.now.mono;
     }
 
-    /// Link states or trust have changed. The choice stands unless too little of it is usable, or
-    /// it was made around something that may have passed.
-    pub fn on_conditions_changed(&mut self, cx: &Cx, local: &Local) {
-        let standing = |id| self.entries.get(id).map(|entry| entry.standing(cx, local));
-        let hindered =
-            self.chosen.iter().filter(|id| standing(id) == Some(Standing::Hindered)).count();
-        let usable = self.chosen.len() - hindered;
-        if self.hindered || hindered > 0 && usable < limits(local).1 {
+    /// Cheap, since every member hears of every link's changes.
+    pub fn on_links_changed(&mut self, cx: &Cx, local: &Local) {
+        self.reconsider(cx, local, |entry| entry.is_blocked(cx));
+    }
+
+    pub fn on_keys_changed(&mut self, cx: &Cx, local: &Local) {
+        self.reconsider(cx, local, |entry| entry.standing(cx, local) == Standing::Hindered);
+        self.review_at = cx.now.mono;
+    }
+
+    /// The choice stands unless too little of it is usable, or it was made around something that
+    /// may have passed.
+    fn reconsider(&mut self, cx: &Cx, local: &Local, is_hindered: impl Fn(&Entry) -> bool) {
+        let chosen = self.chosen.iter().filter_map(|id| self.entries.get(id));
+        let usable = chosen.filter(|entry| !is_hindered(entry)).count();
+        if self.hindered || usable < self.chosen.len().min(limits(local).1) {
             let settle = if usable == 0 { SETTLE_URGENT } else { SETTLE };
             self.select_at = self.select_at.min(cx.now.mono + settle);
         }
-        self.review_at = cx.now.mono;
     }
 
     pub fn select_soon(&mut self, cx: &Cx) {
@@ -360,8 +367,15 @@ impl Entry {
         })
     }
 
+    fn is_blocked(&self, cx: &Cx) -> bool {
+        self.route.steps().iter().any(|step| {
+            let state = cx.store.link_states().get(step.isd_as);
+            state.is_some_and(|state| state.is_down(step.ingress) || state.is_down(step.egress))
+        })
+    }
+
     fn standing(&self, cx: &Cx, local: &Local) -> Standing {
-        let (now, states) = (cx.now, cx.store.link_states());
+        let now = cx.now;
         let neighbour = self.route.beacon().last().map(|step| step.isd_as);
         if local.ingress(self.ingress()).map(|port| port.neighbour) != neighbour
             || !self.terms().any(|terms| terms.servable(now.wall))
@@ -372,10 +386,7 @@ impl Entry {
             && (!self.failed || self.not_before <= now.mono);
         let offer = self.offer.as_ref().filter(|_| obtainable);
         let held = self.sound_beacon(cx).map(|held| &held.terms);
-        let blocked = self.route.steps().iter().any(|step| {
-            let state = states.get(step.isd_as);
-            state.is_some_and(|state| state.is_down(step.ingress) || state.is_down(step.egress))
-        });
+        let blocked = self.is_blocked(cx);
         match offer.into_iter().chain(held).map(|terms| terms.stale_at).max() {
             Some(stale_at) if !blocked && now.wall < stale_at => Standing::Usable,
             Some(_) if !blocked => Standing::Stale,

@@ -14,7 +14,7 @@ use tessa_rpc::Peer;
 use tessa_store::{Shelf, State};
 use tessa_wire::{IfId, LinkTo};
 
-use super::local::{Local, can_sign};
+use super::local::{Local, UNSIGNED_RETRY, can_sign};
 use super::route::{Route, Terms};
 use super::{Counters, send};
 use crate::budget::Budget;
@@ -146,7 +146,11 @@ impl Supply {
             self.compare_digests(cx, local, counters);
         }
         if self.sign_at <= cx.now.mono {
-            self.sign_at = if can_sign(cx) { self.sign(cx, local, counters) } else { Mono::NEVER };
+            self.sign_at = if can_sign(cx) {
+                self.sign(cx, local, counters)
+            } else {
+                cx.now.mono + UNSIGNED_RETRY
+            };
         }
         self.offer_at.min(self.sign_at)
     }

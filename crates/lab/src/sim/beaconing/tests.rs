@@ -240,3 +240,29 @@ fn a_neighbour_that_offers_wonders_and_delivers_nothing_displaces_no_path() {
     assert!(world.metric_sum("tessa_beacons_refused_total{reason=\"too_many\"}") > 0.0);
     assert!(world.metric_sum(MADE) - made < 500.0, "{} signatures", world.metric_sum(MADE) - made);
 }
+
+#[test]
+fn a_member_left_with_too_few_usable_segments_fetches_more_and_keeps_the_rest() {
+    // Two providers with 30 up segments each, of which the bank keeps 32.
+    let mut text =
+        "ASes:\n  1-1: {core: true}\n  1-2: {}\n  1-3: {}\n  1-4: {}\nlinks:\n".to_owned();
+    for (a, b, count) in
+        [("1-2", "1-4", 1), ("1-3", "1-4", 1), ("1-1", "1-2", 30), ("1-1", "1-3", 30)]
+    {
+        text += &format!("  - {{a: {a}, b: {b}, linkAtoB: CHILD}}\n").repeat(count);
+    }
+    let mut world = settled(Topology::parse("two providers", &text).unwrap(), SIX_HOURS);
+    let by_provider = |world: &World| {
+        let kept = Census::of(world).kept.remove(&IsdAs::new(1, 4)).unwrap();
+        [2, 3].map(|provider| kept.iter().filter(|s| s.hops()[1].isd_as.asn() == provider).count())
+    };
+    let [first, second] = by_provider(&world);
+    assert!(first + second == 32 && first.min(second) >= 10, "{first} and {second}");
+    world.begin(Fault::Cut(0));
+    world.run_for(secs(4));
+    assert_eq!(by_provider(&world), [first, 24]);
+    world.end(Fault::Cut(0));
+    world.run_for(secs(40));
+    assert_eq!(by_provider(&world).iter().sum::<usize>(), 32);
+    assert_sound(&world);
+}
