@@ -247,7 +247,7 @@ fn no_change_to_the_bytes_panics_or_verifies() {
         let damaged = |bytes: &[u8]| {
             let mut damaged = bytes[..bytes.len() - cut].to_vec();
             changes.iter().for_each(|(at, by)| *at.get_mut(&mut damaged) ^= by);
-            (damaged != bytes).then_some(damaged).unwrap_or_default()
+            if damaged == bytes { Vec::new() } else { damaged }
         };
         let mut verifier = Verifier::new();
         if let Ok(segment) = Segment::decode(&damaged(segment.bytes())) {
