@@ -78,6 +78,7 @@ impl Processes {
     pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
         let mut nodes = self.local(nodes);
         nodes.retain(|index| self.states[*index].pid().is_none());
+        self.await_exits(&nodes);
         let (done, started) = mpsc::channel();
         for (index, starter) in nodes.iter().zip(self.starters.iter().cycle()) {
             starter.send((*index, self.layout.nodes[*index].clone(), done.clone()))?;
@@ -102,6 +103,7 @@ impl Processes {
     pub fn restart(&mut self, nodes: &[usize], disk: Disk) -> Result<()> {
         let mut nodes = self.local(nodes);
         nodes.retain(|index| self.states[*index] == State::Killed);
+        self.await_exits(&nodes);
         let swap_disk = |index: &usize| {
             let node = &self.layout.nodes[*index];
             match disk {
@@ -144,22 +146,31 @@ impl Processes {
         }
     }
 
-    /// Kills the nodes at once, waits for them to go, and leaves them in the state `then`.
+    /// Kills the nodes at once and leaves them in the state `then`. A thousand take seconds to go
+    /// on a busy machine, and other faults must not wait for that.
     pub fn kill(&mut self, nodes: &[usize], then: State) {
         self.signal(nodes, Signal::SIGKILL);
         for index in self.local(nodes) {
-            if let Some(pid) = self.states[index].pid() {
-                while waitpid(Pid::from_raw(pid), None) == Err(nix::errno::Errno::EINTR) {}
-                self.by_pid.remove(&pid);
+            if self.states[index].pid().is_some() {
                 self.states[index] = then.clone();
             }
         }
+    }
+
+    /// Waits until those of `nodes` that were killed have let go of their sockets and files.
+    fn await_exits(&mut self, nodes: &[usize]) {
+        self.by_pid.retain(|pid, index| {
+            let dying = self.states[*index].pid().is_none() && nodes.contains(index);
+            while dying && waitpid(Pid::from_raw(*pid), None) == Err(nix::errno::Errno::EINTR) {}
+            !dying
+        });
     }
 
     pub fn stop_hosts(&mut self) {
         let hosts: Vec<_> =
             self.layout.nodes_on(self.machine, Role::Host).map(|(i, _)| i).collect();
         self.kill(&hosts, State::Stopped);
+        self.await_exits(&hosts);
         hosts.iter().for_each(|host| self.states[*host] = State::Stopped);
     }
 
@@ -168,6 +179,7 @@ impl Processes {
         // Frozen first, so that the last to go do not fill their logs with the others' absence.
         self.signal(&all, Signal::SIGSTOP);
         self.kill(&all, State::Stopped);
+        self.await_exits(&all);
     }
 
     /// Takes note of what signals from anywhere did to the nodes.
@@ -176,14 +188,18 @@ impl Processes {
         while let Ok(change) = waitpid(None, Some(flags)) {
             let Some(pid) = change.pid().map(Pid::as_raw) else { return };
             let Some(&index) = self.by_pid.get(&pid) else { continue };
-            self.states[index] = match change {
+            let state = match change {
                 WaitStatus::Exited(_, code) => State::Died(format!("exit code {code}")),
                 WaitStatus::Signaled(_, signal, _) => State::Died(signal.to_string()),
                 WaitStatus::Stopped(..) => State::Paused(pid),
                 _ => State::Running(pid),
             };
-            if self.states[index].pid().is_none() {
+            if state.pid().is_none() {
                 self.by_pid.remove(&pid);
+            }
+            // One that we killed has its state already.
+            if self.states[index].pid().is_some() {
+                self.states[index] = state;
             }
         }
     }

@@ -5,10 +5,10 @@ mod ready;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 pub use progress::Progress;
 pub(crate) use ready::PATIENCE;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::keeper::{Keeper, State, Tether};
@@ -54,6 +54,12 @@ impl Lab {
         underlay: Underlay,
         progress: &Progress,
     ) -> Result<Lab> {
+        if let Some(Ok(earlier)) = dir.map(|dir| LabDir::new(dir)?.layout()) {
+            ensure!(
+                !earlier.is_plan(),
+                "that folder holds a plan; run it with --machine and --start-at, or use another"
+            );
+        }
         let layout = Layout::local(scenario, underlay)?;
         let path = match dir {
             Some(dir) => dir.to_owned(),
@@ -154,9 +160,9 @@ impl Lab {
     }
 }
 
-/// On Ctrl-C and its kin, this process ends only once the lab's processes have.
+/// On Ctrl-C or SIGTERM, this process ends only once the lab's processes have.
 fn stop_on_interrupt(keeper: Keeper) -> Result<()> {
-    let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
     std::thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
             let _ = keeper.down();

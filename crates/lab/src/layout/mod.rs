@@ -19,6 +19,9 @@ use crate::topology::{End, Topology};
 /// The most endpoints that share a host process.
 pub const ENDPOINTS_PER_HOST: u32 = 100;
 
+/// The one machine of a lab that was not planned. No host name has a space in it.
+const LOCAL: &str = "this machine";
+
 /// A topology, turned into processes and addresses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
@@ -124,7 +127,7 @@ pub struct EndSpec {
 impl Layout {
     /// Lays a scenario's topology out on this machine's loopback, at addresses that are free now.
     pub fn local(scenario: &Scenario, underlay: Underlay) -> anyhow::Result<Layout> {
-        let machine = Machine { name: "local".to_owned(), ip: Ipv4Addr::LOCALHOST.into() };
+        let machine = Machine { name: LOCAL.to_owned(), ip: Ipv4Addr::LOCALHOST.into() };
         let mut layout = Layout::unplaced(scenario, vec![machine], underlay);
         layout.address_on_loopback()?;
         Ok(layout)
@@ -154,6 +157,11 @@ impl Layout {
             segment_lifetime_s,
             choices: Vec::new(),
         }
+    }
+
+    /// Whether `tessa lab plan` made it.
+    pub fn is_plan(&self) -> bool {
+        self.machines.iter().any(|machine| machine.name != LOCAL)
     }
 
     /// The index of the node with this name.

@@ -28,8 +28,7 @@ pub struct Receiver {
     pub address: String,
     /// Holds one file per message.
     pub folder: PathBuf,
-    /// Prints one line per message.
-    pub process: Background,
+    _process: Background,
 }
 
 impl Lab {
@@ -155,7 +154,7 @@ impl Lab {
     pub fn receiver(&self, network: &str) -> Receiver {
         let folder = tempfile::tempdir_in(self.folder.path()).unwrap().keep();
         let mut process = self.at(network, &["recv"]).arg("--out").arg(&folder).background();
-        Receiver { address: process.line(), folder, process }
+        Receiver { address: process.line(), folder, _process: process }
     }
 
     /// Sends one message with `tessa send`. Panics unless it is acknowledged.

@@ -1,8 +1,5 @@
 //! Starting labs and driving the command line from tests.
 
-// Each module of tests uses its own part of this.
-#![allow(dead_code)]
-
 mod lab;
 mod process;
 
@@ -10,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-pub use lab::{Lab, Receiver};
+pub use lab::Lab;
 pub use process::{Background, Run, tessa};
 use serde_json::Value;
 
@@ -94,5 +91,5 @@ pub fn folder_from(name: &str) -> Option<PathBuf> {
 pub fn skipped(why: &str) {
     use std::io::Write;
     let test = std::thread::current().name().unwrap_or("a test").to_owned();
-    writeln!(std::io::stderr(), "{test} skipped: {why}").unwrap();
+    std::io::stderr().write_all(format!("{test} skipped: {why}\n").as_bytes()).unwrap();
 }
