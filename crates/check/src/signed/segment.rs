@@ -61,11 +61,6 @@ impl<'a> Segment<'a> {
         self.entries.iter().filter(|e| e.egress != 0).map(|e| End(e.network, e.egress))
     }
 
-    /// Its networks in order, each with the id of the key that it claims to have signed with.
-    pub fn signers(&self) -> impl Iterator<Item = (Name, &'a [u8])> + '_ {
-        self.entries.iter().map(|entry| (entry.network, entry.key_id))
-    }
-
     /// The peering interfaces that it lists.
     pub fn peerings(&self) -> impl Iterator<Item = End> + '_ {
         self.entries.iter().flat_map(|e| e.peers.iter().map(|id| End(e.network, *id)))

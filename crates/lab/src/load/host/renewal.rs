@@ -1,10 +1,11 @@
 //! After a rollover, watches for the moment when every flow has a path under the new TRC.
 
+use foldhash::{HashMap, HashSet};
 use tessa_check::history::{Nanos, SECOND};
 use tessa_clock::{Clock, Wall};
 use tessa_endpoint::{Driver, Path};
 use tessa_trust::TrustStore;
-use tessa_wire::Isd;
+use tessa_wire::{Isd, IsdAs};
 
 use super::pen::Pen;
 use crate::load::duty::Duty;
@@ -25,7 +26,7 @@ struct Rollover {
     renewed: usize,
 }
 
-const EVERY: Nanos = SECOND / 50;
+const EVERY: Nanos = SECOND / 20;
 
 impl Renewal {
     /// The event at `index` gives the domain a TRC with this serial number.
@@ -47,12 +48,15 @@ impl Renewal {
             self.next = t + EVERY;
             let wall = clock.now().wall;
             for rollover in &mut self.watched {
+                // A host's flows share their paths, and their paths share most signers.
+                let (mut sets, mut signers) = (HashSet::default(), HashMap::default());
+                let trust = driver.known().trust();
                 let behind = duty.outgoing[rollover.renewed..].iter().position(|out| {
                     let paths = driver.paths(out.route.local, out.route.peer_address());
-                    let trust = driver.known().trust();
+                    let covered = |path| rollover.covers(path, trust, wall, &mut signers);
                     out.reachable
-                        && !paths.is_some_and(|paths| {
-                            paths.iter().any(|path| rollover.covers(path, trust, wall))
+                        && paths.is_none_or(|paths| {
+                            sets.insert(paths.as_ptr()) && !paths.iter().any(covered)
                         })
                 });
                 rollover.renewed =
@@ -70,12 +74,24 @@ impl Renewal {
 
 impl Rollover {
     /// Whether the new TRC vouches for every signature on the path that comes from its domain.
-    fn covers(&self, path: &Path, trust: &TrustStore, now: Wall) -> bool {
+    fn covers<'a>(
+        &self,
+        path: &'a Path,
+        trust: &TrustStore,
+        now: Wall,
+        signers: &mut HashMap<(IsdAs, &'a [u8]), bool>,
+    ) -> bool {
         path.segments().all(|segment| {
-            let Some(segment) = tessa_check::Segment::parse(segment.bytes()) else { return false };
-            segment.signers().filter(|(name, _)| name.domain() == self.isd).all(|(name, key_id)| {
-                let trc = trust.vouching_trc(tessa_wire::IsdAs(name.0), key_id, now);
-                trc.is_some_and(|trc| trc.serial >= self.serial)
+            let mut inside =
+                segment.hops().iter().enumerate().filter(|(_, hop)| hop.isd_as.isd() == self.isd);
+            inside.all(|(place, hop)| {
+                *signers.entry((hop.isd_as, segment.key_id(place))).or_insert_with_key(
+                    |(name, key_id)| {
+                        trust
+                            .vouching_trc(*name, key_id, now)
+                            .is_some_and(|trc| trc.serial >= self.serial)
+                    },
+                )
             })
         })
     }
