@@ -79,6 +79,11 @@ pub fn append(body: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
     body.len() > start
 }
 
+/// The packets of a body made by [`append`].
+pub(crate) fn packets(mut body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || Some(&body.split_off(..first_len(body)?)?[PREFIX_LEN..]))
+}
+
 /// The length, with its prefix, of the first entry of a body made by [`append`].
 #[inline]
 pub(crate) fn first_len(body: &[u8]) -> Option<usize> {

@@ -11,6 +11,7 @@ mod host;
 mod nap;
 mod outbox;
 mod pacer;
+mod regroup;
 mod seam;
 mod socket;
 #[allow(unsafe_code)]

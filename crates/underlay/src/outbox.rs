@@ -57,11 +57,8 @@ impl Outbox {
     pub fn take_packets(&mut self) -> Vec<(Route, Vec<u8>)> {
         let mut packets = Vec::new();
         self.drain(|queue| {
-            let mut body = &queue.body[..];
-            while let Some((entry, rest)) = bundle::first_len(body).map(|len| body.split_at(len)) {
-                packets.push((queue.route, entry[bundle::PREFIX_LEN..].to_vec()));
-                body = rest;
-            }
+            packets
+                .extend(bundle::packets(&queue.body).map(|packet| (queue.route, packet.to_vec())));
         });
         packets
     }

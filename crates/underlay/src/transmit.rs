@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 
 use crate::bundle::{self, HEADER_LEN, PREFIX_LEN};
 use crate::sys::{self, Transmit};
-use crate::{Socket, Traffic};
+use crate::{Socket, Traffic, regroup};
 
 /// The kernel's bounds on one buffer that it splits.
 const MAX_SEGMENTS: usize = 64;
@@ -27,9 +27,16 @@ struct Datagram {
 }
 
 impl<'a> Datagrams<'a> {
+    /// Adds one datagram for each packet of `body`.
+    pub fn add_plain(&mut self, body: &'a [u8]) {
+        let mut packets: Vec<_> = bundle::packets(body).collect();
+        regroup::by_length(&mut packets);
+        packets.into_iter().for_each(|packet| self.add(&[packet], 1));
+    }
+
     /// Splits `body` into bundles of at most `limit` bytes. A packet that shares its datagram
     /// with no other goes as it is.
-    pub fn add_packets(&mut self, mut body: &'a [u8], header: &'a [u8], limit: usize) {
+    pub fn add_bundles(&mut self, mut body: &'a [u8], header: &'a [u8], limit: usize) {
         while let Some(mut len) = bundle::first_len(body) {
             let mut packets = 1;
             while let Some(next) = bundle::first_len(&body[len..])

@@ -13,7 +13,7 @@ use crate::transmit::Datagrams;
 use crate::{Agreements, Arrival, Outbox, Route, Seam, Socket};
 
 /// Reads of one socket before the others get their turn.
-const READS_PER_TURN: usize = 4;
+const READS_PER_TURN: usize = 8;
 /// An outbox that holds so much is sent at once.
 const FLUSH_BYTES: usize = 512 << 10;
 
@@ -220,7 +220,10 @@ impl Underlay {
             let terms = agreements.terms(route.remote, may_ask(route), queue.packets, now);
             let (offer, question) = (header(route, false), header(route, true));
             let mut datagrams = Datagrams::default();
-            datagrams.add_packets(&queue.body, &offer, terms.limit);
+            match terms.limit {
+                0 => datagrams.add_plain(&queue.body),
+                limit => datagrams.add_bundles(&queue.body, &offer, limit),
+            }
             if terms.ask {
                 datagrams.add(&[&question], 0);
             }

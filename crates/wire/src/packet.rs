@@ -164,6 +164,12 @@ impl<B: AsRef<[u8]>> Packet<B> {
         ))
     }
 
+    /// The address header: both networks and both hosts.
+    #[inline]
+    pub fn address_bytes(&self) -> &[u8] {
+        &self.as_bytes()[COMMON_LEN..self.path_at]
+    }
+
     /// The kind of path.
     #[inline]
     pub fn path_type(&self) -> PathType {
@@ -215,7 +221,7 @@ impl<B: AsRef<[u8]>> Packet<B> {
 
     /// Whether the UDP or SCMP checksum is right.
     pub fn checksum_is_right(&self) -> bool {
-        let addresses = &self.as_bytes()[COMMON_LEN..self.path_at];
+        let addresses = self.address_bytes();
         self.transport().is_ok_and(|(protocol, bytes)| checksum(addresses, protocol, bytes) == 0)
     }
 }
