@@ -1,0 +1,1 @@
+"""A black-box check of Tessa's promises. See README.md."""

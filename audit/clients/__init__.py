@@ -1,0 +1,1 @@
+"""Real clients that record what they send and get back."""

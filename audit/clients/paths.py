@@ -1,0 +1,28 @@
+"""Listings by `tessa paths`."""
+
+import json
+import random
+import subprocess
+import time
+from datetime import datetime
+
+from audit.clients.base import Bench
+from audit.record import Listing, OfferedPath
+
+
+def list_paths(bench: Bench, rng: random.Random) -> None:
+    while not bench.stop.wait(0.3):
+        source, destination = rng.sample(bench.topology.networks, 2)
+        arguments = ["paths", destination, "--json", *bench.policy(source)]
+        start = time.time()
+        output, errors = bench.spawn(source, *arguments, errors=subprocess.PIPE).communicate()
+        paths = [
+            OfferedPath(
+                [hop["isd_as"] for hop in path["hops"]],
+                [f"{hop['isd_as']}#{hop['egress']}" for hop in path["hops"][:-1]],
+                path["raw"],
+                datetime.fromisoformat(path["expiry"]).timestamp(),
+            )
+            for path in (json.loads(output)["paths"] if output else [])
+        ]
+        bench.recorder.add(Listing(source, destination, start, time.time(), paths, errors[:200]))

@@ -1,0 +1,123 @@
+"""Turns the raw histories of `tessa lab run` into entries. The lab's verdict is not read."""
+
+import json
+import math
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from audit.record import (
+    Crossing,
+    Delivery,
+    Entry,
+    Message,
+    Revoked,
+    Saved,
+    Segment,
+    Trust,
+)
+from audit.schedule import Event
+
+Line = dict[str, Any]
+_CROSSING = re.compile(r'"crossing","from":([^]]*)[^h]*header":"([^"]*)')
+
+
+def read(paths: list[Path], events: list[Event]) -> Iterator[Entry]:
+    """`events` are the scenario's, in its order. There is one history for each machine."""
+    reader = _Reader(events)
+    crossings: set[tuple[str, str]] = set()
+    for path in paths:
+        reader.paths.clear()
+        with path.open() as lines:
+            for text in lines:
+                # Most lines are crossings, and most of those repeat a header on the same link.
+                if crossing := _CROSSING.search(text):
+                    if (crossing[1], crossing[2]) in crossings:
+                        continue
+                    crossings.add((crossing[1], crossing[2]))
+                line = json.loads(text)
+                yield from reader.take(line, line["t"] / 1e9)
+    yield from reader.finish()
+
+
+def _ends(pairs: list[tuple[str, int]]) -> list[str]:
+    return [f"{network}#{interface}" for network, interface in pairs]
+
+
+def _shelf(shelf: str | dict[str, object]) -> str:
+    return shelf if isinstance(shelf, str) else "".join(f"{k}:{v}" for k, v in shelf.items())
+
+
+class _Reader:
+    def __init__(self, events: list[Event]) -> None:
+        self.paths: dict[int, list[str]] = {}
+        self._events = events
+        self._played: dict[int, float] = {}
+        self._flows: list[tuple[str, str]] = []
+        self._messages: dict[str, Message] = {}
+        self._exits: dict[str, list[str]] = {}
+        self._withdrawn: list[tuple[str, float]] = []
+        self._down: dict[str, dict[str, Revoked]] = {}
+
+    def take(self, line: Line, at: float) -> Iterator[Entry]:
+        match line["type"]:
+            case "setup":
+                self._flows = []
+            case "flow":
+                self._flows.append((line["from"], line["to"]))
+            case "path":
+                self.paths[line["path"]] = _ends(line["exits"])
+            case "send" | "transmit" | "ack" | "refuse" | "unknown":
+                self._follow(line, at)
+            case "deliver":
+                yield Delivery(f"{line['flow']}/{line['seq']}", self._flows[line["flow"]][1], at)
+            case "corrupt":
+                yield Delivery(f"damaged: {line}", "", at)
+            case "crossing":
+                yield Crossing(_ends([line["from"]])[0], at, line["header"], line["returning"])
+            case "trc" | "chain":
+                yield Trust(line["type"], line["der"])
+            case "segment" if line["in_use"]:
+                yield Segment(f"used by {line['node']} at {at}", line["bytes"], at)
+            case "saved":
+                exits = self._exits[line["segment"]] = _ends(line["exits"])
+                shelf, expiry = _shelf(line["shelf"]), line["expiry"] / 1e9
+                yield Saved(line["network"], shelf, exits, at, expiry, line["replicas"])
+            case "withdrawn":
+                self._withdrawn.append((line["segment"], at))
+            case "link_state":
+                yield from self._link_state(line["network"], line["down"], at)
+            case "event":
+                self._played[line["index"]] = min(at, self._played.get(line["index"], at))
+
+    def finish(self) -> Iterator[Entry]:
+        yield from self._messages.values()
+        for segment, at in self._withdrawn:
+            if segment in self._exits:
+                yield Revoked(self._exits[segment], at, math.inf)
+        for index, at in self._played.items():
+            event = self._events[index]
+            yield event.as_fault(at, at, at + event.for_s)
+
+    def _follow(self, line: Line, at: float) -> None:
+        name = f"{line['flow']}/{line['seq']}"
+        if name not in self._messages:
+            sender, receiver = self._flows[line["flow"]]
+            self._messages[name] = Message(name, sender, receiver, at, at, "silent", warm=True)
+        message = self._messages[name]
+        if line["type"] == "send":
+            message.start = line["due"] / 1e9
+        elif line["type"] == "transmit":
+            message.paths.append(self.paths[line["path"]])
+        else:
+            message.outcome, message.end = line["type"], at
+
+    def _link_state(self, network: str, interfaces: list[int], at: float) -> Iterator[Revoked]:
+        down = self._down.setdefault(network, {})
+        now = {f"{network}#{interface}" for interface in interfaces}
+        for end in down.keys() - now:
+            down.pop(end).end = at
+        for end in now - down.keys():
+            down[end] = Revoked([end], at, math.inf)
+            yield down[end]

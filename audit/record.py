@@ -1,0 +1,227 @@
+"""What a run observed. Times are Unix seconds; a link end is `ISD-AS#INTERFACE`."""
+
+import json
+import threading
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import TypeVar, cast
+
+
+@dataclass(slots=True)
+class Fault:
+    """Something broken on purpose, from `start` to `end`. It was in force by `certain`."""
+
+    do: str
+    start: float
+    certain: float
+    end: float
+    ends: list[str] = field(default_factory=list)
+    nodes: list[str] = field(default_factory=list)
+    options: dict[str, float | str | bool] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class Message:
+    """A send and how it ended: `ack`, `refuse`, `unknown`, `killed` or `silent`."""
+
+    name: str
+    sender: str
+    receiver: str
+    start: float
+    end: float
+    outcome: str
+    paths: list[list[str]] = field(default_factory=list)
+    warm: bool = False
+    """Whether the sender already had its paths and session."""
+    remark: str = ""
+
+
+@dataclass(slots=True)
+class Delivery:
+    """A message in the receiving application's hands. A file is named by its digest."""
+
+    name: str
+    receiver: str
+    at: float
+
+
+@dataclass(slots=True)
+class Lookup:
+    """One try at one replica: `answered`, `partial`, `busy`, `silent` or another status."""
+
+    replica: str
+    shelf: str
+    """`up`, `core:ISD` or `down:ISD-AS`."""
+    first_try: float
+    start: float
+    end: float
+    outcome: str
+    segments: list[str] = field(default_factory=list)
+    retry_s: float | None = None
+
+
+@dataclass(slots=True)
+class Segment:
+    """The bytes, in hex, of a segment that lookups name or that an endpoint used."""
+
+    name: str
+    data: str
+    used_at: float | None = None
+
+
+@dataclass(slots=True)
+class Trust:
+    """A `trc` or a `chain`, as DER in hex."""
+
+    kind: str
+    der: str
+
+
+@dataclass(slots=True)
+class Saved:
+    """A network said that it had saved the segment that leaves by these link ends."""
+
+    network: str
+    shelf: str
+    exits: list[str]
+    at: float
+    expiry: float
+    replicas: list[int]
+
+
+@dataclass(slots=True)
+class Revoked:
+    """A link end (one exit) was declared down, or a segment (all its exits) was withdrawn."""
+
+    exits: list[str]
+    start: float
+    end: float
+
+
+@dataclass(slots=True)
+class OfferedPath:
+    """A path that `tessa paths` printed."""
+
+    networks: list[str]
+    exits: list[str]
+    raw: str
+    expiry: float
+
+
+@dataclass(slots=True)
+class Listing:
+    """One run of `tessa paths`, under the source's policy."""
+
+    source: str
+    destination: str
+    start: float
+    end: float
+    paths: list[OfferedPath]
+    remark: str = ""
+
+
+@dataclass(slots=True)
+class Crossing:
+    """A packet's header, in hex, as it left a link end."""
+
+    exit: str
+    at: float
+    header: str
+    returning: bool
+
+
+@dataclass(slots=True)
+class Transfer:
+    """A TCP connection through the tunnel to an echo server."""
+
+    source: str
+    destination: str
+    start: float
+    end: float
+    sent: int
+    echoed: int
+    intact: bool
+    error: str = ""
+
+
+@dataclass(slots=True)
+class Stall:
+    """The machine kept a canary waiting, for the processor or for the disk."""
+
+    start: float
+    end: float
+
+
+@dataclass(slots=True)
+class Sample:
+    """A process's resident memory; None if it was not running."""
+
+    node: str
+    pid: int
+    at: float
+    kib: int | None
+
+
+@dataclass(slots=True)
+class Trouble:
+    """A panic, a client that died, or a part of the check that could not do its job."""
+
+    at: float
+    text: str
+
+
+Entry = (
+    Fault
+    | Message
+    | Delivery
+    | Lookup
+    | Segment
+    | Trust
+    | Saved
+    | Revoked
+    | Listing
+    | Crossing
+    | Transfer
+    | Stall
+    | Sample
+    | Trouble
+)
+_KINDS = {kind.__name__: kind for kind in Entry.__args__}
+E = TypeVar("E", bound=Entry)
+
+
+class Record:
+    """All entries of a run, by kind."""
+
+    def __init__(self, entries: Iterable[Entry]) -> None:
+        self._entries: dict[type, list[Entry]] = defaultdict(list)
+        for entry in entries:
+            self._entries[type(entry)].append(entry)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return cast(list[E], self._entries[kind])
+
+
+class Recorder:
+    """Appends entries to a file, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("a", buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, entry: Entry) -> None:
+        line = json.dumps([type(entry).__name__, asdict(entry)])
+        with self._lock:
+            self._file.write(line + "\n")
+
+
+def read(path: Path) -> Iterator[Entry]:
+    """The entries that a `Recorder` wrote."""
+    with path.open() as lines:
+        for line in lines:
+            kind, fields = json.loads(line)
+            if kind == "Listing":
+                fields["paths"] = [OfferedPath(**path) for path in fields["paths"]]
+            yield _KINDS[kind](**fields)

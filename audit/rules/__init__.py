@@ -1,0 +1,29 @@
+"""The rules. Each takes a `Case` and returns its `Findings`."""
+
+from audit.rules import delivery, failover, health, packets, replies, store, validity
+
+SAFETY = [
+    packets.packets_follow_their_header,
+    store.saved_by_a_majority,
+    store.saved_segments_stay,
+    validity.segments_are_genuine,
+    validity.listed_paths_are_sound,
+    delivery.delivered_once_and_intact,
+    delivery.messages_obey_the_policy,
+    delivery.tunnels_keep_bytes,
+    health.nothing_crashes,
+    health.memory_stays_flat,
+]
+"""A break always counts."""
+
+TIMING = [
+    store.stale_replicas_do_not_serve,
+    validity.replaced_keys_are_dropped,
+    failover.messages_arrive_in_a_second,
+    failover.new_senders_get_through,
+    failover.dead_links_leave_lookups,
+    replies.running_replicas_reply,
+    replies.busy_ends,
+    delivery.tunnels_outlast_faults,
+]
+"""These assume a machine with time to spare, so a break during a stall is listed apart."""

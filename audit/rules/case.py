@@ -1,0 +1,125 @@
+"""What the rules judge, and the questions that they all ask of it."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Generic, Protocol, TypeVar
+
+from audit.record import Fault, Lookup, Record, Revoked, Segment, Stall
+from audit.scion.segment import PathSegment
+from audit.topology import Topology, network_of
+
+RECOVERY_S = 10
+"""How long after a fault a link may still be out: a restart, BFD, damping, probes."""
+
+
+@dataclass
+class Break:
+    start: float
+    end: float
+    text: str
+
+
+@dataclass
+class Findings:
+    """How many cases a rule looked at, and which of them broke it."""
+
+    checked: int = 0
+    breaks: list[Break] = field(default_factory=list)
+
+    def check(self, flaw: str | None, start: float, end: float, subject: object) -> None:
+        self.checked += 1
+        if flaw:
+            self.breaks.append(Break(start, end, f"{flaw}: {str(subject)[:400]}"))
+
+
+class _Span(Protocol):
+    start: float
+    end: float
+
+
+S = TypeVar("S", bound=_Span)
+
+
+class Spans(Generic[S]):
+    """Finds the spans that overlap a time, remembering those near each second."""
+
+    def __init__(self, spans: Iterable[S]) -> None:
+        self._spans = list(spans)
+        self._near: dict[tuple[int, int], list[S]] = {}
+
+    def during(self, start: float, end: float) -> list[S]:
+        low, high = int(start), int(end) + 1
+        if (low, high) not in self._near:
+            self._near[low, high] = [s for s in self._spans if s.start <= high and s.end >= low]
+        return [s for s in self._near[low, high] if s.start <= end and s.end >= start]
+
+
+@dataclass
+class Case:
+    topology: Topology
+    record: Record
+    keys: dict[str, bytes]
+    """Each network's forwarding key."""
+    _reachable: dict[tuple[str, frozenset[str]], set[str]] = field(default_factory=dict)
+
+    @cached_property
+    def faults(self) -> Spans[Fault]:
+        return Spans(self.record.all(Fault))
+
+    @cached_property
+    def stalls(self) -> Spans[Stall]:
+        return Spans(self.record.all(Stall))
+
+    @cached_property
+    def revocations(self) -> Spans[Revoked]:
+        return Spans(self.record.all(Revoked))
+
+    @cached_property
+    def segments(self) -> dict[str, PathSegment | None]:
+        """By name; None for bytes that are no segment."""
+        return {segment.name: _decode(segment) for segment in self.record.all(Segment)}
+
+    @cached_property
+    def honest_lookups(self) -> list[Lookup]:
+        """Those at replicas that had not been told to lie."""
+        return [
+            lookup
+            for lookup in self.record.all(Lookup)
+            if all(f.do != "lie" for f in self.hit(lookup.replica, lookup.start - 1, lookup.end))
+        ]
+
+    def hit(self, node: str, start: float, end: float) -> list[Fault]:
+        return [fault for fault in self.faults.during(start, end) if node in fault.nodes]
+
+    def ends_hit(self, fault: Fault) -> set[str]:
+        """Both ends of each link that the fault harms."""
+        ends = set(fault.ends)
+        for node in fault.nodes:
+            ends.update(self.topology.router_ends.get(node, []))
+        return ends | {self.topology.far_end[end] for end in ends}
+
+    def connected(self, source: str, destination: str, start: float, end: float) -> bool:
+        """Whether a permitted path was untouched by every fault of that time."""
+        faults = self.faults.during(start - RECOVERY_S, end)
+        key = (source, frozenset().union(*map(self.ends_hit, faults)))
+        if key not in self._reachable:
+            self._reachable[key] = self.topology.reachable(*key)
+        return destination in self._reachable[key]
+
+    def without_majority(self, start: float, end: float) -> set[str]:
+        """Networks with faults on more than one replica."""
+        replicas = defaultdict(set)
+        for fault in self.faults.during(start, end):
+            for node in fault.nodes:
+                if "/control-" in node:
+                    replicas[network_of(node)].add(node)
+        return {network for network, nodes in replicas.items() if len(nodes) > 1}
+
+
+def _decode(segment: Segment) -> PathSegment | None:
+    try:
+        return PathSegment.decode(bytes.fromhex(segment.data))
+    except ValueError:
+        return None

@@ -1,0 +1,68 @@
+"""Promise 6: once, intact and within policy, for messages and for the tunnel."""
+
+from collections import Counter
+
+from audit.record import Delivery, Message, Transfer
+from audit.rules.case import Case, Findings
+from audit.topology import network_of
+
+_DEADLINE_S = 6
+
+
+def delivered_once_and_intact(case: Case) -> Findings:
+    """Acknowledged: exactly once. Not sent: never. Anything else: at most once, and reported."""
+    findings = Findings()
+    messages = {message.name: message for message in case.record.all(Message)}
+    copies = Counter(delivery.name for delivery in case.record.all(Delivery))
+    for delivery in case.record.all(Delivery):
+        sent = messages.get(delivery.name)
+        if sent is None or sent.receiver != delivery.receiver:
+            findings.check("nobody sent this there", delivery.at, delivery.at, delivery)
+    for message in messages.values():
+        flaw = None
+        if copies[message.name] > 1:
+            flaw = "delivered more than once"
+        elif message.outcome == "ack" and not copies[message.name]:
+            flaw = "acknowledged but not delivered"
+        elif message.outcome == "refuse" and copies[message.name]:
+            flaw = "delivered although reported as not sent"
+        elif message.outcome == "silent" and not _sender_killed(case, message):
+            flaw = "the sender never learned the outcome"
+        findings.check(flaw, message.start, message.end, message)
+    return findings
+
+
+def _sender_killed(case: Case, message: Message) -> bool:
+    faults = case.hit(message.sender, message.start - 1, message.start + _DEADLINE_S)
+    return any(fault.do == "kill" for fault in faults)
+
+
+def messages_obey_the_policy(case: Case) -> Findings:
+    """No path that a message or a resend took enters a forbidden network."""
+    findings = Findings()
+    for message in case.record.all(Message):
+        sender = network_of(message.sender)
+        for path in message.paths if sender in case.topology.denied else []:
+            entered = [network_of(case.topology.far_end[end]) for end in path]
+            denied = [network for network in entered if case.topology.forbids(sender, network)]
+            flaw = f"it entered {denied}" if denied else None
+            findings.check(flaw, message.start, message.end, message)
+    return findings
+
+
+def tunnels_keep_bytes(case: Case) -> Findings:
+    """What comes back is what was sent, and a connection that ends cleanly is whole."""
+    findings = Findings()
+    for transfer in case.record.all(Transfer):
+        whole = transfer.echoed == transfer.sent or transfer.error
+        flaw = None if transfer.intact and whole else "changed or cut short without a reset"
+        findings.check(flaw, transfer.start, transfer.end, transfer)
+    return findings
+
+
+def tunnels_outlast_faults(case: Case) -> Findings:
+    """No fault lasts the 30 s that a tunnel waits, so no connection may fail."""
+    findings = Findings()
+    for transfer in case.record.all(Transfer):
+        findings.check(transfer.error, transfer.start, transfer.end, transfer)
+    return findings

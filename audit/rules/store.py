@@ -1,0 +1,71 @@
+"""Promise 2: saved segments stay, and a replica that cannot know does not answer."""
+
+from collections import defaultdict
+
+from audit.record import Lookup, Saved
+from audit.rules.case import RECOVERY_S, Case, Findings
+from audit.topology import REPLICAS, network_of
+
+_EXPIRY_MARGIN_S = 4
+_NOTICE_S = 5
+
+
+def saved_by_a_majority(case: Case) -> Findings:
+    findings = Findings()
+    for saved in case.record.all(Saved):
+        few = 2 * len(set(saved.replicas)) <= REPLICAS
+        findings.check("saved without a majority" if few else None, saved.at, saved.at, saved)
+    return findings
+
+
+def saved_segments_stay(case: Case) -> Findings:
+    """A complete answer holds what that network saved, and each up segment that it once served."""
+    findings = Findings()
+    known: dict[tuple[str, str], dict[tuple[str, ...], float]] = defaultdict(dict)
+    news = [(s.at, s.network, s.shelf, s.exits, s.expiry) for s in case.record.all(Saved)]
+    answers = [lookup for lookup in case.honest_lookups if lookup.outcome == "answered"]
+    for answer in answers:
+        for name in answer.segments if answer.shelf == "up" else []:
+            if segment := case.segments[name]:
+                network = network_of(answer.replica)
+                news.append((answer.end, network, "up", segment.exits, segment.expiry))
+    news.sort(reverse=True)
+    for answer in sorted(answers, key=lambda answer: answer.start):
+        while news and news[-1][0] < answer.start:
+            _, network, shelf, exits, expiry = news.pop()
+            known[network, shelf][tuple(exits)] = expiry
+        held = {tuple(s.exits) for name in answer.segments if (s := case.segments[name])}
+        for route, expiry in known[network_of(answer.replica), answer.shelf].items():
+            if expiry < answer.end + _EXPIRY_MARGIN_S:
+                continue
+            lost = route not in held and not _revoked(case, route, answer)
+            findings.check(
+                f"{route} is missing" if lost else None, answer.start, answer.end, answer
+            )
+    return findings
+
+
+def _revoked(case: Case, route: tuple[str, ...], answer: Lookup) -> bool:
+    ends = set(route) | {case.topology.far_end[end] for end in route}
+    start, end = answer.start - RECOVERY_S, answer.end + _NOTICE_S
+    for fault in case.faults.during(start, answer.end):
+        if fault.do == "rollover" or (
+            case.ends_hit(fault) & ends and "hostile" not in fault.options
+        ):
+            return True
+    return any(
+        tuple(revoked.exits) == route or (len(revoked.exits) == 1 and revoked.exits[0] in ends)
+        for revoked in case.revocations.during(start, end)
+    )
+
+
+def stale_replicas_do_not_serve(case: Case) -> Findings:
+    """One that is cut off, or whose clock is far off, stops giving complete answers in 5 s."""
+    findings = Findings()
+    for lookup in case.record.all(Lookup):
+        for fault in case.hit(lookup.replica, lookup.start, lookup.end):
+            inside = fault.certain + _NOTICE_S < lookup.start and lookup.end < fault.end
+            if inside and fault.do in ("isolate", "skew_clock"):
+                flaw = f"served during {fault.do}" if lookup.outcome == "answered" else None
+                findings.check(flaw, fault.start, lookup.end, lookup)
+    return findings

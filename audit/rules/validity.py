@@ -1,0 +1,96 @@
+"""Promise 3: only genuine, current segments, and only paths made of them."""
+
+import itertools
+import math
+
+from audit.record import Fault, Listing, OfferedPath, Segment, Trust
+from audit.rules.case import Case, Findings
+from audit.scion.header import hops
+from audit.scion.segment import Signer, Verifier
+from audit.topology import domain_of, network_of
+
+_ROLLOVER_S = 5
+
+
+def segments_are_genuine(case: Case) -> Findings:
+    """What honest replicas serve, and what endpoints use, verifies and has not expired."""
+    findings = Findings()
+    trust = {(piece.kind, bytes.fromhex(piece.der)) for piece in case.record.all(Trust)}
+    verifier = Verifier(*([der for k, der in trust if k == kind] for kind in ("trc", "chain")))
+    flaws = {
+        name: verifier.flaw(segment) if segment else "it does not decode"
+        for name, segment in case.segments.items()
+    }
+
+    def judge(name: str, at: float, subject: object) -> None:
+        segment = case.segments[name]
+        flaw = flaws[name] or ("it has expired" if segment and segment.expiry <= at else None)
+        findings.check(flaw and f"segment {name}: {flaw}", at, at, subject)
+
+    for lookup in case.honest_lookups:
+        for name in lookup.segments:
+            judge(name, lookup.start, lookup)
+    for used in case.record.all(Segment):
+        if used.used_at is not None:
+            judge(used.name, used.used_at, used)
+    return findings
+
+
+def replaced_keys_are_dropped(case: Case) -> Findings:
+    """Nothing signed by a key that a rollover replaced is served 5 s later."""
+    findings = Findings()
+    rollovers = [fault for fault in case.record.all(Fault) if fault.options.get("new_keys")]
+    first_seen: dict[Signer, float] = {}
+    for lookup in sorted(case.honest_lookups, key=lambda lookup: lookup.end):
+        segments = filter(None, (case.segments[name] for name in lookup.segments))
+        signers = {entry.signer for segment in segments for entry in segment.entries}
+        for signer in signers:
+            first_seen.setdefault(signer, lookup.end)
+        for rollover in rollovers:
+            if rollover.certain + _ROLLOVER_S < lookup.start:
+                ours = [s for s in signers if domain_of(s[0]) == str(rollover.options["isd"])]
+                oldest = min((first_seen[signer] for signer in ours), default=math.inf)
+                flaw = f"an old key, {lookup.start - rollover.certain:.1f} s after its rollover"
+                old = oldest < rollover.start
+                findings.check(flaw if old else None, lookup.start - 5, lookup.end, lookup)
+    return findings
+
+
+def listed_paths_are_sound(case: Case) -> Findings:
+    """Each path that `tessa paths` prints exists, is authentic, is current and is permitted."""
+    findings = Findings()
+    for listing in case.record.all(Listing):
+        for path in listing.paths:
+            flaw = _route_flaw(case, listing, path) or _header_flaw(case, path)
+            findings.check(flaw, listing.start, listing.end, path)
+    return findings
+
+
+def _route_flaw(case: Case, listing: Listing, path: OfferedPath) -> str | None:
+    entered = [network_of(case.topology.far_end.get(end, "")) for end in path.exits]
+    domains = [domain for domain, _ in itertools.groupby(map(domain_of, path.networks))]
+    if [listing.source, *entered] != path.networks or entered[-1] != listing.destination:
+        return "its links do not lead from the source to the destination"
+    if any(case.topology.forbids(listing.source, network) for network in entered):
+        return "the policy forbids it"
+    if len(set(domains)) != len(domains):
+        return "it leaves a domain and enters it again"
+    return "it has expired" if path.expiry <= listing.start else None
+
+
+def _header_flaw(case: Case, path: OfferedPath) -> str | None:
+    exits: list[str] = []
+    accumulator = 0
+    for hop in hops(bytes.fromhex(path.raw)):
+        network = path.networks[min(len(exits), len(path.exits))]
+        if hop.first:
+            accumulator = hop.accumulator
+        elif not hop.along:
+            accumulator ^= hop.step
+        if not hop.authentic(case.keys[network], accumulator):
+            return f"the hop field of {network} is not authentic"
+        if hop.along:
+            accumulator ^= hop.step
+        if not hop.last or (hop.peering and not hop.along):
+            exits.append(f"{network}#{hop.egress}")
+    return None if exits == path.exits else "its header takes other links than it lists"

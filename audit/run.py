@@ -1,0 +1,118 @@
+"""One run on this machine: starts a lab, loads it, breaks it, and records."""
+
+import random
+import subprocess
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from audit import machine
+from audit.clients import messages, paths, tunnel
+from audit.clients.base import Bench
+from audit.clients.lookups import Prober
+from audit.lab import Lab
+from audit.record import Recorder, Trouble
+from audit.schedule import Event
+from audit.workspace import Workspace
+
+
+def run(binary: Path, workspace: Workspace, seed: int, duration_s: float) -> None:
+    topology, events = workspace.draw(seed, duration_s, scripted=False)
+    canaries = machine.start_canaries(workspace.folder)
+    lab = Lab(binary, workspace.scenario, workspace.lab)
+    bench = Bench(lab, topology, Recorder(workspace.record), workspace.folder)
+    try:
+        load = _start_load(bench, workspace)
+        _Play(bench, random.Random(seed)).play(events, duration_s)
+        if load.wait() not in (0, 1):
+            bench.recorder.add(Trouble(time.time(), "the load ended badly; see load.log"))
+    finally:
+        bench.stop.set()
+        for process in [*bench.processes.values(), *canaries]:
+            process.terminate()
+        lab.down()
+    for log in [node.log for node in lab.nodes.values()] + list(workspace.folder.glob("*.log")):
+        if log.exists() and "panicked" in log.read_text(errors="replace"):
+            bench.recorder.add(Trouble(time.time(), f"a panic in {log}"))
+
+
+def _start_load(bench: Bench, workspace: Workspace) -> subprocess.Popen[str]:
+    """Starts the lab's own hosts, and returns at their time 0."""
+    command = [str(bench.lab.binary), "lab", "run", str(workspace.scenario)]
+    command += ["--dir", str(workspace.lab), "--history", str(workspace.folder / "load.history")]
+    log = workspace.folder / "load.log"
+    with log.open("w") as output:
+        load = subprocess.Popen(command, stdout=output, stderr=output, text=True)
+    bench.processes["lab/load"] = load
+    while "time 0" not in log.read_text():
+        if load.poll() is not None:
+            raise RuntimeError(f"the load did not start: {log.read_text()[-500:]}")
+        time.sleep(0.1)
+    return load
+
+
+class _Play:
+    def __init__(self, bench: Bench, rng: random.Random) -> None:
+        self._bench, self._rng = bench, rng
+        self._threads: list[threading.Thread] = []
+        self._prober = Prober(bench)
+
+    def play(self, events: list[Event], duration_s: float) -> None:
+        start = time.time()
+        receivers = self._start_clients()
+        self._background(self._sample_memory)
+        for event in events:
+            time.sleep(max(0, start + event.at_s - time.time()))
+            self._prober.watch(event)
+            self._background(partial(self._inject, event))
+        time.sleep(max(0, start + duration_s - 3 - time.time()))
+        self._bench.stop.set()
+        for thread in self._threads:
+            thread.join()
+        for receiver in receivers:
+            receiver.close()
+
+    def _start_clients(self) -> list[messages.Receiver]:
+        bench, topology = self._bench, self._bench.topology
+        bench.write_policies()
+        receivers = [messages.Receiver(bench, n) for n in self._rng.sample(topology.networks, 6)]
+        source, destination = self._rng.choice(
+            [
+                (a, b)
+                for a in topology.denied
+                for b in sorted(topology.reachable(a, set()))
+                if a[0] != b[0] and a in topology.reachable(b, set())
+            ]
+        )
+        clients: list[Callable[[random.Random], None]] = [receiver.run for receiver in receivers]
+        clients += [partial(messages.send_batches, bench, receivers)] * 3
+        clients += [self._prober.run] * 5
+        clients += [partial(paths.list_paths, bench)]
+        clients += [partial(tunnel.transfer, bench, source, destination)]
+        for client in clients:
+            self._background(partial(client, random.Random(self._rng.getrandbits(64))))
+        return receivers
+
+    def _inject(self, event: Event) -> None:
+        self._bench.recorder.add(self._bench.lab.play(event))
+
+    def _sample_memory(self) -> None:
+        bench = self._bench
+        while not bench.stop.wait(10):
+            pids = {name: node.pid() for name, node in bench.lab.nodes.items()}
+            pids |= {name: process.pid for name, process in list(bench.processes.items())}
+            for name, pid in pids.items():
+                bench.recorder.add(machine.sample(name, pid or 0))
+
+    def _background(self, work: Callable[[], None]) -> None:
+        def guarded() -> None:
+            try:
+                work()
+            except Exception:  # Whatever stops a client must fail the run.
+                self._bench.recorder.add(Trouble(time.time(), traceback.format_exc()))
+
+        self._threads.append(threading.Thread(target=guarded, daemon=True))
+        self._threads[-1].start()

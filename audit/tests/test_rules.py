@@ -1,0 +1,196 @@
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+
+from audit import verdict
+from audit.record import (
+    Crossing,
+    Delivery,
+    Entry,
+    Fault,
+    Listing,
+    Message,
+    OfferedPath,
+    Revoked,
+    Sample,
+    Saved,
+    Stall,
+    Transfer,
+    Trouble,
+)
+from audit.rules import delivery, failover, health, packets, replies, store, validity
+from audit.rules.case import Case, Findings
+from audit.tests.world import (
+    CORE,
+    FAR,
+    KEYS,
+    LEAF,
+    REPLICA,
+    Signer,
+    case,
+    fault,
+    header,
+    lookup,
+    path,
+)
+
+Rule = Callable[[Case], Findings]
+SIGNER = Signer()
+SEGMENT = SIGNER.segment("s")
+MESSAGE = Message("m", f"{LEAF}/host-1", f"{CORE}/host-1", 101, 101.2, "ack", warm=True)
+DELIVERY = Delivery("m", f"{CORE}/host-1", 101.1)
+TRANSFER = Transfer(LEAF, CORE, 0, 1, sent=9, echoed=9, intact=True)
+
+
+class Rules(unittest.TestCase):
+    def holds(self, rule: Rule, *entries: Entry) -> None:
+        self.assertEqual(rule(case(*entries)).breaks, [])
+
+    def breaks(self, rule: Rule, why: str, *entries: Entry) -> None:
+        self.assertIn(why, "".join(found.text for found in rule(case(*entries)).breaks))
+
+    def test_packets_follow_their_header(self) -> None:
+        def crossing(source: str, left_by: int, named: int, key: bytes) -> Crossing:
+            return Crossing(f"{CORE}#{left_by}", 0, header(source, path(named, key, True)), False)
+
+        rule, key = packets.packets_follow_their_header, KEYS[CORE]
+        self.holds(rule, crossing(CORE, 3, 3, key))
+        self.breaks(rule, "another interface", crossing(CORE, 2, 1, key))
+        self.breaks(rule, "authenticator", crossing(CORE, 1, 1, KEYS[FAR]))
+        self.breaks(rule, "forbids", crossing(LEAF, 3, 3, key))
+
+    def test_saved_by_a_majority(self) -> None:
+        self.holds(store.saved_by_a_majority, Saved(LEAF, "up", [], 0, 9, [0, 2]))
+        self.breaks(store.saved_by_a_majority, "majority", Saved(LEAF, "up", [], 0, 9, [1, 1]))
+
+    def test_saved_segments_stay(self) -> None:
+        rule, saved = store.saved_segments_stay, Saved(LEAF, "up", [f"{CORE}#1"], 0, 300, [0, 1])
+        self.holds(rule, SEGMENT, saved, lookup(110, "s"))
+        self.breaks(rule, "missing", saved, lookup(110))
+        self.breaks(rule, "missing", SEGMENT, lookup(50, "s"), lookup(110))
+        self.breaks(rule, "missing", saved, lookup(110), fault("cut", f"{LEAF}#2"))
+        self.holds(rule, saved, lookup(110), fault("cut", f"{LEAF}#1"))
+        self.holds(rule, saved, lookup(110), Revoked(saved.exits, 100, 400))
+        self.holds(rule, saved, lookup(110, outcome="partial"), lookup(299))
+
+    def test_stale_replicas_do_not_serve(self) -> None:
+        rule = store.stale_replicas_do_not_serve
+        self.holds(rule, fault("isolate", REPLICA), lookup(101), lookup(110, outcome="busy"))
+        self.breaks(rule, "isolate", fault("isolate", REPLICA), lookup(110))
+        self.breaks(rule, "skew_clock", fault("skew_clock", REPLICA), lookup(110))
+
+    def test_segments_are_genuine(self) -> None:
+        rule, trust = validity.segments_are_genuine, (SIGNER.trc, SIGNER.chain)
+        tampered = replace(SEGMENT, data=SEGMENT.data.replace(b"macmac".hex(), b"camcam".hex()))
+        self.holds(rule, *trust, SEGMENT, lookup(110, "s"))
+        self.breaks(rule, "expired", *trust, SEGMENT, lookup(338, "s"))
+        self.breaks(rule, "signature", *trust, tampered, lookup(110, "s"))
+        self.breaks(rule, "no TRC", Signer().trc, SIGNER.chain, SEGMENT, lookup(110, "s"))
+        self.breaks(rule, "decode", replace(SEGMENT, data="ff"), lookup(110, "s"))
+        self.holds(rule, *trust, tampered, lookup(110, "s"), fault("lie", REPLICA))
+        self.breaks(rule, "signature", *trust, replace(tampered, used_at=110))
+
+    def test_replaced_keys_are_dropped(self) -> None:
+        rollover = Fault("rollover", 100, 100, 100, options={"isd": 1, "new_keys": True})
+        before = (SEGMENT, Signer().segment("new"), lookup(50, "s"), rollover)
+        self.holds(validity.replaced_keys_are_dropped, *before, lookup(106, "new"))
+        self.breaks(validity.replaced_keys_are_dropped, "old key", *before, lookup(106, "s"))
+
+    def test_listed_paths_are_sound(self) -> None:
+        rule = validity.listed_paths_are_sound
+        good = OfferedPath([CORE, LEAF], [f"{CORE}#1"], path(1, KEYS[CORE], False).hex(), 300)
+        out_and_back = [f"{CORE}#3", f"{FAR}#1", f"{CORE}#1"]
+        self.holds(rule, Listing(CORE, LEAF, 0, 1, [good]))
+        for why, bad in {
+            "expired": replace(good, expiry=0),
+            "authentic": replace(good, raw=path(1, KEYS[FAR], False).hex()),
+            "other links": replace(good, exits=[f"{CORE}#2"]),
+            "do not lead": replace(good, exits=[f"{CORE}#3"]),
+            "again": replace(good, networks=[CORE, FAR, CORE, LEAF], exits=out_and_back),
+        }.items():
+            self.breaks(rule, why, Listing(CORE, LEAF, 0, 1, [bad]))
+        abroad = replace(good, networks=[LEAF, CORE, FAR], exits=[f"{LEAF}#1", f"{CORE}#3"])
+        self.breaks(rule, "policy", Listing(LEAF, FAR, 0, 1, [abroad]))
+
+    def test_messages_arrive_in_a_second(self) -> None:
+        rule, cut = failover.messages_arrive_in_a_second, fault("cut", f"{LEAF}#1")
+        self.holds(rule, cut, MESSAGE, DELIVERY)
+        self.breaks(rule, "1.10", cut, MESSAGE, replace(DELIVERY, at=102.1))
+        self.breaks(rule, "inf", cut, MESSAGE)
+        self.holds(rule, cut, fault("kill", f"{CORE}/router-B"), MESSAGE)
+        self.holds(rule, fault("pause", MESSAGE.receiver), MESSAGE)
+
+    def test_new_senders_get_through(self) -> None:
+        rule, one = failover.new_senders_get_through, fault("kill", REPLICA)
+        refused = replace(MESSAGE, warm=False, outcome="refuse")
+        self.breaks(rule, "not acknowledged", one, refused)
+        self.holds(rule, one, fault("kill", f"{LEAF}/control-2"), refused)
+        self.holds(rule, replace(refused, receiver=f"{FAR}/recv"))
+
+    def test_dead_links_leave_lookups(self) -> None:
+        rule, cut = failover.dead_links_leave_lookups, fault("cut", f"{LEAF}#1")
+        self.holds(rule, cut, SEGMENT, lookup(104, "s"), lookup(110), lookup(121, "s"))
+        self.breaks(rule, "offered", cut, SEGMENT, lookup(106, "s"))
+        self.breaks(rule, "offered", fault("kill", f"{LEAF}/router-A"), SEGMENT, lookup(106, "s"))
+        listing = Listing(LEAF, CORE, 106, 107, [OfferedPath([], [f"{LEAF}#1"], "", 0)])
+        self.breaks(rule, "offered", cut, listing)
+
+    def test_running_replicas_reply(self) -> None:
+        rule, silent = replies.running_replicas_reply, lookup(110, outcome="deadline_exceeded")
+        self.holds(rule, fault("pause", REPLICA), silent)
+        self.breaks(rule, "neither", silent)
+        self.breaks(rule, "retry time", lookup(110, outcome="busy"))
+        self.breaks(rule, "late", replace(lookup(110), end=112.1))
+
+    def test_busy_ends(self) -> None:
+        stuck = replace(lookup(110, outcome="busy"), first_try=104)
+        self.holds(replies.busy_ends, stuck, fault("isolate", REPLICA))
+        self.breaks(replies.busy_ends, "still busy", stuck, fault("kill", f"{LEAF}/control-2"))
+
+    def test_delivered_once_and_intact(self) -> None:
+        rule, silent = delivery.delivered_once_and_intact, replace(MESSAGE, outcome="silent")
+        self.holds(rule, MESSAGE, DELIVERY)
+        self.holds(rule, replace(MESSAGE, outcome="unknown"))
+        self.holds(rule, silent, fault("kill", MESSAGE.sender))
+        self.breaks(rule, "more than once", MESSAGE, DELIVERY, DELIVERY)
+        self.breaks(rule, "not delivered", MESSAGE)
+        self.breaks(rule, "not sent", replace(MESSAGE, outcome="refuse"), DELIVERY)
+        self.breaks(rule, "never learned", silent)
+        self.breaks(rule, "nobody sent", MESSAGE, replace(DELIVERY, name="other bytes"))
+        self.breaks(rule, "nobody sent", MESSAGE, replace(DELIVERY, receiver=f"{FAR}/host-1"))
+
+    def test_messages_obey_the_policy(self) -> None:
+        rule, home = delivery.messages_obey_the_policy, [f"{LEAF}#1"]
+        self.holds(rule, replace(MESSAGE, paths=[home]))
+        self.breaks(rule, FAR, replace(MESSAGE, paths=[home, [*home, f"{CORE}#3"]]))
+
+    def test_tunnels(self) -> None:
+        reset = replace(TRANSFER, echoed=5, error="reset")
+        self.holds(delivery.tunnels_keep_bytes, TRANSFER, reset)
+        self.breaks(delivery.tunnels_keep_bytes, "changed", replace(TRANSFER, intact=False))
+        self.breaks(delivery.tunnels_keep_bytes, "cut short", replace(TRANSFER, echoed=5))
+        self.holds(delivery.tunnels_outlast_faults, TRANSFER)
+        self.breaks(delivery.tunnels_outlast_faults, "reset", reset)
+
+    def test_nothing_crashes(self) -> None:
+        gone = Sample(REPLICA, 7, 110, None)
+        self.holds(health.nothing_crashes, gone, fault("kill", REPLICA))
+        self.breaks(health.nothing_crashes, "not running", gone)
+        self.breaks(health.nothing_crashes, "panic", Trouble(0, "a panic"))
+
+    def test_memory_stays_flat(self) -> None:
+        times, rule = range(0, 1800, 10), health.memory_stays_flat
+        self.holds(rule, *(Sample(REPLICA, 7, at, 5000 + min(at, 300)) for at in times))
+        self.breaks(rule, "control grows", *(Sample(REPLICA, 7, at, 5000 + 2 * at) for at in times))
+
+
+class Stalls(unittest.TestCase):
+    def code(self, *entries: Entry) -> int:
+        return verdict.exit_code(verdict.judge(case(*entries)))
+
+    def test_a_stall_sets_lateness_apart_but_never_a_wrong_answer(self) -> None:
+        late, stall = replace(DELIVERY, at=103), Stall(101, 102)
+        self.assertEqual(self.code(MESSAGE, DELIVERY, stall), 0)
+        self.assertEqual(self.code(MESSAGE, late, Stall(50, 52)), 1)
+        self.assertEqual(self.code(MESSAGE, late, stall), 3)
+        self.assertEqual(self.code(MESSAGE, DELIVERY, DELIVERY, stall), 1)

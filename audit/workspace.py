@@ -1,0 +1,69 @@
+"""A run's folder: what was drawn from the seed, and what was recorded."""
+
+import base64
+import itertools
+import json
+import random
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from audit import history, record, schedule, topology
+from audit.lab import member_folders
+from audit.rules.case import Case
+from audit.schedule import Event
+from audit.scion.header import forwarding_key
+from audit.topology import Topology
+
+
+@dataclass
+class Workspace:
+    folder: Path
+
+    @property
+    def scenario(self) -> Path:
+        return self.folder / "scenario.yaml"
+
+    @property
+    def lab(self) -> Path:
+        return self.folder / "lab"
+
+    @property
+    def record(self) -> Path:
+        return self.folder / "record.jsonl"
+
+    def draw(self, seed: int, duration_s: float, scripted: bool) -> tuple[Topology, list[Event]]:
+        """Writes a new topology and scenario, and returns the events left to the caller.
+
+        The scenario has all events if `scripted`. Otherwise it has those of its own hosts, whose
+        histories the lab can keep whole only if it does the killing.
+        """
+        self.folder.mkdir(parents=True)
+        rng = random.Random(seed)
+        network = topology.generate(rng)
+        events = schedule.draw(rng, network, duration_s)
+        inside = [event for event in events if scripted or event.hits_host]
+        network.save(self.folder / "topology.json")
+        (self.folder / "network.topo").write_text(network.as_topo())
+        (self.folder / "events.json").write_text(json.dumps([asdict(e) for e in inside]))
+        self.scenario.write_text(schedule.scenario(network, seed, duration_s, inside))
+        return network, [event for event in events if event not in inside]
+
+    def case(self) -> Case:
+        """Reads the record, the stalls, and every `*.history` in the folder."""
+        events = [Event(**e) for e in json.loads((self.folder / "events.json").read_text())]
+        members = member_folders(self.lab)
+        trcs = {_der(file) for member in members.values() for file in member.glob("certs/*.trc")}
+        entries = itertools.chain(
+            *map(record.read, self.folder.glob("*.jsonl")),
+            history.read(sorted(self.folder.glob("*.history")), events),
+            (record.Trust("trc", trc.hex()) for trc in trcs),
+        )
+        keys = {network: forwarding_key(member) for network, member in members.items()}
+        return Case(Topology.load(self.folder / "topology.json"), record.Record(entries), keys)
+
+
+def _der(file: Path) -> bytes:
+    data = file.read_bytes()
+    if not data.startswith(b"-----"):
+        return data
+    return base64.b64decode(b"".join(line for line in data.splitlines() if b"-----" not in line))
