@@ -54,7 +54,7 @@ fn a_starved_and_flooded_router_loses_no_link_until_it_is_really_cut() {
     };
     let scenario = format!(
         "duration_s: 5
-events: [{{at_s: 4, do: cut, link: \"{CORE}#1\", for_s: 60}}]
+events: [{{at_s: 4, do: cut, link: \"{CORE}#1\"}}]
 load: {{messages_per_s: 0, flows: [{{from: {ALICE}, to: {BOB}, messages_per_s: 500}}]}}"
     );
     let report = lab.play_while(&scenario, || {
@@ -69,9 +69,15 @@ load: {{messages_per_s: 0, flows: [{{from: {ALICE}, to: {BOB}, messages_per_s: 5
         assert_eq!(failures(), 0.0);
     });
     assert_all_delivered(&report);
-    eventually(3, "both ends see the real cut", || failures() == 2.0);
-    let status = lab.page(CORE_ROUTER, "/status").unwrap();
-    assert!(status.contains("has fallen silent"), "{status}");
+
+    // The run has mended its cut. One that lasts must take the link down, and say why.
+    let both_ends_say = |text: &str| {
+        let says = |name| lab.page(name, "/status").unwrap().contains(text);
+        says(CORE_ROUTER) && says("2-ff00:0:210/router-A")
+    };
+    eventually(3, "the link is back", || both_ends_say("\"alarms\":[]"));
+    lab.fault(&format!("{{do: cut, link: \"{CORE}#1\"}}"));
+    eventually(4, "both ends see the real cut", || both_ends_say("has fallen silent"));
 }
 
 #[test]
