@@ -96,7 +96,7 @@ impl Driver {
         })?;
         let addr = replicas[index].addr;
         let bundling =
-            Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu.into() };
+            Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
         let socket =
             HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
         let listener = TcpListener::bind(addr).await.map_err(|error| Error::Listen(addr, error))?;

@@ -115,7 +115,7 @@ impl Lab {
 
     /// Starts a node again that was killed. Returns false if it is running already.
     pub fn start_node(&self, name: &str) -> Result<bool> {
-        let Some(index) = self.layout.node_index(name) else {
+        let Some(index) = self.layout.place_of(name) else {
             let hint = crate::input::likely(name, self.layout.nodes.iter().map(|node| &node.name));
             bail!("the lab has no node {name:?}{hint}");
         };

@@ -139,7 +139,7 @@ mod tests {
         let all: Vec<_> = nodes.chain(layout.end_addrs.iter().copied()).collect();
         assert_eq!(all.iter().collect::<BTreeSet<_>>().len(), all.len());
         assert!(all.iter().all(|addr| addr.ip().is_loopback()));
-        let replica = &layout.nodes[layout.node_index("1-ff00:1:1/control-2").unwrap()];
+        let replica = &layout.nodes[layout.place_of("1-ff00:1:1/control-2").unwrap()];
         assert!((31000..=31100).contains(&replica.addr.port()));
     }
 }

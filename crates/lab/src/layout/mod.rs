@@ -165,7 +165,7 @@ impl Layout {
     }
 
     /// The index of the node with this name.
-    pub fn node_index(&self, name: &str) -> Option<usize> {
+    pub fn place_of(&self, name: &str) -> Option<usize> {
         self.nodes.iter().position(|node| node.name == name)
     }
 
