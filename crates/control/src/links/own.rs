@@ -25,8 +25,9 @@ const UNKNOWN_FOR: Duration = Duration::from_millis(1_500);
 const FIRST_START_GRACE: Duration = Duration::from_secs(30);
 /// Segments may name a removed interface for as long as SCION lets them live.
 const REMOVED_FOR: Duration = Duration::from_secs(24 * 3_600);
-/// "Up" lifts a revocation only if it is this recent. An older one may precede a router's death.
-const LIFTS_FOR: Duration = Duration::from_millis(1_200);
+/// "Up" is signed only if it is this recent. An older one may precede a router's death.
+const UP_COUNTS_FOR: Duration = Duration::from_millis(1_400);
+const BAD_NEWS_WAITS: Duration = Duration::from_millis(300);
 const PROBE_EVERY: Duration = Duration::from_millis(300);
 const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -39,6 +40,7 @@ pub(super) struct OwnLinks {
     starting_until: Mono,
     judge_at: Mono,
     probe_at: Mono,
+    bad_news_since: Option<Mono>,
     sign_not_before: Mono,
     confirmed: Option<(u64, Mono)>,
     signed: u64,
@@ -51,6 +53,18 @@ struct Link {
     unknown_since: Option<Mono>,
     /// When the newest answered probe was sent.
     probed_at: Option<Mono>,
+}
+
+/// All links at one moment.
+#[derive(Default)]
+struct Survey {
+    up: BTreeSet<IfId>,
+    down: BTreeSet<IfId>,
+    /// Not listed as down, and not lately seen up.
+    unsure: BTreeSet<IfId>,
+    probed: BTreeSet<IfId>,
+    /// When all that are not down were up, if we know.
+    as_of: Option<Mono>,
 }
 
 enum Finding {
@@ -72,6 +86,7 @@ impl OwnLinks {
             starting_until: cx.now.mono + FIRST_START_GRACE,
             judge_at: cx.now.mono,
             probe_at: Mono::NEVER,
+            bad_news_since: None,
             sign_not_before: Mono(0),
             confirmed: None,
             signed: 0,
@@ -175,56 +190,78 @@ impl OwnLinks {
     }
 
     fn judge(&mut self, cx: &mut Cx) {
-        let now = cx.now.mono;
-        let in_contact = self.routers.in_contact(now);
-        let (mut up, mut down, mut probed) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        let mut as_of = Some(now);
+        let in_contact = self.routers.in_contact(cx.now.mono);
         self.judge_at = Mono::NEVER;
+        let mut survey = self.survey(cx, in_contact);
+        if in_contact {
+            survey.down.extend(self.still_removed(cx));
+            let number =
+                self.settle_doubts(cx, &mut survey).then(|| self.make_current(cx, &survey.down));
+            self.confirmed = number.flatten().zip(survey.as_of).or(self.confirmed);
+        }
+        publish(cx, survey.up, survey.probed);
+    }
+
+    fn survey(&mut self, cx: &Cx, in_contact: bool) -> Survey {
+        let now = cx.now.mono;
+        let mut survey = Survey { as_of: Some(now), ..Survey::default() };
         for (config, router) in cx.member.topology.routers.iter().zip(self.routers.iter()) {
             for id in config.interfaces.iter().map(|interface| interface.id) {
                 let link = self.links.entry(id).or_default();
                 let listed_down = cx.store.link_states().is_down(cx.me, id);
                 if cx.member.settings.drained.contains(&id) {
-                    down.insert(id);
+                    survey.down.insert(id);
                     continue;
                 }
-                if router.is_doubted() {
-                    probed.insert(id);
-                }
+                survey.probed.extend(router.is_doubted().then_some(id));
                 match link.find(id, router, now < self.starting_until, now) {
                     Finding::Up(at) => {
-                        let from = link.damping.on_up(now);
+                        let (from, is_old) = (link.damping.on_up(now), now >= at + UP_COUNTS_FOR);
                         if listed_down && now < from {
-                            down.insert(id);
+                            survey.down.insert(id);
                             self.judge_at = self.judge_at.min(from);
-                        } else if listed_down && now >= at + LIFTS_FOR {
-                            down.insert(id);
+                        } else if listed_down && is_old {
+                            survey.down.insert(id);
                         } else {
-                            up.insert(id);
-                            as_of = as_of.min(Some(at));
+                            survey.up.insert(id);
+                            survey.unsure.extend(is_old.then_some(id));
+                            survey.as_of = survey.as_of.min(Some(at));
                         }
                     }
                     Finding::Down if in_contact => {
                         link.damping.on_down(now);
-                        down.insert(id);
+                        survey.down.insert(id);
                     }
-                    _ if listed_down => drop(down.insert(id)),
+                    _ if listed_down => drop(survey.down.insert(id)),
                     Finding::Starting => {}
                     Finding::Down | Finding::Pending => {
                         // Nothing changes on a mere doubt, but nothing is vouched for either.
-                        up.extend(cx.links.is_up(id).then_some(id));
-                        as_of = None;
+                        survey.up.extend(cx.links.is_up(id).then_some(id));
+                        survey.unsure.insert(id);
+                        survey.as_of = None;
                     }
                 }
             }
         }
-        if in_contact {
-            down.extend(self.still_removed(cx));
-            if let Some((number, as_of)) = self.make_current(cx, &down).zip(as_of) {
-                self.confirmed = Some((number, as_of));
-            }
+        survey
+    }
+
+    /// A new link state says "up" of every link that it does not list, and may replace one that we
+    /// never saw. So while any link is unsure, good news waits; bad news waits a moment, and then
+    /// takes the unsure links with it. Returns whether the survey may be signed.
+    fn settle_doubts(&mut self, cx: &Cx, survey: &mut Survey) -> bool {
+        let has_bad_news = survey.down.iter().any(|&id| !cx.store.link_states().is_down(cx.me, id));
+        if survey.unsure.is_empty() || !has_bad_news {
+            self.bad_news_since = None;
+            return survey.unsure.is_empty();
         }
-        publish(cx, up, probed);
+        let until = *self.bad_news_since.get_or_insert(cx.now.mono) + BAD_NEWS_WAITS;
+        if cx.now.mono < until {
+            self.judge_at = self.judge_at.min(until);
+            return false;
+        }
+        survey.down.append(&mut survey.unsure);
+        true
     }
 
     fn still_removed(&mut self, cx: &Cx) -> impl Iterator<Item = IfId> + '_ {

@@ -153,7 +153,9 @@ impl World {
         self.close(node, peer);
         self.carry_out(node);
         self.nodes[node].connections.insert(peer, (id, side));
-        self.replica_mut(node).map(|replica| replica.on_opened(sender, chain, now));
+        if let Some(replica) = self.replica_mut(node) {
+            replica.on_opened(sender, chain, now);
+        }
         let released = side == 0 && !self.nodes[node].dials.contains_key(&peer);
         if released {
             self.close(node, peer);

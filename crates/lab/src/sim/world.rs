@@ -306,7 +306,9 @@ impl World {
             Input::Written(succeeded) => {
                 let outcome =
                     if succeeded { Ok(()) } else { Err(std::io::ErrorKind::StorageFull.into()) };
-                self.replica_mut(node).map(|replica| replica.on_written(outcome, now));
+                if let Some(replica) = self.replica_mut(node) {
+                    replica.on_written(outcome, now);
+                }
             }
         }
         self.wake(node, Mono(0));

@@ -12,6 +12,7 @@ mod messages;
 mod operations;
 mod outside_faults;
 mod paths;
+mod replicas;
 mod reports;
 mod routers;
 mod stock_router;
