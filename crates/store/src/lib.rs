@@ -11,6 +11,7 @@
 
 mod disk;
 mod group;
+mod ingest;
 mod log;
 mod pull;
 mod record;

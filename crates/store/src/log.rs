@@ -7,10 +7,12 @@
 
 use std::time::Duration;
 
+use aws_lc_rs::{constant_time, hmac};
 use prost::Message;
 use tessa_clock::Mono;
 use tessa_proto::tessa::store::Entry;
 
+use crate::store::Config;
 use crate::table::Table;
 
 const MAGIC: &[u8; 12] = b"tessa-store\n";
@@ -107,8 +109,37 @@ fn encode(with_header: bool, entries: impl Iterator<Item = Entry>) -> Vec<u8> {
     bytes
 }
 
+/// Marks log entries as verified by this replica, so that a restart need not check every signature
+/// again. An entry without a good seal, as after a change of the secret, is verified in full.
+#[derive(Clone, Debug)]
+pub(crate) struct Sealer(hmac::Key);
+
+impl Sealer {
+    pub fn new(secret: &[u8], replica: u8) -> Sealer {
+        let label = [&b"tessa store seal"[..], &[replica]].concat();
+        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &label);
+        Sealer(hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref()))
+    }
+
+    pub fn has_sealed(&self, entry: &Entry) -> bool {
+        constant_time::verify_slices_are_equal(self.tag(entry).as_ref(), &entry.seal).is_ok()
+    }
+
+    fn seal(&self, entry: Entry) -> Entry {
+        Entry { seal: self.tag(&entry).as_ref().to_vec().into(), ..entry }
+    }
+
+    fn tag(&self, entry: &Entry) -> hmac::Tag {
+        let mut mac = hmac::Context::with_key(&self.0);
+        mac.update(&entry.head);
+        mac.update(&entry.body);
+        mac.sign()
+    }
+}
+
 /// Group commit. It buffers nothing: what is unwritten is whatever the table changed since.
 pub(crate) struct Log {
+    sealer: Sealer,
     /// The last change that the file holds.
     written: u64,
     /// Whether a write has succeeded. Until then, what was read may be in the page cache alone.
@@ -131,14 +162,15 @@ struct InFlight {
 
 impl Log {
     /// A log of `length` bytes, from which the changes up to `loaded` came.
-    pub fn new(length: usize, loaded: u64, seed: u64) -> Log {
+    pub fn new(length: usize, loaded: u64, config: &Config) -> Log {
         Log {
+            sealer: config.sealer.clone(),
             written: loaded,
             synced: false,
             length,
             in_flight: None,
             dirty_since: None,
-            lazy_for: LAZY_COMMIT + 2 * LAZY_COMMIT * u32::from(seed as u8) / 255,
+            lazy_for: LAZY_COMMIT + 2 * LAZY_COMMIT * u32::from(config.seed as u8) / 255,
             not_before: Mono(0),
             compact_not_before: Mono(0),
             failing: false,
@@ -164,7 +196,10 @@ impl Log {
         let replaces =
             self.length > COMPACT_ABOVE_BYTES + 2 * table.bytes() && now >= self.compact_not_before;
         let (after, start) = if replaces { (0, 0) } else { (self.written, self.length) };
-        let bytes = encode(start == 0, table.changed_after(after).map(|(_, slot)| slot.entry()));
+        let bytes = encode(
+            start == 0,
+            table.changed_after(after).map(|(_, slot)| self.sealer.seal(slot.entry())),
+        );
         self.in_flight =
             Some(InFlight { upto: table.changes(), length: start + bytes.len(), replaces });
         self.dirty_since = None;

@@ -142,6 +142,31 @@ impl Checks<'_> {
             Kind::Segment(_) => None,
         }
     }
+
+    /// Takes back a record that this replica verified and sealed, without checking its signatures.
+    pub(crate) fn restore(&mut self, kind: Kind, body: &[u8], now: Wall) -> Option<Record> {
+        let trust = &mut *self.trust;
+        Some(match kind {
+            Kind::Trust => {
+                let Material::Chain(chain) = Material::decode(body).ok()? else {
+                    return self.verify(kind, body, now);
+                };
+                let id = chain.id();
+                trust.restore_chain(chain, now).ok()?;
+                Record::Trust(trust.select([id]).pop()?.clone())
+            }
+            Kind::LinkState => Record::LinkState(
+                Verifier::restore(trust, LinkState::decode(body).ok()?, now).ok()?,
+            ),
+            Kind::Withdrawal => Record::Withdrawal(
+                Verifier::restore(trust, Withdrawal::decode(body).ok()?, now).ok()?,
+            ),
+            Kind::Segment(shelf) => Record::Segment(
+                shelf,
+                Verifier::restore(trust, Segment::decode(body).ok()?, now).ok()?,
+            ),
+        })
+    }
 }
 
 impl Key {

@@ -1,10 +1,9 @@
 //! One replica's store: its reads, and the loop that drives it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 use std::{io, mem};
 
-use prost::Message;
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::{LinkStates, Segment, SegmentId, Verified, Version};
 use tessa_proto::tessa::store::{Entry, StoreMessage, store_message::Kind};
@@ -12,9 +11,9 @@ use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
 use crate::group::{Group, State};
-use crate::log::{self, DiskWrite, Log, Soundness};
+use crate::log::{DiskWrite, Log, Sealer, Soundness};
 use crate::pull::Pulls;
-use crate::record::{Checks, Head, Key, Kind as RecordKind, Record, Shelf};
+use crate::record::{Checks, Key, Record, Shelf};
 use crate::table::{Quotas, Table};
 use crate::write::Writes;
 
@@ -51,7 +50,7 @@ pub struct Store {
 }
 
 /// A replica's place among its siblings.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Config {
     /// Its number, from 0.
     pub me: u8,
@@ -61,12 +60,13 @@ pub struct Config {
     pub seed: u64,
     /// What one registrant may store.
     pub quotas: Quotas,
+    pub(crate) sealer: Sealer,
 }
 
 impl Config {
-    /// With the default quotas.
-    pub fn new(me: u8, replicas: u8, seed: u64) -> Config {
-        Config { me, replicas, seed, quotas: Quotas::default() }
+    /// With the default quotas. `secret` authenticates the log.
+    pub fn new(me: u8, replicas: u8, seed: u64, secret: &[u8]) -> Config {
+        Config { me, replicas, seed, quotas: Quotas::default(), sealer: Sealer::new(secret, me) }
     }
 }
 
@@ -134,13 +134,13 @@ pub struct Counters {
 }
 
 impl Store {
-    /// Starts from the contents of the log, which are verified like anything else.
+    /// Starts from the contents of the log.
     pub fn new(config: Config, log: &[u8], checks: &mut Checks, now: Now) -> Store {
         let mut store = Store {
             // The clock only makes a good first guess: siblings tell us if it is not the greatest.
             group: Group::new(config.me, config.replicas, now.wall.0 ^ (config.seed & 0xffff)),
             table: Table::default(),
-            log: Log::new(0, 0, config.seed),
+            log: Log::new(0, 0, &config),
             writes: Writes::default(),
             pulls: Pulls::new(config.replicas.into(), now.mono),
             quotas: config.quotas,
@@ -154,17 +154,9 @@ impl Store {
             swept_at: now.mono,
             sweep_at: now.wall,
         };
-        let mut newest = BTreeMap::new();
-        let soundness = log::scan(log, |payload| {
-            if let Ok(entry) = Entry::decode(payload)
-                && let Some(head) = Head::from_bytes(&entry.head)
-            {
-                newest.insert(head.key, entry);
-            }
-        });
-        store.ingest(newest.into_values(), checks, now);
+        let soundness = store.load(log, &config.sealer, checks, now);
         if let Soundness::Sound(length) | Soundness::Damaged(length) = soundness {
-            store.log = Log::new(length, store.table.changes(), config.seed);
+            store.log = Log::new(length, store.table.changes(), &config);
         }
         store
     }
@@ -353,58 +345,6 @@ impl Store {
         }
         self.sweep_at = self.sweep_at.min(now.wall + SWEEP_EVERY);
         (now.mono + (self.sweep_at - now.wall)).max(self.swept_at + SWEEP_GAP)
-    }
-
-    /// Verifies and inserts what a sibling or the disk offers. Returns whether all of it verified.
-    ///
-    /// Our clock may be wrong, and "down" outlives its key, so what fails now is tried as of when it
-    /// was first verified. Expiry and trust are judged again at each use.
-    pub(crate) fn ingest(
-        &mut self,
-        entries: impl IntoIterator<Item = Entry>,
-        checks: &mut Checks,
-        now: Now,
-    ) -> bool {
-        let rejected = self.counters.rejected;
-        let (mut segments, mut places) = (Vec::new(), Vec::new());
-        for entry in entries {
-            match Head::from_bytes(&entry.head) {
-                Some(head) if self.table.covers(&head) => {}
-                Some(Head { key: Key { kind: RecordKind::Segment(shelf), .. }, .. }) => {
-                    places.push((shelf, Wall(entry.verified_at)));
-                    segments.push(entry.body);
-                }
-                Some(head) => {
-                    let verify = |at| Some((checks.verify(head.key.kind, &entry.body, at)?, at));
-                    self.take([now.wall, Wall(entry.verified_at)].into_iter().find_map(verify));
-                }
-                None => self.counters.rejected += 1,
-            }
-        }
-        // Together, so that the verifier can spread them over threads.
-        let mut failed = Vec::new();
-        checks.verifier.verify_each(checks.trust, &segments, now.wall, |index, verdict| {
-            match verdict {
-                Ok(segment) => {
-                    self.take(Some((Record::Segment(places[index].0, segment), now.wall)))
-                }
-                Err(_) => failed.push(index),
-            }
-        });
-        for index in failed {
-            let (shelf, then) = places[index];
-            let segment = Segment::decode(&segments[index]).ok();
-            let segment = segment.and_then(|s| checks.verifier.verify(checks.trust, s, then).ok());
-            self.take(segment.map(|segment| (Record::Segment(shelf, segment), then)));
-        }
-        self.counters.rejected == rejected
-    }
-
-    fn take(&mut self, verified: Option<(Record, Wall)>) {
-        match verified {
-            Some((record, at)) => drop(self.insert(record, at)),
-            None => self.counters.rejected += 1,
-        }
     }
 
     /// Returns whether the record was new.

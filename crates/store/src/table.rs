@@ -53,6 +53,7 @@ impl Slot {
             head: Head::pack([self.head]),
             body: self.record.body(),
             verified_at: self.verified_at.0,
+            ..Entry::default()
         }
     }
 }

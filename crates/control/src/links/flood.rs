@@ -18,7 +18,7 @@ use crate::replica::{Cx, Event, Sender};
 
 /// The time between two floods doubles while changes keep coming, so that one cut spreads at once
 /// and a storm shares messages.
-const LEAST_GAP: Duration = Duration::from_millis(25);
+const LEAST_GAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_millis(400);
 const CALM_AFTER: Duration = Duration::from_secs(1);
 const DIGEST_EVERY: Duration = Duration::from_secs(30);

@@ -93,7 +93,8 @@ impl Replica {
         let (mut trust, mut verifier) =
             (TrustStore::default(), Verifier::with_threads(VERIFIER_THREADS));
         credentials.install(&mut trust, now.wall);
-        let config = tessa_store::Config::new(index, replicas as u8, rng.u64(..));
+        let config =
+            tessa_store::Config::new(index, replicas as u8, rng.u64(..), internal_key.as_bytes());
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
         let store = Store::new(config, log, checks, now);
         let mut cx = Cx {

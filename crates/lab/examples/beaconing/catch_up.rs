@@ -76,7 +76,7 @@ impl Side {
         let mut verifier = Verifier::with_threads(threads);
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
         Side {
-            store: Store::new(Config::new(index, 3, index.into()), &[], checks, now),
+            store: Store::new(Config::new(index, 3, index.into(), b"secret"), &[], checks, now),
             trust,
             verifier,
         }

@@ -90,6 +90,16 @@ impl Verifier {
         item.check_signatures(self, trust, now).map(|()| Verified(item))
     }
 
+    /// Takes back what this very replica verified earlier and has kept under a MAC of its own.
+    /// Expiry and certificates are checked again; signatures are not.
+    pub fn restore<T: Verifiable>(
+        trust: &TrustStore,
+        item: T,
+        now: Wall,
+    ) -> Result<Verified<T>, Rejected> {
+        item.check_trust(trust, now).map(|()| Verified(item))
+    }
+
     /// How many signatures it has really checked.
     pub fn signatures_checked(&self) -> u64 {
         self.signatures_checked

@@ -20,6 +20,7 @@ pub struct Cluster {
     pub net: Net,
     pub now: Now,
     pub quotas: Quotas,
+    pub secret: &'static [u8],
     pub replicas: Vec<Replica>,
     /// Messages from the first to the second wait.
     pub held: BTreeSet<(u8, u8)>,
@@ -35,7 +36,7 @@ pub struct Replica {
     pub events: Vec<Event>,
     pub clock_offset_s: i64,
     pub trust: TrustStore,
-    verifier: Verifier,
+    pub verifier: Verifier,
     writing: Option<DiskWrite>,
 }
 
@@ -67,6 +68,7 @@ impl Cluster {
             net: Net::new(&links),
             now: Now { mono: Mono(0), wall: Net::START },
             quotas,
+            secret: b"secret",
             replicas: (0..size).map(|_| Replica::default()).collect(),
             held: BTreeSet::new(),
             in_flight: VecDeque::new(),
@@ -146,12 +148,8 @@ impl Cluster {
 
     pub fn start(&mut self, me: u8) {
         self.starts += 1;
-        let config = Config {
-            me,
-            replicas: self.replicas.len() as u8,
-            seed: self.starts << 32,
-            quotas: self.quotas,
-        };
+        let mut config = Config::new(me, self.replicas.len() as u8, self.starts << 32, self.secret);
+        config.quotas = self.quotas;
         let running: Vec<u8> = (0..config.replicas)
             .filter(|&r| self.replicas[usize::from(r)].store.is_some())
             .collect();

@@ -66,3 +66,34 @@ fn a_folder_in_use_or_from_a_later_release_is_refused() {
     fs::write(dir.path().join("store.log"), b"tessa-store\n\0\0\0\x02").unwrap();
     assert!(matches!(Disk::open(dir.path(), drop), Err(DiskError::Newer { version: 2, .. })));
 }
+
+#[test]
+fn a_restart_checks_the_signatures_of_just_those_entries_that_it_did_not_seal() {
+    let mut cluster = Cluster::new(1);
+    let segment = cluster.segment(0);
+    cluster.put(0, &segment);
+    cluster.run_ms(100);
+    for (secret, checked) in [(&b"secret"[..], 0), (b"another", 2)] {
+        cluster.kill(0);
+        cluster.secret = secret;
+        cluster.start(0);
+        assert!(cluster.holds(0, &segment));
+        assert_eq!(cluster.replicas[0].verifier.signatures_checked(), checked);
+    }
+}
+
+#[test]
+fn an_altered_entry_with_a_good_checksum_is_rejected() {
+    let (before, mut log) = two_logs();
+    let frame = &mut log[before.len()..];
+    // The segment's last signature ends shortly before the entry's time and seal.
+    frame[frame.len() - 50] ^= 1;
+    let checksum = crc32fast::hash(&[&frame[..4], &frame[8..]].concat());
+    frame[4..8].copy_from_slice(&checksum.to_be_bytes());
+    let mut cluster = Cluster::new(1);
+    cluster.kill(0);
+    cluster.replicas[0].log = log;
+    cluster.start(0);
+    let counters = cluster.store(0).counters();
+    assert_eq!((counters.segments, counters.rejected), (0, 1));
+}

@@ -95,6 +95,16 @@ impl TrustStore {
 
     /// Adds a chain that is trusted now or will be.
     pub fn add_chain(&mut self, chain: Chain, now: Wall) -> Result<bool, TrustError> {
+        self.admit_chain(chain, false, now)
+    }
+
+    /// Takes back a chain that this very replica added earlier and has kept under a MAC of its own.
+    /// All is checked again but the CA's signature on the member's certificate.
+    pub fn restore_chain(&mut self, chain: Chain, now: Wall) -> Result<bool, TrustError> {
+        self.admit_chain(chain, true, now)
+    }
+
+    fn admit_chain(&mut self, chain: Chain, restored: bool, now: Wall) -> Result<bool, TrustError> {
         let isd_as = chain.isd_as();
         if self.holds(chain.id()) {
             return Ok(false);
@@ -107,8 +117,9 @@ impl TrustStore {
         if new_ca && roots.ca_count() >= MAX_CAS_PER_DOMAIN {
             return Err(TrustError::Full("CA certificates of one domain"));
         }
-        self.signatures_checked += 1 + u64::from(new_ca);
-        let ca = self.check_signatures(&chain)?;
+        let ca = if restored { roots.check_ca(&chain) } else { self.check_signatures(&chain) };
+        self.signatures_checked += u64::from(!restored) + u64::from(new_ca);
+        let ca = ca?;
         let until = ca.vouched_until().min(chain.validity().until);
         if until < now {
             return Err(TrustError::NoActiveTrc(isd_as));
