@@ -62,6 +62,11 @@ I also suspected that page faults on the mapped files would wait for the file sy
 a full-size run, 4,000 such faults took 16 µs on average and 0.9 ms at most, and none slept (2 µs
 with `memfd`). The files stayed.
 
+The measuring got in the way once more. To time `recovered_ms` after a rollover, each host looked at
+its flows every 20 ms and parsed their segments with the checker's own reader. In a profile of a
+rollover with new keys, that parsing alone was 4% of the machine, just when the hosts needed it. They
+now look every 50 ms, use the segments that they have already decoded, and ask about each signer once.
+
 ## What the figures mean where the definition leaves room
 
 - `endpoints_hit` counts the senders that used the link in the 5 s before. Counting those that lost
