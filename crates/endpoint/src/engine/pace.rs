@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
+/// Congestion may hold a message up for this long. After that it makes way for fresh ones, and its
+/// sender is told "busy".
+pub(super) const JAM: Duration = Duration::from_secs(1);
+
 /// How much longer than its path's usual round trip a receipt may take.
 ///
 /// It settles where three receipts in a thousand are later, so a starved machine makes its host
@@ -79,7 +83,7 @@ pub(super) struct Window {
 
 impl Window {
     const FIRST: usize = 256 << 10;
-    const LEAST: usize = 32 << 10;
+    const LEAST: usize = 16 << 10;
     const MOST: usize = 16 << 20;
 
     pub fn new() -> Window {
@@ -88,6 +92,11 @@ impl Window {
 
     pub fn is_open(&self) -> bool {
         self.in_flight < self.limit
+    }
+
+    /// Whether loss has made it smaller than it began, or has shrunk it a moment ago.
+    pub fn is_congested(&self, now: Mono) -> bool {
+        self.limit < Self::FIRST || now - self.shrunk_at < JAM
     }
 
     /// `len` bytes arrived without meeting a long queue. The limit grows to four times what is
@@ -99,10 +108,11 @@ impl Window {
         }
     }
 
-    /// A packet sent at `sent` was lost on a working path.
-    pub fn shrink(&mut self, sent: Mono, now: Mono) {
-        if sent > self.shrunk_at && self.in_flight * 2 > self.limit {
-            self.limit = (self.limit / 2).max(Self::LEAST);
+    /// A packet sent at `sent` was lost on a working path. A session that uses little of its window
+    /// is not the cause, unless the loss is `persistent`.
+    pub fn shrink(&mut self, sent: Mono, persistent: bool, now: Mono) {
+        if sent > self.shrunk_at && (persistent || self.in_flight * 2 > self.limit) {
+            self.limit = (self.limit.min(self.in_flight * 3 / 2) / 2).max(Self::LEAST);
             self.threshold = self.limit;
             self.shrunk_at = now;
         }
@@ -124,7 +134,6 @@ pub(super) struct Throttle {
 
 impl Throttle {
     const PERIOD: Duration = Duration::from_millis(250);
-    const JAM: Duration = Duration::from_secs(1);
     const LEAST: usize = 8 << 10;
     const MOST: usize = 32 << 20;
 
@@ -146,7 +155,8 @@ impl Throttle {
         self.in_flight < self.limit
     }
 
-    fn is_engaged(&self) -> bool {
+    /// Whether the network has been overloaded of late.
+    pub fn is_engaged(&self) -> bool {
         self.limit < Self::MOST
     }
 
@@ -163,12 +173,7 @@ impl Throttle {
     /// Whether senders should be told "not sent", with `waiting` bytes in the queue. A short jam
     /// only delays messages.
     pub fn is_backed_up(&self, waiting: usize, now: Mono) -> bool {
-        !self.is_open() && waiting > 2 * self.limit && now - self.free_at > Self::JAM
-    }
-
-    /// Whether a message that has waited since `submitted` should make way for fresh ones.
-    pub fn sheds(&self, submitted: Mono, now: Mono) -> bool {
-        self.is_engaged() && now - submitted.max(self.free_at) > Self::JAM
+        !self.is_open() && waiting > 2 * self.limit && now - self.free_at > JAM
     }
 
     /// Counts a packet that was answered in fair time, or was not.

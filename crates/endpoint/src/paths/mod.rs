@@ -57,6 +57,8 @@ const LINGER: Duration = Duration::from_secs(5);
 /// A lane this much slower than its route's best is treated as one that loses packets, so a link
 /// cannot hold messages up by teaching senders to wait.
 const MAX_QUEUE: Duration = Duration::from_millis(250);
+/// No longer queue becomes the norm, even if most of a host's traffic meets it.
+const MAX_USUAL_QUEUE: Duration = Duration::from_millis(70);
 /// The first and the longest gap between requests for more paths, while the trouble lasts.
 const ASK_MORE_GAP: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
 
@@ -294,7 +296,7 @@ impl Paths {
         least.add(excess, now);
         let queued = excess - least.get();
         if queued < MAX_QUEUE {
-            self.usual_queue = blend(self.usual_queue, queued, 64);
+            self.usual_queue = blend(self.usual_queue, queued.min(MAX_USUAL_QUEUE), 64);
             let size = if size >= lane.path.mtu() { u16::MAX } else { size };
             for &part in &lane.parts {
                 if self.parts.is_marked(part) {

@@ -137,7 +137,9 @@ fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Result<Duratio
         }
         let delay = message.delay().filter(|_| spared.contains(&message.ends)).unwrap_or_default();
         if delay > LIMIT {
-            return Err(format!("message {place} took {delay:?}"));
+            let sent = message.packets.iter().map(|(at, path)| (*at - message.submitted, path));
+            let sent: Vec<_> = sent.map(|(after, path)| format!("{after:?} {}", **path)).collect();
+            return Err(format!("message {place} took {delay:?}, sent {sent:?}"));
         }
         worst = worst.max(delay);
     }

@@ -55,6 +55,14 @@ fn seeded_meshes_keep_the_promises_and_replay_the_same() {
     assert_eq!(trial(5).unwrap(), trials[5]);
 }
 
+/// In each of these a link that only delayed packets was once taken for overload.
+#[test]
+fn a_delaying_link_does_not_throttle_the_host() {
+    for seed in [57, 63_250, 79_783, 87_363] {
+        trial(seed).unwrap();
+    }
+}
+
 #[test]
 fn one_flows_loss_moves_the_hosts_other_flows_before_they_lose_anything() {
     let carol = IsdAs::new(1, 3);

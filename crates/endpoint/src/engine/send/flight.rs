@@ -22,6 +22,8 @@ const SILENT_LAG: Duration = Duration::from_millis(330);
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(50);
 /// A window does not grow while packets queue for longer than this.
 const SHORT_QUEUE: Duration = Duration::from_millis(50);
+/// Queues longer than this are a sign of overload.
+const LONG_QUEUE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy)]
 pub(super) struct Sent {
@@ -115,8 +117,9 @@ impl Session {
             if self.lag(now).is_zero() {
                 cx.patience.observe(timing.over_usual);
             }
-            if sent.piece.is_first_try() {
-                cx.throttle.observe(timing.queued < Patience::MOST, now);
+            // A packet that timed out has been counted already.
+            if sent.piece.is_first_try() && !was_missed {
+                cx.throttle.observe(timing.queued < LONG_QUEUE, now);
             }
             if sent.fate == Fate::Leading && timing.queued < SHORT_QUEUE {
                 self.window.grow(sent.size.into());
@@ -212,7 +215,8 @@ impl Session {
         if let Some(lane) = cx.paths.lanes.get_mut(key) {
             lane.note_loss(at);
             if fate == Fate::Leading && (lane.worked_since(at) || piece.round > 1) {
-                self.window.shrink(at, cx.now.mono);
+                let is_persistent = piece.round > 1 && self.heard > piece.since;
+                self.window.shrink(at, is_persistent, cx.now.mono);
             }
         }
         if fate == Fate::Leading && !matches!(piece.cargo, Cargo::Ask(_)) {

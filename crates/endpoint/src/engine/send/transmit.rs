@@ -14,6 +14,7 @@ use super::Shared;
 use super::flight::{Fate, Sent};
 use super::session::{Message, Session, Stage};
 use crate::engine::outbox::Way;
+use crate::engine::pace::JAM;
 use crate::packet::{Chunk, Frame, Kind, Prefix};
 use crate::paths::{Choice, Lane, LaneKey};
 use crate::session::{Opening, TAG_LEN};
@@ -84,9 +85,7 @@ impl Session {
             return;
         }
         while let Some((piece, is_new)) = self.next_piece() {
-            let is_stale =
-                |it: &Message| it.sent == 0 && cx.throttle.sheds(it.submitted, cx.now.mono);
-            if is_new && self.messages.get(self.next_unsent).is_some_and(is_stale) {
+            if is_new && self.is_next_stale(cx) {
                 self.settle(self.next_unsent, Outcome::NotSent(NotSent::Busy), cx);
                 continue;
             }
@@ -113,6 +112,14 @@ impl Session {
                 self.probe(lane, u16::MAX, cx);
             }
         }
+    }
+
+    /// Whether congestion has kept the next new message waiting for too long.
+    fn is_next_stale(&self, cx: &Shared) -> bool {
+        let now = cx.now.mono;
+        let has_waited = |it: &Message| it.sent == 0 && now - it.submitted > JAM;
+        (cx.throttle.is_engaged() || self.window.is_congested(now))
+            && self.messages.get(self.next_unsent).is_some_and(has_waited)
     }
 
     /// The best lane. While the session's favourite is sound, no other needs a look.
@@ -299,9 +306,11 @@ impl Session {
         };
         let at = cx.now.mono;
         let patience = match piece.round {
-            _ if self.is_at_leisure() || cx.throttle.is_stressed(at) => LEISURE,
+            _ if self.is_at_leisure() => LEISURE,
+            _ if cx.throttle.is_stressed(at) => cx.patience.get() * 5 / 2,
             0 => cx.patience.get(),
             1..=COVERED_ROUNDS => (at - piece.since).clamp(RESEND_PATIENCE.0, RESEND_PATIENCE.1),
+            _ if self.heard > piece.since => RESEND_PATIENCE.1,
             _ => LEISURE,
         };
         let patience = patience.max(self.lag(at) * 3 / 2);
