@@ -1,0 +1,66 @@
+# Link states, and why a server may trust them
+
+## One record per member
+
+The starting design signs a record per interface. We sign one per member, listing what is down. The
+set is then bounded by the number of members, a dead router is one record at its owner, and a member's
+whole state has one number, which is what a freshness report needs. We did not build the other.
+
+It has a price that we did not foresee: a record says "up" of everything that it omits. The simulator
+found three ways to sign that wrongly.
+
+| The speaker | Signed | Now |
+| --- | --- | --- |
+| Came back from a pause, and remembered a dead router's last report | The router's links up | "Up" counts for 1.4 s |
+| Came back from isolation, and a neighbour answered before the routers did | Healthy links down | After a loss of contact, every router gets its full time again |
+| Had been isolated, missed a revocation, and had good news about another link | The revoked link up, with a greater number | Good news waits while any link is unsure; bad news waits 0.3 s, then takes the unsure links along |
+
+Numbers start from the time in milliseconds. With plain counting, a replica that missed a record
+reuses its number, and a report cannot say which of the two it means.
+
+## Freshness
+
+Without the rule, 8 of 1,000 simulated runs served a link that had been dead for over 5 s. The 5 s
+are spent as 1.5 s for detection, 3.3 s of report age and 0.1 s for which lookup reuses a verdict.
+
+A report is pushed, so it has no question to be dated from. The core hands out a reading of its own
+monotonic clock, and the member dates reports against that. Signed wall-clock times would be simpler,
+but 2 s of allowed skew leave no room.
+
+Every core asks every other directly. Asking two cores per domain would take 16 questions in place of
+41, but adds a level of age: by our arithmetic 2.9 s at worst, of 3.3. We kept the slack and did not
+build it. Nothing is asked while there are no lookups.
+
+`cargo run --release -p tessa-lab --example replica_faults TOPOLOGY` simulates 420 members under 200
+lookups a second (04c176f):
+
+| Phase | Messages about links a second | Outcome |
+| --- | --- | --- |
+| Calm | 3,900 to 5,100 (0.8 to 1 MB) | Every answer complete; slowest 0.15 s, or 0.4 s in the first second |
+| One domain's speakers killed and another's isolated; two more lose or pause a replica | Up to 12,500 | 6 of about 1,000 answers partial; slowest 2.9 s |
+| All 1,260 replicas restart after 5 s | 28,000 | The 1,000 waiting lookups end within a second, 854 as partial; from 2 s on all are complete |
+
+So a takeover across a whole domain can leave a few healthy links without a fresh report for under a
+second. Those answers say that they are partial, and are not cached as complete.
+
+In the first version of that run, 53 answers were partial, and we blamed a stall on all lookups
+waiting for dead cores. Letting a core's answer stand until patience with the next runs out helped
+in one of the two bad seconds only. The other is simply the dead speakers' own domain.
+
+## Not adding load to a slow machine
+
+At full size a starved machine turned one cut into 1,600 link states.
+
+- Floods were 5 ms apart; they now start at 100 ms and double to 400 ms. A record from a parent is not
+  sent back up.
+- Every replica synced its log 2 s after a record, all at once. That is now spread over 4 to 12 s.
+- A router that missed two asks had its links probed, which meant handshakes on its peering links, and
+  after 1.5 s they were revoked. It now gets 2 s and 3 s, and asks that we send late are not counted.
+  Waiting is safe, because the member vouches for nothing meanwhile.
+
+We made these together with changes in other parts, and did not measure each alone.
+
+## Limits
+
+A stock router does not report, so its links count as up while the neighbour's replicas answer across
+them. If those are unreachable for 1.5 s, the link is revoked although it works.
