@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -11,9 +12,10 @@ use tessa_lab::load;
 use tessa_lab::{Scenario, Topology};
 use tessa_wire::{Header, IsdAs, Packet, PathType, RawPath, ScionAddr};
 
-use crate::harness::{Lab, Run, folder_from};
+use crate::harness::{Lab, Run, folder_from, tessa};
 
 const CAP: usize = 50;
+const THREADS: usize = 4;
 
 /// Shortcuts; peering between leaves, above both ends, from a core to a leaf and across domains;
 /// parallel links; and a way between the cores of domain 1 that leads through domain 2.
@@ -60,15 +62,17 @@ fn check_all_pairs(text: &str) {
     let topology = Topology::parse("the topology", text).unwrap();
     let names: Vec<IsdAs> = topology.networks.iter().map(|network| network.isd_as).collect();
     let world = World::new(&load::setup(&Scenario::idle(topology))).unwrap();
-    let sockets: Vec<UdpSocket> = names.iter().map(|name| host_socket(&lab, *name)).collect();
-    let anything = Policy::default();
-
-    for (to, dst) in names.iter().enumerate() {
+    let folders: Vec<PathBuf> = names.iter().map(|name| lab.net(&name.to_string())).collect();
+    let check_pairs_to = |to: usize| {
+        let (dst, anything) = (names[to], Policy::default());
         let towards = Towards::new(&world.graph, &anything, &[], to);
+        let receiver = host_socket(&folders[to]);
         for (from, src) in names.iter().enumerate().filter(|(from, _)| *from != to) {
             let possible: BTreeSet<_> =
                 towards.paths(from, usize::MAX).iter().map(|path| expected(path)).collect();
-            let json = lab.at(&src.to_string(), &["paths", &dst.to_string(), "--json"]).succeeds();
+            let json = tessa(&["paths", &dst.to_string(), "--json", "--net"])
+                .arg(&folders[from])
+                .succeeds();
             let json: Value = serde_json::from_str(&json).unwrap();
             let paths = json["paths"].as_array().unwrap();
             let listed: BTreeSet<_> = paths.iter().map(listed).collect();
@@ -81,11 +85,18 @@ fn check_all_pairs(text: &str) {
             );
             let missing = possible.difference(&listed);
             assert_eq!(listed.len(), possible.len().min(CAP), "{src} to {dst} lacks {missing:?}");
+            let sender = host_socket(&folders[from]);
             for path in paths {
-                there_and_back(path, (*src, &sockets[from]), (*dst, &sockets[to]));
+                there_and_back(path, (*src, &sender), (dst, &receiver));
             }
         }
-    }
+    };
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            let own = (first..names.len()).step_by(THREADS);
+            scope.spawn(|| own.for_each(&check_pairs_to));
+        }
+    });
 }
 
 fn expected(path: &[Exit]) -> String {
@@ -101,8 +112,8 @@ fn listed(path: &Value) -> String {
     hops.map(|pair| format!("{}>{} ", end(&pair[0], "egress"), end(&pair[1], "ingress"))).collect()
 }
 
-fn host_socket(lab: &Lab, network: IsdAs) -> UdpSocket {
-    let member = Member::load(lab.net(&network.to_string())).unwrap();
+fn host_socket(netdir: &Path) -> UdpSocket {
+    let member = Member::load(netdir).unwrap();
     let socket = UdpSocket::bind((member.topology.replicas[0].addr.ip(), 0)).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
     socket
@@ -119,7 +130,8 @@ fn there_and_back(path: &Value, src: (IsdAs, &UdpSocket), dst: (IsdAs, &UdpSocke
         from.1.send_to::<SocketAddr>(&bytes, next_hop).unwrap();
         let mut buffer = [0; 2048];
         let (length, router) =
-            to.1.recv_from(&mut buffer).unwrap_or_else(|_| panic!("lost from {src} on {label}"));
+            to.1.recv_from(&mut buffer)
+                .unwrap_or_else(|error| panic!("lost from {src} on {label}: {error}"));
         let packet = Packet::parse(&buffer[..length]).unwrap();
         assert_eq!(packet.udp().unwrap().payload, label.as_bytes());
         (packet.reply_path().unwrap(), router)
