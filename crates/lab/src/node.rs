@@ -56,12 +56,12 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
 /// news of that starves more. All yield to the lab itself, which must play events on time.
 fn niceness(spec: &NodeSpec) -> i32 {
     match (spec.node.role, spec.core) {
-        (Role::Router, true) => 2,
-        (Role::Router, false) => 6,
-        // A host adds up to 6 to this, once it knows its load.
-        (Role::Host, _) => 5,
-        (Role::Control, true) => 9,
-        (Role::Control, false) => 14,
+        (Role::Router, true) => 3,
+        (Role::Router, false) => 8,
+        // A host adds up to 9 to this, once it knows its load.
+        (Role::Host, _) => 2,
+        (Role::Control, true) => 12,
+        (Role::Control, false) => 17,
     }
 }
 
