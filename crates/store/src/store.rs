@@ -264,7 +264,8 @@ impl Store {
         }
         match message.kind {
             Some(Kind::Push(push)) => {
-                if !self.ingest(push.entries, checks, now) {
+                let all_verified = self.ingest(push.entries, checks, now);
+                if !all_verified {
                     self.pulls.hurry(from);
                 }
             }

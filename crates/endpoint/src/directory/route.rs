@@ -250,8 +250,12 @@ impl Route {
             let needed = lost && trusted < FEW_PATHS;
             self.distrusted = needed.then_some(now.mono + SECOND / 2);
             for ((kept, verdict), path) in keep.iter_mut().zip(verdicts).zip(self.paths.iter()) {
-                let in_grace =
-                    || standing(path, host, now.wall - DISTRUST_GRACE) < Standing::Lapsed;
+                let in_grace = || {
+                    // A path may join a segment under the new TRC with one under the old.
+                    let held =
+                        |segment, at| Standing::of(segment, &host.trust, at) < Standing::Lapsed;
+                    path.segments().all(|s| held(s, now.wall) || held(s, now.wall - DISTRUST_GRACE))
+                };
                 *kept &= verdict == Standing::Good || needed && in_grace();
             }
         }
