@@ -45,7 +45,8 @@ second. Those answers say that they are partial, and are not cached as complete.
 
 In the first version of that run, 53 answers were partial, and we blamed a stall on all lookups
 waiting for dead cores. Letting a core's answer stand until patience with the next runs out helped
-in one of the two bad seconds only. The other is simply the dead speakers' own domain.
+in one of the two bad seconds only. The other is simply the dead speakers' own domain. Lookup changed
+between the two runs as well, so the fall to 6 is not ours alone.
 
 ## Not adding load to a slow machine
 

@@ -1,0 +1,60 @@
+# The simulator
+
+## What is real
+
+`Replica` and `Directory` take events and the time, so the simulator runs the code that ships, with
+real keys. It models clocks, disks, connections and what routers report. It does not run QUIC or
+routers: a connection is ordered until it breaks, with the real transport's timeouts.
+
+Real signatures would have made a seed slow, since every replica checks the same ones. A per-thread
+memo of good signatures leaves about 50 ms a seed, failover trial included.
+
+They also differ between runs. At first 10 of 300 seeds did not repeat: two signatures made at one
+virtual instant tied, and the tie was broken by their bytes. Each node's clock now moves 1 ns per
+input, and delays come from a hash of the seed and the time, not from a shared stream. After that, 1
+of 400 seeds differed in its number of steps. Rollovers, which make keys during a run, vary more.
+
+## Breaking the product on purpose
+
+Each break was switched on by an environment variable in a build of 45bc415 that was never committed,
+and run on seeds 0 to 999. With none switched on, no seed failed.
+
+| Break | Seeds that failed | Caught as |
+| --- | --- | --- |
+| Saved after one acknowledgement | 999 | `saved_segments_stay` |
+| Acknowledge before the disk sync | 1,000 | `saved_segments_stay` |
+| Ready without catching up | 8 | `saved_segments_stay` (7), `busy_when_overloaded` (1) |
+| No sync before lookups | 4 | `saved_segments_stay` |
+| No freshness rule | 8 | `revoked_excluded_5s` |
+| Keep acknowledgements from earlier incarnations | **0** | |
+
+Random faults do not find the last: it needs five replicas and four events in one order. It has a
+scripted test, `an_acknowledgement_from_an_earlier_incarnation_is_discarded`. The `fsync` call itself
+lies below the simulator; taking it out was caught by a real power loss
+([store-quorums.md](store-quorums.md)). The three rare ones show that the 60 seeds in `cargo test`
+are no substitute for a long run, so each also has a scripted test.
+
+## What it found
+
+| Seeds | Fault in the product |
+| --- | --- |
+| 1 in 6 | A core that had been silent once was not waited for again, so answers were partial long after the fault |
+| 1 in 1,000 to 100,000 | Three ways to sign a wrong link state ([link-states.md](link-states.md)) |
+| 2 in 6,000 | A replica that took over within 30 s of a cold start still excused a dead router as "starting" |
+| About 1 in 1,000 | A wrong clock got to sign or withhold beacons: as the last speaker left, in the poll in which it jumped, against a single sibling, and as a mere supplier |
+| Every second rollover | A path that joined a segment under the new TRC with one under the old lost its grace, and a route was left empty |
+
+The checker was wrong too. It now excuses a segment over a drained link, or behind a mute router,
+since both are revoked by a signed record; a domain that no beacon has yet come from; and a host's
+first try into a connection that died with a replica's power.
+
+## The long runs
+
+`tessa lab simulate --seeds 100000`, in batches of 5,000 on 28 threads of a shared machine.
+
+| Commit | Seeds that failed | Which |
+| --- | --- | --- |
+| 5b36461, in 12 minutes | 4 of 100,000 | One wrong link state, since fixed; three in the endpoint's failover trial ([failover.md](failover.md)) |
+
+That run checked saved segments 11.3 million times, answers for expired segments 7.1 million times,
+answers during a revocation 241,000 times, and replies 9.2 million times.
