@@ -55,7 +55,7 @@ class Lab:
             self._command("fault", json.dumps(event.as_yaml()))
             certain = time.time()
             time.sleep(event.for_s)
-            return event.as_fault(start, certain, start + event.for_s)
+            return event.as_fault(start, certain, max(certain, start + event.for_s))
         self._signal(event.nodes, signal.SIGKILL if event.do == "kill" else signal.SIGSTOP)
         certain = time.time()
         time.sleep(event.for_s)

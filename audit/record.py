@@ -148,7 +148,7 @@ class Transfer:
 
 @dataclass(slots=True)
 class Stall:
-    """The machine kept a canary waiting, for the processor or for the disk."""
+    """The machine kept a node waiting for a core, or a canary for the disk."""
 
     start: float
     end: float

@@ -21,8 +21,8 @@ from audit.workspace import Workspace
 
 def run(binary: Path, workspace: Workspace, seed: int, duration_s: float) -> None:
     topology, events = workspace.draw(seed, duration_s, scripted=False)
-    canaries = machine.start_canaries(workspace.folder)
     lab = Lab(binary, workspace.scenario, workspace.lab)
+    canaries = machine.start_canaries(workspace.folder, [n.pid_file for n in lab.nodes.values()])
     bench = Bench(lab, topology, Recorder(workspace.record), workspace.folder)
     try:
         load = _start_load(bench, workspace)

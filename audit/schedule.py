@@ -37,8 +37,8 @@ class Event:
     at_s: float = 0
 
     @property
-    def hits_host(self) -> bool:
-        return any("/host-" in node for node in self.nodes)
+    def needs_hosts(self) -> bool:
+        return self.do in ("flood", "stampede") or any("/host-" in node for node in self.nodes)
 
     def as_yaml(self) -> dict[str, object]:
         keys = {"do": self.do, "for_s": self.for_s, "link": self.link, "nodes": self.nodes}
@@ -61,6 +61,7 @@ def draw(rng: random.Random, topology: Topology, duration_s: float) -> list[Even
         (lambda: _replicas(rng, _favour_cores(networks[::2], topology)), 8),
         (lambda: _replicas(rng, _favour_cores(networks[1::2], topology)), 8),
         (lambda: _host(rng, networks), 30),
+        (lambda: _flood_or_stampede(rng, topology), 40),
         (lambda: _rollover(rng, domains.pop()), max(120, duration_s / 6)),
     ]
     events = []
@@ -125,6 +126,14 @@ def _replicas(rng: random.Random, networks: list[str]) -> Event:
 def _host(rng: random.Random, networks: list[str]) -> Event:
     do = rng.choice(["kill", "pause"])
     return Event(do, rng.choice([1, 3, 7]), nodes=[f"{rng.choice(networks)}/host-1"])
+
+
+def _flood_or_stampede(rng: random.Random, topology: Topology) -> Event:
+    kind = rng.choice(["forged", "tampered", "expired", None])
+    if kind is None:
+        return Event("stampede", options={"endpoints": 2 * len(topology.networks)})
+    source = rng.choice(topology.networks)
+    return Event("flood", 5, options={"from": source, "segments_per_s": 1000, "kind": kind})
 
 
 def _rollover(rng: random.Random, isd: int) -> Event:

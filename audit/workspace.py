@@ -34,14 +34,14 @@ class Workspace:
     def draw(self, seed: int, duration_s: float, scripted: bool) -> tuple[Topology, list[Event]]:
         """Writes a new topology and scenario, and returns the events left to the caller.
 
-        The scenario has all events if `scripted`. Otherwise it has those of its own hosts, whose
-        histories the lab can keep whole only if it does the killing.
+        The scenario has all events if `scripted`. Otherwise it has those that the lab's own hosts
+        take part in: it can keep their histories whole only if it does the killing.
         """
         self.folder.mkdir(parents=True)
         rng = random.Random(seed)
         network = topology.generate(rng)
         events = schedule.draw(rng, network, duration_s)
-        inside = [event for event in events if scripted or event.hits_host]
+        inside = [event for event in events if scripted or event.needs_hosts]
         network.save(self.folder / "topology.json")
         (self.folder / "network.topo").write_text(network.as_topo())
         (self.folder / "events.json").write_text(json.dumps([asdict(e) for e in inside]))

@@ -31,8 +31,7 @@ class Prober:
         self._recent: list[Event] = []
 
     def watch(self, event: Event) -> None:
-        if not event.hits_host:
-            self._recent = [*self._recent[-4:], event]
+        self._recent = [*self._recent[-4:], event]
 
     def run(self, rng: random.Random) -> None:
         while not self._bench.stop.wait(0.15):

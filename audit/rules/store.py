@@ -2,9 +2,9 @@
 
 from collections import defaultdict
 
-from audit.record import Lookup, Saved
+from audit.record import Fault, Lookup, Saved
 from audit.rules.case import RECOVERY_S, Case, Findings
-from audit.topology import REPLICAS, network_of
+from audit.topology import REPLICAS, domain_of, network_of
 
 _EXPIRY_MARGIN_S = 4
 _NOTICE_S = 5
@@ -21,7 +21,7 @@ def saved_by_a_majority(case: Case) -> Findings:
 def saved_segments_stay(case: Case) -> Findings:
     """A complete answer holds what that network saved, and each up segment that it once served."""
     findings = Findings()
-    known: dict[tuple[str, str], dict[tuple[str, ...], float]] = defaultdict(dict)
+    known: dict[tuple[str, str], dict[tuple[str, ...], tuple[float, float]]] = defaultdict(dict)
     news = [(s.at, s.network, s.shelf, s.exits, s.expiry) for s in case.record.all(Saved)]
     answers = [lookup for lookup in case.honest_lookups if lookup.outcome == "answered"]
     for answer in answers:
@@ -32,27 +32,31 @@ def saved_segments_stay(case: Case) -> Findings:
     news.sort(reverse=True)
     for answer in sorted(answers, key=lambda answer: answer.start):
         while news and news[-1][0] < answer.start:
-            _, network, shelf, exits, expiry = news.pop()
-            known[network, shelf][tuple(exits)] = expiry
+            at, network, shelf, exits, expiry = news.pop()
+            known[network, shelf][tuple(exits)] = at, expiry
         held = {tuple(s.exits) for name in answer.segments if (s := case.segments[name])}
-        for route, expiry in known[network_of(answer.replica), answer.shelf].items():
+        for route, (since, expiry) in known[network_of(answer.replica), answer.shelf].items():
             if expiry < answer.end + _EXPIRY_MARGIN_S:
                 continue
-            lost = route not in held and not _revoked(case, route, answer)
+            lost = route not in held and not _revoked(case, route, since, answer)
             findings.check(
                 f"{route} is missing" if lost else None, answer.start, answer.end, answer
             )
     return findings
 
 
-def _revoked(case: Case, route: tuple[str, ...], answer: Lookup) -> bool:
+def _revoked(case: Case, route: tuple[str, ...], since: float, answer: Lookup) -> bool:
     ends = set(route) | {case.topology.far_end[end] for end in route}
     start, end = answer.start - RECOVERY_S, answer.end + _NOTICE_S
     for fault in case.faults.during(start, answer.end):
-        if fault.do == "rollover" or (
-            case.ends_hit(fault) & ends and "hostile" not in fault.options
-        ):
+        if case.ends_hit(fault) & ends and "hostile" not in fault.options:
             return True
+    for rollover in case.record.all(Fault):
+        if str(rollover.options.get("isd")) in map(domain_of, ends) and rollover.start < answer.end:
+            # With new keys, what was signed before is revoked for good.
+            latest = since if rollover.options["new_keys"] else answer.start
+            if latest < rollover.certain + _NOTICE_S:
+                return True
     return any(
         tuple(revoked.exits) == route or (len(revoked.exits) == 1 and revoked.exits[0] in ends)
         for revoked in case.revocations.during(start, end)

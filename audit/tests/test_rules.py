@@ -71,6 +71,9 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "missing", saved, lookup(110), fault("cut", f"{LEAF}#2"))
         self.holds(rule, saved, lookup(110), fault("cut", f"{LEAF}#1"))
         self.holds(rule, saved, lookup(110), Revoked(saved.exits, 100, 400))
+        rollover = Fault("rollover", 50, 50, 50, options={"isd": 1, "new_keys": True})
+        self.holds(rule, saved, rollover, lookup(110))
+        self.breaks(rule, "missing", replace(saved, at=60), rollover, lookup(110))
         self.holds(rule, saved, lookup(110, outcome="partial"), lookup(299))
 
     def test_stale_replicas_do_not_serve(self) -> None:
