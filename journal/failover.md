@@ -44,11 +44,51 @@ sent 2,077,425 packets for 360,349 messages, of which 504,562 were probes, and t
 lookups. The reaction to slowness was making the slowness.
 
 The wrong guess was to count tries. On a 10 ms path the third try comes after 120 ms, which is an
-ordinary stall on a full machine, and there are still 880 ms left. Now age decides: two copies until
-450 ms, then all paths, and a lookup only after 700 ms of total silence. Probes are paid for by
-traffic. A host whose first tries have been late or lost on all sides for 750 ms sends no probes or
-copies at all. A similarly starved run then sent 1,477,361 packets for 480,697 messages, with 83,214
-probes and 3,083 lookups. The two runs did not get the same CPU, so this shows the direction only.
+ordinary stall on a full machine, and there are still 880 ms left. So age was made to decide: two
+copies until 450 ms, then all paths (8ee91b1). Probes were paid for by traffic, and a host whose first
+tries had been late or lost on all sides for 750 ms sent no probes or copies at all. A similarly
+starved run then sent 1,477,361 packets for 480,697 messages, with 83,214 probes and 3,083 lookups.
+The two runs did not get the same CPU, so this shows the direction only.
+
+## All paths, or a cover
+
+At full size that still collapsed, and the slowest messages were all bound for the two or three
+busiest receivers. When one of those stalls, thousands of senders each see one silent peer among many
+sound ones. None of them feels overload, so all fan out, and the host that is behind gets each
+message dozens of times.
+
+Sending on every path was never needed. If one part of the lost path is to blame, it is enough that
+for each of its parts some copy avoids it. A greedy **cover** takes one to three copies, and finds the
+one good path of fifty at the first resend, where fanning out found it at the third. If two covers
+fail, no single link explains it, so the session backs off. With it (dd26474) came two more changes:
+blame waits for a second timeout, since nearly all first ones are only delay, and a sender whose peer
+is late on every path waits longer for that peer alone.
+
+Full size on an otherwise idle machine, 11 s with a cut at 6 s, one run each. Both were past their
+limit in the seconds after the cut. Routers' batching and the lookups changed between the two as well.
+
+| | All paths (4b5ef0b), 200,000/s | Cover (dd26474), 500,000/s |
+| --- | --- | --- |
+| Packets sent per message offered | 3.15 | 1.98 |
+| Timeouts per message | 0.74 | 0.15 |
+| Outcome unknown | 34,752 | 0 |
+| Refused | 16% | 8% |
+| Longest delay | 8.8 s | 2.9 s |
+
+A sound network needs about 2.1 packets per message; refused messages need none.
+
+## Push-back
+
+Ten senders at twice the capacity of one simulated link showed that the first design had none that
+worked with short queues: once the link was convicted, its losses were "explained" and never counted
+as overload. Then the outcome depended on whether the session's window or the host's filled first,
+since only the host's shed stale messages. Both do now. With queues of 20 ms to 2 s, 8 s at twice the
+capacity delivers 13,831 to 17,859 messages where the link's share of those seconds is 16,000 (the
+rest drains afterwards), leaves 0 to 5 of 32,000 unknown, refuses the others, and 3 s after the drop
+to half the longest delay is 15 to 29 ms.
+
+A run of 90,000 seeds found three more failures, all on a link that delays: a packet counted as
+overload at its timeout and again at its late receipt, which throttled the host. They are a test now.
 
 ## Breaking it on purpose
 
