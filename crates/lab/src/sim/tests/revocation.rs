@@ -242,3 +242,24 @@ fn a_speaker_back_from_a_pause_does_not_take_a_dead_router_for_alive() {
     script.run_ms(4_000);
     assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), signed);
 }
+
+#[test]
+fn a_replica_that_missed_a_revocation_does_not_replace_it_with_good_news_of_another_link() {
+    let mut script = Script::new();
+    let (cut, absent) = (Fault::Cut(script.slot(E, 1)), script.replica(E, 2));
+    script.world.begin(cut);
+    script.run_ms(3_000);
+    script.world.begin(Fault::Isolate(absent));
+    for sibling in [0, 1].map(|replica| script.replica(E, replica)) {
+        script.world.begin(Fault::Block(sibling, absent));
+    }
+    script.world.end(cut);
+    script.world.begin(Fault::KillRouter(ia(E), 1));
+    script.run_ms(8_000);
+    script.world.end(Fault::Isolate(absent));
+    for _ in 0..500 {
+        script.run_ms(10);
+        let parent = script.world.replica(script.replica(C, 0)).unwrap();
+        assert!(parent.store().link_states().is_down(ia(E), 2));
+    }
+}
