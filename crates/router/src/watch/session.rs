@@ -23,6 +23,8 @@ const GRID: Duration = Duration::from_millis(10);
 /// Silence for so many tenths of the far end's interval puts the link in doubt.
 const DOUBT_TENTHS: u32 = 28;
 
+/// One stalled router must not delay the warnings of a real cut by much.
+const MAX_DOUBT_GRACE: Duration = Duration::from_millis(20);
 /// After a false alarm, doubt takes half as long again as that silence did, for this long.
 const FALSE_ALARM_COUNTS_FOR: Duration = Duration::from_secs(3);
 
@@ -146,7 +148,7 @@ impl Session {
     }
 
     /// Judges the silence. Call it only after reading what waits at the link's socket. `grace` is
-    /// added to the detection time, and a quarter of it to the time before doubt.
+    /// added to the detection time, and a little of it to the time before doubt.
     pub fn judge(&mut self, now: Mono, grace: Duration) {
         self.grace = grace;
         if now >= self.false_alarm.1 {
@@ -192,8 +194,8 @@ impl Session {
         let far = self.far?;
         let interval = micros(far.desired_min_tx_us).max(self.required_rx());
         let down_at = self.last_heard + interval * far.detect_mult.into() + self.grace;
-        let patience =
-            (interval * DOUBT_TENTHS / 10 + self.grace / 4).max(self.false_alarm.0 * 3 / 2);
+        let patience = (interval * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE))
+            .max(self.false_alarm.0 * 3 / 2);
         Some(((self.last_heard + patience).min(down_at), down_at))
     }
 

@@ -1,0 +1,46 @@
+# Keepalives: quick warnings, slow verdicts
+
+## The problem
+
+A cut should be noticed in tens of milliseconds, but a dead link is signed, flooded and saved by
+every replica, so a false one is dear. And 11,000 idle sessions should cost next to nothing.
+
+## The choice
+
+Silence is judged twice. After 70 ms on a busy link it is *in doubt*: recent senders get an SCMP
+hint, and packets are still forwarded. After 1,425 ms, busy or idle, it is *down*. Since that time
+never changes, the pace can change without BFD's poll sequence, which the stock router discards.
+Any valid packet counts as life, so a busy link needs few keepalives and an overflowing socket
+kills no link.
+
+A sender with one packet in the cut link has no second one to bounce. So a busy link keeps the
+latest header of each sending socket for 250 ms, and warns them all.
+
+## Against end-to-end detection alone
+
+60 members, 30,000 messages a second, and the busiest core links cut until 800 endpoints are hit.
+A local patch kept every link at the idle pace. Each pair ran at the same time.
+
+| Seed | Worst delay alone | With quick keepalives | Resent alone | With |
+| --- | --- | --- | --- | --- |
+| 1 | 588 ms | 200 ms | 714 | 388 |
+| 2 | 343 ms | 199 ms | 630 | 372 |
+| 3 | 429 ms | 201 ms | 814 | 399 |
+
+They cost the routers 2 to 8% more CPU. End-to-end detection stays the main detector, since only it
+sees a hostile link.
+
+## What failed
+
+- **Idle routers woke 60 times a second**, at 55 to 130 µs each: once for each keepalive's arrival
+  and once for its emulated delay. Now all routers send on multiples of the wall clock and read
+  their neighbours' keepalives in one round, and the emulated link passes an unchanged keepalive
+  at once (`a6b8637`). That gave 15 a second. This gives up the RFC's jitter on purpose.
+- **Starved routers were called dead.** Under a fair scheduler the busiest routers starve first.
+  Theirs were the links that went down falsely, by the hundred each second, and every one fed more
+  link states into the overload. A round with a backlog could last seconds, and keepalives went
+  out only at its end. They now go out every 10 ms within a round (`9a57897`), and a router that
+  was itself stalled gives its neighbours up to 1.5 s more.
+- **Hints are not free.** We took a false doubt for harmless, as it drops nothing. One overloaded
+  run sent 2.2 million hints, which made endpoints resend and search for paths. After a false alarm
+  a link now waits half as long again as that silence lasted, for 3 s (`2a5d30b`).
