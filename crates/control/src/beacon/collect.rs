@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -40,7 +41,10 @@ const BUDGET: Budget = Budget::new(500, 500);
 const MAX_OFFERS: usize = 2 * MAX_HELD;
 const MAX_ORIGINS: usize = 1024;
 
-/// Trust and link states change in bursts.
+/// How long after another member's link state we look at what it means for us.
+const LINKS_DELAY_MS: Range<u64> = 200..3000;
+
+/// Trust and our own links change in bursts.
 const CONDITIONS_BATCH: Duration = Duration::from_millis(30);
 
 pub(super) struct Collector {
@@ -112,11 +116,21 @@ impl Collector {
     /// Trust has changed, or what our own entries would say.
     pub fn on_keys_changed(&mut self, now: Mono) {
         self.keys_changed = true;
-        self.on_links_changed(now);
+        self.look_at_conditions_by(now + CONDITIONS_BATCH);
     }
 
-    pub fn on_links_changed(&mut self, now: Mono) {
-        self.conditions_at = self.conditions_at.min(now + CONDITIONS_BATCH);
+    /// All members hear of a link at once, just when endpoints are busy leaving it. The segments
+    /// that we hold already lead around it, so each member takes its own time.
+    pub fn on_links_changed(&mut self, cx: &mut Cx) {
+        if self.conditions_at == Mono::NEVER {
+            self.look_at_conditions_by(
+                cx.now.mono + Duration::from_millis(cx.rng.u64(LINKS_DELAY_MS)),
+            );
+        }
+    }
+
+    fn look_at_conditions_by(&mut self, at: Mono) {
+        self.conditions_at = self.conditions_at.min(at);
         self.wake_at = self.wake_at.min(self.conditions_at);
     }
 
@@ -125,6 +139,7 @@ impl Collector {
         upstream.asked.clear();
         upstream.compare_at = cx.now.mono;
         self.pools.values_mut().for_each(|pool| pool.on_upstream_changed(cx, ingress, connected));
+        self.look_at_conditions_by(cx.now.mono + CONDITIONS_BATCH);
         self.wake_at = cx.now.mono;
     }
 

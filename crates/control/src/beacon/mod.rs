@@ -162,7 +162,7 @@ impl Module for Beaconing {
                 self.collector = cx.speaker.then(|| Collector::new(cx, &self.local))
             }
             Event::LinksChanged => {
-                self.collector.iter_mut().for_each(|collector| collector.on_links_changed(now))
+                self.collector.iter_mut().for_each(|collector| collector.on_links_changed(cx))
             }
             Event::TrustChanged => self.supply.on_trust_changed(now),
             Event::SignerChanged => self.supply.review_all(cx, &self.local),
