@@ -113,7 +113,8 @@ impl Entry {
         let Some(part) = self.parts.get_mut(&ask.source) else { return };
         // An older set comes marked partial, and asking again at once would not make it newer.
         fetched.age = fetched.age.min(ask.max_age);
-        let settling = fetched.set.is_settling(cx.now.wall);
+        // Those who ask for few come in a crowd, and any replacement will do for them.
+        let settling = ask.name.breadth != Breadth::Few && fetched.set.is_settling(cx.now.wall);
         *part = Part { fetched, asked: Some(ask.made), settling, ..Part::default() };
         self.view.invalidate();
     }

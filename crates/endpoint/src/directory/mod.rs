@@ -34,7 +34,7 @@ use self::fetch::{Ending, Fetch, Fetcher, Owner};
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
 use self::pace::Pace;
 use self::replicas::Replicas;
-use self::route::{Host, Lane, Route};
+use self::route::{Host, Lane, Route, Standings};
 use self::routes::Routes;
 use self::uncached::Uncached;
 
@@ -47,7 +47,10 @@ const UNCACHED_PER_POLL: usize = 1_024;
 const DOUBT_DELAY: Duration = Duration::from_millis(300);
 
 /// Routes hear of link states after this long, when the failover that they started is over.
-const LINKS_DELAY: Duration = Duration::from_millis(200);
+const LINKS_DELAY: Duration = Duration::from_millis(400);
+
+/// The pause after a round in which a route found no replacement for its paths.
+const BEACONING_PAUSE: Duration = Duration::from_millis(100);
 
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +74,6 @@ impl Default for Options {
 /// After any call, [`Directory::poll`], then drain the outputs and the events.
 pub struct Directory {
     host: Host,
-    core: bool,
     mtu: u16,
     verifier: Verifier,
     fetcher: Fetcher,
@@ -79,13 +81,14 @@ pub struct Directory {
     uncached: Uncached,
     events: VecDeque<Event>,
     /// By lane.
-    paces: [Pace; 2],
+    paces: [Pace; 3],
     next_sweep: Mono,
     /// The trust store's counters, when they were last acted on.
     generation: u64,
     upheavals: (u64, usize),
     /// Routes whose signers must be judged again, and from when.
     doubted: (Vec<RouteId>, Mono),
+    standings: Standings,
     /// When routes hear of link states, and whether links went down and came up.
     links_news: Option<(Mono, bool, bool)>,
     stats: Stats,
@@ -106,19 +109,28 @@ impl Directory {
         let (generation, upheavals) = (trust.generation(), upheavals(&trust));
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
-            host: Host { me, options, routers, trust, link_states, rng, more_from: [now.mono; 2] },
-            core: topology.core,
+            host: Host {
+                me,
+                core: topology.core,
+                options,
+                routers,
+                trust,
+                link_states,
+                rng,
+                more_from: [now.mono; 2],
+            },
             mtu: topology.mtu,
             verifier: Verifier::new(),
             fetcher: Fetcher::new(me, replicas),
             routes: Routes::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
-            paces: Default::default(),
+            paces: [Pace::default(), Pace::default(), Pace::urgent()],
             next_sweep: now.mono,
             generation,
             upheavals,
             doubted: (Vec::new(), Mono::NEVER),
+            standings: Standings::default(),
             links_news: None,
             stats: Stats::default(),
         }
@@ -246,11 +258,11 @@ impl Directory {
         if let Some((due, id)) = self.routes.next_review() {
             if due <= now.mono {
                 let host = &mut self.host;
-                self.routes.update(id, &mut self.events, now, |r| r.review(false, host, now));
+                self.routes.update(id, &mut self.events, now, |r| r.review(None, host, now));
             }
             deadline = deadline.min(due);
         }
-        for lane in [Lane::First, Lane::Retry] {
+        for lane in [Lane::Recovery, Lane::First, Lane::Retry] {
             deadline = deadline.min(self.start_routes(lane, now));
         }
         deadline = deadline.min(self.start_uncached(now));
@@ -291,9 +303,12 @@ impl Directory {
 
     fn follow_links(&mut self, now: Now) -> Mono {
         if let Some((_, went_down, came_up)) = self.links_news.take_if(|news| news.0 <= now.mono) {
-            for id in self.route_ids() {
+            let pause = |(id, route): (_, &Route)| {
+                Some((id, route.pause_after_links(went_down, came_up, &self.host)?))
+            };
+            for (id, pause) in self.routes.iter().filter_map(pause).collect::<Vec<_>>() {
                 self.routes.update(id, &mut self.events, now, |route| {
-                    route.on_links(went_down, came_up, &mut self.host, now.mono);
+                    route.hurry(pause, &mut self.host, now.mono)
                 });
             }
         }
@@ -308,6 +323,7 @@ impl Directory {
         let next_change = now.mono + (trust.next_change() - now.wall);
         if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
             self.events.push_back(Event::Trust);
+            self.standings.clear();
             let upheavals = upheavals(trust);
             if std::mem::replace(&mut self.upheavals, upheavals) != upheavals {
                 self.doubted = (self.route_ids(), self.doubted.1.min(now.mono + DOUBT_DELAY));
@@ -317,11 +333,12 @@ impl Directory {
             let rest = self.doubted.0.len().saturating_sub(4 * ROUTES_PER_POLL);
             for id in self.doubted.0.split_off(rest) {
                 let host = &mut self.host;
-                self.routes
-                    .update(id, &mut self.events, now, |route| route.review(true, host, now));
+                self.routes.update(id, &mut self.events, now, |route| {
+                    route.review(Some(&mut self.standings), host, now)
+                });
             }
             if rest == 0 {
-                self.doubted.1 = Mono::NEVER;
+                (self.doubted.1, self.standings) = (Mono::NEVER, Standings::default());
             }
         }
         next_change.min(self.doubted.1)
@@ -335,13 +352,7 @@ impl Directory {
                 return self.events.push_back(Event::Lookup(attempt));
             }
         };
-        let busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
-        self.paces[lane as usize].on_end(
-            now.mono - fetch.started.mono,
-            busy,
-            &mut self.host.rng,
-            now.mono,
-        );
+        let mut busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
         let replicas = self.fetcher.replicas.count() as u32;
         self.routes.update(id, &mut self.events, now, |route| {
             route.fetching = false;
@@ -352,7 +363,11 @@ impl Directory {
                 }
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }
+            // If this route's new segments are not beaconed yet, neither are the others'.
+            busy = busy.or((route.lane() == Lane::Recovery).then_some(BEACONING_PAUSE));
         });
+        let took = now.mono - fetch.started.mono;
+        self.paces[lane as usize].on_end(took, busy, &mut self.host.rng, now.mono);
         if self.next_sweep <= now.mono {
             self.next_sweep = now.mono + Duration::from_secs(60);
             self.fetcher.forget_unused(now.mono);
@@ -394,10 +409,14 @@ impl Directory {
 
     /// A core's paths start with one of its own core segments, so it needs more of those.
     fn names(&self, dst: IsdAs, breadth: Breadth) -> [SetName; 3] {
-        let core_breadth = if self.core { breadth.wider() } else { breadth };
+        let core_breadth = if self.host.core { breadth.wider() } else { breadth };
         [
             SetName::UP,
-            SetName { kind: SetKind::Core(dst.isd()), breadth: core_breadth, local: self.core },
+            SetName {
+                kind: SetKind::Core(dst.isd()),
+                breadth: core_breadth,
+                local: self.host.core,
+            },
             SetName { kind: SetKind::Down(dst), breadth, local: false },
         ]
     }

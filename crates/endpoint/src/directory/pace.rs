@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-/// A round doubles after a full one, and halves after "busy", within these bounds.
+/// A round doubles after a full one, and halves after a mostly "busy" one, within these bounds.
 const SMALLEST_ROUND: u32 = 8;
 const LARGEST_ROUND: u32 = 48;
 
@@ -19,9 +19,11 @@ const PROMPT: Duration = Duration::from_millis(450);
 /// The rest after a full round, as a multiple of the time that its lookups took beyond that.
 const REST_FACTOR: f32 = 4.0;
 const LONGEST_REST: Duration = Duration::from_secs(4);
+const LONGEST_URGENT_REST: Duration = Duration::from_millis(200);
 
 pub(super) struct Pace {
     size: u32,
+    longest_rest: Duration,
     round: Round,
     rests_until: Mono,
 }
@@ -35,15 +37,26 @@ struct Round {
     lateness: Duration,
     /// The longest retry time that it was told.
     busy: Option<Duration>,
+    refusals: u32,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { size: SMALLEST_ROUND, round: Round::default(), rests_until: Mono(0) }
+        Pace {
+            size: SMALLEST_ROUND,
+            longest_rest: LONGEST_REST,
+            round: Round::default(),
+            rests_until: Mono(0),
+        }
     }
 }
 
 impl Pace {
+    /// For small lookups without which senders will soon have no path.
+    pub fn urgent() -> Pace {
+        Pace { longest_rest: LONGEST_URGENT_REST, ..Pace::default() }
+    }
+
     /// When the next lookup may start; never, until this round ends.
     pub fn next_start(&self) -> Mono {
         if self.round.started < self.size { self.rests_until } else { Mono::NEVER }
@@ -65,13 +78,15 @@ impl Pace {
         self.round.open -= 1;
         self.round.lateness += took.saturating_sub(PROMPT);
         self.round.busy = self.round.busy.max(busy);
+        self.round.refusals += u32::from(busy.is_some());
         if self.round.open > 0 {
             return;
         }
-        let Round { started, lateness, busy, .. } = std::mem::take(&mut self.round);
-        let rest = (lateness / self.size).mul_f32(REST_FACTOR).min(LONGEST_REST);
+        let Round { started, lateness, busy, refusals, .. } = std::mem::take(&mut self.round);
+        let rest = (lateness / self.size).mul_f32(REST_FACTOR).min(self.longest_rest);
         self.rests_until = now + rest.mul_f32(0.5 + rng.f32()) + busy.unwrap_or_default();
-        if busy.is_some() {
+        // A few stragglers say nothing of the rest.
+        if refusals * 2 > started {
             self.size = (self.size / 2).max(SMALLEST_ROUND);
         } else if started == self.size {
             self.size = (self.size * 2).min(LARGEST_ROUND);

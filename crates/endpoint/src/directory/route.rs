@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::set::{Breadth, Fetched, Gaps, Standing};
-use tessa_path::{LinkStates, Path, Policy, Query, combine};
+use tessa_path::{LinkStates, Path, Policy, Query, SegmentId, Version, combine};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
@@ -19,8 +19,8 @@ use super::{NoPaths, Options, Outcome};
 const FEW_PATHS: usize = 4;
 
 /// How long a path stays in use if nothing replaces it, from when its trust ended, however late
-/// that is noticed. With the changeover before it, this is 8 s of the 10 s allowed after a rollover.
-const DISTRUST_GRACE: Duration = Duration::from_secs(5);
+/// that is noticed. With the changeover before it, this is 9 s of the 10 s allowed after a rollover.
+const DISTRUST_GRACE: Duration = Duration::from_secs(6);
 
 /// Tries for replacements before the lookup is widened. Until then they are just not beaconed yet.
 const NARROW_TRIES: u32 = 4;
@@ -42,6 +42,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// What all routes of a host share.
 pub(super) struct Host {
     pub me: IsdAs,
+    pub core: bool,
     pub options: Options,
     /// The place of each interface's router in the topology's list.
     pub routers: BTreeMap<IfId, usize>,
@@ -52,11 +53,16 @@ pub(super) struct Host {
     pub more_from: [Mono; 2],
 }
 
-/// Lookups are paced in two lanes, so that unreachable destinations do not hold up others.
+/// Segments judged since trust last changed. Routes share most of theirs.
+pub(super) type Standings = foldhash::HashMap<(SegmentId, Version), Standing>;
+
+/// Lookups are paced in lanes, so that unreachable destinations do not hold up others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lane {
     First,
     Retry,
+    /// For routes whose paths are losing trust.
+    Recovery,
 }
 
 pub(super) struct Route {
@@ -106,7 +112,13 @@ impl Route {
 
     /// The lane of its next lookup.
     pub fn lane(&self) -> Lane {
-        if self.failures > 0 || self.shortfalls > 0 { Lane::Retry } else { Lane::First }
+        if self.distrusted.is_some() || self.breadth == Breadth::Few {
+            Lane::Recovery
+        } else if self.failures > 0 || self.shortfalls > 0 {
+            Lane::Retry
+        } else {
+            Lane::First
+        }
     }
 
     /// Makes paths of an answer. Earlier paths that are still valid fill the places left: their
@@ -123,7 +135,7 @@ impl Route {
         let mut paths = self.combine(sets, &self.policy, self.limit, host, now.wall);
         let (found, renew_in) = (paths.len(), renew_in(&paths, &mut host.rng, now.wall));
         let first = !self.settled;
-        let recovering = self.breadth == Breadth::Few;
+        let recovering = self.lane() == Lane::Recovery;
         let rejected = sets.iter().any(|fetched| fetched.forged + fetched.lapsed > 0);
         let forbidden = (found == 0).then(|| self.rejection(sets, host, now.wall)).flatten();
         for old in self.paths.iter() {
@@ -147,11 +159,13 @@ impl Route {
         (self.failures, self.reduced) = (0, gaps.reduced);
 
         let enough = if recovering { 1 } else { host.options.enough };
+        let has_ups = host.core || !sets[0].set.segments().is_empty();
         let may_widen = self.breadth < Breadth::All
-            && (self.distrusted.is_none() || self.shortfalls >= NARROW_TRIES);
+            && (!recovering || self.shortfalls >= NARROW_TRIES && has_ups);
         self.settled = !(found < enough && gaps.truncated && may_widen);
         if !self.settled {
             (self.breadth, self.due, self.why) = (self.breadth.wider(), now.mono, None);
+            self.shortfalls = if recovering { 0 } else { self.shortfalls };
             return;
         }
         let settling = sets.iter().any(|fetched| fetched.set.is_settling(now.wall));
@@ -163,7 +177,9 @@ impl Route {
             SECOND / 2
         } else if found == 0 && !matches!(self.why, Some(NoPaths::Policy(_))) || rejected {
             backoff(SECOND / 4, 2, self.shortfalls, SECOND * 8)
-        } else if amiss || recovering {
+        } else if recovering {
+            SECOND * 5
+        } else if amiss {
             backoff(SECOND, if gaps.partial { 2 } else { 4 }, self.shortfalls, SECOND * 300)
         } else {
             SECOND * 3_600
@@ -211,29 +227,44 @@ impl Route {
         self.limit = self.limit.max(MORE_PATHS);
     }
 
-    /// Link states have changed.
-    pub fn on_links(&mut self, went_down: bool, came_up: bool, host: &mut Host, now: Mono) {
+    /// About how soon it should be looked up, now that link states have changed.
+    pub fn pause_after_links(
+        &self,
+        went_down: bool,
+        came_up: bool,
+        host: &Host,
+    ) -> Option<Duration> {
         let is_up = |path: &&Path| {
             path.links().flat_map(|link| link.0).all(|(ia, id)| !host.link_states.is_down(ia, id))
         };
         let usable = self.paths.iter().filter(is_up).take(FEW_PATHS).count();
         let thinned = went_down && usable < FEW_PATHS.min(self.paths.len());
         let restorable = came_up && (self.reduced || usable == 0) && self.due != Mono::NEVER;
-        if thinned || restorable {
-            // Every host hears of a link at the same moment. Only those that cannot send hurry.
-            let pause = if usable == 0 { SECOND / 4 } else { SECOND * 20 };
-            self.due = self.due.min(now + spread(pause, &mut host.rng));
-            (self.max_age, self.shortfalls) = (self.max_age.min(RECENT.max(pause / 8)), 0);
-        }
+        // Every host hears of a link at the same moment. Only those that cannot send hurry.
+        (thinned || restorable).then_some(if usable == 0 { SECOND / 4 } else { SECOND * 20 })
+    }
+
+    /// Has it looked up after about `pause`, unless that is due sooner.
+    pub fn hurry(&mut self, pause: Duration, host: &mut Host, now: Mono) {
+        self.due = self.due.min(now + spread(pause, &mut host.rng));
+        (self.max_age, self.shortfalls) = (self.max_age.min(RECENT.max(pause / 8)), 0);
     }
 
     /// Drops the paths that have expired or whose trust is gone for good, and hurries the next
-    /// lookup if need be. `doubt` says that trust may have been lost since the last review.
-    pub fn review(&mut self, doubt: bool, host: &mut Host, now: Now) {
+    /// lookup if need be. `doubt` is given if trust may have been lost since the last review.
+    pub fn review(&mut self, doubt: Option<&mut Standings>, host: &mut Host, now: Now) {
         let mut keep: Vec<bool> =
             self.paths.iter().map(|path| is_current(path, now.wall)).collect();
-        if doubt || self.distrusted.is_some() {
-            let verdicts: Vec<_> = self.paths.iter().map(|p| standing(p, host, now.wall)).collect();
+        let mut own = Standings::default();
+        if let Some(known) = doubt.or(self.distrusted.map(|_| &mut own)) {
+            let judge = |path: &Path| {
+                let standings = path.segments().map(|segment| {
+                    let known = known.entry((segment.id(), segment.version()));
+                    *known.or_insert_with(|| Standing::of(segment, &host.trust, now.wall))
+                });
+                standings.max().unwrap_or(Standing::Good)
+            };
+            let verdicts: Vec<_> = self.paths.iter().map(judge).collect();
             let trusted = verdicts.iter().filter(|&&verdict| verdict == Standing::Good).count();
             let lost = verdicts
                 .iter()
@@ -245,7 +276,8 @@ impl Route {
                     _ => (SECOND * 30, self.breadth),
                 };
                 self.due = self.due.min(now.mono + spread(pause, &mut host.rng));
-                (self.breadth, self.max_age, self.shortfalls) = (breadth, RECENT, 0);
+                // Caches drop superseded segments by themselves.
+                (self.breadth, self.max_age, self.shortfalls) = (breadth, ANY_AGE, 0);
             }
             let needed = lost && trusted < FEW_PATHS;
             self.distrusted = needed.then_some(now.mono + SECOND / 2);

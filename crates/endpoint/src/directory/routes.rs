@@ -15,7 +15,7 @@ pub(super) struct Routes {
     by_key: BTreeMap<(IsdAs, Policy), RouteId>,
     slots: BTreeMap<RouteId, Slot>,
     /// When each route that is not being looked up will be, and when each is next reviewed.
-    lookups: [BTreeSet<(Mono, RouteId)>; 2],
+    lookups: [BTreeSet<(Mono, RouteId)>; 3],
     reviews: BTreeSet<(Mono, RouteId)>,
     next_id: u32,
 }

@@ -321,7 +321,7 @@ fn paths_survive_a_rollover_and_with_new_keys_ten_seconds_at_most() {
         domain.add_to(&mut bench.directory.host.trust, bench.now.wall).unwrap();
         bench.run(SECOND * 6);
         assert!(!bench.directory.paths(route).is_empty());
-        bench.run(SECOND * 3);
+        bench.run(SECOND * 4);
         assert_eq!(bench.directory.paths(route).is_empty(), new_keys);
     }
 }

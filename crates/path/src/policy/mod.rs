@@ -120,7 +120,8 @@ where
     D: serde::Deserializer<'de>,
     T: Deserialize<'de>,
 {
-    T::deserialize(deserializer).map(Some)
+    let missing = || serde::de::Error::custom("this key has no value; give it one, or remove it");
+    Option::deserialize(deserializer)?.ok_or_else(missing).map(Some)
 }
 
 impl Policy {

@@ -106,7 +106,7 @@ fn files_that_might_allow_too_much_are_refused() {
         ("", "neither acl nor sequence"),
         ("# nothing\n", "neither acl nor sequence"),
         ("{}", "neither acl nor sequence"),
-        ("acl:\n", "line 1"),
+        ("acl:\n", "has no value"),
         ("acl: []", "no default"),
         ("acl: ['- 3']", "no default"),
         ("acl: ['+', '- 3']", "follows the default"),
@@ -114,7 +114,7 @@ fn files_that_might_allow_too_much_are_refused() {
         ("acl: ['- 3-0#1', '+']", "must name an AS"),
         ("acl: ['+']\nsequnce: '1*'", "line 2"),
         ("acl: ['-']\nacl: ['+']", "line 2"),
-        ("sequence:\n", "line 1"),
+        ("acl: ['+']\nsequence:\n", "has no value"),
     ] {
         let error = Policy::parse(text).unwrap_err().to_string();
         assert!(error.contains(cause), "{text:?}: {error}");
