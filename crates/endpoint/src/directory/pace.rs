@@ -83,7 +83,9 @@ impl Pace {
             return;
         }
         let Round { started, lateness, busy, refusals, .. } = std::mem::take(&mut self.round);
-        let rest = (lateness / self.size).mul_f32(REST_FACTOR).min(self.longest_rest);
+        // A round that was not full is no burden, and senders are waiting for the next.
+        let lateness = if started == self.size { lateness / self.size } else { Duration::ZERO };
+        let rest = lateness.mul_f32(REST_FACTOR).min(self.longest_rest);
         self.rests_until = now + rest.mul_f32(0.5 + rng.f32()) + busy.unwrap_or_default();
         // A few stragglers say nothing of the rest.
         if refusals * 2 > started {
@@ -128,8 +130,8 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_round_brings_a_rest_but_one_slow_lookup_hardly_does() {
+    fn a_slow_round_brings_a_rest_only_if_it_was_full() {
         assert!(round(&mut Pace::default(), 99, ms(950), None).1 >= ms(1_000));
-        assert!(round(&mut Pace::default(), 1, ms(950), None).1 <= ms(375));
+        assert_eq!(round(&mut Pace::default(), 7, ms(950), None).1, Duration::ZERO);
     }
 }

@@ -176,7 +176,8 @@ impl Route {
         } else if self.distrusted.is_some() {
             SECOND / 2
         } else if found == 0 && !matches!(self.why, Some(NoPaths::Policy(_))) || rejected {
-            backoff(SECOND / 4, 2, self.shortfalls, SECOND * 8)
+            let most = if gaps.partial && !rejected { SECOND * 2 } else { SECOND * 8 };
+            backoff(SECOND / 4, 2, self.shortfalls, most)
         } else if recovering {
             SECOND * 5
         } else if amiss {
