@@ -174,6 +174,8 @@ pub struct Lookup {
     pub about: Vec<usize>,
     /// Links that the answer offers for use. The lab lists only those that it has cut.
     pub holds: Vec<usize>,
+    /// Interfaces that their owners had declared down, by the link states that this replica sent.
+    pub down: Vec<End>,
     /// The answer claims to show this shelf of the replica's network whole.
     pub complete_for: Option<Shelf>,
 }

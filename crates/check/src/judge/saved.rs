@@ -78,7 +78,11 @@ impl Shelves {
         for (id, kept) in shelf.into_iter().flatten().filter(due) {
             if lookup.segments.contains(id) {
                 tally.checked += 1;
-            } else {
+            } else if !kept
+                .path
+                .iter()
+                .any(|e| lookup.down.contains(&e.from) || lookup.down.contains(&e.to))
+            {
                 let (replica, id, kept) = (lookup.replica.clone(), id.clone(), kept.clone());
                 self.missing.push_back(Missing { start: lookup.start, end: t, replica, id, kept });
             }

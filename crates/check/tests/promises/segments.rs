@@ -34,6 +34,11 @@ fn saved_segments_stay_is_broken_by_a_whole_answer_without_the_segment() {
         missing(saved(&[0, 1])).with(11_990, json!({"type": "withdrawn", "segment": "ab"})),
         missing(saved(&[0, 1]))
             .with(12_100, json!({"type": "link_state", "network": "1-1", "down": [2]})),
+        saved(&[0, 1]).lookup(
+            12_000,
+            12_010,
+            json!({"complete_for": {"core": 2}, "down": [["1-1", 2]]}),
+        ),
         missing(saved(&[0, 1]).cut()),
     ] {
         excused.keeps("saved_segments_stay");

@@ -11,7 +11,6 @@ use tessa_path::set::digest_of;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::{LookupMessage, answer};
 use tessa_rpc::HostLink;
-use tessa_wire::LinkTo;
 
 use super::feed;
 use super::watchlist::{Watch, Watchlist};
@@ -105,16 +104,8 @@ impl Asker {
                 closed => {
                     let link =
                         closed.insert(HostLink::connect(layout.nodes[self.watch.replica].addr)?);
-                    // A segment cannot shed a peering entry, so only link states can exclude one.
-                    if self
-                        .watch
-                        .about
-                        .iter()
-                        .any(|link| layout.topology.links[*link].kind == LinkTo::Peer)
-                    {
-                        self.down.clear();
-                        link.send(feed::link_states_please());
-                    }
+                    self.down.clear();
+                    link.send(feed::link_states_please());
                     link
                 }
             };
@@ -166,6 +157,11 @@ impl Asker {
             lookup.about.clone_from(&self.watch.about);
             lookup.holds = watchlist.cut_links().filter(|link| self.holds(layout, *link)).collect();
             lookup.complete_for = self.watch.shelf().filter(|_| complete);
+            lookup.down = self
+                .down
+                .iter()
+                .flat_map(|(network, down)| down.iter().map(|id| End(*network, *id)))
+                .collect();
             lookup.segments.clone_from(&self.answer.ids);
             let shown = fastrand::choice(&self.answer.segments).into_iter();
             facts.extend(shown.map(|bytes| {
@@ -188,6 +184,7 @@ impl Asker {
             .map(|e| End(Name(e.isd_as.0), e.id));
         let declared_down =
             |End(network, id): &End| self.down.get(network).is_some_and(|down| down.contains(id));
+        // A segment cannot shed a peering entry, so only a link state can exclude one.
         let peered = self.watch.about.contains(&link)
             && ends.iter().any(|end| self.answer.peerings.contains(end));
         ends.iter().any(|end| self.answer.exits.contains(end))
