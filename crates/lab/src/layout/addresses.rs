@@ -37,8 +37,12 @@ impl Layout {
 
     /// Gives each node its machine's address, whatever underlay the topology asks for.
     pub(crate) fn address_on_machines(&mut self) -> Result<()> {
-        // Ports are counted per address, so each machine has a made-up one for now.
-        let stand_in = |_, machine, _| Ipv4Addr::from(0x7ffe_0001 + machine as u32).into();
+        // Ports are counted and tried per address, so a distant machine has a made-up one for now.
+        let ips: Vec<IpAddr> = self.machines.iter().map(|machine| machine.ip).collect();
+        let stand_in = |_, machine: usize, _| match ips[machine] {
+            ip if ip.is_loopback() => ip,
+            _ => Ipv4Addr::from(0x7ffe_0001 + machine as u32).into(),
+        };
         self.address(stand_in, Ports::new(MACHINE_PORTS, *LOOPBACK_PORTS.start()))?;
         self.follow_machines();
         Ok(())

@@ -26,10 +26,8 @@ const FORECAST_MARGIN: f64 = 1.1;
 pub struct Plan {
     /// Every node's machine and addresses.
     pub layout: Layout,
-    /// Each machine's expected load, in cores.
-    pub cores: Vec<f64>,
-    /// The share of the hops between processes that go from one machine to another.
-    pub crossing: f64,
+    /// By machine, the messages a second that are expected to enter or leave it.
+    pub messages_per_s: Vec<f64>,
     /// What the planner should know.
     pub notes: Vec<String>,
 }
@@ -52,28 +50,31 @@ pub fn write(
     let mut layout = Layout::unplaced(scenario, machines, underlay);
     let flows = Flows::draw(scenario)?;
     let traffic = Forecast::new(&flows, &[])?.traffic(&layout);
-    let cores = place::place(&mut layout, &traffic);
+    place::place(&mut layout, &traffic);
     layout.choices = settle_events(scenario, &layout, &flows)?;
     layout.address_on_machines()?;
     provision::create(&dir, &layout, scenario)?;
-    Ok(Plan { notes: notes(&layout), crossing: place::crossing(&layout, &traffic), layout, cores })
+    Ok(Plan {
+        notes: notes(&layout),
+        messages_per_s: place::through_lines(&layout, &traffic),
+        layout,
+    })
 }
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Layout { nodes, machines, choices, .. } = &self.layout;
         writeln!(f, "Placed {} processes on {} machines.", nodes.len(), machines.len())?;
-        let mut loads: Vec<_> = self.cores.iter().zip(machines).collect();
+        let mut loads: Vec<_> = self.messages_per_s.iter().zip(machines).collect();
         loads.sort_by(|a, b| b.0.total_cmp(a.0));
-        let mean = self.cores.iter().sum::<f64>() / machines.len() as f64;
+        let mean = self.messages_per_s.iter().sum::<f64>() / machines.len() as f64;
         let busiest =
-            loads.iter().take(3).map(|(cores, machine)| format!("{} {cores:.2}", machine.name));
+            loads.iter().take(3).map(|(rate, machine)| format!("{} {rate:.0}", machine.name));
         writeln!(
             f,
-            "Expected load in cores: mean {mean:.2}; most on {}.",
+            "Messages a second into and out of a machine: mean {mean:.0}; most on {}.",
             busiest.collect::<Vec<_>>().join(", ")
         )?;
-        writeln!(f, "{:.0}% of the hops cross between machines.", 100.0 * self.crossing)?;
         for (number, choice) in (1..).zip(choices) {
             writeln!(f, "Event {number} hits {}.", choice.label)?;
         }

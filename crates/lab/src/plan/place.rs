@@ -18,9 +18,10 @@ struct Price {
 }
 
 const WITHIN: Price = Price { datagram: 7e-6, message: 0.6e-6 };
-const BETWEEN: Price = Price { datagram: 20e-6, message: 5e-6 };
+/// Between small virtual machines, with the work of their virtual network.
+const BETWEEN: Price = Price { datagram: 40e-6, message: 10e-6 };
 /// A host's own work on a message that it sends or receives.
-const HOST_S_PER_MESSAGE: f64 = 3e-6;
+const HOST_S_PER_MESSAGE: f64 = 8e-6;
 /// Bundling holds a busy exchange near this many datagrams a second each way.
 const MOST_DATAGRAMS_PER_S: f64 = 300.0;
 /// The higher, the more an even load counts against less traffic between machines. The low
@@ -28,15 +29,21 @@ const MOST_DATAGRAMS_PER_S: f64 = 300.0;
 const POWERS: [i32; 2] = [3, 10];
 const PASSES: usize = 30;
 
-/// Sets each node's machine, and returns each machine's expected load in cores.
+/// Sets each node's machine, and returns each machine's load as the search weighs it.
 pub(super) fn place(layout: &mut Layout, traffic: &Traffic) -> Vec<f64> {
     let mut search = Search::new(layout, traffic);
     let mut order: Vec<usize> = (0..layout.nodes.len()).collect();
     order.sort_by(|a, b| search.alone[*b].total_cmp(&search.alone[*a]));
-    for power in POWERS {
-        for _ in 0..PASSES {
-            if order.iter().filter(|node| search.improve(**node, power)).count() == 0 {
-                break;
+    // Replicas work hardest when traffic is at its worst. As stuffing for the gaps that traffic
+    // leaves, dozens would end up on one machine, so they are spread evenly and then stay.
+    let (replicas, others): (Vec<usize>, Vec<usize>) =
+        order.iter().partition(|node| layout.nodes[**node].role == Role::Control);
+    for nodes in [replicas, others] {
+        for power in POWERS {
+            for _ in 0..PASSES {
+                if nodes.iter().filter(|node| search.improve(**node, power)).count() == 0 {
+                    break;
+                }
             }
         }
     }
@@ -46,11 +53,17 @@ pub(super) fn place(layout: &mut Layout, traffic: &Traffic) -> Vec<f64> {
     search.load
 }
 
-/// The share of `traffic` that goes from one machine to another.
-pub(super) fn crossing(layout: &Layout, traffic: &Traffic) -> f64 {
-    let apart = |(a, b): &(usize, usize)| layout.nodes[*a].machine != layout.nodes[*b].machine;
-    let between: f64 = traffic.iter().filter(|(pair, _)| apart(pair)).map(|(_, rate)| rate).sum();
-    if between > 0.0 { between / traffic.values().sum::<f64>() } else { 0.0 }
+/// The messages a second that enter or leave each machine.
+pub(super) fn through_lines(layout: &Layout, traffic: &Traffic) -> Vec<f64> {
+    let mut lines = vec![0.0; layout.machines.len()];
+    for ((a, b), rate) in traffic {
+        let [a, b] = [a, b].map(|node| layout.nodes[*node].machine);
+        if a != b {
+            lines[a] += rate;
+            lines[b] += rate;
+        }
+    }
+    lines
 }
 
 struct Search {
@@ -74,8 +87,7 @@ impl Search {
             // The replicas' share stands for their work at the start and after events.
             alone.push(match node.role {
                 Role::Control if is_core(node.network) => 0.05,
-                Role::Control | Role::Host => 0.005,
-                Role::Router => 0.002,
+                _ => 0.01,
             });
         }
         let kin = (layout.nodes.iter().enumerate()).map(|(index, node)| {
@@ -154,7 +166,10 @@ mod tests {
         let places: BTreeSet<_> =
             layout.nodes.iter().map(|n| (n.network, n.role, n.machine)).collect();
         assert_eq!(places.len(), layout.nodes.len());
+        let replicas = |machine| layout.nodes_on(machine, Role::Control).count();
+        assert!((0..4).all(|machine| (12..=20).contains(&replicas(machine))));
         // By chance it would be three in four.
-        assert!(crossing(&layout, &traffic) < 0.6, "{}", crossing(&layout, &traffic));
+        let crossing = through_lines(&layout, &traffic).iter().sum::<f64>() / 2.0;
+        assert!(crossing < 0.6 * traffic.values().sum::<f64>());
     }
 }
