@@ -1,0 +1,49 @@
+# The bad day: what broke at full size
+
+The scenario: 420 members, 100,000 messages/s and 200 lookups/s for 60 s, with eleven faults. It ends
+by killing all 1,260 replicas for 5 s and, meanwhile, the busiest router. Everything ran on one
+32-core machine, which other work shared in the runs below. Each row is one run, on seed 1.
+
+| Commit | Rate | Delivered | Longest delay | What happened |
+| --- | --- | --- | --- | --- |
+| `7597045` | 100,000 | 15% | 96 s | Saturated from time 0; replicas used 10 cores, and 8.8 cores were busy before any message |
+| `515e02a` | 100,000 | 83% | 17 s | Six faults passed (436 ms at worst). 1.5 s after the router's pause, the signed link states tipped the machine over, and it never recovered: 7.5 million timeouts |
+| `ee1c495` | 40,000 | 99.95% | 3.4 s | Nine faults passed. Restarting the replicas stalled one host, which refused 1,317 messages |
+| `032cb28` | 100,000 | all | 757 ms | Only `busy_when_overloaded` broke, 1,871 times, after the restart of all replicas |
+
+In no run was a message lost, duplicated or corrupted, a policy broken or a bad segment passed on. What
+failed was always time, for want of CPU; see [overload](overload.md) for the cures. The faults that I
+had expected to be hard (empty and old disks, liars, the one-way cut) passed as soon as the machine
+kept up.
+
+## The restart of everything
+
+At first a restarted replica verified its whole log again, and P-256 was over a third of the machine.
+The store now seals its log, which took the run's signature checks from 5.8 to 4.4 million.
+
+That is not enough. The processes are up 2 to 3.5 s after the restart, and then use about 18 cores,
+which is all that the traffic leaves. A profile of the first 7 s has no single culprit:
+
+| Share of the replicas' time | What |
+| --- | --- |
+| 22% | P-256: handshakes, and refilling the lookup caches, which are not on disk |
+| 13% | The rest of QUIC and TLS |
+| 8% | The allocator |
+| 3% | Rebuilding the beacon pools |
+
+The slowest 1% of lookups waited over 15 s in all, where the promise allows them 13 at most, and
+starved replicas took up to 2.6 s and more to say "busy". Messages did not notice, since they need no
+server.
+
+Two ways out were rejected. Counting a replica as running only once it is calm would have passed the
+test by changing it. Giving restarted replicas a higher priority in the lab would have hidden the cost
+and not removed it. What is left to try is to let a replica with a full store answer lookups first,
+and spread its neighbours' handshakes and comparisons over the next quarter of a minute.
+
+## A false alarm of the checker
+
+In an overloaded run on many machines, `saved_segments_stay` broke 3,292 times. That run signed 131
+link states, some of them undone within a second, and the checker heard link states only from five
+random replicas, which pass on just the newest. So it probably took rightly withheld segments for
+lost. Each probe now subscribes to the link states of the very replica that it asks. The run was not
+repeated, so this is the likely cause and not a proven one.
