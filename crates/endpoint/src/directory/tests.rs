@@ -387,3 +387,15 @@ fn a_sender_that_keeps_asking_for_more_than_plenty_causes_few_lookups() {
     assert_eq!((bench.lookups() - lookups, bench.segments_sent - sent), (1, 0));
     assert_eq!(bench.directory.paths(route).len(), 40);
 }
+
+#[test]
+fn a_cold_host_has_all_its_paths_soon_after_its_replicas_answer_again() {
+    let mut bench = Bench::new(1);
+    bench.manners = [Manner::Hangs; 3];
+    let want = |dst| bench.directory.want(ia(dst), &Policy::default(), bench.now);
+    let routes = [BOB, "1-1", "1-2", "2-1", "2-2"].map(want);
+    bench.run(SECOND * 21);
+    bench.manners = [Manner::Honest; 3];
+    bench.run(SECOND * 4);
+    assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+}
