@@ -30,12 +30,25 @@ A local patch kept every link at the idle pace. Each pair ran at the same time.
 They cost the routers 2 to 8% more CPU. End-to-end detection stays the main detector, since only it
 sees a hostile link.
 
+**False alarms under starvation.** The same network and load, which wants about 4.5 cores, held to
+fewer with `taskset`, and with no fault. Single runs; doubts were counted over 4 s.
+
+| Cores | Keepalives | False doubts a second | Links called down | Resent | Delivered of 300,048 |
+| --- | --- | --- | --- | --- | --- |
+| 3 | idle pace | 0 | 0 | 12,231 | 298,891 |
+| 3 | quick | 0 | 0 | 70 | 300,048 |
+| 2 | idle pace | 0 | 0 | 7,381 | 178,679 |
+| 2 | quick | 1.1 | 0 | 8,477 | 198,376 |
+
+The runs on 3 cores sit at the edge of overload, so their difference is probably chance.
+
 ## What failed
 
 - **Idle routers woke 60 times a second**, at 55 to 130 µs each: once for each keepalive's arrival
   and once for its emulated delay. Now all routers send on multiples of the wall clock and read
   their neighbours' keepalives in one round, and the emulated link passes an unchanged keepalive
-  at once (`a6b8637`). That gave 15 a second. This gives up the RFC's jitter on purpose.
+  at once (`a6b8637`). That gave 15 a second with 60 members. At full size it is 18, and 1.33
+  cores for all routers, where we wanted under one. This gives up the RFC's jitter on purpose.
 - **Starved routers were called dead.** Under a fair scheduler the busiest routers starve first.
   Theirs were the links that went down falsely, by the hundred each second, and every one fed more
   link states into the overload. A round with a backlog could last seconds, and keepalives went
