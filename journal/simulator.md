@@ -12,7 +12,7 @@ memo of good signatures leaves about 50 ms a seed, failover trial included.
 They also differ between runs. At first 10 of 300 seeds did not repeat: two signatures made at one
 virtual instant tied, and the tie was broken by their bytes. Each node's clock now moves 1 ns per
 input, and delays come from a hash of the seed and the time, not from a shared stream. After that, 1
-of 400 seeds differed in its number of steps. Rollovers, which make keys during a run, vary more.
+of 400 seeds differed in its number of steps, and at 3e47227 none of 400. Rollovers, which make keys during a run, vary more.
 
 ## Breaking the product on purpose
 
@@ -54,7 +54,9 @@ first try into a connection that died with a replica's power.
 
 | Commit | Seeds that failed | Which |
 | --- | --- | --- |
-| 5b36461, in 12 minutes | 4 of 100,000 | One wrong link state, since fixed; three in the endpoint's failover trial ([failover.md](failover.md)) |
+| 5b36461, in 12 minutes | 4 of 100,000 | One wrong link state; three in the endpoint's failover trial |
+| 720d023, stopped early | 39 of 85,000 | All in the failover trial; those that we read were on links that only delay |
+| 3e47227, in 6.4 minutes | 0 of 100,000 | |
 
-That run checked saved segments 11.3 million times, answers for expired segments 7.1 million times,
-answers during a revocation 241,000 times, and replies 9.2 million times.
+The last run checked saved segments 11.3 million times, answers for expired segments 7.1 million times,
+answers during a revocation 240,000 times, and replies 9.2 million times.

@@ -46,7 +46,8 @@ From the start of reading the log to ready (`tessa_store_catch_up_seconds`), in 
 A kept disk was hardly quicker, which should have warned us. When all 1,260 replicas restarted, over
 35% of the machine went to checking signatures in their own logs, and lookups took 10 s to return.
 Log entries now carry an HMAC, and only entries without a good one are verified at a start. What
-siblings send is still verified in full.
+siblings send is still verified in full. That was not enough: under 100,000 messages a second on the
+same machine, new connections and cold lookup caches still keep the last lookups waiting about 11 s.
 
 ## On separate machines
 
