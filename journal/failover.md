@@ -89,6 +89,8 @@ to half the longest delay is 15 to 29 ms.
 
 A run of 90,000 seeds found three more failures, all on a link that delays: a packet counted as
 overload at its timeout and again at its late receipt, which throttled the host. They are a test now.
+After that fix (7af7464), seeds 0 to 29,999 all pass. Their worst delays have a median of 169 ms and
+a maximum of 723 ms.
 
 ## Breaking it on purpose
 
@@ -96,3 +98,18 @@ With the policy ignored on resends only (first tries still obeyed it), a six-net
 on the fastest link and a policy against one core reported `policy_respected` broken 2,740 times in
 7,699 checks, from what the emulated links saw. The same binary without the fault: 0 in 7,120. All 802
 messages arrived both times, so nothing else would have shown it.
+
+## Receipts alone, or notices too
+
+Commit e4139ab with `TESSA_VARIANT=receipts-alone` ignores SCMP. 60 members, 30,000 messages a second,
+the busiest core link (32 ms) cut, seeds 1 to 3, both variants at the same time on ten cores each:
+
+| | Receipts alone | With notices |
+| --- | --- | --- |
+| Worst delay | 373, 334, 358 ms | 218, 209, 213 ms |
+| From a flow's first loss until it left the link | 220, 159, 148 ms | 94, 91, 85 ms |
+| Resent | 0.34, 0.31, 0.34% | 0.26, 0.28, 0.28% |
+| Timeouts that were false alarms | 0, 0, 3 | 0, 0, 0 |
+
+Receipts alone miss the 300 ms target even on a machine with room, so notices stay. The same pair
+on two shared cores each never became ready. [keepalives.md](keepalives.md) has the routers' side.

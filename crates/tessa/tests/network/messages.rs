@@ -48,7 +48,9 @@ fn files_arrive_whole_and_mistakes_are_named_before_anything_is_sent() {
 
 #[test]
 fn a_frozen_local_router_is_left_within_a_second() {
-    let lab = Lab::up(SMALL);
+    // With router B's link this slow, the flow is sure to start on router A.
+    let by_b = r#"111-B#2", linkAtoB: CHILD, latency_ms: 1"#;
+    let lab = Lab::up(&SMALL.replace(by_b, &format!("{by_b}0")));
     let scenario = format!(
         "duration_s: 2.5\n\
          load: {{messages_per_s: 0, flows: [{{from: '{ALICE}', to: '{BOB}', messages_per_s: 200}}]}}\n\
