@@ -351,14 +351,13 @@ fn standing(path: &Path, host: &Host, now: Wall) -> Standing {
 }
 
 /// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%
-/// of its life; if that has not happened, each try waits a part of what life is left.
+/// of the time that it can be served; if that has not happened, each try waits a part of what life is left.
 fn renew_in(paths: &[Path], rng: &mut fastrand::Rng, now: Wall) -> Duration {
-    let share = 0.72 + 0.06 * rng.f32();
+    let share = 0.74 + 0.06 * rng.f32();
     let segments = paths.iter().flat_map(Path::segments);
     let waits = segments.map(|segment| {
-        let (signed, expiry) = (segment.version().signed_at, segment.expiry());
-        let last_chance = ((expiry - MAX_SKEW) - now) / 3;
-        ((signed + (expiry - signed).mul_f32(share)) - now).max(last_chance)
+        let (born, end) = (segment.originated_at(), segment.expiry() - MAX_SKEW);
+        ((born + (end - born).mul_f32(share)) - now).max((end - now) / 3)
     });
     waits.min().map_or(Duration::MAX, |wait| wait.max(RECENT))
 }

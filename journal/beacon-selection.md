@@ -1,0 +1,71 @@
+# Beacon explosion: which beacons, and how often
+
+## The problem
+
+SCION's default signs its whole selection again for every link every 5 s, and spends one place in 20
+on diversity. The questions were what that costs at our size, and whether its paths are worse.
+
+## Both, measured
+
+SCION's default was built with real entries and signatures in ff63011 and removed in cb2b5a9. It runs
+in rounds, not in the replica, and two choices favour it: it drops beacons that re-enter a domain
+before selecting, and it breaks ties by latency. Its rounds are alike from the sixth on, so its hourly
+figures are one round times 720. Ours is the real replica in the simulator, one per member.
+
+| 420 networks, 5,250 links | Default, each round | Default, 6 hours | Ours, cold start | Ours, first 6 hours |
+| --- | --- | --- | --- | --- |
+| Signatures made | 221,033 | 955 million | 135,819 | 265,947 |
+| Signatures checked | 740,657 | 3,200 million | 460,944 | 698,842 |
+| Bytes | 158 MiB | 666 GiB | 119 MiB | 375 MiB |
+
+That is 3,600 times fewer signatures. Our checks include 216,720 of certificates; the default's none.
+
+For resilience, each pair combines its best 50 paths, and counts as lost if some set of links cuts
+them all while the topology still has a path. The search is exact.
+
+| Pairs lost to 1, 2, 3 links | Default | Ours |
+| --- | --- | --- |
+| That topology, 10,000 drawn pairs | 0, 0, 4 | 0, 0, 0 |
+| Twice the core and parent links, 10,000 pairs | 0, 133, 190 | 0, 0, 0 |
+| 6 neighbours each, 10,000 pairs | 0, 18, 191 | 0, 0, 130 |
+| 6 neighbours each, all 992 pairs of cores | 0, 78, 260 | 0, 0, 0 |
+
+The guess was that the default would lose pairs to a single link. It never did, and on the main
+topology it is nearly as good as ours: there the shortest paths are spread out anyway. It fails where
+short paths bunch up, as over parallel links. Ours also keeps more (50 and 32 against 20), and this
+comparison does not separate that from the way of choosing.
+
+## Churn
+
+A route that is held counts for 60% of its cost, and a pool settles for 250 ms. Even so 10,008 of
+67,304 beacons were displaced during the cold start. Other values were not tried.
+
+## Growth
+
+| Cold start, per member | 42 networks, 6 cores | 420, 32 | 1,300, 75 |
+| --- | --- | --- | --- |
+| Signatures made | 49 | 324 | 575 |
+| Checked: segments; certificates | 103; 60 | 565; 516 | 1,070; 1,525 |
+| KiB: beaconing; registration; trust | 24; 28; 34 | 238; 28; 323 | 508; 25; 962 |
+| Memory, KiB | 302 | 1,648 | 3,785 |
+
+The run with 4,200 networks and 177 cores was stopped at 35 GiB, after 25 minutes of CPU, unfinished.
+
+Beaconing's growth is all in the cores, which must keep segments from every origin. In meshes of 10,
+30 and 60 cores, each signed 857, 3,723 and 8,255 entries and stored 410, 1,414 and 2,918, and in the
+10 and the 60 no pair could be parted by three links. Trust grows faster than it must: every member
+fetches and checks every chain, though it needs only those on its paths. That is not fixed.
+
+## Verifying 50,000 a second: a miss
+
+A replica with an empty store catches up on all 56,864 segments of the 420 networks, 4.19 entries
+each. Remembering prefixes brings that to 2.00 signatures each, the least possible: a segment's last
+two entries are its own.
+
+| On 6 threads of an otherwise idle machine, 15 runs | Segments a second | Cores busy |
+| --- | --- | --- |
+| Hash on all threads, verify on all threads, then store (cb2b5a9) | 14,963 to 18,934 | 3.3 to 3.7 |
+| One round of threads, storing meanwhile (9feb8d6) | 17,808 to 22,689 | 3.9 to 4.5 |
+
+A segment cost about 200 µs of CPU, and a profile puts about three quarters of that in P-256. The goal
+leaves 120 µs, and assumed 43 µs a check. Six fully busy cores would give about 30,000 here.
