@@ -4,7 +4,9 @@
 use tessa_fuzz::*;
 use tessa_wire::*;
 
-libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| { _ = check(bytes) });
+libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| {
+    _ = check(bytes);
+});
 
 fn seeds() {
     let paths = [any_path(), RawPath::empty(), RawPath::one_hop(&HopKey::new([0; 16]), 1, 0, 0)];

@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(init: TRUST.with(|_| {}), |bytes: &[u8]| TRUST.with_
     let checks = &mut Checks { trust, verifier: &mut Verifier::new() };
     match StoreMessage::decode(bytes) {
         Ok(message) => {
-            let mut store = Store::new(Config::new(0, 3, 1), &[], checks, NOW);
+            let mut store = Store::new(Config::new(0, 3, 1, b"key"), &[], checks, NOW);
             store.on_connected(1);
             store.poll(checks, NOW);
             store.on_message(1, message, checks, NOW);
@@ -25,7 +25,7 @@ libfuzzer_sys::fuzz_target!(init: TRUST.with(|_| {}), |bytes: &[u8]| TRUST.with_
         }
         Err(_) => {
             _ = Soundness::of(bytes);
-            Store::new(Config::new(0, 1, 1), &with_checksums(bytes), checks, NOW).poll(checks, NOW);
+            Store::new(Config::new(0, 1, 1, b"key"), &with_checksums(bytes), checks, NOW).poll(checks, NOW);
         }
     }
 }));
@@ -35,7 +35,8 @@ fn seeds() -> TrustStore {
     let mut net = net();
     let mut record = Some(Record::Segment(Shelf::Up, net.segment(&[CORE, MIDDLE])));
     let checks = &mut Checks { trust: &mut net.trust, verifier: &mut Verifier::new() };
-    let mut stores = [0, 1].map(|me| Store::new(Config::new(me, 3, me.into()), &[], checks, NOW));
+    let mut stores =
+        [0, 1].map(|me| Store::new(Config::new(me, 3, me.into(), b"key"), &[], checks, NOW));
     stores[0].on_connected(1);
     stores[1].on_connected(0);
     let (mut inputs, mut log) = (Vec::new(), Vec::new());
