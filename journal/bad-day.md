@@ -35,6 +35,13 @@ The slowest 1% of lookups waited over 15 s in all, where the promise allows them
 starved replicas took up to 2.6 s and more to say "busy". Messages did not notice, since they need no
 server.
 
+I guessed that it would pass with the traffic out of the way. It does not: with only these two
+faults, it broke at 2,000 messages/s (2,244 times, while builds shared the machine) and at 500. In the
+second run the backlog was answered 7 s after the restart, in time for all but 6 lookups, but some
+replies still took over 2 s. The core replicas are the critical path. Each takes nearly 400
+connections, and was runnable all the time but got a quarter of a core. Some `control-2` also take over as speaker for two
+seconds, and so dial everybody in vain.
+
 Two ways out were rejected. Counting a replica as running only once it is calm would have passed the
 test by changing it. Giving restarted replicas a higher priority in the lab would have hidden the cost
 and not removed it. What is left to try is to let a replica with a full store answer lookups first,
