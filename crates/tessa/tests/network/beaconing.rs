@@ -10,10 +10,17 @@ use crate::harness::{ALICE, BOB, Lab, SMALL, assert_all_delivered, eventually, p
 const CORE: &str = "1-ff00:0:110";
 const LOAD: &str = "load: {messages_per_s: 300, peers_per_endpoint: 4, sizes: {256: 1}}";
 
-/// The interfaces by which Bob's paths enter Alice's network.
-fn ways_to_alice(lab: &Lab) -> BTreeSet<u64> {
+/// Bob's paths to Alice, past every cache. A cache may go on serving segments that are still good.
+fn newest_paths(lab: &Lab) -> Vec<Value> {
+    let output = lab.at(BOB, &["paths", ALICE, "--json", "--fresh"]).output().unwrap();
+    let json: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    json["paths"].as_array().cloned().unwrap_or_default()
+}
+
+/// The interfaces by which paths enter their last network.
+fn ways_in(paths: &[Value]) -> BTreeSet<u64> {
     let ingress = |path: &Value| path["hops"].as_array()?.last()?["ingress"].as_u64();
-    lab.paths(BOB, ALICE).iter().filter_map(ingress).collect()
+    paths.iter().filter_map(ingress).collect()
 }
 
 fn change(lab: &Lab, network: &str, edit: impl FnOnce(&mut Member)) {
@@ -35,11 +42,13 @@ fn a_link_is_drained_removed_and_added_and_a_key_rotated_under_load() {
     let ends = [(CORE, 3), (ALICE, 1)];
     let before = ends.map(|(network, _)| Member::load(lab.net(network)).unwrap().topology);
     let raw_paths = || -> BTreeSet<String> {
-        lab.paths(BOB, ALICE).iter().map(|path| path["raw"].to_string()).collect()
+        newest_paths(&lab).iter().map(|path| path["raw"].to_string()).collect()
     };
     let report = lab.play_while(&format!("duration_s: 7\n{LOAD}"), || {
         change(&lab, ALICE, |member| member.settings.drained = [1].into());
-        eventually(5, "the drained link is left out", || ways_to_alice(&lab) == [2].into());
+        eventually(5, "the drained link is left out", || {
+            ways_in(&lab.paths(BOB, ALICE)) == [2].into()
+        });
 
         for (network, id) in ends {
             change(&lab, network, |member| {
@@ -55,12 +64,14 @@ fn a_link_is_drained_removed_and_added_and_a_key_rotated_under_load() {
         let withdrawn =
             || lab.metric(&format!("{ALICE}/control-1"), "tessa_segments_withdrawn_total");
         eventually(5, "its segment is withdrawn", || withdrawn() == 1.0);
-        assert_eq!(ways_to_alice(&lab), [2].into());
+        assert_eq!(ways_in(&lab.paths(BOB, ALICE)), [2].into());
 
         for ((network, _), topology) in ends.into_iter().zip(before) {
             change(&lab, network, |member| member.topology = topology);
         }
-        eventually(10, "the added link carries paths", || ways_to_alice(&lab) == [1, 2].into());
+        eventually(10, "the added link carries paths", || {
+            ways_in(&newest_paths(&lab)) == [1, 2].into()
+        });
 
         // The routers learn the new key first, and accept the old one for as long as it is kept.
         let old_paths = raw_paths();
