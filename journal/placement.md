@@ -29,6 +29,14 @@ well, and at 32 machines the gathering is worth more. At 128 the chosen search s
 floor; single moves do not get it further. The floor of 1.90 is the busiest router on its own, which
 no placement can split.
 
+### What real machines showed
+The first plan for 74 machines of 3 cores priced a message between machines at 20 µs, to balance
+bytes. Under that price a replica weighed next to nothing, and the search used replicas to fill gaps:
+one machine got 94 and others none. Nine machines had under 7% idle while the one with the busiest
+router had 78%; of those nine, the two that we looked into held 94 and 63 replicas. The model had
+shown an even load. Replicas are now spread first, 14 to 18 a machine, and stay; and the prices are
+about twice those behind the table above. See many-machines.md.
+
 ## Which link is the busiest
 The forecast deals the flows among four copies of the topology, each with up to 3 ms of noise on every
 link, to stand for endpoints that spread over nearly as fast paths. It named the same three busiest
