@@ -17,6 +17,8 @@ pub struct Socket {
     udp: UdpSocket,
     local: SocketAddr,
     peer: Option<SocketAddr>,
+    /// Whether the kernel knows the peer too.
+    connected: bool,
     refusals: AtomicU64,
     segments: AtomicBool,
 }
@@ -33,14 +35,26 @@ impl Socket {
         _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
         let segments = AtomicBool::new(setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok());
         let udp = UdpSocket::from(socket);
-        Ok(Socket { local: udp.local_addr()?, udp, peer: None, refusals: 0.into(), segments })
+        Ok(Socket {
+            local: udp.local_addr()?,
+            udp,
+            peer: None,
+            connected: false,
+            refusals: 0.into(),
+            segments,
+        })
     }
 
-    /// A socket that talks to `peer` alone. The kernel drops what others send to it.
+    /// A socket that talks to `peer` alone; what others send to it is dropped. The peer need not
+    /// have a route yet, so that one dead link does not keep a router from starting.
     pub fn connect(local: SocketAddr, peer: SocketAddr) -> io::Result<Socket> {
         let socket = Socket::bind(local)?;
-        socket.udp.connect(peer)?;
-        Ok(Socket { peer: Some(peer), ..socket })
+        let unreachable = [io::ErrorKind::NetworkUnreachable, io::ErrorKind::HostUnreachable];
+        let connected = match socket.udp.connect(peer) {
+            Err(error) if unreachable.contains(&error.kind()) => false,
+            result => result.map(|()| true)?,
+        };
+        Ok(Socket { peer: Some(peer), connected, ..socket })
     }
 
     /// The address that it is bound to.
@@ -48,7 +62,12 @@ impl Socket {
         self.local
     }
 
-    /// The address that it is connected to.
+    /// Whether datagrams are sent without an address.
+    pub(crate) fn is_connected(&self) -> bool {
+        self.connected
+    }
+
+    /// The one address that it talks to.
     pub fn peer_addr(&self) -> Option<SocketAddr> {
         self.peer
     }

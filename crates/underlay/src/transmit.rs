@@ -62,7 +62,7 @@ impl<'a> Datagrams<'a> {
 
     /// Sends them all. What the kernel has no room for is dropped and counted.
     pub fn send(&self, socket: &Socket, to: SocketAddr, traffic: &mut Traffic) {
-        let to = socket.peer_addr().is_none().then_some(to);
+        let to = (!socket.is_connected()).then_some(to);
         let mut done = 0;
         let mut retried = false;
         while done < self.each.len() {

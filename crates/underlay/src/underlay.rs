@@ -129,6 +129,9 @@ impl Underlay {
             let Underlay { inbox, seam, packets } = self;
             let mut clocks = None;
             let read = inbox.receive(source.as_fd(), |received| {
+                if !leads_to(&source, received.from) {
+                    return;
+                }
                 let (now, unix) = *clocks.get_or_insert_with(|| {
                     (
                         Instant::now(),

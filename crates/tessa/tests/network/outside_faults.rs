@@ -55,23 +55,44 @@ fn killed_and_frozen_processes_cost_no_message() {
     assert_none_later_than_1_s(&report);
 }
 
-#[test]
-fn a_link_cut_by_nftables_is_left_and_taken_up_again() {
-    // A thread and what it starts can have a network, and so a firewall, of their own.
-    let in_own_network = thread::Builder::new().name(thread::current().name().unwrap_or("").into());
-    let test = in_own_network.spawn(|| {
+/// Runs `test` with a network, and so a firewall and routes, of its own. What it starts shares them.
+fn in_own_network(test: fn()) {
+    let thread = thread::Builder::new().name(thread::current().name().unwrap_or("").into());
+    let running = thread.spawn(move || {
         if unshare(CloneFlags::CLONE_NEWNET).is_err() {
             return skipped("a network namespace needs root");
         }
-        let works = |program: &str, args: &str| {
-            Command::new(program)
-                .args(args.split(' '))
-                .output()
-                .is_ok_and(|done| done.status.success())
-        };
         if !works("ip", "link set lo up") || !works("nft", "add table inet cut") {
             return skipped("it needs the programs ip and nft");
         }
+        test();
+    });
+    running.unwrap().join().unwrap();
+}
+
+fn works(program: &str, args: &str) -> bool {
+    Command::new(program).args(args.split(' ')).output().is_ok_and(|done| done.status.success())
+}
+
+#[test]
+fn a_router_starts_while_one_of_its_links_has_no_route() {
+    in_own_network(|| {
+        let (lab, router) = (Lab::up(SMALL), "1-ff00:0:110/router-A");
+        let far: SocketAddr = lab.manifest["links"][0]["b_addr"].as_str().unwrap().parse().unwrap();
+        let route = format!("unreachable {} table local", far.ip());
+        lab.signal(router, Signal::SIGKILL);
+        eventually(5, "its link is left out", || !offers_the_fast_link(&lab));
+        assert!(works("ip", &format!("route add {route}")));
+        lab.start(router);
+        eventually(5, "the router runs", || lab.page(router, "/status").is_some());
+        assert!(works("ip", &format!("route del {route}")));
+        eventually(15, "the link is back", || offers_the_fast_link(&lab));
+    });
+}
+
+#[test]
+fn a_link_cut_by_nftables_is_left_and_taken_up_again() {
+    in_own_network(|| {
         let nft = |command: String| Command::new("nft").arg(command).succeeds();
         nft("add chain inet cut in { type filter hook input priority 0; }".into());
 
@@ -95,5 +116,4 @@ fn a_link_cut_by_nftables_is_left_and_taken_up_again() {
         assert_none_later_than_1_s(&report);
         assert!(report["messages"]["resent"].as_u64() > Some(0), "the cut hit nothing");
     });
-    test.unwrap().join().unwrap();
 }
