@@ -1,5 +1,7 @@
 """Promise 4: failed links are left in 1 s and are out of lookups in 5 s."""
 
+from collections import defaultdict
+
 from audit.record import Delivery, Listing, Message
 from audit.rules.case import Case, Findings
 from audit.topology import network_of
@@ -13,13 +15,31 @@ def messages_arrive_in_a_second(case: Case) -> Findings:
     """On an open session with two running ends and a permitted path that no fault touches."""
     findings = Findings()
     arrived = {delivery.name: delivery.at for delivery in case.record.all(Delivery)}
+    acknowledged = defaultdict(list)
+    for message in case.record.all(Message):
+        if message.outcome == "ack":
+            acknowledged[_flow(message)].append(message)
     for message in case.record.all(Message):
         start, end = message.start, message.start + _FAILOVER_S
-        if message.warm and _deliverable(case, message, end):
+        if not message.warm or _on_dead_session(case, message, acknowledged):
+            continue
+        if _deliverable(case, message, end):
             delay = arrived.get(message.name, float("inf")) - start
             flaw = f"took {delay:.2f} s" if delay > _FAILOVER_S else None
             findings.check(flaw, start, end, message)
     return findings
+
+
+def _flow(message: Message) -> str:
+    return message.name.partition("/")[0]
+
+
+def _on_dead_session(case: Case, message: Message, acknowledged: dict[str, list[Message]]) -> bool:
+    """As the manual says, a flow's first messages after its receiver's restart end as unknown."""
+    if message.outcome != "unknown":
+        return False
+    last = max((m.start for m in acknowledged[_flow(message)] if m.end < message.start), default=0)
+    return any(fault.do == "kill" for fault in case.hit(message.receiver, last, message.start))
 
 
 def new_senders_get_through(case: Case) -> Findings:

@@ -123,6 +123,14 @@ class Rules(unittest.TestCase):
         self.holds(rule, cut, fault("kill", f"{CORE}/router-B"), MESSAGE)
         self.holds(rule, fault("pause", MESSAGE.receiver), MESSAGE)
 
+    def test_only_the_first_messages_after_a_restart_may_end_as_unknown(self) -> None:
+        rule, restart = failover.messages_arrive_in_a_second, fault("kill", MESSAGE.receiver)
+        unknown = replace(MESSAGE, name="7/2", start=150, end=151, outcome="unknown")
+        new_session = replace(MESSAGE, name="7/1", start=121, end=122)
+        self.holds(rule, restart, unknown)
+        self.breaks(rule, "7/2", unknown)
+        self.breaks(rule, "7/2", restart, new_session, unknown)
+
     def test_new_senders_get_through(self) -> None:
         rule, one = failover.new_senders_get_through, fault("kill", REPLICA)
         refused = replace(MESSAGE, warm=False, outcome="refuse")
