@@ -46,15 +46,28 @@ own: that price piled replicas onto a few machines. With that mended the ramp st
 800,000 and 1,000,000, so the limit is not a machine's line alone. We did not find what it is.
 
 What the runs do show is a cliff. Just below it the longest delay is 160 ms; just above it, and
-after a cut near it, there are millions of timeouts, over 85% of them false alarms, and a tenth of
-the messages are resent. Two of the four runs at 600,000 tipped at the cut and two did not; the two
+after a cut near it, there are up to millions of timeouts, on the 74 machines mostly false alarms,
+and up to a tenth of the messages are resent. Two of the four runs at 600,000 tipped at the cut and two did not; the two
 that tipped made over 400 lookups, the others 5 and 6. That loop is the next thing to look at.
+
+## The other workloads
+One run each of e68e8cc on the 74 machines, at their own 100,000 messages a second, to see whether
+lack of CPU is all that makes them miss on one machine. It is not.
+
+| Workload | Delivered | What missed |
+| --- | --- | --- |
+| Bad day | all 6,001,410 | One message took 1,065 ms when the busiest router froze. Every other promise held |
+| Rollover | all but 381, refused | Keys kept: recovered in 762 ms. Keys replaced: 7,961 ms against 5,000, with a delay of 1,895 ms. The cut 12 s later caused 3,309 lookups and delays up to 2.7 s |
+
+The bad day's one-way cut hit only 2 endpoints: the plan took the flows to be back on a link 1 s after
+its earlier fault had ended. A plan now leaves such a link out for 5 s more; that has not been run.
 
 ## The checker
 `saved_segments_stay` was reported broken in several of these runs, from 2 to 3,292 times, by a
 replica that left a core segment out of an answer. Links flapped for under a second in the worst of
 them, and the checker took link states from only five replicas, so it may have missed a short, real
-revocation. It now takes them from the replica that it asks. That cause is likely, not proven.
+revocation. It now takes them from the replica that it asks. That cause is likely, not proven;
+the two runs since then, at a lower rate, did not show the break.
 
 ## Wrong turns
 A ramp and two runs were spoiled by a `--start-at` that was too near or past. On these machines the

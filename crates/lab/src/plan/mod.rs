@@ -21,6 +21,8 @@ use crate::{LabDir, Layout, Scenario, input, parallel, provision};
 const MAX_MACHINES: usize = 4096;
 /// A forecast can be too high, so a cut aims at this many times `min_endpoints`.
 const FORECAST_MARGIN: f64 = 1.1;
+/// Flows stay off a link for a while after its fault has ended.
+const SHUNNED_S: f64 = 5.0;
 
 /// What [`write`] decided.
 pub struct Plan {
@@ -89,7 +91,8 @@ fn settle_events(scenario: &Scenario, layout: &Layout, flows: &Flows) -> Result<
         let event = &scenario.events[index];
         let mut senders = Senders::new();
         if events::depends_on_traffic(&event.action) {
-            let lasts = |other: &Event| other.for_s.is_none_or(|s| other.at_s + s > event.at_s);
+            let lasts =
+                |other: &Event| other.for_s.is_none_or(|s| other.at_s + s + SHUNNED_S > event.at_s);
             let earlier = scenario.events.iter().zip(&choices).filter(|(other, _)| lasts(other));
             let down: Vec<usize> = earlier
                 .flat_map(|(other, choice)| choice.links_out(&other.action, layout))
