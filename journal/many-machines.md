@@ -69,6 +69,10 @@ them, and the checker took link states from only five replicas, so it may have m
 revocation. It now takes them from the replica that it asks. That cause is likely, not proven;
 the two runs since then, at a lower rate, did not show the break.
 
+## A thousand machines
+Not run: the one request for 1,000 machines was refused for lack of capacity. The plan for them is
+written in a few seconds, and no more than that is known.
+
 ## Wrong turns
 A ramp and two runs were spoiled by a `--start-at` that was too near or past. On these machines the
 full network needs 30 to 37 s.
