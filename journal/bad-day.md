@@ -2,7 +2,7 @@
 
 The scenario: 420 members, 100,000 messages/s and 200 lookups/s for 60 s, with eleven faults. It ends
 by killing all 1,260 replicas for 5 s and, meanwhile, the busiest router. Everything ran on one
-32-core machine, which other work shared in the runs below. Each row is one run, on seed 1.
+32-core machine, which other work shared in the runs below. Each row but the last is one run, on seed 1.
 
 | Commit | Rate | Delivered | Longest delay | What happened |
 | --- | --- | --- | --- | --- |
@@ -10,6 +10,7 @@ by killing all 1,260 replicas for 5 s and, meanwhile, the busiest router. Everyt
 | `515e02a` | 100,000 | 83% | 17 s | Six faults passed (436 ms at worst). 1.5 s after the router's pause, the signed link states tipped the machine over, and it never recovered: 7.5 million timeouts |
 | `ee1c495` | 40,000 | 99.95% | 3.4 s | Nine faults passed. Restarting the replicas stalled one host, which refused 1,317 messages |
 | `032cb28` | 100,000 | all | 757 ms | Only `busy_when_overloaded` broke, 1,871 times, after the restart of all replicas |
+| `86d61dc`, three seeds | 100,000 | all | 465, 680 and 1,248 ms | `busy_when_overloaded` broke 2,117 to 2,927 times. On seed 3 one flow also broke `failover_1s`, during the restart |
 
 In no run was a message lost, duplicated or corrupted, a policy broken or a bad segment passed on. What
 failed was always time, for want of CPU; see [overload](overload.md) for the cures. The faults that I
@@ -32,7 +33,7 @@ which is all that the traffic leaves. A profile of the first 7 s has no single c
 | 3% | Rebuilding the beacon pools |
 
 The slowest 1% of lookups waited over 15 s in all, where the promise allows them 13 at most, and
-starved replicas took up to 2.6 s and more to say "busy". Messages did not notice, since they need no
+starved replicas took over 2 s to say "busy". Messages did not notice, since they need no
 server.
 
 I guessed that it would pass with the traffic out of the way. It does not: with only these two
