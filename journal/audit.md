@@ -28,7 +28,7 @@ that the lab's history can feed: headers, majorities, segments in use, delivery,
 | Finding | What became of it |
 | --- | --- |
 | On a starved machine (836e823), a restarted host went 33 s without paths to three peers, although its replicas answered others in 0.1 s after 8 s. A new `tessa send` likewise failed for 15 to 20 s. This accounts for 7 of seed 2's 34 breaks | cf941d2 has a host rest only after a full round of lookups. The starvation was not reproduced on purpose afterwards |
-| The manual put a history at 350 bytes a message. It was 1,070 at 5,000 messages/s, and about 20,000 at 120/s, where every crossing is written | HISTORYFIX |
+| The manual put a history at 350 bytes a message. It was 1,070 at 5,000 messages/s, and about 20,000 at 120/s, where every crossing is written | The manual now adds the sampled packets |
 | Starved, a change of keys took up to 26 s to replace its segments, and meanwhile cores answered "no segment" without the partial mark | No promise forbids it: those segments are revoked. But a stock client cannot tell this from "none exists". Left as it is |
 
 Seed 2's other 27 breaks are late messages in the first minutes, among hundreds during recorded
@@ -36,7 +36,8 @@ stalls, while the audit still had only its first canary. They are probably starv
 not proven.
 
 The commands of `joining.md`, of `lab.md` and its scenario, the tunnel, `doctor` and `lab check` ran
-as shown. The systemd commands and the changes under load were not tried.
+as shown. The built-in `lab run`, started at low priority on the starved machine, missed its time
+limits, with messages up to 27 s late. The systemd commands and the changes under load were not tried.
 
 ## Where the audit was wrong
 
