@@ -111,5 +111,18 @@ the busiest core link (32 ms) cut, seeds 1 to 3, both variants at the same time 
 | Resent | 0.34, 0.31, 0.34% | 0.26, 0.28, 0.28% |
 | Timeouts that were false alarms | 0, 0, 3 | 0, 0, 0 |
 
-Receipts alone miss the 300 ms target even on a machine with room, so notices stay. The same pair
-on two shared cores each never became ready. [keepalives.md](keepalives.md) has the routers' side.
+Receipts alone miss the 300 ms target even on a machine with room, so notices stay.
+
+Held to four cores each on a busy machine, only one of three pairs finished. With notices it had 202
+false timeouts and resent 0.36%; without, 64,896 and 6.7%, and it refused 3,670 messages. One pair at
+the edge of overload proves little. [keepalives.md](keepalives.md) counts the routers' false alarms.
+
+## What binds at 500,000 a second
+
+Not the failover: flows leave the link within 260 ms at that rate too. A profile at 400,000 a second,
+a run that held every promise with a worst delay of 449 ms, showed the slowest messages due 1.9 s after
+the cut, when the signed link states spread. For a second that takes up to 5 more cores in replicas,
+3 in hosts and 2 in routers, and no single function accounts for more than 0.3. At 500,000 the
+machine has about 4 to spare. Giving the busiest hosts a larger share (43f8f04) and spreading the
+replicas' reaction over 3 s did not get it through. Hosts cost 19 µs a message there, load generation
+included, against 5 to 8 with warm caches.
