@@ -40,3 +40,18 @@ machine, so none shows that its commit would fail on an idle one.
 | 2d64373 | Paths in 33 s, but only 29% of flows after 130 s: stale servers said busy, and every busy was retried at once | A congestion window per host |
 | 1fb4f9b | Ready in 73 s and sound until the cut. Then 7,468 lookups and the link states starved the largest routers; 59% delivered | No lookup while a route has a path; a slower flood in a storm; routers first |
 | 169655a | Other work held 14 cores. Delay grew by 150 ms a second from time 0, and hosts then spent 40% of their time pricing paths after 620,000 false alarms; 65% delivered | Fewer false alarms on a slow machine; the lab ahead of other work |
+
+## Against the baseline
+
+Alternated three times at 50,000 messages/s, 45a661c had worst delays of 338, 328 and 307 ms on
+17 cores, and the baseline 307, 213 and 220 ms on 25. So the figure that matters most got worse
+while the second got better.
+
+We guessed that the lab's batching wait, raised from 4 to 8 ms, was the whole cause. It is not: with
+4 ms, two runs of 86d61dc (on 30 cores, with tests running on the other two) gave 301 and 297 ms on
+21 cores. The rest is not explained. Deferred blame and the back-off of SCMP notices both came
+later than the baseline, to stop false alarms on a full machine, and are the next things to try.
+
+The first of those two runs also showed one flow, of 119,029 checked, on the cut link 1,257 ms after
+its first loss. Its messages were on time. That is just before the signed link state arrives, so a
+host seems to have tried a doubted path again. We have not found why.
