@@ -10,6 +10,10 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 /// How far two members' wall clocks may differ.
 pub const MAX_SKEW: Duration = Duration::from_secs(2);
 
+/// Periodic work falls on multiples of this on the wall clock: idle links' keepalives, and what
+/// replicas send regularly. One wake-up then serves a process's timers and its neighbours' packets.
+pub const TICK: Duration = Duration::from_micros(427_500);
+
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -17,6 +21,16 @@ pub struct Now {
     pub mono: Mono,
     /// For expiry and validity.
     pub wall: Wall,
+}
+
+impl Now {
+    /// When the wall clock next shows a multiple of `period`. The two clocks are not read at the
+    /// same instant, so a multiple that is under a millisecond away counts as the present one.
+    pub fn next_multiple(self, period: Duration) -> Mono {
+        let (margin, period) = (1_000_000, nanos(period).max(1));
+        let past = self.wall.0.saturating_add(margin) % period;
+        self.mono + Duration::from_nanos(period - past + margin)
+    }
 }
 
 impl Add<Duration> for Now {
@@ -158,6 +172,15 @@ mod tests {
         assert_eq!(Mono::NEVER + Duration::from_secs(1), Mono::NEVER);
         assert_eq!(Mono(5) - Mono(9), Duration::ZERO);
         assert_eq!(Wall(5) - Duration::MAX, Wall(0));
+    }
+
+    #[test]
+    fn the_next_multiple_is_on_the_wall_clock_and_never_the_present_one() {
+        let next = |wall_us: u64| {
+            let now = Now { mono: Mono::START, wall: Wall(wall_us * 1_000) };
+            (now.next_multiple(Duration::from_secs(1)) - now.mono).as_micros()
+        };
+        assert_eq!([7_250_000, 8_000_000, 7_999_990].map(next), [750_000, 1_000_000, 1_000_010]);
     }
 
     #[test]

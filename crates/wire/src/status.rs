@@ -48,7 +48,7 @@ pub enum Status {
 /// What a router knows of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InterfaceState {
-    /// The router has just started and has not yet heard from the other end.
+    /// The router has just started, or the other end is overdue and a stall may be to blame.
     Unknown = 0,
     /// Keepalives pass both ways.
     Up = 1,

@@ -327,7 +327,7 @@ impl Link {
             Some((InterfaceState::Down, _)) => Finding::Down,
             _ if member_is_starting && !self.has_been_up => Finding::Starting,
             Some((InterfaceState::Unknown, at))
-                if at >= *self.unknown_since.get_or_insert(at) + UNKNOWN_FOR =>
+                if at >= *self.unknown_since.get_or_insert(now) + UNKNOWN_FOR =>
             {
                 Finding::Down
             }

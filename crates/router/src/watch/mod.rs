@@ -47,6 +47,8 @@ pub(crate) struct Watched {
     session: Session,
     starting_until: Mono,
     pub state: InterfaceState,
+    /// It is up, but has been silent for longer than replicas may take on trust.
+    overdue: bool,
     pub condition: Condition,
     /// What the latest keepalive said of its two ends, even if it was refused.
     pub claim: Option<Claim>,
@@ -152,9 +154,12 @@ impl Watch {
         self.links().map(deadline).min().unwrap_or(Mono::NEVER)
     }
 
-    /// The state of each of the router's own interfaces.
+    /// The state of each of the router's own interfaces, as replicas are told it.
     pub fn interfaces(&self) -> impl Iterator<Item = (IfId, InterfaceState)> {
-        self.links().filter_map(|(link, watched)| Some((link.interface()?.id, watched.state)))
+        self.links().filter_map(|(link, watched)| {
+            let state = if watched.overdue { InterfaceState::Unknown } else { watched.state };
+            Some((link.interface()?.id, state))
+        })
     }
 
     pub(crate) fn table(&self) -> &Table {
@@ -266,6 +271,7 @@ impl Watched {
             session: Session::new(link.bfd(), rng.u32(1..), now),
             starting_until: now.mono + STARTING,
             state: InterfaceState::Unknown,
+            overdue: false,
             condition: Condition::Up,
             claim: None,
             packets_in: 0,
@@ -279,7 +285,7 @@ impl Watched {
         self.session.hears_far_end()
     }
 
-    /// Brings state and condition up to date, and says whether the state changed.
+    /// Brings state and condition up to date, and says whether replicas should hear of it.
     fn judge(&mut self, link: &Link, now: Mono) -> bool {
         let (state, condition) = match self.state {
             _ if link.bfd().disable => (InterfaceState::Up, Condition::Up),
@@ -303,7 +309,8 @@ impl Watched {
             }
         }
         (self.state, self.condition) = (state, condition);
-        changed
+        let overdue = !link.bfd().disable && self.session.is_overdue();
+        std::mem::replace(&mut self.overdue, overdue) != overdue || changed
     }
 }
 

@@ -5,6 +5,9 @@
 //! link is busy or not, and long enough that a starved process is not taken for a dead link.
 //! Since the detection time does not change with the pace, no poll sequence is needed; the
 //! reference router discards those.
+//!
+//! A stalled router waits longer before it calls a link down. From the plain detection time on,
+//! such a link is *overdue*: it still forwards, but nobody may vouch for it.
 
 use std::time::Duration;
 
@@ -32,9 +35,14 @@ const FALSE_ALARM_COUNTS_FOR: Duration = Duration::from_secs(3);
 const BUSY_PACKETS: u64 = 20;
 const BUSY_WINDOW: Duration = Duration::from_millis(500);
 
-/// The RFC's diagnostic codes. `PATH_DOWN` while up tells the far end of our doubt.
+/// What is read this soon after a stall may have waited in the socket since the stall began.
+const BACKLOG_LASTS: Duration = Duration::from_millis(100);
+
+/// The RFC's diagnostic codes. While up, `PATH_DOWN` tells the far end of our doubt, `STALLED` that
+/// it is overdue, and `EXPIRED` both.
 const EXPIRED: u8 = 1;
 const FAR_END_SAID_DOWN: u8 = 3;
+const STALLED: u8 = 4;
 const PATH_DOWN: u8 = 5;
 
 #[derive(Clone, Debug)]
@@ -51,6 +59,11 @@ pub struct Session {
     far: Option<Control>,
     last_heard: Mono,
     silent: bool,
+    /// The far end was heard at this time or later. Unlike `last_heard`, no excuse moves it.
+    proven_at: Mono,
+    overdue: bool,
+    /// When the last stall began, and until when packets may date from then.
+    backlog: (Mono, Mono),
     /// The longest recent silence that ended well, and until when it counts.
     false_alarm: (Duration, Mono),
     /// When anything last went over the link, and when a keepalive last did, and which.
@@ -75,6 +88,9 @@ impl Session {
             far: None,
             last_heard: now,
             silent: false,
+            proven_at: now,
+            overdue: false,
+            backlog: Default::default(),
             false_alarm: Default::default(),
             last_sent: now,
             last_keepalive: None,
@@ -104,7 +120,16 @@ impl Session {
 
     /// Whether either end has missed the other for a moment.
     pub fn is_in_doubt(&self) -> bool {
-        self.silent || self.far.is_some_and(|far| far.diagnostic == PATH_DOWN)
+        self.silent || self.far_end_says([PATH_DOWN, EXPIRED])
+    }
+
+    /// Whether it is up only by the patience of one end or the other.
+    pub fn is_overdue(&self) -> bool {
+        self.is_up() && (self.overdue || self.far_end_says([STALLED, EXPIRED]))
+    }
+
+    fn far_end_says(&self, codes: [u8; 2]) -> bool {
+        self.far.is_some_and(|far| far.state == State::Up && codes.contains(&far.diagnostic))
     }
 
     /// Any packet that passed its checks shows that the link works, even if an overloaded
@@ -114,6 +139,8 @@ impl Session {
             self.false_alarm = (now - self.last_heard, now + FALSE_ALARM_COUNTS_FOR);
         }
         (self.last_heard, self.silent) = (self.last_heard.max(now), false);
+        let (stalled_at, backlog_ends) = self.backlog;
+        self.proven_at = self.proven_at.max(if now < backlog_ends { stalled_at } else { now });
     }
 
     /// Packets went over the link, `for_endpoints` of them not control traffic.
@@ -127,6 +154,7 @@ impl Session {
     /// This process did not run for `stall`, and the far end may have been stopped with it.
     pub fn excuse(&mut self, now: Mono, stall: Duration) {
         self.last_heard = (self.last_heard + stall).min(now);
+        self.backlog = (now - stall, now + BACKLOG_LASTS.min(stall));
     }
 
     /// Section 6.8.6.
@@ -155,6 +183,7 @@ impl Session {
             self.false_alarm.0 = Duration::ZERO;
         }
         self.turn_window(now);
+        self.overdue = now >= self.overdue_at();
         if let Some((doubt_at, down_at)) = self.verdicts_at() {
             self.silent = now >= doubt_at;
             if now >= down_at {
@@ -179,7 +208,8 @@ impl Session {
     pub fn deadline(&self) -> Mono {
         let verdict =
             self.verdicts_at().map(|(doubt, down)| if self.silent { down } else { doubt });
-        self.keepalive_at().min(verdict.unwrap_or(Mono::NEVER))
+        let overdue_at = if self.overdue { Mono::NEVER } else { self.overdue_at() };
+        self.keepalive_at().min(verdict.unwrap_or(Mono::NEVER)).min(overdue_at)
     }
 
     fn turn_window(&mut self, now: Mono) {
@@ -192,18 +222,32 @@ impl Session {
     /// When silence means doubt, and when it means down.
     fn verdicts_at(&self) -> Option<(Mono, Mono)> {
         let far = self.far?;
-        let interval = micros(far.desired_min_tx_us).max(self.required_rx());
+        let interval = self.far_interval(far);
         let down_at = self.last_heard + interval * far.detect_mult.into() + self.grace;
         let patience = (interval * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE))
             .max(self.false_alarm.0 * 3 / 2);
         Some(((self.last_heard + patience).min(down_at), down_at))
     }
 
+    fn overdue_at(&self) -> Mono {
+        let detection = |far: Control| self.far_interval(far) * far.detect_mult.into();
+        self.far.map_or(Mono::NEVER, |far| self.proven_at + detection(far))
+    }
+
+    fn far_interval(&self, far: Control) -> Duration {
+        micros(far.desired_min_tx_us).max(self.required_rx())
+    }
+
     fn keepalive(&self) -> Control {
         let as_micros =
             |interval: Duration| u32::try_from(interval.as_micros()).unwrap_or(u32::MAX);
         Control {
-            diagnostic: if self.is_up() && self.silent { PATH_DOWN } else { self.diagnostic },
+            diagnostic: match self.state {
+                State::Up if self.overdue && self.silent => EXPIRED,
+                State::Up if self.overdue => STALLED,
+                State::Up if self.silent => PATH_DOWN,
+                _ => self.diagnostic,
+            },
             state: self.state,
             poll: false,
             is_final: false,

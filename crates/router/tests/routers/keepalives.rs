@@ -140,6 +140,38 @@ fn a_stall_of_the_whole_machine_kills_no_link() {
 }
 
 #[test]
+fn a_patient_router_stops_vouching_for_a_cut_link_as_soon_as_any_other() {
+    for cut in [vec![(1, 2)], vec![(1, 2), (2, 1)]] {
+        let mut net = Net::new(Routers::OnePerLink);
+        net.wait(2000);
+        let now = net.now.mono;
+        net.nodes.iter_mut().for_each(|node| node.watch.excuse(now, Duration::from_millis(200)));
+        net.wait(500);
+        net.cut.extend(cut);
+        net.wait(1500);
+        assert_eq!((net.state(1, 2), net.state(2, 1)), (Unknown, Unknown));
+        net.cut.clear();
+        net.wait(450);
+        assert_eq!((net.state(1, 2), net.state(2, 1)), (Up, Up));
+    }
+}
+
+#[test]
+fn keepalives_that_waited_through_a_stall_vouch_for_nothing() {
+    let mut net = Net::new(Routers::OnePerLink);
+    net.wait(2000);
+    net.node(1, 2).paused = true;
+    net.wait(500);
+    net.cut.extend([(1, 2), (2, 1)]);
+    net.wait(2000);
+    let now = net.now.mono;
+    net.node(1, 2).watch.excuse(now, Duration::from_millis(2400));
+    net.node(1, 2).paused = false;
+    net.wait(1);
+    assert_eq!(net.state(1, 2), Unknown);
+}
+
+#[test]
 fn a_wrong_neighbour_never_comes_up_and_a_restart_is_quick() {
     let mut net = Net::new(Routers::One);
     let mut mistaken = topology(7, Routers::One);
