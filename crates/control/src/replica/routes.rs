@@ -1,14 +1,12 @@
 //! Paths for control traffic. They come from the stored segments whatever their freshness, since
 //! freshness itself travels on them.
 
-use std::time::Duration;
-
 use tessa_clock::Wall;
 use tessa_config::Member;
-use tessa_path::Segment;
+use tessa_path::{Path, Segment, Verified};
 use tessa_rpc::{Peer, Route, Routes};
 use tessa_store::{Record, Shelf};
-use tessa_wire::{HopField, HopKey, IfId, InfoField, IsdAs, RawPath};
+use tessa_wire::{HopKey, IfId, IsdAs, RawPath};
 
 use super::{Event, Replica};
 
@@ -72,23 +70,15 @@ pub fn one_hop(member: &Member, hop_key: &HopKey, id: IfId, now: Wall) -> Option
 }
 
 /// The path from `member` to the origin of one of its own segments.
-pub fn back_along(member: &Member, segment: &Segment) -> Option<Route> {
-    let [_, .., own] = segment.hops() else { return None };
-    let back = || segment.hops().iter().rev();
-    let info = InfoField {
-        peer: false,
-        cons_dir: false,
-        seg_id: own.beta,
-        timestamp: segment.timestamp(),
-    };
-    let hops: Vec<_> =
-        back().map(|hop| HopField::new(hop.exp_time, hop.ingress, hop.egress, hop.mac)).collect();
+pub fn back_along(member: &Member, segment: &Verified<Segment>) -> Option<Route> {
+    let path = Path::back_along(segment)?;
+    let exits = path.hops().iter().filter(|hop| hop.egress != 0);
     Some(Route {
         to: segment.first(),
-        path: RawPath::scion(&[(info, hops)]).ok()?,
-        next_hop: member.topology.router_of(own.ingress)?.internal_addr,
-        mtu: segment.mtu(),
-        latency: Duration::from_micros(segment.latency_us().into()),
-        links: back().filter(|hop| hop.ingress != 0).map(|hop| (hop.isd_as, hop.ingress)).collect(),
+        path: path.raw().clone(),
+        next_hop: member.topology.router_of(path.first_egress())?.internal_addr,
+        mtu: path.mtu(),
+        latency: path.latency(),
+        links: exits.map(|hop| (hop.isd_as, hop.egress)).collect(),
     })
 }

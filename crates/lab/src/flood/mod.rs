@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use nix::poll::{PollFd, PollFlags, poll};
 use tessa_clock::Clock;
 use tessa_config::Member;
-use tessa_path::Segment;
+use tessa_path::{Segment, Verified, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::{Kind, LookupMessage, Question, answer::Outcome};
 use tessa_rpc::HostLink;
@@ -45,7 +45,7 @@ struct Insider {
     signer: Signer,
     hop_key: HopKey,
     /// The member's up segments. A core has none.
-    segments: Vec<Segment>,
+    segments: Vec<Verified<Segment>>,
 }
 
 /// Floods for as long as `lasts`, and returns the segments per second that arrived. Does nothing
@@ -93,7 +93,7 @@ fn ask(
     replica: SocketAddr,
     member: &Member,
     credentials: &Credentials,
-) -> Result<(Signer, Vec<Segment>)> {
+) -> Result<(Signer, Vec<Verified<Segment>>)> {
     let (clock, deadline) = (Clock::system(), Instant::now() + Duration::from_secs(2));
     let mut trust = credentials.trust_store(clock.now().wall)?;
     let mut link = HostLink::connect(replica)?;
@@ -116,18 +116,20 @@ fn ask(
                 }
                 _ => continue,
             };
-            let segments = match outcome {
-                _ if member.topology.core => Vec::new(),
-                Some(Outcome::Segments(set)) => set.segments,
-                _ => {
-                    thread::sleep(Duration::from_millis(20));
-                    link.send(request.clone());
-                    continue;
-                }
+            let now = clock.now().wall;
+            let verify = |bytes: &[u8]| {
+                Verifier::new().verify(&trust, Segment::decode(bytes).ok()?, now).ok()
             };
-            let segments =
-                segments.iter().map(|bytes| Segment::decode(bytes)).collect::<Result<_, _>>()?;
-            return Ok((credentials.signer(&trust, clock.now().wall), segments));
+            let segments = match outcome {
+                _ if member.topology.core => Some(Vec::new()),
+                Some(Outcome::Segments(set)) => set.segments.iter().map(|s| verify(s)).collect(),
+                _ => None,
+            };
+            if let Some(segments) = segments {
+                return Ok((credentials.signer(&trust, now), segments));
+            }
+            thread::sleep(Duration::from_millis(20));
+            link.send(request.clone());
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tessa_clock::Wall;
 use tessa_wire::{HopField, IfId, InfoField, RawPath, hop_expiry};
 
@@ -55,6 +55,12 @@ impl<'a> Legs<'a> {
         let legs: SmallVec<_> = legs.into_iter().flatten().collect();
         let hop_fields: usize = legs.iter().map(|leg: &Leg<'_>| leg.entries().len()).sum();
         (2..=MAX_HOP_FIELDS).contains(&hop_fields).then_some(Legs { legs, peering_latency_us })
+    }
+
+    /// All of one segment, from its last network back to its origin.
+    pub fn back_along(segment: &'a Verified<Segment>) -> Option<Legs<'a>> {
+        let legs = smallvec![Leg { segment, cut: 0, down: false, peer: None }];
+        (segment.hops().len() > 1).then_some(Legs { legs, peering_latency_us: 0 })
     }
 
     /// Replaces the contents of `hops`. The network where two segments meet is one hop.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::Wall;
 use tessa_wire::{IfId, IsdAs, RawPath};
 
+use super::assemble::Legs;
 use crate::{Segment, Verified};
 
 /// A way from one network to another, and the header that sends a packet along it.
@@ -45,6 +46,11 @@ impl Path {
     pub fn local(isd_as: IsdAs, mtu: u16) -> Path {
         let hop = PathHop { isd_as, ingress: 0, egress: 0 };
         Path::new(&[hop], RawPath::empty(), Wall::NEVER, mtu, Duration::ZERO)
+    }
+
+    /// From a terminated segment's last network back to its origin. `None` if those are the same.
+    pub fn back_along(segment: &Verified<Segment>) -> Option<Path> {
+        Legs::back_along(segment)?.path()
     }
 
     /// The networks that it crosses, both ends included.

@@ -127,6 +127,15 @@ fn paths_between_all_pairs_match_a_walk_over_the_links() {
 }
 
 #[test]
+fn the_way_back_along_a_segment_passes_every_router_on_it() {
+    let mut net = net("1-1>1-2/3 1-2>1-3/4");
+    let path = Path::back_along(&net.segments(ia("1-3"))[0]).unwrap();
+    assert_eq!((&*networks(&path), path.latency()), ("1-3 1-2 1-1", Duration::from_millis(7)));
+    assert_authenticators_hold(&net, &path);
+    assert!(Path::back_along(&net.segment(&[ia("1-1")])).is_none());
+}
+
+#[test]
 fn the_fastest_route_is_not_offered_if_it_leaves_the_domain_and_returns() {
     let mut net = net("1-1=1-2/50 1-1=2-1 2-1=1-2");
     let mut shelves = Shelves::of(&mut net);
