@@ -9,7 +9,7 @@ use tessa_proto::tessa::store::{Fetch, Fetched, List, Listing, store_message::Ki
 
 use crate::group::State;
 use crate::record::{Checks, Head};
-use crate::store::{Event, PAGE_BYTES, Store, Ticket};
+use crate::store::{Event, Store, Ticket};
 
 const RECONCILE_EVERY: Duration = Duration::from_secs(30);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -18,7 +18,9 @@ const PARTIAL_AFTER: Duration = Duration::from_secs(1);
 /// How long a sync that could end as partial waits for a better answer.
 const WAIT_FOR_COMPLETE: Duration = Duration::from_millis(100);
 const HEADS_PER_LISTING: usize = 8_192;
-const HEADS_PER_FETCH: usize = 512;
+/// A fetched page is verified as one batch, and a small one would leave the verifier's threads idle.
+const HEADS_PER_FETCH: usize = 1_024;
+const FETCH_BYTES: usize = 2 << 20;
 /// Syncs that may be open at once. Past this the oldest is dropped, and a later one covers it.
 const MAX_SYNCS: usize = 64;
 
@@ -148,7 +150,7 @@ impl Store {
     pub(crate) fn on_fetch(&mut self, from: u8, fetch: &Fetch) {
         let Some(heads) = Head::unpack(&fetch.heads) else { return };
         let mut keys = heads.iter().map(|head| head.key);
-        let entries = self.page(&mut keys, PAGE_BYTES);
+        let entries = self.page(&mut keys, FETCH_BYTES);
         let answered = (heads.len() - keys.len()) as u32;
         self.send(from, Some(Kind::Fetched(Fetched { id: fetch.id, entries, answered })));
     }
@@ -181,8 +183,7 @@ impl Store {
 
     /// Sends the pull's next request, or ends it.
     fn step(&mut self, sibling: u8, mut pull: Pull, now: Mono) {
-        // Another sibling may have brought them meanwhile.
-        pull.wanted.retain(|head| !self.table.covers(head));
+        self.drop_held(&mut pull.wanted);
         let source = self.pulls.source(sibling);
         match pull.listed_as.filter(|_| pull.wanted.is_empty()) {
             // A record may have been replaced after the listing, under a key that was not listed.
@@ -205,6 +206,14 @@ impl Store {
         }
         pull.id = self.next_request_id();
         self.ask(sibling, pull, now);
+    }
+
+    /// Another sibling may have brought what is wanted. Only the next fetch's heads are looked at,
+    /// or a long catch-up would go through its whole list for every page.
+    fn drop_held(&self, wanted: &mut VecDeque<Head>) {
+        let lacking = std::iter::from_fn(|| wanted.pop_front()).filter(|h| !self.table.covers(h));
+        let next: Vec<Head> = lacking.take(HEADS_PER_FETCH).collect();
+        next.into_iter().rev().for_each(|head| wanted.push_front(head));
     }
 
     fn ask(&mut self, sibling: u8, mut pull: Pull, now: Mono) {

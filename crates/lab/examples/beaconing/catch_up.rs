@@ -2,17 +2,21 @@
 //!
 //! A sibling holds every segment that the whole network has beaconed. The replica starts with an
 //! empty store and only its own domain's TRC, and catches up from that sibling. The time that it
-//! spends is measured: decoding, verifying and storing. The sibling's time and the disk's are not.
+//! spends is measured: decoding frames, verifying, storing, and sealing the log. The sibling's time,
+//! the connection's and the disk's are not.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use tessa_clock::Now;
 use tessa_lab::sim::World;
 use tessa_path::Verifier;
-use tessa_store::{Checks, Config, Output, Record, Shelf, Store};
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::frame::{self, Decoder};
+use tessa_store::{Checks, Config, Output, Record, Shelf, State, Store};
 use tessa_trust::TrustStore;
 
 struct Side {
@@ -26,11 +30,13 @@ pub fn measure(world: &World, threads: usize) {
     let segments =
         stores().flat_map(|store| store.segments(Shelf::Core).chain(store.segments(Shelf::Up)));
     let segments: BTreeMap<_, _> = segments.map(|segment| (segment.id(), segment)).collect();
+    let bytes = segments.values().map(|segment| segment.bytes().len()).sum::<usize>();
     let hops = segments.values().map(|segment| segment.hops().len()).sum::<usize>();
     println!(
-        "{} distinct segments of {:.2} entries",
+        "{} distinct segments of {:.2} entries and {} bytes",
         segments.len(),
-        hops as f64 / segments.len() as f64
+        hops as f64 / segments.len() as f64,
+        bytes / segments.len().max(1),
     );
 
     for _ in 0..5 {
@@ -51,13 +57,14 @@ pub fn measure(world: &World, threads: usize) {
         replica.store.on_connected(0);
 
         let (mut messages, mut spent, mut cpu) = (Vec::new(), Duration::ZERO, Duration::ZERO);
-        while replica.store.counters().segments < segments.len() as u64 {
+        while replica.store.state() == State::CatchingUp {
             now = now + Duration::from_millis(1);
             messages = sibling.step(messages, 1, now);
             let (start, cpu_before) = (Instant::now(), cpu_time());
             messages = replica.step(messages, 0, now);
             (spent, cpu) = (spent + start.elapsed(), cpu + (cpu_time() - cpu_before));
         }
+        assert_eq!(replica.store.counters().segments, segments.len() as u64);
         println!(
             "{:.0} segments/s on {threads} threads, using {:.1} cores; {:.2} signatures checked for each",
             segments.len() as f64 / spent.as_secs_f64(),
@@ -67,7 +74,7 @@ pub fn measure(world: &World, threads: usize) {
     }
 }
 
-type Messages = Vec<tessa_proto::tessa::store::StoreMessage>;
+type Frames = Vec<Bytes>;
 
 impl Side {
     fn new(world: &World, index: u8, threads: usize, now: Now) -> Side {
@@ -83,14 +90,18 @@ impl Side {
     }
 
     /// Takes the other side's messages, and returns this side's.
-    fn step(&mut self, messages: Messages, other: u8, now: Now) -> Messages {
+    fn step(&mut self, frames: Frames, other: u8, now: Now) -> Frames {
         let checks = &mut Checks { trust: &mut self.trust, verifier: &mut self.verifier };
-        messages.into_iter().for_each(|message| self.store.on_message(other, message, checks, now));
+        let mut decoder = Decoder::default();
+        frames.iter().for_each(|frame| decoder.push(frame));
+        while let Ok(Some(Body::Store(message))) = decoder.pop() {
+            self.store.on_message(other, message, checks, now);
+        }
         self.store.poll(checks, now);
         let mut sent = Vec::new();
         while let Some(output) = self.store.next_output() {
             match output {
-                Output::Send(_, message) => sent.push(message),
+                Output::Send(_, message) => sent.push(frame::encode(Body::Store(message))),
                 Output::Write(_) => self.store.on_written(Ok(()), now),
                 Output::Event(_) => {}
             }

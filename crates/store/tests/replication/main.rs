@@ -4,7 +4,8 @@ mod cluster;
 mod disk;
 mod records;
 
-use tessa_store::{Event, State};
+use tessa_path::testing::{Link, Net, ia};
+use tessa_store::{Event, Record, Shelf, State};
 
 use crate::cluster::{Cluster, DiskIs};
 
@@ -59,6 +60,25 @@ fn a_sync_finds_what_the_replica_missed() {
     assert!(!cluster.holds(2, &segment));
     assert_eq!(cluster.sync(2), Some(false));
     assert!(cluster.holds(2, &segment));
+}
+
+#[test]
+fn an_empty_replica_fetches_thousands_of_segments_in_a_few_rounds() {
+    let (top, middle, end) = (ia("2-1"), ia("2-2"), ia("2-3"));
+    let links = [[Link::child(top, middle); 50], [Link::child(middle, end); 50]];
+    let (mut net, mut cluster) = (Net::new(links.as_flattened()), Cluster::new(3));
+    let (segments, now) = (net.segments(end), cluster.now);
+    cluster.wipe(2);
+    net.domains[&2].add_to(&mut cluster.replicas[0].trust, now.wall).unwrap();
+    cluster.run_ms(100);
+    cluster.store(0).share(segments.iter().map(|s| Record::Segment(Shelf::Down, s.clone())), now);
+    cluster.run_ms(500);
+    cluster.start(2);
+    // A round trip takes 20 ms here.
+    cluster.run_ms(160);
+    assert_eq!((cluster.state(2), segments.len()), (State::Ready, 2_500));
+    assert!(segments.iter().all(|segment| cluster.holds(2, segment)));
+    assert_eq!(cluster.replicas[2].verifier.signatures_checked(), 3 * 2_500);
 }
 
 #[test]
