@@ -58,6 +58,7 @@ class _Reader:
         self._messages: dict[str, Message] = {}
         self._exits: dict[str, list[str]] = {}
         self._withdrawn: list[tuple[str, float]] = []
+        self._numbers: dict[str, int] = {}
         self._down: dict[str, dict[str, Revoked]] = {}
 
     def take(self, line: Line, at: float) -> Iterator[Entry]:
@@ -86,7 +87,7 @@ class _Reader:
                 yield Saved(line["network"], shelf, exits, at, expiry, line["replicas"])
             case "withdrawn":
                 self._withdrawn.append((line["segment"], at))
-            case "link_state":
+            case "link_state" if self._is_news(line):
                 yield from self._link_state(line["network"], line["down"], at)
             case "event":
                 self._played[line["index"]] = min(at, self._played.get(line["index"], at))
@@ -112,6 +113,13 @@ class _Reader:
             message.paths.append(self.paths[line["path"]])
         else:
             message.outcome, message.end = line["type"], at
+
+    def _is_news(self, link_state: Line) -> bool:
+        """Every replica reports each link state, so an older one may follow a newer."""
+        newest = self._numbers.get(link_state["network"], 0)
+        number: int = link_state.get("number", newest + 1)
+        self._numbers[link_state["network"]] = max(newest, number)
+        return number > newest
 
     def _link_state(self, network: str, interfaces: list[int], at: float) -> Iterator[Revoked]:
         down = self._down.setdefault(network, {})

@@ -13,6 +13,9 @@ pub const VERSION: u32 = 1;
 /// Nanoseconds since the Unix epoch, or between two such times.
 pub type Nanos = u64;
 
+/// Orders the versions of one segment: its origin's timestamp, then when it was last signed.
+pub type Version = (u32, Nanos);
+
 /// One second.
 pub const SECOND: Nanos = 1_000_000_000;
 
@@ -66,10 +69,21 @@ pub enum Fact {
     Lookup(Box<Lookup>),
     /// A network called a segment saved.
     Saved(Box<Saved>),
-    /// A segment's registrant took it back.
-    Withdrawn { segment: String },
-    /// A network declared these of its interfaces `down`, and the others up.
-    LinkState { network: Name, down: Vec<u16> },
+    /// A replica has learnt that a segment's registrant took it back, `up_to` this version. Without
+    /// one, it covers what was saved until then.
+    Withdrawn {
+        segment: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        up_to: Option<Version>,
+    },
+    /// A replica has learnt that a network declared these of its interfaces `down`, and the others
+    /// up. The greatest `number` is the newest; without one, the last line is.
+    LinkState {
+        network: Name,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        number: Option<u64>,
+        down: Vec<u16>,
+    },
     /// An event of the scenario began.
     Event(Box<Event>),
     /// The event at this position of the scenario was undone.
@@ -217,6 +231,9 @@ pub struct Saved {
     pub shelf: Shelf,
     /// Its id.
     pub segment: String,
+    /// Which version of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<Version>,
     /// The interfaces by which it leaves its networks, from its origin on.
     pub exits: Vec<End>,
     /// When it expires.

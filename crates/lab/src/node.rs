@@ -7,9 +7,10 @@ use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use nix::unistd::getppid;
 use tessa_config::Member;
-use tessa_path::{Segment, SegmentId};
+use tessa_path::{LinkState, Segment, Withdrawal};
 use tessa_proto::tessa::envelope::Body;
 use tessa_store::Shelf;
+use tessa_wire::IsdAs;
 
 use crate::LabDir;
 use crate::emulate::{FaultTable, Links};
@@ -42,7 +43,8 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
             let liar = RefCell::new(Liar::new(netdir.clone(), clock.clone()));
             let interfaces = Member::load(&netdir)?.topology.interfaces().count();
             let tap = Tap::open(dir, &spec.node)?;
-            let hooks = ReplicaHooks { table, node: spec.index, liar, tap, interfaces };
+            let (node, network) = (spec.index, spec.node.network);
+            let hooks = ReplicaHooks { table, node, network, liar, tap, interfaces };
             tessa_control::run(&netdir, spec.node.local_name(), clock, hooks)?;
         }
         Role::Host => load::host::run(dir, &spec, clock)?,
@@ -69,6 +71,7 @@ fn niceness(spec: &NodeSpec) -> i32 {
 struct ReplicaHooks {
     table: FaultTable,
     node: usize,
+    network: IsdAs,
     liar: RefCell<Liar>,
     tap: Tap,
     interfaces: usize,
@@ -83,8 +86,14 @@ impl tessa_control::Hooks for ReplicaHooks {
         self.tap.saved(shelf, segment, replicas, self.interfaces);
     }
 
-    fn withdrawn(&self, _: Shelf, segment: SegmentId) {
-        self.tap.withdrawn(segment, self.interfaces);
+    fn withdrawn(&self, withdrawal: &Withdrawal) {
+        // How another member samples is not known here. Only a core's registrants are others.
+        let interfaces = if withdrawal.by() == self.network { self.interfaces } else { 0 };
+        self.tap.withdrawn(withdrawal, interfaces);
+    }
+
+    fn link_state(&self, state: &LinkState) {
+        self.tap.link_state(state);
     }
 
     fn outgoing(&self, _: tessa_rpc::Peer, body: &mut Body) {

@@ -4,6 +4,7 @@ mod crossings;
 mod failover;
 mod lookups;
 pub(crate) mod messages;
+mod revocations;
 mod saved;
 mod segments;
 mod traffic;
@@ -190,8 +191,12 @@ impl Judge {
             Fact::Saved(saved) => {
                 self.shelves.saved(world, t, saved, &mut promises.saved_segments_stay)
             }
-            Fact::Withdrawn { segment } => self.shelves.withdrawn(t, segment),
-            Fact::LinkState { network, down } => self.shelves.link_state(t, *network, down),
+            Fact::Withdrawn { segment, up_to } => {
+                self.shelves.revocations.withdrawn(t, segment, *up_to)
+            }
+            Fact::LinkState { network, number, down } => {
+                self.shelves.revocations.link_state(t, *network, *number, down)
+            }
             Fact::Event(event) => self.begin(t, event)?,
             Fact::Undo { index } => {
                 let fault = world.faults.iter_mut().find(|fault| fault.event.index == *index);
@@ -354,7 +359,7 @@ impl Judge {
         lookups::check_reply(world, t, lookup, &mut promises.busy_when_overloaded);
         if lookup.outcome == Outcome::Answered {
             lookups::check_exclusion(world, t, lookup, events, &mut promises.revoked_excluded_5s);
-            shelves.answered(t, lookup, &mut promises.saved_segments_stay);
+            shelves.answered(world, t, lookup, &mut promises.saved_segments_stay);
         }
         Ok(())
     }

@@ -2,21 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
+use super::revocations::{Revocations, Withdrawal};
 use super::world::World;
 use crate::findings::Tally;
 use crate::graph::{End, Exit, Name};
-use crate::history::{Lookup, Nanos, Rollover, SECOND, Saved, Shelf, network_of};
+use crate::history::{Lookup, Nanos, Rollover, SECOND, Saved, Shelf, Version, network_of};
 
 /// The segments that networks have called saved, and what may rightly hide them.
 #[derive(Default)]
 pub(crate) struct Shelves {
     /// By the saving network and its shelf; then by id.
     saved: HashMap<(Name, Shelf), BTreeMap<String, Kept>>,
-    /// When each segment was last withdrawn.
-    withdrawn: HashMap<String, Nanos>,
-    /// For interfaces that were ever declared down: until when.
-    down_until: BTreeMap<End, Nanos>,
-    /// Segments missing from an answer, which wait a moment for news of a revocation.
+    pub revocations: Revocations,
+    /// By replica and segment, the start of the last lookup whose answer held it.
+    served: HashMap<String, HashMap<String, Nanos>>,
+    /// Segments missing from an answer, which wait for late lines that tell of a revocation.
     missing: VecDeque<Missing>,
 }
 
@@ -24,6 +24,8 @@ pub(crate) struct Shelves {
 struct Kept {
     since: Nanos,
     expiry: Nanos,
+    version: Option<Version>,
+    replicas: Vec<u8>,
     path: Vec<Exit>,
 }
 
@@ -31,6 +33,8 @@ struct Missing {
     start: Nanos,
     end: Nanos,
     replica: String,
+    /// How many segments the answer held.
+    answer_size: usize,
     id: String,
     kept: Kept,
 }
@@ -39,12 +43,14 @@ struct Missing {
 const BEFORE_EXPIRY: Nanos = 4 * SECOND;
 /// How long after a link or a member is back its segments may still be hidden.
 const RESTORING: Nanos = 10 * SECOND;
-/// How long news of a revocation may take to reach the history.
+/// How much later than its effect a revocation may be dated.
 const NEWS: Nanos = 3 * SECOND;
+/// How far behind the others a line may come, on a machine that is overloaded.
+const LATE_LINES: Nanos = 30 * SECOND;
 
 impl Shelves {
     pub fn saved(&mut self, world: &World, t: Nanos, saved: &Saved, tally: &mut Tally) {
-        let Saved { network, shelf, segment, expiry, replicas, .. } = saved;
+        let Saved { network, shelf, segment, version, expiry, replicas, .. } = saved;
         let of = world.replicas(*network);
         let votes = replicas.iter().collect::<BTreeSet<_>>().len();
         tally.check(2 * votes > of, || {
@@ -54,62 +60,48 @@ impl Shelves {
         if !path.is_empty() {
             let shelf = self.saved.entry((*network, *shelf)).or_default();
             shelf.retain(|_, kept| kept.expiry > t);
-            shelf.insert(segment.clone(), Kept { since: t, expiry: *expiry, path });
+            let (expiry, version, replicas) = (*expiry, *version, replicas.clone());
+            shelf.insert(segment.clone(), Kept { since: t, expiry, version, replicas, path });
         }
     }
 
-    pub fn withdrawn(&mut self, t: Nanos, segment: &str) {
-        self.withdrawn.insert(segment.to_owned(), t);
-    }
-
-    pub fn link_state(&mut self, t: Nanos, network: Name, down: &[u16]) {
-        let known = self.down_until.range_mut(End(network, 0)..=End(network, u16::MAX));
-        known.for_each(|(_, until)| *until = t.min(*until));
-        self.down_until.extend(down.iter().map(|id| (End(network, *id), Nanos::MAX)));
-    }
-
     /// Holds a complete answer against what was saved before its lookup began.
-    pub fn answered(&mut self, t: Nanos, lookup: &Lookup, tally: &mut Tally) {
-        let key = network_of(&lookup.replica).zip(lookup.complete_for);
+    pub fn answered(&mut self, world: &World, t: Nanos, lookup: &Lookup, tally: &mut Tally) {
+        let Lookup { start, ref replica, ref segments, ref down, .. } = *lookup;
+        let key = network_of(replica).zip(lookup.complete_for);
         let shelf = key.and_then(|key| self.saved.get(&key));
-        let due = |(_, kept): &(&String, &Kept)| {
-            kept.since < lookup.start && t + BEFORE_EXPIRY < kept.expiry
-        };
+        let due =
+            |(_, kept): &(&String, &Kept)| kept.since < start && t + BEFORE_EXPIRY < kept.expiry;
         for (id, kept) in shelf.into_iter().flatten().filter(due) {
-            if lookup.segments.contains(id) {
+            if segments.contains(id) {
                 tally.checked += 1;
-            } else if !kept
-                .path
-                .iter()
-                .any(|e| lookup.down.contains(&e.from) || lookup.down.contains(&e.to))
-            {
-                let (replica, id, kept) = (lookup.replica.clone(), id.clone(), kept.clone());
-                self.missing.push_back(Missing { start: lookup.start, end: t, replica, id, kept });
+                self.served.entry(replica.clone()).or_default().insert(id.clone(), start);
+            } else if !kept.ends().any(|end| down.contains(&end)) {
+                let (replica, id, kept) = (replica.clone(), id.clone(), kept.clone());
+                let missing =
+                    Missing { start, end: t, replica, answer_size: segments.len(), id, kept };
+                if !self.revoked(world, &missing) {
+                    self.missing.push_back(missing);
+                }
             }
         }
     }
 
     /// Judges the segments that went missing long enough before `now`.
     pub fn advance(&mut self, world: &World, now: Nanos, tally: &mut Tally) {
-        while let Some(missing) = self.missing.pop_front_if(|m| m.end + NEWS <= now) {
+        while let Some(missing) = self.missing.pop_front_if(|m| m.end + LATE_LINES <= now) {
             if !self.revoked(world, &missing) {
-                let Missing { replica, id, kept, start, .. } = missing;
-                let (from, age) = (kept.path[0].from, (start - kept.since) / 1_000_000);
-                tally.check(false, || {
-                    format!("{replica} left out {id} (from {from}), saved {age} ms before")
-                });
+                tally.check(false, || self.evidence(&missing));
             }
         }
     }
 
     fn revoked(&self, world: &World, Missing { start, end, id, kept, .. }: &Missing) -> bool {
         let since = start.saturating_sub(RESTORING);
-        let declared_down =
-            |end: &End| self.down_until.get(end).is_some_and(|until| *until >= since);
-        let cut_off = |exit: &Exit| {
-            declared_down(&exit.from)
-                || declared_down(&exit.to)
-                || world.faults_in(since..*end).any(|fault| fault.event.links.contains(&exit.link))
+        let mut down = kept.ends().flat_map(|end| self.revocations.periods_down(end));
+        let declared_down = down.any(|down| down.start <= end + NEWS && since <= down.end);
+        let cut = |exit: &Exit| {
+            world.faults_in(since..*end).any(|fault| fault.event.links.contains(&exit.link))
         };
         // A rollover hides a segment until its signers have new certificates, or for good if
         // their keys are replaced.
@@ -123,7 +115,53 @@ impl Shelves {
                     && kept.path.iter().any(signs)
             })
         });
-        let withdrawn = self.withdrawn.get(id).is_some_and(|t| t + NEWS >= kept.since);
-        withdrawn || distrusted || kept.path.iter().any(cut_off)
+        let covers = |withdrawal: &Withdrawal| match withdrawal.up_to.zip(kept.version) {
+            Some((up_to, version)) => version <= up_to && withdrawal.t <= end + NEWS,
+            None => kept.since <= withdrawal.t + NEWS,
+        };
+        let withdrawn = self.revocations.withdrawals_of(id).iter().any(covers);
+        withdrawn || declared_down || distrusted || kept.path.iter().any(cut)
+    }
+
+    /// All that is known of a missing segment, with times from the start of the lookup.
+    fn evidence(&self, missing: &Missing) -> String {
+        let Missing { start, replica, answer_size, id, kept, .. } = missing;
+        let at = |t: Nanos| match t {
+            Nanos::MAX => "the end".to_owned(),
+            t => format!("{:+} ms", (i128::from(t) - i128::from(*start)) / 1_000_000),
+        };
+        let exits: Vec<_> = kept.path.iter().map(|exit| exit.from.to_string()).collect();
+        let served = match self.served.get(replica).and_then(|served| served.get(id)) {
+            Some(&t) => format!("it last served it at {}", at(t)),
+            None => "it never served it".to_owned(),
+        };
+        let periods = kept.ends().flat_map(|end| {
+            self.revocations.periods_down(end).iter().map(move |period| (end, period))
+        });
+        let down = match periods.min_by_key(|(_, period)| period.end.abs_diff(*start)) {
+            Some((end, down)) => {
+                format!("{end} was down from {} to {}", at(down.start), at(down.end))
+            }
+            None => "no link was down".to_owned(),
+        };
+        let withdrawn = match self.revocations.withdrawals_of(id).last() {
+            Some(Withdrawal { t, up_to }) => format!("{up_to:?} was withdrawn at {}", at(*t)),
+            None => "no withdrawal".to_owned(),
+        };
+        format!(
+            "{replica} left out {id} (version {:?}, by {}) from a complete answer of {answer_size} \
+             begun at t={start}; saved at {} by replicas {:?}; {served}; {down}; {withdrawn}",
+            kept.version.unwrap_or_default(),
+            exits.join(" "),
+            at(kept.since),
+            kept.replicas,
+        )
+    }
+}
+
+impl Kept {
+    /// Both ends of each of its links.
+    fn ends(&self) -> impl Iterator<Item = End> {
+        self.path.iter().flat_map(|exit| [exit.from, exit.to])
     }
 }

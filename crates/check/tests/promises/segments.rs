@@ -45,6 +45,50 @@ fn saved_segments_stay_is_broken_by_a_whole_answer_without_the_segment() {
     }
 }
 
+/// A segment of version (7, 7) that an answer at 12 s leaves out.
+fn left_out() -> History {
+    let line = json!({"type": "saved", "network": "1-1", "shelf": {"core": 2}, "segment": "ab",
+                      "version": [7, 7], "exits": [["2-1", 1]], "expiry": at(30_000), "replicas": [0, 1]});
+    History::new().with(1000, line).lookup(12_000, 12_010, json!({"complete_for": {"core": 2}}))
+}
+
+#[test]
+fn only_a_withdrawal_of_that_version_and_in_time_excuses_a_missing_segment() {
+    let withdrawn = |up_to: u64| json!({"type": "withdrawn", "segment": "ab", "up_to": [7, up_to]});
+    let much_later = || left_out().lookup(25_000, 25_010, json!({}));
+    left_out().with(11_000, withdrawn(7)).keeps("saved_segments_stay");
+    much_later().with(11_000, withdrawn(8)).keeps("saved_segments_stay");
+    left_out().with(11_000, withdrawn(6)).breaks("saved_segments_stay");
+    left_out().with(20_000, withdrawn(7)).breaks("saved_segments_stay");
+}
+
+#[test]
+fn a_link_state_that_only_one_replica_held_excuses_for_a_moment() {
+    let state = |number: u64, down: &[u16]| json!({"type": "link_state", "network": "2-1", "number": number, "down": down});
+    let overtaken = |ms| left_out().with(500, state(2, &[])).with(ms, state(1, &[1]));
+    overtaken(11_990).keeps("saved_segments_stay");
+    overtaken(600).breaks("saved_segments_stay");
+    overtaken(20_000).breaks("saved_segments_stay");
+    left_out().with(500, state(2, &[1])).with(600, state(1, &[])).keeps("saved_segments_stay");
+}
+
+#[test]
+fn a_missing_segment_is_reported_with_what_tells_a_loss_from_a_revocation() {
+    let state = |down: &[u16]| json!({"type": "link_state", "network": "2-1", "down": down});
+    let verdict = (left_out().with(1100, state(&[1])).with(1200, state(&[])))
+        .lookup(12_500, 12_510, json!({"complete_for": {"core": 2}, "segments": ["ab"]}))
+        .breaks("saved_segments_stay");
+    let example = &verdict.promises.saved_segments_stay.examples[0];
+    for evidence in [
+        "saved at -11000 ms by replicas [0, 1]",
+        "last served it at +500 ms",
+        "2-1#1 was down from -10900 ms to -10800 ms",
+        "no withdrawal",
+    ] {
+        assert!(example.contains(evidence), "{example}");
+    }
+}
+
 /// Adds the TRCs and chains that `net` has now.
 fn trusting(mut history: History, ms: u64, net: &Net) -> History {
     for domain in net.domains.values() {

@@ -238,7 +238,7 @@ impl Collector {
                 }
             }
         }
-        shelve::withdraw(cx, local.shelf, &displaced, counters);
+        shelve::withdraw(cx, &displaced, counters);
         self.drop_empty_pools();
 
         let mut outdated = Vec::new();

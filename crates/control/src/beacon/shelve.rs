@@ -15,15 +15,12 @@ pub(super) fn put(cx: &mut Cx, records: Vec<Record>) {
     }
 }
 
-pub(super) fn withdraw(cx: &mut Cx, shelf: Shelf, segments: &[Segment], counters: &mut Counters) {
+pub(super) fn withdraw(cx: &mut Cx, segments: &[Segment], counters: &mut Counters) {
     let mut records = Vec::new();
     for withdrawal in Withdrawal::sign(&cx.signer, segments, cx.now.wall) {
         counters.signatures_made += 1;
         let verified = cx.verifier.verify(&cx.trust, withdrawal, cx.now.wall);
         records.extend(verified.map(Record::Withdrawal));
-    }
-    for segment in segments {
-        cx.act(Action::Withdrawn(shelf, segment.id()));
     }
     counters.withdrawn += segments.len() as u64;
     put(cx, records);

@@ -278,7 +278,8 @@ impl Driver {
                     }
                 }
                 Action::Saved(shelf, segment, replicas) => hooks.saved(shelf, &segment, &replicas),
-                Action::Withdrawn(shelf, id) => hooks.withdrawn(shelf, id),
+                Action::Withdrawn(withdrawal) => hooks.withdrawn(&withdrawal),
+                Action::LinkState(state) => hooks.link_state(&state),
             }
         }
     }

@@ -18,7 +18,7 @@ use std::rc::Rc;
 
 use tessa_clock::Clock;
 use tessa_config::Member;
-use tessa_path::{Segment, SegmentId};
+use tessa_path::{LinkState, Segment, Withdrawal};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
@@ -40,8 +40,11 @@ pub trait Hooks {
     /// These replicas have acknowledged this segment.
     fn saved(&self, _shelf: Shelf, _segment: &Segment, _replicas: &[u8]) {}
 
-    /// Its registrant has withdrawn this segment.
-    fn withdrawn(&self, _shelf: Shelf, _segment: SegmentId) {}
+    /// This replica has stored a withdrawal, and obeys it from now on.
+    fn withdrawn(&self, _withdrawal: &Withdrawal) {}
+
+    /// The same for a link state.
+    fn link_state(&self, _state: &LinkState) {}
 }
 
 /// Hooks that do nothing.

@@ -255,8 +255,5 @@ fn withdraw_unwanted(
     let unwanted: Vec<_> = expected.extract_if(.., unwanted).collect();
     let expiry = unwanted.iter().map(|(_, held)| held.expiry).max().unwrap_or_default();
     let items: Vec<_> = unwanted.iter().map(|(id, held)| (*id, held.version)).collect();
-    for &(id, _) in &items {
-        cx.act(Action::Withdrawn(Shelf::Down, id));
-    }
     Withdrawal::sign_items(&cx.signer, &items, expiry.max(cx.now.wall + PATIENCE), cx.now.wall)
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
-use tessa_path::{Segment, SegmentId, Verifier};
+use tessa_path::{LinkState, Segment, Verified, Verifier, Withdrawal};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Checks, DiskWrite, Shelf, Store};
@@ -161,6 +161,8 @@ pub enum Action {
     Identity(Signer),
     /// These replicas have acknowledged this segment. For the record only.
     Saved(Shelf, Segment, Vec<u8>),
-    /// Its registrant has withdrawn this segment. For the record only.
-    Withdrawn(Shelf, SegmentId),
+    /// This replica has stored a withdrawal, and obeys it from now on. For the record only.
+    Withdrawn(Verified<Withdrawal>),
+    /// The same for a link state.
+    LinkState(Verified<LinkState>),
 }

@@ -18,7 +18,8 @@ use tessa_path::Verifier;
 use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
-use tessa_store::{Checks, Output, State, Store};
+use tessa_store::Event::Changed;
+use tessa_store::{Checks, Output, Record, State, Store};
 use tessa_trust::{Chain, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs, LinkTo};
 
@@ -394,6 +395,12 @@ impl Replica {
             Event::SignerChanged => self.cx.act(Action::Identity(self.cx.signer.clone())),
             Event::LinksChanged | Event::SpeakerChanged | Event::Reloaded => {
                 self.choose_neighbours()
+            }
+            Event::Store(Changed(Record::Withdrawal(withdrawal))) => {
+                self.cx.act(Action::Withdrawn(withdrawal.clone()))
+            }
+            Event::Store(Changed(Record::LinkState(state))) => {
+                self.cx.act(Action::LinkState(state.clone()))
             }
             _ => {}
         }

@@ -280,12 +280,12 @@ impl Collector {
         }
     }
 
-    /// A replica may have withdrawn segments unheard, so its network's are no longer looked for.
+    /// A replica may have stored revocations unheard, so its network's segments are no longer looked for.
     fn dropped(&mut self, source: usize) {
         let node = &self.layout.nodes[self.sources[source].node];
         if node.role == Role::Control {
-            for segment in self.watchlist.registered_by(node.network) {
-                self.record(now(), Fact::Withdrawn { segment });
+            for segment in self.watchlist.concerning(node.network) {
+                self.record(now(), Fact::Withdrawn { segment, up_to: None });
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tessa_check::history::{self, Crossing, Fact, Saved};
 use tessa_check::{End, Name};
 use tessa_endpoint::Prefix;
-use tessa_path::{Segment, SegmentId};
+use tessa_path::{LinkState, Segment, SegmentId, Version, Withdrawal};
 use tessa_store::Shelf;
 use tessa_wire::{IfId, IsdAs, Packet};
 
@@ -43,22 +43,32 @@ impl Tap {
             Shelf::Core => (last, history::Shelf::Core(first.domain())),
             Shelf::Down => (first, history::Shelf::Down(last)),
         };
+        let version = Some(in_order(segment.version()));
         let Some(segment) = tessa_check::Segment::parse(segment.bytes()) else { return };
         self.tell(Fact::Saved(Box::new(Saved {
             network,
             shelf,
             segment: segment.id(),
+            version,
             exits: segment.exits().collect(),
             expiry: segment.expiry(),
             replicas: replicas.to_vec(),
         })));
     }
 
-    /// A member with so many `interfaces` has withdrawn one of its segments.
-    pub fn withdrawn(&self, segment: SegmentId, interfaces: usize) {
-        if is_sampled(segment, interfaces) {
-            self.tell(Fact::Withdrawn { segment: segment.to_string() });
+    /// This replica has stored a withdrawal by a member with so many `interfaces`. Every replica
+    /// tells, since the one that signed it may run on another machine, with another checker.
+    pub fn withdrawn(&self, withdrawal: &Withdrawal, interfaces: usize) {
+        for (id, version) in withdrawal.items().iter().filter(|(id, _)| is_sampled(*id, interfaces))
+        {
+            self.tell(Fact::Withdrawn { segment: id.to_string(), up_to: Some(in_order(*version)) });
         }
+    }
+
+    /// This replica has stored a link state, which may be replaced before any host is told of it.
+    pub fn link_state(&self, state: &LinkState) {
+        let (network, down) = (Name(state.isd_as().0), state.down().to_vec());
+        self.tell(Fact::LinkState { network, number: Some(state.number()), down });
     }
 
     fn tell(&self, fact: Fact) {
@@ -66,6 +76,10 @@ impl Tap {
         Note::Fact(fact).pack(now(), &mut words);
         self.ring.push_or_drop(&words);
     }
+}
+
+fn in_order(version: Version) -> history::Version {
+    (version.timestamp, version.signed_at.0)
 }
 
 fn is_sampled(segment: SegmentId, interfaces: usize) -> bool {

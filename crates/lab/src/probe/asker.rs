@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_check::history::{self, Fact, Lookup, Nanos, Outcome, SECOND};
 use tessa_check::{End, Name, Segment};
+use tessa_path::LinkState;
 use tessa_path::set::digest_of;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
 use tessa_proto::tessa::lookup::{LookupMessage, answer};
 use tessa_rpc::HostLink;
 
-use super::feed;
 use super::watchlist::{Watch, Watchlist};
 use crate::Layout;
 use crate::load::now;
@@ -105,7 +106,7 @@ impl Asker {
                     let link =
                         closed.insert(HostLink::connect(layout.nodes[self.watch.replica].addr)?);
                     self.down.clear();
-                    link.send(feed::link_states_please());
+                    link.send(link_states_please());
                     link
                 }
             };
@@ -118,7 +119,7 @@ impl Asker {
         let Some(link) = &mut self.link else { return Ok(None) };
         link.flush()?;
         while let Some(body) = link.receive()? {
-            self.down.extend(feed::link_states(&body).map(|(network, _, down)| (network, down)));
+            self.down.extend(link_states(&body));
             let Body::Lookup(mut message) = body else { continue };
             return Ok(match message.answers.pop().and_then(|answer| answer.outcome) {
                 Some(answer::Outcome::Segments(set)) => {
@@ -205,4 +206,21 @@ impl Answer {
         }
         Answer { segments, ..answer }
     }
+}
+
+/// Asks for all link states, now and as they change.
+fn link_states_please() -> Body {
+    Body::Links(LinksMessage { kind: Some(links_message::Kind::Subscribe(Subscribe {})) })
+}
+
+/// The link states in a message: the network, and the interfaces that are down.
+fn link_states(body: &Body) -> impl Iterator<Item = (Name, Vec<u16>)> {
+    let states = match body {
+        Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
+            &states.states[..]
+        }
+        _ => &[],
+    };
+    let states = states.iter().filter_map(|bytes| LinkState::decode(bytes).ok());
+    states.map(|state| (Name(state.isd_as().0), state.down().to_vec()))
 }

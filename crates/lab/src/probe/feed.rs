@@ -1,15 +1,12 @@
-//! Copies TRCs, certificates and link states from a few replicas into the history.
+//! Copies TRCs and certificates from a few replicas into the history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use tessa_check::Name;
 use tessa_check::history::{Fact, Nanos, SECOND};
-use tessa_path::LinkState;
 use tessa_proto::tessa::envelope::Body;
-use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_rpc::HostLink;
 
@@ -28,7 +25,6 @@ pub struct Feed {
 #[derive(Default)]
 struct News {
     certificates: BTreeSet<Bytes>,
-    link_states: BTreeMap<Name, u64>,
 }
 
 const SOURCES: usize = 5;
@@ -63,7 +59,6 @@ fn subscribe(replica: SocketAddr) -> io::Result<HostLink> {
     link.send(Body::Trust(TrustMessage {
         kind: Some(trust_message::Kind::Subscribe(Bytes::new())),
     }));
-    link.send(link_states_please());
     Ok(link)
 }
 
@@ -71,12 +66,6 @@ impl News {
     fn read(&mut self, link: &mut HostLink, facts: &mut Vec<(Nanos, Fact)>) -> io::Result<()> {
         link.flush()?;
         while let Some(body) = link.receive()? {
-            for (network, number, down) in link_states(&body) {
-                let newest = self.link_states.entry(network).or_default();
-                if std::mem::replace(newest, number.max(*newest)) < number {
-                    facts.push((now(), Fact::LinkState { network, down }));
-                }
-            }
             let Body::Trust(TrustMessage { kind: Some(trust_message::Kind::Batch(batch)) }) = body
             else {
                 continue;
@@ -98,21 +87,4 @@ impl News {
         }
         Ok(())
     }
-}
-
-/// Asks for all link states, now and as they change.
-pub fn link_states_please() -> Body {
-    Body::Links(LinksMessage { kind: Some(links_message::Kind::Subscribe(Subscribe {})) })
-}
-
-/// The link states in a message: network, number, and the interfaces that are down.
-pub fn link_states(body: &Body) -> impl Iterator<Item = (Name, u64, Vec<u16>)> {
-    let states = match body {
-        Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
-            &states.states[..]
-        }
-        _ => &[],
-    };
-    let states = states.iter().filter_map(|bytes| LinkState::decode(bytes).ok());
-    states.map(|state| (Name(state.isd_as().0), state.number(), state.down().to_vec()))
 }

@@ -139,14 +139,11 @@ impl Watchlist {
             .flat_map(|event| event.links.clone())
     }
 
-    /// The sampled segments that a network has registered, with itself or with a core.
-    pub fn registered_by(&self, network: IsdAs) -> Vec<String> {
-        let registrant =
-            |holder: Name, shelf| if let Shelf::Down(last) = shelf { last } else { holder };
-        let own = self
-            .shelves
-            .iter()
-            .filter(|((holder, shelf), _)| registrant(*holder, *shelf).0 == network.0);
+    /// The sampled segments that a network keeps, or has registered with a core.
+    pub fn concerning(&self, network: IsdAs) -> Vec<String> {
+        let network = Name(network.0);
+        let own = (self.shelves.iter())
+            .filter(|((holder, shelf), _)| *holder == network || *shelf == Shelf::Down(network));
         own.flat_map(|(_, segments)| segments.iter().cloned()).collect()
     }
 

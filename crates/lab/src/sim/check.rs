@@ -60,8 +60,8 @@ pub struct Checker {
     /// The longest that one of them took, retries included.
     pub slowest: Duration,
     saved: BTreeMap<(Shelf, SegmentId), Saved>,
-    /// No promise is made for these any more.
-    withdrawn: BTreeSet<(Shelf, SegmentId)>,
+    /// No promise is made for these any more, up to these versions.
+    withdrawn: BTreeMap<SegmentId, Version>,
     asked: BTreeMap<(NodeId, LookupId), (Lookup, Duration)>,
     /// When each replica was last known to be dead or paused.
     last_away: BTreeMap<NodeId, Duration>,
@@ -108,7 +108,10 @@ impl Checker {
                 Observation::Saved(holder, shelf, segment) => {
                     self.on_saved(world, holder, shelf, segment)
                 }
-                Observation::Withdrawn(shelf, id) => drop(self.withdrawn.insert((shelf, id))),
+                Observation::Withdrawn(id, up_to) => {
+                    let newest = self.withdrawn.entry(id).or_default();
+                    *newest = up_to.max(*newest);
+                }
                 Observation::Directory(host, Event::Lookup(attempt)) => {
                     self.on_attempt(world, host, attempt)
                 }
@@ -152,14 +155,10 @@ impl Checker {
             let disks: Vec<_> =
                 replicas.map(|node| versions_on(&world.nodes[node].disk.durable)).collect();
             let mut short = None;
-            for (key, saved) in self
-                .saved
-                .iter()
-                .filter(|(key, saved)| saved.holder == holder && !self.withdrawn.contains(key))
-            {
-                let Some((_, segment)) =
-                    saved.versions.last().filter(|(_, newest)| newest.servable(world.wall()))
-                else {
+            for (key, saved) in self.saved.iter().filter(|(_, saved)| saved.holder == holder) {
+                let Some((_, segment)) = saved.versions.last().filter(|(_, newest)| {
+                    newest.servable(world.wall()) && !self.is_withdrawn(newest)
+                }) else {
                     continue;
                 };
                 let holds = |&(disk, &lost): &(&BTreeMap<_, _>, &bool)| {
@@ -175,6 +174,10 @@ impl Checker {
                 short.unwrap_or_default()
             });
         }
+    }
+
+    fn is_withdrawn(&self, segment: &Segment) -> bool {
+        self.withdrawn.get(&segment.id()) >= Some(&segment.version())
     }
 
     fn on_attempt(&mut self, world: &World, host: NodeId, attempt: Attempt) {
@@ -261,18 +264,18 @@ impl Checker {
         // Until beacons from a domain have arrived, nothing tells it from one that does not exist.
         let knows_domain =
             src.isd() == dst.isd() || attempt.segments().any(|got| got.first().isd() == dst.isd());
-        let due = self.saved.iter().filter(|(key, _)| !self.withdrawn.contains(key)).filter_map(
-            |(&(shelf, _), saved)| {
-                let (_, segment) = saved.versions.iter().rfind(|&&(at, _)| at < began)?;
-                let belongs = match shelf {
-                    Shelf::Up => segment.last() == src,
-                    Shelf::Down => segment.last() == dst && all_connected && knows_domain,
-                    Shelf::Core | Shelf::Beacon => false,
-                };
-                let lives = segment.servable(world.wall() + MAX_SKEW) && segment.hops().len() > 1;
-                (belongs && lives && !slots(world, segment).any(is_disturbed)).then_some(segment)
-            },
-        );
+        let due = self.saved.iter().filter_map(|(&(shelf, _), saved)| {
+            let (_, segment) = saved.versions.iter().rfind(|&&(at, _)| at < began)?;
+            let belongs = match shelf {
+                Shelf::Up => segment.last() == src,
+                Shelf::Down => segment.last() == dst && all_connected && knows_domain,
+                Shelf::Core | Shelf::Beacon => false,
+            };
+            let lives = segment.servable(world.wall() + MAX_SKEW)
+                && segment.hops().len() > 1
+                && !self.is_withdrawn(segment);
+            (belongs && lives && !slots(world, segment).any(is_disturbed)).then_some(segment)
+        });
         due.into_iter().find(|due| {
             !attempt.segments().any(|got| got.id() == due.id() && got.version() >= due.version())
         })

@@ -129,15 +129,17 @@ impl World {
                 Action::HangUp(peer) => self.close(node, peer),
                 Action::ToRouter(router, datagram) => self.ask_router(node, router, &datagram),
                 Action::Disk(write) => self.start_write(node, write),
-                Action::SaveTrcs(_) => {}
+                Action::SaveTrcs(_) | Action::LinkState(_) => {}
                 Action::Identity(signer) => self.set_identity(node, signer.chain()),
                 Action::Saved(shelf, segment, _) => {
                     let holder =
                         if shelf == Shelf::Down { segment.first() } else { self.isd_as(node) };
                     self.observations.push_back(Observation::Saved(holder, shelf, segment));
                 }
-                Action::Withdrawn(shelf, id) => {
-                    self.observations.push_back(Observation::Withdrawn(shelf, id))
+                Action::Withdrawn(withdrawal) => {
+                    let items = withdrawal.items().iter();
+                    self.observations
+                        .extend(items.map(|&(id, up_to)| Observation::Withdrawn(id, up_to)))
                 }
             }
         }

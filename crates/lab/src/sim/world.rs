@@ -11,7 +11,7 @@ use tessa_clock::{Mono, Now, Wall};
 use tessa_config::Member;
 use tessa_control::Replica;
 use tessa_endpoint::directory;
-use tessa_path::{Segment, SegmentId};
+use tessa_path::{Segment, SegmentId, Version};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
@@ -63,8 +63,8 @@ pub type Traffic = BTreeMap<&'static str, (u64, u64)>;
 pub enum Observation {
     /// A registrant was told that this member's replicas have saved a segment.
     Saved(IsdAs, Shelf, Segment),
-    /// A registrant has withdrawn a segment.
-    Withdrawn(Shelf, SegmentId),
+    /// A replica has learnt that a registrant has withdrawn a segment, up to this version.
+    Withdrawn(SegmentId, Version),
     /// A host's directory has news.
     Directory(NodeId, directory::Event),
 }
