@@ -238,6 +238,7 @@ impl Driver {
                     self.replica.on_opened(Sender { peer, isd_as, interface }, Some(chain), now)
                 }
                 MeshEvent::Message(peer, body) => self.replica.on_message(peer, body, now),
+                MeshEvent::NewKey(peer, chain) => self.replica.on_new_key(peer, chain, now),
                 MeshEvent::Closed(peer) => self.replica.on_closed(peer, now),
             }
         }

@@ -162,10 +162,14 @@ impl Replica {
         }
         cx.sessions.open(sender, chain);
         self.tell_modules(&Event::Opened(sender));
-        if let Some(proven) = self.cx.sessions.judge(sender.peer, &self.cx.trust, now.wall) {
-            self.welcome(proven);
-        }
-        self.settle();
+        self.judge_session(sender.peer);
+    }
+
+    /// The far end of an open connection has shown another chain, and holds its key.
+    pub fn on_new_key(&mut self, peer: Peer, chain: Chain, now: Now) {
+        self.cx.now = now;
+        self.cx.sessions.set_chain(peer, chain);
+        self.judge_session(peer);
     }
 
     /// A connection has ended.
@@ -296,7 +300,7 @@ impl Replica {
             (Body::Heartbeat(Heartbeat { able, speaking }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
             }
-            (Body::Store(_) | Body::Heartbeat(_), peer) => cx.hang_up(peer),
+            (Body::Store(_) | Body::Heartbeat(_) | Body::NewKey(_), peer) => cx.hang_up(peer),
         }
     }
 
@@ -307,6 +311,13 @@ impl Replica {
         for body in held {
             self.deliver(sender, body);
         }
+    }
+
+    fn judge_session(&mut self, peer: Peer) {
+        if let Some(proven) = self.cx.sessions.judge(peer, &self.cx.trust, self.cx.now.wall) {
+            self.welcome(proven);
+        }
+        self.settle();
     }
 
     fn judge_sessions(&mut self) {

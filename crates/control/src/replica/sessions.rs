@@ -60,6 +60,11 @@ impl Sessions {
         self.open.insert(sender.peer, session);
     }
 
+    /// The far end is now known by this chain, which is yet to be judged.
+    pub fn set_chain(&mut self, peer: Peer, chain: Chain) {
+        self.open.entry(peer).and_modify(|session| session.chain = Some(chain));
+    }
+
     /// Returns whether it was open.
     pub fn close(&mut self, peer: Peer) -> bool {
         self.open.remove(&peer).is_some()

@@ -130,7 +130,7 @@ impl<'a> Sender<'a> {
                         self.confirmed += waiting.remove(&answer.id).unwrap_or(0);
                     }
                 }
-                MeshEvent::Message(..) => {}
+                MeshEvent::Message(..) | MeshEvent::NewKey(..) => {}
             }
         }
         Ok(())

@@ -6,6 +6,8 @@ use tessa_clock::Mono;
 use tessa_config::Member;
 use tessa_control::{Action, Replica, Setup};
 use tessa_ops::Snapshot;
+use tessa_proto::tessa::NewKey;
+use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_trust::Chain;
@@ -107,13 +109,17 @@ impl World {
         self.carry_out(node);
     }
 
-    /// As in the daemon, a new key ends the connections to other members.
+    /// As in the daemon, a new key is shown on the connections to other members. No proof is needed.
     fn set_identity(&mut self, node: NodeId, chain: &Chain) {
         let old = self.nodes[node].identity.replace(chain.clone());
         if old.is_some_and(|old| old.key() != chain.key()) {
             let peers = self.nodes[node].connections.keys().copied();
             let members = peers.filter(|peer| !matches!(peer, Peer::Sibling(_) | Peer::Host(_)));
-            members.collect::<Vec<_>>().into_iter().for_each(|peer| self.close(node, peer));
+            let (member, ca) = (chain.member().raw().clone(), chain.ca().raw().clone());
+            let new_key = Body::NewKey(NewKey { member, ca, proof: Default::default() });
+            for peer in members.collect::<Vec<_>>() {
+                self.send(node, peer, new_key.clone());
+            }
         }
     }
 

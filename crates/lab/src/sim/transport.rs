@@ -355,7 +355,7 @@ impl End {
 
 fn protocol(body: &Body) -> &'static str {
     match body {
-        Body::Trust(_) => "trust",
+        Body::Trust(_) | Body::NewKey(_) => "trust",
         Body::Links(_) => "links",
         Body::Beacon(_) => "beacon",
         Body::Register(_) => "register",

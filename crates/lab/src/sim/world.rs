@@ -290,10 +290,14 @@ impl World {
             Input::Attempt(peer) => return self.attempt(node, peer),
             Input::Opened(id, side) => self.on_opened(id, side),
             Input::Message(id, peer, body) if is_current(id, peer) => {
-                match &mut self.nodes[node].process {
-                    Process::Replica(replica) => replica.on_message(peer, *body, now),
-                    Process::Host(host) => host.on_message(peer, *body, now),
-                    Process::Dead => {}
+                match (&mut self.nodes[node].process, *body) {
+                    (Process::Replica(replica), Body::NewKey(new)) => {
+                        let chain = Chain::parse(&new.member, &new.ca).expect("a replica sent it");
+                        replica.on_new_key(peer, chain, now);
+                    }
+                    (Process::Replica(replica), body) => replica.on_message(peer, body, now),
+                    (Process::Host(host), body) => host.on_message(peer, body, now),
+                    (Process::Dead, _) => {}
                 }
             }
             Input::Closed(id, peer) if is_current(id, peer) => self.close(node, peer),

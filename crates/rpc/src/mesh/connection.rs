@@ -10,6 +10,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_trust::Chain;
 use tessa_wire::IfId;
 
+use super::MeshEvent;
 use super::carrier::Carrier;
 use crate::Peer;
 use crate::frame::{self, Decoder};
@@ -31,6 +32,8 @@ pub struct Connection {
     pub last_heard: Instant,
     /// When we first sent something that the far end has not reacted to.
     pub waiting_since: Option<Instant>,
+    /// How often the far end has changed its key.
+    pub new_keys: u8,
     /// The longest recent wait that did end, and when it ended.
     slowest: (Duration, Instant),
     asked: u64,
@@ -69,6 +72,7 @@ impl Connection {
             began: now,
             last_heard: now,
             waiting_since: None,
+            new_keys: 0,
             slowest: (Duration::ZERO, now),
             asked: 0,
             outgoing: None,
@@ -151,8 +155,8 @@ impl Connection {
         if self.backlog_bytes > MAX_BACKLOG_BYTES { Err(Broken) } else { Ok(()) }
     }
 
-    /// Hands `deliver` every message that has arrived whole.
-    pub fn read(&mut self, mut deliver: impl FnMut(Body)) -> Result<(), Broken> {
+    /// Hands `deliver` everything that has arrived whole.
+    pub fn read(&mut self, mut deliver: impl FnMut(MeshEvent)) -> Result<(), Broken> {
         self.incoming = self.incoming.or_else(|| self.quic.streams().accept(Dir::Uni));
         let Some(incoming) = self.incoming else { return Ok(()) };
         let mut stream = self.quic.recv_stream(incoming);
@@ -163,7 +167,10 @@ impl Connection {
         // The connection is polled for transmissions after every read.
         let _ = chunks.finalize();
         while let Some(body) = self.decoder.pop().map_err(|_| Broken)? {
-            deliver(body);
+            deliver(match body {
+                Body::NewKey(new) => MeshEvent::NewKey(self.peer, self.check_key(&new)?),
+                body => MeshEvent::Message(self.peer, body),
+            });
         }
         Ok(())
     }

@@ -84,11 +84,6 @@ impl Dial {
         self.next_attempt = now + Duration::from_millis(200);
     }
 
-    /// Makes the next attempt go to the first replica, which is usually the speaker.
-    pub fn start_over(&mut self) {
-        self.next_replica = 0;
-    }
-
     /// Whether the route in use should be chosen afresh.
     pub fn is_outdated(&self, routes: &dyn Routes, now: Instant) -> bool {
         self.chosen.as_ref().is_none_or(|chosen| {

@@ -10,6 +10,7 @@ mod connection;
 mod dial;
 mod dialling;
 mod incoming;
+mod rekey;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -87,6 +88,8 @@ pub enum MeshEvent {
     },
     /// A message has arrived.
     Message(Peer, Body),
+    /// The far end has shown another chain, and holds its key. Nothing has checked the chain.
+    NewKey(Peer, Chain),
     /// An opened connection has ended.
     Closed(Peer),
 }
@@ -114,16 +117,21 @@ impl Mesh {
         }
     }
 
-    /// Sets the key and the chain for handshakes. A different key closes all connections,
-    /// since their far ends know us by the old one.
+    /// Sets the key and the chain for handshakes. A different key is also proven on every open
+    /// connection, since their far ends know us by the old one.
     pub fn set_identity(&mut self, signer: &Signer, now: Instant) -> Result<(), rustls::Error> {
         let (client, server) = settings::identity(signer)?;
         let pkcs8 = signer.pkcs8();
         self.endpoint.set_server_config(Some(Arc::new(server)));
         let old = self.identity.replace((client, pkcs8.to_vec()));
         if old.is_some_and(|(_, key)| key != pkcs8) {
-            self.close_where(|_| true, now);
-            self.dials.values_mut().for_each(Dial::start_over);
+            self.close_where(|connection| connection.stage == Stage::Handshake, now);
+            for handle in self.open.values().copied().collect::<Vec<_>>() {
+                self.stirred.insert(handle);
+                if self.connections.get_mut(&handle).is_some_and(|c| c.prove_key(signer).is_err()) {
+                    self.close(handle, now);
+                }
+            }
         }
         Ok(())
     }
@@ -227,9 +235,7 @@ impl Mesh {
         }
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         if connection.stage == Stage::Open {
-            let peer = connection.peer;
-            let read =
-                connection.read(|body| self.events.push_back(MeshEvent::Message(peer, body)));
+            let read = connection.read(|event| self.events.push_back(event));
             if read.and_then(|()| connection.write()).is_err() {
                 tracing::warn!(to = %connection.carrier.to, "a member sent nonsense or stopped reading");
                 self.close(handle, now);

@@ -112,6 +112,7 @@ impl World {
         let letter = |event| match event {
             MeshEvent::Opened { .. } => 'O',
             MeshEvent::Message(..) => 'm',
+            MeshEvent::NewKey(..) => 'K',
             MeshEvent::Closed(_) => 'C',
         };
         self.events[index].drain(..).map(letter).collect()
@@ -179,6 +180,36 @@ fn a_restart_is_noticed_from_the_first_packet() {
     world.meshes[0].send(PEER, BEAT);
     world.run(80);
     assert_eq!(world.seen(0), "CO");
+}
+
+#[test]
+fn a_new_key_is_proven_without_a_new_connection() {
+    let mut world = World::connected();
+    world.domain.roll_over(Duration::ZERO, true, Clock::system().now().wall).unwrap();
+    for index in [0, 1] {
+        let signer = world.signer(index);
+        world.meshes[index].set_identity(&signer, world.now).unwrap();
+    }
+    world.meshes[0].send(PEER, BEAT);
+    world.run(100);
+    let [MeshEvent::NewKey(PEER, chain)] = &world.events[0][..] else { panic!("no new key") };
+    assert_eq!(chain.key(), world.signer(1).chain().key());
+    assert_eq!(world.seen(1), "Km");
+}
+
+#[test]
+fn a_proof_of_a_key_from_elsewhere_ends_the_connection() {
+    let mut world = World::connected();
+    let signer = world.signer(0);
+    let proof = signer.sign(&[], &[b"EXPORTER-tessa new key 1", &[0; 32]], signer.validity().from);
+    let new_key = tessa_proto::tessa::NewKey {
+        member: signer.chain().member().raw().clone(),
+        ca: signer.chain().ca().raw().clone(),
+        proof: prost::Message::encode_to_vec(&proof).into(),
+    };
+    world.meshes[0].send(PEER, Body::NewKey(new_key));
+    world.run(20);
+    assert_eq!(world.seen(1), "C");
 }
 
 proptest! {
