@@ -1,30 +1,27 @@
 //! Sends each message when it is due, checks those that arrive, and notes what becomes of them.
 
-use std::cmp::Reverse;
-use std::collections::binary_heap::PeekMut;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use foldhash::HashMap;
 use tessa_check::history::{Attempt, Fact, Nanos, SECOND};
-use tessa_endpoint::{Address, Delivery, Driver, Outcome, Path, Settled, Submission};
+use tessa_endpoint::{Address, Delivery, Driver, Outcome, Settled, SharedPath, Submission};
 
+use super::agenda::Agenda;
 use super::pen::Pen;
 use crate::load::content::{self, Arrival};
-use crate::load::duty::Duty;
+use crate::load::duty::{Duty, Route};
 use crate::load::note::{Note, Trail};
 use crate::load::now;
-use crate::load::schedule::{Cursor, Due};
+use crate::load::schedule::Due;
 
 /// One host's messages, out and in.
 pub struct Messages<'a> {
     duty: &'a Duty,
     start: Nanos,
-    /// By outgoing flow.
-    cursors: Vec<Cursor>,
-    /// Each outgoing flow's next message, by its time.
-    next: BinaryHeap<Reverse<(Nanos, usize)>>,
+    outgoing: Vec<Sending>,
+    agenda: Agenda<'a>,
     /// By tag; `free` lists the tags that are not in use.
     flights: Vec<Flight>,
     free: Vec<usize>,
@@ -39,9 +36,18 @@ pub struct Messages<'a> {
     failure_trails: u32,
 }
 
+/// An outgoing flow.
+struct Sending {
+    route: Route,
+    /// The path that it used last, and its number. Held, so that no other can take its address.
+    path: Option<(SharedPath, u32)>,
+}
+
 /// A message that is not settled yet.
 #[derive(Clone)]
 struct Flight {
+    /// Its flow's place among the outgoing ones.
+    place: usize,
     flow: u32,
     seq: u32,
     due: Nanos,
@@ -64,8 +70,12 @@ impl<'a> Messages<'a> {
         Messages {
             duty,
             start: 0,
-            cursors: duty.outgoing.iter().map(|out| out.cursor).collect(),
-            next: BinaryHeap::new(),
+            outgoing: duty
+                .outgoing
+                .iter()
+                .map(|out| Sending { route: out.route, path: None })
+                .collect(),
+            agenda: Agenda::new(&duty.schedule, Vec::new()),
             flights: Vec::new(),
             free: Vec::new(),
             incoming: duty.incoming.iter().map(|r| ((r.local, r.peer_address()), r.flow)).collect(),
@@ -80,44 +90,36 @@ impl<'a> Messages<'a> {
     /// Time 0 is `start`. What was due before this process was `born` died with the last one.
     pub fn begin(&mut self, start: Nanos, born: Nanos, pen: &mut Pen) {
         self.start = start;
-        for (place, cursor) in self.cursors.iter_mut().enumerate() {
-            let next = std::iter::from_fn(|| self.duty.schedule.next(cursor))
+        let schedule = &self.duty.schedule;
+        let flows = self.duty.outgoing.iter().map(|out| {
+            let mut cursor = out.cursor;
+            let next = std::iter::from_fn(|| schedule.next(&mut cursor))
                 .find(|due| start + due.after >= born);
-            self.next.extend(next.map(|due| Reverse((due.after, place))));
             let below = next.map_or(cursor.count, |due| due.seq);
             if below > 0 {
-                pen.fact(
-                    born,
-                    Fact::Abandon {
-                        flow: self.duty.outgoing[place].route.flow,
-                        below,
-                        killed: true,
-                    },
-                );
+                pen.fact(born, Fact::Abandon { flow: out.route.flow, below, killed: true });
             }
-        }
+            (next, cursor)
+        });
+        self.agenda = Agenda::new(schedule, flows.collect());
     }
 
     /// Submits what is due by `t`, and returns when the next is.
     pub fn submit_due(&mut self, t: Nanos, driver: &mut Driver, pen: &mut Pen) -> Nanos {
         let schedule = &self.duty.schedule;
         for _ in 0..BATCH {
-            let Some(mut first) = self.next.peek_mut().filter(|first| self.start + first.0.0 <= t)
-            else {
+            let after = t.checked_sub(self.start);
+            let Some((message, place)) = after.and_then(|after| self.agenda.take_due(after)) else {
                 break;
             };
-            let Reverse((after, place)) = *first;
-            let (route, cursor) = (self.duty.outgoing[place].route, &mut self.cursors[place]);
-            let (flow, seq, due) = (route.flow, cursor.count - 1, self.start + after);
-            match schedule.next(cursor) {
-                Some(next) => *first = Reverse((next.after, place)),
-                None => drop(PeekMut::pop(first)),
-            }
+            let route = self.outgoing[place].route;
+            let (flow, seq, due) = (route.flow, message.seq, self.start + message.after);
             let size = schedule.size(flow, seq);
             let mut body = BytesMut::zeroed(size as usize);
-            content::fill(schedule, flow, Due { seq, after }, &mut body);
+            content::fill(schedule, flow, message, &mut body);
 
-            let flight = Flight { flow, seq, due, submitted: t, latest: None, earlier: Vec::new() };
+            let flight =
+                Flight { place, flow, seq, due, submitted: t, latest: None, earlier: Vec::new() };
             let tag = self.free.pop().unwrap_or(self.flights.len());
             match self.flights.get_mut(tag) {
                 Some(slot) => *slot = flight,
@@ -132,12 +134,27 @@ impl<'a> Messages<'a> {
                 timeout: Duration::from_nanos((due + DEADLINE).saturating_sub(t)),
             });
         }
-        self.next.peek().map_or(Nanos::MAX, |first| self.start + first.0.0)
+        self.agenda.next_after().map_or(Nanos::MAX, |after| self.start + after)
     }
 
     #[inline]
-    pub fn transmitted(&mut self, t: Nanos, tag: u64, path: &Path, resend: bool, pen: &mut Pen) {
-        let (flight, path) = (&mut self.flights[tag as usize], pen.path(t, path));
+    pub fn transmitted(
+        &mut self,
+        t: Nanos,
+        tag: u64,
+        path: SharedPath,
+        resend: bool,
+        pen: &mut Pen,
+    ) {
+        let flight = &mut self.flights[tag as usize];
+        pen.show_in_turn(t, &path);
+        let path = match &mut self.outgoing[flight.place].path {
+            Some((last, number)) if std::ptr::eq(&**last, &*path) => *number,
+            last => {
+                let number = pen.path(t, &path);
+                last.insert((path, number)).1
+            }
+        };
         let before = flight.latest.replace(Attempt { t, path });
         // The parts of a long message that leave together are one transmission.
         if before.is_some_and(|before| (before.t, before.path) == (t, path)) {
@@ -161,7 +178,7 @@ impl<'a> Messages<'a> {
     pub fn settle(&mut self, t: Nanos, settled: &Settled, pen: &mut Pen) {
         self.free.push(settled.tag as usize);
         self.resent += u64::from(settled.resent);
-        let Flight { flow, seq, due, submitted, latest, ref earlier } =
+        let Flight { flow, seq, due, submitted, latest, ref earlier, .. } =
             self.flights[settled.tag as usize];
         let (fact, failure) = match &settled.outcome {
             Outcome::Acknowledged => (Fact::Ack { flow, seq }, None),

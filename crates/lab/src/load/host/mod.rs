@@ -3,6 +3,7 @@
 //! It is one thread around the endpoint library's [`Driver`], so that a due message and an arriving
 //! packet share one wake-up.
 
+mod agenda;
 mod lookups;
 mod messages;
 mod pen;
@@ -152,7 +153,7 @@ impl Host<'_> {
         while let Some(event) = driver.next_event() {
             match event {
                 Event::Transmitted { tag, path, resend } => {
-                    messages.transmitted(t, tag, &path, resend, pen)
+                    messages.transmitted(t, tag, path, resend, pen)
                 }
                 Event::Delivered(delivery) => {
                     messages.delivered(self.board.start().unwrap_or(t), &delivery, pen);

@@ -86,10 +86,15 @@ impl Pen {
             let exits = leaving.map(|hop| End(Name(hop.isd_as.0), hop.egress)).collect();
             self.fact(t, Fact::Path { path: number, exits });
         }
+        number
+    }
+
+    /// Shows the segments of a path that a message has just left on, if it is this host's turn.
+    #[inline]
+    pub fn show_in_turn(&mut self, t: Nanos, path: &Path) {
         if self.is_sample_due(t, Source::InUse) {
             path.segments().for_each(|segment| self.show(t, segment, Source::InUse));
         }
-        number
     }
 
     /// Whether it is this host's turn to show segments. A true answer uses the turn up.
