@@ -4,7 +4,10 @@ use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 
+use smallvec::SmallVec;
+
 use crate::bundle::{self, HEADER_LEN, PREFIX_LEN};
+use crate::outbox::Queue;
 use crate::sys::{self, Transmit};
 use crate::{Socket, Traffic, regroup};
 
@@ -15,8 +18,8 @@ const MAX_SEGMENTED_BYTES: usize = 65_000;
 /// The datagrams for one peer, as slices of a queue.
 #[derive(Default)]
 pub(crate) struct Datagrams<'a> {
-    parts: Vec<IoSlice<'a>>,
-    each: Vec<Datagram>,
+    parts: SmallVec<[IoSlice<'a>; 4]>,
+    each: SmallVec<[Datagram; 2]>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,9 +37,13 @@ impl<'a> Datagrams<'a> {
         packets.into_iter().for_each(|packet| self.add(&[packet], 1));
     }
 
-    /// Splits `body` into bundles of at most `limit` bytes. A packet that shares its datagram
+    /// Splits a queue into bundles of at most `limit` bytes. A packet that shares its datagram
     /// with no other goes as it is.
-    pub fn add_bundles(&mut self, mut body: &'a [u8], header: &'a [u8], limit: usize) {
+    pub fn add_bundles(&mut self, queue: &'a Queue, header: &'a [u8], limit: usize) {
+        let mut body = &queue.body[..];
+        if queue.packets > 1 && HEADER_LEN + body.len() <= limit {
+            return self.add(&[header, body], queue.packets as u64);
+        }
         while let Some(mut len) = bundle::first_len(body) {
             let mut packets = 1;
             while let Some(next) = bundle::first_len(&body[len..])
@@ -95,8 +102,12 @@ impl<'a> Datagrams<'a> {
 
     /// Groups the next datagrams into buffers, and says before which datagram each buffer ends.
     /// The kernel can split a run of equal datagrams and one shorter one.
-    fn plan(&self, mut start: usize, segment: bool) -> (Vec<Transmit>, Vec<usize>) {
-        let (mut transmits, mut ends) = (Vec::new(), Vec::new());
+    fn plan(
+        &self,
+        mut start: usize,
+        segment: bool,
+    ) -> (SmallVec<[Transmit; 2]>, SmallVec<[usize; 2]>) {
+        let (mut transmits, mut ends) = (SmallVec::new(), SmallVec::new());
         while let Some(first) = self.each.get(start).filter(|_| ends.len() < sys::SEND_BATCH) {
             let most = if segment { MAX_SEGMENTS.min(MAX_SEGMENTED_BYTES / first.len) } else { 1 };
             let run = self.each[start..].windows(2).take(most.saturating_sub(1));

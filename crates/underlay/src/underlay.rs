@@ -225,7 +225,7 @@ impl Underlay {
             let mut datagrams = Datagrams::default();
             match terms.limit {
                 0 => datagrams.add_plain(&queue.body),
-                limit => datagrams.add_bundles(&queue.body, &offer, limit),
+                limit => datagrams.add_bundles(queue, &offer, limit),
             }
             if terms.ask {
                 datagrams.add(&[&question], 0);

@@ -11,9 +11,12 @@ use tessa_clock::Clock;
 use super::SharedWords;
 use crate::scenario::Degradation;
 
-const FORMAT: u64 = u64::from_be_bytes(*b"faults\0\x01");
-/// The format, and the number of link ends.
-const HEADER_WORDS: usize = 2;
+const FORMAT: u64 = u64::from_be_bytes(*b"faults\0\x02");
+/// The format, the number of link ends, and the next two. A node that finds those unchanged need
+/// not read its own slots, each of which lies on a page that it has not touched.
+const HEADER_WORDS: usize = 4;
+const LINK_CHANGES: usize = 2;
+const CLOCK_CHANGES: usize = 3;
 
 const END_WORDS: usize = 10;
 const CUT: usize = 0;
@@ -57,9 +60,16 @@ impl FaultTable {
         }
     }
 
+    /// How often a cut, a degradation or an isolation has been set.
+    #[inline]
+    pub fn link_changes(&self) -> u64 {
+        self.words[LINK_CHANGES].load(Acquire)
+    }
+
     /// Drops everything that an end sends, or stops doing so.
     pub fn set_cut(&self, slot: usize, cut: bool) {
         self.end(slot)[CUT].store(cut.into(), Release);
+        self.words[LINK_CHANGES].fetch_add(1, Release);
     }
 
     /// Whether everything that an end sends is dropped.
@@ -81,6 +91,7 @@ impl FaultTable {
                 .for_each(|(word, value)| word.store(value, Release));
         }
         end[DEGRADED].store(degradation.is_some().into(), Release);
+        self.words[LINK_CHANGES].fetch_add(1, Release);
     }
 
     /// What happens to what an end sends.
@@ -104,6 +115,7 @@ impl FaultTable {
     /// Cuts a node off from all routers and replicas, or joins it again.
     pub fn set_isolated(&self, node: usize, isolated: bool) {
         self.node(node)[ISOLATED].store(isolated.into(), Release);
+        self.words[LINK_CHANGES].fetch_add(1, Release);
     }
 
     /// Whether a node is cut off from all routers and replicas.
@@ -125,11 +137,15 @@ impl FaultTable {
     /// Shifts a node's wall clock.
     pub fn set_clock_offset_ns(&self, node: usize, offset_ns: i64) {
         self.node(node)[CLOCK_OFFSET].store(offset_ns.cast_unsigned(), Release);
+        self.words[CLOCK_CHANGES].fetch_add(1, Release);
     }
 
     /// How far a node's wall clock is shifted.
     pub fn clock_offset_ns(&self, node: usize) -> i64 {
-        self.node(node)[CLOCK_OFFSET].load(Acquire).cast_signed()
+        match self.words[CLOCK_CHANGES].load(Acquire) {
+            0 => 0,
+            _ => self.node(node)[CLOCK_OFFSET].load(Acquire).cast_signed(),
+        }
     }
 
     /// A clock that follows a node's offset.

@@ -73,6 +73,7 @@ impl Worker<'_> {
             let mut handle = |route: Route, packet: &mut [u8], out: &mut Outbox| {
                 forwarder.handle(now, route, packet, out);
             };
+            batch += underlay.receive_held(&mut handle);
             for event in events[..count].iter().filter(|event| event.data() != STOP) {
                 batch += underlay.receive(event.data() as usize, &mut handle)?;
                 if self.clock.mono() - last_sent > LONG_ROUND {
@@ -82,7 +83,6 @@ impl Worker<'_> {
                     last_sent = self.clock.mono();
                 }
             }
-            batch += underlay.receive_held(&mut handle);
             rounds += 1;
 
             let mut board = lock(self.board);

@@ -44,6 +44,8 @@ pub fn digest(payload: &[u8]) -> u64 {
 pub struct Links {
     table: FaultTable,
     node: usize,
+    /// The table's count of changes when it was last read, and whether any fault was ours.
+    faults: (u64, bool),
     /// By local address.
     ends: HashMap<SocketAddr, End>,
     /// The member's routers and replicas.
@@ -66,6 +68,8 @@ struct End {
 struct InFlight {
     /// By when they are due, then in the order of arrival.
     datagrams: BTreeMap<(Instant, u64), Held>,
+    /// All that was due by then has been released.
+    released: Option<Instant>,
     count: u64,
     bytes: usize,
 }
@@ -100,12 +104,26 @@ impl Links {
         Links {
             table,
             node: spec.index,
+            faults: (0, false),
             ends: ends.collect(),
             infrastructure: routers.chain(topology.replicas.iter().map(|r| r.addr)).collect(),
             witness,
             rng: Rng::with_seed(spec.index as u64),
             held: InFlight::default(),
         }
+    }
+
+    /// Whether a fault is in force at this router or on any of its links.
+    #[inline]
+    fn has_fault(&mut self) -> bool {
+        let Links { table, faults, .. } = self;
+        let changes = table.link_changes();
+        if faults.0 != changes {
+            let mut slots = self.ends.values().flat_map(|end| [end.slot, end.slot ^ 1]);
+            let is_faulty = |slot| table.is_cut(slot) || table.degradation(slot).is_some();
+            *faults = (changes, table.is_isolated(self.node) || slots.any(is_faulty));
+        }
+        faults.1
     }
 
     fn isolates(&self, local: SocketAddr, remote: SocketAddr) -> bool {
@@ -150,20 +168,22 @@ impl Links {
 impl Seam for Links {
     /// A cut also acts on what is sent, in case the far end is not one of the lab's routers.
     fn passes(&mut self, local: SocketAddr, remote: SocketAddr) -> bool {
-        !self.isolates(local, remote)
-            && !self.ends.get(&local).is_some_and(|end| self.table.is_cut(end.slot))
+        !self.has_fault()
+            || !self.isolates(local, remote)
+                && !self.ends.get(&local).is_some_and(|end| self.table.is_cut(end.slot))
     }
 
     fn admit(&mut self, arrival: Arrival, datagram: &mut [u8]) -> bool {
-        if self.isolates(arrival.local, arrival.route.remote) {
+        let has_fault = self.has_fault();
+        if has_fault && self.isolates(arrival.local, arrival.route.remote) {
             return false;
         }
         let Some(end) = self.ends.get_mut(&arrival.local) else { return true };
         let (is_repeat, end) = (end.repeats_keepalive(datagram), *end);
-        if self.table.is_cut(end.slot ^ 1) {
+        if has_fault && self.table.is_cut(end.slot ^ 1) {
             return false;
         }
-        if let Some(how) = self.table.degradation(end.slot ^ 1) {
+        if has_fault && let Some(how) = self.table.degradation(end.slot ^ 1) {
             self.degrade(end, &how, arrival, datagram);
             return false;
         }
@@ -171,7 +191,10 @@ impl Seam for Links {
             _ = bundle::unpack(datagram, |packet| sample.offer(packet, None));
         }
         // Delaying an unchanging series only shifts its phase, and would cost a wake-up for each.
-        let passes = is_repeat || end.latency.is_zero();
+        // One that spent its delay in the socket overtakes none that is held.
+        let passes = is_repeat
+            || end.latency.is_zero()
+            || Some(arrival.at + end.latency) <= self.held.released;
         if !passes {
             self.held.hold(end, Duration::ZERO, arrival, datagram);
         }
@@ -179,10 +202,13 @@ impl Seam for Links {
     }
 
     fn release(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, &mut [u8])) {
+        let has_fault = self.has_fault();
+        self.held.released = Some(now);
         while let Some(entry) = self.held.datagrams.first_entry().filter(|e| e.key().0 <= now) {
             let mut held = entry.remove();
             self.held.bytes -= held.bytes.len();
-            if !self.table.is_cut(held.sender_slot) {
+            if !(has_fault && self.table.is_cut(held.sender_slot)) {
+                warm(&held.bytes);
                 deliver(held.route, &mut held.bytes);
             }
         }
@@ -215,6 +241,12 @@ impl InFlight {
             self.datagrams.insert((arrival.at + end.latency + extra, self.count), held);
         }
     }
+}
+
+/// Reads every cache line of `bytes` at once. Each packet of a bundle says where the next begins,
+/// so unpacking a cold one would wait for memory once for each.
+fn warm(bytes: &[u8]) {
+    std::hint::black_box(bytes.iter().step_by(64).fold(0, |all, byte| all ^ byte));
 }
 
 /// Shows the witness its share of one link's packets.

@@ -18,6 +18,7 @@ fn links() -> Links {
     Links {
         table: FaultTable::create(&folder.path().join("faults"), 2, 1).unwrap(),
         node: 0,
+        faults: (0, false),
         ends: [(addr(1), end)].into_iter().collect(),
         infrastructure: [addr(9)].into_iter().collect(),
         witness: None,
@@ -62,6 +63,18 @@ fn a_link_delays_by_its_latency_and_a_cut_takes_what_is_in_flight() {
     links.table.set_cut(FAR, true);
     assert!(carry(&mut links, &packets, LATER).is_empty());
     assert!(links.passes(addr(1), addr(2)), "the other direction still works");
+}
+
+#[test]
+fn a_datagram_that_spent_its_delay_in_the_socket_is_not_held_again() {
+    let (mut links, at) = (links(), Instant::now());
+    let arrival = Arrival { route: Route { socket: 1, remote: addr(2) }, local: addr(1), at };
+    links.release(at + LATENCY - Duration::from_micros(1), &mut |_, _| {});
+    assert!(!links.admit(arrival, &mut packet(0, 1, 9)));
+    let mut released = 0;
+    links.release(at + LATENCY, &mut |_, _| released += 1);
+    assert!(links.admit(arrival, &mut packet(0, 2, 9)));
+    assert_eq!((released, links.next_due()), (1, None));
 }
 
 #[test]
