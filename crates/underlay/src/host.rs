@@ -43,7 +43,8 @@ impl HostSocket {
     /// Hands `each` waiting packets, with the underlay address that they came from. Never blocks.
     /// If [`Batch::more`] is set, call it again before sleeping on an edge-triggered poll.
     pub fn receive(&mut self, mut each: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<Batch> {
-        self.underlay.receive(0, |route, packet, _| each(route.remote, packet))
+        let batch = self.underlay.receive(0, |route, packet, _| each(route.remote, packet))?;
+        Ok(batch.unwrap_or_default())
     }
 
     /// Running totals.

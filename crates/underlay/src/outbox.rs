@@ -27,7 +27,8 @@ pub struct Outbox {
     index: HashMap<Route, usize>,
     /// The queues that hold something, in the order of their first packets.
     filled: Vec<usize>,
-    latest: usize,
+    /// By socket, the queue that it had last. A link's socket has no other.
+    latest: Vec<usize>,
     bytes: usize,
 }
 
@@ -90,19 +91,23 @@ impl Outbox {
 
     #[inline]
     fn append(&mut self, route: Route, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
-        if self.queues.get(self.latest).is_none_or(|queue| queue.route != route) {
-            self.latest = *self.index.entry(route).or_insert_with(|| {
+        if self.latest.len() <= route.socket {
+            self.latest.resize(route.socket + 1, 0);
+        }
+        let latest = &mut self.latest[route.socket];
+        if self.queues.get(*latest).is_none_or(|queue| queue.route != route) {
+            *latest = *self.index.entry(route).or_insert_with(|| {
                 self.queues.push(Queue { route, body: Vec::new(), packets: 0, urgent: Vec::new() });
                 self.queues.len() - 1
             });
         }
-        let queue = &mut self.queues[self.latest];
+        let queue = &mut self.queues[*latest];
         let buffer = if is_urgent { &mut queue.urgent } else { &mut queue.body };
         let before = buffer.len();
         if bundle::append(buffer, fill) {
             self.bytes += buffer.len() - before;
             if queue.packets == 0 {
-                self.filled.push(self.latest);
+                self.filled.push(*latest);
             }
             queue.packets += 1;
         }

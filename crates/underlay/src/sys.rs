@@ -19,6 +19,13 @@ const SLOT_BYTES: usize = 65_536 + 320;
 /// Room for two control messages, aligned for `cmsghdr`.
 type Ancillary = [usize; 64 / size_of::<usize>()];
 
+/// What the header of one datagram to receive points at.
+struct Details {
+    vector: libc::iovec,
+    name: libc::sockaddr_in6,
+    ancillary: Ancillary,
+}
+
 /// Receive buffers. Only the pages that datagrams reach take up memory.
 pub struct Inbox {
     bytes: Box<[u8]>,
@@ -39,37 +46,45 @@ impl Inbox {
         Inbox { bytes: vec![0; SLOTS * SLOT_BYTES].into() }
     }
 
-    /// Reads up to [`SLOTS`] waiting datagrams and returns how many there were.
+    /// Reads up to `slots` waiting datagrams, [`SLOTS`] at most, and returns how many there were.
     pub fn receive(
         &mut self,
         socket: BorrowedFd<'_>,
+        slots: usize,
         mut each: impl FnMut(Received<'_>),
     ) -> io::Result<usize> {
-        // SAFETY: all of these are plain C structures, for which zero bytes are valid.
-        let (mut headers, mut vectors, mut names, mut ancillary): (
-            [libc::mmsghdr; SLOTS],
-            [libc::iovec; SLOTS],
-            [libc::sockaddr_in6; SLOTS],
-            [Ancillary; SLOTS],
-        ) = unsafe { mem::zeroed() };
-        let slots = self.bytes.chunks_mut(SLOT_BYTES).zip(&mut vectors);
-        let extras = names.iter_mut().zip(&mut ancillary);
-        for ((header, (slot, vector)), (name, extra)) in headers.iter_mut().zip(slots).zip(extras) {
-            *vector = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
-            let header = &mut header.msg_hdr;
+        let slots = slots.min(SLOTS);
+        let mut headers = [const { mem::MaybeUninit::<libc::mmsghdr>::uninit() }; SLOTS];
+        let mut details = [const { mem::MaybeUninit::<Details>::uninit() }; SLOTS];
+        let buffers = self.bytes.chunks_mut(SLOT_BYTES).take(slots);
+        for ((header, details), buffer) in headers.iter_mut().zip(&mut details).zip(buffers) {
+            // SAFETY: both are plain C structures, for which zero bytes are valid.
+            let (header, Details { vector, name, ancillary }) =
+                unsafe { (&mut header.write(mem::zeroed()).msg_hdr, details.write(mem::zeroed())) };
+            *vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
             (header.msg_iov, header.msg_iovlen) = (vector, 1);
             (header.msg_namelen, header.msg_name) =
                 (size_of_val(name) as _, (&raw mut *name).cast());
             header.msg_controllen = size_of::<Ancillary>() as _;
-            header.msg_control = extra.as_mut_ptr().cast();
+            header.msg_control = ancillary.as_mut_ptr().cast();
         }
-        // SAFETY: each header points at live buffers of the stated sizes, which no one else uses.
+        // SAFETY: the first `slots` headers are initialised, and point at live buffers of the stated
+        // sizes, which no one else uses.
         let count = unsafe {
-            libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), SLOTS as _, 0, ptr::null_mut())
+            libc::recvmmsg(
+                socket.as_raw_fd(),
+                headers.as_mut_ptr().cast(),
+                slots as _,
+                0,
+                ptr::null_mut(),
+            )
         };
         let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;
-        let filled = headers[..count].iter().zip(&names).zip(self.bytes.chunks_mut(SLOT_BYTES));
-        for ((header, name), slot) in filled {
+        let filled = headers[..count].iter().zip(&details).zip(self.bytes.chunks_mut(SLOT_BYTES));
+        for ((header, details), slot) in filled {
+            // SAFETY: `count` is at most `slots`, so these were initialised above.
+            let (header, name) =
+                unsafe { (header.assume_init_ref(), &details.assume_init_ref().name) };
             let (segment_len, arrived) = read_ancillary(&header.msg_hdr);
             let bytes = &mut slot[..header.msg_len as usize];
             each(Received { from: read_name(name), bytes, segment_len, arrived });

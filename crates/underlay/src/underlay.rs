@@ -12,7 +12,9 @@ use crate::sys::{self, Inbox};
 use crate::transmit::Datagrams;
 use crate::{Agreements, Arrival, Outbox, Route, Seam, Socket};
 
-/// Reads of one socket before the others get their turn.
+/// Most sockets hold one bundle, so a turn's first read makes room for only so many datagrams.
+const FIRST_READ: usize = 4;
+/// Full reads of one socket before the others get their turn.
 const READS_PER_TURN: usize = 8;
 /// An outbox that holds so much is sent at once.
 const FLUSH_BYTES: usize = 512 << 10;
@@ -117,18 +119,20 @@ impl Underlay {
     }
 
     /// Hands `each` a bounded share of the packets that wait at one socket. Never blocks.
+    /// Returns `None` if it held no datagram.
     pub fn receive(
         &mut self,
         socket: usize,
         mut each: impl FnMut(Route, &mut [u8], &mut Outbox),
-    ) -> io::Result<Batch> {
+    ) -> io::Result<Option<Batch>> {
         let source = self.packets.sockets[socket].clone();
         let local = source.local_addr();
         let mut batch = Batch { more: true, ..Batch::default() };
-        for _ in 0..READS_PER_TURN {
+        let mut datagrams = 0;
+        for slots in [FIRST_READ].into_iter().chain([sys::SLOTS; READS_PER_TURN]) {
             let Underlay { inbox, seam, packets } = self;
             let mut clocks = None;
-            let read = inbox.receive(source.as_fd(), |received| {
+            let read = inbox.receive(source.as_fd(), slots, |received| {
                 if !leads_to(&source, received.from) {
                     return;
                 }
@@ -151,7 +155,7 @@ impl Underlay {
             });
             self.flush_if_full();
             match read {
-                Ok(count) => batch.more = count == sys::SLOTS,
+                Ok(count) => (batch.more, datagrams) = (count == slots, datagrams + count),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => batch.more = false,
                 // What a connected socket reports is about an earlier datagram, never fatal.
                 Err(error) if source.is_stale_error(&error) || source.peer_addr().is_some() => {}
@@ -161,7 +165,7 @@ impl Underlay {
                 break;
             }
         }
-        Ok(batch)
+        Ok((datagrams > 0 || batch.more).then_some(batch))
     }
 
     /// Hands `each` the packets that the seam has held until now.

@@ -7,18 +7,15 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use nix::errno::Errno;
-use nix::poll::{PollFd, PollFlags, ppoll};
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use tessa_clock::Clock;
 use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Route, Seam, Socket, Underlay};
 
+use super::listener::Listener;
 use super::lock;
 use super::report::{Board, Totals};
 use crate::forward::Forwarder;
 use crate::table::Table;
 
-const STOP: u64 = u64::MAX;
 /// Waking so much later than planned means that the process, or the whole machine, was stalled.
 const STALL: Duration = Duration::from_millis(20);
 /// The quick keepalives leave room for so long a wait at both ends.
@@ -56,33 +53,30 @@ impl Worker<'_> {
 
     fn work(&self, underlay: &mut Underlay) -> io::Result<()> {
         let listens = |socket| socket % self.threads == self.index;
-        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        epoll.add(self.stop, EpollEvent::new(EpollFlags::EPOLLIN, STOP))?;
-        for (index, socket) in self.sockets.iter().enumerate().filter(|(at, _)| listens(*at)) {
-            epoll.add(socket.as_fd(), EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
-        }
-        let mut events = vec![EpollEvent::empty(); self.sockets.len() + 1];
+        let sockets = self.sockets.iter().map(|socket| socket.as_fd());
+        let mut listener = Listener::new(sockets, listens, self.stop)?;
         let mut forwarder = Forwarder::new(self.table.clone());
         let mut pacer = Pacer::new(self.batch_wait);
         let (mut planned, mut rounds) = (self.clock.mono(), 0);
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
-            let count = interruptible(epoll.wait(&mut events, EpollTimeout::ZERO))?;
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
             let mut handle = |route: Route, packet: &mut [u8], out: &mut Outbox| {
                 forwarder.handle(now, route, packet, out);
             };
             batch += underlay.receive_held(&mut handle);
-            for event in events[..count].iter().filter(|event| event.data() != STOP) {
-                batch += underlay.receive(event.data() as usize, &mut handle)?;
+            let is_stopped = listener.round(|socket| {
+                let read = underlay.receive(socket, &mut handle)?;
+                batch += read.unwrap_or_default();
                 if self.clock.mono() - last_sent > LONG_ROUND {
                     batch += underlay.receive_held(&mut handle);
                     lock(self.board).watch.keep_alive(self.clock.now(), underlay.outbox());
                     underlay.flush();
                     last_sent = self.clock.mono();
                 }
-            }
+                Ok(read.is_some())
+            })?;
             rounds += 1;
 
             let mut board = lock(self.board);
@@ -96,7 +90,7 @@ impl Worker<'_> {
                 Totals { forwarding: forwarder.counters(), traffic: underlay.traffic(), rounds };
             drop(board);
             underlay.flush();
-            if events[..count].iter().any(|event| event.data() == STOP) {
+            if is_stopped {
                 return Ok(());
             }
 
@@ -115,14 +109,9 @@ impl Worker<'_> {
                         .fold(self.clock.instant(deadline), Instant::min);
                     let timeout = until.saturating_duration_since(Instant::now());
                     pacer.expect_round(self.clock.mono() + timeout);
-                    let mut any = [PollFd::new(epoll.0.as_fd(), PollFlags::POLLIN)];
-                    interruptible(ppoll(&mut any, Some(timeout.into()), None))?;
+                    listener.wait(timeout)?;
                 }
             }
         }
     }
-}
-
-fn interruptible<T: Default>(result: nix::Result<T>) -> nix::Result<T> {
-    result.or_else(|errno| if errno == Errno::EINTR { Ok(T::default()) } else { Err(errno) })
 }

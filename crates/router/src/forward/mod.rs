@@ -29,10 +29,10 @@ const MAX_HEARD: usize = 4096;
 #[derive(Debug)]
 pub struct Forwarder {
     table: Arc<Table>,
-    /// By link, as are the next two.
-    conditions: Vec<Condition>,
+    /// By link, as is the next: its condition, and whether it is busy.
+    conditions: Vec<(Condition, bool)>,
     activity: Vec<Activity>,
-    recent: Vec<Recent>,
+    recent: Recent,
     heard: Vec<Heard>,
     replier: Replier,
     counters: Counters,
@@ -54,9 +54,9 @@ impl Forwarder {
         let links = table.links.len();
         Forwarder {
             table,
-            conditions: vec![Condition::Up; links],
+            conditions: vec![(Condition::Up, false); links],
             activity: vec![Activity::default(); links],
-            recent: std::iter::repeat_with(Recent::default).take(links).collect(),
+            recent: Recent::default(),
             heard: Vec::new(),
             replier: Replier::new(),
             counters: Counters::default(),
@@ -87,11 +87,11 @@ impl Forwarder {
         watch.observe(now.mono, &mut self.activity, self.heard.drain(..), out);
         let keepalives = watch.poll(now, listens, out);
         for (link, (condition, is_busy)) in watch.conditions().enumerate() {
-            self.recent[link].is_wanted = is_busy;
-            if std::mem::replace(&mut self.conditions[link], condition) == Condition::Up
+            if std::mem::replace(&mut self.conditions[link], (condition, is_busy)).0
+                == Condition::Up
                 && condition != Condition::Up
             {
-                for (original, egress) in self.recent[link].senders(now.mono) {
+                for (original, egress) in self.recent.senders(now.mono, link) {
                     let error = link_down(&self.table, original, Onward { link, egress });
                     self.replier.error(&self.table, now.mono, original, error, out);
                 }
@@ -190,7 +190,7 @@ impl Forwarder {
                 error: Some(ScmpError::PacketTooBig { mtu }),
             });
         }
-        let condition = self.conditions[onward.link];
+        let (condition, is_busy) = self.conditions[onward.link];
         if condition == Condition::Down {
             return Err(Refusal {
                 reason: DropReason::LinkDown,
@@ -202,9 +202,10 @@ impl Forwarder {
         self.counters.forwarded += 1;
         if !is_control {
             activity.sent_for_endpoints += 1;
-            if self.recent[onward.link].note(now.mono, original, onward.egress)
-                && condition == Condition::InDoubt
-            {
+            // An idle link is missed too late for a warning to help.
+            if is_busy && condition == Condition::Up {
+                self.recent.note(now.mono, original, onward);
+            } else if is_busy && self.recent.note_if_new(now.mono, original, onward) {
                 self.replier.error(
                     table,
                     now.mono,

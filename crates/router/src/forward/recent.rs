@@ -1,9 +1,10 @@
 //! Who has just used a link, so that they can be told when it falls silent.
 //!
 //! A sender whose only packet vanished in the link has no later one for an error to answer. This
-//! is a bounded cache of one header per sending socket; forwarding does not depend on it.
+//! is a bounded log of packets' headers; forwarding does not depend on it.
 
-use std::collections::hash_map::Entry;
+use std::collections::{HashSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
@@ -12,81 +13,107 @@ use tessa_underlay::Route;
 use tessa_wire::{IfId, Packet};
 
 use super::reply::{Original, sender_key};
+use super::verdict::Onward;
 
-/// A sender's entry is renewed, and it is warned, at most this often.
-const RENEW_EVERY: Duration = Duration::from_millis(20);
+/// The log is kept, and a sender is warned, in slices of this length.
+const SLICE: Duration = Duration::from_millis(20);
 /// Covers the time to notice silence, and what was in flight when it began.
 const RECENT: Duration = Duration::from_millis(250);
-/// Senders beyond so many, per link, find out by themselves.
-const MAX_SENDERS: usize = 2048;
+/// Writing a header costs less than asking whether its sender has one. Past so many in a slice,
+/// only new senders are noted.
+const UNSIFTED: usize = 256;
+/// Senders beyond so many in a slice find out by themselves.
+const MAX_NOTES: usize = 4096;
 /// Enough of the payload for a sender to recognise its packet.
 const QUOTED: usize = 8 + 32;
 
-/// One link's recent senders.
+/// The recent senders on one thread's busy links.
 #[derive(Debug, Default)]
 pub struct Recent {
-    /// An idle link is missed too late for a warning to help, so nothing is noted there.
-    pub is_wanted: bool,
-    /// When each sender was noted, and where in `notes`. It is small, since every packet reads it.
-    index: std::collections::HashMap<u64, (Mono, usize), FixedState>,
+    newest: Slice,
+    /// The oldest first.
+    earlier: VecDeque<Slice>,
+    /// Those that the newest slice needs no further note of.
+    seen: HashSet<u64, FixedState>,
+}
+
+#[derive(Debug, Default)]
+struct Slice {
+    ends: Mono,
     notes: Vec<Note>,
-    free: Vec<usize>,
-    swept: Mono,
+    headers: Vec<u8>,
 }
 
 #[derive(Debug)]
 struct Note {
     route: Route,
-    egress: IfId,
-    start: Vec<u8>,
+    onward: Onward,
+    header: Range<u32>,
 }
 
 impl Recent {
-    /// Notes a packet on its way to `egress`. Returns false if there was no need to.
+    /// Notes a packet on a link that works.
     #[inline]
-    pub fn note(&mut self, now: Mono, original: Original<'_>, egress: IfId) -> bool {
-        if !self.is_wanted {
-            return false;
+    pub fn note(&mut self, now: Mono, original: Original<'_>, onward: Onward) {
+        if now < self.newest.ends && self.newest.notes.len() < UNSIFTED {
+            self.newest.push(original, onward);
+        } else {
+            self.note_if_new(now, original, onward);
         }
-        let key = sender_key(&original.packet) ^ u64::from(egress);
-        let is_fresh = self.index.get(&key).is_some_and(|(at, _)| now < *at + RENEW_EVERY);
-        !is_fresh && self.renew(now, key, original, egress)
     }
 
-    /// The latest packet of each recent sender, and its egress.
-    pub fn senders(&self, now: Mono) -> impl Iterator<Item = (Original<'_>, IfId)> {
-        self.index.values().filter(move |(at, _)| now - *at < RECENT).filter_map(|(_, at)| {
-            let Note { route, egress, start } = &self.notes[*at];
-            Some((Original { packet: Packet::parse(&start[..]).ok()?, route: *route }, *egress))
+    /// Notes a packet unless its sender has been seen in this slice, and says whether it did.
+    pub fn note_if_new(&mut self, now: Mono, original: Original<'_>, onward: Onward) -> bool {
+        if now >= self.newest.ends {
+            self.begin_slice(now);
+        }
+        let is_new =
+            self.newest.notes.len() < MAX_NOTES && self.seen.insert(key(original, onward.egress));
+        if is_new {
+            self.newest.push(original, onward);
+        }
+        is_new
+    }
+
+    /// The latest packet of each recent sender on `link`, and its egress.
+    pub fn senders(&self, now: Mono, link: usize) -> impl Iterator<Item = (Original<'_>, IfId)> {
+        let slices = self.earlier.iter().chain([&self.newest]).rev();
+        let packets = slices.take_while(move |slice| now < slice.ends + RECENT);
+        let mut listed = HashSet::<u64, FixedState>::default();
+        packets
+            .flat_map(move |slice| slice.latest_first(link))
+            .filter(move |(original, egress)| listed.insert(key(*original, *egress)))
+    }
+
+    fn begin_slice(&mut self, now: Mono) {
+        let spent = self.earlier.pop_front_if(|slice| now >= slice.ends + RECENT);
+        let mut slice = spent.unwrap_or_default();
+        slice.ends = now + SLICE;
+        slice.notes.clear();
+        slice.headers.clear();
+        self.earlier.push_back(std::mem::replace(&mut self.newest, slice));
+        self.seen.clear();
+    }
+}
+
+impl Slice {
+    #[inline]
+    fn push(&mut self, Original { packet, route }: Original<'_>, onward: Onward) {
+        let len = packet.as_bytes().len() - packet.payload().len().saturating_sub(QUOTED);
+        let start = self.headers.len() as u32;
+        self.headers.extend_from_slice(&packet.as_bytes()[..len]);
+        self.notes.push(Note { route, onward, header: start..self.headers.len() as u32 });
+    }
+
+    fn latest_first(&self, link: usize) -> impl Iterator<Item = (Original<'_>, IfId)> {
+        self.notes.iter().rev().filter(move |note| note.onward.link == link).filter_map(|note| {
+            let header = &self.headers[note.header.start as usize..note.header.end as usize];
+            let original = Original { packet: Packet::parse(header).ok()?, route: note.route };
+            Some((original, note.onward.egress))
         })
     }
+}
 
-    fn renew(&mut self, now: Mono, key: u64, original: Original<'_>, egress: IfId) -> bool {
-        if now - self.swept > RECENT * 4 {
-            self.swept = now;
-            let stale = self.index.extract_if(|_, (at, _)| now - *at >= RECENT);
-            self.free.extend(stale.map(|(_, (_, at))| at));
-        }
-        let is_full = self.index.len() >= MAX_SENDERS;
-        let Original { packet, route } = original;
-        let at = match self.index.entry(key) {
-            Entry::Occupied(mut entry) => {
-                entry.get_mut().0 = now;
-                entry.get().1
-            }
-            Entry::Vacant(_) if is_full => return false,
-            Entry::Vacant(entry) => {
-                entry.insert((now, self.free.pop().unwrap_or(self.notes.len()))).1
-            }
-        };
-        if at == self.notes.len() {
-            self.notes.push(Note { route, egress, start: Vec::new() });
-        }
-        let note = &mut self.notes[at];
-        let len = packet.as_bytes().len() - packet.payload().len().saturating_sub(QUOTED);
-        (note.route, note.egress) = (route, egress);
-        note.start.clear();
-        note.start.extend_from_slice(&packet.as_bytes()[..len]);
-        true
-    }
+fn key(original: Original<'_>, egress: IfId) -> u64 {
+    sender_key(&original.packet) ^ u64::from(egress)
 }
