@@ -38,7 +38,9 @@ impl Ban {
         let body = BanBody { isd_as: isd_as.0, decided_at: decided_at.0, lifted }.encode_to_vec();
         let name =
             signed::name_key(root.cert.isd_as().unwrap_or_default(), root.cert.key_id(), trc);
-        Ban::parse(&signed::sign(&root.key, &name, &body, &[CONTEXT], decided_at).encode_to_vec())
+        Ban::parse(
+            &signed::sign(&root.key, &name, None, &body, &[CONTEXT], decided_at).encode_to_vec(),
+        )
     }
 
     /// Reads what [`Ban::encode`] wrote.

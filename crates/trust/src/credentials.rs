@@ -1,11 +1,15 @@
 //! A member's own keys, and the trust material that its operator installed.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use tessa_clock::Wall;
 use tessa_wire::Isd;
 
-use crate::{Ban, Chain, PrivateKey, Signer, Trc, TrustError, TrustStore};
+use crate::{
+    Ban, Chain, FormatError, Grant, PrivateKey, PublicKey, Signer, Trc, TrcId, TrustError,
+    TrustStore, Validity,
+};
 
 /// What a member starts from. All later TRCs and chains come over the network.
 #[derive(Clone, Debug)]
@@ -14,12 +18,42 @@ pub struct Credentials {
     pub trcs: Vec<Trc>,
     /// The bans that this member signed.
     pub bans: Vec<Ban>,
-    /// The signing key and those that will replace it, in order.
-    pub(crate) keys: Vec<PrivateKey>,
+    pub(crate) keys: Keys,
     /// Its installed chains and, for a CA, those that its operator issued.
     pub(crate) chains: Vec<Chain>,
     /// Signs while no chain is trusted, which is enough to ask neighbours for a newer one.
     pub(crate) installed: Signer,
+}
+
+/// The private keys in a folder.
+#[derive(Clone, Debug)]
+pub(crate) enum Keys {
+    /// The signing key and those that will replace it, in order.
+    Member(Vec<PrivateKey>),
+    /// A host's key, with a grant from each of those, in the same order.
+    Host(PrivateKey, Vec<Grant>),
+}
+
+impl Keys {
+    /// The place among the member's keys of the one that `chain` certifies.
+    pub fn place(&self, chain: &Chain) -> Option<usize> {
+        match self {
+            Keys::Member(keys) => keys.iter().position(|key| key.public() == chain.key()),
+            Keys::Host(_, grants) => grants.iter().position(|grant| grant.names(chain.key())),
+        }
+    }
+
+    /// That place, and a signer that rests on `chain`.
+    pub fn signer(&self, chain: &Chain, trc: TrcId) -> Option<(usize, Signer)> {
+        let (place, chain) = (self.place(chain)?, chain.clone());
+        let signer = match self {
+            Keys::Member(keys) => Signer::new(keys[place].clone(), chain, trc),
+            Keys::Host(key, grants) => {
+                Signer::of_host(key.clone(), grants[place].clone(), chain, trc)
+            }
+        };
+        Some((place, signer))
+    }
 }
 
 impl Credentials {
@@ -44,16 +78,24 @@ impl Credentials {
     pub fn signer(&self, store: &TrustStore, now: Wall) -> Signer {
         let isd_as = self.installed.isd_as();
         let usable = store.chains(isd_as).iter().filter_map(|chain| {
-            let key = self.keys.iter().position(|key| key.public() == chain.key())?;
+            let (key, signer) = self.keys.signer(chain, store.latest(isd_as.isd(), now)?.id())?;
             let valid = chain.validity();
-            Some(((store.standing(chain, now).ok()?, valid.from, key, valid.until), key, chain))
+            Some(((store.standing(chain, now).ok()?, valid.from, key, valid.until), signer))
         });
-        match (usable.max_by_key(|&(order, ..)| order), store.latest(isd_as.isd(), now)) {
-            (Some((_, key, chain)), Some(trc)) => {
-                Signer::new(self.keys[key].clone(), chain.clone(), trc.id())
-            }
-            _ => self.installed.clone(),
-        }
+        let best = usable.max_by_key(|&(order, _)| order);
+        best.map_or_else(|| self.installed.clone(), |(_, signer)| signer)
+    }
+
+    /// Lets `key` vouch for the endpoints at `ip`. There is a grant from each of the member's keys,
+    /// so the host carries on when the member moves to its next key.
+    pub fn grant(
+        &self,
+        key: &PublicKey,
+        ip: IpAddr,
+        time: Validity,
+    ) -> Result<Vec<Grant>, FormatError> {
+        let sign = |by| Grant::sign((self.installed.isd_as(), by), (key, ip), time);
+        self.keys().iter().map(sign).collect()
     }
 
     /// The signer for the chain in the member's folder, trusted or not.
@@ -61,9 +103,12 @@ impl Credentials {
         &self.installed
     }
 
-    /// The signing key and those that will replace it.
+    /// The signing key and those that will replace it. A host's folder has none.
     pub fn keys(&self) -> &[PrivateKey] {
-        &self.keys
+        match &self.keys {
+            Keys::Member(keys) => keys,
+            Keys::Host(..) => &[],
+        }
     }
 }
 

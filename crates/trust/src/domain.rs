@@ -9,6 +9,7 @@ use std::time::Duration;
 use tessa_clock::Wall;
 use tessa_wire::IsdAs;
 
+use crate::credentials::Keys;
 use crate::folder::{Folder, FolderError};
 use crate::{
     Authority, Chain, Credentials, Draft, Enrolment, FormatError, Identity, Kind, Payload,
@@ -189,7 +190,7 @@ impl Domain {
         Credentials {
             trcs: self.trcs.clone(),
             bans: Vec::new(),
-            keys: self.members[&isd_as].keys.clone(),
+            keys: Keys::Member(self.members[&isd_as].keys.clone()),
             chains: chains.map(|(_, member)| member.chain.clone()).collect(),
             installed: self.signer(isd_as),
         }
@@ -208,7 +209,7 @@ impl Domain {
     pub fn write(&self, isd_as: IsdAs, netdir: &Path) -> Result<(), FolderError> {
         let (folder, own) = (Folder::scratch(netdir), self.credentials(isd_as));
         own.trcs.iter().try_for_each(|trc| folder.save_trc(trc).map(drop))?;
-        own.keys.iter().try_for_each(|key| folder.add_member_key(key).map(drop))?;
+        own.keys().iter().try_for_each(|key| folder.add_member_key(key).map(drop))?;
         for chain in &own.chains {
             match chain.isd_as() == isd_as {
                 true => folder.save_chain(chain)?,

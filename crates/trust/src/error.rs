@@ -1,5 +1,7 @@
 //! Why trust material or a signature is refused.
 
+use std::net::IpAddr;
+
 use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
@@ -101,6 +103,17 @@ pub enum TrustError {
     /// A signature is wrong.
     #[error("a signature by or for {0} does not verify")]
     BadSignature(IsdAs),
+    /// A host's key has a grant, but for another address.
+    #[error("the host's grant is for {granted}, not {found}")]
+    OtherHost {
+        /// The address in the grant.
+        granted: IpAddr,
+        /// The address that the host uses.
+        found: IpAddr,
+    },
+    /// A host's grant has not been renewed.
+    #[error("the grant of the host at {0} ended at {1}; see `tessa pki host grant`")]
+    GrantEnded(IpAddr, Wall),
     /// A TRC fails verification.
     #[error("TRC {0} is refused: {1}")]
     Trc(TrcId, TrcError),

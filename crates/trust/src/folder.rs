@@ -5,6 +5,7 @@
 //! certs/ISD1-AS….ban                bans that this member signed
 //! crypto/as/cp-as.key, next-N.key   the signing key, and those that will replace it
 //! crypto/as/ISD1-AS….pem            the chain that it joined with
+//! crypto/host/host.key, grants.pem  in a host's folder, in place of the member's keys
 //! crypto/voting/*.key, *.crt        a voter's keys and certificates
 //! crypto/ca/cp-ca.key, *.key, *.crt an issuer's CA key, root keys and certificates
 //! crypto/ca/register.json           whom the CA certifies
@@ -24,14 +25,18 @@ pub use tessa_config::Error as FolderError;
 use tessa_config::{read_json, write_private, write_public};
 use tessa_wire::IsdAs;
 
+use crate::credentials::Keys;
 use crate::error::limit;
 use crate::{
-    Authority, Ban, Certificate, Chain, Credentials, FormatError, Identity, Kind, PrivateKey,
-    Register, Signer, Trc, TrustStore,
+    Authority, Ban, Certificate, Chain, Credentials, FormatError, Grant, Identity, Kind,
+    PrivateKey, Register, Trc, TrustStore,
 };
 
 const CERTS: &str = "certs";
 const MEMBER: &str = "crypto/as";
+const HOST_KEY: &str = "crypto/host/host.key";
+const GRANTS: &str = "crypto/host/grants.pem";
+const GRANT_LABEL: &str = "TESSA HOST GRANT";
 const VOTING: &str = "crypto/voting";
 const CA: &str = "crypto/ca";
 const ISSUED: &str = "crypto/ca/issued";
@@ -58,21 +63,19 @@ impl Credentials {
     /// any more.
     pub fn load(netdir: &Path) -> Result<Credentials, FolderError> {
         let folder = Folder::new(netdir);
-        let (trcs, keys) = (folder.trcs()?, folder.member_keys()?);
+        let (trcs, keys) = (folder.trcs()?, folder.keys()?);
         let mut chains = folder.each(MEMBER, "pem", read_chain)?;
-        let certified = chains.iter().filter_map(|chain| {
-            Some((keys.iter().find(|key| key.public() == chain.key())?, chain))
-        });
+        let certified = chains.iter().filter(|chain| keys.place(chain).is_some());
         let lacks =
             "holds no certificate chain (*.pem) with its key (*.key); see `tessa pki request`";
-        let best = certified.max_by_key(|(_, chain)| chain.validity().until);
-        let (key, chain) = at(&netdir.join(MEMBER), best.ok_or(lacks))?;
+        let best = certified.max_by_key(|chain| chain.validity().until);
+        let chain = at(&netdir.join(MEMBER), best.ok_or(lacks))?;
         let trc = trcs.iter().map(Trc::id).filter(|id| id.isd == chain.isd_as().isd()).max();
         let verified = TrustStore::new().install(&trcs, Wall(0));
         at(&netdir.join(CERTS), verified)?;
-        let lacks = "holds no TRC (*.trc) of the member's own domain; see `tessa pki publish`";
-        let trc = at(&netdir.join(CERTS), trc.ok_or(lacks))?;
-        let installed = Signer::new(key.clone(), chain.clone(), trc);
+        let lacks = "holds no TRC (*.trc) of the member's own domain; see `tessa pki trc publish`";
+        let installed = trc.and_then(|trc| keys.signer(chain, trc)).ok_or(lacks);
+        let (_, installed) = at(&netdir.join(CERTS), installed)?;
         chains.extend(folder.each(ISSUED, "pem", read_chain)?);
         let bans = folder.each(CERTS, "ban", |path| read_one(path, "TESSA BAN", Ban::parse))?;
         Ok(Credentials { trcs, bans, keys, chains, installed })
@@ -105,6 +108,40 @@ impl Folder {
     /// The signing key and those that will replace it.
     pub fn member_keys(&self) -> Result<Vec<PrivateKey>, FolderError> {
         self.each(MEMBER, "key", read_key)
+    }
+
+    /// The member's keys or, where there are none, a host's.
+    fn keys(&self) -> Result<Keys, FolderError> {
+        let (keys, key_path) = (self.member_keys()?, self.root.join(HOST_KEY));
+        if !keys.is_empty() || !at(&key_path, key_path.try_exists())? {
+            return Ok(Keys::Member(keys));
+        }
+        let (key, path) = (read_key(&key_path)?, self.grants_path());
+        let lacks = "holds no grant for host.key; see `tessa pki host grant`";
+        let blocks = if path.exists() { read_blocks(&path, GRANT_LABEL)? } else { Vec::new() };
+        let mut grants: Vec<Grant> =
+            at(&path, blocks.iter().map(|raw| Grant::parse(raw)).collect())?;
+        grants.retain(|grant| grant.key == *key.public());
+        at(&path, if grants.is_empty() { Err(lacks) } else { Ok(Keys::Host(key, grants)) })
+    }
+
+    /// A host's own key, which is made if there is none.
+    pub fn keep_host_key(&self) -> Result<PrivateKey, FolderError> {
+        let path = self.root.join(HOST_KEY);
+        if !at(&path, path.try_exists())? {
+            self.write_key(HOST_KEY, &PrivateKey::generate())?;
+        }
+        read_key(&path)
+    }
+
+    /// Installs a host's grants, in place of earlier ones.
+    pub fn save_grants(&self, grants: &[Grant]) -> Result<PathBuf, FolderError> {
+        self.write(GRANTS, &to_pem(GRANT_LABEL, grants.iter().map(Grant::encode)))
+    }
+
+    /// Where a host's grants are.
+    pub fn grants_path(&self) -> PathBuf {
+        self.root.join(GRANTS)
     }
 
     /// The voting, root and CA certificates whose keys are here: from the folder, its TRCs and

@@ -9,7 +9,7 @@ use tessa_proto::proto::control_plane::v1::VerificationKeyId;
 use tessa_proto::proto::crypto::v1::{Header, HeaderAndBody, SignatureAlgorithm, SignedMessage};
 use tessa_wire::IsdAs;
 
-use crate::{FormatError, Hash, PrivateKey, PublicKey, TrcId, TrustError};
+use crate::{FormatError, Grant, Hash, PrivateKey, PublicKey, TrcId, TrustError};
 
 /// A signed message taken apart. Its fields are only claims until [`Signed::verify`] passes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +26,8 @@ pub struct Signed {
     pub body: Bytes,
     /// The message as received.
     pub message: SignedMessage,
+    /// In what a host signs, its [`Grant`].
+    pub(crate) metadata: Bytes,
     hash: Hash,
     associated_len: usize,
 }
@@ -55,6 +57,7 @@ impl Signed {
             timestamp: Wall::from_secs(time.seconds.try_into().unwrap_or(0)) + fraction,
             body,
             message: message.clone(),
+            metadata: header.metadata,
             hash,
             associated_len: usize::try_from(header.associated_data_length)
                 .map_err(|_| FormatError::Rule("the associated data has a negative length"))?,
@@ -84,10 +87,12 @@ pub(crate) fn name_key(isd_as: IsdAs, key_id: &[u8], trc: TrcId) -> Bytes {
     name.encode_to_vec().into()
 }
 
-/// Signs `body` and the joined `associated` data with `key`, which `key_name` names.
+/// Signs `body` and the joined `associated` data with `key`, which `key_name` names. With a
+/// `grant`, it names the key that signed the grant.
 pub(crate) fn sign(
     key: &PrivateKey,
     key_name: &Bytes,
+    grant: Option<&Grant>,
     body: &[u8],
     associated: &[&[u8]],
     now: Wall,
@@ -102,7 +107,7 @@ pub(crate) fn sign(
         signature_algorithm: algorithm.into(),
         verification_key_id: key_name.clone(),
         timestamp: Some(prost_types::Timestamp { seconds: now.as_secs() as i64, nanos }),
-        metadata: Bytes::new(),
+        metadata: grant.map(Grant::encode).unwrap_or_default(),
         associated_data_length: length(associated) as i32,
     };
     let header_and_body =

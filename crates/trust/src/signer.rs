@@ -1,30 +1,44 @@
 //! Signs for a member.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::IsdAs;
 
-use crate::{Chain, PrivateKey, TrcId, Validity, signed};
+use crate::{Chain, Grant, PrivateKey, TrcId, Validity, signed};
 
-/// A member's key with the chain that certifies it. Cheap to clone.
+/// A member's key with the chain that certifies it, or a host's key with a [`Grant`] from such a
+/// key. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Signer {
     key: PrivateKey,
     chain: Chain,
     key_name: Bytes,
+    grant: Option<Arc<Grant>>,
 }
 
 impl Signer {
     /// `chain` certifies `key`, and `trc` is the domain's latest.
     pub(crate) fn new(key: PrivateKey, chain: Chain, trc: TrcId) -> Signer {
         let key_name = signed::name_key(chain.isd_as(), chain.key_id(), trc);
-        Signer { key, chain, key_name }
+        Signer { key, chain, key_name, grant: None }
+    }
+
+    /// `chain` certifies the key that signed `grant`, which is for `key`.
+    pub(crate) fn of_host(key: PrivateKey, grant: Grant, chain: Chain, trc: TrcId) -> Signer {
+        Signer { grant: Some(grant.into()), ..Signer::new(key, chain, trc) }
+    }
+
+    /// The grant, if this is a host's key.
+    pub fn grant(&self) -> Option<&Grant> {
+        self.grant.as_deref()
     }
 
     /// Signs `body` together with the joined `associated` data, which is not included.
     pub fn sign(&self, body: &[u8], associated: &[&[u8]], now: Wall) -> SignedMessage {
-        signed::sign(&self.key, &self.key_name, body, associated, now)
+        signed::sign(&self.key, &self.key_name, self.grant(), body, associated, now)
     }
 
     /// The member.
@@ -56,6 +70,6 @@ impl Signer {
 /// Equal signers put the same header on a message and show the same chain.
 impl PartialEq for Signer {
     fn eq(&self, other: &Signer) -> bool {
-        self.key_name == other.key_name && self.chain == other.chain
+        (&self.key_name, &self.chain, &self.grant) == (&other.key_name, &other.chain, &other.grant)
     }
 }

@@ -1,11 +1,12 @@
 //! What a host knows from its member's folder, kept current while it runs.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use tessa_clock::{Mono, Now};
 use tessa_config::Member;
+use tessa_trust::folder::Folder;
 use tessa_trust::{Credentials, Signer, TrustStore};
 use tessa_wire::IfId;
 
@@ -20,6 +21,8 @@ pub(super) struct Membership {
     credentials: Credentials,
     reload_at: Mono,
     modified: Option<SystemTime>,
+    /// In a host's own folder: the file of its grants, and when that was last changed.
+    grants: Option<(PathBuf, Option<SystemTime>)>,
     /// The trust store's count of losses, and of this member's chains, when last looked at.
     seen: (u64, usize),
 }
@@ -29,8 +32,12 @@ impl Membership {
         let (member, credentials) = (Member::load(netdir)?, Credentials::load(netdir)?);
         let trust = credentials.trust_store(now.wall)?;
         let seen = (trust.losses(), trust.chains(member.topology.isd_as).len());
-        let modified = modified(&member);
-        Ok((Membership { member, credentials, reload_at: now.mono, modified, seen }, trust))
+        let grants = credentials.installed_signer().grant().map(|_| {
+            let path = Folder::new(netdir).grants_path();
+            (path.clone(), modified(&path))
+        });
+        let (modified, reload_at) = (modified(&member.dir.topology()), now.mono);
+        Ok((Membership { member, credentials, reload_at, modified, grants, seen }, trust))
     }
 
     pub fn signer(&self, trust: &TrustStore, now: Now) -> Signer {
@@ -49,12 +56,25 @@ impl Membership {
             return false;
         }
         self.reload_at = now.mono + RELOAD_EVERY;
-        let modified = modified(&self.member);
+        let modified = modified(&self.member.dir.topology());
         std::mem::replace(&mut self.modified, modified) != modified
             && Member::load(self.member.dir.root())
                 .inspect_err(|error| tracing::warn!(%error, "keeping the old topology"))
                 .map(|member| self.member = member)
                 .is_ok()
+    }
+
+    /// Takes up a host's renewed grants. It looks when [`Membership::reload`] next does, so call
+    /// it just before that.
+    pub fn follow_grants(&mut self, trust: &TrustStore, engine: &mut Engine, now: Now) {
+        let Some((path, seen)) = self.grants.as_mut().filter(|_| now.mono >= self.reload_at) else {
+            return;
+        };
+        let modified = modified(path);
+        if std::mem::replace(seen, modified) != modified {
+            self.reload_credentials();
+            engine.set_signer(self.signer(trust, now), now);
+        }
     }
 
     /// Follows bans, renewals and changes of the member's key.
@@ -65,17 +85,21 @@ impl Membership {
             engine.apply_bans(trust, now);
         }
         if seen.1 != chains {
-            match Credentials::load(self.member.dir.root()) {
-                Ok(credentials) => self.credentials = credentials,
-                Err(error) => tracing::warn!(%error, "keeping the old keys"),
-            }
+            self.reload_credentials();
         }
         if seen != (losses, chains) {
             engine.set_signer(self.signer(trust, now), now);
         }
     }
+
+    fn reload_credentials(&mut self) {
+        match Credentials::load(self.member.dir.root()) {
+            Ok(credentials) => self.credentials = credentials,
+            Err(error) => tracing::warn!(%error, "keeping the old keys"),
+        }
+    }
 }
 
-fn modified(member: &Member) -> Option<SystemTime> {
-    member.dir.topology().metadata().and_then(|metadata| metadata.modified()).ok()
+fn modified(file: &Path) -> Option<SystemTime> {
+    file.metadata().and_then(|metadata| metadata.modified()).ok()
 }

@@ -57,6 +57,9 @@ pub enum OpenError {
     /// Its TRCs do not verify.
     #[error("the member's TRCs do not verify: {0}")]
     Trust(#[from] tessa_trust::TrustError),
+    /// The host's grant has ended, or is for another address.
+    #[error(transparent)]
+    Grant(tessa_trust::TrustError),
     /// The address is not one that routers can deliver to.
     #[error("routers cannot deliver to {0}; name one IP address and a port in {1}")]
     Unreachable(SocketAddr, tessa_config::PortRange),
@@ -109,6 +112,8 @@ impl Driver {
         let pacer = Pacer::new(membership.member.settings.batch_wait());
         let socket = socket::bind(&membership.member, options.bind)?;
         let signer = membership.signer(&trust, now);
+        let granted = signer.grant().map(|grant| grant.covers(socket.local_addr().ip(), now.wall));
+        granted.transpose().map_err(OpenError::Grant)?;
         let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
         engine.set_routers(membership.routers());
         let flags = EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC;
@@ -217,6 +222,7 @@ impl Driver {
 
         let mut now = self.clock.now();
         self.round = (now.mono, Batch::default());
+        self.membership.follow_grants(self.directory.trust(), &mut self.engine, now);
         if self.membership.reload(now) {
             self.engine.set_routers(self.membership.routers());
             self.directory.on_topology(&self.membership.member.topology);

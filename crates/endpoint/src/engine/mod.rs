@@ -123,7 +123,8 @@ impl Engine {
 
     /// Takes the member's present signer, as after a renewal or a rollover.
     pub fn set_signer(&mut self, signer: Signer, now: Now) {
-        let is_new_key = signer.key_id() != self.signer.key_id();
+        let is_new_key =
+            (signer.key_id(), signer.grant()) != (self.signer.key_id(), self.signer.grant());
         self.signer = signer;
         if is_new_key {
             self.certify(now);

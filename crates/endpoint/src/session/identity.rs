@@ -46,7 +46,7 @@ impl Identity {
     }
 }
 
-/// Checks that the member in `address` has signed that `key` belongs to it.
+/// Checks that the member in `address`, or that host by its grant, has signed that `key` belongs to it.
 pub(super) fn check(
     credential: &[u8],
     address: Address,
@@ -56,7 +56,8 @@ pub(super) fn check(
 ) -> Result<(), HandshakeError> {
     let malformed = |error: FormatError| HandshakeError::Untrusted(TrustError::Format(error));
     let message = SignedMessage::decode(credential).map_err(|error| malformed(error.into()))?;
-    let signed = trust.verify(&message, &[key, address.to_string().as_bytes()], now)?;
+    let (ip, text) = (address.host.ip(), address.to_string());
+    let signed = trust.verify_for_host(ip, &message, &[key, text.as_bytes()], now)?;
     if signed.body != PURPOSE {
         Err(malformed(FormatError::Rule("a credential names its purpose")))
     } else if signed.isd_as != address.isd_as {

@@ -20,7 +20,7 @@ use crate::{Address, EndpointId};
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"tessa session 1";
 /// The longest handshake message.
-const MAX_LEN: usize = 512;
+const MAX_LEN: usize = 768;
 /// The two endpoints' numbers and the replaced session, which precede the Noise message.
 const HELLO_HEAD: usize = 12;
 

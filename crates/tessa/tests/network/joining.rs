@@ -49,8 +49,11 @@ fn the_page_leads_from_nothing_to_a_payment() {
     eventually(60, "the page's commands end", || shell.0.try_wait().unwrap().is_some());
     assert!(shell.0.wait().unwrap().success());
 
-    let inbox = files(&dir.join("inbox"));
-    assert_eq!(inbox.iter().map(|f| fs::read(f).unwrap()).collect::<Vec<_>>(), [b"pay 100 EUR\n"]);
+    let mut paid: Vec<_> = files(&dir.join("inbox")).iter().map(|f| fs::read(f).unwrap()).collect();
+    paid.sort();
+    assert_eq!(paid, [b"pay 100 EUR\n", b"pay 200 EUR\n"]);
+    let keys = files(&dir.join("teller")).into_iter().filter(|f| f.extension().unwrap() == "key");
+    assert_eq!(keys.collect::<Vec<_>>(), [dir.join("teller/crypto/host/host.key")]);
     for file in files(dir) {
         let is_key = file.extension().is_some_and(|extension| extension == "key");
         let text = String::from_utf8_lossy(&fs::read(&file).unwrap()).into_owned();

@@ -1,6 +1,7 @@
 //! The trust crate through its public interface.
 
 mod files;
+mod grants;
 mod parsing;
 mod samples;
 mod store;

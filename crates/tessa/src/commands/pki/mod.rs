@@ -1,6 +1,7 @@
 //! `tessa pki`: joining and governing a domain. No private key ever leaves its folder.
 
 mod ca;
+mod host;
 mod member;
 mod replicas;
 mod trc;
@@ -30,6 +31,9 @@ enum Command {
     Approve(ca::ApproveArgs),
     /// Install the chain that a CA issued.
     Accept(member::AcceptArgs),
+    /// Set up a host that holds none of the member's keys.
+    #[command(subcommand)]
+    Host(host::Command),
     /// Make new voting or root keys, and the certificates for a TRC.
     Cert(trc::CertArgs),
     /// Build, sign, verify and publish TRCs.
@@ -52,6 +56,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Request(args) => member::request(args),
         Command::Approve(args) => ca::approve(args, now),
         Command::Accept(args) => member::accept(args, now),
+        Command::Host(command) => host::run(command, now),
         Command::Cert(args) => trc::cert(args, now),
         Command::Trc(command) => trc::run(command, now),
         Command::Pull(net) => member::pull(net, now),

@@ -1,0 +1,95 @@
+//! Hosts that hold none of the member's keys.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr};
+use std::time::Duration;
+
+use proptest::prelude::*;
+use tessa_clock::Wall;
+use tessa_trust::folder::Folder;
+use tessa_trust::{Credentials, Domain, Grant, PrivateKey, TrustError, Validity};
+
+use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
+
+const IP: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 7));
+const TIME: Validity = Validity { from: NOW, until: Wall(NOW.0 + HOUR.as_nanos() as u64) };
+
+/// The credentials of a host of `LEAF`.
+fn host(domain: &Domain) -> Credentials {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::scratch(dir.path());
+    let key = folder.keep_host_key().unwrap();
+    folder.save_trc(domain.trc()).unwrap();
+    folder.save_chain(domain.signer(LEAF).chain()).unwrap();
+    let problem = Credentials::load(dir.path()).unwrap_err().to_string();
+    assert!(problem.contains("grants.pem: holds no grant"), "{problem}");
+    let grants = domain.credentials(LEAF).grant(key.public(), IP, TIME).unwrap();
+    let path = folder.save_grants(&grants).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace('\n', "\r\n")).unwrap();
+    Credentials::load(dir.path()).unwrap()
+}
+
+#[test]
+fn a_hosts_key_counts_only_for_its_address_and_its_time() {
+    let (domain, store) = founded();
+    let message = host(&domain).signer(&store, NOW).sign(b"x", &[], NOW);
+    let verify = |ip, now| store.verify_for_host(ip, &message, &[], now).map(|s| s.isd_as);
+    let other = Ipv4Addr::new(10, 0, 0, 8).into();
+    assert_eq!(verify(IP, TIME.until), Ok(LEAF));
+    assert_eq!(verify(other, NOW), Err(TrustError::OtherHost { granted: IP, found: other }));
+    assert_eq!(verify(IP, TIME.until + SECOND), Err(TrustError::GrantEnded(IP, TIME.until)));
+    assert_eq!(store.verify(&message, &[], NOW), Err(TrustError::BadSignature(LEAF)));
+}
+
+#[test]
+fn a_grant_outlasts_the_members_change_of_key() {
+    let (mut domain, mut store) = founded();
+    let (host, later) = (host(&domain), NOW + 60 * SECOND);
+    let old = host.signer(&store, NOW).sign(b"x", &[], NOW);
+    domain.roll_over(Duration::ZERO, true, NOW + SECOND).unwrap();
+    domain.add_to(&mut store, NOW + SECOND).unwrap();
+    let new = host.signer(&store, later).sign(b"x", &[], later);
+    assert!(store.verify_for_host(IP, &new, &[], later).is_ok());
+    assert_eq!(store.verify_for_host(IP, &old, &[], later), Err(TrustError::NoActiveTrc(LEAF)));
+}
+
+#[test]
+fn a_key_with_anothers_grant_or_a_changed_one_does_not_verify() {
+    let (domain, store) = founded();
+    let signer = host(&domain).signer(&store, NOW);
+    let (message, grant) = (signer.sign(b"x", &[], NOW), signer.grant().unwrap());
+    let thief = host(&domain).signer(&store, NOW).sign(b"x", &[], NOW);
+    let mut stolen = message.clone();
+    stolen.signature = thief.signature;
+    assert_eq!(store.verify_for_host(IP, &stolen, &[], NOW), Err(TrustError::BadSignature(LEAF)));
+
+    // The host signs properly, with a grant whose end has been moved.
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::scratch(dir.path());
+    let key = folder.keep_host_key().unwrap();
+    let mut raw =
+        domain.credentials(LEAF).grant(key.public(), IP, TIME).unwrap()[0].encode().to_vec();
+    let ip_at = raw.windows(4).position(|bytes| bytes == [10, 0, 0, 7]).unwrap();
+    raw[ip_at + 10] ^= 1;
+    folder.save_grants(&[Grant::parse(&raw).unwrap()]).unwrap();
+    folder.save_trc(domain.trc()).unwrap();
+    folder.save_chain(domain.signer(LEAF).chain()).unwrap();
+    let changed = Credentials::load(dir.path()).unwrap().signer(&store, NOW);
+    assert_ne!(changed.grant().unwrap().until, grant.until);
+    let verdict = store.verify_for_host(IP, &changed.sign(b"x", &[], NOW), &[], NOW);
+    assert_eq!(verdict, Err(TrustError::BadSignature(LEAF)));
+}
+
+#[test]
+fn no_change_to_a_grant_panics_its_parser() {
+    let key = PrivateKey::generate();
+    let grants =
+        founded().0.credentials(CORES[0]).grant(key.public(), "::7".parse().unwrap(), TIME);
+    let grant = grants.unwrap().remove(0);
+    assert_eq!(Grant::parse(&grant.encode()).as_ref(), Ok(&grant));
+    proptest!(|(at: prop::sample::Index, by in 1..=255u8)| {
+        let mut raw = grant.encode().to_vec();
+        *at.get_mut(&mut raw) ^= by;
+        prop_assert_ne!(Grant::parse(&raw), Ok(grant.clone()));
+    });
+}
