@@ -2,6 +2,8 @@
 //!
 //! `proto/scion/` restates SCION's field numbers; `proto/tessa/` holds our extensions.
 
+pub mod fields;
+
 #[allow(clippy::large_enum_variant)]
 mod generated {
     include!(concat!(env!("OUT_DIR"), "/all.rs"));

@@ -5,6 +5,8 @@ use prost::Message;
 use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
 
+use crate::questions;
+
 /// The largest envelope. Senders split what is larger.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 
@@ -68,13 +70,16 @@ impl Decoder {
                 return Err(FrameError::TooLarge(length));
             }
             let Some(frame) = self.buffer.get(HEADER_BYTES..HEADER_BYTES + length) else { break };
-            let envelope = Envelope::decode(frame)?;
+            let body = match questions::decode(frame) {
+                None => Envelope::decode(frame)?.body,
+                questions => questions,
+            };
             self.buffer.advance(HEADER_BYTES + length);
             if self.buffer.is_empty() {
                 self.buffer = BytesMut::new();
             }
-            if envelope.body.is_some() {
-                return Ok(envelope.body);
+            if body.is_some() {
+                return Ok(body);
             }
         }
         Ok(None)

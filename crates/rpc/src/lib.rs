@@ -8,6 +8,7 @@ pub mod frame;
 mod host_link;
 mod mesh;
 mod peer;
+mod questions;
 pub mod tls;
 
 pub use host_link::HostLink;

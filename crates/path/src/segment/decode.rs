@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Wall;
+use tessa_proto::fields::{FieldError, Fields, Record, Value, repeated};
 use tessa_wire::{IfId, IsdAs, hop_expiry};
 
-use super::fields::{Fields, Record, Value, repeated};
 use super::{Hop, Inner, PeerHop, Segment, SegmentId, Span, Version, nonce};
 
 /// The most entries in a segment: what a packet's header can count.
@@ -46,6 +46,15 @@ pub enum Malformed {
     /// It holds something that only another implementation would read, and no signature covers.
     #[error("it has unsigned or repeated parts")]
     Unsigned,
+}
+
+impl From<FieldError> for Malformed {
+    fn from(error: FieldError) -> Malformed {
+        match error {
+            FieldError::Encoding => Malformed::Encoding,
+            FieldError::OutOfRange => Malformed::OutOfRange,
+        }
+    }
 }
 
 impl Segment {
@@ -219,12 +228,12 @@ pub(super) fn link_latency_us(body: &[u8], interface: IfId) -> u32 {
 const INTRA: u64 = 1;
 const INTER: u64 = 2;
 
-fn latency_info(extensions: &[u8]) -> Result<&[u8], Malformed> {
+fn latency_info(extensions: &[u8]) -> Result<&[u8], FieldError> {
     let static_info = Record::<1>::read(extensions)?.bytes(1);
     Ok(Record::<1>::read(static_info)?.bytes(1))
 }
 
-fn look_up(latency: &[u8], map: u64, interface: IfId) -> Result<u32, Malformed> {
+fn look_up(latency: &[u8], map: u64, interface: IfId) -> Result<u32, FieldError> {
     if interface != 0 {
         for pair in repeated(latency, map) {
             let pair = Record::<2>::read(pair?)?;

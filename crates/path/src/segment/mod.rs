@@ -6,7 +6,6 @@
 
 mod decode;
 mod extend;
-mod fields;
 mod stamp;
 
 use std::fmt;
