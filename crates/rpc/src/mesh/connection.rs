@@ -12,14 +12,12 @@ use tessa_wire::IfId;
 
 use super::MeshEvent;
 use super::carrier::Carrier;
+use super::slowness::Slowness;
 use crate::Peer;
 use crate::frame::{self, Decoder};
 
 /// Past this many bytes that QUIC has not taken yet, the connection is closed.
 const MAX_BACKLOG_BYTES: usize = 8 * frame::MAX_FRAME_BYTES;
-
-const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
-const MAX_SLOWNESS: Duration = Duration::from_secs(3);
 
 pub struct Connection {
     pub quic: quinn_proto::Connection,
@@ -34,8 +32,8 @@ pub struct Connection {
     pub waiting_since: Option<Instant>,
     /// How often the far end has changed its key.
     pub new_keys: u8,
-    /// The longest recent wait that did end, and when it ended.
-    slowest: (Duration, Instant),
+    /// The longest recent wait that did end.
+    pub slowness: Slowness,
     asked: u64,
     outgoing: Option<StreamId>,
     incoming: Option<StreamId>,
@@ -73,7 +71,7 @@ impl Connection {
             last_heard: now,
             waiting_since: None,
             new_keys: 0,
-            slowest: (Duration::ZERO, now),
+            slowness: Slowness::default(),
             asked: 0,
             outgoing: None,
             incoming: None,
@@ -94,10 +92,8 @@ impl Connection {
         let authentic = frames(&self.quic) != before;
         if authentic {
             self.last_heard = now;
-            if let Some(waited) = self.waiting_since.take().map(|since| now - since)
-                && waited * 3 >= self.slowness(now)
-            {
-                self.slowest = (waited, now);
+            if let Some(since) = self.waiting_since.take() {
+                self.slowness.note(now - since, now);
             }
         }
         authentic
@@ -114,13 +110,6 @@ impl Connection {
     /// How long an answer may take before the path is doubted.
     pub fn patience(&self) -> Duration {
         self.quic.rtt() * 2 + Duration::from_millis(100)
-    }
-
-    /// What to allow for a far end that was slow lately. A starved replica's idle siblings answer
-    /// first, and moving to them would only add work.
-    pub fn slowness(&self, now: Instant) -> Duration {
-        let (waited, at) = self.slowest;
-        if now < at + SLOWNESS_MEMORY { (waited * 3).min(MAX_SLOWNESS) } else { Duration::ZERO }
     }
 
     /// The chain that the far end showed.

@@ -23,6 +23,7 @@ pub struct Dial {
     pub next_attempt: Instant,
     /// When the open connection last left a silent route.
     pub switched: Option<Instant>,
+    pub has_answered: bool,
     tried: u32,
     next_replica: u16,
     chosen: Option<Chosen>,
@@ -42,6 +43,7 @@ impl Dial {
             attempts: Vec::new(),
             next_attempt: now,
             switched: None,
+            has_answered: false,
             tried: 0,
             next_replica: 0,
             chosen: None,
@@ -49,11 +51,13 @@ impl Dial {
         }
     }
 
-    /// Starts an attempt: returns the route and the replica to try, counted from 1.
+    /// Starts an attempt: returns the route and the replica to try, counted from 1. Its rival
+    /// waits for `allowance` longer than usual.
     pub fn attempt(
         &mut self,
         peer: Peer,
         routes: &dyn Routes,
+        allowance: Duration,
         now: Instant,
     ) -> Option<(Route, u16)> {
         if !self.attempts.is_empty() {
@@ -65,7 +69,7 @@ impl Dial {
         };
         self.tried += 1;
         self.next_attempt =
-            now + route.latency * 2 + Duration::from_millis(250) * self.tried.min(4);
+            now + route.latency * 2 + allowance + Duration::from_millis(250) * self.tried.min(4);
         let replica = self.next_replica + 1;
         self.next_replica = replica % REPLICA_CYCLE;
         Some((route, replica))
@@ -79,7 +83,7 @@ impl Dial {
 
     /// An attempt has succeeded, or the open connection is answering again.
     pub fn on_success(&mut self, now: Instant) {
-        self.tried = 0;
+        (self.tried, self.has_answered) = (0, true);
         // A peer that closes every connection at once is not dialled in a tight loop.
         self.next_attempt = now + Duration::from_millis(200);
     }

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use quinn_proto::ConnectionHandle;
-use tessa_wire::ScionAddr;
+use tessa_wire::{IfId, ScionAddr};
 
 use super::carrier::{Carrier, Packer};
 use super::connection::{Connection, Stage};
 use super::dial::Dial;
+use super::slowness::Slowness;
 use super::timers::Timer;
 use super::{Mesh, alias};
 use crate::{Peer, Route, Routes, tls};
@@ -16,6 +17,13 @@ use crate::{Peer, Route, Routes, tls};
 /// rivals.
 const SILENCE_LIMIT: Duration = Duration::from_millis(500);
 
+/// How many times the longest recent delay a rival waits. A starved replica's idle siblings answer
+/// first, and moving to them would only add work.
+const SLOWNESS_FACTOR: u32 = 3;
+
+/// A connection that was heard on this recently needs no check.
+const RECENTLY: Duration = Duration::from_secs(1);
+
 /// When a dial next needs something done.
 struct Due {
     switch: Option<Instant>,
@@ -23,7 +31,7 @@ struct Due {
 }
 
 impl Due {
-    fn of(dial: &Dial, open: Option<&Connection>) -> Due {
+    fn of(dial: &Dial, open: Option<&Connection>, strain: Slowness) -> Due {
         let Some(connection) = open else {
             return Due { switch: None, attempt: Some(dial.next_attempt) };
         };
@@ -31,7 +39,8 @@ impl Due {
         Due {
             switch: since.map(|since| since.max(dial.switched.unwrap_or(since)) + patience),
             attempt: since.map(|since| {
-                dial.next_attempt.max(since + patience + SILENCE_LIMIT + connection.slowness(since))
+                let slowness = connection.slowness.at(since).max(strain.at(since));
+                dial.next_attempt.max(since + patience + SILENCE_LIMIT + slowness * SLOWNESS_FACTOR)
             }),
         }
     }
@@ -40,7 +49,7 @@ impl Due {
 impl Mesh {
     fn due(&self, peer: Peer) -> Option<Due> {
         let open = || self.open.get(&peer).and_then(|handle| self.connections.get(handle));
-        Some(Due::of(self.dials.get(&peer)?, open().map(Box::as_ref)))
+        Some(Due::of(self.dials.get(&peer)?, open().map(Box::as_ref), self.strain))
     }
 
     pub(super) fn schedule_dial(&mut self, peer: Peer) {
@@ -70,6 +79,18 @@ impl Mesh {
             if Some(attempt) != winner {
                 self.close(attempt, now);
             }
+        }
+    }
+
+    /// The neighbour on `interface` has called, so it has restarted or changed its speaker, and
+    /// the replica that we are connected to there may be gone.
+    pub(super) fn check_neighbour(&mut self, interface: IfId, now: Instant) {
+        if let Some(&handle) = self.open.get(&Peer::Neighbour(interface))
+            && let Some(connection) = self.connections.get_mut(&handle)
+            && now >= connection.last_heard + RECENTLY
+        {
+            connection.quic.ping();
+            self.stirred.insert(handle);
         }
     }
 
@@ -107,7 +128,10 @@ impl Mesh {
 
     fn attempt(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
         let Some(dial) = self.dials.get_mut(&peer) else { return };
-        let attempt = dial.attempt(peer, routes, now);
+        // A replica that has answered since our start was not stopped along with us.
+        let starting = if dial.has_answered { Duration::ZERO } else { self.starting.at(now) };
+        let allowance = self.strain.at(now).max(starting) * SLOWNESS_FACTOR;
+        let attempt = dial.attempt(peer, routes, allowance, now);
         let (Some((route, replica)), Some((config, _))) = (attempt, &self.identity) else { return };
         let number = fastrand::u64(..);
         let remote = alias(route.to, number, true);
@@ -115,12 +139,10 @@ impl Mesh {
             Ok((handle, quic)) => {
                 let interface = if let Peer::Neighbour(id) = peer { Some(id) } else { None };
                 let to = ScionAddr::control(route.to, replica);
-                let connection =
-                    Connection::new(quic, peer, carrier(route, to, number), interface, now);
-                self.connections.insert(handle, Box::new(connection));
-                self.stirred.insert(handle);
+                let carrier = carrier(route, to, number);
                 dial.attempts.push(handle);
                 self.counters.dialled += 1;
+                self.begin(handle, Connection::new(quic, peer, carrier, interface, now));
             }
             Err(error) => tracing::warn!(%error, to = %route.to, "cannot dial"),
         }

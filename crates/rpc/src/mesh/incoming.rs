@@ -1,7 +1,7 @@
 //! Packets from the network, and the connections that other members open.
 
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionEvent, ConnectionHandle, DatagramEvent, Incoming};
@@ -9,7 +9,7 @@ use tessa_wire::{IfId, IsdAs, OneHopPath, Packet, PathType};
 
 use super::carrier::{Carried, Carrier};
 use super::connection::{Connection, Stage};
-use super::{Mesh, alias};
+use super::{HANDSHAKE_LIMIT, Mesh, alias};
 use crate::Peer;
 
 /// Past either of these, callers are refused.
@@ -19,6 +19,28 @@ const MAX_HANDSHAKES: usize = 512;
 const MAX_CALLERS_PER_MEMBER: usize = 32;
 /// Past this many waiting refusals and resets, more are not sent.
 const MAX_LOOSE: usize = 256;
+/// Handshakes begun in one poll, at about 0.3 ms each. Open connections have their turn in between.
+const CALLS_PER_POLL: usize = 8;
+/// How long a replica that is starting keeps a call waiting. Its siblings may be starting too, and
+/// a refusal would send the caller round and round.
+const CALL_WAIT: Duration = Duration::from_secs(2);
+
+/// What becomes of calls.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Door {
+    /// It has never been open. Calls wait.
+    Starting,
+    Open,
+    Shut,
+}
+
+/// A dialler's first packet, on which no handshake work has been spent yet.
+pub(super) struct Call {
+    incoming: Incoming,
+    back: Carrier,
+    interface: Option<IfId>,
+    arrived: Instant,
+}
 
 impl Mesh {
     /// Takes in a SCION packet from `router`. Anything that is not ours is dropped.
@@ -48,15 +70,19 @@ impl Mesh {
             &mut answer,
         ) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                return self.on_datagram(handle, event, back, now);
+                self.on_datagram(handle, event, back, now);
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
-                self.on_call(incoming, &back, one_hop_interface(&packet), now, &mut answer);
+                let interface = one_hop_interface(&packet);
+                let call = Call { incoming, back, interface, arrived: now };
+                if call.back.to_dialler && self.calls.len() < MAX_HANDSHAKES {
+                    self.calls.push_back(call);
+                } else {
+                    self.refuse(call);
+                }
             }
-            Some(DatagramEvent::Response(_)) | None => {}
-        }
-        if !answer.is_empty() && self.loose.len() < MAX_LOOSE {
-            self.loose.push((back, answer));
+            Some(DatagramEvent::Response(_)) => self.send_loose(back, answer),
+            None => {}
         }
     }
 
@@ -84,24 +110,43 @@ impl Mesh {
         }
     }
 
-    fn on_call(
-        &mut self,
-        incoming: Incoming,
-        back: &Carrier,
-        interface: Option<IfId>,
-        now: Instant,
-        answer: &mut Vec<u8>,
-    ) {
-        let handshakes = self.connections.values().filter(|c| c.stage == Stage::Handshake).count();
-        let room = self.connections.len() < MAX_CONNECTIONS && handshakes < MAX_HANDSHAKES;
-        if !(self.accepting && room && back.to_dialler) {
-            let _ = self.endpoint.refuse(incoming, answer);
-        } else if let Ok((handle, quic)) = self.endpoint.accept(incoming, now, answer, None) {
-            self.next_caller += 1;
-            let peer = Peer::Caller(self.next_caller);
-            let connection = Connection::new(quic, peer, back.clone(), interface, now);
-            self.connections.insert(handle, Box::new(connection));
-            self.stirred.insert(handle);
+    /// Answers a few of the waiting calls, and returns when to go on.
+    pub(super) fn answer_calls(&mut self, now: Instant) -> Option<Instant> {
+        for _ in 0..CALLS_PER_POLL {
+            let given_up = self.calls.front()?.arrived + CALL_WAIT;
+            if self.door == Door::Starting && now < given_up {
+                return Some(given_up);
+            }
+            let call = self.calls.pop_front()?;
+            let room = self.connections.len() < MAX_CONNECTIONS && self.handshakes < MAX_HANDSHAKES;
+            if self.door == Door::Open && room && now < call.arrived + HANDSHAKE_LIMIT {
+                self.accept(call, now);
+            } else {
+                self.refuse(call);
+            }
+        }
+        self.calls.front().map(|_| now)
+    }
+
+    fn accept(&mut self, Call { incoming, back, interface, .. }: Call, now: Instant) {
+        let mut answer = Vec::new();
+        let Ok((handle, quic)) = self.endpoint.accept(incoming, now, &mut answer, None) else {
+            return self.send_loose(back, answer);
+        };
+        self.next_caller += 1;
+        let peer = Peer::Caller(self.next_caller);
+        self.begin(handle, Connection::new(quic, peer, back, interface, now));
+    }
+
+    pub(super) fn refuse(&mut self, Call { incoming, back, .. }: Call) {
+        let mut answer = Vec::new();
+        let _ = self.endpoint.refuse(incoming, &mut answer);
+        self.send_loose(back, answer);
+    }
+
+    fn send_loose(&mut self, back: Carrier, datagram: Vec<u8>) {
+        if !datagram.is_empty() && self.loose.len() < MAX_LOOSE {
+            self.loose.push((back, datagram));
         }
     }
 

@@ -12,12 +12,14 @@ mod dialling;
 mod incoming;
 mod rekey;
 mod settings;
+mod slowness;
 #[cfg(test)]
 mod tests;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv6Addr, SocketAddr};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,11 +31,16 @@ use tessa_wire::{IfId, IsdAs, ScionAddr};
 use self::carrier::{Carrier, Halves, Packer};
 use self::connection::{Connection, Stage};
 use self::dial::Dial;
+use self::incoming::{Call, Door};
+use self::slowness::Slowness;
 use self::timers::{Timer, Timers};
 use crate::{CallerId, Peer, Routes};
 
 /// A handshake that takes longer is given up.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+
+/// The delay that a replica expects of its first calls: whatever stopped it may have stopped others.
+const STARTING_DELAY: Duration = Duration::from_millis(250);
 
 /// All of one replica's connections to other members.
 ///
@@ -42,13 +49,21 @@ pub struct Mesh {
     endpoint: Endpoint,
     /// How we dial, and the key that we prove.
     identity: Option<(ClientConfig, Vec<u8>)>,
-    accepting: bool,
+    door: Door,
+    calls: VecDeque<Call>,
+    /// How many connections are in their handshake.
+    handshakes: usize,
     connections: BTreeMap<ConnectionHandle, Box<Connection>>,
     open: BTreeMap<Peer, ConnectionHandle>,
     dials: BTreeMap<Peer, Dial>,
     /// Connections that may have something to do.
     stirred: BTreeSet<ConnectionHandle>,
     timers: Timers,
+    /// The deadline that the last poll returned.
+    wake_at: Option<Instant>,
+    /// How late polls have come. On a starved machine, rivals would only add work.
+    strain: Slowness,
+    starting: Slowness,
     /// Refusals and resets, which belong to no connection.
     loose: Vec<(Carrier, Vec<u8>)>,
     events: VecDeque<MeshEvent>,
@@ -101,12 +116,17 @@ impl Mesh {
         Mesh {
             endpoint: settings::endpoint(local, secret),
             identity: None,
-            accepting: false,
+            door: Door::Starting,
+            calls: VecDeque::new(),
+            handshakes: 0,
             connections: BTreeMap::new(),
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
             stirred: BTreeSet::new(),
             timers: Timers::default(),
+            wake_at: None,
+            strain: Slowness::default(),
+            starting: Slowness::default(),
             loose: Vec::new(),
             events: VecDeque::new(),
             next_caller: 0,
@@ -126,6 +146,8 @@ impl Mesh {
         let old = self.identity.replace((client, pkcs8.to_vec()));
         if old.is_some_and(|(_, key)| key != pkcs8) {
             self.close_where(|connection| connection.stage == Stage::Handshake, now);
+            // They would be answered with the key that we had when they came.
+            std::mem::take(&mut self.calls).into_iter().for_each(|call| self.refuse(call));
             for handle in self.open.values().copied().collect::<Vec<_>>() {
                 self.stirred.insert(handle);
                 if self.connections.get_mut(&handle).is_some_and(|c| c.prove_key(signer).is_err()) {
@@ -138,7 +160,12 @@ impl Mesh {
 
     /// Whether to let other members in. Saying no also closes their connections.
     pub fn set_accepting(&mut self, accepting: bool, now: Instant) {
-        if std::mem::replace(&mut self.accepting, accepting) && !accepting {
+        if accepting {
+            if std::mem::replace(&mut self.door, Door::Open) == Door::Starting {
+                self.starting.note(STARTING_DELAY, now);
+            }
+        } else if self.door == Door::Open {
+            self.door = Door::Shut;
             self.close_where(|connection| matches!(connection.peer, Peer::Caller(_)), now);
         }
     }
@@ -187,6 +214,16 @@ impl Mesh {
         !self.events.is_empty()
     }
 
+    /// Turns the packets that have arrived into events, and sends nothing. Replies that are queued
+    /// before the next poll then share packets with the acknowledgements.
+    pub fn read(&mut self, now: Instant) {
+        let mut next = self.stirred.first().copied();
+        while let Some(handle) = next {
+            self.digest(handle, now);
+            next = self.stirred.range((Excluded(handle), Unbounded)).next().copied();
+        }
+    }
+
     /// Does what is due, handing `out` each packet with its next hop. Returns when to be polled
     /// again at the latest.
     pub fn poll(
@@ -195,6 +232,10 @@ impl Mesh {
         now: Instant,
         mut out: impl FnMut(SocketAddr, &[u8]),
     ) -> Option<Instant> {
+        if let Some(due) = self.wake_at {
+            self.strain.note(now.saturating_duration_since(due), now);
+        }
+        let calls_due = self.answer_calls(now);
         while let Some(timer) = self.timers.pop(now) {
             match timer {
                 Timer::Connection(handle) => self.on_timeout(handle, now),
@@ -209,7 +250,14 @@ impl Mesh {
         for (carrier, datagram) in self.loose.drain(..) {
             self.packer.pack(&carrier, &datagram, &mut out);
         }
-        self.timers.next()
+        self.wake_at = self.timers.next().into_iter().chain(calls_due).min().map(|at| at.max(now));
+        self.wake_at
+    }
+
+    fn begin(&mut self, handle: ConnectionHandle, connection: Connection) {
+        self.connections.insert(handle, Box::new(connection));
+        self.handshakes += 1;
+        self.stirred.insert(handle);
     }
 
     fn on_timeout(&mut self, handle: ConnectionHandle, now: Instant) {
@@ -294,12 +342,16 @@ impl Mesh {
         self.hang_up(peer, now);
         if let Some(connection) = self.connections.get_mut(&handle) {
             connection.stage = Stage::Open;
+            self.handshakes -= 1;
         }
         self.open.insert(peer, handle);
         self.counters.opened += 1;
         self.events.push_back(MeshEvent::Opened { peer, isd_as, interface, chain });
         match peer {
-            Peer::Caller(_) => self.limit_callers_from(isd_as, now),
+            Peer::Caller(_) => {
+                self.limit_callers_from(isd_as, now);
+                interface.into_iter().for_each(|id| self.check_neighbour(id, now));
+            }
             _ => self.on_dial_answered(peer, now),
         }
     }
@@ -323,6 +375,7 @@ impl Mesh {
                 self.events.push_back(MeshEvent::Closed(peer));
             }
             Stage::Handshake => {
+                self.handshakes -= 1;
                 if let Some(dial) = self.dials.get_mut(&peer) {
                     dial.attempts.retain(|attempt| *attempt != handle);
                     if connection.quic.is_closed() {

@@ -7,16 +7,19 @@ use aws_lc_rs::hmac;
 use quinn_proto::congestion::CubicConfig;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, ConnectionIdGenerator, Endpoint, EndpointConfig, RandomConnectionIdGenerator,
-    ServerConfig, TransportConfig, VarInt,
+    AckFrequencyConfig, ClientConfig, ConnectionIdGenerator, Endpoint, EndpointConfig,
+    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
 };
 use tessa_trust::Signer;
 use tessa_wire::ScionAddr;
 
 use crate::tls;
 
-const KEEP_ALIVE: Duration = Duration::from_secs(8);
-const IDLE_TIMEOUT_MS: u32 = 30_000;
+/// Longer than the gap between a replica's own comparisons, so that it is rarely needed.
+const KEEP_ALIVE: Duration = Duration::from_secs(27);
+const IDLE_TIMEOUT_MS: u32 = 60_000;
+/// What is kept of a waiting call's repeated packets.
+const WAITING_CALL_BYTES: u64 = 8 << 10;
 /// What a peer may have in flight towards us, and we towards it.
 const WINDOW_BYTES: u32 = 2 << 20;
 /// A cold start moves its first replies in one round trip, not five.
@@ -43,15 +46,22 @@ pub fn identity(signer: &Signer) -> Result<(ClientConfig, ServerConfig), rustls:
     let mut server =
         ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server).map_err(no_suite)?));
     client.transport_config(transport(Some(KEEP_ALIVE)));
-    server.transport_config(transport(None)).migration(false);
+    server
+        .transport_config(transport(None))
+        .migration(false)
+        .incoming_buffer_size(WAITING_CALL_BYTES);
     Ok((client, server))
 }
 
 fn transport(keep_alive: Option<Duration>) -> Arc<TransportConfig> {
     let mut congestion = CubicConfig::default();
     congestion.initial_window(INITIAL_WINDOW_BYTES);
+    // A replica sends once per wake-up anyway, and a delayed acknowledgement costs another.
+    let mut at_once = AckFrequencyConfig::default();
+    at_once.ack_eliciting_threshold(VarInt::from_u32(0));
     let mut config = TransportConfig::default();
     config
+        .ack_frequency_config(Some(at_once))
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(1))
         .stream_receive_window(VarInt::from_u32(WINDOW_BYTES))

@@ -18,7 +18,7 @@ const NEAR: IsdAs = IsdAs::new(1, 1);
 const FAR: IsdAs = IsdAs::new(1, 2);
 const PEER: Peer = Peer::Member(FAR);
 const STEP: Duration = Duration::from_millis(5);
-const BEAT: Body = Body::Heartbeat(Heartbeat { able: true, speaking: true });
+const BEAT: Body = Body::Heartbeat(Heartbeat { able: true, speaking: true, new: false });
 
 /// Three routes of 1,280 bytes. The first two share a link.
 struct Three;
@@ -77,11 +77,16 @@ impl World {
     }
 
     fn mesh(&self, index: usize) -> Mesh {
+        let mut mesh = self.starting_mesh(index);
+        mesh.set_accepting(true, self.now);
+        mesh
+    }
+
+    fn starting_mesh(&self, index: usize) -> Mesh {
         let signer = self.signer(index);
         let addr = SocketAddr::from(([127, 0, 0, 1], index as u16));
         let mut mesh = Mesh::new(ScionAddr::new(signer.isd_as(), addr), &[7; 16]);
         mesh.set_identity(&signer, self.now).unwrap();
-        mesh.set_accepting(true, self.now);
         mesh
     }
 
@@ -210,6 +215,41 @@ fn a_proof_of_a_key_from_elsewhere_ends_the_connection() {
     world.meshes[0].send(PEER, Body::NewKey(new_key));
     world.run(20);
     assert_eq!(world.seen(1), "C");
+}
+
+#[test]
+fn a_member_that_is_starting_too_costs_one_handshake() {
+    let mut world = World::new();
+    for index in 1..4 {
+        world.meshes[index] = world.starting_mesh(index);
+    }
+    world.run(800);
+    assert_eq!(world.seen(0), "");
+    (1..4).for_each(|index| world.meshes[index].set_accepting(true, world.now));
+    world.run(100);
+    assert_eq!((world.seen(0), world.seen(1)), ("O".into(), "O".into()));
+    assert_eq!(world.meshes[0].counters().dialled, 1);
+}
+
+#[test]
+fn a_crowd_of_callers_is_answered_a_few_at_a_time() {
+    let mut world = World::new();
+    (1..30).for_each(|member| world.meshes[0].dial(Peer::Member(IsdAs(member)), world.now));
+    world.run(10);
+    assert_eq!(world.meshes[1].handshakes, 8);
+    world.run(100);
+    assert_eq!((world.seen(1), world.meshes[1].handshakes), ("O".repeat(30), 0));
+}
+
+#[test]
+fn a_message_is_acknowledged_at_once_and_then_nothing_is_sent() {
+    let mut world = World::connected();
+    world.used.clear();
+    world.meshes[0].send(PEER, BEAT);
+    world.run(10);
+    assert_eq!(world.used.len(), 2);
+    world.run(25_000);
+    assert_eq!(world.used.len(), 2);
 }
 
 proptest! {
