@@ -126,7 +126,7 @@ impl Checks<'_> {
         let Checks { trust, verifier } = self;
         match kind {
             Kind::Trust => {
-                let piece = Material::decode(body).ok()?;
+                let piece = Material::decode_beside(body, trust).ok()?;
                 trust.add(piece.clone(), now).ok()?;
                 // The trust store's copy shares its CA certificate with other chains.
                 trust.select([piece.id()]).pop().cloned().map(Record::Trust)
@@ -148,7 +148,7 @@ impl Checks<'_> {
         let trust = &mut *self.trust;
         Some(match kind {
             Kind::Trust => {
-                let Material::Chain(chain) = Material::decode(body).ok()? else {
+                let Material::Chain(chain) = Material::decode_beside(body, trust).ok()? else {
                     return self.verify(kind, body, now);
                 };
                 let id = chain.id();

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use der::asn1::{AnyRef, GeneralizedTime, ObjectIdentifier, UtcTime};
-use der::{Decode, Encode, Length, Reader, SliceReader};
+use der::asn1::{GeneralizedTime, ObjectIdentifier, UtcTime};
+use der::{Decode, Encode, Header, Length, Reader, SliceReader};
 use tessa_clock::Wall;
 
 use crate::error::{FormatError, require};
@@ -58,15 +58,24 @@ impl<'a> Cursor<'a> {
 
     /// The next value with its tag and length.
     pub fn whole(&mut self) -> Result<&'a [u8], FormatError> {
-        let whole = SliceReader::new(self.0)?.tlv_bytes()?;
-        self.0 = &self.0[whole.len()..];
-        Ok(whole)
+        let before = self.0;
+        self.inside()?;
+        Ok(&before[..before.len() - self.0.len()])
+    }
+
+    /// The next value without its tag and length.
+    fn inside(&mut self) -> Result<&'a [u8], FormatError> {
+        let mut reader = SliceReader::new(self.0)?;
+        let length = Header::decode(&mut reader)?.length;
+        let inside = reader.read_slice(length)?;
+        self.0 = &self.0[usize::try_from(reader.position())?..];
+        Ok(inside)
     }
 
     /// The inside of the next value, which must have this tag.
     pub fn enter(&mut self, tag: u8) -> Result<Cursor<'a>, FormatError> {
         require(self.next_is(tag), "a field is missing or has the wrong type")?;
-        Ok(Cursor(self.read::<AnyRef>()?.value()))
+        self.inside().map(Cursor)
     }
 
     /// The inside of the next value, if it has this tag.

@@ -10,6 +10,7 @@ use crate::{Certificate, Kind, MaterialId, PublicKey, Validity};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chain {
     isd_as: IsdAs,
+    id: MaterialId,
     member: Certificate,
     ca: Certificate,
 }
@@ -30,7 +31,7 @@ impl Chain {
         require(isd_as.isd() == issuer.isd(), "the chain's CA is in another domain")?;
         let covered = ca.validity().covers(member.validity());
         require(covered, "the CA's certificate does not span the member's")?;
-        Ok(Chain { isd_as, member, ca })
+        Ok(Chain { isd_as, id: MaterialId::of([member.signed(), ca.signed()]), member, ca })
     }
 
     /// Whose it is.
@@ -65,7 +66,7 @@ impl Chain {
 
     /// Its id as trust material.
     pub fn id(&self) -> MaterialId {
-        MaterialId::of([self.member.signed(), self.ca.signed()])
+        self.id
     }
 
     /// The same chain around `ca`, an equal certificate that other chains share.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use tessa_proto::tessa::trust::{Batch, Issued};
 
-use crate::{Ban, Certificate, Chain, FormatError, Hash, Trc};
+use crate::{Ban, Certificate, Chain, FormatError, Hash, Trc, TrustStore};
 
 /// A batch is closed once it passes this size.
 const BATCH_BYTES: usize = 48 * 1024;
@@ -48,8 +48,19 @@ impl Material {
 
     /// Reads what [`Material::encode`] wrote.
     pub fn decode(raw: &[u8]) -> Result<Material, FormatError> {
+        Material::decode_beside(raw, &TrustStore::new())
+    }
+
+    /// The same, without parsing again a TRC or a CA certificate that `held` has.
+    pub fn decode_beside(raw: &[u8], held: &TrustStore) -> Result<Material, FormatError> {
         let batch = Batch::decode(raw)?;
-        let first = Material::unpack(&batch).next();
+        if let Some(trc) = batch.trcs.first().and_then(|raw| held.parsed_trc(raw)) {
+            return Ok(Material::Trc(trc.clone()));
+        }
+        let read_ca = |raw: &[u8]| {
+            held.parsed_ca(raw).map_or_else(|| Certificate::parse(raw), |ca| Ok(ca.clone()))
+        };
+        let first = Material::pieces(&batch, read_ca).next();
         first.unwrap_or(Err(FormatError::Rule("the trust record is empty")))
     }
 
@@ -69,10 +80,17 @@ impl Material {
 
     /// The pieces of a batch, each parsed when it is reached.
     pub fn unpack(batch: &Batch) -> impl Iterator<Item = Result<Material, FormatError>> {
+        Material::pieces(batch, Certificate::parse)
+    }
+
+    fn pieces(
+        batch: &Batch,
+        read_ca: impl Fn(&[u8]) -> Result<Certificate, FormatError>,
+    ) -> impl Iterator<Item = Result<Material, FormatError>> {
         let trcs = batch.trcs.iter().map(|raw| Trc::parse(raw).map(Material::Trc));
         let bans = batch.bans.iter().map(|raw| Ban::parse(raw).map(Material::Ban));
-        let chains = batch.issued.iter().flat_map(|issued| {
-            let ca = Certificate::parse(&issued.ca);
+        let chains = batch.issued.iter().flat_map(move |issued| {
+            let ca = read_ca(&issued.ca);
             let chain = move |raw: &Bytes| Chain::new(Certificate::parse(raw)?, ca.clone()?);
             issued.members.iter().map(chain).map(|chain| chain.map(Material::Chain))
         });

@@ -13,7 +13,8 @@ use tessa_wire::{Isd, IsdAs};
 pub use roots::CHANGEOVER;
 
 use crate::{
-    Ban, Chain, Material, MaterialId, PublicKey, Signed, Trc, TrcId, TrustError, Validity,
+    Ban, Certificate, Chain, Material, MaterialId, PublicKey, Signed, Trc, TrcId, TrustError,
+    Validity,
 };
 use log::Log;
 use roots::Roots;
@@ -193,6 +194,16 @@ impl TrustStore {
     /// When [`TrustStore::tick`] next has something to do.
     pub fn next_change(&self) -> Wall {
         self.next_change.unwrap_or(Wall::NEVER)
+    }
+
+    /// The held TRC with these very bytes.
+    pub(crate) fn parsed_trc(&self, raw: &[u8]) -> Option<&Trc> {
+        self.domains.values().flat_map(Roots::trcs).find(|trc| trc.raw() == raw)
+    }
+
+    /// The held CA certificate with these very bytes.
+    pub(crate) fn parsed_ca(&self, raw: &[u8]) -> Option<&Certificate> {
+        self.domains.values().flat_map(Roots::cas).find(|ca| ca.raw() == raw)
     }
 
     fn roots(&self, isd: Isd) -> Result<&Roots, TrustError> {

@@ -113,6 +113,10 @@ impl Roots {
         }
     }
 
+    pub fn cas(&self) -> impl Iterator<Item = &Certificate> {
+        self.cas.iter().map(|ca| &ca.cert)
+    }
+
     pub fn ca_count(&self) -> usize {
         self.cas.len()
     }

@@ -7,7 +7,7 @@ mod update;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use der::asn1::ObjectIdentifier;
@@ -19,7 +19,7 @@ pub use update::Update;
 
 use crate::asn1::{self, Cursor, OCTET_STRING, SEQUENCE, SET, field, oid};
 use crate::error::{FormatError, limit, require};
-use crate::{Certificate, Identity, MaterialId, PlanError, TrcError};
+use crate::{Certificate, Identity, MaterialId, PlanError, PublicKey, TrcError};
 use signature::Signature;
 
 const DATA: ObjectIdentifier = oid("1.2.840.113549.1.7.1");
@@ -37,6 +37,8 @@ struct Parsed {
     payload: Payload,
     material_id: MaterialId,
     signatures: Vec<Signature>,
+    /// For each signature, the key that it has been found good for.
+    good_for: Vec<OnceLock<PublicKey>>,
 }
 
 impl Trc {
@@ -61,6 +63,7 @@ impl Trc {
             material_id: MaterialId::of([&raw_payload[..]]),
             raw,
             raw_payload,
+            good_for: vec![OnceLock::new(); signatures.len()],
             signatures,
         })))
     }
@@ -118,7 +121,10 @@ impl Trc {
         let mut missing = Vec::new();
         for cert in &update.signers {
             match self.signature_of(cert) {
-                Some(signature) if signature.verifies(self.raw_payload(), cert) => {}
+                Some((_, good_for)) if good_for.get() == Some(cert.key()) => {}
+                Some((signature, good_for)) if signature.verifies(self.raw_payload(), cert) => {
+                    good_for.get_or_init(|| cert.key().clone());
+                }
                 Some(_) => return Err(TrcError::BadSignature(cert.to_string())),
                 None => missing.push(cert.to_string()),
             }
@@ -131,8 +137,8 @@ impl Trc {
         self.signature_of(cert).is_some()
     }
 
-    fn signature_of(&self, cert: &Certificate) -> Option<&Signature> {
-        self.0.signatures.iter().find(|signature| signature.names(cert))
+    fn signature_of(&self, cert: &Certificate) -> Option<(&Signature, &OnceLock<PublicKey>)> {
+        self.0.signatures.iter().zip(&self.0.good_for).find(|(signature, _)| signature.names(cert))
     }
 
     /// Its name.
