@@ -147,6 +147,24 @@ fn each_signature_is_checked_once_but_trust_and_time_at_each_use() {
 }
 
 #[test]
+fn a_recalled_signature_vouches_for_nothing_else() {
+    let mut net = net();
+    let segment = down_segment(&mut net);
+    let (mut before, mut after) = (Verifier::new(), Verifier::new());
+    before.verify(&net.trust, segment.clone(), net.now).unwrap();
+    after.recall(&before.remembered());
+    after.verify(&net.trust, segment.clone(), net.now).unwrap();
+    assert_eq!(after.signatures_checked(), 0);
+
+    let mut tampered = segment.bytes().to_vec();
+    *tampered.last_mut().unwrap() ^= 1;
+    let tampered = Segment::decode(&tampered).unwrap();
+    assert_eq!(after.verify(&net.trust, tampered, net.now), Err(Rejected::Signature(LEAF)));
+    assert!(after.verify(&TrustStore::new(), segment.clone(), net.now).is_err());
+    assert!(after.verify(&net.trust, segment.clone(), segment.expiry()).is_err());
+}
+
+#[test]
 fn entries_cannot_be_spliced_repeated_or_padded() {
     let mut net = net();
     let (segment, another) = (down_segment(&mut net), down_segment(&mut net));

@@ -116,9 +116,7 @@ pub(crate) struct Sealer(hmac::Key);
 
 impl Sealer {
     pub fn new(secret: &[u8], replica: u8) -> Sealer {
-        let label = [&b"tessa store seal"[..], &[replica]].concat();
-        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &label);
-        Sealer(hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref()))
+        Sealer(derive_key(secret, b"tessa store seal", replica))
     }
 
     pub fn has_sealed(&self, entry: &Entry) -> bool {
@@ -135,6 +133,13 @@ impl Sealer {
         mac.update(&entry.body);
         mac.sign()
     }
+}
+
+/// One replica's key for one purpose.
+pub(crate) fn derive_key(secret: &[u8], purpose: &[u8], replica: u8) -> hmac::Key {
+    let label = [purpose, &[replica]].concat();
+    let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &label);
+    hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref())
 }
 
 /// Group commit. It buffers nothing: what is unwritten is whatever the table changed since.

@@ -25,9 +25,6 @@ use super::{Counters, Refusal, send};
 use crate::budget::Budget;
 use crate::replica::Cx;
 
-/// How often each neighbour's offers are compared with ours, at most and at least.
-const COMPARE_GAP: [u64; 2] = [20_000, 30_000];
-
 /// Beacons that one neighbour has been asked for and has not sent.
 const WINDOW: usize = 64;
 
@@ -418,8 +415,7 @@ impl Upstream {
     ) -> Mono {
         let (now, peer) = (cx.now.mono, Peer::Neighbour(ingress));
         if self.compare_at <= now {
-            self.compare_at =
-                now + Duration::from_millis(cx.rng.u64(COMPARE_GAP[0]..COMPARE_GAP[1]));
+            self.compare_at = cx.next_round();
             if cx.is_connected(peer) {
                 send(cx, peer, Kind::Subscribe(Subscribe { digest: self.digest }));
             }

@@ -12,7 +12,7 @@ use tessa_clock::Clock;
 use tessa_ops::Snapshot;
 use tessa_rpc::tls::SiblingTls;
 use tessa_rpc::{Mesh, MeshEvent, Peer};
-use tessa_store::Disk;
+use tessa_store::{Disk, Memo};
 use tessa_underlay::{Bundling, HostSocket};
 use tessa_wire::ScionAddr;
 use tessa_wire::status::is_status;
@@ -34,11 +34,15 @@ struct Driver {
     /// A second descriptor of the same socket, through which the runtime wakes us.
     arrivals: UdpSocket,
     disk: Disk,
+    memo: Memo,
     streams: BTreeMap<Peer, Outbox>,
     front: Rc<Front>,
     clock: Clock,
     /// Whether a connection's task has been given something to write.
     wrote: bool,
+    reloads: u64,
+    /// Why the last reload was refused, if it was.
+    reload_error: Option<Error>,
 }
 
 pub(super) async fn run(
@@ -59,10 +63,7 @@ pub(super) async fn run(
             _ = inputs.recv_many(&mut batch, 256) => {}
             ready = driver.arrivals.readable() => ready?,
             () = &mut timer => {}
-            _ = reload.recv() => match driver.reload(netdir) {
-                Ok(()) => tracing::info!("reloaded"),
-                Err(error) => tracing::error!(%error, "not reloaded; the old configuration stays"),
-            },
+            _ = reload.recv() => driver.reload(netdir),
             _ = terminate.recv() => return Ok(()),
             _ = interrupt.recv() => return Ok(()),
         }
@@ -71,6 +72,7 @@ pub(super) async fn run(
         batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(256));
         batch.drain(..).for_each(|input| driver.take(input));
         let deadline = driver.work();
+        driver.memo.keep_up(driver.replica.verifier(), driver.clock.mono());
         timer.as_mut().reset(if more { Instant::now() } else { deadline }.into());
         if more || !inputs.is_empty() || std::mem::take(&mut driver.wrote) {
             // The connections' tasks share this thread.
@@ -101,19 +103,18 @@ impl Driver {
             HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
         let listener = TcpListener::bind(addr).await.map_err(|error| Error::Listen(addr, error))?;
 
-        let for_disk = handle.clone();
-        let (disk, log) = Disk::open(&member.data_dir(name), move |result| {
-            for_disk.send_blocking(Input::Written(result))
-        })?;
+        let (data_dir, for_disk) = (member.data_dir(name), handle.clone());
+        let (disk, log) =
+            Disk::open(&data_dir, move |result| for_disk.send_blocking(Input::Written(result)))?;
         if let Some(addr) = member.metrics_addr(name) {
             let handle = handle.clone();
             let snapshot = move || handle.snapshot();
             tessa_ops::serve(addr, snapshot).map_err(|error| Error::Listen(addr, error))?;
         }
 
-        let secret = setup.internal_key.as_bytes();
-        let mesh = Mesh::new(ScionAddr::new(member.topology.isd_as, addr), secret);
-        let tls = RefCell::new(SiblingTls::new(secret)?);
+        let secret = setup.internal_key.as_bytes().to_vec();
+        let mesh = Mesh::new(ScionAddr::new(member.topology.isd_as, addr), &secret);
+        let tls = RefCell::new(SiblingTls::new(&secret)?);
         let front = Rc::new(Front {
             handle,
             index: index as u8,
@@ -128,7 +129,9 @@ impl Driver {
 
         let mut seed = [0; 8];
         aws_lc_rs::rand::fill(&mut seed).map_err(|_| io::Error::other("no random bytes"))?;
-        let replica = Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
+        let mut replica =
+            Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
+        let memo = Memo::open(&data_dir, &secret, front.index, replica.verifier(), clock.mono());
         tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
         let arrivals = UdpSocket::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(Driver {
@@ -137,14 +140,28 @@ impl Driver {
             socket,
             arrivals,
             disk,
+            memo,
             streams: BTreeMap::new(),
             front,
             clock,
             wrote: false,
+            reloads: 0,
+            reload_error: None,
         })
     }
 
-    fn reload(&mut self, netdir: &Path) -> Result<(), Error> {
+    fn reload(&mut self, netdir: &Path) {
+        self.reload_error = self.take_up(netdir).err();
+        match &self.reload_error {
+            None => {
+                self.reloads += 1;
+                tracing::info!("reloaded");
+            }
+            Some(error) => tracing::error!(%error, "not reloaded: the old configuration stays"),
+        }
+    }
+
+    fn take_up(&mut self, netdir: &Path) -> Result<(), Error> {
         let setup = load(netdir)?;
         let (old, new) = (&self.replica.member().topology, &setup.member.topology);
         if (old.isd_as, &old.replicas) != (new.isd_as, &new.replicas) {
@@ -204,7 +221,7 @@ impl Driver {
 
     /// Runs the mesh and the replica until neither has more for the other. Returns the next deadline.
     fn work(&mut self) -> Instant {
-        self.poll_mesh();
+        self.mesh.read(Instant::now());
         loop {
             self.take_mesh_events();
             let deadline = self.replica.poll(self.clock.now());
@@ -292,6 +309,10 @@ impl Driver {
         snapshot.counter("tessa_connections_opened_total", &[], mesh.opened);
         snapshot.counter("tessa_connections_rerouted_total", &[], mesh.silent_routes);
         snapshot.counter("tessa_connections_sent_bytes_total", &[], mesh.sent_bytes);
+        snapshot.counter("tessa_reloads_total", &[], self.reloads);
+        if let Some(error) = &self.reload_error {
+            snapshot.alarm(format!("the last reload was refused: {error}"));
+        }
         snapshot
     }
 

@@ -15,7 +15,8 @@ use tessa_wire::{IfId, IsdAs};
 use super::{send, siblings};
 use crate::replica::{Cx, Sender};
 
-const ASK_EVERY: Duration = Duration::from_secs(30);
+/// Longer than the gap between rounds.
+const RECENT: Duration = Duration::from_secs(30);
 const FORGET_AFTER: Duration = Duration::from_secs(100);
 /// A clock that moves this much between two readings has been set.
 const JUMP_NS: i128 = 500_000_000;
@@ -65,7 +66,7 @@ impl ClockGuard {
             readings: BTreeMap::new(),
             claims: BTreeMap::new(),
             offset: offset(now.wall.0, now.mono),
-            ask_at: now.mono + ASK_EVERY,
+            ask_at: now.mono,
             tell_at: Mono::NEVER,
             judge_again: true,
         }
@@ -132,7 +133,7 @@ impl ClockGuard {
                 for clock in &answer.neighbours {
                     let witness = Witness::Neighbour(IsdAs(clock.isd_as));
                     let own_is_recent = |own: &Reading| {
-                        own.first_hand && now < own.taken_at + ASK_EVERY && cx.watches_links
+                        own.first_hand && now < own.taken_at + RECENT && cx.watches_links
                     };
                     if !self.readings.get(&witness).is_some_and(own_is_recent) {
                         self.readings.insert(witness, reading(clock.earliest, clock.latest, false));
@@ -161,7 +162,7 @@ impl ClockGuard {
         let offset = offset(cx.now.wall.0, now);
         let jumped = (offset - self.offset).abs() > JUMP_NS;
         if jumped || now >= self.ask_at {
-            (self.offset, self.ask_at, self.judge_again) = (offset, now + ASK_EVERY, true);
+            (self.offset, self.ask_at, self.judge_again) = (offset, cx.next_round(), true);
             self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
             let neighbours = cx
                 .connected()

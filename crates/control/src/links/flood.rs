@@ -21,7 +21,6 @@ use crate::replica::{Cx, Event, Sender};
 const LEAST_GAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_millis(400);
 const CALM_AFTER: Duration = Duration::from_secs(1);
-const DIGEST_EVERY: Duration = Duration::from_secs(30);
 const STATES_PER_MESSAGE: usize = 64;
 /// Link states that wait for their signer's key. Past this the oldest goes, and a digest brings it back.
 const MAX_PARKED: usize = 512;
@@ -133,7 +132,7 @@ impl Flood {
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
         if cx.watches_links && now >= self.digest_at {
-            self.digest_at = now + DIGEST_EVERY;
+            self.digest_at = cx.next_round();
             neighbours(cx).into_values().for_each(|peer| on_connected(cx, peer));
         }
         if self.changed.contains(&cx.me) || !self.changed.is_empty() && now >= self.not_before {

@@ -19,9 +19,6 @@ use crate::replica::{Action, Cx, Event};
 /// Changes wait this long for others to travel with.
 const BATCH: Duration = Duration::from_millis(20);
 
-/// Milliseconds between two comparisons with a core, at least and at most.
-const COMPARE_GAP: [u64; 2] = [20_000, 30_000];
-
 /// After this long without an answer we try another of the core's replicas.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -49,6 +46,8 @@ struct Core {
     compare_at: Mono,
     /// Nothing is sent before this.
     quiet_until: Mono,
+    /// Nor before this, unless a segment changes. Set after a restart.
+    turn: Mono,
     backoff: Duration,
     refusal: Option<String>,
     /// Whether it has refused segments since it last took some.
@@ -71,11 +70,19 @@ impl Registrant {
                 let origins =
                     cx.store.segments(Shelf::Up).filter(|_| cx.speaker).map(|s| s.first());
                 self.cores = origins.map(|core| (core, Core::default())).collect();
+                for core in self.cores.values_mut() {
+                    core.turn = cx.tempo.turn(&mut cx.rng, cx.now.mono);
+                }
             }
+            Event::Hurry => self.cores.values_mut().for_each(|core| core.turn = Mono(0)),
             Event::Store(
                 StoreEvent::Changed(Record::Segment(Shelf::Up, segment))
                 | StoreEvent::Removed(Record::Segment(Shelf::Up, segment)),
-            ) if cx.speaker => self.cores.entry(segment.first()).or_default().review_by(soon),
+            ) if cx.speaker => {
+                let core = self.cores.entry(segment.first()).or_default();
+                core.turn = Mono(0);
+                core.review_by(soon);
+            }
             Event::TrustChanged => self.cores.values_mut().for_each(|core| core.review_by(soon)),
             Event::Connected(sender) => self.start_over(sender.peer),
             Event::Gone(peer) => self.start_over(*peer),
@@ -139,7 +146,7 @@ impl Core {
     fn due_at(&self) -> Mono {
         match &self.request {
             Some(request) => request.deadline,
-            None => self.review_at.min(self.compare_at).max(self.quiet_until),
+            None => self.review_at.min(self.compare_at).max(self.quiet_until).max(self.turn),
         }
     }
 
@@ -160,8 +167,7 @@ impl Core {
         let compare = self.compare_at <= now.mono;
         self.review_at = Mono::NEVER;
         if compare {
-            self.compare_at =
-                now.mono + Duration::from_millis(cx.rng.u64(COMPARE_GAP[0]..COMPARE_GAP[1]));
+            self.compare_at = cx.next_round();
         }
         let held = self.held.iter().flat_map(BTreeMap::values);
         if cx.store.starting_at(Shelf::Up, isd_as).next().is_none()

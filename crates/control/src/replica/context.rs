@@ -13,6 +13,7 @@ use tessa_trust::{Signer, Trc, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs};
 
 use super::sessions::Sessions;
+use super::tempo::Tempo;
 use crate::links::LinkView;
 
 /// One part of the protocol. After every batch of input, each module is polled.
@@ -45,6 +46,7 @@ pub(crate) struct Cx {
     pub signer: Signer,
     pub store: Store,
     pub links: LinkView,
+    pub tempo: Tempo,
     pub rng: fastrand::Rng,
     /// Whether this replica speaks for the member. Two may, briefly.
     pub speaker: bool,
@@ -88,6 +90,11 @@ impl Cx {
     /// Every peer that has had its [`Event::Connected`], in order.
     pub fn connected(&self) -> impl Iterator<Item = Sender> + '_ {
         self.sessions.connected()
+    }
+
+    /// When everything is next compared with other members.
+    pub fn next_round(&self) -> Mono {
+        self.tempo.next_round(self.now)
     }
 
     /// The store, with what it needs to verify records.
@@ -138,6 +145,8 @@ pub(crate) enum Event {
     SpeakerChanged,
     /// [`Cx::member`] and the keys were read again.
     Reloaded,
+    /// What waits for its [`Tempo::turn`] is due now.
+    Hurry,
 }
 
 /// What a replica asks of its driver.

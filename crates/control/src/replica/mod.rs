@@ -4,9 +4,11 @@
 //! carries out every [`Replica::next_action`].
 
 mod context;
+mod neighbours;
 pub mod routes;
 mod sessions;
 mod speaker;
+mod tempo;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,14 +21,16 @@ use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Event::Changed;
-use tessa_store::{Checks, Output, Record, State, Store};
+use tessa_store::{Checks, Output, Record, Shelf, State, Store};
 use tessa_trust::{Chain, TrustStore};
-use tessa_wire::{HopKey, IfId, IsdAs, LinkTo};
+use tessa_wire::{HopKey, IsdAs};
 
 pub use self::context::{Action, Sender};
 pub(crate) use self::context::{Cx, Event, Module};
+use self::neighbours::Neighbours;
 use self::sessions::{Admission, Proven, Sessions};
 use self::speaker::{Beat, Speaker};
+use self::tempo::Tempo;
 use crate::beacon::Beaconing;
 use crate::links::{LinkView, Links};
 use crate::lookup::Lookup;
@@ -35,6 +39,8 @@ use crate::trust::{Credentials, Trust};
 
 /// How often connections are checked for expired keys and for disuse.
 const SWEEP_GAP: Duration = Duration::from_secs(5);
+/// A sweep waits this long for a wake-up that happens anyway.
+const SWEEP_SLACK: Duration = Duration::from_secs(1);
 
 /// Threads for a large batch of segments, as in a catch-up. They last only as long as the batch.
 const VERIFIER_THREADS: usize = 6;
@@ -56,8 +62,7 @@ pub struct Replica {
     cx: Cx,
     modules: Modules,
     speaker: Speaker,
-    /// The neighbours that we keep a connection to.
-    neighbours: BTreeSet<IfId>,
+    neighbours: Neighbours,
     trust_generation: u64,
     routes_generation: u64,
     next_sweep: Mono,
@@ -98,6 +103,9 @@ impl Replica {
             tessa_store::Config::new(index, replicas as u8, rng.u64(..), internal_key.as_bytes());
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
         let store = Store::new(config, log, checks, now);
+        let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
+        let usable = store.segments(shelf).filter(|s| s.still_trusted(&trust, now.wall).is_ok());
+        let tempo = Tempo::new(usable.map(|segment| &**segment), &mut rng, now);
         let mut cx = Cx {
             now,
             me: member.topology.isd_as,
@@ -110,6 +118,7 @@ impl Replica {
             store,
             links: LinkView::default(),
             member,
+            tempo,
             rng,
             speaker: false,
             watches_links: false,
@@ -130,7 +139,7 @@ impl Replica {
             cx,
             modules,
             speaker: Speaker::new(index, replicas),
-            neighbours: BTreeSet::new(),
+            neighbours: Neighbours::default(),
             routes_generation: 0,
             next_sweep: now.mono + SWEEP_GAP,
         }
@@ -159,6 +168,9 @@ impl Replica {
         if let Peer::Sibling(sibling) = sender.peer {
             cx.store.on_connected(sibling);
             self.speaker.on_connected(sibling, now.mono);
+        }
+        if let Some(id) = sender.interface {
+            self.neighbours.on_called(cx, id);
         }
         cx.sessions.open(sender, chain);
         self.tell_modules(&Event::Opened(sender));
@@ -224,7 +236,9 @@ impl Replica {
         loop {
             self.choose_speaker();
             self.settle();
-            let mut deadline = self.next_sweep.min(self.speaker.deadline(now.mono));
+            let mut deadline = (self.next_sweep + SWEEP_SLACK)
+                .min(self.speaker.deadline(now.mono))
+                .min(self.neighbours.poll(&mut self.cx));
             for module in self.modules.each() {
                 deadline = deadline.min(module.poll(&mut self.cx));
             }
@@ -249,6 +263,11 @@ impl Replica {
     /// What it holds.
     pub fn store(&self) -> &Store {
         &self.cx.store
+    }
+
+    /// What checks its signatures, for a driver that keeps its memory across restarts.
+    pub fn verifier(&mut self) -> &mut Verifier {
+        &mut self.cx.verifier
     }
 
     /// The member as last read.
@@ -297,8 +316,12 @@ impl Replica {
                 let (store, mut checks) = cx.store_and_checks();
                 store.on_message(sibling, message, &mut checks, now);
             }
-            (Body::Heartbeat(Heartbeat { able, speaking }), Peer::Sibling(sibling)) => {
+            (Body::Heartbeat(Heartbeat { able, speaking, new }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
+                if !new {
+                    // Neighbours count on a member that has been running all along.
+                    self.hurry();
+                }
             }
             (Body::Store(_) | Body::Heartbeat(_) | Body::NewKey(_), peer) => cx.hang_up(peer),
         }
@@ -344,32 +367,19 @@ impl Replica {
             (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);
             self.cx.raise(Event::SpeakerChanged);
         }
-        if self.speaker.beat_due(Beat { able, speaking }, now) {
+        if self.speaker.beat_due(Beat { able, speaking }, self.cx.now) {
+            let beat = Heartbeat { able, speaking, new: self.cx.tempo.is_new(now) };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
-                self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(Heartbeat { able, speaking }));
+                self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat));
             }
         }
     }
 
-    /// The speaker keeps a connection over every link that is up, except peering links, and over
-    /// every link that only a connection can show to be up.
-    fn choose_neighbours(&mut self) {
-        let cx = &mut self.cx;
-        let wanted: BTreeSet<IfId> = (cx.member.topology.interfaces())
-            .filter(|link| {
-                cx.watches_links
-                    && (link.link_to != LinkTo::Peer && cx.links.is_up(link.id)
-                        || cx.links.is_probed(link.id))
-            })
-            .map(|link| link.id)
-            .collect();
-        for &id in self.neighbours.difference(&wanted) {
-            cx.act(Action::Release(Peer::Neighbour(id)));
+    /// Something has happened that the neighbours must hear of, or that we need them for.
+    fn hurry(&mut self) {
+        if self.cx.tempo.hurry(self.cx.now.mono) {
+            self.cx.raise(Event::Hurry);
         }
-        for &id in wanted.difference(&self.neighbours) {
-            cx.act(Action::Dial(Peer::Neighbour(id)));
-        }
-        self.neighbours = wanted;
     }
 
     /// Passes on the store's outputs and all events. Returns whether there was an event.
@@ -405,7 +415,7 @@ impl Replica {
             Event::TrustChanged => self.judge_sessions(),
             Event::SignerChanged => self.cx.act(Action::Identity(self.cx.signer.clone())),
             Event::LinksChanged | Event::SpeakerChanged | Event::Reloaded => {
-                self.choose_neighbours()
+                self.neighbours.choose(&mut self.cx)
             }
             Event::Store(Changed(Record::Withdrawal(withdrawal))) => {
                 self.cx.act(Action::Withdrawn(withdrawal.clone()))
@@ -413,7 +423,14 @@ impl Replica {
             Event::Store(Changed(Record::LinkState(state))) => {
                 self.cx.act(Action::LinkState(state.clone()))
             }
+            Event::Hurry => self.neighbours.hurry(),
+            Event::Store(Changed(Record::Segment(Shelf::Up | Shelf::Core, segment))) => {
+                self.cx.tempo.on_segment(segment)
+            }
             _ => {}
+        }
+        if let Event::TrustChanged | Event::Reloaded = event {
+            self.hurry();
         }
     }
 

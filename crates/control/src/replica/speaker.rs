@@ -5,16 +5,21 @@
 
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Now, TICK};
 
-/// The gaps between the speaker's heartbeats, and between the other replicas'.
-const SPEAKER_GAP: Duration = Duration::from_millis(500);
-const STANDBY_GAP: Duration = Duration::from_millis(1_500);
+/// The speaker beats on every multiple of this, when it wakes for its routers anyway.
+pub(super) const SPEAKER_GAP: Duration = TICK.saturating_mul(2);
+/// The others beat this often at least, and [`STANDBY_EARLY`] sooner if they are awake, as they
+/// are for every second beat of the speaker's.
+const STANDBY_GAP: Duration = Duration::from_millis(1_850);
+const STANDBY_EARLY: Duration = Duration::from_millis(300);
+/// How long a sibling that cannot speak keeps its turn.
+const UNABLE_GRACE: Duration = Duration::from_millis(500);
 /// How late a heartbeat may be before its sender counts as gone.
 const PATIENCE: Duration = Duration::from_millis(600);
 /// Replaces that for a while after any heartbeat was really late: on a starved machine, changing
 /// speakers only adds work.
-const STARVED_PATIENCE: Duration = Duration::from_millis(2_500);
+const STARVED_PATIENCE: Duration = Duration::from_secs(2);
 const STARVED_FOR: Duration = Duration::from_secs(10);
 /// A heartbeat or a poll that is later than this shows starvation.
 const LATE: Duration = Duration::from_millis(200);
@@ -22,6 +27,7 @@ const LATE: Duration = Duration::from_millis(200);
 pub(super) struct Speaker {
     me: u8,
     siblings: Vec<Sibling>,
+    /// When the next beat is due, and what the last one said.
     last_beat: Option<(Mono, Beat)>,
     starved_until: Mono,
     wake_at: Mono,
@@ -60,7 +66,7 @@ impl Speaker {
         self.last_beat = None;
     }
 
-    /// A sibling that is catching up keeps its turn for one gap, for the same reason.
+    /// A sibling that is catching up keeps its turn for a moment, for the same reason.
     pub fn on_beat(&mut self, sibling: u8, beat: Beat, now: Mono) {
         let Some(sibling) = self.siblings.get_mut(usize::from(sibling)) else { return };
         if sibling.beat_due.replace(now + beat.gap()).is_some_and(|due| now > due + LATE) {
@@ -69,7 +75,7 @@ impl Speaker {
         let patience = if now < self.starved_until { STARVED_PATIENCE } else { PATIENCE };
         sibling.able_until = match beat.able {
             true => now + beat.gap() + patience,
-            false => sibling.able_until.min(now + SPEAKER_GAP),
+            false => sibling.able_until.min(now + UNABLE_GRACE),
         };
     }
 
@@ -87,17 +93,21 @@ impl Speaker {
     }
 
     /// Whether `beat` is due to be sent. If so, it counts as sent.
-    pub fn beat_due(&mut self, beat: Beat, now: Mono) -> bool {
-        let due = self.last_beat.is_none_or(|(at, last)| last != beat || at + last.gap() <= now);
+    pub fn beat_due(&mut self, beat: Beat, now: Now) -> bool {
+        let (early, next) = match beat.speaking {
+            true => (Duration::ZERO, now.next_multiple(SPEAKER_GAP)),
+            false => (STANDBY_EARLY, now.mono + STANDBY_GAP),
+        };
+        let due = self.last_beat.is_none_or(|(at, last)| last != beat || at <= now.mono + early);
         if due {
-            self.last_beat = Some((now, beat));
+            self.last_beat = Some((next, beat));
         }
         due
     }
 
     pub fn deadline(&mut self, now: Mono) -> Mono {
         if self.siblings.len() > 1 {
-            let next_beat = self.last_beat.map_or(now, |(at, last)| at + last.gap());
+            let next_beat = self.last_beat.map_or(now, |(at, _)| at);
             let lapses = self.siblings.iter().map(|sibling| sibling.able_until);
             self.wake_at = lapses.filter(|until| *until > now).fold(next_beat, Mono::min);
         }
@@ -127,28 +137,40 @@ mod tests {
         Mono(ms * 1_000_000)
     }
 
+    fn at(millis: u64) -> Now {
+        Now::default() + Duration::from_millis(millis)
+    }
+
+    #[test]
+    fn a_standby_beats_when_the_speaker_wakes_it() {
+        let (mut second, beat) = (Speaker::new(1, 3), Beat { able: true, speaking: false });
+        let woken = (0..10).map(|beats| 855 * beats + 3);
+        let sent: Vec<_> = woken.filter(|&millis| second.beat_due(beat, at(millis))).collect();
+        assert_eq!(sent, [3, 1_713, 3_423, 5_133, 6_843]);
+    }
+
     #[test]
     fn the_next_replica_takes_over_after_a_missed_beat_and_hands_back() {
         let mut second = Speaker::new(1, 3);
         second.on_beat(0, SPEAKING, ms(1_000));
-        assert!(!second.speaks(true, true, ms(2_000)));
-        assert!(second.speaks(true, true, ms(2_100)));
-        assert!(!second.speaks(false, true, ms(2_100)));
-        second.on_beat(0, SPEAKING, ms(2_200));
-        assert!(!second.speaks(true, true, ms(2_200)));
+        assert!(!second.speaks(true, true, ms(2_400)));
+        assert!(second.speaks(true, true, ms(2_600)));
+        assert!(!second.speaks(false, true, ms(2_600)));
+        second.on_beat(0, SPEAKING, ms(2_700));
+        assert!(!second.speaks(true, true, ms(2_700)));
         second.on_gone(0);
-        assert!(second.speaks(true, true, ms(2_200)));
+        assert!(second.speaks(true, true, ms(2_700)));
     }
 
     #[test]
     fn starvation_does_not_change_the_speaker() {
         let mut second = Speaker::new(1, 3);
         second.on_beat(0, SPEAKING, ms(1_000));
-        second.beat_due(Beat { able: true, speaking: false }, ms(1_000));
-        assert_eq!(second.deadline(ms(1_000)), ms(2_100));
+        second.beat_due(Beat { able: true, speaking: false }, at(1_000));
+        assert_eq!(second.deadline(ms(1_000)), ms(2_455));
         assert!(!second.speaks(true, true, ms(9_000)), "its own stall");
         second.on_beat(0, SPEAKING, ms(9_000));
-        assert!(!second.speaks(true, true, ms(11_900)), "the speaker's next stall");
+        assert!(!second.speaks(true, true, ms(11_800)), "the speaker's next stall");
         assert!(second.speaks(true, true, ms(12_000)));
     }
 

@@ -23,9 +23,7 @@ use crate::replica::{Cx, Sender};
 const OFFER_GAP: Duration = Duration::from_millis(50);
 /// After this long, a piece is asked of the next neighbour that offered it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often holdings are compared, in case an offer came to nothing.
-const COMPARE_GAP: Duration = Duration::from_secs(30);
-/// How soon they are compared when a neighbour sent what we cannot place.
+/// How soon holdings are compared when a neighbour sent what we cannot place.
 const COMPARE_SOON: Duration = Duration::from_secs(1);
 /// How many offers are remembered per connection. The next comparison brings the rest.
 const MAX_OFFERS: usize = 16_384;
@@ -87,8 +85,8 @@ impl Flood {
         self.neighbours.insert(sender.peer, neighbour);
         if is_dialled(sender.peer) {
             offer_all(cx, sender.peer);
-            let first = COMPARE_GAP.mul_f64(0.5 + cx.rng.f64() / 2.0);
-            self.compare_by(sender.peer, cx.now.mono + first);
+            // In case an offer comes to nothing.
+            self.compare_by(sender.peer, cx.next_round());
         }
     }
 
@@ -259,11 +257,9 @@ impl Flood {
 
     fn compare(&mut self, cx: &mut Cx) {
         let (now, digest) = (cx.now.mono, self.digest(cx));
-        // Those that are nearly due go along, so that an idle replica wakes rarely.
-        let due = now + COMPARE_GAP / 2;
-        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, n)| n.compare_at <= due) {
+        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, n)| n.compare_at <= now) {
             send(cx, peer, Kind::Digest(digest.to_vec().into()));
-            neighbour.compare_at = if is_dialled(peer) { now + COMPARE_GAP } else { Mono::NEVER };
+            neighbour.compare_at = if is_dialled(peer) { cx.next_round() } else { Mono::NEVER };
         }
         let times = self.neighbours.values().map(|neighbour| neighbour.compare_at);
         self.next_compare = times.min().unwrap_or(Mono::NEVER);

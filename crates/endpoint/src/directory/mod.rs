@@ -219,6 +219,7 @@ impl Directory {
 
     /// A message has arrived from a replica.
     pub fn on_message(&mut self, replica: usize, body: Body, now: Now) {
+        self.fetcher.replicas.on_heard(replica);
         match body {
             Body::Lookup(message) => {
                 for answer in each_answer(message.answers) {

@@ -26,6 +26,9 @@ pub(super) struct Replicas {
     closed_until: Vec<Option<Mono>>,
     primary: usize,
     standing: Standing,
+    /// A primary that had answered when its connection ended. It remembers the signatures of what
+    /// this host asks for, even after a restart.
+    home: Option<usize>,
     standby_from: Mono,
     pub outputs: VecDeque<Output>,
 }
@@ -47,6 +50,7 @@ impl Replicas {
             closed_until: vec![Some(now); count.max(1)],
             primary: if count > 1 { rng.usize(1..count) } else { 0 },
             standing: Standing::default(),
+            home: None,
             standby_from: now + STANDBY_AFTER,
             outputs: VecDeque::new(),
         }
@@ -68,9 +72,21 @@ impl Replicas {
         }
     }
 
+    /// Returns to the former primary if it is back before another has answered.
+    pub fn on_heard(&mut self, replica: usize) {
+        if self.home.take_if(|home| *home == replica).is_some() {
+            self.settle_on(replica);
+        }
+    }
+
+    fn settle_on(&mut self, replica: usize) {
+        (self.primary, self.home) = (replica, None);
+        self.standing = Standing { has_answered: true, ..Standing::default() };
+    }
+
     pub fn on_answered(&mut self, replica: usize) {
         if replica == self.primary {
-            self.standing = Standing { has_answered: true, ..Standing::default() };
+            self.settle_on(replica);
         } else if self.standing.stale.is_some() {
             self.standing.better = Some(replica);
         }
@@ -90,8 +106,7 @@ impl Replicas {
             return None;
         }
         if let Some(better) = self.standing.better {
-            (self.primary, self.standing) =
-                (better, Standing { has_answered: true, ..Standing::default() });
+            self.settle_on(better);
             return None;
         }
         let (next_probe, probes) = self.standing.stale.get_or_insert((now + PROBE_GAP, 0));
@@ -110,12 +125,16 @@ impl Replicas {
         if let Some(state) = self.closed_until.get_mut(replica) {
             *state = Some(now + RECONNECT_GAP);
         }
+        if replica == self.primary && self.standing.has_answered {
+            self.home = Some(replica);
+        }
         self.pass_over(replica);
     }
 
     /// Keeps the primary and one other connected, and returns when to be polled again.
     pub fn poll(&mut self, trust: &TrustStore, now: Mono) -> Mono {
-        let standby = (self.primary + 1) % self.count();
+        let home = self.home.filter(|&home| home != self.primary);
+        let standby = home.unwrap_or((self.primary + 1) % self.count());
         let mut deadline = Mono::NEVER;
         for (replica, from) in [(self.primary, now), (standby, self.standby_from)] {
             match self.closed_until[replica].map(|until| until.max(from)) {
@@ -137,5 +156,38 @@ impl Replicas {
                 Output::Send(replica, Body::Links(links)),
             ]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Replicas whose primary has answered and then died, and that primary.
+    fn bereft() -> (Replicas, usize) {
+        let mut replicas = Replicas::new(3, &mut fastrand::Rng::with_seed(1), Mono(0));
+        let home = replicas.primary();
+        replicas.on_answered(home);
+        replicas.on_closed(home, Mono(0));
+        assert_ne!(replicas.primary(), home);
+        (replicas, home)
+    }
+
+    #[test]
+    fn after_an_outage_of_all_the_former_primary_is_asked() {
+        let (mut replicas, home) = bereft();
+        replicas.on_closed(replicas.primary(), Mono(0));
+        (0..3).for_each(|replica| replicas.on_heard(replica));
+        replicas.on_stale(home, Mono(0));
+        assert_eq!(replicas.primary(), home);
+    }
+
+    #[test]
+    fn a_successor_that_answers_is_kept() {
+        let (mut replicas, home) = bereft();
+        let successor = replicas.primary();
+        replicas.on_answered(successor);
+        replicas.on_heard(home);
+        assert_eq!(replicas.primary(), successor);
     }
 }

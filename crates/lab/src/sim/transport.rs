@@ -22,7 +22,7 @@ const JITTER: Duration = Duration::from_micros(500);
 const DIALLER_PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(5);
 /// An idle connection to another member finds out within this long that its far end is dead.
-const KEEP_ALIVE: Duration = Duration::from_secs(8);
+const KEEP_ALIVE: Duration = Duration::from_secs(27);
 
 pub(super) type ConnectionId = u64;
 
@@ -155,6 +155,11 @@ impl World {
         self.nodes[node].connections.insert(peer, (id, side));
         if let Some(replica) = self.replica_mut(node) {
             replica.on_opened(sender, chain, now);
+        }
+        let own = interface.and_then(|id| self.nodes[node].connections.get(&Peer::Neighbour(id)));
+        if let Some(&(own, _)) = own.filter(|_| side == 1) {
+            // A neighbour's call has our own connection to it checked.
+            self.suspect(own, Duration::ZERO);
         }
         let released = side == 0 && !self.nodes[node].dials.contains_key(&peer);
         if released {

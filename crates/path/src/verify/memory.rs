@@ -28,6 +28,11 @@ pub(super) struct Memory {
 }
 
 impl Memory {
+    /// All fingerprints, the oldest generation first.
+    pub fn all(&self) -> impl Iterator<Item = &Fingerprint> {
+        self.old.iter().chain(&self.young)
+    }
+
     pub fn contains(&self, fingerprint: &Fingerprint) -> bool {
         self.young.contains(fingerprint) || self.old.contains(fingerprint)
     }

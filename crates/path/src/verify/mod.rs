@@ -100,6 +100,17 @@ impl Verifier {
         item.check_trust(trust, now).map(|()| Verified(item))
     }
 
+    /// Hashes of the segments' signatures that it has found good, each with its key: under 3 MB.
+    pub fn remembered(&self) -> Vec<u8> {
+        self.memory.all().copied().collect::<Vec<_>>().into_flattened()
+    }
+
+    /// Takes back what [`Verifier::remembered`] gave this very replica, and it has kept under a
+    /// MAC of its own. Those signatures are not checked again; expiry and certificates are.
+    pub fn recall(&mut self, remembered: &[u8]) {
+        remembered.as_chunks().0.iter().for_each(|&fingerprint| self.memory.remember(fingerprint));
+    }
+
     /// How many signatures it has really checked.
     pub fn signatures_checked(&self) -> u64 {
         self.signatures_checked

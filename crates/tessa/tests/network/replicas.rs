@@ -55,3 +55,19 @@ fn a_replica_with_a_wrong_clock_raises_an_alarm_and_keeps_its_segments() {
     eventually(6, "the alarm ends", || !has_alarm());
     assert_eq!(lab.metric(&name, "tessa_segments_stored"), stored);
 }
+
+#[test]
+fn a_refused_reload_raises_an_alarm_until_one_succeeds() {
+    let lab = Lab::up(SMALL);
+    let (name, file) = (format!("{ALICE}/control-2"), lab.net(ALICE).join("topology.json"));
+    let (good, health) = (fs::read(&file).unwrap(), || lab.page(&name, "/health").unwrap());
+    fs::write(&file, "{").unwrap();
+    lab.signal(&name, Signal::SIGHUP);
+    eventually(5, "an alarm names the file", || {
+        health().contains("the last reload was refused") && health().contains("topology.json")
+    });
+    fs::write(&file, good).unwrap();
+    lab.signal(&name, Signal::SIGHUP);
+    eventually(5, "the alarm ends", || !health().contains("reload"));
+    assert_eq!(lab.metric(&name, "tessa_reloads_total"), 1.0);
+}

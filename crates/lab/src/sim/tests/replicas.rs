@@ -1,7 +1,9 @@
 //! Replicas that die, and come back with whatever disk.
 
-use super::{A, B, D, E, Script, Y, crosses, is_complete};
-use crate::sim::{Checker, DiskAfter, Fault};
+use tessa_path::testing::ia;
+
+use super::{A, B, C, D, E, Script, Y, crosses, is_complete};
+use crate::sim::{Checker, DiskAfter, Fault, NodeId};
 
 #[test]
 fn after_a_power_loss_everywhere_lookups_are_whole_within_three_seconds() {
@@ -16,6 +18,51 @@ fn after_a_power_loss_everywhere_lookups_are_whole_within_three_seconds() {
     script.run_ms(3_000);
     let answer = script.look_up(Y, None, D).unwrap();
     assert!(is_complete(&answer) && answer.segments().count() == whole);
+}
+
+/// Kills these replicas of a network that has run for a minute, and starts them again.
+fn restarted(which: impl Fn(&Script) -> Vec<NodeId>) -> Script {
+    let mut script = Script::new();
+    script.run_ms(60_000);
+    let kills: Vec<_> =
+        which(&script).into_iter().map(|n| Fault::Kill(n, DiskAfter::Kept)).collect();
+    kills.iter().for_each(|&kill| script.world.begin(kill));
+    script.run_ms(5_000);
+    kills.iter().for_each(|&kill| script.world.end(kill));
+    script
+}
+
+/// How many neighbours the member's first replica has dialled and reached.
+fn neighbours_reached(script: &mut Script, member: &str) -> usize {
+    let node = script.replica(member, 0);
+    let status = script.world.snapshot(node).unwrap().into_status();
+    status["neighbours"].as_array().unwrap().iter().filter(|n| n["connected"] == true).count()
+}
+
+#[test]
+fn after_a_restart_of_all_lookups_come_first_and_most_neighbours_later() {
+    let mut script = restarted(|script| script.world.replicas().collect());
+    script.run_ms(1_500);
+    assert!(is_complete(&script.look_up(Y, None, D).unwrap()));
+    assert_eq!(neighbours_reached(&mut script, C), 2);
+    script.run_ms(23_000);
+    assert_eq!(neighbours_reached(&mut script, C), 3);
+}
+
+#[test]
+fn a_speaker_that_restarts_alone_reaches_every_neighbour_at_once() {
+    let mut script = restarted(|script| vec![script.replica(C, 0)]);
+    script.run_ms(1_500);
+    assert_eq!(neighbours_reached(&mut script, C), 3);
+}
+
+#[test]
+fn a_reload_ends_the_easing() {
+    let mut script = restarted(|script| script.world.replicas().collect());
+    script.run_ms(1_500);
+    script.world.reload(ia(C), |_| ());
+    script.run_ms(500);
+    assert_eq!(neighbours_reached(&mut script, C), 3);
 }
 
 #[test]
