@@ -66,6 +66,8 @@ pub(super) struct Conditions {
     /// How often the shelves and the link states have changed.
     pub shelf_changes: u64,
     pub link_changes: u64,
+    /// Until then, the replica may not have heard of everybody.
+    pub starting_until: Mono,
     /// When a link state last changed.
     pub links_changed: Mono,
     /// When the last completed round with a majority began, and whether a replica was missing.
@@ -83,8 +85,12 @@ impl Entry {
         mut reply: impl FnMut(Request, Segments),
     ) {
         let shelves = if sources::uses_shelf(cx, name) { conditions.shelf_changes } else { 0 };
-        let versions =
-            Versions { trust: cx.trust.generation(), shelves, links: conditions.link_changes };
+        let versions = Versions {
+            trust: cx.trust.generation(),
+            shelves,
+            links: conditions.link_changes,
+            starting: cx.now.mono < conditions.starting_until,
+        };
         // Making a view is the costly step. It can wait while the outcome is "wait" anyway.
         let asking = self.parts.values().any(|part| part.asking);
         let verdict = |request| self.verdict(cx, request, conditions, upstreams);
@@ -205,6 +211,7 @@ impl Entry {
                 gaps.partial = true;
             }
         }
+        gaps.partial |= self.view.owed && !(gaps.reduced && self.view.set.segments().is_empty());
         Some(gaps)
     }
 

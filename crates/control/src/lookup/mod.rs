@@ -8,6 +8,7 @@
 mod admission;
 mod cache;
 mod entry;
+mod owed;
 mod replies;
 mod sources;
 mod upstream;
@@ -67,8 +68,12 @@ pub(crate) struct Lookup {
 }
 
 impl Lookup {
-    pub fn new(_: &mut Cx) -> Lookup {
-        Lookup::default()
+    pub fn new(cx: &mut Cx) -> Lookup {
+        let starting_until = cx.now.mono + owed::START_UP;
+        Lookup {
+            conditions: Conditions { starting_until, ..Conditions::default() },
+            ..Lookup::default()
+        }
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, sender: Sender, message: LookupMessage) {

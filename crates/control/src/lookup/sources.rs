@@ -36,7 +36,7 @@ pub(super) fn of(cx: &Cx, name: SetName) -> Vec<Source> {
         let others = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().filter(|&&core| core != cx.me);
         others.map(|&core| Source::Core(core)).collect()
     } else if cx.member.topology.core {
-        // A domain without a TRC does not exist, so nobody is missed.
+        // A domain without a TRC has nobody to ask.
         let isd = domain_of(cx, name);
         Vec::from_iter(cx.trust.latest(isd, cx.now.wall).map(|_| Source::AnyCore(isd)))
     } else {

@@ -3,12 +3,14 @@
 //! Shelves and caches keep segments whatever becomes of their links and signers. Every answer
 //! comes from a view, which judges expiry, trust and each link again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_path::set::{Breadth, Gaps, SegmentSet, SetName, Standing};
 use tessa_path::{Segment, Verified};
 
+use super::owed;
 use crate::links::Verdict;
 use crate::replica::Cx;
 
@@ -27,11 +29,23 @@ pub(super) struct View {
     pub lapsed: bool,
     /// Since when `gaps.partial` has held.
     pub unsure_since: Option<Mono>,
-    /// The candidates that are trusted, and whether others are not.
-    trusted: (SegmentSet, bool),
+    /// Beaconing owes it segments, unless it is empty because links are down.
+    pub owed: bool,
+    trusted: Trusted,
     /// Which of those may be served. `set` is a selection from them.
     servable: Vec<bool>,
     made: Option<(Versions, Mono)>,
+}
+
+/// The candidates that are trusted.
+#[derive(Default)]
+struct Trusted {
+    set: SegmentSet,
+    /// Others are not, or soon will not be.
+    lapsed: bool,
+    /// Some of those were left out, and not for a ban.
+    to_replace: bool,
+    lacks_pair: bool,
 }
 
 /// Counters that grow when something changes that views depend on.
@@ -40,6 +54,8 @@ pub(super) struct Versions {
     pub trust: u64,
     pub shelves: u64,
     pub links: u64,
+    /// The replica is within [`owed::START_UP`] of its start.
+    pub starting: bool,
 }
 
 impl View {
@@ -61,15 +77,13 @@ impl View {
         versions: Versions,
         candidates: impl FnOnce() -> C,
     ) {
-        let before = self.trusted.0.digest();
+        let before = self.trusted.set.digest();
         let made_of = self.made.replace((versions, cx.now.mono));
-        if made_of
-            .is_none_or(|(old, _)| (old.trust, old.shelves) != (versions.trust, versions.shelves))
-        {
-            self.trusted = trusted(cx, name, candidates());
+        if made_of.is_none_or(|(old, _)| Versions { links: versions.links, ..old } != versions) {
+            self.trusted = trusted(cx, name, versions.starting, candidates());
         }
-        let (segments, truncated) = (self.trusted.0.segments(), self.gaps.truncated);
-        (self.gaps, self.lapsed) = (Gaps { truncated, ..Gaps::default() }, self.trusted.1);
+        let (segments, truncated) = (self.trusted.set.segments(), self.gaps.truncated);
+        (self.gaps, self.lapsed) = (Gaps { truncated, ..Gaps::default() }, self.trusted.lapsed);
         let is_servable = |segment: &Verified<Segment>| {
             if !segment.servable(cx.now.wall + LIFE) {
                 self.lapsed = true;
@@ -82,30 +96,42 @@ impl View {
         };
         let servable: Vec<bool> = segments.iter().map(is_servable).collect();
         self.unsure_since = self.gaps.partial.then(|| self.unsure_since.unwrap_or(cx.now.mono));
-        if before != self.trusted.0.digest() || servable != self.servable {
+        if before != self.trusted.set.digest() || servable != self.servable {
             let whole = segments.iter().zip(&servable).filter(|(_, servable)| **servable);
             let whole: Vec<_> = whole.map(|(segment, _)| segment.clone()).collect();
             self.set = SegmentSet::new(fitting(name.select(&whole)));
             self.gaps.truncated = self.set.segments().len() < whole.len();
             self.servable = servable;
         }
+        let had_some = self.trusted.to_replace || !segments.is_empty();
+        self.owed = match self.set.segments() {
+            [] => had_some || owed::any_segment(cx, name, versions.starting),
+            _ => self.trusted.lacks_pair,
+        };
     }
 }
 
 fn trusted<'a>(
     cx: &Cx,
     name: SetName,
+    starting: bool,
     candidates: impl Iterator<Item = &'a Verified<Segment>>,
-) -> (SegmentSet, bool) {
+) -> Trusted {
     // Those who ask for few are replacing superseded segments.
     let worst = if name.breadth == Breadth::Few { Standing::Good } else { Standing::Superseded };
-    let mut lapsed = false;
+    let (mut lapsed, mut left_out) = (false, BTreeSet::new());
     let kept = candidates.filter(|segment| {
         let standing = Standing::of(segment, &cx.trust, cx.now.wall);
         lapsed |= standing != Standing::Good;
+        if worst < standing && standing != Standing::Banned {
+            left_out.insert((segment.first(), segment.last()));
+        }
         standing <= worst
     });
-    (SegmentSet::new(kept.cloned().collect()), lapsed)
+    let set = SegmentSet::new(kept.cloned().collect());
+    let to_replace = !left_out.is_empty();
+    let lacks_pair = owed::pair_of_cores(cx, name, &set, left_out, starting);
+    Trusted { set, lapsed, to_replace, lacks_pair }
 }
 
 fn fitting(mut segments: Vec<Verified<Segment>>) -> Vec<Verified<Segment>> {

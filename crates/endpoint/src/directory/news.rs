@@ -61,7 +61,9 @@ pub enum NoPaths {
     #[error("the policy forbids every path: {0}")]
     Policy(Rejection),
     /// No path follows from an answer that may lack segments.
-    #[error("no path to {0} is known, but the path servers could not reach every source")]
+    #[error(
+        "no path to {0} is known yet, but the path servers may lack some; check the ISD-AS, or try again"
+    )]
     Partial(IsdAs),
     /// The segments that a server sent are forged, expired or not covered by an active TRC.
     #[error("the path server's segments for {0} do not verify")]

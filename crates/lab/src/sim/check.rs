@@ -26,7 +26,8 @@ pub enum Promise {
     OnlyValidSegments,
     /// No answer holds a link that has been dead for 5 s.
     RevokedExcluded5s,
-    /// A running replica always replies, and answers in full once the faults are over.
+    /// A running replica always replies, never says "no path" while every link works, and answers
+    /// in full once the faults are over.
     BusyWhenOverloaded,
     /// Across a hostile link, each message arrives once, within 1 s and within its policy.
     Failover1s,
@@ -223,6 +224,15 @@ impl Checker {
                     format!("{}, and gave {revoked:?}", asked())
                 });
             }
+            if !partial && !(0..world.links.ends.len()).any(|slot| is_disturbed(world, slot, began))
+            {
+                self.expect(
+                    world,
+                    Promise::BusyWhenOverloaded,
+                    joins(&attempt, [src, dst]),
+                    || format!("{}, and said that there is no path", asked()),
+                );
+            }
             if !partial && fresh && wide {
                 let missing = self.missing(world, &attempt, [src, dst], began).cloned();
                 self.expect(world, Promise::SavedSegmentsStay, missing.is_none(), || {
@@ -246,29 +256,14 @@ impl Checker {
         [src, dst]: [IsdAs; 2],
         began: Duration,
     ) -> Option<&Segment> {
-        let is_drained = |slot: usize| {
-            let end = world.blueprint.topology.end(slot);
-            let folder = world.changed_folders.get(&world.blueprint.member_index(end.isd_as));
-            folder.is_some_and(|member| member.settings.drained.contains(&end.id))
-        };
-        let is_disturbed = |slot: usize| {
-            let end = &world.links.ends[slot];
-            is_drained(slot)
-                || is_drained(slot ^ 1)
-                || world.links.was_mute(slot)
-                || end.broken_since.is_some()
-                || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
-        };
+        let is_disturbed = |slot| is_disturbed(world, slot, began);
         // With a dead link anywhere, a core may be out of reach, and its down segments of no use.
         let all_connected = !(0..world.links.ends.len()).any(is_disturbed);
-        // Until beacons from a domain have arrived, nothing tells it from one that does not exist.
-        let knows_domain =
-            src.isd() == dst.isd() || attempt.segments().any(|got| got.first().isd() == dst.isd());
         let due = self.saved.iter().filter_map(|(&(shelf, _), saved)| {
             let (_, segment) = saved.versions.iter().rfind(|&&(at, _)| at < began)?;
             let belongs = match shelf {
                 Shelf::Up => segment.last() == src,
-                Shelf::Down => segment.last() == dst && all_connected && knows_domain,
+                Shelf::Down => segment.last() == dst && all_connected,
                 Shelf::Core | Shelf::Beacon => false,
             };
             let lives = segment.servable(world.wall() + MAX_SKEW)
@@ -280,6 +275,30 @@ impl Checker {
             !attempt.segments().any(|got| got.id() == due.id() && got.version() >= due.version())
         })
     }
+}
+
+/// Whether the link at this end may rightly be withheld from a lookup that began then.
+fn is_disturbed(world: &World, slot: usize, began: Duration) -> bool {
+    let is_drained = |slot: usize| {
+        let end = world.blueprint.topology.end(slot);
+        let folder = world.changed_folders.get(&world.blueprint.member_index(end.isd_as));
+        folder.is_some_and(|member| member.settings.drained.contains(&end.id))
+    };
+    let end = &world.links.ends[slot];
+    is_drained(slot)
+        || is_drained(slot ^ 1)
+        || world.links.was_mute(slot)
+        || end.broken_since.is_some()
+        || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
+}
+
+/// Whether an answer's segments lead from `src` to `dst`.
+fn joins(answer: &Attempt, [src, dst]: [IsdAs; 2]) -> bool {
+    let above = |members: BTreeSet<IsdAs>| -> BTreeSet<IsdAs> {
+        let segments = answer.segments().filter(|segment| members.contains(&segment.last()));
+        segments.map(|segment| segment.first()).chain(members.iter().copied()).collect()
+    };
+    !above(above([src].into())).is_disjoint(&above([dst].into()))
 }
 
 /// One end of each link that a segment crosses.

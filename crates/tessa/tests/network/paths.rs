@@ -151,8 +151,10 @@ fn paths_obeys_a_policy_and_names_each_cause_of_having_none() {
     assert!(with("acl: ['- 2']", &[]).fails(2).contains("no default"));
     let mistyped = with("acl: ['+']\nsequenze: '0*'", &[]).fails(2);
     assert!(mistyped.contains("policy.yaml") && mistyped.contains("line 2"), "{mistyped}");
+    // Servers that have only just started cannot tell these from members that are still to come.
     for nobody in ["2-ff00:0:999", "9-1"] {
-        assert!(lab.at(ALICE, &["paths", nobody]).fails(1).contains("exists"));
+        let why = lab.at(ALICE, &["paths", nobody, "--timeout", "1"]).fails(1);
+        assert!(why.contains("is known yet") && why.contains("check the ISD-AS"), "{why}");
     }
 
     // With the only permitted way cut, nothing else is offered in its place.

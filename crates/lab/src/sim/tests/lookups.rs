@@ -1,10 +1,12 @@
 //! Lookups through every cache level, while destinations and servers come and go.
 
-use tessa_endpoint::directory::RouteId;
+use std::collections::BTreeMap;
+
+use tessa_endpoint::directory::{Event, NoPaths, RouteId};
 use tessa_path::Policy;
 
 use super::*;
-use crate::sim::Fault;
+use crate::sim::{Fault, Observation};
 
 impl Script {
     fn want(&mut self, from: &str, to: &str) -> RouteId {
@@ -61,10 +63,7 @@ fn a_slow_source_makes_the_answer_busy_and_never_empty() {
 
 #[test]
 fn a_sender_finds_a_segment_registered_after_its_lookup_without_waiting_for_a_cache() {
-    let topology = Topology::parse("test", TOPOLOGY).unwrap();
-    let mut world = World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
-    let hosts = [A, B, C, D, E, X, Y].map(|member| world.add_host(ia(member))).to_vec();
-    let mut script = Script { world, checker: Checker::default(), hosts };
+    let mut script = Script::cold(21_600);
     let second = Fault::Cut(script.slot(B, 2));
     script.world.begin(second);
     script.run_ms(8_000);
@@ -80,4 +79,60 @@ fn a_sender_finds_a_segment_registered_after_its_lookup_without_waiting_for_a_ca
     directory.more(route, now);
     script.run_ms(3_000);
     assert_eq!(script.paths(D, route), 2);
+}
+
+#[test]
+fn a_cold_start_never_says_that_there_is_no_path() {
+    let mut script = Script::cold(21_600);
+    let pauses: Vec<_> = script.world.replicas_of(ia(X)).map(Fault::Pause).collect();
+    pauses.iter().for_each(|&pause| script.world.begin(pause));
+    for _ in 0..100 {
+        [(D, Y), (A, Y), (A, D), (D, E)]
+            .into_iter()
+            .for_each(|(from, to)| script.ask(from, None, to));
+        script.run_ms(30);
+    }
+    assert_eq!(script.look_up(D, None, Y).unwrap().outcome, Outcome::Answered { partial: true });
+    pauses.iter().for_each(|&pause| script.world.end(pause));
+    script.run_ms(5_000);
+    assert!(is_complete(&script.look_up(D, None, Y).unwrap()));
+}
+
+#[test]
+fn a_destination_that_nobody_has_heard_of_in_a_minute_does_not_exist() {
+    let mut script = Script::new();
+    let unknown = ["1-ff00:0:99", "2-ff00:0:99", "9-ff00:0:99"];
+    let reasons = |script: &mut Script| {
+        let routes = unknown.map(|dst| script.want(D, dst));
+        let (until, mut reasons) =
+            (script.world.elapsed() + Duration::from_secs(10), BTreeMap::new());
+        while let Some(observation) = script.world.next_observation(until) {
+            if let Observation::Directory(_, Event::NoPaths { route, why }) = observation {
+                reasons.insert(route, why);
+            }
+        }
+        routes.map(|route| {
+            script.world.directory(script.host(D)).0.release(route);
+            reasons.remove(&route)
+        })
+    };
+    assert_eq!(reasons(&mut script), unknown.map(|dst| Some(NoPaths::Partial(ia(dst)))));
+    script.run_ms(46_000);
+    assert_eq!(reasons(&mut script), unknown.map(|dst| Some(NoPaths::NoneExists(ia(dst)))));
+}
+
+#[test]
+fn a_change_of_keys_that_stalls_leaves_answers_partial_and_not_empty() {
+    let mut script = Script::new();
+    script.run_ms(60_000);
+    // D's only parent sleeps, so nothing replaces D's segments.
+    let pauses: Vec<_> = script.world.replicas_of(ia(C)).map(Fault::Pause).collect();
+    pauses.iter().for_each(|&pause| script.world.begin(pause));
+    script.world.roll_over(1, true);
+    script.run_ms(6_000);
+    let answer = script.look_up(A, None, D).unwrap();
+    assert!(!is_complete(&answer) && answer.segments().all(|segment| segment.last() != ia(D)));
+    pauses.iter().for_each(|&pause| script.world.end(pause));
+    script.run_ms(12_000);
+    assert!(is_complete(&script.look_up(A, None, D).unwrap()));
 }

@@ -71,13 +71,18 @@ struct Script {
 
 impl Script {
     fn new() -> Script {
-        let topology = Topology::parse("test", TOPOLOGY).unwrap();
-        let mut world =
-            World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
-        let hosts = [A, B, C, D, E, X, Y].map(|member| world.add_host(ia(member))).to_vec();
-        let mut script = Script { world, checker: Checker::default(), hosts };
+        let mut script = Script::cold(21_600);
         script.run_ms(5_000);
         script
+    }
+
+    /// The moment at which it starts, with segments that live so long.
+    fn cold(lifetime_s: u64) -> Script {
+        let topology = Topology::parse("test", TOPOLOGY).unwrap();
+        let mut world =
+            World::new(&Blueprint::new(topology, Duration::from_secs(lifetime_s)).unwrap(), 1);
+        let hosts = [A, B, C, D, E, X, Y].map(|member| world.add_host(ia(member))).to_vec();
+        Script { world, checker: Checker::default(), hosts }
     }
 
     fn run_ms(&mut self, millis: u64) {
