@@ -57,11 +57,13 @@ pub(super) async fn run(
     let (handle, mut inputs) = Handle::new();
     let mut driver = Driver::start(netdir, name, clock, handle, hooks).await?;
     let mut timer = std::pin::pin!(sleep_until(Instant::now().into()));
-    let mut batch = Vec::new();
+    let (mut batch, mut is_due) = (Vec::new(), false);
     loop {
         tokio::select! {
             _ = inputs.recv_many(&mut batch, 256) => {}
             ready = driver.arrivals.readable() => ready?,
+            // The timer counts whole milliseconds, and would idle between two slices of work.
+            () = std::future::ready(()), if is_due => {}
             () = &mut timer => {}
             _ = reload.recv() => driver.reload(netdir),
             _ = terminate.recv() => return Ok(()),
@@ -73,8 +75,9 @@ pub(super) async fn run(
         batch.drain(..).for_each(|input| driver.take(input));
         let deadline = driver.work();
         driver.memo.keep_up(driver.replica.verifier(), driver.clock.mono());
-        timer.as_mut().reset(if more { Instant::now() } else { deadline }.into());
-        if more || !inputs.is_empty() || std::mem::take(&mut driver.wrote) {
+        timer.as_mut().reset(deadline.into());
+        is_due = more || deadline <= Instant::now();
+        if is_due || !inputs.is_empty() || std::mem::take(&mut driver.wrote) {
             // The connections' tasks share this thread.
             yield_now().await;
         }
