@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::set::{Breadth, Fetched, Gaps, Standing};
-use tessa_path::{LinkStates, Path, Policy, Query, SegmentId, Version, combine};
+use tessa_path::{LinkStates, Path, Policy, Query, SegmentId, Version, all_fall_to, combine};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
@@ -162,7 +162,8 @@ impl Route {
         let has_ups = host.core || !sets[0].set.segments().is_empty();
         let may_widen = self.breadth < Breadth::All
             && (!recovering || self.shortfalls >= NARROW_TRIES && has_ups);
-        self.settled = !(found < enough && gaps.truncated && may_widen);
+        let fragile = !recovering && self.needs_more_cores(&sets[1], host, now.wall);
+        self.settled = !(found < enough && gaps.truncated && may_widen || fragile);
         if !self.settled {
             (self.breadth, self.due, self.why) = (self.breadth.wider(), now.mono, None);
             self.shortfalls = if recovering { 0 } else { self.shortfalls };
@@ -307,6 +308,15 @@ impl Route {
     pub fn review_due(&self, now: Now) -> Mono {
         let expiry = self.paths.iter().map(Path::expiry).min().unwrap_or(Wall::NEVER);
         self.distrusted.unwrap_or(Mono::NEVER).min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+    }
+
+    /// Whether two cut links between cores would take every path, although the servers have more
+    /// core segments. A policy can leave little of the usual few.
+    fn needs_more_cores(&self, cores: &Fetched, host: &Host, now: Wall) -> bool {
+        let is_core = |isd_as: IsdAs| host.trust.cores(isd_as.isd(), now).contains(&isd_as);
+        self.breadth == Breadth::Usual
+            && cores.gaps.truncated
+            && all_fall_to(&self.paths, 2, &|link| link.0.iter().all(|end| is_core(end.0)))
     }
 
     /// Why the policy rejects the fastest path, if there is one.

@@ -201,6 +201,21 @@ fn a_narrow_answer_is_widened_until_there_are_enough_paths() {
 }
 
 #[test]
+fn an_answer_is_widened_if_two_core_links_carry_all_that_the_policy_leaves() {
+    let mut bench = Bench::new(6);
+    bench.directory.host.options.enough = 2;
+    let mut paths_under = |acl: &[&str]| {
+        let route = bench.directory.want(ia(BOB), &Policy::new(acl, None).unwrap(), bench.now);
+        bench.run(SECOND);
+        bench.directory.paths(route)
+    };
+    let three = paths_under(&["- 1-2", "- 2-2", "+"]);
+    let one_less = format!("- 1-1#{}", three[0].hops()[1].egress);
+    let widened = paths_under(&[&one_less, "- 1-2", "- 2-2", "+"]);
+    assert_eq!((three.len(), widened.len()), (3, 5));
+}
+
+#[test]
 fn the_third_replica_answers_when_the_first_two_fail() {
     use Manner::*;
     for (manners, within) in [

@@ -16,6 +16,7 @@ mod sharing;
 mod subset;
 #[cfg(test)]
 mod tests;
+mod weakness;
 
 use tessa_clock::Wall;
 use tessa_wire::{IfId, IsdAs};
@@ -24,6 +25,7 @@ use self::assemble::Legs;
 use self::graph::{Crossing, Graph, Piece};
 pub use self::path::{Link, Path, PathHop};
 pub use self::subset::diverse_subset;
+pub use self::weakness::all_fall_to;
 use crate::{Policy, Segment, Verified};
 
 /// The most combinations that one call examines. It is reached only when a sequence rejects

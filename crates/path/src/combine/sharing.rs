@@ -16,9 +16,6 @@ const MIN_CHARGE_US: u64 = 1_000;
 /// More than any latency: paid for what every pick so far depends on.
 const SINGLE_POINT_CHARGE_US: u64 = 1 << 36;
 
-/// See [`Usage::weight`].
-const LINK_WEIGHT: u64 = 2;
-
 /// Something whose failure ends every path that uses it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Resource {
@@ -55,7 +52,7 @@ impl Sharing {
         let start = self.runs.len();
         for resource in resources {
             let number = *self.numbers.entry(resource).or_insert_with(|| {
-                let weight = if matches!(resource, Resource::Link(_)) { LINK_WEIGHT } else { 1 };
+                let weight = if matches!(resource, Resource::Link(_)) { 2 } else { 1 };
                 self.resources.push(Usage { weight, picks: 0 });
                 self.resources.len() - 1
             });
@@ -77,12 +74,6 @@ impl Sharing {
                 self.resources[number].picks += 1;
             }
         }
-    }
-
-    /// How many of an item's links the picks so far use.
-    pub fn shared_links(&self, item: usize) -> usize {
-        let usages = self.runs[self.items[item].1.clone()].iter().map(|&n| &self.resources[n]);
-        usages.filter(|usage| usage.weight == LINK_WEIGHT && usage.picks > 0).count()
     }
 
     /// Writes each item's present cost. Once half of `limit` picks are made, a way around

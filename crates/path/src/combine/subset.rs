@@ -8,9 +8,6 @@ use super::Link;
 use super::sharing::{LINK_COST_US, Resource, Sharing};
 use crate::{Segment, Verified};
 
-/// So many picks avoid each other's links at any cost in latency, so that one outlasts any two cuts.
-const DISJOINT: usize = 3;
-
 /// The fastest segment between each pair of ends, and then, up to `limit` in all, those that
 /// share least with the ones before. The order of `segments` is kept.
 pub fn diverse_subset(segments: &[Verified<Segment>], limit: usize) -> Vec<Verified<Segment>> {
@@ -40,11 +37,10 @@ pub fn diverse_subset(segments: &[Verified<Segment>], limit: usize) -> Vec<Verif
             sharing.take(&[index]);
         }
     }
-    for picks in fastest.len()..limit {
+    for _ in fastest.len()..limit {
         sharing.price(limit, &mut costs);
         let left = (0..segments.len()).filter(|&index| !taken[index]);
-        let shared = |index| if picks < DISJOINT { sharing.shared_links(index) } else { 0 };
-        let Some(index) = left.min_by_key(|&index| (shared(index), costs[index])) else { break };
+        let Some(index) = left.min_by_key(|&index| costs[index]) else { break };
         taken[index] = true;
         sharing.take(&[index]);
     }

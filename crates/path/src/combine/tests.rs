@@ -182,6 +182,19 @@ fn the_mtu_is_the_least_on_the_part_that_is_used() {
     assert_eq!((mtu("1-1"), mtu("1-4")), (1280, 1472));
 }
 
+#[test]
+fn paths_fall_to_as_many_links_as_their_narrowest_place_has() {
+    let mut net = net("1-1>1-9 1-1>1-9 1-1=2-1 1-1=2-1 1-1=2-1 2-1>2-9");
+    let (shelves, policy) = (Shelves::of(&mut net), Policy::default());
+    let paths = combine(&shelves.query("1-9", "2-9", &policy));
+    let fewest = |spared: &[&str]| {
+        let may_fail = |link: Link| link.0.iter().all(|end| spared.iter().all(|s| ia(s) != end.0));
+        (0..9).find(|&count| all_fall_to(&paths, count, &may_fail))
+    };
+    assert_eq!([fewest(&[]), fewest(&["2-9"]), fewest(&["2-9", "1-9"])], [1, 2, 3].map(Some));
+    assert_eq!(fewest(&["1-1", "2-1"]), None);
+}
+
 /// 20 up, 100 core and 20 down segments between 1-9 and 2-9. One core link is far slower.
 fn forty_thousand_combinations() -> Shelves {
     let ends = "1-1>1-9 2-1>2-9 ".repeat(20);
