@@ -38,11 +38,6 @@ impl NetDir {
         self.0.join("certs")
     }
 
-    /// The folder of the member's key and chain.
-    pub fn crypto_as(&self) -> PathBuf {
-        self.0.join("crypto/as")
-    }
-
     /// The file of the forwarding key that new hop fields are made with.
     pub fn master0_path(&self) -> PathBuf {
         self.0.join("keys/master0.key")

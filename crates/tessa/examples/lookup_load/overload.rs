@@ -20,7 +20,7 @@ const MODEST_PER_S: f64 = 100.0;
 #[derive(clap::Args)]
 pub struct Args {
     /// Questions a second, from all greedy clients together. They hold no set and never back off.
-    #[arg(long, value_delimiter = ',', default_value = "2000,100000,200000,300000,400000,3000000")]
+    #[arg(long, value_delimiter = ',', default_value = "2000,400000,500000,600000,800000,6000000")]
     rates: Vec<f64>,
     #[arg(long, default_value_t = 8)]
     greedy: u64,

@@ -3,10 +3,10 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::{env, fs, thread};
+use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use nix::sched::{CpuSet, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 use tempfile::TempDir;
 use tessa_clock::Clock;
@@ -67,13 +67,19 @@ impl Subject {
         master.write(&member.dir.master1_path())?;
 
         let mut command = if args.stock { stock(folder.path())? } else { ours(folder.path())? };
-        let cores = thread::available_parallelism()?.get();
-        ensure!(args.cores < cores, "the load needs cores too, and there are only {cores}");
-        keep_to(0..args.cores)?;
+        let allowed = sched_getaffinity(Pid::from_raw(0))?;
+        let cores: Vec<_> =
+            (0..CpuSet::count()).filter(|&c| allowed.is_set(c) == Ok(true)).collect();
+        ensure!(
+            args.cores < cores.len(),
+            "the load needs cores too, and there are only {}",
+            cores.len()
+        );
+        keep_to(&cores[..args.cores])?;
         let process =
             command.stdout(Stdio::null()).spawn().with_context(|| format!("{command:?}"))?;
         let subject = Subject { transits, process, _folder: folder };
-        keep_to(args.cores..cores)?;
+        keep_to(&cores[args.cores..])?;
         Ok(subject)
     }
 
@@ -113,9 +119,9 @@ fn stock(folder: &Path) -> Result<Command> {
 }
 
 /// Holds this thread, and what it starts, to some cores.
-fn keep_to(mut cores: std::ops::Range<usize>) -> Result<()> {
+fn keep_to(cores: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
-    cores.try_for_each(|core| set.set(core))?;
+    cores.iter().try_for_each(|&core| set.set(core))?;
     Ok(sched_setaffinity(Pid::from_raw(0), &set)?)
 }
 
