@@ -71,3 +71,29 @@ fn a_refused_reload_raises_an_alarm_until_one_succeeds() {
     eventually(5, "the alarm ends", || !health().contains("reload"));
     assert_eq!(lab.metric(&name, "tessa_reloads_total"), 1.0);
 }
+
+#[test]
+fn after_a_restart_of_all_a_lookup_checks_no_known_signature_again() {
+    let lab =
+        Lab::up(&SMALL.replace(&format!("{BOB}\": {{"), &format!("{BOB}\": {{replicas: 1, ")));
+    let name = format!("{BOB}/control-1");
+    let checked = || {
+        lab.metric(&name, "tessa_signatures_checked_total")
+            - lab.metric(&name, "tessa_trust_signatures_checked_total")
+    };
+    let memo = Path::new(lab.node(&name, "data_dir")).join("signatures.memo");
+    let memo_bytes = || fs::metadata(&memo).map_or(0, |file| file.len()) as f64;
+
+    let before = checked();
+    assert_eq!(lab.paths(BOB, ALICE).len(), 8);
+    assert!(checked() > before);
+    eventually(10, "they are in the memo", || memo_bytes() >= 20.0 * checked());
+
+    let dead = || lab.page(&name, "/metrics").is_none();
+    lab.fault("{do: kill, nodes: ['*/control-*'], for_s: 1}");
+    eventually(5, "the replica is dead", dead);
+    eventually(10, "it is back", || !dead() && lab.metric(&name, "tessa_store_ready") == 1.0);
+    let before = checked();
+    eventually(5, "all paths are back", || lab.paths(BOB, ALICE).len() == 8);
+    assert_eq!(checked(), before);
+}
