@@ -49,7 +49,10 @@ impl Offer {
 /// Calls `each` with every packet of `datagram`, which may be a bundle or a single packet.
 /// If a bundle ends within a packet, the packets before it still count.
 #[inline]
-pub fn unpack(datagram: &mut [u8], mut each: impl FnMut(&mut [u8])) -> Result<(), Malformed> {
+pub fn unpack<'a>(
+    datagram: &'a mut [u8],
+    mut each: impl FnMut(&'a mut [u8]),
+) -> Result<(), Malformed> {
     if Offer::of(datagram).is_none() {
         each(datagram);
         return Ok(());

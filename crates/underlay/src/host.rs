@@ -43,7 +43,15 @@ impl HostSocket {
     /// Hands `each` waiting packets, with the underlay address that they came from. Never blocks.
     /// If [`Batch::more`] is set, call it again before sleeping on an edge-triggered poll.
     pub fn receive(&mut self, mut each: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<Batch> {
-        let batch = self.underlay.receive(0, |route, packet, _| each(route.remote, packet))?;
+        self.receive_together(|from, packets| packets.iter_mut().for_each(|it| each(from, it)))
+    }
+
+    /// Like [`receive`](Self::receive), but hands over all the packets of a datagram at once.
+    pub fn receive_together(
+        &mut self,
+        mut each: impl FnMut(SocketAddr, &mut [&mut [u8]]),
+    ) -> io::Result<Batch> {
+        let batch = self.underlay.receive(0, |route, packets, _| each(route.remote, packets))?;
         Ok(batch.unwrap_or_default())
     }
 

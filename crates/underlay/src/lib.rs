@@ -11,6 +11,8 @@ mod host;
 mod nap;
 mod outbox;
 mod pacer;
+#[allow(unsafe_code)]
+mod prefetch;
 mod regroup;
 mod seam;
 mod socket;
@@ -24,6 +26,7 @@ pub use host::HostSocket;
 pub use nap::nap;
 pub use outbox::{Outbox, Route};
 pub use pacer::Pacer;
+pub use prefetch::prefetch;
 pub use seam::{Arrival, Seam};
 pub use socket::Socket;
 pub use underlay::{Batch, Traffic, Underlay};

@@ -7,6 +7,8 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
+use smallvec::SmallVec;
+
 use crate::bundle::{self, Offer};
 use crate::sys::{self, Inbox};
 use crate::transmit::Datagrams;
@@ -118,12 +120,12 @@ impl Underlay {
         self.packets.traffic
     }
 
-    /// Hands `each` a bounded share of the packets that wait at one socket. Never blocks.
-    /// Returns `None` if it held no datagram.
+    /// Hands `each` a bounded share of the packets that wait at one socket, a datagram's at a
+    /// time. Never blocks. Returns `None` if the socket held no datagram.
     pub fn receive(
         &mut self,
         socket: usize,
-        mut each: impl FnMut(Route, &mut [u8], &mut Outbox),
+        mut each: impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
     ) -> io::Result<Option<Batch>> {
         let source = self.packets.sockets[socket].clone();
         let local = source.local_addr();
@@ -169,7 +171,10 @@ impl Underlay {
     }
 
     /// Hands `each` the packets that the seam has held until now.
-    pub fn receive_held(&mut self, mut each: impl FnMut(Route, &mut [u8], &mut Outbox)) -> Batch {
+    pub fn receive_held(
+        &mut self,
+        mut each: impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
+    ) -> Batch {
         let mut batch = Batch::default();
         if let Some(seam) = &mut self.seam {
             let now = Instant::now();
@@ -251,7 +256,7 @@ impl PacketLayer {
         datagram: &mut [u8],
         now: Instant,
         batch: &mut Batch,
-        each: &mut impl FnMut(Route, &mut [u8], &mut Outbox),
+        each: &mut impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
     ) {
         self.traffic.datagrams_received += 1;
         batch.bytes += datagram.len();
@@ -263,10 +268,10 @@ impl PacketLayer {
                 self.askers.push(route);
             }
         }
-        let whole = bundle::unpack(datagram, |packet| {
-            batch.packets += 1;
-            each(route, packet, &mut self.outbox);
-        });
+        let mut packets = SmallVec::<[_; 32]>::new();
+        let whole = bundle::unpack(datagram, |packet| packets.push(packet));
+        batch.packets += packets.len();
+        each(route, &mut packets, &mut self.outbox);
         self.traffic.bundles_malformed += u64::from(whole.is_err());
     }
 }

@@ -235,8 +235,9 @@ impl Driver {
         // stall of this process is never taken for loss.
         let is_drained = loop {
             let (engine, trust) = (&mut self.engine, self.directory.trust());
-            let batch =
-                self.socket.receive(|via, packet| engine.receive(via, packet, trust, now))?;
+            let batch = self
+                .socket
+                .receive_together(|via, packets| engine.receive_all(via, packets, trust, now))?;
             self.round.1 += batch;
             self.round.1.more = batch.more;
             if !batch.more || now.mono - self.round.0 > READ_FOR {

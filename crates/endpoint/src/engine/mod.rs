@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tessa_clock::{Mono, Now};
 use tessa_path::{Path, Policy};
 use tessa_trust::{Signer, TrustStore};
@@ -34,6 +35,8 @@ const MAX_OPEN_MESSAGES: usize = 16_384;
 const MAX_SESSION_BYTES: usize = 2 * crate::MAX_MESSAGE;
 /// A sender drops a session from which it has heard nothing for this long.
 const SENDER_IDLE: Duration = Duration::from_secs(600);
+/// So many sessions fit the first-level cache, and keep the memory bus busy.
+const FETCHED_TOGETHER: usize = 32;
 /// How often endpoint keys are signed again.
 const CERTIFY_EVERY: Duration = Duration::from_secs(3600);
 
@@ -188,6 +191,25 @@ impl Engine {
         }
     }
 
+    /// Takes several packets, faster than one by one: their sessions are fetched from memory together.
+    pub fn receive_all(
+        &mut self,
+        via: SocketAddr,
+        packets: &[impl AsRef<[u8]>],
+        trust: &TrustStore,
+        now: Now,
+    ) {
+        for packets in packets.chunks(FETCHED_TOGETHER) {
+            let prefixes: SmallVec<[_; FETCHED_TOGETHER]> =
+                packets.iter().filter_map(|packet| prefix_of(packet.as_ref())).collect();
+            let sessions =
+                |kind| prefixes.iter().filter(move |it| it.kind == kind).map(|it| it.session);
+            self.receiver.prefetch(sessions(Kind::Data));
+            self.sender.prefetch(sessions(Kind::Receipt));
+            packets.iter().for_each(|packet| self.receive(via, packet.as_ref(), trust, now));
+        }
+    }
+
     /// Acts on the deadlines that have passed. Hand over all waiting packets first, or a receipt
     /// that has come will be taken for lost.
     pub fn advance(&mut self, now: Now) {
@@ -279,7 +301,7 @@ impl Engine {
             _ => return Some(()),
         };
         let is_ours = |id| self.sender.knows(id) || self.receiver.knows(id);
-        if quoted_session(quote).is_some_and(is_ours) {
+        if prefix_of(quote).is_some_and(|prefix| is_ours(prefix.session)) {
             self.sender.cx.out.stats.hints += 1;
             self.sender.hint(isd_as, interface);
         } else {
@@ -294,9 +316,10 @@ fn context(sender: &mut Sender) -> Context<'_> {
     Context { now: cx.now, out: &mut cx.out, endpoints: &mut cx.endpoints }
 }
 
-fn quoted_session(quote: &[u8]) -> Option<u64> {
+/// The prefix of a packet, which may be cut short.
+fn prefix_of(packet: &[u8]) -> Option<Prefix> {
     const UDP_HEADER: usize = 8;
-    let packet = Packet::parse(quote).ok()?;
+    let packet = Packet::parse(packet).ok()?;
     let (protocol::UDP, datagram) = packet.transport().ok()? else { return None };
-    Some(Prefix::parse(datagram.get(UDP_HEADER..)?)?.0.session)
+    Some(Prefix::parse(datagram.get(UDP_HEADER..)?)?.0)
 }

@@ -35,6 +35,11 @@ impl<T> Numbered<T> {
         self.next_number() - 1
     }
 
+    /// The place of the oldest item. Finding it reads none of them.
+    pub fn oldest(&self) -> Option<&Option<T>> {
+        self.items.front()
+    }
+
     pub fn get(&self, number: u32) -> Option<&T> {
         self.items.get(number.checked_sub(self.floor)? as usize)?.as_ref()
     }

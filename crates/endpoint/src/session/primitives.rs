@@ -7,21 +7,29 @@ use snow::Error;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};
+use zeroize::Zeroizing;
 
 /// Bytes that sealing adds.
 pub(crate) const TAG_LEN: usize = 16;
 
 /// One direction's AES-256-GCM key, with nonces laid out as Noise specifies.
-pub(crate) struct Key(LessSafeKey);
+///
+/// It is expanded for each packet, which is quicker than fetching 600 bytes of cold memory.
+pub(crate) struct Key(Zeroizing<[u8; 32]>);
 
 impl Key {
     pub fn new(bytes: &[u8; 32]) -> Key {
-        Key(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, bytes).expect("the key has 32 bytes")))
+        Key(Zeroizing::new(*bytes))
+    }
+
+    fn expanded(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*self.0).expect("the key has 32 bytes"))
     }
 
     /// Encrypts `buffer[start..]` and appends the tag. Each `number` may be used only once.
     pub fn seal(&self, number: u64, clear: &[u8], buffer: &mut Vec<u8>, start: usize) {
-        let tag = (self.0)
+        let tag = self
+            .expanded()
             .seal_in_place_separate_tag(nonce(number), Aad::from(clear), &mut buffer[start..])
             .expect("a packet is far below AES-GCM's length limit");
         buffer.extend_from_slice(tag.as_ref());
@@ -37,7 +45,10 @@ impl Key {
     ) -> Option<&'a [u8]> {
         scratch.clear();
         scratch.extend_from_slice(sealed);
-        self.0.open_in_place(nonce(number), Aad::from(clear), scratch).ok().map(|plain| &*plain)
+        self.expanded()
+            .open_in_place(nonce(number), Aad::from(clear), scratch)
+            .ok()
+            .map(|plain| &*plain)
     }
 }
 

@@ -62,8 +62,8 @@ impl Worker<'_> {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
-            let mut handle = |route: Route, packet: &mut [u8], out: &mut Outbox| {
-                forwarder.handle(now, route, packet, out);
+            let mut handle = |route: Route, packets: &mut [&mut [u8]], out: &mut Outbox| {
+                packets.iter_mut().for_each(|packet| forwarder.handle(now, route, packet, out));
             };
             batch += underlay.receive_held(&mut handle);
             let is_stopped = listener.round(|socket| {

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tessa_clock::{Mono, Now};
 use tessa_trust::TrustStore;
+use tessa_underlay::prefetch;
 use tessa_wire::{Packet, RawPath, ScionAddr};
 
 pub(super) use self::inbox::charge;
@@ -22,7 +23,7 @@ use crate::packet::{Frame, Kind, Note, Prefix, Verdict};
 use crate::session::{HandshakeError, Hello, Keys};
 use crate::{Address, Delivery, EndpointId, Event, Refusal, Token};
 
-/// The most incoming sessions of one host, at about 2 KB each. Past it, hellos are declined.
+/// The most incoming sessions of one host, at under 1 KB each. Past it, hellos are declined.
 const MAX_SESSIONS: usize = 100_000;
 /// The most sessions whose sender has yet to prove its key. Past it, the oldest is dropped.
 const MAX_UNPROVEN: usize = 16_384;
@@ -90,6 +91,16 @@ impl Receiver {
 
     pub fn knows(&self, session: u64) -> bool {
         self.sessions.contains_key(&session)
+    }
+
+    /// Starts loading what the data packets of these sessions will need.
+    pub fn prefetch(&self, ids: impl Iterator<Item = u64> + Clone) {
+        let sessions = ids.filter_map(|id| self.sessions.get(&id)).map(Box::as_ref);
+        sessions.clone().for_each(prefetch);
+        for session in sessions {
+            prefetch(&session.came_by[..]);
+            prefetch(session.back.0.as_bytes());
+        }
     }
 
     /// Takes a hello. `None` means that it is not genuine.

@@ -15,6 +15,7 @@ use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
 use tessa_clock::{Mono, Now};
 use tessa_path::Path;
+use tessa_underlay::prefetch;
 
 use self::session::{Message, Session, Stage};
 use super::Endpoint;
@@ -197,6 +198,16 @@ impl Sender {
         let sessions = self.sessions.iter().filter(|(_, session)| doomed(session.from, session.to));
         for key in sessions.map(|(key, _)| key).collect::<Vec<_>>() {
             self.end(key, why.clone());
+        }
+    }
+
+    /// Starts loading what the receipts of these sessions will need.
+    pub fn prefetch(&self, ids: impl Iterator<Item = u64> + Clone) {
+        let sessions = ids.filter_map(|id| self.sessions.get(*self.cx.by_id.get(&id)?));
+        sessions.clone().for_each(prefetch);
+        for session in sessions {
+            session.sent.oldest().into_iter().for_each(prefetch);
+            session.messages.oldest().into_iter().for_each(prefetch);
         }
     }
 

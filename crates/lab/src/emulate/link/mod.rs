@@ -10,7 +10,7 @@ use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use tessa_config::Topology;
 use tessa_underlay::bundle::{self, Offer};
-use tessa_underlay::{Arrival, Route, Seam};
+use tessa_underlay::{Arrival, Route, Seam, prefetch};
 use tessa_wire::{IfId, IsdAs, Packet, bfd, protocol};
 
 use super::FaultTable;
@@ -208,7 +208,7 @@ impl Seam for Links {
             let mut held = entry.remove();
             self.held.bytes -= held.bytes.len();
             if !(has_fault && self.table.is_cut(held.sender_slot)) {
-                warm(&held.bytes);
+                prefetch(&*held.bytes);
                 deliver(held.route, &mut held.bytes);
             }
         }
@@ -241,12 +241,6 @@ impl InFlight {
             self.datagrams.insert((arrival.at + end.latency + extra, self.count), held);
         }
     }
-}
-
-/// Reads every cache line of `bytes` at once. Each packet of a bundle says where the next begins,
-/// so unpacking a cold one would wait for memory once for each.
-fn warm(bytes: &[u8]) {
-    std::hint::black_box(bytes.iter().step_by(64).fold(0, |all, byte| all ^ byte));
 }
 
 /// Shows the witness its share of one link's packets.
