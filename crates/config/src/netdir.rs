@@ -84,6 +84,11 @@ impl Secret {
         Secret(bytes)
     }
 
+    /// A key that is given, as in a simulation.
+    pub fn from_bytes(bytes: [u8; Secret::MIN_BYTES]) -> Secret {
+        Secret(bytes.to_vec())
+    }
+
     /// Reads a key file.
     pub fn read(path: &Path) -> Result<Secret, Error> {
         let bytes = STANDARD

@@ -23,6 +23,23 @@ type Good = (Bytes, Vec<u8>, Vec<u8>);
 
 thread_local! {
     static GOOD_SIGNATURES: RefCell<Option<HashSet<Good>>> = const { RefCell::new(None) };
+    static KEY_MAKER: RefCell<Option<Box<dyn KeyMaker>>> = const { RefCell::new(None) };
+}
+
+/// Stands in for the system's randomness, so that a simulation can be repeated byte for byte.
+/// Verification is never replaced.
+pub trait KeyMaker {
+    /// A new P-256 key.
+    fn generate(&mut self) -> PrivateKey;
+
+    /// The DER signature of a digest.
+    fn sign(&mut self, key: &PrivateKey, digest: &[u8]) -> Vec<u8>;
+}
+
+/// Has `maker` make this thread's keys and signatures, and returns what made them before. `None`,
+/// as in every node, is the system's randomness.
+pub fn replace_key_maker(maker: Option<Box<dyn KeyMaker>>) -> Option<Box<dyn KeyMaker>> {
+    KEY_MAKER.replace(maker)
 }
 
 /// From now on, this thread checks each good signature once and then remembers it. No outcome
@@ -110,6 +127,9 @@ pub struct PrivateKey {
 impl PrivateKey {
     /// A new P-256 key.
     pub fn generate() -> PrivateKey {
+        if let Some(key) = KEY_MAKER.with_borrow_mut(|maker| Some(maker.as_mut()?.generate())) {
+            return key;
+        }
         let pair = EcdsaKeyPair::generate(Curve::P256.signing());
         PrivateKey::new(Curve::P256, pair.expect("the system supplies randomness"))
     }
@@ -150,8 +170,13 @@ impl PrivateKey {
 
     /// The DER signature over the joined `parts`.
     pub fn sign<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
-        let signature = self.pair.sign_digest(&self.hash().of(parts));
-        signature.expect("the hash suits the curve").as_ref().to_vec()
+        let digest = self.hash().of(parts);
+        KEY_MAKER.with_borrow_mut(|maker| match maker {
+            Some(maker) => maker.sign(self, digest.as_ref()),
+            None => {
+                self.pair.sign_digest(&digest).expect("the hash suits the curve").as_ref().to_vec()
+            }
+        })
     }
 }
 

@@ -34,7 +34,7 @@ pub use credentials::Credentials;
 pub use domain::{Domain, Handover, MemberPlan};
 pub use error::{FormatError, PlanError, TrcError, TrustError};
 pub use grant::Grant;
-pub use key::{Hash, PrivateKey, PublicKey, remember_signatures};
+pub use key::{Hash, KeyMaker, PrivateKey, PublicKey, remember_signatures, replace_key_maker};
 pub use material::{Material, MaterialId};
 pub use register::{Enrolment, Register};
 pub use signed::Signed;

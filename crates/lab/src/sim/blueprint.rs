@@ -50,7 +50,7 @@ impl Blueprint {
         Ok(Arc::new(Blueprint {
             members: provision::members(&LabDir::new(Path::new("/simulated"))?, &layout),
             domains: scenario.topology.domains().into_iter().map(found).collect::<Result<_>>()?,
-            secret: Secret::generate(),
+            secret: Secret::from_bytes(*b"simulated secret"),
             slots: layout.topology.ends().map(|(slot, end)| ((end.isd_as, end.id), slot)).collect(),
             topology: layout.topology,
         }))

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::panic;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::thread;
@@ -12,7 +11,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use tessa_endpoint::directory::Outcome;
 
-use super::{Blueprint, Checker, DiskAfter, Fault, NodeId, Promise, Tally, Violation, World};
+use super::keys::SeededKeys;
+use super::{
+    Blueprint, Checker, DiskAfter, Fault, NodeId, Promise, Tally, Violation, World, amnesia,
+};
 use crate::topology::Shape;
 
 /// Making keys costs more than a run, so seeds share this many networks.
@@ -33,8 +35,8 @@ pub struct Run {
     pub checked: Tally,
     /// Those that failed.
     pub violations: Vec<Violation>,
-    /// How many things happened, which is the same whenever this seed is run.
-    pub steps: u64,
+    /// A digest of every message and disk write, which is the same whenever this seed is run.
+    pub trace: u64,
 }
 
 /// How many seeds went.
@@ -57,7 +59,10 @@ pub fn run_batch(
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| seeds.contains(seed))
         {
-            let (checked, failure) = match panic::catch_unwind(|| run_seed(seed)) {
+            // A panic that ends the process still names its thread.
+            let run =
+                thread::Builder::new().name(format!("seed {seed}")).spawn(move || run_seed(seed));
+            let (checked, failure) = match run.expect("a thread can be started").join() {
                 Ok(run) => (run.checked, run.violations.first().map(Violation::to_string)),
                 Err(_) => (Tally::new(), Some("it panicked".to_owned())),
             };
@@ -75,6 +80,7 @@ pub fn run_batch(
 
 /// Runs one seed.
 pub fn run_seed(seed: u64) -> Run {
+    let _keys = SeededKeys::install(("run", seed));
     let mut chaos = Chaos::new(seed);
     chaos.checker.run_for(&mut chaos.world, WARM_UP.mul_f64(chaos.rng.f64()));
     chaos.world.back_up();
@@ -86,9 +92,11 @@ pub fn run_seed(seed: u64) -> Run {
     chaos.checker.run_for(&mut chaos.world, RECOVERY);
     chaos.check_recovery();
     chaos.check_beaconing();
+    let Chaos { world, checker, rng, story, .. } = &mut chaos;
+    story.extend(amnesia::play(world, checker, rng));
     chaos.check_failover(seed);
     let Chaos { story, checker: Checker { checked, violations, .. }, world, .. } = chaos;
-    Run { story, checked, violations, steps: world.steps() }
+    Run { story, checked, violations, trace: world.trace() }
 }
 
 struct Chaos {
@@ -110,7 +118,10 @@ impl Chaos {
     fn check_failover(&mut self, seed: u64) {
         let (promise, at) = (Promise::Failover1s, self.world.elapsed());
         match tessa_endpoint::sim::trial(seed) {
-            Ok(trial) => *self.checker.checked.entry(promise).or_default() += trial.messages as u64,
+            Ok(trial) => {
+                *self.checker.checked.entry(promise).or_default() += trial.messages as u64;
+                self.story.push(format!("{at:>8.3?}  try failover: {trial:?}"));
+            }
             Err(what) => self.checker.violations.push(Violation { promise, at, what }),
         }
     }
@@ -307,6 +318,7 @@ fn network(number: usize) -> Arc<Blueprint> {
     static BUILT: LazyLock<Vec<OnceLock<Arc<Blueprint>>>> =
         LazyLock::new(|| vec![OnceLock::new(); NETWORKS]);
     let build = || {
+        let _keys = SeededKeys::install(("network", number));
         let mut rng = Rng::with_seed(number as u64);
         let shape =
             Shape { seed: rng.u64(..), ..Shape::new(rng.usize(3..=5), rng.usize(1..=2), 3) };

@@ -30,8 +30,10 @@ impl Disk {
     /// What a starting process reads.
     pub fn open(&mut self) -> Vec<u8> {
         let mut log = [&self.durable[..], &self.cached].concat();
-        let (Soundness::Sound(length) | Soundness::Damaged(length)) = Soundness::of(&log) else {
-            unreachable!("a simulated log is never from a later release")
+        let length = match Soundness::of(&log) {
+            Soundness::Sound(length) | Soundness::Damaged(length) => length,
+            // The damage hit the version. The daemon asks the operator to move the file away.
+            Soundness::Newer(_) => 0,
         };
         log.truncate(length);
         self.durable.truncate(length);
@@ -51,6 +53,8 @@ impl Disk {
 
 impl World {
     pub(super) fn start_write(&mut self, node: NodeId, write: DiskWrite) {
+        let (DiskWrite::Append(bytes) | DiskWrite::Replace(bytes)) = &write;
+        self.add_to_trace(node, bytes);
         let ready = self.is_ready(node);
         let delay = self.nodes[node].disk.extra_delay + self.jitter(node, USUAL_SYNC);
         self.nodes[node].disk.writing = Some((write, ready));

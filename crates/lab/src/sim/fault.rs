@@ -123,6 +123,7 @@ impl World {
         self.has_lost_data(node);
         self.drop_connections(node, after == DiskAfter::Synced);
         let (reached, flip_at) = (self.rng.u8(..), self.rng.usize(..8));
+        let anywhere = self.trace() as usize;
         let dead = &mut self.nodes[node];
         (dead.process, dead.backlog, dead.wake_at) = (Process::Dead, None, Duration::MAX);
         dead.life += 1;
@@ -135,9 +136,11 @@ impl World {
         match after {
             DiskAfter::Kept | DiskAfter::Synced => {}
             DiskAfter::Old => disk.durable.clone_from(&disk.backup),
-            // The header or the first frame: further on, the place would vary with the signatures.
             DiskAfter::Damaged => {
-                disk.durable.get_mut(flip_at * 8).into_iter().for_each(|byte| *byte ^= 1)
+                // Half of the time in the header or the first frame, else anywhere.
+                let place =
+                    if reached < 128 { flip_at * 8 } else { anywhere % disk.durable.len().max(1) };
+                disk.durable.get_mut(place).into_iter().for_each(|byte| *byte ^= 1)
             }
             DiskAfter::Empty => disk.durable.clear(),
         }

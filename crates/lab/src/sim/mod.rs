@@ -2,13 +2,14 @@
 //! virtual time.
 //!
 //! Everything that they are given is modelled: clocks, disks, connections, and what routers say of
-//! their links. Keys and signatures are real. A seed fixes a run.
+//! their links. Keys and signatures are real. A seed fixes a random run, byte for byte.
 //!
 //! ```text
 //! Blueprint --seed--> World <--faults-- chaos
 //!                       \--observations--> Checker
 //! ```
 
+mod amnesia;
 mod beaconing;
 mod blueprint;
 mod chaos;
@@ -16,6 +17,7 @@ mod check;
 mod disk;
 mod fault;
 mod hosts;
+mod keys;
 mod links;
 mod replicas;
 mod rollover;

@@ -6,10 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use prost::Message;
 use tessa_clock::Mono;
 use tessa_control::Sender;
-use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::{Peer, Routes};
 
@@ -167,14 +165,15 @@ impl World {
         }
     }
 
-    pub(super) fn send(&mut self, node: NodeId, peer: Peer, mut body: Body) {
+    pub(super) fn send(&mut self, node: NodeId, peer: Peer, body: Body) {
         let Some(&(id, side)) = self.nodes[node].connections.get(&peer) else { return };
+        let mut bytes = Vec::new();
+        body.encode(&mut bytes);
+        self.add_to_trace(node, &bytes);
         let Some(connection) = self.transport.connections.get_mut(&id) else { return };
         if let Some(traffic) = self.traffic.as_mut().filter(|_| !connection.route.is_empty()) {
-            let (messages, bytes) = traffic.entry(protocol(&body)).or_default();
-            let envelope = Envelope { body: Some(body) };
-            (*messages, *bytes) = (*messages + 1, *bytes + envelope.encoded_len() as u64);
-            body = envelope.body.expect("it was just put there");
+            let (messages, total) = traffic.entry(protocol(&body)).or_default();
+            (*messages, *total) = (*messages + 1, *total + bytes.len() as u64);
         }
         tracing::trace!(?peer, ?body, "sends");
         connection.ends[side].waiting.push_back(body);

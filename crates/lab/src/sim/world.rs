@@ -53,6 +53,8 @@ pub struct World {
     happenings: Vec<Option<Happening>>,
     free: Vec<usize>,
     scheduled: u64,
+    /// Of every message and disk write, and its time.
+    trace: DefaultHasher,
 }
 
 /// Messages and their bytes, by protocol.
@@ -135,6 +137,7 @@ impl World {
             happenings: Vec::new(),
             free: Vec::new(),
             scheduled: 0,
+            trace: DefaultHasher::new(),
         };
         for (index, member) in blueprint.members.iter().enumerate() {
             let first = world.nodes.len();
@@ -167,9 +170,13 @@ impl World {
         Blueprint::START + self.elapsed
     }
 
-    /// How many things have been scheduled. Two runs of one seed agree on it at every moment.
-    pub fn steps(&self) -> u64 {
-        self.scheduled
+    /// A digest of all that nodes have sent and written so far, and when.
+    pub fn trace(&self) -> u64 {
+        self.trace.finish()
+    }
+
+    pub(super) fn add_to_trace(&mut self, node: NodeId, bytes: &[u8]) {
+        (self.elapsed, self.scheduled, node, bytes).hash(&mut self.trace);
     }
 
     /// What a node's clocks show.
@@ -260,8 +267,8 @@ impl World {
         self.schedule(after, Happening::Input(node, self.nodes[node].life, input));
     }
 
-    /// Up to `most`, by the seed, the time and `what` alone. Real signatures differ between runs,
-    /// so no delay may depend on how many were drawn before it.
+    /// Up to `most`, by the seed, the time and `what` alone, so that one message more does not
+    /// change every later delay.
     pub(super) fn jitter(&self, what: impl Hash, most: Duration) -> Duration {
         let mut hasher = DefaultHasher::new();
         (self.seed, self.elapsed, what).hash(&mut hasher);

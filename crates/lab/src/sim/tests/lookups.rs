@@ -9,13 +9,24 @@ use super::*;
 use crate::sim::{Fault, Observation};
 
 impl Script {
-    fn want(&mut self, from: &str, to: &str) -> RouteId {
+    pub(super) fn want(&mut self, from: &str, to: &str) -> RouteId {
         let (directory, now) = self.world.directory(self.host(from));
         directory.want(ia(to), &Policy::default(), now)
     }
 
-    fn paths(&mut self, from: &str, route: RouteId) -> usize {
+    pub(super) fn paths(&mut self, from: &str, route: RouteId) -> usize {
         self.world.directory(self.host(from)).0.paths(route).len()
+    }
+
+    /// Runs unchecked, and returns why each route that was told so last had no path.
+    pub(super) fn refusals_in(&mut self, duration: Duration) -> BTreeMap<RouteId, NoPaths> {
+        let (until, mut reasons) = (self.world.elapsed() + duration, BTreeMap::new());
+        while let Some(observation) = self.world.next_observation(until) {
+            if let Observation::Directory(_, Event::NoPaths { route, why }) = observation {
+                reasons.insert(route, why);
+            }
+        }
+        reasons
     }
 
     fn questions_between_members(&mut self) -> f64 {
@@ -104,13 +115,7 @@ fn a_destination_that_nobody_has_heard_of_in_a_minute_does_not_exist() {
     let unknown = ["1-ff00:0:99", "2-ff00:0:99", "9-ff00:0:99"];
     let reasons = |script: &mut Script| {
         let routes = unknown.map(|dst| script.want(D, dst));
-        let (until, mut reasons) =
-            (script.world.elapsed() + Duration::from_secs(10), BTreeMap::new());
-        while let Some(observation) = script.world.next_observation(until) {
-            if let Observation::Directory(_, Event::NoPaths { route, why }) = observation {
-                reasons.insert(route, why);
-            }
-        }
+        let mut reasons = script.refusals_in(Duration::from_secs(10));
         routes.map(|route| {
             script.world.directory(script.host(D)).0.release(route);
             reasons.remove(&route)
@@ -135,4 +140,15 @@ fn a_change_of_keys_that_stalls_leaves_answers_partial_and_not_empty() {
     pauses.iter().for_each(|&pause| script.world.end(pause));
     script.run_ms(12_000);
     assert!(is_complete(&script.look_up(A, None, D).unwrap()));
+}
+
+#[test]
+fn a_root_that_is_removed_where_nobody_sends_is_known_everywhere_within_two_seconds() {
+    let mut script = Script::new();
+    let trc = script.world.roll_over(2, false);
+    script.run_ms(2_000);
+    for node in script.world.replicas() {
+        let trust = script.world.replica(node).unwrap().trust();
+        assert!(trust.trc(trc).is_some(), "{}", script.world.name(node));
+    }
 }

@@ -1,17 +1,20 @@
 //! Random runs, and one small network for the scripted ones.
 
 mod clocks;
+mod expiry;
 mod lookups;
 mod replicas;
 mod revocation;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_endpoint::directory::{Attempt, Outcome};
 use tessa_path::testing::ia;
 use tessa_wire::IfId;
 
-use super::{Blueprint, Checker, NodeId, Promise, World, run_batch, run_seed};
+use super::keys::SeededKeys;
+use super::{Blueprint, Checker, NodeId, Promise, Run, World, run_batch, run_seed};
 use crate::Topology;
 
 #[test]
@@ -26,10 +29,21 @@ fn a_quick_batch_of_seeds_keeps_every_promise() {
 
 #[test]
 fn a_seed_reproduces_its_run() {
-    for seed in 0..4 {
-        let (first, second) = (run_seed(seed), run_seed(seed));
-        assert_eq!((first.steps, first.story), (second.steps, second.story));
-    }
+    let run = |seed| {
+        let Run { trace, story, checked, .. } = run_seed(seed);
+        (trace, story, checked)
+    };
+    let first: Vec<_> = (0..8).map(run).collect();
+    assert_eq!(first.iter().map(|run| run.0).collect::<BTreeSet<_>>().len(), 8);
+    // On another thread and in another order, so that nothing can carry over from run to run.
+    let again = std::thread::spawn(move || (0..8).rev().map(run).collect::<Vec<_>>());
+    assert!(again.join().unwrap().iter().rev().eq(&first));
+}
+
+#[test]
+fn a_network_has_the_same_keys_whenever_it_is_built() {
+    let trc = || Script::cold(15).world.blueprint.credentials(ia(A)).trcs[0].raw().clone();
+    assert_eq!(trc(), trc());
 }
 
 /// Cores A, B and X. C is A's child and has the children D and E; E is also B's child, and peers
@@ -67,6 +81,7 @@ struct Script {
     world: World,
     checker: Checker,
     hosts: Vec<NodeId>,
+    _keys: SeededKeys,
 }
 
 impl Script {
@@ -78,11 +93,12 @@ impl Script {
 
     /// The moment at which it starts, with segments that live so long.
     fn cold(lifetime_s: u64) -> Script {
+        let _keys = SeededKeys::install("script");
         let topology = Topology::parse("test", TOPOLOGY).unwrap();
         let mut world =
             World::new(&Blueprint::new(topology, Duration::from_secs(lifetime_s)).unwrap(), 1);
         let hosts = [A, B, C, D, E, X, Y].map(|member| world.add_host(ia(member))).to_vec();
-        Script { world, checker: Checker::default(), hosts }
+        Script { world, checker: Checker::default(), hosts, _keys }
     }
 
     fn run_ms(&mut self, millis: u64) {

@@ -38,7 +38,11 @@ fn one(seed: u64) -> bool {
     run.story.iter().for_each(|line| println!("{line}"));
     print_checks(&run.checked);
     run.violations.iter().for_each(|violation| println!("{violation}"));
-    println!("Seed {seed} took {} steps and broke {} checks.", run.steps, run.violations.len());
+    println!(
+        "Seed {seed} left the trace {:016x} and broke {} checks.",
+        run.trace,
+        run.violations.len()
+    );
     run.violations.is_empty()
 }
 

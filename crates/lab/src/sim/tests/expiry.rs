@@ -1,0 +1,51 @@
+//! Segments that live for 15 s, as replicas and hosts see them end.
+
+use tessa_endpoint::directory::NoPaths;
+use tessa_store::Shelf;
+
+use super::*;
+use crate::sim::{DiskAfter, Fault};
+
+const LIFETIME_S: u64 = 15;
+
+#[test]
+fn after_a_restart_past_expiry_no_path_is_given_and_the_reason_is_named() {
+    let mut script = Script::cold(LIFETIME_S);
+    script.run_ms(3_000);
+    let route = script.want(D, Y);
+    script.run_ms(1_000);
+    assert!(script.paths(D, route) > 0);
+    let kill = |node| Fault::Kill(node, DiskAfter::Kept);
+    script.world.replicas().for_each(|node| script.world.begin(kill(node)));
+    let reasons = script.refusals_in(Duration::from_secs(LIFETIME_S + 5));
+    assert_eq!((script.paths(D, route), &reasons[&route]), (0, &NoPaths::NoReply));
+
+    // The host starts again, and so do its own replicas, with the expired segments on their disks.
+    script.world.directory(script.host(D)).0.release(route);
+    let (member, first) = (script.world.blueprint.member_index(ia(D)), script.replica(D, 0));
+    script.hosts[member] = script.world.add_host(ia(D));
+    script.world.replicas_of(ia(D)).for_each(|node| script.world.end(kill(node)));
+    assert!(script.world.replica(first).unwrap().store().segments(Shelf::Up).next().is_some());
+    let route = script.want(D, Y);
+    let reasons = script.refusals_in(Duration::from_secs(10));
+    assert_eq!((script.paths(D, route), &reasons[&route]), (0, &NoPaths::Busy));
+
+    script.world.replicas().for_each(|node| script.world.end(kill(node)));
+    script.run_ms(10_000);
+    assert!(script.paths(D, route) > 0);
+}
+
+#[test]
+fn a_host_keeps_its_paths_through_four_lifetimes_with_few_lookups() {
+    let mut script = Script::cold(LIFETIME_S);
+    script.run_ms(3_000);
+    let route = script.want(D, Y);
+    script.run_ms(1_000);
+    for _ in 0..4 * LIFETIME_S * 10 {
+        script.run_ms(100);
+        let (directory, now) = script.world.directory(script.host(D));
+        assert!(directory.paths(route).iter().any(|path| now.wall < path.expiry()), "{now:?}");
+    }
+    let lookups = script.world.directory(script.host(D)).0.stats().route_lookups;
+    assert!(lookups <= 4 * 6, "{lookups}");
+}
