@@ -49,6 +49,28 @@ fn every_hostile_link_is_left_within_a_second_by_busy_and_quiet_flows() {
 }
 
 #[test]
+fn two_links_that_turn_hostile_at_once_are_both_left_within_a_second() {
+    // Three ways of two links each. The fastest two go bad, each at another place and in its own way.
+    let ways = [(NEAR, 10), (FAR, 30), (IsdAs::new(4, 1), 50)];
+    let links = ways.map(|(via, delay)| [(ALICE, via, delay), (via, BOB, delay)]).concat();
+    for (first, second) in
+        hostile_faults().into_iter().flat_map(|a| hostile_faults().map(|b| (a, b)))
+    {
+        for (sides, gap) in
+            [([0, 0], ms(10)), ([0, 1], ms(10)), ([1, 0], ms(1500)), ([1, 1], ms(1500))]
+        {
+            let mut world = warmed(&links);
+            world.link(1).faults[sides[0]] = first;
+            world.link(4).faults[sides[1]] = second;
+            stream(&mut world, 2425, gap, 3 * SECOND);
+            world.run(3 * SECOND);
+            println!("{first:?} and {second:?} on sides {sides:?}, a message every {gap:?}");
+            assert_all_delivered(&world, SECOND);
+        }
+    }
+}
+
+#[test]
 fn seeded_meshes_keep_the_promises_and_replay_the_same() {
     let trials: Vec<_> = (0..60).map(|seed| trial(seed).unwrap()).collect();
     assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 30);

@@ -111,6 +111,7 @@ fn paths_between_all_pairs_match_a_walk_over_the_links() {
         1-1>1-3 1-2>1-3 1-2>1-4 1-3>1-5 1-3>1-6 1-4>1-6 1-3>1-6 1-5>1-7 2-1>2-2 2-2>2-3 3-1>3-2
         1-3~1-4 1-5~1-6 1-1~1-7 1-4~2-2 2-3~3-2 2-1~3-2");
     let (shelves, policy) = (Shelves::of(&mut net), Policy::default());
+    let allow_all = Policy::new(&["+"], Some("0*")).unwrap();
     for src in net.members() {
         for dst in net.members().into_iter().filter(|&dst| dst != src) {
             let mut expected = BTreeSet::new();
@@ -120,6 +121,7 @@ fn paths_between_all_pairs_match_a_walk_over_the_links() {
             assert_eq!((paths.len(), found), (expected.len(), expected), "{src} to {dst}");
             for path in &paths {
                 assert_authenticators_hold(&net, path);
+                assert!(allow_all.check(path.hops()).is_ok(), "{path}");
                 assert_eq!(path.latency(), Duration::from_millis(path.links().count() as u64));
             }
         }

@@ -31,8 +31,9 @@ fn change(lab: &Lab, network: &str, edit: impl FnOnce(&mut Member)) {
 }
 
 #[test]
-fn messages_flow_while_short_lived_segments_are_replaced() {
-    let report = play(SMALL, &format!("duration_s: 13\nsegment_lifetime_s: 10\n{LOAD}"));
+fn messages_flow_without_a_gap_through_four_lifetimes_of_their_segments() {
+    let report = play(SMALL, &format!("duration_s: 60\nsegment_lifetime_s: 15\n{LOAD}"));
+    assert!(report["delay_ms"]["max"].as_f64().unwrap() <= 1000.0, "{}", report["delay_ms"]);
     assert_all_delivered(&report);
 }
 

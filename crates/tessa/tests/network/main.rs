@@ -4,6 +4,7 @@ mod beaconing;
 mod ceremony;
 mod doctor;
 mod every_path;
+mod faults;
 mod harness;
 mod joining;
 mod launcher;
