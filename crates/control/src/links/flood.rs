@@ -1,4 +1,4 @@
-//! Spreads link states: at once to neighbours and hosts, and by digest to whoever missed one.
+//! Spreads link states: at once among the cores and to hosts, and by digest to whoever missed one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -11,7 +11,7 @@ use tessa_path::{LinkState, LinkStates};
 use tessa_proto::tessa::links::{Digest, Have, States, Want, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::Record;
-use tessa_wire::{IfId, IsdAs, LinkTo};
+use tessa_wire::{IsdAs, LinkTo};
 
 use super::send;
 use crate::replica::{Cx, Event, Sender};
@@ -35,8 +35,6 @@ pub(super) struct Flood {
     changed: BTreeSet<IsdAs>,
     /// The neighbours that are known to hold a changed link state, by its signer.
     known_to: BTreeSet<(IsdAs, IsdAs)>,
-    /// Those that came from a parent. The other parents get them from the cores too.
-    from_above: BTreeSet<IsdAs>,
     parked: VecDeque<(Sender, LinkState)>,
     budget: Budget,
     gap: Duration,
@@ -109,11 +107,6 @@ impl Flood {
             Ok(state) => {
                 *self.budget.signed.entry(signer).or_default() += 1;
                 self.known_to.insert((signer, from));
-                if sender.interface.is_some_and(|id| leads_to_parent(cx, id)) {
-                    self.from_above.insert(signer);
-                } else {
-                    self.from_above.remove(&signer);
-                }
                 cx.store.share([Record::LinkState(state)], cx.now);
             }
             Err(why) if why.is_unknown_key() => {
@@ -147,15 +140,11 @@ impl Flood {
         self.gap = if is_calm { LEAST_GAP } else { (2 * self.gap).clamp(LEAST_GAP, LONGEST_GAP) };
         self.not_before = cx.now.mono + self.gap;
         let (changed, known_to) = (mem::take(&mut self.changed), mem::take(&mut self.known_to));
-        let from_above = mem::take(&mut self.from_above);
         for &host in &self.hosts {
             send_those(cx, host, changed.iter().copied());
         }
-        for (neighbour, peer) in neighbours(cx) {
-            let upwards = matches!(peer, Peer::Neighbour(id) if leads_to_parent(cx, id));
-            let has_it = |signer| {
-                known_to.contains(&(signer, neighbour)) || upwards && from_above.contains(&signer)
-            };
+        for (neighbour, peer) in core_neighbours(cx) {
+            let has_it = |signer| known_to.contains(&(signer, neighbour));
             send_those(cx, peer, changed.iter().copied().filter(|&signer| !has_it(signer)));
         }
         cx.raise(Event::LinksChanged);
@@ -175,8 +164,20 @@ impl Flood {
     }
 }
 
-fn leads_to_parent(cx: &Cx, interface: IfId) -> bool {
-    cx.member.topology.interface(interface).is_some_and(|link| link.link_to == LinkTo::Parent)
+/// The speaker's connections over core links: one to each neighbour, whoever dialled it.
+fn core_neighbours(cx: &Cx) -> BTreeMap<IsdAs, Peer> {
+    let mut neighbours = BTreeMap::new();
+    for sender in cx.connected().filter(|_| cx.watches_links) {
+        let link = sender.interface.and_then(|id| cx.member.topology.interface(id));
+        // Ours is the better one, since we notice when it falls silent.
+        let is_ours = matches!(sender.peer, Peer::Neighbour(_));
+        if link.is_some_and(|link| link.link_to == LinkTo::Core)
+            && (is_ours || !neighbours.contains_key(&sender.isd_as))
+        {
+            neighbours.insert(sender.isd_as, sender.peer);
+        }
+    }
+    neighbours
 }
 
 /// One connection to each neighbour that we dial.
@@ -188,8 +189,13 @@ fn neighbours(cx: &Cx) -> BTreeMap<IsdAs, Peer> {
 /// Each end dials the other, so each only has to offer what it holds itself.
 pub(super) fn on_connected(cx: &mut Cx, peer: Peer) {
     if let Peer::Neighbour(_) = peer {
-        send(cx, peer, Kind::Digest(Digest { hash: digest(cx.store.link_states()) }));
+        compare(cx, peer);
     }
+}
+
+/// Finds out what `peer` lacks, and sends it that.
+pub(super) fn compare(cx: &mut Cx, peer: Peer) {
+    send(cx, peer, Kind::Digest(Digest { hash: digest(cx.store.link_states()) }));
 }
 
 pub(super) fn on_digest(cx: &mut Cx, from: Sender, theirs: Digest) {
@@ -209,7 +215,7 @@ pub(super) fn on_want(cx: &mut Cx, from: Sender, want: Want) {
 }
 
 /// FNV-1a over words. A collision only delays what a report brings anyway.
-fn digest(states: &LinkStates) -> u64 {
+pub(super) fn digest(states: &LinkStates) -> u64 {
     let words = states.iter().flat_map(|state| [state.isd_as().0, state.number()]);
     words.fold(0xcbf2_9ce4_8422_2325, |hash, word| {
         (hash ^ word).wrapping_mul(0x100_0000_01b3).rotate_left(29)
@@ -222,7 +228,7 @@ fn send_states(cx: &mut Cx, peer: Peer, wanted: impl Fn(&LinkState) -> bool) {
     send_those(cx, peer, members);
 }
 
-fn send_those(cx: &mut Cx, peer: Peer, members: impl IntoIterator<Item = IsdAs>) {
+pub(super) fn send_those(cx: &mut Cx, peer: Peer, members: impl IntoIterator<Item = IsdAs>) {
     let states = members.into_iter().filter_map(|member| cx.store.link_states().get(member));
     let states: Vec<Bytes> = states.map(|state| state.bytes().clone()).collect();
     for batch in states.chunks(STATES_PER_MESSAGE) {

@@ -1,24 +1,31 @@
 //! Revocation that fails closed.
 //!
 //! ```text
-//! routers --status--> speaker --signed link state--> siblings, neighbours, hosts     (own, flood)
+//! routers --status--> speaker --signed link state--> two cores --> all cores       (own, flood)
+//!                        |                                           \--> their members (followers)
 //!                        \--"number n is current"--> two cores <--> cores <--> servers (reports, gather)
 //! ```
 //!
-//! The flood makes a revocation quick. The reports make it certain: a server that may have missed
-//! one finds the reports too old, and stops serving the link.
+//! Every replica passes link states to its siblings and hosts. Spreading them makes a revocation
+//! quick. The reports make it certain: a server that may have missed one finds the reports too old,
+//! and stops serving the link.
 
 mod clock;
 mod damping;
+mod exchange;
 mod flood;
+mod followers;
 mod gather;
 mod own;
 mod reports;
+mod round;
 mod routers;
 mod status;
 mod view;
 
-use tessa_clock::Mono;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now, TICK};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
@@ -28,6 +35,7 @@ use tessa_store::{Record, Shelf};
 
 use self::clock::ClockGuard;
 use self::flood::Flood;
+use self::followers::Followers;
 use self::gather::Gather;
 use self::own::OwnLinks;
 use self::reports::Reports;
@@ -37,6 +45,7 @@ use crate::replica::{Cx, Event, Module, Sender};
 pub(crate) struct Links {
     own: OwnLinks,
     flood: Flood,
+    followers: Followers,
     reports: Reports,
     gather: Gather,
     clock: ClockGuard,
@@ -47,6 +56,7 @@ impl Links {
         Links {
             own: OwnLinks::new(cx),
             flood: Flood::default(),
+            followers: Followers::default(),
             reports: Reports::default(),
             gather: Gather::default(),
             clock: ClockGuard::new(cx.now),
@@ -72,7 +82,12 @@ impl Links {
             (Kind::Digest(digest), _) => flood::on_digest(cx, from, digest),
             (Kind::Have(have), _) => flood::on_have(cx, from, &have),
             (Kind::Want(want), _) => flood::on_want(cx, from, want),
-            (Kind::Report(report), _) => reports::on_report(cx, from, report),
+            (Kind::Report(report), _) => {
+                if cx.member.topology.core && from.isd_as.isd() == cx.me.isd() {
+                    self.followers.on_report(cx, from.peer, &report);
+                    reports::on_report(cx, from, report);
+                }
+            }
             (Kind::Token(token), _) => self.reports.on_token(cx, from, token),
             (Kind::Question(question), _) => self.gather.on_question(cx, from, question),
             (Kind::Answer(answer), _) => self.gather.on_answer(cx, from, &answer),
@@ -97,6 +112,7 @@ impl Module for Links {
             }
             Event::Gone(peer) => {
                 self.flood.on_gone(peer);
+                self.followers.on_gone(peer);
                 self.reports.on_gone(peer);
                 self.gather.on_gone(peer);
             }
@@ -104,7 +120,11 @@ impl Module for Links {
                 cx.links.cores = None;
                 cx.links.on_record(state.isd_as(), state.number());
                 self.flood.on_changed(state.isd_as());
-                self.own.on_record(cx, state.isd_as());
+                self.followers.on_changed(state.isd_as());
+                if state.isd_as() == cx.me {
+                    self.own.on_record(cx);
+                    self.reports.on_own_record(cx);
+                }
             }
             Event::Store(
                 Changed(Record::Segment(Shelf::Up, _)) | Removed(Record::Segment(Shelf::Up, _)),
@@ -118,8 +138,7 @@ impl Module for Links {
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
         let own = self.own.poll(cx);
-        // A new link state leaves ahead of the report that names it.
-        let flood = self.flood.poll(cx);
+        let flood = self.flood.poll(cx).min(self.followers.poll(cx));
         self.reports.poll(cx, self.own.confirmed());
         own.min(flood).min(self.gather.poll(cx)).min(self.clock.poll(cx))
     }
@@ -129,6 +148,7 @@ impl Module for Links {
         status::peers(cx, &self.clock, snapshot);
         self.own.report(cx, snapshot);
         self.flood.report(snapshot);
+        self.gather.report(snapshot);
         snapshot.counter("tessa_links_unvouched_total", &[], cx.links.unknown_verdicts.get());
         snapshot.gauge(
             "tessa_fresh_members",
@@ -140,6 +160,11 @@ impl Module for Links {
 
 fn send(cx: &mut Cx, peer: Peer, kind: Kind) {
     cx.send(peer, Body::Links(LinksMessage { kind: Some(kind) }));
+}
+
+/// When the wall clock is next `phase` past a tick.
+fn next_tick(now: Now, phase: Duration) -> Mono {
+    Now { wall: now.wall - phase, ..now }.next_multiple(TICK)
 }
 
 /// This member's other replicas.

@@ -11,8 +11,8 @@ use tessa_ops::Snapshot;
 use tessa_path::LinkState;
 use tessa_rpc::Peer;
 use tessa_store::{Record, Shelf};
+use tessa_wire::IfId;
 use tessa_wire::status::InterfaceState;
-use tessa_wire::{IfId, IsdAs};
 
 use super::clock;
 use super::damping::Damping;
@@ -130,10 +130,9 @@ impl OwnLinks {
         self.judge_at = cx.now.mono;
     }
 
-    pub fn on_record(&mut self, cx: &Cx, member: IsdAs) {
-        if member == cx.me {
-            self.judge_at = cx.now.mono;
-        }
+    /// Our own link state has changed, here or at a sibling.
+    pub fn on_record(&mut self, cx: &Cx) {
+        self.judge_at = cx.now.mono;
     }
 
     pub fn on_router(&mut self, cx: &Cx, router: usize, datagram: &[u8]) {

@@ -1,26 +1,27 @@
-//! A member tells two cores, every second, that its link state is current.
+//! A member tells two cores, after each round with its routers, that its link state is current.
 //!
 //! A report is dated against a token from the core's own monotonic clock. The token was issued
 //! before the member received it, so the core never takes a report for newer than it is, however
 //! long either message was held up.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_proto::tessa::links::{Report, Token, Want, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::{Shelf, Store};
-use tessa_wire::IsdAs;
+use tessa_wire::{IsdAs, LinkTo};
 
-use super::send;
 use super::view::FRESH_FOR;
+use super::{flood, send};
 use crate::replica::{Cx, Sender};
 
 /// With two, one core's failure leaves no gap.
 const CORES: usize = 2;
 /// Routers answer one round at slightly different times; this makes it one report.
-const LEAST_PROGRESS: Duration = Duration::from_millis(500);
+const LEAST_PROGRESS: Duration = Duration::from_millis(400);
 /// A token is replaced before the two clocks can drift apart by more than a few milliseconds.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(20);
 /// A report that seems older than this on arrival may rest on a token that was held up.
@@ -34,6 +35,9 @@ pub(super) struct Reports {
     send_again: bool,
     /// Rounds in a row that reached too few cores; each dials one more.
     short_rounds: usize,
+    rounds: usize,
+    /// Our link state has changed, and the cores have yet to be sent it.
+    has_news: bool,
 }
 
 impl Reports {
@@ -51,42 +55,59 @@ impl Reports {
         }
     }
 
+    pub fn on_own_record(&mut self, cx: &Cx) {
+        self.has_news |= cx.watches_links && !cx.member.topology.core;
+    }
+
     pub fn poll(&mut self, cx: &mut Cx, confirmed: Option<(u64, Mono)>) {
+        if mem::take(&mut self.has_news) {
+            for core in self.reach_cores(cx).0 {
+                flood::send_those(cx, core, [cx.me]);
+            }
+        }
         let Some((number, as_of)) = confirmed else { return };
         let is_new = self.sent.is_none_or(|(_, sent)| as_of >= sent + LEAST_PROGRESS);
-        if !std::mem::take(&mut self.send_again) && !is_new {
+        let again = mem::take(&mut self.send_again);
+        if !again && !is_new {
             return;
         }
         self.sent = confirmed;
-        cx.links.on_report(cx.store.link_states(), cx.me, number, as_of);
+        cx.links.on_report((cx.store.link_states(), &cx.trust), cx.me, number, as_of);
         if cx.member.topology.core {
             return;
         }
-        let (cores, mut reached) = (nearby_cores(cx), 0);
-        for &core in cores.iter().take(CORES + self.short_rounds.saturating_sub(1)) {
-            if reached < CORES && cx.dial(core) {
-                reached += 1;
-                let token = self.tokens.get(&Peer::Member(core));
+        self.rounds += usize::from(is_new);
+        let (cores, enough) = self.reach_cores(cx);
+        let digest = Some(flood::digest(cx.store.link_states()));
+        // The parents vouch for the links of a member without children too, so its cores take turns.
+        let has_children = cx.member.topology.interfaces().any(|it| it.link_to == LinkTo::Child);
+        for (place, &core) in cores.iter().enumerate() {
+            if again || has_children || place == self.rounds % cores.len() {
+                let token = self.tokens.get(&core);
                 let after_token_ms = token
                     .map_or(0, |&(_, at)| (as_of.0 as i64 - at.0 as i64).div_euclid(1_000_000));
-                let report =
-                    Report { number, token: token.map(|&(token, _)| token), after_token_ms };
-                send(cx, Peer::Member(core), Kind::Report(report));
+                let (token, spare) = (token.map(|&(token, _)| token), place > 0);
+                let report = Report { number, token, after_token_ms, digest, spare };
+                send(cx, core, Kind::Report(report));
             }
         }
-        if reached >= CORES || cores.is_empty() {
-            self.short_rounds = 0;
-        } else if is_new {
-            self.short_rounds += 1;
-        }
+        self.short_rounds = if enough { 0 } else { self.short_rounds + usize::from(is_new) };
+    }
+
+    /// The cores to report to that we are connected to, and whether no more are needed.
+    fn reach_cores(&self, cx: &mut Cx) -> (Vec<Peer>, bool) {
+        let cores = nearby_cores(cx);
+        let tried = cores.iter().take(CORES + self.short_rounds.saturating_sub(1));
+        let reached = tried.filter(|&&core| cx.dial(core)).take(CORES);
+        let reached: Vec<_> = reached.map(|&core| Peer::Member(core)).collect();
+        let enough = reached.len() == CORES || cores.is_empty();
+        (reached, enough)
     }
 }
 
+/// Takes the report of a member of this core's domain.
 pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
     let now = cx.now.mono;
-    if !cx.member.topology.core || from.isd_as.isd() != cx.me.isd() {
-        return;
-    }
     let dated = report.token.map(|token| {
         (
             Mono(token),
@@ -115,7 +136,7 @@ pub(super) fn take(
         if member != cx.me {
             cx.links.in_touch_until = cx.links.in_touch_until.max(as_of + FRESH_FOR);
         }
-        if !cx.links.on_report(cx.store.link_states(), member, number, as_of) {
+        if !cx.links.on_report((cx.store.link_states(), &cx.trust), member, number, as_of) {
             members.push(member.0);
         }
     }

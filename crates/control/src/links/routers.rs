@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, TICK};
 use tessa_wire::IfId;
 use tessa_wire::status::{InterfaceState, Status, StatusKey};
 
 use crate::replica::{Action, Cx};
 
-const ASK_EVERY: Duration = Duration::from_secs(1);
+/// On the wall clock, when the routers are awake for their keepalives.
+const ASK_EVERY: Duration = TICK.saturating_mul(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Unanswered asks after which a router is silent. We count asks and not time, so that a stall of
 /// our own is not held against the router. There is no hurry: meanwhile we vouch for nothing, and
@@ -120,7 +121,7 @@ impl Routers {
         let now = cx.now.mono;
         let round = now >= self.next_round;
         if round {
-            self.next_round = now + ASK_EVERY;
+            self.next_round = cx.now.next_multiple(ASK_EVERY);
         }
         let mut asked = round;
         for (index, router) in self.routers.iter_mut().enumerate() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_path::{LinkStates, Segment};
+use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
 use super::reports::Distance;
@@ -13,8 +14,6 @@ use super::reports::Distance;
 /// How long a report vouches for a member's links. With the 1.5 s in which a router notices a dead
 /// link and the 0.1 s for which lookup reuses a verdict, this stays under the 5 s in which lookups must exclude it.
 pub(super) const FRESH_FOR: Duration = Duration::from_millis(3_300);
-/// Members whose reports are tracked. A core could name any number; past this, new ones are ignored.
-const MAX_MEMBERS: usize = 65_536;
 
 /// The state of our own links, and how recently each member's link state was known to be current.
 #[derive(Default)]
@@ -22,8 +21,9 @@ pub(crate) struct LinkView {
     pub(super) up: BTreeSet<IfId>,
     pub(super) probed: BTreeSet<IfId>,
     pub(super) clock_is_off: bool,
-    /// When the link state that we hold was last known to match the member's routers.
-    as_of: BTreeMap<IsdAs, Mono>,
+    /// When the link state that we hold was last known to match the member's routers. Sorted,
+    /// since every answer passes over all of it.
+    as_of: Vec<(IsdAs, Mono)>,
     /// Reports that name a link state which has yet to reach us.
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
     /// The cores above us; `None` once an up segment or a link state has changed.
@@ -122,32 +122,39 @@ impl LinkView {
     }
 
     fn is_fresh(&self, member: IsdAs, now: Mono) -> bool {
-        self.as_of.get(&member).is_some_and(|&as_of| now < as_of + FRESH_FOR)
+        now < self.as_of(member) + FRESH_FOR
+    }
+
+    /// The time of a member's newest report; long ago if there is none.
+    pub(super) fn as_of(&self, member: IsdAs) -> Mono {
+        self.place(member).map_or(Mono(0), |place| self.as_of[place].1)
     }
 
     pub(super) fn fresh_members(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono)> + '_ {
-        self.as_of
-            .iter()
-            .map(|(&member, &as_of)| (member, as_of))
-            .filter(move |&(_, as_of)| now < as_of + FRESH_FOR)
+        self.as_of.iter().copied().filter(move |&(_, as_of)| now < as_of + FRESH_FOR)
     }
 
     /// Takes the report that `member`'s link state `number` was current at `as_of`. Returns false
     /// if we lack that link state; the report then counts once it arrives.
     pub(super) fn on_report(
         &mut self,
-        states: &LinkStates,
+        (states, trust): (&LinkStates, &TrustStore),
         member: IsdAs,
         number: u64,
         as_of: Mono,
     ) -> bool {
-        let held = number <= states.get(member).map_or(0, |state| state.number());
-        if self.as_of.len() + self.ahead.len() >= MAX_MEMBERS {
-            self.as_of.retain(|_, earlier| *earlier + FRESH_FOR > as_of);
-            self.ahead.clear();
-        }
+        let place = match self.place(member) {
+            Ok(place) => place,
+            // A core could name any number of members. One without a certificate has no segment.
+            Err(_) if trust.chains(member).is_empty() => return true,
+            Err(place) => {
+                self.as_of.insert(place, (member, Mono(0)));
+                place
+            }
+        };
+        let held = number == 0 || states.get(member).is_some_and(|state| number <= state.number());
         if held {
-            self.advance(member, as_of);
+            self.advance(place, as_of);
         } else {
             self.ahead.insert(member, (number, as_of));
         }
@@ -155,18 +162,38 @@ impl LinkView {
     }
 
     pub(super) fn on_record(&mut self, member: IsdAs, number: u64) {
-        if let Some(&(_, as_of)) =
-            self.ahead.get(&member).filter(|&&(reported, _)| reported <= number)
+        if let Some(&(reported, as_of)) = self.ahead.get(&member)
+            && reported <= number
+            && let Ok(place) = self.place(member)
         {
             self.ahead.remove(&member);
-            self.advance(member, as_of);
+            self.advance(place, as_of);
         }
     }
 
-    fn advance(&mut self, member: IsdAs, as_of: Mono) {
-        if self.as_of.len() < MAX_MEMBERS - 1 || self.as_of.contains_key(&member) {
-            let newest = self.as_of.entry(member).or_default();
-            *newest = as_of.max(*newest);
-        }
+    fn place(&self, member: IsdAs) -> Result<usize, usize> {
+        self.as_of.binary_search_by_key(&member, |&(member, _)| member)
+    }
+
+    fn advance(&mut self, place: usize, as_of: Mono) {
+        let (_, newest) = &mut self.as_of[place];
+        *newest = as_of.max(*newest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_about_members_without_a_certificate_take_no_room_and_ask_for_nothing() {
+        let (mut view, known) = (LinkView::default(), (&LinkStates::default(), &TrustStore::new()));
+        assert!((1..1_000).all(|member| view.on_report(
+            known,
+            IsdAs(member),
+            member % 2,
+            Mono::START
+        )));
+        assert!(view.as_of.is_empty() && view.ahead.is_empty());
     }
 }

@@ -158,7 +158,7 @@ impl Load {
     }
 
     /// Fixes time 0 by the first machine's clock, and returns it by this machine's. It should be at
-    /// least 300 ms away, so that every host hears of it.
+    /// least 700 ms away, so that every host hears of it.
     pub fn start(&self, time_0: Wall) -> Wall {
         let offset = self.offset.get_or_init(|| self.clocks.offset()).unwrap_or_default();
         let time_0 = time_0.0.saturating_add_signed(offset.nanos);

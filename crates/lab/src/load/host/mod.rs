@@ -32,6 +32,8 @@ use sessions::Sessions;
 
 /// The longest that a host sleeps without a look at the board.
 const GLANCE: Nanos = SECOND / 10;
+/// The same for a host that is ready, and only waits to be told when time 0 is.
+const READY_GLANCE: Nanos = SECOND / 2;
 /// So long after the load has ended, the run is about to end too.
 const LAST_CALL: Nanos = 9 * SECOND;
 /// How often it passes on its counters, and how often while it makes lookups of its own, which are
@@ -98,7 +100,9 @@ impl Host<'_> {
             let (t, start) = (now(), self.board.start());
             match start {
                 Some(start) if start <= t => break start,
-                _ => self.turn(start.unwrap_or(Nanos::MAX))?,
+                Some(start) if self.sessions.are_ready() => self.turn(start)?,
+                None if self.sessions.are_ready() => self.turn(t + READY_GLANCE)?,
+                _ => self.turn(start.unwrap_or(Nanos::MAX).min(t + GLANCE))?,
             }
         };
         if born < start {
@@ -131,7 +135,7 @@ impl Host<'_> {
                 done = true;
                 self.pen.note(t, &Note::Done);
             }
-            self.turn(due)?;
+            self.turn(due.min(t + GLANCE))?;
         }
     }
 
@@ -141,7 +145,7 @@ impl Host<'_> {
         // Flushed here, transmissions are noted when they happen and not after the sleep.
         self.driver.flush();
         self.take_events();
-        let sleep = Duration::from_nanos(due.saturating_sub(now()).min(GLANCE));
+        let sleep = Duration::from_nanos(due.saturating_sub(now()));
         self.driver.turn(self.clock.mono() + sleep)?;
         self.take_events();
         Ok(())

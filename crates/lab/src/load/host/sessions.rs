@@ -63,6 +63,11 @@ impl<'a> Sessions<'a> {
         }
     }
 
+    /// Whether every flow has its paths and its session.
+    pub fn are_ready(&self) -> bool {
+        self.tell_at.is_none()
+    }
+
     pub fn ended(&mut self, t: Nanos, from: u16, to: Address, result: Result<(), NotSent>) {
         let Some(route) = self.trying.remove(&(from, to)) else { return };
         match result {

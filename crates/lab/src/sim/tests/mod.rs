@@ -5,6 +5,7 @@ mod expiry;
 mod lookups;
 mod replicas;
 mod revocation;
+mod spreading;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

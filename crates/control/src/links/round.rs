@@ -1,0 +1,176 @@
+//! Asking a set of sources for reports: how often, and how long to wait for one that is silent.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_proto::tessa::links::{Question, Scope, links_message::Kind};
+use tessa_rpc::Peer;
+
+use super::send;
+use crate::replica::Cx;
+
+/// Questions would only pile up at a silent source, so it is asked this rarely.
+const ASK_SILENT_EVERY: Duration = ms(1_000);
+/// After an answer this recent, the next counts even if it names link states that we lack.
+const RECENT: Duration = ms(500);
+
+/// The sources of one kind.
+#[derive(Default)]
+pub(super) struct Round {
+    sources: BTreeMap<Peer, Source>,
+    wanted_until: Option<Mono>,
+}
+
+/// How one kind of source is asked.
+pub(super) struct Pace {
+    pub scope: Scope,
+    pub ask_every: Duration,
+    /// How long an answer spares us waiting for the next.
+    pub good_for: Duration,
+    /// How long a silent source is waited for.
+    pub patience: Duration,
+    /// How long we go on asking after the last demand.
+    pub linger: Duration,
+    /// If set, questions go this long after each tick, in step with everybody else's.
+    pub phase: Option<Duration>,
+}
+
+pub(super) const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+#[derive(Default)]
+struct Source {
+    ask_at: Mono,
+    answered_at: Option<Mono>,
+    awaited_since: Option<Mono>,
+    wanted_at: Mono,
+    /// Whether the next question repeats the last, and whether the last may be repeated.
+    repeats: bool,
+    may_repeat: bool,
+}
+
+impl Source {
+    /// Until when its last answer, or its long silence, spares us waiting.
+    fn settled_until(&self, pace: &Pace, now: Mono) -> Mono {
+        match self.awaited_since {
+            Some(since) if now >= since + pace.patience => now + pace.ask_every,
+            _ => self.good_until(pace),
+        }
+    }
+
+    fn good_until(&self, pace: &Pace) -> Mono {
+        self.answered_at.map_or(Mono(0), |at| at + pace.good_for)
+    }
+
+    /// Asks if it is time, and returns when to look again.
+    fn ask(&mut self, cx: &mut Cx, peer: Peer, pace: &Pace) -> Mono {
+        let now = cx.now.mono;
+        if now - mem::replace(&mut self.wanted_at, now) > 2 * ASK_SILENT_EVERY {
+            // Its silence is old news, and it may well answer by now.
+            (self.awaited_since, self.ask_at) = (None, now);
+        }
+        if now >= self.ask_at {
+            let since = *self.awaited_since.get_or_insert(now);
+            let connected =
+                if let Peer::Member(core) = peer { cx.dial(core) } else { cx.is_connected(peer) };
+            if connected {
+                self.ask_at = match pace.phase {
+                    _ if now >= since + pace.patience => now + ASK_SILENT_EVERY,
+                    Some(phase) => super::next_tick(cx.now, phase),
+                    None => now + pace.ask_every,
+                };
+                self.may_repeat = !mem::take(&mut self.repeats);
+                send(cx, peer, Kind::Question(Question { token: now.0, scope: pace.scope.into() }));
+            }
+        }
+        let gives_up = self.awaited_since.map(|since| since + pace.patience);
+        [Some(self.ask_at), gives_up]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > now)
+            .min()
+            .unwrap_or(now + pace.ask_every)
+    }
+}
+
+impl Round {
+    pub fn retain(&mut self, keep: impl Fn(Peer) -> bool) {
+        self.sources.retain(|&peer, _| keep(peer));
+    }
+
+    pub fn knows(&self, peer: Peer) -> bool {
+        self.sources.contains_key(&peer)
+    }
+
+    pub fn on_gone(&mut self, peer: Peer) {
+        self.sources.entry(peer).and_modify(|source| source.ask_at = Mono(0));
+    }
+
+    /// An answer has come. If it is not `complete`, it named link states that we have now asked
+    /// for, and one more question follows them at once.
+    pub fn on_answer(&mut self, peer: Peer, answered_at: Mono, complete: bool, now: Mono) {
+        let Some(source) = self.sources.get_mut(&peer) else { return };
+        if complete || source.answered_at.is_some_and(|at| now < at + RECENT) {
+            // An answer that was slow is still the best that we can get, so the wait ends now.
+            source.answered_at = Some(answered_at.max(now - RECENT / 2));
+            source.awaited_since = None;
+        } else if mem::take(&mut source.may_repeat) {
+            (source.ask_at, source.repeats) = (now, true);
+        }
+    }
+
+    /// Notes demand, and returns whether there is any.
+    pub fn is_wanted(&mut self, wanted: bool, pace: &Pace, now: Mono) -> bool {
+        if wanted {
+            self.wanted_until = Some(now + pace.linger);
+        }
+        self.wanted_until >= Some(now)
+    }
+
+    /// Asks every one of `peers`. Returns until when all are settled, and when to look again.
+    pub fn ask_all(
+        &mut self,
+        cx: &mut Cx,
+        peers: impl IntoIterator<Item = Peer>,
+        pace: &Pace,
+    ) -> (Mono, Mono) {
+        peers.into_iter().fold((Mono::NEVER, Mono::NEVER), |(settled, next), peer| {
+            let source = self.sources.entry(peer).or_default();
+            let next = next.min(source.ask(cx, peer, pace));
+            (settled.min(source.settled_until(pace, cx.now.mono)), next)
+        })
+    }
+
+    /// Asks `peers` in order, until one is not overdue by `hedge_after`. One answer is enough.
+    pub fn ask_any(
+        &mut self,
+        cx: &mut Cx,
+        peers: Vec<Peer>,
+        pace: &Pace,
+        hedge_after: Option<Duration>,
+    ) -> (Mono, Mono) {
+        let now = cx.now.mono;
+        let (mut all_settled, mut next) = (now + pace.ask_every, Mono::NEVER);
+        for peer in peers {
+            let source = self.sources.entry(peer).or_default();
+            next = next.min(source.ask(cx, peer, pace));
+            all_settled = all_settled.min(source.settled_until(pace, now));
+            let hedge_at = hedge_after
+                .map(|after| source.awaited_since.map_or(Mono::NEVER, |since| since + after));
+            if let Some(at) = hedge_at.filter(|&at| now < at) {
+                next = next.min(at);
+                break;
+            }
+        }
+        (
+            self.sources
+                .values()
+                .map(|source| source.good_until(pace))
+                .fold(all_settled, Mono::max),
+            next,
+        )
+    }
+}

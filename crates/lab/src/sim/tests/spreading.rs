@@ -1,0 +1,154 @@
+//! What it costs to spread link states and reports, and that the savings leave no gap.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use tessa_path::testing::ia;
+use tessa_wire::IsdAs;
+
+use super::is_complete;
+use crate::Topology;
+use crate::sim::{Blueprint, Checker, Fault, NodeId, World};
+
+const DOMAINS: usize = 3;
+const CORES: usize = 4;
+const BANKS: usize = 3;
+
+/// In each domain, a mesh of cores, and banks that are children of all of them. Cores with the
+/// same number are linked across domains. Every interface has its own router, and a bank's
+/// interface leads to the core of that number.
+struct Network {
+    world: World,
+    checker: Checker,
+    banks: Vec<IsdAs>,
+    hosts: Vec<NodeId>,
+}
+
+fn core(domain: usize, core: usize) -> String {
+    format!("{domain}-ff00:0:{core}")
+}
+
+fn bank(domain: usize, bank: usize) -> String {
+    format!("{domain}-ff00:1:{bank}")
+}
+
+fn topology() -> Topology {
+    let (mut members, mut links) = (String::new(), String::new());
+    let mut link = |a: (String, usize), b: (String, usize), kind: &str, ms: u32| {
+        let ends = format!(r#"a: "{}#{}", b: "{}#{}""#, a.0, a.1, b.0, b.1);
+        writeln!(links, "  - {{{ends}, linkAtoB: {kind}, latency_ms: {ms}}}").unwrap();
+    };
+    for d in 1..=DOMAINS {
+        for c in 1..=CORES {
+            let roles = "core: true, voting: true, authoritative: true, issuing: true";
+            writeln!(members, r#"  "{}": {{{roles}}}"#, core(d, c)).unwrap();
+            (1..c).for_each(|o| link((core(d, c), o), (core(d, o), c), "CORE", 5));
+            (1..d).for_each(|o| link((core(d, c), 10 + o), (core(o, c), 10 + d), "CORE", 40));
+            (1..=BANKS).for_each(|b| link((core(d, c), 20 + b), (bank(d, b), c), "CHILD", 3));
+        }
+        for b in 1..=BANKS {
+            writeln!(members, r#"  "{}": {{cert_issuer: "{}"}}"#, bank(d, b), core(d, 1)).unwrap();
+        }
+    }
+    Topology::parse("test", &format!("ASes:\n{members}links:\n{links}")).unwrap()
+}
+
+impl Network {
+    fn new() -> Network {
+        let blueprint = Blueprint::new(topology(), Duration::from_secs(21_600)).unwrap();
+        let mut world = World::new(&blueprint, 1);
+        let banks = (1..=DOMAINS).flat_map(|d| (1..=BANKS).map(move |b| ia(&bank(d, b))));
+        let banks: Vec<_> = banks.collect();
+        let hosts = banks.iter().map(|&bank| world.add_host(bank)).collect();
+        let mut network = Network { world, checker: Checker::default(), banks, hosts };
+        network.run_ms(8_000);
+        network
+    }
+
+    /// Returns the messages about links that members sent each other meanwhile.
+    fn run_ms(&mut self, millis: u64) -> u64 {
+        self.world.measure_traffic();
+        self.checker.run_for(&mut self.world, Duration::from_millis(millis));
+        assert!(self.checker.violations.is_empty(), "{:#?}", self.checker.violations);
+        self.world.traffic.as_ref().and_then(|all| all.get("links")).map_or(0, |sent| sent.0)
+    }
+
+    /// Five lookups a second at each of `hosts`.
+    fn look_up_for(&mut self, hosts: &[NodeId], seconds: usize) {
+        for _ in 0..5 * seconds {
+            for &host in hosts {
+                let abroad = |bank: &&IsdAs| bank.isd() != self.world.isd_as(host).isd();
+                let to = *self.banks.iter().find(abroad).unwrap();
+                self.checker.look_up_cached(&mut self.world, host, to);
+            }
+            self.run_ms(200);
+        }
+    }
+
+    fn cut(&mut self, member: &str, interface: u16) {
+        self.world.begin(Fault::Cut(self.world.blueprint.slot(ia(member), interface).unwrap()));
+    }
+
+    fn hosts_that_ban(&mut self, member: &str, interface: u16) -> usize {
+        let bans = |&&host: &&NodeId| self.world.directory(host).0.is_down(ia(member), interface);
+        self.hosts.iter().filter(bans).count()
+    }
+
+    fn pause(&mut self, member: &str) {
+        self.world.replicas_of(ia(member)).for_each(|node| self.world.begin(Fault::Pause(node)));
+    }
+}
+
+#[test]
+fn a_bank_reports_once_a_round_and_an_idle_core_asks_nobody() {
+    let mut network = Network::new();
+    let rounds = (0..10).map(|_| network.run_ms(855));
+    // The least, since digests and clocks are compared now and then.
+    assert_eq!(rounds.min(), Some((DOMAINS * BANKS) as u64));
+}
+
+#[test]
+fn a_banks_revocation_reaches_every_host_without_any_lookup() {
+    let mut network = Network::new();
+    network.cut(&bank(1, 1), 1);
+    network.run_ms(2_500);
+    assert_eq!(network.hosts_that_ban(&bank(1, 1), 1), DOMAINS * BANKS);
+    assert_eq!(network.hosts_that_ban(&core(1, 1), 21), DOMAINS * BANKS);
+}
+
+#[test]
+fn a_member_whose_first_core_is_frozen_hears_from_its_spare() {
+    let mut network = Network::new();
+    network.pause(&core(2, 1));
+    network.pause(&core(3, 2));
+    network.cut(&core(1, 3), 4);
+    network.run_ms(4_500);
+    assert_eq!(network.hosts_that_ban(&core(1, 3), 4), DOMAINS * BANKS);
+}
+
+#[test]
+fn no_report_grows_old_while_clocks_disagree_or_a_core_freezes() {
+    let (mut network, mut rng) = (Network::new(), fastrand::Rng::with_seed(1));
+    for node in network.world.replicas() {
+        network.world.begin(Fault::Skew(node, rng.i64(-900..900)));
+    }
+    let hosts = network.hosts.clone();
+    network.look_up_for(&hosts, 20);
+    assert!(network.checker.ended.iter().all(|(_, answer)| is_complete(answer)));
+    network.pause(&core(2, 4));
+    network.look_up_for(&hosts, 10);
+    assert_eq!(network.world.metric_sum("tessa_links_unvouched_total"), 0.0);
+}
+
+#[test]
+fn busy_cores_ask_one_core_of_each_other_domain() {
+    let mut network = Network::new();
+    let cores = (1..=DOMAINS).flat_map(|d| (1..=CORES).map(move |c| ia(&core(d, c))));
+    let hosts: Vec<_> = cores.map(|core| network.world.add_host(core)).collect();
+    network.look_up_for(&hosts, 4);
+    let before = network.world.metric_sum("tessa_cores_asked_total");
+    network.look_up_for(&hosts, 6);
+    let asked = network.world.metric_sum("tessa_cores_asked_total") - before;
+    let each_round = asked / (6.0 / 0.855) / hosts.len() as f64;
+    assert!((4.5..5.5).contains(&each_round), "{each_round} of 11 other cores");
+}
