@@ -101,10 +101,13 @@ fn encode(with_header: bool, entries: impl Iterator<Item = Entry>) -> Vec<u8> {
         bytes.extend(MAGIC.iter().chain(&VERSION.to_be_bytes()));
     }
     for entry in entries {
-        let payload = entry.encode_to_vec();
-        bytes.extend((payload.len() as u32).to_be_bytes());
-        bytes.extend(checksum(&payload));
-        bytes.extend(payload);
+        let start = bytes.len();
+        bytes.extend([0; FRAME_HEADER_BYTES]);
+        entry.encode_raw(&mut bytes);
+        let (header, payload) = bytes[start..].split_at_mut(FRAME_HEADER_BYTES);
+        header.copy_from_slice(
+            [(payload.len() as u32).to_be_bytes(), checksum(payload)].as_flattened(),
+        );
     }
     bytes
 }

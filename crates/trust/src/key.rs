@@ -6,7 +6,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{self, Digest};
-use aws_lc_rs::signature::{self as ecdsa, EcdsaKeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::signature::{self as ecdsa, EcdsaKeyPair, KeyPair, ParsedPublicKey};
 use bytes::Bytes;
 use der::asn1::ObjectIdentifier;
 
@@ -21,7 +21,12 @@ const MAX_GOOD_SIGNATURES: usize = 1 << 18;
 /// A key, a digest, and that key's signature of it.
 type Good = (Bytes, Vec<u8>, Vec<u8>);
 
+const PARSED_KEYS: usize = 32;
+
 thread_local! {
+    /// Keys that were used lately, as the library wants them. Segments that come together share
+    /// most of their signers.
+    static PARSED: RefCell<[Option<(Hash, ParsedPublicKey)>; PARSED_KEYS]> = const { RefCell::new([const { None }; PARSED_KEYS]) };
     static GOOD_SIGNATURES: RefCell<Option<HashSet<Good>>> = const { RefCell::new(None) };
     static KEY_MAKER: RefCell<Option<Box<dyn KeyMaker>>> = const { RefCell::new(None) };
 }
@@ -103,9 +108,22 @@ impl PublicKey {
             (Curve::P521, Hash::Sha384) => &ecdsa::ECDSA_P521_SHA384_ASN1,
             (Curve::P521, Hash::Sha512) => &ecdsa::ECDSA_P521_SHA512_ASN1,
         };
-        let key = UnparsedPublicKey::new(algorithm, &self.point);
         let digest = hash.of(parts);
-        let check = || key.verify_digest(&digest, signature).is_ok();
+        let check = || {
+            PARSED.with_borrow_mut(|slots| {
+                let slot = &mut slots
+                    [self.point.last().map_or(0, |&byte| usize::from(byte) % PARSED_KEYS)];
+                if slot
+                    .as_ref()
+                    .is_none_or(|(held, key)| (*held, key.as_ref()) != (hash, &self.point))
+                {
+                    *slot =
+                        ParsedPublicKey::new(algorithm, &self.point).ok().map(|key| (hash, key));
+                }
+                slot.as_ref()
+                    .is_some_and(|(_, key)| key.verify_digest_sig(&digest, signature).is_ok())
+            })
+        };
         GOOD_SIGNATURES.with_borrow_mut(|good| {
             let Some(good) = good else { return check() };
             let all = (self.point.clone(), digest.as_ref().to_vec(), signature.to_vec());
@@ -261,6 +279,29 @@ impl Curve {
             Curve::P256 => &ecdsa::ECDSA_P256_SHA256_ASN1_SIGNING,
             Curve::P384 => &ecdsa::ECDSA_P384_SHA384_ASN1_SIGNING,
             Curve::P521 => &ecdsa::ECDSA_P521_SHA512_ASN1_SIGNING,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_that_share_a_slot_do_not_stand_in_for_each_other() {
+        let keys: Vec<_> = (0..=PARSED_KEYS).map(|_| PrivateKey::generate()).collect();
+        for signer in &keys {
+            let signature = signer.sign([&b"x"[..]]);
+            for key in keys.iter().map(PrivateKey::public) {
+                let verifies = |hash| key.verifies(hash, [&b"x"[..]], &signature);
+                assert!(!verifies(Hash::Sha384));
+                assert_eq!(verifies(Hash::Sha256), key == signer.public());
+            }
+            // Now with nothing in between, and the right key just before.
+            for key in keys.iter().map(PrivateKey::public).flat_map(|key| [signer.public(), key]) {
+                let verifies = key.verifies(Hash::Sha256, [&b"x"[..]], &signature);
+                assert_eq!(verifies, key == signer.public());
+            }
         }
     }
 }

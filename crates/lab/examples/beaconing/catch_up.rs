@@ -2,8 +2,8 @@
 //!
 //! A sibling holds every segment that the whole network has beaconed. The replica starts with an
 //! empty store and only its own domain's TRC, and catches up from that sibling. The time that it
-//! spends is measured: decoding frames, verifying, storing, and sealing the log. The sibling's time,
-//! the connection's and the disk's are not.
+//! spends is measured: decoding frames, verifying and storing, and then sealing the log. The
+//! sibling's time, the connection's and the disk's are not.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -57,18 +57,25 @@ pub fn measure(world: &World, threads: usize) {
         replica.store.on_connected(0);
 
         let (mut messages, mut spent, mut cpu) = (Vec::new(), Duration::ZERO, Duration::ZERO);
+        let mut until_stored = None;
         while replica.store.state() == State::CatchingUp {
             now = now + Duration::from_millis(1);
             messages = sibling.step(messages, 1, now);
             let (start, cpu_before) = (Instant::now(), cpu_time());
             messages = replica.step(messages, 0, now);
             (spent, cpu) = (spent + start.elapsed(), cpu + (cpu_time() - cpu_before));
+            if replica.store.counters().segments == segments.len() as u64 {
+                until_stored.get_or_insert((spent, cpu));
+            }
         }
-        assert_eq!(replica.store.counters().segments, segments.len() as u64);
+        let (stored, cpu) = until_stored.expect("a replica that has caught up holds every segment");
+        let rate = |time: Duration| segments.len() as f64 / time.as_secs_f64();
         println!(
-            "{:.0} segments/s on {threads} threads, using {:.1} cores; {:.2} signatures checked for each",
-            segments.len() as f64 / spent.as_secs_f64(),
-            cpu.as_secs_f64() / spent.as_secs_f64(),
+            "{:.0} segments/s on {threads} threads, using {:.1} cores; {:.0}/s with the log sealed; \
+             {:.2} signatures checked for each",
+            rate(stored),
+            cpu.as_secs_f64() / stored.as_secs_f64(),
+            rate(spent),
             replica.verifier.signatures_checked() as f64 / segments.len() as f64,
         );
     }

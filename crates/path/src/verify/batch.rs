@@ -12,7 +12,7 @@ use tessa_trust::TrustStore;
 
 use super::memory::{Fingerprint, Memory, Prefixes};
 use super::{Rejected, Verified, Verifier};
-use crate::Segment;
+use crate::{Malformed, Segment};
 
 /// Segments that make it worth starting one more thread.
 const PER_THREAD: usize = 16;
@@ -37,6 +37,7 @@ impl Verifier {
             memory: &self.memory,
             next: AtomicUsize::new(0),
             signatures: Mutex::default(),
+            decoded: encoded.iter().map(|_| OnceLock::new()).collect(),
             verdicts: encoded.iter().map(|_| OnceLock::new()).collect(),
         };
         thread::scope(|scope| {
@@ -44,6 +45,9 @@ impl Verifier {
                 // If the system has no thread to spare, the others do this one's share.
                 drop(thread::Builder::new().spawn_scoped(scope, || while batch.work() {}));
             }
+            // What is kept is best allocated here: the C library grows another thread's heap by one
+            // system call for each page, which holds up all threads.
+            (0..encoded.len()).for_each(|index| drop(batch.decode(index)));
             for (index, verdict) in batch.verdicts.iter().enumerate() {
                 while verdict.get().is_none() && batch.work() {}
                 take(index, verdict.wait().clone());
@@ -69,6 +73,7 @@ struct Batch<'a> {
     next: AtomicUsize,
     /// The signatures that were new. A prefix that several segments share is checked once.
     signatures: Mutex<HashMap<Fingerprint, Arc<Outcome>, RandomState>>,
+    decoded: Vec<OnceLock<Result<Segment, Malformed>>>,
     verdicts: Vec<OnceLock<Verdict>>,
 }
 
@@ -78,13 +83,16 @@ impl Batch<'_> {
     /// Judges one segment. Returns false if none was left.
     fn work(&self) -> bool {
         let index = self.next.fetch_add(1, Ordering::Relaxed);
-        let Some(bytes) = self.encoded.get(index) else { return false };
-        self.verdicts[index].get_or_init(|| self.judge(bytes));
+        let Some(verdict) = self.verdicts.get(index) else { return false };
+        verdict.get_or_init(|| self.judge(self.decode(index)?));
         true
     }
 
-    fn judge(&self, bytes: &[u8]) -> Verdict {
-        let segment = Segment::decode(bytes)?;
+    fn decode(&self, index: usize) -> Result<Segment, Malformed> {
+        self.decoded[index].get_or_init(|| Segment::decode(&self.encoded[index])).clone()
+    }
+
+    fn judge(&self, segment: Segment) -> Verdict {
         for entry in Prefixes::of(&segment, self.trust, self.now)?.0.iter().rev() {
             if !self.memory.contains(&entry.fingerprint) {
                 let mut signatures = self.signatures.lock().unwrap_or_else(PoisonError::into_inner);
