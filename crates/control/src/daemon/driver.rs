@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::AsFd;
-use std::path::Path;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Instant;
 
@@ -16,14 +16,15 @@ use tessa_store::{Disk, Memo};
 use tessa_underlay::{Bundling, HostSocket};
 use tessa_wire::ScionAddr;
 use tessa_wire::status::is_status;
-use tokio::io::Interest;
-use tokio::net::{TcpListener, UdpSocket};
+use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::sleep_until;
 
+use super::alarm::Alarm;
+use super::edge::Edge;
 use super::handle::{Handle, Input, Outbox};
 use super::listen::Front;
+use super::silence::Silence;
 use super::{Error, Hooks, load};
 use crate::{Action, Replica, Sender};
 
@@ -31,15 +32,14 @@ struct Driver {
     replica: Replica,
     mesh: Mesh,
     socket: HostSocket,
-    /// A second descriptor of the same socket, through which the runtime wakes us.
-    arrivals: UdpSocket,
+    arrivals: Edge,
     disk: Disk,
     memo: Memo,
     streams: BTreeMap<Peer, Outbox>,
     front: Rc<Front>,
     clock: Clock,
-    /// Whether a connection's task has been given something to write.
-    wrote: bool,
+    netdir: PathBuf,
+    silence: Silence,
     reloads: u64,
     /// Why the last reload was refused, if it was.
     reload_error: Option<Error>,
@@ -51,35 +51,34 @@ pub(super) async fn run(
     clock: Clock,
     hooks: Rc<dyn Hooks>,
 ) -> Result<(), Error> {
-    let mut reload = signal(SignalKind::hangup())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
     let (handle, mut inputs) = Handle::new();
+    handle.pass_on(signal(SignalKind::hangup())?, || Input::Reload);
+    handle.pass_on(signal(SignalKind::terminate())?, || Input::Stop);
+    handle.pass_on(signal(SignalKind::interrupt())?, || Input::Stop);
     let mut driver = Driver::start(netdir, name, clock, handle, hooks).await?;
-    let mut timer = std::pin::pin!(sleep_until(Instant::now().into()));
-    let (mut batch, mut is_due) = (Vec::new(), false);
+    let (mut alarm, mut batch) = (Alarm::new()?, Vec::new());
     loop {
-        tokio::select! {
-            _ = inputs.recv_many(&mut batch, 256) => {}
-            ready = driver.arrivals.readable() => ready?,
-            // The timer counts whole milliseconds, and would idle between two slices of work.
-            () = std::future::ready(()), if is_due => {}
-            () = &mut timer => {}
-            _ = reload.recv() => driver.reload(netdir),
-            _ = terminate.recv() => return Ok(()),
-            _ = interrupt.recv() => return Ok(()),
-        }
         // Whatever woke us, everything that has arrived is taken in before any timeout is judged.
         let more = driver.receive()?;
         batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(256));
-        batch.drain(..).for_each(|input| driver.take(input));
+        for input in batch.drain(..) {
+            if driver.take(input).is_break() {
+                return Ok(());
+            }
+        }
+        driver.drop_silent_siblings();
         let deadline = driver.work();
         driver.memo.keep_up(driver.replica.verifier(), driver.clock.mono());
-        timer.as_mut().reset(deadline.into());
-        is_due = more || deadline <= Instant::now();
-        if is_due || !inputs.is_empty() || std::mem::take(&mut driver.wrote) {
+        if more || !inputs.is_empty() || deadline <= Instant::now() {
             // The connections' tasks share this thread.
             yield_now().await;
+            continue;
+        }
+        alarm.set(deadline)?;
+        tokio::select! {
+            _ = inputs.recv_many(&mut batch, 256) => {}
+            ready = driver.arrivals.wait() => ready?,
+            rung = alarm.rung() => rung?,
         }
     }
 }
@@ -136,7 +135,7 @@ impl Driver {
             Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
         let memo = Memo::open(&data_dir, &secret, front.index, replica.verifier(), clock.mono());
         tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
-        let arrivals = UdpSocket::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        let arrivals = Edge::of(&socket)?;
         Ok(Driver {
             replica,
             mesh,
@@ -147,14 +146,15 @@ impl Driver {
             streams: BTreeMap::new(),
             front,
             clock,
-            wrote: false,
+            netdir: netdir.to_owned(),
+            silence: Silence::default(),
             reloads: 0,
             reload_error: None,
         })
     }
 
-    fn reload(&mut self, netdir: &Path) {
-        self.reload_error = self.take_up(netdir).err();
+    fn reload(&mut self) {
+        self.reload_error = self.take_up().err();
         match &self.reload_error {
             None => {
                 self.reloads += 1;
@@ -164,8 +164,8 @@ impl Driver {
         }
     }
 
-    fn take_up(&mut self, netdir: &Path) -> Result<(), Error> {
-        let setup = load(netdir)?;
+    fn take_up(&mut self) -> Result<(), Error> {
+        let setup = load(&self.netdir)?;
         let (old, new) = (&self.replica.member().topology, &setup.member.topology);
         if (old.isd_as, &old.replicas) != (new.isd_as, &new.replicas) {
             return Err(Error::NeedsRestart);
@@ -179,10 +179,7 @@ impl Driver {
     fn receive(&mut self) -> io::Result<bool> {
         let (now, instant) = (self.clock.now(), Instant::now());
         let isolated = self.front.hooks.isolated();
-        // Saying "would block" makes the runtime wait for the next arrival.
-        let _ = self
-            .arrivals
-            .try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        self.arrivals.clear();
         let batch = self.socket.receive(|from, packet| {
             if isolated {
                 return;
@@ -198,7 +195,7 @@ impl Driver {
         Ok(batch.more)
     }
 
-    fn take(&mut self, input: Input) {
+    fn take(&mut self, input: Input) -> ControlFlow<()> {
         let now = self.clock.now();
         let is_current =
             |peer, number| self.streams.get(&peer).is_some_and(|s: &Outbox| s.connection == number);
@@ -208,10 +205,12 @@ impl Driver {
                 self.drop_stream(peer);
                 self.act();
                 self.streams.insert(peer, outbox);
+                self.silence.on_heard(peer, now.mono);
                 let isd_as = self.replica.member().topology.isd_as;
                 self.replica.on_opened(Sender { peer, isd_as, interface: None }, None, now);
             }
             Input::Message(peer, number, body) if is_current(peer, number) => {
+                self.silence.on_heard(peer, now.mono);
                 self.replica.on_message(peer, body, now)
             }
             Input::Closed(peer, number) if is_current(peer, number) => self.drop_stream(peer),
@@ -219,6 +218,15 @@ impl Driver {
             Input::Written(result) => self.replica.on_written(result, now),
             Input::Snapshot(reply) => drop(reply.send(self.snapshot())),
             Input::Call(call) => call(&mut self.replica, now),
+            Input::Reload => self.reload(),
+            Input::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn drop_silent_siblings(&mut self) {
+        while let Some(sibling) = self.silence.take_silent(self.clock.mono()) {
+            self.drop_stream(sibling);
         }
     }
 
@@ -273,7 +281,6 @@ impl Driver {
                     hooks.outgoing(peer, &mut body);
                     match self.streams.get(&peer) {
                         Some(outbox) => {
-                            self.wrote = true;
                             if !outbox.push(body) {
                                 self.drop_stream(peer);
                             }

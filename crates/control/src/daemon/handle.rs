@@ -10,6 +10,7 @@ use tessa_ops::Snapshot;
 use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
+use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Replica;
@@ -27,6 +28,8 @@ pub(super) enum Input {
     Written(io::Result<()>),
     Call(Call),
     Snapshot(oneshot::Sender<Snapshot>),
+    Reload,
+    Stop,
 }
 
 /// A way into the replica from another task or thread.
@@ -63,6 +66,14 @@ impl Handle {
     pub(super) fn send_blocking(&self, input: Input) {
         // This fails only during shutdown.
         let _ = self.inputs.blocking_send(input);
+    }
+
+    /// From now on, turns `signal` into an input.
+    pub(super) fn pass_on(&self, mut signal: Signal, input: fn() -> Input) {
+        let inputs = self.inputs.clone();
+        tokio::task::spawn_local(async move {
+            while signal.recv().await.is_some() && inputs.send(input()).await.is_ok() {}
+        });
     }
 
     /// Joins as a host.

@@ -26,8 +26,6 @@ const MAX_CLIENTS: usize = 8192;
 const MAX_GREETINGS: usize = 1024;
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const MAX_HOST_FRAME_BYTES: usize = 512 << 10;
-/// Siblings send heartbeats at least every 1.5 s.
-const SIBLING_SILENCE_LIMIT: Duration = Duration::from_secs(6);
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// What every connection's task needs.
@@ -113,11 +111,7 @@ impl Front {
         if preface != *HOST_PREFACE {
             return Err(io::Error::other("a host speaks another version of the protocol"));
         }
-        let terms = Terms {
-            max_frame_bytes: MAX_HOST_FRAME_BYTES,
-            silence_limit: Duration::MAX,
-            held: &|| false,
-        };
+        let terms = Terms { max_frame_bytes: MAX_HOST_FRAME_BYTES, held: &|| false };
         pump(stream, self.handle.open_host().await, terms).await
     }
 
@@ -148,8 +142,7 @@ impl Front {
         sibling: u8,
     ) -> io::Result<()> {
         let held = &|| self.hooks.isolated();
-        let terms =
-            Terms { max_frame_bytes: MAX_FRAME_BYTES, silence_limit: SIBLING_SILENCE_LIMIT, held };
+        let terms = Terms { max_frame_bytes: MAX_FRAME_BYTES, held };
         pump(stream, self.handle.open(|_| Peer::Sibling(sibling)).await, terms).await
     }
 }

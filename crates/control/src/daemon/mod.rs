@@ -5,10 +5,13 @@
 //! the disk thread, the operator's thread ────────────┴─ Input ─▶ Driver ◀─ UDP: members, routers
 //! ```
 
+mod alarm;
 mod certs;
 mod driver;
+mod edge;
 mod handle;
 mod listen;
+mod silence;
 mod stream;
 
 use std::io;

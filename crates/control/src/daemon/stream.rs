@@ -17,8 +17,6 @@ const STUCK_CHECK: Duration = Duration::from_secs(1);
 /// What differs between a host's connection and a sibling's.
 pub(super) struct Terms<'a> {
     pub max_frame_bytes: usize,
-    /// The connection ends if nothing arrives for this long.
-    pub silence_limit: Duration,
     /// While this is true, nothing passes either way.
     pub held: &'a dyn Fn() -> bool,
 }
@@ -45,12 +43,9 @@ async fn read(
     let mut chunk = Vec::with_capacity(16 << 10);
     loop {
         chunk.clear();
-        let arrival = async {
-            let read = reader.read_buf(&mut chunk).await;
-            released(terms).await;
-            read
-        };
-        if timeout(terms.silence_limit, arrival).await?? == 0 {
+        let read = reader.read_buf(&mut chunk).await;
+        released(terms).await;
+        if read? == 0 {
             return Ok(());
         }
         decoder.push(&chunk);
