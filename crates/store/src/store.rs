@@ -330,7 +330,8 @@ impl Store {
             self.share(gained.map(|(_, piece)| Record::Trust(piece.clone())), now);
             self.pulls.on_trust_changed();
         }
-        if mem::replace(&mut self.trust_losses, trust.losses()) != trust.losses() {
+        let losses = trust.losses() + trust.dropped();
+        if mem::replace(&mut self.trust_losses, losses) != losses {
             self.sweep_at = self.sweep_at.min(now.wall);
         }
     }

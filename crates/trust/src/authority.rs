@@ -10,9 +10,12 @@ use crate::{
     Validity,
 };
 
+/// No segment lives longer.
+pub const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
+
 /// Certificates start this long before they are issued: a segment's longest life, and a margin.
 /// A new certificate for the same key thus covers every live segment that the key has signed.
-pub const BACKDATE: Duration = Duration::from_secs(24 * 3600 + 600);
+pub const BACKDATE: Duration = LONGEST_LIFE.saturating_add(Duration::from_secs(600));
 
 /// With the backdating, this stays within the 15 days that SCION recommends.
 const CA_LIFETIME: Duration = Duration::from_secs(13 * 86_400);

@@ -1,15 +1,16 @@
-//! The three kinds of trust material as one type, and how they travel.
+//! The kinds of trust material as one type, and how they travel.
 
 use bytes::Bytes;
 use prost::Message;
 use tessa_proto::tessa::trust::{Batch, Issued};
+use tessa_wire::Isd;
 
-use crate::{Ban, Certificate, Chain, FormatError, Hash, Trc, TrustStore};
+use crate::{Ban, Certificate, Chain, FormatError, Hash, Roster, Trc, TrustStore};
 
 /// A batch is closed once it passes this size.
 const BATCH_BYTES: usize = 48 * 1024;
 
-/// A TRC, a chain or a ban. Cheap to clone.
+/// A TRC, a chain, a ban or a roster. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Material {
     /// A domain's roots.
@@ -18,6 +19,8 @@ pub enum Material {
     Chain(Chain),
     /// A ban or its lifting.
     Ban(Ban),
+    /// What a CA has issued.
+    Roster(Roster),
 }
 
 impl Material {
@@ -27,15 +30,27 @@ impl Material {
             Material::Trc(trc) => trc.material_id(),
             Material::Chain(chain) => chain.id(),
             Material::Ban(ban) => ban.id(),
+            Material::Roster(roster) => roster.id(),
+        }
+    }
+
+    /// The domain that it belongs to.
+    pub fn isd(&self) -> Isd {
+        match self {
+            Material::Trc(trc) => trc.id().isd,
+            Material::Chain(chain) => chain.isd_as().isd(),
+            Material::Ban(ban) => ban.isd_as.isd(),
+            Material::Roster(roster) => roster.signed_by().isd(),
         }
     }
 
     /// Material verifies when it is added in the order of this number: TRCs from the oldest on,
-    /// then the rest.
+    /// then rosters, then the rest.
     pub fn rank(&self) -> u64 {
         match self {
             Material::Trc(trc) => trc.id().serial,
-            _ => u64::MAX,
+            Material::Roster(_) => u64::MAX - 1,
+            Material::Chain(_) | Material::Ban(_) => u64::MAX,
         }
     }
 
@@ -64,9 +79,11 @@ impl Material {
         first.unwrap_or(Err(FormatError::Rule("the trust record is empty")))
     }
 
-    /// Many pieces in the same order, for sending. A batch holds each CA certificate once.
+    /// Many pieces by their rank, for sending. A batch holds each CA certificate once.
     pub fn pack<'a>(pieces: impl IntoIterator<Item = &'a Material>) -> Vec<Batch> {
         let (mut batches, mut open, mut bytes) = (Vec::new(), Batch::default(), 0);
+        let mut pieces = Vec::from_iter(pieces);
+        pieces.sort_by_key(|piece| piece.rank());
         for piece in pieces {
             bytes += piece.append_to(&mut open);
             if bytes >= BATCH_BYTES {
@@ -89,12 +106,13 @@ impl Material {
     ) -> impl Iterator<Item = Result<Material, FormatError>> {
         let trcs = batch.trcs.iter().map(|raw| Trc::parse(raw).map(Material::Trc));
         let bans = batch.bans.iter().map(|raw| Ban::parse(raw).map(Material::Ban));
+        let rosters = batch.rosters.iter().map(|raw| Roster::parse(raw).map(Material::Roster));
         let chains = batch.issued.iter().flat_map(move |issued| {
             let ca = read_ca(&issued.ca);
             let chain = move |raw: &Bytes| Chain::new(Certificate::parse(raw)?, ca.clone()?);
             issued.members.iter().map(chain).map(|chain| chain.map(Material::Chain))
         });
-        trcs.chain(bans).chain(chains)
+        trcs.chain(bans).chain(rosters).chain(chains)
     }
 
     /// Returns the bytes added.
@@ -103,6 +121,7 @@ impl Material {
         let (list, raw) = match self {
             Material::Trc(trc) => (&mut batch.trcs, trc.raw().clone()),
             Material::Ban(ban) => (&mut batch.bans, ban.encode()),
+            Material::Roster(roster) => (&mut batch.rosters, roster.encode()),
             Material::Chain(chain) => {
                 let ca = chain.ca().raw();
                 let group = batch.issued.iter().position(|issued| issued.ca == ca);

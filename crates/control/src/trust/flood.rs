@@ -21,6 +21,9 @@ use crate::replica::{Cx, Sender};
 
 /// The least time between two rounds of offers.
 const OFFER_GAP: Duration = Duration::from_millis(50);
+/// How long a core keeps other domains' news from its children. A rollover's chains come from
+/// several CAs, and so wake the many processes below it once, and after the cores have had their turn.
+const FOREIGN_WAIT: Duration = Duration::from_millis(300);
 /// After this long, a piece is asked of the next neighbour that offered it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How soon holdings are compared when a neighbour sent what we cannot place.
@@ -41,6 +44,8 @@ pub struct Flood {
     /// The generation up to which offers have gone out.
     offered_up_to: u64,
     next_offer: Mono,
+    /// The news that children are yet to be offered, and when.
+    kept_back: (Vec<MaterialId>, Mono),
     next_compare: Mono,
     /// With the generation that it was made at.
     digest: (u64, [u8; 16]),
@@ -51,7 +56,7 @@ pub struct Flood {
 
 struct Neighbour {
     isd_as: IsdAs,
-    is_parent: bool,
+    link_to: LinkTo,
     /// What it holds, among the pieces that we lack or have not yet offered around.
     holds: BTreeSet<MaterialId>,
     compare_at: Mono,
@@ -65,6 +70,7 @@ impl Flood {
             next_timeout: Mono::NEVER,
             offered_up_to: cx.trust.generation(),
             next_offer: cx.now.mono,
+            kept_back: (Vec::new(), Mono::NEVER),
             next_compare: Mono::NEVER,
             digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
@@ -78,7 +84,7 @@ impl Flood {
         };
         let neighbour = Neighbour {
             isd_as: sender.isd_as,
-            is_parent: link.link_to == LinkTo::Parent,
+            link_to: link.link_to,
             holds: BTreeSet::new(),
             compare_at: Mono::NEVER,
         };
@@ -193,6 +199,14 @@ impl Flood {
         if self.offered_up_to != cx.trust.generation() && self.next_offer <= now {
             self.offer_news(cx);
         }
+        if self.kept_back.1 <= now {
+            let (ids, _) = std::mem::replace(&mut self.kept_back, (Vec::new(), Mono::NEVER));
+            let children = self.neighbours.iter().filter(|(_, to)| to.link_to == LinkTo::Child);
+            let ids = MaterialId::join(ids);
+            for (&peer, _) in children.filter(|(peer, _)| is_dialled(**peer)) {
+                send(cx, peer, Kind::Have(ids.clone()));
+            }
+        }
         if self.next_timeout <= now {
             self.give_up_on_silent(cx);
         }
@@ -201,17 +215,28 @@ impl Flood {
         }
         let unoffered = self.offered_up_to != cx.trust.generation();
         let next_offer = if unoffered { self.next_offer } else { Mono::NEVER };
-        next_offer.min(self.next_timeout).min(self.next_compare)
+        next_offer.min(self.kept_back.1).min(self.next_timeout).min(self.next_compare)
     }
 
     fn offer_news(&mut self, cx: &mut Cx) {
         let since = std::mem::replace(&mut self.offered_up_to, cx.trust.generation());
         self.next_offer = cx.now.mono + OFFER_GAP;
         let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
+        let waits = cx.member.topology.core
+            && live(cx, since)
+                .all(|(_, piece)| piece.isd() != cx.me.isd() && !matches!(piece, Material::Ban(_)));
+        if waits && !news.is_empty() {
+            self.kept_back.0.extend(&news);
+            self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);
+        }
         for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
+            if waits && to.link_to == LinkTo::Child {
+                continue;
+            }
             // What one parent has, the others get from the cores as well.
-            let alike =
-                |other: &&Neighbour| other.isd_as == to.isd_as || other.is_parent && to.is_parent;
+            let alike = |other: &&Neighbour| {
+                other.isd_as == to.isd_as || [other.link_to, to.link_to] == [LinkTo::Parent; 2]
+            };
             let alike: Vec<&Neighbour> = self.neighbours.values().filter(alike).collect();
             let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
             let ids = MaterialId::join(news.iter().copied().filter(unknown));

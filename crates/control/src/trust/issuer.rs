@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use tessa_clock::{Now, Wall};
 use tessa_ops::Snapshot;
-use tessa_trust::{Authority, Ban, Chain, Enrolment, Trc, TrcId, TrustStore};
+use tessa_trust::{Authority, Ban, Certificate, Chain, Enrolment, Roster, Trc, TrcId, TrustStore};
 use tessa_wire::IsdAs;
 
 /// How long each CA in line gives the one before it, once a member's chain is outdated.
 const TURN: Duration = Duration::from_secs(1);
 /// The same where it has seen no chain of the member at all: after a start, they take a while.
 const TURN_UNSEEN: Duration = Duration::from_secs(60);
+
+/// Fewer certificates are checked as cheaply as a roster of them.
+const WORTH_A_ROSTER: usize = 3;
 
 pub struct Issuer {
     authority: Authority,
@@ -60,14 +63,22 @@ impl Issuer {
             self.resting.clear();
             self.carry_bans_over(trust, &trc, now);
         }
-        self.next = Wall::NEVER;
         let members: Vec<IsdAs> = self.authority.register.keys().copied().collect();
-        for member in members {
+        let mut issued = Vec::new();
+        for &member in &members {
             if self.due(member, trust, now) <= now {
-                self.issue(member, trust, &trc, now);
+                issued.extend(self.issue(member, &trc, now));
             }
-            self.next = self.next.min(self.due(member, trust, now));
         }
+        // First, so that it travels ahead of the chains that it lists.
+        self.sign_rosters(&issued, trust, now);
+        for chain in issued {
+            let added = trust.add_chain(chain, now);
+            self.issued += u64::from(added.is_ok());
+            self.failure = added.err().map(|error| error.to_string()).or(self.failure.take());
+        }
+        let dues = members.into_iter().map(|member| self.due(member, trust, now));
+        self.next = dues.min().unwrap_or(Wall::NEVER);
         self.looked_at = trust.generation();
         self.next
     }
@@ -99,14 +110,37 @@ impl Issuer {
         due.max(self.resting.get(&member).copied().unwrap_or_default())
     }
 
-    fn issue(&mut self, member: IsdAs, trust: &mut TrustStore, trc: &Trc, now: Wall) {
+    fn issue(&mut self, member: IsdAs, trc: &Trc, now: Wall) -> Option<Chain> {
         // A CA certificate that is about to end gives chains that are due again at once.
         let lifetime_s = self.authority.register.get(&member).map_or(0, |entry| entry.lifetime_s);
         self.resting.insert(member, now + Duration::from_secs(u64::from(lifetime_s / 20).max(1)));
-        let chain = self.authority.issue(member, trc, now).map_err(|error| error.to_string());
-        let added = chain.and_then(|c| trust.add_chain(c, now).map_err(|error| error.to_string()));
-        self.issued += u64::from(added.is_ok());
-        self.failure = added.err();
+        let chain = self.authority.issue(member, trc, now);
+        self.failure = chain.as_ref().err().map(ToString::to_string);
+        chain.ok()
+    }
+
+    /// Signs a roster for each of our CA certificates whose present one lacks half of its chains.
+    fn sign_rosters(&mut self, issued: &[Chain], trust: &mut TrustStore, now: Wall) {
+        let key = &self.authority.key;
+        let held = self.authority.register.keys().flat_map(|&member| trust.chains(member));
+        let held = held.filter(|chain| now < trust.trusted_until(chain));
+        let mut by_ca = BTreeMap::<&[u8], (&Certificate, Vec<&Certificate>)>::new();
+        for chain in issued.iter().chain(held).filter(|chain| chain.ca().key() == key.public()) {
+            let (_, members) = by_ca.entry(chain.ca().raw()).or_insert((chain.ca(), Vec::new()));
+            members.extend((members.len() < Roster::CAPACITY).then_some(chain.member()));
+        }
+        let outdated = by_ca.into_values().filter(|(ca, members)| {
+            let is_listed = |member| trust.roster(ca).is_some_and(|roster| roster.lists(member));
+            let unlisted = members.iter().filter(|member| !is_listed(member)).count();
+            unlisted >= WORTH_A_ROSTER.max(members.len() / 2)
+        });
+        let rosters: Vec<_> =
+            outdated.map(|(ca, members)| Roster::sign(ca, key, members, now)).collect();
+        for roster in rosters {
+            if let Err(error) = roster.map_err(Into::into).and_then(|r| trust.add_roster(r, now)) {
+                self.failure = Some(error.to_string());
+            }
+        }
     }
 
     /// Signs this member's bans again under a new TRC, for those who come to them later.

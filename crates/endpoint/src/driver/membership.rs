@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use tessa_clock::{Mono, Now};
 use tessa_config::Member;
 use tessa_trust::folder::Folder;
-use tessa_trust::{Credentials, Signer, TrustStore};
+use tessa_trust::{Chain, Credentials, Signer, TrustStore};
 use tessa_wire::IfId;
 
 use super::OpenError;
@@ -84,12 +84,12 @@ impl Membership {
         if seen.0 != losses {
             engine.apply_bans(trust, now);
         }
-        if seen.1 != chains {
+        let has_key =
+            |chain: &Chain| self.credentials.keys().iter().any(|k| k.public() == chain.key());
+        if seen.1 != chains && !trust.chains(self.member.topology.isd_as).iter().all(has_key) {
             self.reload_credentials();
         }
-        if seen != (losses, chains) {
-            engine.set_signer(self.signer(trust, now), now);
-        }
+        engine.set_signer(self.signer(trust, now), now);
     }
 
     fn reload_credentials(&mut self) {

@@ -1,14 +1,9 @@
 //! Whether a segment is still worth having.
 
-use std::time::Duration;
-
 use tessa_clock::Wall;
-use tessa_trust::{CHANGEOVER, TrustError, TrustStore};
+use tessa_trust::{TrustError, TrustStore};
 
 use crate::{Rejected, Segment, Verified};
-
-/// Far enough ahead to see past a root's replacement that has no grace period.
-const LOOKAHEAD: Duration = CHANGEOVER.saturating_add(Duration::from_secs(1));
 
 /// How the trust store regards a verified segment, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,15 +26,10 @@ impl Standing {
             Err(_) => return Standing::Lapsed,
             Ok(()) => {}
         }
-        let soon = now + LOOKAHEAD;
-        let is_superseded = |(index, hop): (usize, &crate::Hop)| {
-            let chains = trust.chains(hop.isd_as);
-            let lasting = || chains.iter().filter(|chain| trust.standing(chain, soon).is_ok());
-            chains.len() > 1
-                && lasting().next().is_some()
-                && lasting().all(|chain| chain.key_id() != segment.key_id(index))
-        };
-        let superseded = segment.hops().iter().enumerate().any(is_superseded);
-        if superseded { Standing::Superseded } else { Standing::Good }
+        let mut hops = segment.hops().iter().enumerate();
+        match hops.any(|(at, hop)| trust.is_superseded(hop.isd_as, segment.key_id(at), now)) {
+            true => Standing::Superseded,
+            false => Standing::Good,
+        }
     }
 }

@@ -8,8 +8,12 @@ use std::time::Duration;
 use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
+use super::roots::Ca;
 use super::{Member, Roots, TrustStore};
-use crate::{Ban, Chain, Kind, Material, Trc, TrcError, TrustError, Validity};
+use crate::{
+    Ban, Certificate, Chain, FormatError, Kind, Material, Roster, Trc, TrcError, TrustError,
+    Validity,
+};
 
 const MAX_DOMAINS: usize = 256;
 const MAX_TRCS_PER_DOMAIN: usize = 1024;
@@ -28,6 +32,7 @@ impl TrustStore {
             Material::Trc(trc) => self.add_trc(trc, now),
             Material::Chain(chain) => self.add_chain(chain, now),
             Material::Ban(ban) => self.add_ban(ban, now),
+            Material::Roster(roster) => self.add_roster(roster, now),
         }
     }
 
@@ -73,24 +78,24 @@ impl TrustStore {
     fn accept_trc(&mut self, trc: Trc, now: Wall) {
         let isd = trc.id().isd;
         match self.domains.get_mut(&isd) {
-            Some(roots) => {
-                roots.push(trc.clone());
-                self.losses += 1;
-            }
+            Some(roots) => roots.push(trc.clone()),
             None => drop(self.domains.insert(isd, Roots::new(trc.clone()))),
         }
         self.record(Material::Trc(trc));
+        self.look_for_losses(now);
         self.schedule(now);
     }
 
     fn forget_domain(&mut self, isd: Isd) {
         let Some(roots) = self.domains.remove(&isd) else { return };
         roots.trcs().iter().for_each(|trc| self.log.remove(trc.material_id()));
+        let rosters = roots.cas().iter().filter_map(|ca| ca.roster.as_ref());
+        rosters.for_each(|roster| self.log.remove(roster.id()));
         for (_, member) in self.members.extract_if(.., |isd_as, _| isd_as.isd() == isd) {
             let ids = member.chains.iter().map(Chain::id).chain(member.ban.as_ref().map(Ban::id));
             ids.for_each(|id| self.log.remove(id));
         }
-        self.losses += 1;
+        self.count_loss();
     }
 
     /// Adds a chain that is trusted now or will be.
@@ -112,25 +117,75 @@ impl TrustStore {
         if chain.validity().until < now {
             return Err(TrustError::NotValidNow(isd_as, chain.validity(), now));
         }
-        let roots = self.roots(isd_as.isd())?;
-        let new_ca = roots.known_ca(&chain).is_none();
-        if new_ca && roots.ca_count() >= MAX_CAS_PER_DOMAIN {
-            return Err(TrustError::Full("CA certificates of one domain"));
+        let ca = self.check_ca(chain.ca(), isd_as)?;
+        if !restored && !ca.roster.as_ref().is_some_and(|roster| roster.lists(chain.member())) {
+            self.signatures_checked += 1;
+            if !chain.member().is_issued_by(&ca.cert) {
+                return Err(TrustError::BadSignature(isd_as));
+            }
         }
-        let ca = if restored { roots.check_ca(&chain) } else { self.check_signatures(&chain) };
-        self.signatures_checked += u64::from(!restored) + u64::from(new_ca);
-        let ca = ca?;
         let until = ca.vouched_until().min(chain.validity().until);
         if until < now {
             return Err(TrustError::NoActiveTrc(isd_as));
         }
+        // What was verified is judged later by its key's name alone, so a name must mean one key.
+        let clashes = |held: &Chain| held.key_id() == chain.key_id() && held.key() != chain.key();
+        if self.chains(isd_as).iter().any(clashes) && chain.key().id() != chain.key_id() {
+            return Err(
+                FormatError::Rule("another key of the member has this key identifier").into()
+            );
+        }
         self.make_room(isd_as, until)?;
+        let is_new_key = self.chains(isd_as).iter().all(|held| held.key_id() != chain.key_id());
         let chain = chain.sharing(&ca.cert);
-        self.member(isd_as)?.chains.push(chain.clone());
+        let chains = &mut self.member(isd_as)?.chains;
+        chains.reserve_exact(1);
+        chains.push(chain.clone());
         self.domains.entry(isd_as.isd()).and_modify(|roots| roots.keep_ca(ca));
         self.wake_for(Validity { from: chain.validity().from, until }, now);
         self.record(Material::Chain(chain));
+        if is_new_key
+            && let [older @ .., _] = self.chains(isd_as)
+            && !older.is_empty()
+        {
+            let superseded = |old: &Chain| self.is_superseded(isd_as, old.key_id(), now);
+            let (any, all) = (older.iter().any(superseded), older.iter().all(superseded));
+            self.warnings += u64::from(any);
+            self.member(isd_as)?.warned = all;
+        }
         Ok(true)
+    }
+
+    /// Adds a trusted CA's roster, in place of an earlier one.
+    pub fn add_roster(&mut self, roster: Roster, now: Wall) -> Result<bool, TrustError> {
+        if self.roster(roster.ca()).is_some_and(|held| !roster.replaces(held)) {
+            return Ok(false);
+        }
+        let issuer = roster.signed_by();
+        let mut ca = self.check_ca(roster.ca(), issuer)?;
+        if ca.vouched_until() < now {
+            return Err(TrustError::NoActiveTrc(issuer));
+        }
+        self.signatures_checked += 1;
+        roster.verify()?;
+        if let Some(replaced) = ca.roster.replace(roster.clone()) {
+            self.log.remove(replaced.id());
+        }
+        self.domains.entry(issuer.isd()).and_modify(|roots| roots.keep_ca(ca));
+        self.record(Material::Roster(roster));
+        Ok(true)
+    }
+
+    /// Checks a CA certificate that is to be kept. It came in the name of `member`.
+    fn check_ca(&mut self, cert: &Certificate, member: IsdAs) -> Result<Ca, TrustError> {
+        let roots = self.roots(member.isd())?;
+        let is_new = roots.known_ca(cert).is_none();
+        if is_new && roots.cas().len() >= MAX_CAS_PER_DOMAIN {
+            return Err(TrustError::Full("CA certificates of one domain"));
+        }
+        let ca = roots.check_ca(cert, member);
+        self.signatures_checked += u64::from(is_new);
+        ca
     }
 
     /// Makes room among the member's chains for one that is trusted `until` then.
@@ -144,7 +199,7 @@ impl TrustStore {
             .ok_or(TrustError::Full("chains of one member"))?;
         let dropped = self.member(isd_as)?.chains.remove(first_to_end);
         self.log.remove(dropped.id());
-        self.losses += 1;
+        self.count_loss();
         Ok(())
     }
 
@@ -166,7 +221,7 @@ impl TrustStore {
         if let Some(overridden) = self.member(isd_as)?.ban.replace(ban.clone()) {
             self.log.remove(overridden.id());
         }
-        self.losses += 1;
+        self.count_loss();
         self.record(Material::Ban(ban));
         Ok(true)
     }
@@ -177,6 +232,7 @@ impl TrustStore {
         if now < self.next_change() {
             return false;
         }
+        self.look_for_losses(now);
         let chains = self.members.values().flat_map(|member| &member.chains);
         let dead = chains.filter(|chain| self.trusted_until(chain) + LINGER < now);
         for chain in dead.cloned().collect::<Vec<_>>() {
@@ -188,10 +244,15 @@ impl TrustStore {
         let chains = self.members.values().flat_map(|member| &member.chains);
         let used: BTreeSet<_> = chains.map(|chain| chain.ca().raw().as_ptr()).collect();
         for roots in self.domains.values_mut() {
-            roots.retain_cas(|ca| used.contains(&ca.raw().as_ptr()));
+            roots.retain_cas(|ca| {
+                let has_ended = ca.vouched_until() < now;
+                if let Some(roster) = ca.roster.take_if(|_| has_ended) {
+                    self.log.remove(roster.id());
+                }
+                ca.roster.is_some() || used.contains(&ca.cert.raw().as_ptr())
+            });
         }
         self.generation += 1;
-        self.losses += 1;
         self.schedule(now);
         true
     }

@@ -9,6 +9,7 @@ use crate::{Material, MaterialId};
 pub struct Log {
     pieces: BTreeMap<u64, (MaterialId, Material)>,
     positions: BTreeMap<MaterialId, u64>,
+    pub removed: u64,
 }
 
 impl Log {
@@ -21,6 +22,7 @@ impl Log {
     pub fn remove(&mut self, id: MaterialId) {
         if let Some(position) = self.positions.remove(&id) {
             self.pieces.remove(&position);
+            self.removed += 1;
         }
     }
 

@@ -5,6 +5,7 @@ mod log;
 mod roots;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
@@ -13,13 +14,16 @@ use tessa_wire::{Isd, IsdAs};
 pub use roots::CHANGEOVER;
 
 use crate::{
-    Ban, Certificate, Chain, Material, MaterialId, PublicKey, Signed, Trc, TrcId, TrustError,
-    Validity,
+    Ban, Certificate, Chain, LONGEST_LIFE, Material, MaterialId, PublicKey, Roster, Signed, Trc,
+    TrcId, TrustError, Validity,
 };
 use log::Log;
 use roots::Roots;
 
-/// Verified TRCs, chains and bans.
+/// Far enough ahead to see past a root's replacement that has no grace period.
+const LOOKAHEAD: Duration = CHANGEOVER.saturating_add(Duration::from_secs(1));
+
+/// Verified TRCs, chains, bans and rosters.
 ///
 /// Signatures on these are checked once, when they are added. Whether they are in force is
 /// judged at each question, for the time given.
@@ -30,6 +34,7 @@ pub struct TrustStore {
     log: Log,
     generation: u64,
     losses: u64,
+    warnings: u64,
     signatures_checked: u64,
     next_change: Option<Wall>,
 }
@@ -38,6 +43,8 @@ pub struct TrustStore {
 struct Member {
     chains: Vec<Chain>,
     ban: Option<Ban>,
+    /// Whether its other keys were superseded as soon as its newest one came.
+    warned: bool,
 }
 
 impl TrustStore {
@@ -87,7 +94,10 @@ impl TrustStore {
         if self.is_banned(isd_as) {
             return Err(TrustError::Banned(isd_as));
         }
-        let ca = self.check_signatures(chain)?;
+        let ca = self.roots(isd_as.isd())?.check_ca(chain.ca(), isd_as)?;
+        if !self.chains(isd_as).contains(chain) && !chain.member().is_issued_by(&ca.cert) {
+            return Err(TrustError::BadSignature(isd_as));
+        }
         in_force(chain, Some(&ca), now).map(drop)
     }
 
@@ -100,7 +110,7 @@ impl TrustStore {
 
     /// The newest active TRC that vouches for a held chain, bans aside.
     pub fn standing(&self, chain: &Chain, now: Wall) -> Result<TrcId, TrustError> {
-        in_force(chain, self.roots(chain.isd_as().isd())?.known_ca(chain), now)
+        in_force(chain, self.roots(chain.isd_as().isd())?.known_ca(chain.ca()), now)
     }
 
     /// The newest active TRC that vouches for the member's key.
@@ -112,8 +122,21 @@ impl TrustStore {
 
     /// The last moment at which a held chain can be trusted, as far as is known.
     pub fn trusted_until(&self, chain: &Chain) -> Wall {
-        let ca = self.roots(chain.isd_as().isd()).ok().and_then(|roots| roots.known_ca(chain));
-        ca.map_or(Wall(0), |ca| ca.vouched_until().min(chain.validity().until))
+        self.ca(chain.ca()).map_or(Wall(0), |ca| ca.vouched_until().min(chain.validity().until))
+    }
+
+    /// Whether the member has moved on from this key: within seconds, only another is trusted.
+    pub fn is_superseded(&self, isd_as: IsdAs, key_id: &[u8], now: Wall) -> bool {
+        let chains = self.chains(isd_as).iter();
+        let lasts = |chain: &Chain| self.standing(chain, now + LOOKAHEAD).is_ok();
+        chains.clone().any(|chain| chain.key_id() != key_id && lasts(chain))
+            && !chains.clone().any(|chain| chain.key_id() == key_id && lasts(chain))
+            && !self.is_banned(isd_as)
+    }
+
+    /// The latest roster of the CA with this certificate.
+    pub fn roster(&self, ca: &Certificate) -> Option<&Roster> {
+        self.ca(ca)?.roster.as_ref()
     }
 
     /// The member's chains, in the order they came. Some may no longer be trusted.
@@ -181,9 +204,20 @@ impl TrustStore {
         self.generation
     }
 
-    /// Grows with those changes that may have ended the trust in some key.
+    /// Grows with those changes that may have ended the trust in some key. A renewal is none of
+    /// them, nor is a rollover that keeps the keys.
     pub fn losses(&self) -> u64 {
         self.losses
+    }
+
+    /// Grows at the first sign of each loss: when a key is superseded, or else when it is lost.
+    pub fn warnings(&self) -> u64 {
+        self.warnings
+    }
+
+    /// How many pieces it has dropped.
+    pub fn dropped(&self) -> u64 {
+        self.log.removed
     }
 
     /// How many signatures adding material has cost.
@@ -203,20 +237,41 @@ impl TrustStore {
 
     /// The held CA certificate with these very bytes.
     pub(crate) fn parsed_ca(&self, raw: &[u8]) -> Option<&Certificate> {
-        self.domains.values().flat_map(Roots::cas).find(|ca| ca.raw() == raw)
+        self.domains.values().flat_map(Roots::cas).map(|ca| &ca.cert).find(|ca| ca.raw() == raw)
     }
 
     fn roots(&self, isd: Isd) -> Result<&Roots, TrustError> {
         self.domains.get(&isd).ok_or(TrustError::UnknownDomain(isd))
     }
 
-    fn check_signatures(&self, chain: &Chain) -> Result<roots::Ca, TrustError> {
-        let isd_as = chain.isd_as();
-        let ca = self.roots(isd_as.isd())?.check_ca(chain)?;
-        match self.chains(isd_as).contains(chain) || chain.member().is_issued_by(&ca.cert) {
-            true => Ok(ca),
-            false => Err(TrustError::BadSignature(isd_as)),
+    fn ca(&self, cert: &Certificate) -> Option<&roots::Ca> {
+        self.domains.get(&cert.isd_as()?.isd())?.known_ca(cert)
+    }
+
+    /// Counts a loss if some held chain has ended, and no other vouches for all that it did.
+    fn look_for_losses(&mut self, now: Wall) {
+        let is_lost = |chain: &Chain| {
+            let Validity { from, until } = chain.validity();
+            // Nothing signed before that is still alive.
+            let needed = Validity { from: from.max(now - LONGEST_LIFE), until };
+            from <= now
+                && self.standing(chain, now).is_err()
+                && self.key(chain.isd_as(), chain.key_id(), needed, now).is_err()
+        };
+        let (mut lost, mut unwarned) = (false, false);
+        for Member { chains, warned, .. } in self.members.values() {
+            for chain in chains.iter().filter(|chain| is_lost(chain)) {
+                lost = true;
+                unwarned |= !(*warned && self.is_superseded(chain.isd_as(), chain.key_id(), now));
+            }
         }
+        self.losses += u64::from(lost);
+        self.warnings += u64::from(unwarned);
+    }
+
+    fn count_loss(&mut self) {
+        self.losses += 1;
+        self.warnings += 1;
     }
 }
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Wall};
+use tessa_wire::IsdAs;
 
-use crate::{Certificate, Chain, Kind, Trc, TrcId, TrustError, Validity};
+use crate::{Certificate, Kind, Roster, Trc, TrcId, TrustError, Validity};
 
 /// A replaced TRC stays active this long after its successor starts, even with no grace period.
 /// Start times are whole seconds and clocks differ by two, so a member could otherwise drop the
@@ -22,6 +23,8 @@ pub struct Roots {
 #[derive(Clone, Debug)]
 pub struct Ca {
     pub cert: Certificate,
+    /// Its latest roster.
+    pub roster: Option<Roster>,
     root: Certificate,
     /// The TRCs that hold its root, oldest first, and when each is active.
     vouched: Vec<(TrcId, Validity)>,
@@ -33,9 +36,10 @@ impl Ca {
         self.vouched.iter().rev().find(|(_, active)| active.contains(now)).map(|&(id, _)| id)
     }
 
-    /// The last moment at which a known TRC vouches for it.
+    /// The last moment at which it is valid and a known TRC vouches for it.
     pub fn vouched_until(&self) -> Wall {
-        self.vouched.iter().map(|(_, active)| active.until).max().unwrap_or_default()
+        let vouched = self.vouched.iter().map(|(_, active)| active.until).max();
+        vouched.unwrap_or_default().min(self.cert.validity().until)
     }
 }
 
@@ -84,44 +88,39 @@ impl Roots {
             .collect()
     }
 
-    /// The CA of a chain that is held, or that shares its CA with one.
-    pub fn known_ca(&self, chain: &Chain) -> Option<&Ca> {
-        let cert = chain.ca();
+    /// The CA with this certificate, if one of its chains or its roster is held.
+    pub fn known_ca(&self, cert: &Certificate) -> Option<&Ca> {
         let shared = self.cas.iter().find(|ca| ca.cert.raw().as_ptr() == cert.raw().as_ptr());
         shared.or_else(|| self.cas.iter().find(|ca| ca.cert.signed() == cert.signed()))
     }
 
-    /// Finds the root that signed the chain's CA certificate.
-    pub fn check_ca(&self, chain: &Chain) -> Result<Ca, TrustError> {
-        if let Some(known) = self.known_ca(chain) {
+    /// Finds the root that signed a CA certificate, which came in the name of `member`.
+    pub fn check_ca(&self, cert: &Certificate, member: IsdAs) -> Result<Ca, TrustError> {
+        if let Some(known) = self.known_ca(cert) {
             return Ok(known.clone());
         }
-        let cert = chain.ca();
         let mut roots = self.trcs.iter().rev().flat_map(|trc| trc.payload().of_kind(Kind::Root));
         let root = roots.find(|root| cert.names_as_issuer(root));
-        let root = root.ok_or(TrustError::UnknownRoot(chain.isd_as()))?;
+        let root = root.ok_or(TrustError::UnknownRoot(member))?;
         if !cert.is_issued_by(root) {
-            return Err(TrustError::BadSignature(chain.isd_as()));
+            return Err(TrustError::BadSignature(member));
         }
-        Ok(Ca { cert: cert.clone(), root: root.clone(), vouched: self.holding(root) })
+        Ok(Ca { cert: cert.clone(), roster: None, root: root.clone(), vouched: self.holding(root) })
     }
 
-    /// Remembers a checked CA.
+    /// Remembers a checked CA as it is now.
     pub fn keep_ca(&mut self, ca: Ca) {
-        if !self.cas.iter().any(|known| known.cert == ca.cert) {
-            self.cas.push(ca);
+        match self.cas.iter_mut().find(|known| known.cert == ca.cert) {
+            Some(known) => *known = ca,
+            None => self.cas.push(ca),
         }
     }
 
-    pub fn cas(&self) -> impl Iterator<Item = &Certificate> {
-        self.cas.iter().map(|ca| &ca.cert)
+    pub fn cas(&self) -> &[Ca] {
+        &self.cas
     }
 
-    pub fn ca_count(&self) -> usize {
-        self.cas.len()
-    }
-
-    pub fn retain_cas(&mut self, mut used: impl FnMut(&Certificate) -> bool) {
-        self.cas.retain(|ca| used(&ca.cert));
+    pub fn retain_cas(&mut self, keep: impl FnMut(&mut Ca) -> bool) {
+        self.cas.retain_mut(keep);
     }
 }

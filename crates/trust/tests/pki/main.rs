@@ -3,6 +3,7 @@
 mod files;
 mod grants;
 mod parsing;
+mod rosters;
 mod samples;
 mod store;
 mod updates;

@@ -8,6 +8,7 @@ use prost::Message;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_trust::{Domain, Material, PrivateKey, PublicKey, TrustStore};
 
+use crate::rosters::roster;
 use crate::{CORES, LEAF, NOW, founded};
 
 static DOMAIN: LazyLock<(Domain, TrustStore)> = LazyLock::new(founded);
@@ -31,13 +32,14 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn damaged_material_is_refused_or_says_the_same(which in 0..3usize, damage in damage()) {
+    fn damaged_material_is_refused_or_says_the_same(which in 0..4usize, damage in damage()) {
         let (domain, _) = &*DOMAIN;
         let ban = domain.authority(CORES[0]).unwrap().ban(LEAF, false, NOW, domain.trc()).unwrap();
         let piece = &[
             Material::Trc(domain.trc().clone()),
             Material::Chain(domain.signer(LEAF).chain().clone()),
             Material::Ban(ban),
+            Material::Roster(roster(domain, &[domain.signer(LEAF).chain()], NOW)),
         ][which];
         if let Ok(parsed) = Material::decode(&damaged(&piece.encode(), damage)) {
             let mut store = TrustStore::new();

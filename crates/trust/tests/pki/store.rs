@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_trust::{
-    CHANGEOVER, Chain, Domain, Identity, Kind, Material, PrivateKey, Signer, TrustError,
+    CHANGEOVER, Chain, Domain, Identity, Kind, Material, PrivateKey, Roster, Signer, TrustError,
     TrustStore, Validity,
 };
 
@@ -185,4 +185,38 @@ fn the_log_rebuilds_the_store_in_batches() {
         assert_eq!(copy.add(piece, NOW), Ok(true));
     }
     assert!(store.since(0).all(|(id, _)| copy.holds(id)));
+}
+
+#[test]
+fn a_loss_is_warned_of_once_and_kept_keys_are_no_loss() {
+    // New keys and grace; then whether there is a warning at once, a warning and a loss at the end.
+    for (new_keys, grace, expected) in [
+        (false, Duration::ZERO, [false, false, false]),
+        (true, Duration::ZERO, [true, false, true]),
+        (true, HOUR, [false, true, true]),
+    ] {
+        let (mut domain, mut store) = founded();
+        let old = domain.signer(LEAF);
+        domain.roll_over(grace, new_keys, NOW).unwrap();
+        domain.add_to(&mut store, NOW).unwrap();
+        let at_once = store.warnings();
+        assert_eq!(store.is_superseded(LEAF, old.key_id(), NOW), at_once > 0);
+        assert!(store.tick(NOW + grace + CHANGEOVER + SECOND));
+        assert_eq!([at_once > 0, store.warnings() > at_once, store.losses() > 0], expected);
+    }
+}
+
+#[test]
+fn a_ca_cannot_give_another_key_the_name_of_a_members() {
+    let (domain, mut store) = founded();
+    let (real, other) = (domain.signer(LEAF).chain().clone(), PrivateKey::generate());
+    let ca = &domain.authority(real.ca().isd_as().unwrap()).unwrap().key;
+    let mut raw = real.member().raw().to_vec();
+    let point = real.key().as_bytes();
+    let at = raw.windows(point.len()).position(|window| window == point).unwrap();
+    raw[at..][..point.len()].copy_from_slice(other.public().as_bytes());
+    // Its roster stands in for the CA's signature.
+    let twin = Chain::parse(&raw, real.ca().raw()).unwrap();
+    store.add_roster(Roster::sign(real.ca(), ca, [twin.member()], NOW).unwrap(), NOW).unwrap();
+    assert!(store.add_chain(twin, NOW).unwrap_err().to_string().contains("key identifier"));
 }

@@ -1,0 +1,114 @@
+//! A CA's list of the certificates that it has issued, under one signature.
+//!
+//! After a rollover every process takes in a whole domain's new chains at once. A certificate
+//! whose hash is on its CA's roster needs no signature check of its own. Rosters only save work:
+//! a chain that is on none is checked as usual.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use tessa_clock::Wall;
+use tessa_proto::proto::crypto::v1::SignedMessage;
+use tessa_proto::tessa::trust as pb;
+use tessa_wire::IsdAs;
+
+use crate::error::{FormatError, limit, require};
+use crate::{Certificate, Hash, Kind, MaterialId, PrivateKey, Signed, TrcId, TrustError, signed};
+
+/// Keeps a CA's signature on a roster from meaning anything else, and carries the version.
+const CONTEXT: &[u8] = b"tessa roster 1";
+const MAX_BYTES: usize = 40 << 10;
+
+type Digest = [u8; 32];
+
+/// The hashes of members' certificates, signed by the CA that issued them. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Roster(Arc<Parsed>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Parsed {
+    id: MaterialId,
+    ca: Certificate,
+    signed: Signed,
+}
+
+impl Roster {
+    /// The most certificates that one roster lists.
+    pub const CAPACITY: usize = 1024;
+
+    /// Lists the first [`Roster::CAPACITY`] of `issued`. `ca` certifies `key`.
+    pub fn sign<'a>(
+        ca: &Certificate,
+        key: &PrivateKey,
+        issued: impl IntoIterator<Item = &'a Certificate>,
+        now: Wall,
+    ) -> Result<Roster, FormatError> {
+        let mut digests: Vec<_> = issued.into_iter().take(Roster::CAPACITY).map(digest).collect();
+        digests.sort_unstable();
+        let name = signed::name_key(ca.isd_as().unwrap_or_default(), ca.key_id(), TrcId::default());
+        let message =
+            signed::sign(key, &name, None, digests.as_flattened(), &[CONTEXT, ca.signed()], now);
+        Roster::parse(&encode(ca, &message))
+    }
+
+    /// Reads what [`Roster::encode`] wrote.
+    pub fn parse(raw: &[u8]) -> Result<Roster, FormatError> {
+        limit("roster", raw, MAX_BYTES)?;
+        let roster = pb::Roster::decode(raw)?;
+        let ca = Certificate::parse(&roster.ca)?;
+        let signed = Signed::parse(&SignedMessage::decode(roster.signed)?)?;
+        let by_ca = ca.kind() == Kind::Ca && ca.isd_as() == Some(signed.isd_as);
+        require(by_ca, "a roster is signed by the CA that it names")?;
+        let (digests, rest) = signed.body.as_chunks::<{ size_of::<Digest>() }>();
+        require(rest.is_empty() && digests.is_sorted(), "a roster lists hashes in order")?;
+        let id = MaterialId::of([&signed.message.header_and_body[..], ca.signed()]);
+        Ok(Roster(Arc::new(Parsed { id, ca, signed })))
+    }
+
+    /// The CA's certificate and the signed list.
+    pub fn encode(&self) -> Bytes {
+        encode(&self.0.ca, &self.0.signed.message)
+    }
+
+    /// Its id as trust material.
+    pub fn id(&self) -> MaterialId {
+        self.0.id
+    }
+
+    /// The CA's certificate.
+    pub fn ca(&self) -> &Certificate {
+        &self.0.ca
+    }
+
+    /// The issuing member.
+    pub fn signed_by(&self) -> IsdAs {
+        self.0.signed.isd_as
+    }
+
+    /// Whether it lists this very certificate, signature and all.
+    pub fn lists(&self, member: &Certificate) -> bool {
+        self.0.signed.body.as_chunks().0.binary_search(&digest(member)).is_ok()
+    }
+
+    /// Whether it takes the place of another roster of the same CA.
+    pub(crate) fn replaces(&self, other: &Roster) -> bool {
+        (self.0.signed.timestamp, self.id()) > (other.0.signed.timestamp, other.id())
+    }
+
+    pub(crate) fn verify(&self) -> Result<(), TrustError> {
+        self.0.signed.verify(self.0.ca.key(), &[CONTEXT, self.0.ca.signed()])
+    }
+}
+
+fn encode(ca: &Certificate, message: &SignedMessage) -> Bytes {
+    pb::Roster { ca: ca.raw().clone(), signed: message.encode_to_vec().into() }
+        .encode_to_vec()
+        .into()
+}
+
+fn digest(certificate: &Certificate) -> Digest {
+    let mut digest = Digest::default();
+    digest.copy_from_slice(Hash::Sha256.of([&certificate.raw()[..]]).as_ref());
+    digest
+}
