@@ -50,8 +50,10 @@ pub(super) struct Collector {
     /// Wanted beacons that have arrived, to be verified together.
     arrived: Vec<(IfId, Segment)>,
     conditions_at: Mono,
-    /// Whether more than link states has changed.
+    /// Whether a key may have lost trust, or our own has changed.
     keys_changed: bool,
+    /// The trust store's count of losses, when that was last asked.
+    losses: u64,
     /// No work is due before this.
     wake_at: Mono,
 }
@@ -87,6 +89,7 @@ impl Collector {
             arrived: Vec::new(),
             conditions_at: Mono::NEVER,
             keys_changed: false,
+            losses: cx.trust.losses(),
             wake_at: cx.now.mono,
         };
         for segment in cx.store.ending_at(local.shelf, cx.me) {
@@ -110,7 +113,13 @@ impl Collector {
         self.wake_at = cx.now.mono;
     }
 
-    /// Trust has changed, or what our own entries would say.
+    /// Unless a key is lost, only what waits for one needs another look.
+    pub fn on_trust_changed(&mut self, cx: &Cx) {
+        self.keys_changed |= mem::replace(&mut self.losses, cx.trust.losses()) != cx.trust.losses();
+        self.look_at_conditions_by(cx.now.mono + CONDITIONS_BATCH);
+    }
+
+    /// What our own entries would say has changed.
     pub fn on_keys_changed(&mut self, now: Mono) {
         self.keys_changed = true;
         self.look_at_conditions_by(now + CONDITIONS_BATCH);
@@ -204,11 +213,10 @@ impl Collector {
         }
         if self.conditions_at <= now {
             self.conditions_at = Mono::NEVER;
-            let changed = match mem::take(&mut self.keys_changed) {
-                true => Pool::on_keys_changed,
-                false => Pool::on_links_changed,
-            };
-            self.pools.values_mut().for_each(|pool| changed(pool, cx, local));
+            let keys_changed = mem::take(&mut self.keys_changed);
+            for pool in self.pools.values_mut() {
+                pool.on_conditions_changed(cx, local, keys_changed);
+            }
             let waiting = self.upstreams.iter().flat_map(|(&ingress, upstream)| {
                 upstream.asked.values().filter_map(move |a| Some((ingress, a.beacon.clone()?)))
             });

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_config::{Interface, Member};
-use tessa_path::{Extender, Port};
+use tessa_path::{Extender, Port, Segment};
 use tessa_store::Shelf;
 use tessa_trust::Validity;
-use tessa_wire::{IfId, LinkTo};
+use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use crate::replica::Cx;
 
@@ -87,6 +87,14 @@ pub fn port(member: &Member, link: &Interface) -> Port {
 pub(super) fn can_sign(cx: &Cx) -> bool {
     let now = cx.now.wall;
     cx.trust.key(cx.me, cx.signer.key_id(), Validity { from: now, until: now }, now).is_ok()
+}
+
+/// The members that have moved on from the key with which they signed `segment`.
+pub(super) fn moved_on<'a>(cx: &'a Cx, segment: &'a Segment) -> impl Iterator<Item = IsdAs> + 'a {
+    let signers = segment.hops().iter().map(|hop| hop.isd_as).enumerate();
+    signers
+        .filter(|&(at, signer)| cx.trust.is_superseded(signer, segment.key_id(at), cx.now.wall))
+        .map(|(_, signer)| signer)
 }
 
 /// When to wake for something due at `wall`. Soon enough to notice that the clock was set.

@@ -13,10 +13,12 @@
 //! digest of the offers every half minute.
 
 mod collect;
+mod held;
 mod hello;
 mod local;
 mod originate;
 mod pool;
+mod rekey;
 mod route;
 mod select;
 mod shelve;
@@ -29,6 +31,7 @@ use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Event as StoreEvent, Record, Shelf};
+use tessa_trust::{LONGEST_LIFE, Signer, Validity};
 
 use self::collect::Collector;
 use self::hello::Greetings;
@@ -46,6 +49,8 @@ pub(crate) struct Beaconing {
     /// Present while this replica is the speaker.
     collector: Option<Collector>,
     originate_at: Mono,
+    /// What our entries were last reviewed for.
+    signer: Signer,
     counters: Counters,
 }
 
@@ -90,6 +95,7 @@ impl Beaconing {
             supply: Supply::new(),
             collector: None,
             originate_at: Mono::NEVER,
+            signer: cx.signer.clone(),
             counters: Counters::default(),
         }
     }
@@ -138,6 +144,20 @@ impl Beaconing {
         }
     }
 
+    /// An entry depends on the key, and on the certificate only where that cuts its life short.
+    fn on_signer_changed(&mut self, cx: &Cx) {
+        let (old, now) = (std::mem::replace(&mut self.signer, cx.signer.clone()), cx.now.wall);
+        let any_life = Validity { from: now - LONGEST_LIFE, until: now + LONGEST_LIFE };
+        let suffices = |signer: &Signer| signer.validity().covers(any_life);
+        if old.key_id() != cx.signer.key_id() || !suffices(&old) || !suffices(&cx.signer) {
+            // What a superseded key signed is offered anew as it is replaced.
+            if !cx.trust.is_superseded(cx.me, old.key_id(), now) {
+                self.supply.review_all(cx, &self.local);
+            }
+            self.collector.iter_mut().for_each(|collector| collector.on_keys_changed(cx.now.mono));
+        }
+    }
+
     fn on_upstream_changed(&mut self, cx: &Cx, peer: Peer, connected: bool) {
         if let (Peer::Neighbour(ingress), Some(collector)) = (peer, &mut self.collector) {
             collector.on_upstream_changed(cx, ingress, connected);
@@ -164,8 +184,11 @@ impl Module for Beaconing {
             Event::LinksChanged => {
                 self.collector.iter_mut().for_each(|collector| collector.on_links_changed(cx))
             }
-            Event::TrustChanged => self.supply.on_trust_changed(now),
-            Event::SignerChanged => self.supply.review_all(cx, &self.local),
+            Event::TrustChanged => {
+                self.supply.on_trust_changed(now);
+                self.collector.iter_mut().for_each(|collector| collector.on_trust_changed(cx));
+            }
+            Event::SignerChanged => self.on_signer_changed(cx),
             Event::Reloaded => {
                 self.local = Local::new(&cx.member);
                 self.supply.review_all(cx, &self.local);
@@ -177,9 +200,6 @@ impl Module for Beaconing {
                 }
             }
             _ => {}
-        }
-        if let Event::TrustChanged | Event::SignerChanged = event {
-            self.collector.iter_mut().for_each(|collector| collector.on_keys_changed(now));
         }
         if let Event::TrustChanged
         | Event::SignerChanged

@@ -6,12 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
-use tessa_path::{Rejected, Segment, SegmentId, Stamp, Verified, set};
+use tessa_path::{Segment, SegmentId, Verified};
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::IfId;
 
+use super::held::Held;
 use super::local::{Local, wake_for};
+use super::rekey::Rekeying;
 use super::route::{Route, Terms};
 use super::select::{Candidate, select};
 use crate::replica::Cx;
@@ -51,6 +53,9 @@ pub(super) struct Pool {
     parked: Vec<SegmentId>,
     /// Whether the last choice passed over a route for its dead link or its lack of trust.
     hindered: bool,
+    /// Whether it holds a segment that a chain yet to come could make trusted.
+    lacks_trust: bool,
+    rekeying: Rekeying,
     /// When the choice is next undermined: a kept segment goes stale.
     stale_at: Wall,
     /// When an offer that failed may be tried again.
@@ -67,13 +72,6 @@ struct Entry {
     not_before: Mono,
     /// Whether the last attempt came to nothing.
     failed: bool,
-}
-
-struct Held {
-    segment: Verified<Segment>,
-    terms: Terms,
-    own_stamp: Option<Stamp>,
-    since: Mono,
 }
 
 /// What it takes to have a chosen route's segment up to date.
@@ -110,6 +108,8 @@ impl Pool {
             chosen: Vec::new(),
             parked: Vec::new(),
             hindered: false,
+            lacks_trust: false,
+            rekeying: Rekeying::default(),
             stale_at: Wall::NEVER,
             retry_at: Mono::NEVER,
             select_at: Mono::NEVER,
@@ -180,8 +180,7 @@ impl Pool {
         if entry.held.as_ref().is_some_and(|held| held.segment == *segment) {
             return;
         }
-        let own_stamp = segment.stamp(segment.hops().len() - 1);
-        entry.held = Some(Held { segment: segment.clone(), terms, own_stamp, since: cx.now.mono });
+        entry.held = Some(Held::new(segment.clone(), terms, cx.now.mono));
         (entry.failed, entry.not_before) = (false, cx.now.mono + REPLACE_GAP);
         self.review_at = cx.now.mono;
         if !self.is_chosen(id) {
@@ -208,14 +207,22 @@ impl Pool {
         self.review_at = cx.now.mono;
     }
 
-    /// Cheap, since every member hears of every link's changes.
-    pub fn on_links_changed(&mut self, cx: &Cx, local: &Local) {
-        self.reconsider(cx, local, |entry| entry.is_blocked(cx));
-    }
-
-    pub fn on_keys_changed(&mut self, cx: &Cx, local: &Local) {
-        self.reconsider(cx, local, |entry| entry.standing(cx, local) == Standing::Hindered);
-        self.review_at = cx.now.mono;
+    /// Cheap unless trust is in question, since every member hears of every link's changes.
+    pub fn on_conditions_changed(&mut self, cx: &Cx, local: &Local, keys_changed: bool) {
+        self.lacks_trust |= keys_changed;
+        if self.rekeying.waits_until(cx.now.mono).is_some() {
+            // The few segments that are replaced may have been cut.
+            self.review_at = cx.now.mono;
+        }
+        if self.lacks_trust {
+            let is_sound =
+                |entry: &Entry| entry.held.as_ref().is_none_or(|held| !held.lacks_chain(cx));
+            self.lacks_trust = !self.entries.values().all(is_sound);
+            self.reconsider(cx, local, |entry| entry.standing(cx, local) == Standing::Hindered);
+            self.review_at = cx.now.mono;
+        } else {
+            self.reconsider(cx, local, |entry| entry.is_blocked(cx));
+        }
     }
 
     /// The choice stands unless too little of it is usable, or it was made around something that
@@ -237,6 +244,10 @@ impl Pool {
     /// Chooses anew if that is due, and adds to `needs` what the choice still lacks.
     pub fn review(&mut self, cx: &Cx, local: &Local, needs: &mut Needs) {
         let now = cx.now;
+        // A new choice among offers that wait for new keys would only have to be made again.
+        if let Some(until) = self.rekeying.waits_until(now.mono) {
+            (self.select_at, self.retry_at) = (self.select_at.max(until), self.retry_at.max(until));
+        }
         if self.stale_at <= now.wall
             && self.kept().any(|e| (self.stale_at..=now.wall).contains(&e.stale_at()))
             || self.select_at.min(self.retry_at) <= now.mono
@@ -247,14 +258,27 @@ impl Pool {
         let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
         self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
         self.review_at = wake_for(self.stale_at, now);
-        for (rank, &id) in self.chosen.iter().enumerate() {
-            let Some(entry) = self.entries.get(&id) else { continue };
+        let chosen = self.chosen.iter().filter_map(|id| self.entries.get_key_value(id));
+        let chosen: Vec<_> =
+            chosen.map(|(&id, entry)| (id, entry, entry.has_old_key(cx))).collect();
+        let old = chosen.iter().filter(|(.., has_old_key)| *has_old_key).count();
+        let origin = chosen.first().map_or(cx.me, |(_, entry, _)| entry.route.origin());
+        let is_sound = |entry: &Entry| entry.is_trusted(cx) && !entry.is_blocked(cx);
+        let sound =
+            chosen.iter().filter(|(_, entry, is_old)| old > 0 && !is_old && is_sound(entry));
+        let mut turns = self.rekeying.turns(cx, local, origin, sound.count(), old);
+        for (rank, (id, entry, has_old_key)) in chosen.into_iter().enumerate() {
             missing += usize::from(entry.held.is_none());
             if entry.work(cx, local).is_some() {
-                if entry.not_before <= now.mono || !entry.failed && !entry.is_sound(cx) {
+                let due = match entry.failed {
+                    false if has_old_key => turns.take(rank),
+                    false if !entry.is_trusted(cx) => now.mono,
+                    _ => entry.not_before,
+                };
+                if due <= now.mono {
                     needs.work.push((rank, entry.ingress(), id));
                 } else {
-                    self.review_at = self.review_at.min(entry.not_before);
+                    self.review_at = self.review_at.min(due);
                 }
             }
         }
@@ -352,19 +376,18 @@ impl Entry {
         at
     }
 
-    /// Whether what is held can be served, and none of its signers has moved on to a new key.
-    fn is_sound(&self, cx: &Cx) -> bool {
-        let standing = |held: &Held| set::Standing::of(&held.segment, &cx.trust, cx.now.wall);
-        self.held.as_ref().map(standing) == Some(set::Standing::Good)
+    fn is_trusted(&self, cx: &Cx) -> bool {
+        self.held.as_ref().is_some_and(|held| held.is_trusted(cx))
+    }
+
+    /// Whether a signer of what is held has moved on to a new key.
+    fn has_old_key(&self, cx: &Cx) -> bool {
+        self.held.as_ref().is_some_and(|held| held.has_old_key(cx))
     }
 
     /// What is held, if all that may be wrong with it is our own entry, which is judged last.
     fn sound_beacon(&self, cx: &Cx) -> Option<&Held> {
-        self.held.as_ref().filter(|held| match held.segment.still_trusted(&cx.trust, cx.now.wall) {
-            Ok(()) => true,
-            Err(Rejected::Untrusted(signer, _)) => signer == cx.me,
-            Err(_) => false,
-        })
+        self.held.as_ref().filter(|held| held.has_sound_beacon(cx))
     }
 
     fn is_blocked(&self, cx: &Cx) -> bool {
@@ -405,7 +428,8 @@ impl Entry {
         {
             return Some(Work::Fetch(self.route.clone()));
         }
-        let (held, ingress) = (self.sound_beacon(cx)?, local.ingress(self.ingress())?);
+        let held = self.sound_beacon(cx).filter(|held| !held.awaits_upstream(cx))?;
+        let ingress = local.ingress(self.ingress())?;
         let (stamp, _) = local.terminator(cx).foresee(&held.segment, Some(ingress), None).ok()?;
         (Some(stamp) != held.own_stamp).then(|| Work::Terminate(Segment::clone(&held.segment)))
     }

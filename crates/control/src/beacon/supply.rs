@@ -14,7 +14,7 @@ use tessa_rpc::Peer;
 use tessa_store::{Shelf, State};
 use tessa_wire::{IfId, LinkTo};
 
-use super::local::{Local, UNSIGNED_RETRY, can_sign};
+use super::local::{Local, UNSIGNED_RETRY, can_sign, moved_on};
 use super::route::{Route, Terms};
 use super::{Counters, send};
 use crate::budget::Budget;
@@ -57,6 +57,8 @@ pub(super) struct Supply {
     /// Stored segments that are not offered for lack of trust.
     untrusted: BTreeSet<SegmentId>,
     trust_changed: bool,
+    /// The trust store's count of losses, when all stored segments were last judged.
+    losses: u64,
     offer_at: Mono,
     sign_at: Mono,
 }
@@ -81,6 +83,7 @@ impl Supply {
             changed: BTreeSet::new(),
             untrusted: BTreeSet::new(),
             trust_changed: false,
+            losses: 0,
             offer_at: Mono::NEVER,
             sign_at: Mono::NEVER,
         }
@@ -157,14 +160,16 @@ impl Supply {
 
     fn offer_changes(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) {
         if mem::take(&mut self.trust_changed) && !self.subscribers.is_empty() {
-            let flipped = |(_, segment): &(Shelf, &Verified<Segment>)| {
-                is_trusted(cx, segment) == self.untrusted.contains(&segment.id())
-            };
-            self.changed.extend(stock(cx, local).filter(flipped).map(|(shelf, s)| (shelf, s.id())));
+            self.judge_again(cx, local);
         }
         let mut changes = Vec::new();
         for (shelf, id) in mem::take(&mut self.changed) {
             let stored = cx.store.segment(shelf, cx.me, id);
+            if stored.is_some_and(|segment| has_old_key(cx, segment)) {
+                // Its offers stay until its replacement is in, so that no choice downstream is upset.
+                self.untrusted.insert(id);
+                continue;
+            }
             let trusted = stored.filter(|segment| is_trusted(cx, segment));
             if stored.is_some() && trusted.is_none() {
                 self.untrusted.insert(id);
@@ -183,6 +188,22 @@ impl Supply {
                 send_offers(cx, peer, offers, counters);
             }
         }
+    }
+
+    /// Notes the stored segments that have lost trust, or regained it.
+    fn judge_again(&mut self, cx: &Cx, local: &Local) {
+        let lost = mem::replace(&mut self.losses, cx.trust.losses()) != cx.trust.losses();
+        if !lost && self.untrusted.is_empty() {
+            return;
+        }
+        let flipped = |(_, segment): &(Shelf, &Verified<Segment>)| match self
+            .untrusted
+            .contains(&segment.id())
+        {
+            true => !has_old_key(cx, segment),
+            false => lost && !has_old_key(cx, segment) && !is_trusted(cx, segment),
+        };
+        self.changed.extend(stock(cx, local).filter(flipped).map(|(shelf, s)| (shelf, s.id())));
     }
 
     fn compare_digests(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) {
@@ -306,15 +327,17 @@ impl Subscriber {
             } else {
                 route.clone().leaving_by(0).id()
             };
-            let beacon = self.offered.get(&stored_as).and_then(|(segment, _)| {
-                if segment.is_beacon() {
-                    return Some(Segment::clone(segment));
-                }
-                let (egress, to) = local.egress(self.egress)?;
-                let ingress = local.ingress(segment.last_hop().ingress)?;
-                counters.signatures_made += 1;
-                local.extender(cx, to).extend(segment, ingress, Some(egress)).ok()
-            });
+            let offered = self.offered.get(&stored_as);
+            let beacon =
+                offered.filter(|(segment, _)| is_trusted(cx, segment)).and_then(|(segment, _)| {
+                    if segment.is_beacon() {
+                        return Some(Segment::clone(segment));
+                    }
+                    let (egress, to) = local.egress(self.egress)?;
+                    let ingress = local.ingress(segment.last_hop().ingress)?;
+                    counters.signatures_made += 1;
+                    local.extender(cx, to).extend(segment, ingress, Some(egress)).ok()
+                });
             match beacon {
                 Some(beacon) => answer.beacons.push(beacon.bytes().clone()),
                 None => answer.unavailable.push(Route::encode(route.steps())),
@@ -331,8 +354,13 @@ fn stock<'a>(cx: &'a Cx, local: &Local) -> impl Iterator<Item = (Shelf, &'a Veri
     on(Shelf::Beacon).chain(on(local.shelf))
 }
 
+/// Whether `segment` is trusted, and not just for a few seconds more.
 fn is_trusted(cx: &Cx, segment: &Verified<Segment>) -> bool {
-    segment.still_trusted(&cx.trust, cx.now.wall).is_ok()
+    segment.still_trusted(&cx.trust, cx.now.wall).is_ok() && !has_old_key(cx, segment)
+}
+
+fn has_old_key(cx: &Cx, segment: &Segment) -> bool {
+    moved_on(cx, segment).next().is_some()
 }
 
 fn send_offers(cx: &mut Cx, peer: Peer, mut offers: Offers, counters: &mut Counters) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
+use tessa_path::set::Standing;
 use tessa_path::{Segment, SegmentId, Withdrawal};
 use tessa_proto::tessa::beacon::register_message::Kind;
 use tessa_proto::tessa::beacon::registered::Outcome;
@@ -232,7 +233,9 @@ fn lacking(cx: &Cx, core: IsdAs, held: &BTreeMap<SegmentId, Held>) -> Vec<Segmen
         .filter(|segment| {
             held.get(&segment.id()).is_none_or(|held| held.version < segment.version())
         })
-        .filter(|s| s.servable(cx.now.wall) && s.still_trusted(&cx.trust, cx.now.wall).is_ok())
+        .filter(|s| {
+            s.servable(cx.now.wall) && Standing::of(s, &cx.trust, cx.now.wall) == Standing::Good
+        })
         .map(|segment| Segment::clone(segment))
         .collect();
     segments.sort_by_key(Segment::latency_us);

@@ -1,0 +1,79 @@
+//! The order in which a pool replaces its segments when their signers have new keys.
+//!
+//! A domain that replaces all its keys outdates half of all segments at once. Senders need only a
+//! few of them to go on, so each pool replaces its most important ones at once, and the rest when
+//! the senders have theirs.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_store::Shelf;
+use tessa_wire::IsdAs;
+
+use super::local::Local;
+use crate::replica::Cx;
+
+/// How many segments are replaced at once: in a core's pool for one origin, and among up segments.
+const FIRST_CORE: usize = 3;
+const FIRST_UP: usize = 10;
+
+/// The rest follow after this long, and up to [`REST_SPREAD`] later.
+const REST_AFTER: Duration = Duration::from_secs(6);
+const REST_SPREAD: Duration = Duration::from_secs(12);
+
+/// A pool's progress.
+#[derive(Default)]
+pub(super) struct Rekeying {
+    /// When it replaces the rest, while it has segments under old keys.
+    rest_at: Option<Mono>,
+    /// Whether it has a usable segment under the present keys.
+    has_first: bool,
+}
+
+/// Says when each segment is replaced, during one review of a pool.
+pub(super) struct Turns {
+    first: usize,
+    /// Segments under present keys, held or under way.
+    sound: usize,
+    now: Mono,
+    rest_at: Mono,
+}
+
+impl Rekeying {
+    /// Until when the pool is content with what it has replaced.
+    pub fn waits_until(&self, now: Mono) -> Option<Mono> {
+        self.rest_at.filter(|&at| self.has_first && now < at)
+    }
+
+    /// For a pool that holds so many `sound` and `old` segments.
+    pub fn turns(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        origin: IsdAs,
+        sound: usize,
+        old: usize,
+    ) -> Turns {
+        // All cores come to one origin at the same time, so that its segments spread in one wave.
+        let (first, by) =
+            if local.shelf == Shelf::Core { (FIRST_CORE, origin) } else { (FIRST_UP, cx.me) };
+        let share = || fastrand::Rng::with_seed(by.0).f32();
+        let rest_at =
+            self.rest_at.unwrap_or_else(|| cx.now.mono + REST_AFTER + REST_SPREAD.mul_f32(share()));
+        *self = Rekeying { rest_at: (old > 0).then_some(rest_at), has_first: sound > 0 };
+        Turns { first, sound, now: cx.now.mono, rest_at }
+    }
+}
+
+impl Turns {
+    /// When to replace a segment that can be replaced now. Ask in the order of rank.
+    ///
+    /// Those of the first ranks may be long in coming, so until there are enough, any will do.
+    pub fn take(&mut self, rank: usize) -> Mono {
+        if rank.min(self.sound) >= self.first {
+            return self.rest_at;
+        }
+        self.sound += 1;
+        self.now
+    }
+}
