@@ -7,12 +7,15 @@
 //! A core gathers a set of its own domain from its shelves and from the domain's other cores.
 //! Everybody else asks one server that is a step closer.
 
-use tessa_path::set::{SetKind, SetName};
+use tessa_path::set::{Breadth, SetKind, SetName};
 use tessa_path::{Segment, Verified};
 use tessa_store::Shelf;
 use tessa_wire::{Isd, IsdAs};
 
 use crate::replica::Cx;
+
+/// How many cores a member asks for the few core segments that end at each.
+const NEAR_CORES: usize = 2;
 
 /// Another member that holds a set, or a part of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +42,9 @@ pub(super) fn of(cx: &Cx, name: SetName) -> Vec<Source> {
         // A domain without a TRC has nobody to ask.
         let isd = domain_of(cx, name);
         Vec::from_iter(cx.trust.latest(isd, cx.now.wall).map(|_| Source::AnyCore(isd)))
+    } else if name.breadth == Breadth::Few && matches!(name.kind, SetKind::Core(_)) {
+        // Far fewer than those between all pairs of cores, and nobody has to gather them.
+        nearest_cores(cx, cx.me.isd()).into_iter().take(NEAR_CORES).map(Source::Core).collect()
     } else {
         vec![Source::AnyCore(cx.me.isd())]
     }

@@ -15,7 +15,7 @@ use crate::budget::Budget;
 use crate::replica::Cx;
 
 /// Questions that one member may owe us. Others wait their turn, one per cached set at most.
-const WINDOW: usize = 48;
+const WINDOW: usize = 128;
 
 /// A working server replies sooner than this, if only with "busy".
 const PATIENCE: Duration = Duration::from_millis(1_800);

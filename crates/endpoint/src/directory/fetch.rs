@@ -9,7 +9,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 use tessa_clock::{Mono, Now, Wall};
 use tessa_path::Verifier;
-use tessa_path::set::{Fetched, Intake, SegmentSet, SetKind, SetName};
+use tessa_path::set::{Fetched, Gaps, Intake, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, answer};
 use tessa_trust::TrustStore;
@@ -86,6 +86,7 @@ struct Held {
     set: SegmentSet,
     /// [`TrustStore::losses`] when its signers were last judged.
     losses: u64,
+    partial: bool,
     used: Mono,
 }
 
@@ -108,10 +109,17 @@ impl Fetcher {
         }
     }
 
-    pub fn start(&mut self, fetch: Fetch) {
-        let number = self.number();
-        self.fetches.insert(number, (fetch, Default::default()));
-        for name in fetch.names {
+    /// Asks for the fetch's sets, but for those that are `known` and stand in for them.
+    pub fn start(&mut self, fetch: Fetch, known: [Option<SegmentSet>; 3]) {
+        let gaps = Gaps { truncated: true, ..Gaps::default() };
+        let mut sets = known.map(|set| Some(Fetched { set: set?, gaps, ..Fetched::default() }));
+        if sets.iter().all(Option::is_some) {
+            // They have not been enough.
+            sets = Default::default();
+        }
+        let (number, lacking) = (self.number(), sets.each_ref().map(Option::is_none));
+        self.fetches.insert(number, (fetch, sets));
+        for (name, _) in fetch.names.into_iter().zip(lacking).filter(|(_, lacking)| *lacking) {
             match self.joinable(&fetch, name) {
                 Some(question) => question.fetches.push(number),
                 None => self.ask(
@@ -123,6 +131,12 @@ impl Fetcher {
                 ),
             }
         }
+    }
+
+    /// The held set of this name, if it has segments and none was missing from it.
+    pub fn whole(&self, name: SetName) -> Option<&SegmentSet> {
+        let held = self.held.get(&name).filter(|held| !held.partial)?;
+        Some(&held.set).filter(|set| !set.segments().is_empty())
     }
 
     pub fn on_answer(&mut self, replica: usize, answer: Answer, now: Mono) {
@@ -185,8 +199,8 @@ impl Fetcher {
             fetched.set = fetched.set.retain(|segment| {
                 now < segment.expiry() && (judged || segment.still_trusted(trust, now).is_ok())
             });
-            let held =
-                Held { set: fetched.set.clone(), losses: trust.losses(), used: question.asked };
+            let (set, partial) = (fetched.set.clone(), fetched.gaps.partial);
+            let held = Held { set, losses: trust.losses(), partial, used: question.asked };
             self.held.insert(question.name, held);
             self.end(replica, number, question, Ok(fetched));
         }

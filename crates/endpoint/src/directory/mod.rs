@@ -8,12 +8,14 @@ mod client;
 mod fetch;
 mod news;
 mod pace;
+mod recovery;
 mod replicas;
 mod route;
 mod routes;
 #[cfg(test)]
 mod tests;
 mod uncached;
+mod verdicts;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,8 +24,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_config::Topology;
-use tessa_path::set::{Breadth, SetKind, SetName, each_answer};
-use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
+use tessa_path::set::{Breadth, SegmentSet, SetKind, SetName, each_answer};
+use tessa_path::{LinkState, LinkStates, Path, Policy, Segment, Verified, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
 use tessa_trust::{TrustStore, feed};
@@ -33,24 +35,28 @@ pub use self::client::Client;
 use self::fetch::{Ending, Fetch, Fetcher, Owner};
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
 use self::pace::Pace;
+use self::recovery::{Beat, Probing};
 use self::replicas::Replicas;
-use self::route::{Host, Lane, Route, Standings};
+use self::route::{Host, Lane, Route};
 use self::routes::Routes;
 use self::uncached::Uncached;
+use self::verdicts::{Verdict, Verdicts};
 
 /// The work of one poll, about a millisecond each, so that messages are not kept waiting.
 const SIGNATURES_PER_POLL: u64 = 24;
 const ROUTES_PER_POLL: usize = 4;
 const UNCACHED_PER_POLL: usize = 1_024;
 
-/// New certificates follow a new TRC closely. Paths are judged after this long, when both are in.
-const DOUBT_DELAY: Duration = Duration::from_millis(300);
+/// A domain's new certificates come in several batches. Paths are judged once none has come for
+/// this long, and no later than that after the first.
+const DOUBT_DELAY: Duration = Duration::from_millis(250);
+const LONGEST_DOUBT_DELAY: Duration = Duration::from_millis(1_000);
 
 /// Routes hear of link states after this long, when the failover that they started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
 
-/// The pause after a round in which a route found no replacement for its paths.
-const BEACONING_PAUSE: Duration = Duration::from_millis(100);
+/// A set with a segment younger than this may be in the middle of being replaced.
+const UNSETTLED_FOR: Duration = Duration::from_secs(10);
 
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
@@ -80,15 +86,16 @@ pub struct Directory {
     routes: Routes,
     uncached: Uncached,
     events: VecDeque<Event>,
-    /// By lane.
-    paces: [Pace; 3],
+    /// Of first lookups and of retries.
+    paces: [Pace; 2],
+    probing: Probing,
     next_sweep: Mono,
     /// The trust store's counters, when they were last acted on.
     generation: u64,
-    upheavals: (u64, usize),
+    warnings: u64,
     /// Routes whose signers must be judged again, and from when.
     doubted: (Vec<RouteId>, Mono),
-    standings: Standings,
+    doubted_since: Option<Mono>,
     /// When routes hear of link states, and whether links went down and came up.
     links_news: Option<(Mono, bool, bool)>,
     stats: Stats,
@@ -106,7 +113,7 @@ impl Directory {
         let mut rng = fastrand::Rng::with_seed(seed);
         let replicas = Replicas::new(topology.replicas.len(), &mut rng, now.mono);
         let me = topology.isd_as;
-        let (generation, upheavals) = (trust.generation(), upheavals(&trust));
+        let (generation, warnings) = (trust.generation(), trust.warnings());
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
             host: Host {
@@ -115,6 +122,8 @@ impl Directory {
                 options,
                 routers,
                 trust,
+                verdicts: Verdicts::default(),
+                beat: Beat::new(&mut rng),
                 link_states,
                 rng,
                 more_from: [now.mono; 2],
@@ -125,12 +134,13 @@ impl Directory {
             routes: Routes::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
-            paces: [Pace::default(), Pace::default(), Pace::urgent()],
+            paces: Default::default(),
+            probing: Probing::default(),
             next_sweep: now.mono,
             generation,
-            upheavals,
+            warnings,
             doubted: (Vec::new(), Mono::NEVER),
-            standings: Standings::default(),
+            doubted_since: None,
             links_news: None,
             stats: Stats::default(),
         }
@@ -259,7 +269,7 @@ impl Directory {
         if let Some((due, id)) = self.routes.next_review() {
             if due <= now.mono {
                 let host = &mut self.host;
-                self.routes.update(id, &mut self.events, now, |r| r.review(None, host, now));
+                self.routes.update(id, &mut self.events, now, |r| r.review(false, host, now));
             }
             deadline = deadline.min(due);
         }
@@ -324,22 +334,21 @@ impl Directory {
         let next_change = now.mono + (trust.next_change() - now.wall);
         if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
             self.events.push_back(Event::Trust);
-            self.standings.clear();
-            let upheavals = upheavals(trust);
-            if std::mem::replace(&mut self.upheavals, upheavals) != upheavals {
-                self.doubted = (self.route_ids(), self.doubted.1.min(now.mono + DOUBT_DELAY));
+            if std::mem::replace(&mut self.warnings, trust.warnings()) != trust.warnings() {
+                self.probing.start_over();
+                let latest = *self.doubted_since.get_or_insert(now.mono) + LONGEST_DOUBT_DELAY;
+                self.doubted = (self.route_ids(), latest.min(now.mono + DOUBT_DELAY));
             }
         }
         if self.doubted.1 <= now.mono {
             let rest = self.doubted.0.len().saturating_sub(4 * ROUTES_PER_POLL);
             for id in self.doubted.0.split_off(rest) {
                 let host = &mut self.host;
-                self.routes.update(id, &mut self.events, now, |route| {
-                    route.review(Some(&mut self.standings), host, now)
-                });
+                self.routes
+                    .update(id, &mut self.events, now, |route| route.review(true, host, now));
             }
             if rest == 0 {
-                (self.doubted.1, self.standings) = (Mono::NEVER, Standings::default());
+                (self.doubted.1, self.doubted_since) = (Mono::NEVER, None);
             }
         }
         next_change.min(self.doubted.1)
@@ -353,37 +362,54 @@ impl Directory {
                 return self.events.push_back(Event::Lookup(attempt));
             }
         };
-        let mut busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
+        let busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
         let replicas = self.fetcher.replicas.count() as u32;
         self.routes.update(id, &mut self.events, now, |route| {
             route.fetching = false;
             match ending {
                 Ok(sets) => {
                     self.stats.route_answers += 1;
-                    route.on_answer(sets, &mut self.host, now)
+                    route.on_answer(sets, &mut self.host, now);
+                    // Servers hand out superseded segments for as long as they are trusted.
+                    route.review(lane != Lane::Recovery, &mut self.host, now);
                 }
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }
-            // If this route's new segments are not beaconed yet, neither are the others'.
-            busy = busy.or((route.lane() == Lane::Recovery).then_some(BEACONING_PAUSE));
         });
         let took = now.mono - fetch.started.mono;
-        self.paces[lane as usize].on_end(took, busy, &mut self.host.rng, now.mono);
+        match self.paces.get_mut(lane as usize) {
+            Some(pace) => pace.on_end(took, busy, &mut self.host.rng, now.mono),
+            None => {
+                let is_over = self.routes.get(id).is_none_or(|route| route.lane() != lane);
+                self.probing.on_end(is_over, &self.host.beat, now.mono);
+            }
+        }
         if self.next_sweep <= now.mono {
             self.next_sweep = now.mono + Duration::from_secs(60);
             self.fetcher.forget_unused(now.mono);
+            self.host.verdicts = Verdicts::default();
         }
     }
 
     fn start_routes(&mut self, lane: Lane, now: Now) -> Mono {
         while let Some((due, id)) = self.routes.next_lookup(lane) {
-            let due = due.max(self.paces[lane as usize].next_start());
+            let due = match self.paces.get(lane as usize) {
+                Some(pace) => due.max(pace.next_start()),
+                None => due.max(self.probing.next_start()),
+            };
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
             let (names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
             let (owner, replica) = (Owner::Route(id, lane), self.fetcher.replicas.primary());
-            self.fetcher.start(Fetch { owner, names, max_age, replica, started: now });
+            let intact = match route.breadth {
+                Breadth::Few => self.intact_sets(route.dst, now),
+                _ => Default::default(),
+            };
+            self.fetcher.start(Fetch { owner, names, max_age, replica, started: now }, intact);
             self.routes.update(id, &mut self.events, now, |route| route.fetching = true);
-            self.paces[lane as usize].on_start();
+            match self.paces.get_mut(lane as usize) {
+                Some(pace) => pace.on_start(),
+                None => self.probing.on_start(),
+            }
             self.stats.route_lookups += 1;
         }
         Mono::NEVER
@@ -393,7 +419,7 @@ impl Directory {
         for _ in 0..UNCACHED_PER_POLL {
             let Some((id, lookup)) = self.uncached.take_due(now.mono) else { break };
             let replicas = &self.fetcher.replicas;
-            self.fetcher.start(Fetch {
+            let fetch = Fetch {
                 owner: Owner::Uncached(id),
                 names: self
                     .names(lookup.dst, if lookup.wide { Breadth::All } else { Breadth::Usual }),
@@ -402,7 +428,8 @@ impl Directory {
                     .replica
                     .map_or(replicas.primary(), |index| index % replicas.count()),
                 started: now,
-            });
+            };
+            self.fetcher.start(fetch, Default::default());
             self.stats.uncached_lookups += 1;
         }
         self.uncached.next_due()
@@ -410,7 +437,8 @@ impl Directory {
 
     /// A core's paths start with one of its own core segments, so it needs more of those.
     fn names(&self, dst: IsdAs, breadth: Breadth) -> [SetName; 3] {
-        let core_breadth = if self.host.core { breadth.wider() } else { breadth };
+        let core_breadth =
+            if self.host.core && breadth > Breadth::Few { breadth.wider() } else { breadth };
         [
             SetName::UP,
             SetName {
@@ -420,6 +448,20 @@ impl Directory {
             },
             SetName { kind: SetKind::Down(dst), breadth, local: false },
         ]
+    }
+
+    /// The held sets for `dst` that no change of keys has touched. A route that is replacing its
+    /// paths does not ask for those, and so needs no majority at home for a change elsewhere.
+    fn intact_sets(&mut self, dst: IsdAs, now: Now) -> [Option<SegmentSet>; 3] {
+        self.names(dst, self.host.options.breadth).map(|name| {
+            let Host { verdicts, trust, .. } = &mut self.host;
+            let is_intact = |segment: &Verified<Segment>| {
+                segment.version().signed_at + UNSETTLED_FOR < now.wall
+                    && verdicts.of(segment, trust, now.wall) == Verdict::Good
+            };
+            let set = self.fetcher.whole(name)?;
+            set.segments().iter().all(is_intact).then(|| set.clone())
+        })
     }
 
     fn route_ids(&self) -> Vec<RouteId> {
@@ -432,11 +474,4 @@ fn routers_of(topology: &Topology) -> std::collections::BTreeMap<IfId, usize> {
     routers
         .flat_map(|(index, router)| router.interfaces.iter().map(move |i| (i.id, index)))
         .collect()
-}
-
-/// Changes whenever a path may have lost trust, or a member has got a new key.
-fn upheavals(trust: &TrustStore) -> (u64, usize) {
-    let members = trust.domains().flat_map(|isd| trust.members(isd));
-    let chains = members.flat_map(|member| trust.chains(member).array_windows());
-    (trust.losses(), chains.filter(|[older, newer]| older.key_id() != newer.key_id()).count())
 }

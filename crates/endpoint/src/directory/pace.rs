@@ -1,6 +1,6 @@
 //! When a host starts the lookups for its routes.
 //!
-//! When a whole network starts, or replaces its keys, every host needs hundreds of answers at
+//! When a whole network starts, every host needs hundreds of answers at
 //! once. Servers that are asked for all of them fall behind on their link-state reports and can
 //! then answer none, while a trickle of single lookups costs them a wake-up each. So a host asks
 //! in rounds, and rests after a round for as much longer as it was slow.
@@ -19,11 +19,9 @@ const PROMPT: Duration = Duration::from_millis(450);
 /// The rest after a full round, as a multiple of the time that its lookups took beyond that.
 const REST_FACTOR: f32 = 4.0;
 const LONGEST_REST: Duration = Duration::from_secs(4);
-const LONGEST_URGENT_REST: Duration = Duration::from_millis(200);
 
 pub(super) struct Pace {
     size: u32,
-    longest_rest: Duration,
     round: Round,
     rests_until: Mono,
 }
@@ -42,21 +40,11 @@ struct Round {
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace {
-            size: SMALLEST_ROUND,
-            longest_rest: LONGEST_REST,
-            round: Round::default(),
-            rests_until: Mono(0),
-        }
+        Pace { size: SMALLEST_ROUND, round: Round::default(), rests_until: Mono(0) }
     }
 }
 
 impl Pace {
-    /// For small lookups without which senders will soon have no path.
-    pub fn urgent() -> Pace {
-        Pace { longest_rest: LONGEST_URGENT_REST, ..Pace::default() }
-    }
-
     /// When the next lookup may start; never, until this round ends.
     pub fn next_start(&self) -> Mono {
         if self.round.started < self.size { self.rests_until } else { Mono::NEVER }
@@ -85,7 +73,7 @@ impl Pace {
         let Round { started, lateness, busy, refusals, .. } = std::mem::take(&mut self.round);
         // A round that was not full is no burden, and senders are waiting for the next.
         let lateness = if started == self.size { lateness / self.size } else { Duration::ZERO };
-        let rest = lateness.mul_f32(REST_FACTOR).min(self.longest_rest);
+        let rest = lateness.mul_f32(REST_FACTOR).min(LONGEST_REST);
         self.rests_until = now + rest.mul_f32(0.5 + rng.f32()) + busy.unwrap_or_default();
         // A few stragglers say nothing of the rest.
         if refusals * 2 > started {

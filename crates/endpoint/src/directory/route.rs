@@ -4,26 +4,23 @@
 //! causes a prompt lookup only if it leaves no path.
 
 use std::collections::BTreeMap;
+use std::mem::take;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
-use tessa_path::set::{Breadth, Fetched, Gaps, Standing};
-use tessa_path::{LinkStates, Path, Policy, Query, SegmentId, Version, all_fall_to, combine};
+use tessa_path::set::{Breadth, Fetched, Gaps};
+use tessa_path::{LinkStates, Path, Policy, Query, all_fall_to, combine};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
+use super::recovery::{self, Next, Recovery};
+use super::verdicts::{Verdict, Verdicts};
 use super::{NoPaths, Options, Outcome};
 
 /// With fewer paths that are up and trusted, a route looks for more.
-const FEW_PATHS: usize = 4;
-
-/// How long a path stays in use if nothing replaces it, from when its trust ended, however late
-/// that is noticed. With the changeover before it, this is 9 s of the 10 s allowed after a rollover.
-const DISTRUST_GRACE: Duration = Duration::from_secs(6);
-
-/// Tries for replacements before the lookup is widened. Until then they are just not beaconed yet.
-const NARROW_TRIES: u32 = 4;
+pub(super) const FEW_PATHS: usize = 4;
 
 /// How old a cached answer may be when nothing is amiss, and when something is.
 const ANY_AGE: Duration = Duration::from_secs(300);
@@ -47,14 +44,13 @@ pub(super) struct Host {
     /// The place of each interface's router in the topology's list.
     pub routers: BTreeMap<IfId, usize>,
     pub trust: TrustStore,
+    pub verdicts: Verdicts,
+    pub beat: recovery::Beat,
     pub link_states: LinkStates,
     pub rng: fastrand::Rng,
     /// When each of [`MORE_GAPS`] has passed.
     pub more_from: [Mono; 2],
 }
-
-/// Segments judged since trust last changed. Routes share most of theirs.
-pub(super) type Standings = foldhash::HashMap<(SegmentId, Version), Standing>;
 
 /// Lookups are paced in lanes, so that unreachable destinations do not hold up others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,8 +81,10 @@ pub(super) struct Route {
     shortfalls: u32,
     /// The last answer lacked segments because a link was down.
     reduced: bool,
-    /// While it sends on paths that are losing trust: when they are next reviewed.
-    distrusted: Option<Mono>,
+    /// Present from when its paths lose trust until it has a few others.
+    recovery: Option<Recovery>,
+    /// It has had a few paths since then, and no full answer yet.
+    thin: bool,
 }
 
 impl Route {
@@ -106,13 +104,14 @@ impl Route {
             failures: 0,
             shortfalls: 0,
             reduced: false,
-            distrusted: None,
+            recovery: None,
+            thin: false,
         }
     }
 
     /// The lane of its next lookup.
     pub fn lane(&self) -> Lane {
-        if self.distrusted.is_some() || self.breadth == Breadth::Few {
+        if self.recovery.is_some() {
             Lane::Recovery
         } else if self.failures > 0 || self.shortfalls > 0 {
             Lane::Retry
@@ -124,33 +123,34 @@ impl Route {
     /// Makes paths of an answer. Earlier paths that are still valid fill the places left: their
     /// segments may be cut above the part that they use, or only for now.
     pub fn on_answer(&mut self, mut sets: [Fetched; 3], host: &mut Host, now: Now) {
-        if self.distrusted.is_some() {
-            let is_good =
-                |segment: &_| Standing::of(segment, &host.trust, now.wall) == Standing::Good;
-            sets.iter_mut().for_each(|fetched| fetched.set = fetched.set.clone().retain(is_good));
+        if self.recovery.is_some() {
+            for Fetched { set, .. } in &mut sets {
+                *set = take(set)
+                    .retain(|s| host.verdicts.of(s, &host.trust, now.wall) == Verdict::Good);
+            }
         }
         let sets = &sets;
         let mut gaps = Gaps::default();
         sets.iter().for_each(|fetched| gaps |= fetched.gaps);
-        let mut paths = self.combine(sets, &self.policy, self.limit, host, now.wall);
+        let limit = if self.recovery.is_some() { recovery::PATHS } else { self.limit };
+        let mut paths = self.combine(sets, &self.policy, limit, host, now.wall);
         let (found, renew_in) = (paths.len(), renew_in(&paths, &mut host.rng, now.wall));
         let first = !self.settled;
-        let recovering = self.lane() == Lane::Recovery;
         let rejected = sets.iter().any(|fetched| fetched.forged + fetched.lapsed > 0);
         let forbidden = (found == 0).then(|| self.rejection(sets, host, now.wall)).flatten();
         for old in self.paths.iter() {
             if paths.len() < self.limit
                 && paths.iter().all(|path| path.hops() != old.hops())
                 && is_current(old, now.wall)
-                && (found == 0 || standing(old, host, now.wall) == Standing::Good)
+                && (found == 0
+                    || host.verdicts.of_path(old, &host.trust, now.wall) == Verdict::Good)
             {
                 paths.push(old.clone());
             }
         }
         paths.sort_by_key(Path::latency);
         self.paths = paths.into();
-        self.distrusted = self.distrusted.filter(|_| found == 0);
-        self.why = self.paths.is_empty().then_some(match forbidden {
+        self.why = self.paths.is_empty().then_some(match forbidden.clone() {
             _ if rejected => NoPaths::Unverified(self.dst),
             _ if gaps.partial => NoPaths::Partial(self.dst),
             Some(why) => why,
@@ -158,38 +158,46 @@ impl Route {
         });
         (self.failures, self.reduced) = (0, gaps.reduced);
 
-        let enough = if recovering { 1 } else { host.options.enough };
-        let has_ups = host.core || !sets[0].set.segments().is_empty();
-        let may_widen = self.breadth < Breadth::All
-            && (!recovering || self.shortfalls >= NARROW_TRIES && has_ups);
-        let fragile = !recovering && self.needs_more_cores(&sets[1], host, now.wall);
-        self.settled = !(found < enough && gaps.truncated && may_widen || fragile);
+        self.thin = self.recovery.is_some();
+        if let Some(recovery) = &mut self.recovery {
+            let has_ups = host.core || !sets[0].set.segments().is_empty();
+            let is_forbidden = forbidden.is_some();
+            self.settled = true;
+            match recovery.on_answer((found > 0).then_some(&self.paths[..]), is_forbidden) {
+                Next::Again => self.due = host.beat.after(recovery.pause(), now.mono),
+                Next::Wider => {
+                    self.due = host.beat.after(recovery.pause(), now.mono);
+                    if gaps.truncated && has_ups {
+                        self.breadth = self.breadth.wider();
+                    }
+                }
+                Next::Refill(within) => {
+                    (self.recovery, self.breadth) = (None, host.options.breadth);
+                    self.refill(within, renew_in, host, now.mono);
+                }
+            }
+            return;
+        }
+
+        let enough = host.options.enough;
+        let fragile = self.needs_more_cores(&sets[1], host, now.wall);
+        self.settled =
+            !(found < enough && gaps.truncated && self.breadth < Breadth::All || fragile);
         if !self.settled {
             (self.breadth, self.due, self.why) = (self.breadth.wider(), now.mono, None);
-            self.shortfalls = if recovering { 0 } else { self.shortfalls };
             return;
         }
         let settling = sets.iter().any(|fetched| fetched.set.is_settling(now.wall));
         let amiss = gaps.partial || found < enough || settling && (first || self.shortfalls > 0);
-        let pause = if recovering && found >= FEW_PATHS {
-            // Everybody else is recovering too; the full set can wait.
-            SECOND * 30
-        } else if self.distrusted.is_some() {
-            SECOND / 2
-        } else if found == 0 && !matches!(self.why, Some(NoPaths::Policy(_))) || rejected {
+        let pause = if found == 0 && !matches!(self.why, Some(NoPaths::Policy(_))) || rejected {
             let most = if gaps.partial && !rejected { SECOND * 2 } else { SECOND * 8 };
             backoff(SECOND / 4, 2, self.shortfalls, most)
-        } else if recovering {
-            SECOND * 5
         } else if amiss {
             backoff(SECOND, if gaps.partial { 2 } else { 4 }, self.shortfalls, SECOND * 300)
         } else {
             SECOND * 3_600
         };
         self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
-        if recovering && found > 0 {
-            self.breadth = host.options.breadth;
-        }
         let pause = spread(pause, &mut host.rng).min(renew_in);
         self.due = now.mono + pause;
         // Servers fetch the missing part of a partial set again without being told to.
@@ -209,6 +217,9 @@ impl Route {
             Outcome::NoReply | Outcome::Answered { .. } => (NoPaths::NoReply, Duration::ZERO),
         };
         self.due = now.mono + told.max(spread(own, &mut host.rng));
+        if self.recovery.is_some() && self.due > now.mono {
+            self.due = host.beat.after(self.due - now.mono, now.mono);
+        }
         if self.paths.is_empty() && rounds > 0 {
             self.why = Some(why);
         }
@@ -218,12 +229,13 @@ impl Route {
     pub fn want_more(&mut self, host: &mut Host, now: Mono) {
         let plenty = self.paths.len() >= host.options.enough;
         let from = &mut host.more_from[usize::from(plenty)];
-        if now < *from || self.fetching || self.due <= now || self.due == Mono::NEVER {
+        let is_asking = self.fetching || self.recovery.is_some();
+        if now < *from || is_asking || self.due <= now || self.due == Mono::NEVER {
             return;
         }
         (*from, self.due) = (now + MORE_GAPS[usize::from(plenty)], now);
         // The segments that it has may give more paths; only then are the servers troubled.
-        if self.paths.len() < self.limit || self.limit >= MORE_PATHS {
+        if !self.thin && (self.paths.len() < self.limit || self.limit >= MORE_PATHS) {
             (self.breadth, self.max_age) = (self.breadth.wider(), Duration::ZERO);
         }
         self.limit = self.limit.max(MORE_PATHS);
@@ -253,45 +265,16 @@ impl Route {
     }
 
     /// Drops the paths that have expired or whose trust is gone for good, and hurries the next
-    /// lookup if need be. `doubt` is given if trust may have been lost since the last review.
-    pub fn review(&mut self, doubt: Option<&mut Standings>, host: &mut Host, now: Now) {
+    /// lookup if need be. `in_doubt` says that trust may have been lost since the last review.
+    pub fn review(&mut self, in_doubt: bool, host: &mut Host, now: Now) {
         let mut keep: Vec<bool> =
             self.paths.iter().map(|path| is_current(path, now.wall)).collect();
-        let mut own = Standings::default();
-        if let Some(known) = doubt.or(self.distrusted.map(|_| &mut own)) {
-            let judge = |path: &Path| {
-                let standings = path.segments().map(|segment| {
-                    let known = known.entry((segment.id(), segment.version()));
-                    *known.or_insert_with(|| Standing::of(segment, &host.trust, now.wall))
-                });
-                standings.max().unwrap_or(Standing::Good)
-            };
+        if in_doubt || self.recovery.is_some() {
+            let judge = |path| host.verdicts.of_path(path, &host.trust, now.wall);
             let verdicts: Vec<_> = self.paths.iter().map(judge).collect();
-            let trusted = verdicts.iter().filter(|&&verdict| verdict == Standing::Good).count();
-            let lost = verdicts
-                .iter()
-                .zip(&keep)
-                .any(|(verdict, kept)| *kept && *verdict != Standing::Good);
-            if lost && self.distrusted.is_none() {
-                let (pause, breadth) = match trusted {
-                    ..FEW_PATHS => (SECOND / 2, Breadth::Few),
-                    _ => (SECOND * 30, self.breadth),
-                };
-                self.due = self.due.min(now.mono + spread(pause, &mut host.rng));
-                // Caches drop superseded segments by themselves.
-                (self.breadth, self.max_age, self.shortfalls) = (breadth, ANY_AGE, 0);
-            }
-            let needed = lost && trusted < FEW_PATHS;
-            self.distrusted = needed.then_some(now.mono + SECOND / 2);
-            for ((kept, verdict), path) in keep.iter_mut().zip(verdicts).zip(self.paths.iter()) {
-                let in_grace = || {
-                    // A path may join a segment under the new TRC with one under the old.
-                    let held =
-                        |segment, at| Standing::of(segment, &host.trust, at) < Standing::Lapsed;
-                    path.segments().all(|s| held(s, now.wall) || held(s, now.wall - DISTRUST_GRACE))
-                };
-                *kept &= verdict == Standing::Good || needed && in_grace();
-            }
+            self.follow_verdicts(&verdicts, &keep, host, now.mono);
+            let worst = if self.recovery.is_some() { Verdict::InGrace } else { Verdict::Good };
+            keep.iter_mut().zip(verdicts).for_each(|(kept, verdict)| *kept &= verdict <= worst);
         }
         if keep.contains(&false) {
             let kept = self.paths.iter().zip(keep).filter(|(_, kept)| *kept);
@@ -307,7 +290,47 @@ impl Route {
     /// When [`Route::review`] has a path to drop, whether or not a lookup has ended by then.
     pub fn review_due(&self, now: Now) -> Mono {
         let expiry = self.paths.iter().map(Path::expiry).min().unwrap_or(Wall::NEVER);
-        self.distrusted.unwrap_or(Mono::NEVER).min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+        let recovery = self.recovery.as_ref().map_or(Mono::NEVER, |recovery| recovery.review_at);
+        recovery.min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+    }
+
+    /// Starts or ends the recovery, by the verdicts on the paths that are `current`.
+    fn follow_verdicts(
+        &mut self,
+        verdicts: &[Verdict],
+        current: &[bool],
+        host: &mut Host,
+        now: Mono,
+    ) {
+        let paths = Arc::clone(&self.paths);
+        let judged = || paths.iter().zip(verdicts).zip(current).filter(|j| *j.1).map(|j| j.0);
+        let good = || judged().filter(|(_, verdict)| **verdict == Verdict::Good).map(|j| j.0);
+        let all = || judged().map(|(path, _)| path);
+        if good().count() == all().count() {
+            // Certificates that were late have made its paths good again.
+            if self.recovery.take_if(|recovery| recovery.is_moot(good())).is_some() {
+                (self.breadth, self.max_age) = (host.options.breadth, ANY_AGE);
+            }
+        } else if self.recovery.is_none() {
+            self.recovery = Recovery::if_needed(all(), good());
+            if self.recovery.is_some() {
+                self.due = self.due.min(host.beat.after(recovery::FIRST_AFTER, now));
+                (self.breadth, self.max_age, self.shortfalls) = (Breadth::Few, RECENT, 0);
+            } else if good().count() < host.options.enough {
+                self.thin = true;
+                self.refill(recovery::AT_LEISURE, self.due - now, host, now);
+            }
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.on_review(verdicts, now);
+        }
+    }
+
+    /// Has the full set of paths fetched at a random time `within` the range, or after `latest`.
+    fn refill(&mut self, within: Range<Duration>, latest: Duration, host: &mut Host, now: Mono) {
+        let pause = within.start + (within.end - within.start).mul_f32(host.rng.f32());
+        let pause = pause.min(latest);
+        (self.due, self.max_age) = (now + pause, (pause / 8).clamp(RECENT, ANY_AGE));
     }
 
     /// Whether two cut links between cores would take every path, although the servers have more
@@ -353,11 +376,6 @@ impl Route {
 
 fn is_current(path: &Path, now: Wall) -> bool {
     now + MAX_SKEW < path.expiry()
-}
-
-fn standing(path: &Path, host: &Host, now: Wall) -> Standing {
-    let standings = path.segments().map(|segment| Standing::of(segment, &host.trust, now));
-    standings.max().unwrap_or(Standing::Good)
 }
 
 /// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%

@@ -1,15 +1,17 @@
 //! A rollover in virtual time: how soon paths follow it, and what it costs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_endpoint::directory::RouteId;
-use tessa_path::{Path, Policy};
+use tessa_path::{Path, Policy, all_fall_to};
 use tessa_trust::TrcId;
 use tessa_wire::{Isd, IsdAs};
 
 use super::{NodeId, World};
 
 const STEP: Duration = Duration::from_millis(50);
+const FIRST: Duration = Duration::from_secs(5);
 const WATCH: Duration = Duration::from_secs(12);
 
 /// Hosts and the routes that they keep.
@@ -24,6 +26,14 @@ pub struct Aftermath {
     pub most_untrusted: usize,
     /// The most routes that had no path at all to send on.
     pub most_stranded: usize,
+    /// Routes that one cut link would leave without a path 5 s after it, and would not have before.
+    pub fragile: usize,
+    /// Lookups that hosts made in those 5 s.
+    pub lookups: u64,
+    /// Signatures that hosts checked in those 5 s.
+    pub checked_by_hosts: u64,
+    /// Signatures that replicas made in those 5 s.
+    pub signed_first: u64,
     /// Signatures that replicas made on segments and withdrawals.
     pub signatures_made: u64,
     /// Signatures that replicas checked.
@@ -69,9 +79,17 @@ impl World {
                 .map(|what| world.metric_sum(&format!("tessa_signatures_{what}_total")) as u64)
         };
         let (before, start) = (signatures(self), self.elapsed());
+        let (was_fragile, asked) = (self.fragile(routes), self.hosts_work(routes));
         let (trc, mut aftermath) = (self.roll_over(isd, new_keys), Aftermath::default());
         while self.elapsed() - start < WATCH {
             self.run_for(STEP);
+            if self.elapsed() - start == FIRST {
+                let work = self.hosts_work(routes);
+                (aftermath.lookups, aftermath.checked_by_hosts) =
+                    (work.0 - asked.0, work.1 - asked.1);
+                aftermath.fragile = self.fragile(routes).difference(&was_fragile).count();
+                aftermath.signed_first = signatures(self)[0] - before[0];
+            }
             let (mut behind, mut untrusted, mut stranded) = (0, 0, 0);
             for &(host, route) in &routes.0 {
                 let (directory, now) = self.directory(host);
@@ -103,6 +121,22 @@ impl World {
         }
     }
 
+    /// The routes that one cut link would leave without a path.
+    fn fragile(&mut self, routes: &Routes) -> BTreeSet<(NodeId, RouteId)> {
+        let is_fragile = |&(host, route): &(NodeId, RouteId)| {
+            all_fall_to(&self.directory(host).0.paths(route), 1, &|_| true)
+        };
+        routes.0.iter().copied().filter(is_fragile).collect()
+    }
+
+    /// The lookups that the routes' hosts have made, and the signatures that they have checked.
+    fn hosts_work(&mut self, routes: &Routes) -> (u64, u64) {
+        let hosts: BTreeSet<NodeId> = routes.0.iter().map(|&(host, _)| host).collect();
+        hosts.into_iter().map(|host| self.directory(host).0.stats()).fold((0, 0), |sum, stats| {
+            (sum.0 + stats.route_lookups, sum.1 + stats.signatures_checked)
+        })
+    }
+
     /// How many member certificates under `trc` the first replica holds.
     fn certificates_under(&self, trc: TrcId) -> u64 {
         let Some(trust) = self.replica(0).map(|replica| replica.trust()) else { return 0 };
@@ -127,25 +161,77 @@ fn all_signers(path: &Path, test: impl Fn(IsdAs, &[u8]) -> bool) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sim::Blueprint;
+    use crate::sim::{Blueprint, Census, Fault};
     use crate::topology::Shape;
 
-    #[test]
-    fn paths_follow_a_rollover_in_time_and_kept_keys_sign_nothing_again() {
-        let topology = Shape::new(18, 2, 5).generate().unwrap();
-        let members = topology.networks.iter().filter(|net| net.isd_as.isd() == 1).count() as u64;
+    /// Two domains, where every member has routes to all others.
+    fn settled(shape: Shape) -> (World, Routes) {
+        let networks = shape.networks;
+        let topology = shape.generate().unwrap();
         let mut world =
             World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
         world.run_for(Duration::from_secs(60));
-        let routes = world.keep_routes(17);
-        assert_eq!(routes.count(), 18 * 17);
+        let routes = world.keep_routes(networks - 1);
+        assert_eq!(routes.count(), networks * (networks - 1));
+        (world, routes)
+    }
+
+    fn path_counts(world: &mut World, routes: &Routes) -> Vec<usize> {
+        routes.0.iter().map(|&(host, route)| world.directory(host).0.paths(route).len()).collect()
+    }
+
+    fn in_time(aftermath: &Aftermath, seconds: f64) -> bool {
+        aftermath.recovered.is_some_and(|after| after.as_secs_f64() <= seconds)
+    }
+
+    #[test]
+    fn paths_follow_a_rollover_in_time_and_kept_keys_sign_nothing_again() {
+        let (mut world, routes) = settled(Shape::new(18, 2, 5));
+        let networks = &world.blueprint.topology.networks;
+        let members = networks.iter().filter(|net| net.isd_as.isd() == 1).count() as u64;
 
         let kept = world.watch_rollover(1, false, &routes);
-        assert!(kept.recovered.is_some_and(|after| after.as_secs_f64() <= 2.0), "{kept:?}");
+        assert!(in_time(&kept, 2.0), "{kept:?}");
         assert_eq!((kept.signatures_made, kept.certificates, kept.most_untrusted), (0, members, 0));
 
         let replaced = world.watch_rollover(1, true, &routes);
-        assert!(replaced.recovered.is_some_and(|after| after.as_secs_f64() <= 5.0), "{replaced:?}");
+        assert!(in_time(&replaced, 5.0), "{replaced:?}");
         assert_eq!((replaced.certificates, replaced.most_stranded), (members, 0));
+    }
+
+    #[test]
+    fn new_keys_bring_a_few_paths_that_share_no_link_first_and_all_the_others_later() {
+        let (mut world, routes) = settled(Shape { link_factor: 2, ..Shape::new(30, 2, 8) });
+        let before = path_counts(&mut world, &routes);
+        let made = |world: &mut World| world.metric_sum("tessa_signatures_made_total") as u64;
+        let made_before = made(&mut world);
+
+        let first = world.watch_rollover(1, true, &routes);
+        assert!(in_time(&first, 5.0) && first.fragile == 0, "{first:?}");
+        assert!(first.lookups < 2 * routes.count() as u64, "{first:?}");
+        assert!(first.checked_by_hosts < 8 * routes.count() as u64, "{first:?}");
+
+        world.run_for(Duration::from_secs(200));
+        assert!(first.signed_first < (made(&mut world) - made_before) * 3 / 4, "{first:?}");
+        let after = path_counts(&mut world, &routes);
+        assert!(before.iter().zip(after).all(|(&before, after)| after >= before.min(20)));
+        let topology = &world.blueprint.topology;
+        assert_eq!(Census::of(&world).flaws(topology, &topology.graph()), Vec::<String>::new());
+    }
+
+    #[test]
+    fn a_sender_without_a_majority_at_home_follows_new_keys_elsewhere() {
+        for running in 0..3 {
+            let (mut world, mut routes) = settled(Shape::new(12, 2, 5));
+            let networks = &world.blueprint.topology.networks;
+            let sender = networks.iter().rfind(|net| net.isd_as.isd() == 2).unwrap().isd_as;
+            routes.0.retain(|&(host, _)| world.isd_as(host) == sender);
+            for (_, node) in (0..).zip(world.replicas_of(sender)).filter(|&(at, _)| at != running) {
+                world.begin(Fault::Pause(node));
+            }
+            let aftermath = world.watch_rollover(1, true, &routes);
+            assert!(in_time(&aftermath, 9.0), "{running}: {aftermath:?}");
+            assert_eq!(aftermath.most_stranded, 0, "{running}: {aftermath:?}");
+        }
     }
 }

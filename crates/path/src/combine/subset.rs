@@ -17,9 +17,7 @@ pub fn diverse_subset(segments: &[Verified<Segment>], limit: usize) -> Vec<Verif
     let mut sharing = Sharing::with_capacity(segments.len());
     for segment in segments {
         let hops = segment.hops();
-        let links = hops.array_windows().map(|[from, to]| {
-            Resource::Link(Link::between((from.isd_as, from.egress), (to.isd_as, to.ingress)))
-        });
+        let links = links(segment).map(Resource::Link);
         let networks = hops.iter().map(|hop| Resource::Network(hop.isd_as));
         let cost_us = u64::from(segment.latency_us()) + LINK_COST_US * hops.len() as u64;
         sharing.add(cost_us, links.chain(networks));
@@ -45,4 +43,26 @@ pub fn diverse_subset(segments: &[Verified<Segment>], limit: usize) -> Vec<Verif
         sharing.take(&[index]);
     }
     segments.iter().zip(taken).filter(|(_, taken)| *taken).map(|(kept, _)| kept.clone()).collect()
+}
+
+/// The fastest segment, and as few others as it takes for one to be left after any link fails that
+/// not all of `segments` cross.
+pub fn fewest_apart(segments: &[Verified<Segment>]) -> Vec<Verified<Segment>> {
+    let Some(fastest) = segments.iter().min_by_key(|segment| segment.latency_us()) else {
+        return Vec::new();
+    };
+    let (mut taken, mut common) = (vec![fastest.clone()], Vec::from_iter(links(fastest)));
+    loop {
+        let shared =
+            |segment: &Segment| links(segment).filter(|link| common.contains(link)).count();
+        let next = segments.iter().min_by_key(|segment| (shared(segment), segment.latency_us()));
+        let Some(next) = next.filter(|next| shared(next) < common.len()) else { return taken };
+        common.retain(|common| links(next).any(|link| link == *common));
+        taken.push(next.clone());
+    }
+}
+
+fn links(segment: &Segment) -> impl Iterator<Item = Link> {
+    let pairs = segment.hops().array_windows();
+    pairs.map(|[from, to]| Link::between((from.isd_as, from.egress), (to.isd_as, to.ingress)))
 }

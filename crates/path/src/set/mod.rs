@@ -49,8 +49,8 @@ impl SegmentSet {
     }
 
     /// The set without the segments that fail `keep`.
-    pub fn retain(self, keep: impl Fn(&Verified<Segment>) -> bool) -> SegmentSet {
-        if self.segments.iter().all(&keep) {
+    pub fn retain(self, mut keep: impl FnMut(&Verified<Segment>) -> bool) -> SegmentSet {
+        if self.segments.iter().all(&mut keep) {
             return self;
         }
         SegmentSet::new(self.segments.iter().filter(|segment| keep(segment)).cloned().collect())

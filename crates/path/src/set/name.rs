@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessa_proto::tessa::lookup::{Kind, Question};
 use tessa_wire::{Isd, IsdAs};
 
-use crate::{Segment, Verified, diverse_subset};
+use crate::{Segment, Verified, diverse_subset, fewest_apart};
 
 /// Names a set, as seen from the member that is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,18 +108,21 @@ impl SetName {
 
     /// Cuts the whole set down to this name's breadth.
     pub fn select(self, whole: &[Verified<Segment>]) -> Vec<Verified<Segment>> {
-        let (downs, cores_per_pair) = match self.breadth {
-            Breadth::Few => (3, 1),
-            Breadth::Usual => (8, 3),
-            Breadth::Wide => (24, 10),
-            Breadth::All => return whole.to_vec(),
+        let is_core = matches!(self.kind, SetKind::Core(_));
+        let pick = |segments: &[_]| match self.breadth {
+            Breadth::Few => fewest_apart(segments),
+            Breadth::Usual => diverse_subset(segments, if is_core { 3 } else { 8 }),
+            Breadth::Wide => diverse_subset(segments, if is_core { 10 } else { 24 }),
+            Breadth::All => segments.to_vec(),
         };
-        let SetKind::Core(_) = self.kind else { return diverse_subset(whole, downs) };
+        if !is_core || self.breadth == Breadth::All {
+            return pick(whole);
+        }
         let mut pairs = BTreeMap::<_, Vec<_>>::new();
         for segment in whole {
             pairs.entry((segment.first(), segment.last())).or_default().push(segment.clone());
         }
-        pairs.values().flat_map(|segments| diverse_subset(segments, cores_per_pair)).collect()
+        pairs.values().flat_map(|segments| pick(segments)).collect()
     }
 }
 

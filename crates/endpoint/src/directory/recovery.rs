@@ -1,0 +1,169 @@
+//! How a route gets new paths when its own lose their trust, as when a domain replaces its keys.
+//!
+//! Then a quarter of all routes on all hosts need new segments within seconds. So each first asks
+//! for just enough to send and to fail over, all of a host's routes in one message, and fetches
+//! its full set in the minutes that follow.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::Path;
+
+use super::route::FEW_PATHS;
+use super::verdicts::{DISTRUST_GRACE, Verdict};
+
+/// How many paths a route makes of the first replacements.
+pub(super) const PATHS: usize = 6;
+
+/// Beaconing takes about this long to bring the first replacements.
+pub(super) const FIRST_AFTER: Duration = Duration::from_millis(200);
+
+/// When the full set is fetched: once beaconing has brought it, and spread thinly.
+pub(super) const AT_LEISURE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(200);
+
+/// The same, for a route that one link's failure would leave without a path.
+const SOON: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
+
+/// Tries for replacements before the lookup is widened. Until then they are just not beaconed yet.
+const NARROW_TRIES: u32 = 5;
+
+/// Lookups that are open at once: while replacements are not to be had yet, and once they are.
+const PROBES: usize = 6;
+const ALL_AT_ONCE: usize = 512;
+
+const BEAT: Duration = Duration::from_millis(300);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const REVIEW_GAP: Duration = Duration::from_millis(500);
+
+/// A route's search for paths in place of those that are losing trust.
+pub(super) struct Recovery {
+    /// When the old paths, which it still sends on, are next judged.
+    pub review_at: Mono,
+    /// How many links all of its old paths crossed, so that no new ones can avoid them either.
+    unavoidable: usize,
+    tries: u32,
+}
+
+/// What follows an answer.
+pub(super) enum Next {
+    Again,
+    /// Again, and for more segments if there are more.
+    Wider,
+    /// The recovery is over. The full set is fetched within this time.
+    Refill(Range<Duration>),
+}
+
+/// The moments at which a host asks for replacements. Its routes keep to them, and so share their
+/// messages. Other hosts have other moments.
+pub(super) struct Beat(Duration);
+
+/// Holds a host's lookups back until a few of them show that replacements have been beaconed.
+pub(super) struct Probing {
+    open: usize,
+    limit: usize,
+    rests_until: Mono,
+}
+
+impl Recovery {
+    /// For a route of whose paths only the `good` ones stay, unless those will do.
+    pub fn if_needed<'a>(
+        all: impl Iterator<Item = &'a Path> + Clone,
+        good: impl Iterator<Item = &'a Path> + Clone,
+    ) -> Option<Recovery> {
+        let recovery =
+            Recovery { review_at: Mono::NEVER, unavoidable: common_links(all), tries: 0 };
+        (good.clone().count() < FEW_PATHS || !recovery.is_robust(good)).then_some(recovery)
+    }
+
+    /// Whether the route's `good` paths will do after all.
+    pub fn is_moot<'a>(&self, good: impl Iterator<Item = &'a Path> + Clone) -> bool {
+        good.clone().next().is_some() && self.is_robust(good)
+    }
+
+    /// An answer has given the route these `paths`, or none. Then its policy may be to blame.
+    pub fn on_answer(&mut self, paths: Option<&[Path]>, is_forbidden: bool) -> Next {
+        self.tries = self.tries.saturating_add(1);
+        match paths {
+            Some(paths) if self.is_robust(paths.iter()) => Next::Refill(AT_LEISURE),
+            Some(_) if self.tries >= NARROW_TRIES => Next::Refill(SOON),
+            None if is_forbidden || self.tries >= NARROW_TRIES => Next::Wider,
+            _ => Next::Again,
+        }
+    }
+
+    /// The least time until the next try.
+    pub fn pause(&self) -> Duration {
+        let doublings = self.tries.saturating_sub(2 * NARROW_TRIES);
+        (BEAT / 3 * self.tries.min(NARROW_TRIES))
+            .saturating_mul(2u32.saturating_pow(doublings))
+            .min(LONGEST_PAUSE)
+    }
+
+    /// The route's paths have been judged.
+    pub fn on_review(&mut self, verdicts: &[Verdict], now: Mono) {
+        self.review_at = match verdicts.iter().filter(|&&verdict| verdict < Verdict::Unusable).max()
+        {
+            Some(Verdict::InGrace) => now + REVIEW_GAP,
+            Some(Verdict::Superseded) => now + DISTRUST_GRACE,
+            _ => Mono::NEVER,
+        };
+    }
+
+    /// Whether `paths` outlast each failure of one link that the old paths would have.
+    fn is_robust<'a>(&self, paths: impl Iterator<Item = &'a Path> + Clone) -> bool {
+        common_links(paths) <= self.unavoidable
+    }
+}
+
+impl Beat {
+    pub fn new(rng: &mut fastrand::Rng) -> Beat {
+        Beat(BEAT.mul_f32(rng.f32()))
+    }
+
+    /// The first moment that is at least `pause` away.
+    pub fn after(&self, pause: Duration, now: Mono) -> Mono {
+        let since_start = (now + pause - Mono(0)).saturating_sub(self.0);
+        let beats = (since_start.as_nanos() as u64).next_multiple_of(BEAT.as_nanos() as u64);
+        Mono(beats) + self.0
+    }
+}
+
+impl Default for Probing {
+    fn default() -> Probing {
+        Probing { open: 0, limit: PROBES, rests_until: Mono(0) }
+    }
+}
+
+impl Probing {
+    /// When the next lookup may start; never, until one ends.
+    pub fn next_start(&self) -> Mono {
+        if self.open < self.limit { self.rests_until } else { Mono::NEVER }
+    }
+
+    /// Other keys are changing, so earlier answers prove nothing.
+    pub fn start_over(&mut self) {
+        self.limit = PROBES;
+    }
+
+    pub fn on_start(&mut self) {
+        self.open += 1;
+    }
+
+    /// A lookup has ended. It was `fruitful` if its route needs no other.
+    pub fn on_end(&mut self, fruitful: bool, beat: &Beat, now: Mono) {
+        self.open -= 1;
+        if fruitful {
+            (self.limit, self.rests_until) = ((self.limit * 4).min(ALL_AT_ONCE), now);
+        } else {
+            self.limit = (self.limit - self.limit / 8).max(PROBES);
+            self.rests_until = beat.after(Duration::ZERO, now);
+        }
+    }
+}
+
+/// How many links all of `paths` cross.
+fn common_links<'a>(mut paths: impl Iterator<Item = &'a Path> + Clone) -> usize {
+    let Some(first) = paths.next() else { return 0 };
+    first.links().filter(|&link| paths.clone().all(|path| path.links().any(|l| l == link))).count()
+}
