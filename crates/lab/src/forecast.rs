@@ -15,8 +15,11 @@ use crate::{Layout, parallel};
 
 /// Endpoints spread over paths that are nearly as fast. So the flows are dealt among this many
 /// copies of the topology, each with its own noise on the latencies, and take the fastest there.
-const COPIES: u64 = 4;
-const NOISE_US: u32 = 3000;
+const COPIES: u64 = 16;
+/// A link's noise is up to this, and a sixteenth of its latency, as in an endpoint's own choice.
+const NOISE_US: u32 = 800;
+/// What a link's routers add to its latency. Endpoints measure it, and so prefer fewer links.
+const TOLL_US: u32 = 2000;
 const LOOK_BACK_S: f64 = 5.0;
 
 /// Messages a second between two nodes, both ways together, with the lower index first.
@@ -34,7 +37,9 @@ impl<'a> Forecast<'a> {
     pub fn new(flows: &'a Flows, down: &[usize]) -> Result<Forecast<'a>> {
         let route = |copy: &u64| -> Result<Vec<(usize, Vec<usize>)>> {
             let (mut setup, mut rng) = (flows.setup.clone(), Rng::with_seed(*copy));
-            setup.links.iter_mut().for_each(|link| link.latency_us += rng.u32(..NOISE_US));
+            for link in &mut setup.links {
+                link.latency_us += TOLL_US + rng.u32(..NOISE_US + link.latency_us / 16);
+            }
             let world = World::new(&setup)?;
             let mut reach = world.reach(down);
             let own = flows.flows.iter().enumerate().skip(*copy as usize).step_by(COPIES as usize);

@@ -1,5 +1,7 @@
 //! One lab over many machines that share no disk and take no remote commands.
 
+mod fleet;
+mod outlook;
 mod place;
 
 use std::collections::BTreeSet;
@@ -9,41 +11,31 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::events::{self, Choice, Senders};
-use crate::forecast::Forecast;
+pub use self::fleet::Fleet;
+use self::outlook::{Outlook, settle_events};
+use crate::forecast::Traffic;
 use crate::keeper::Keeper;
 use crate::launch::Lab;
 use crate::layout::{Machine, Role, Underlay};
 use crate::load::Flows;
-use crate::scenario::{Action, Event};
 use crate::{LabDir, Layout, Scenario, input, parallel, provision};
-
-const MAX_MACHINES: usize = 4096;
-/// A forecast can be too high, so a cut aims at this many times `min_endpoints`.
-const FORECAST_MARGIN: f64 = 1.1;
-/// Flows stay off a link for a while after its fault has ended.
-const SHUNNED_S: f64 = 5.0;
 
 /// What [`write`] decided.
 pub struct Plan {
     /// Every node's machine and addresses.
     pub layout: Layout,
-    /// By machine, the messages a second that are expected to enter or leave it.
-    pub messages_per_s: Vec<f64>,
+    /// The messages a second that are expected between each two machines.
+    ways: Traffic,
     /// What the planner should know.
     pub notes: Vec<String>,
 }
 
-/// Writes keys, configuration and placement into `dir`. A machine is a host name or an address.
-pub fn write(
-    scenario: &Scenario,
-    names: &[String],
-    underlay: Underlay,
-    dir: &Path,
-) -> Result<Plan> {
+/// Writes keys, configuration and placement into `dir`.
+pub fn write(scenario: &Scenario, fleet: &Fleet, underlay: Underlay, dir: &Path) -> Result<Plan> {
     let dir = LabDir::new(dir)?;
     ensure!(!Keeper::is_up(&dir), "a lab is up in {}", dir.path().display());
-    ensure!((1..=MAX_MACHINES).contains(&names.len()), "name 1 to {MAX_MACHINES} machines");
+    fleet.check()?;
+    let names = &fleet.names;
     let ips = parallel::map(names, |name| resolve(name).unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
     let machines: Vec<_> =
         names.iter().cloned().zip(ips).map(|(name, ip)| Machine { name, ip }).collect();
@@ -51,25 +43,28 @@ pub fn write(
 
     let mut layout = Layout::unplaced(scenario, machines, underlay);
     let flows = Flows::draw(scenario)?;
-    let traffic = Forecast::new(&flows, &[])?.traffic(&layout);
-    place::place(&mut layout, &traffic);
-    layout.choices = settle_events(scenario, &layout, &flows)?;
+    let mut outlook = Outlook::new(&flows);
+    layout.choices = settle_events(scenario, &layout, &mut outlook)?;
+    let traffic = outlook.heaviest(scenario, &layout)?;
+    place::place(&mut layout, &traffic, fleet);
+    let ways = place::between_machines(&layout, &outlook.without(Vec::new())?.traffic(&layout));
     layout.address_on_machines()?;
     provision::create(&dir, &layout, scenario)?;
-    Ok(Plan {
-        notes: notes(&layout),
-        messages_per_s: place::through_lines(&layout, &traffic),
-        layout,
-    })
+    Ok(Plan { notes: notes(&layout), ways, layout })
 }
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Layout { nodes, machines, choices, .. } = &self.layout;
         writeln!(f, "Placed {} processes on {} machines.", nodes.len(), machines.len())?;
-        let mut loads: Vec<_> = self.messages_per_s.iter().zip(machines).collect();
+        let mut lines = vec![0.0; machines.len()];
+        for (&(a, b), rate) in &self.ways {
+            lines[a] += rate;
+            lines[b] += rate;
+        }
+        let mut loads: Vec<(&f64, _)> = lines.iter().zip(machines).collect();
         loads.sort_by(|a, b| b.0.total_cmp(a.0));
-        let mean = self.messages_per_s.iter().sum::<f64>() / machines.len() as f64;
+        let mean = lines.iter().sum::<f64>() / machines.len() as f64;
         let busiest =
             loads.iter().take(3).map(|(rate, machine)| format!("{} {rate:.0}", machine.name));
         writeln!(
@@ -77,36 +72,15 @@ impl fmt::Display for Plan {
             "Messages a second into and out of a machine: mean {mean:.0}; most on {}.",
             busiest.collect::<Vec<_>>().join(", ")
         )?;
+        if let Some((&(a, b), rate)) = self.ways.iter().max_by(|a, b| a.1.total_cmp(b.1)) {
+            let [a, b] = [a, b].map(|machine| &machines[machine].name);
+            writeln!(f, "Between two machines: at most {rate:.0}, between {a} and {b}.")?;
+        }
         for (number, choice) in (1..).zip(choices) {
             writeln!(f, "Event {number} hits {}.", choice.label)?;
         }
         self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}."))
     }
-}
-
-/// Each event's targets, from where the flows are expected to go while earlier faults last.
-fn settle_events(scenario: &Scenario, layout: &Layout, flows: &Flows) -> Result<Vec<Choice>> {
-    let mut choices = vec![Choice::default(); scenario.events.len()];
-    for index in events::in_order(scenario) {
-        let event = &scenario.events[index];
-        let mut senders = Senders::new();
-        if events::depends_on_traffic(&event.action) {
-            let lasts =
-                |other: &Event| other.for_s.is_none_or(|s| other.at_s + s + SHUNNED_S > event.at_s);
-            let earlier = scenario.events.iter().zip(&choices).filter(|(other, _)| lasts(other));
-            let down: Vec<usize> = earlier
-                .flat_map(|(other, choice)| choice.links_out(&other.action, layout))
-                .collect();
-            senders = Forecast::new(flows, &down)?.senders();
-        }
-        let mut action = event.action.clone();
-        if let Action::Cut { min_endpoints: Some(least), .. } = &mut action {
-            *least = (f64::from(*least) * FORECAST_MARGIN) as u32;
-        }
-        choices[index] =
-            events::choose(&action, layout, &senders, &mut events::rng(scenario, index))?;
-    }
-    Ok(choices)
 }
 
 /// Makes this copy of a plan ready to run the share of the machine `name`.

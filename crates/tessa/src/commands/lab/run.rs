@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use tessa_clock::Wall;
 use tessa_lab::Scenario;
 use tessa_lab::launch::Progress;
+use tessa_lab::plan::Fleet;
 use tessa_lab::report::{self, Part, Report};
 use tessa_lab::run::Options;
 
@@ -44,6 +45,12 @@ pub struct PlanArgs {
     /// Host names or addresses.
     #[arg(long, value_name = "A,B,…", value_delimiter = ',', required = true)]
     machines: Vec<String>,
+    /// How much each machine can do, in any unit, if they are not alike.
+    #[arg(long, value_name = "1,0.6,…", value_delimiter = ',')]
+    speeds: Vec<f64>,
+    /// Where each machine stands. The heaviest traffic is kept within a site.
+    #[arg(long, value_name = "EAST,WEST,…", value_delimiter = ',')]
+    sites: Vec<String>,
     #[command(flatten)]
     dir: Dir,
     #[command(flatten)]
@@ -113,7 +120,8 @@ pub fn plan(args: PlanArgs) -> Result<()> {
     let mut scenario = Scenario::load(&args.scenario)?;
     scenario.replace(args.changes.rate, args.changes.seed);
     let underlay = args.underlay.underlay().unwrap_or_default();
-    let plan = tessa_lab::plan::write(&scenario, &args.machines, underlay, &args.dir.path)?;
+    let fleet = Fleet { names: args.machines, speeds: args.speeds, sites: args.sites };
+    let plan = tessa_lab::plan::write(&scenario, &fleet, underlay, &args.dir.path)?;
     Ok(write!(io::stdout(), "{plan}")?)
 }
 
