@@ -48,7 +48,7 @@ out a slow leak.
 | On a starved machine (836e823), a restarted host went 33 s without paths to three peers, although its replicas answered others in 0.1 s after 8 s. A new `tessa send` likewise failed for 15 to 20 s. This accounts for 7 of seed 2's 34 breaks | cf941d2 has a host rest only after a full round of lookups. The starvation was not reproduced on purpose afterwards |
 | One message (seed 1436) waited 1.15 s. It was due 9.3 s after its receiver's domain had changed keys, while two of its sender's three replicas were paused, and it left as they resumed | Open. It fits the 10 s limit on paths that have lost their trust: without a majority at home there is no replacement, so messages wait. The rule was left strict |
 | The manual put a history at 350 bytes a message. It was 1,070 at 5,000 messages/s, and about 20,000 at 120/s, where every crossing is written | The manual now adds the sampled packets |
-| Starved, a change of keys took up to 26 s to replace its segments, and meanwhile cores answered "no segment" without the partial mark | No promise forbids it: those segments are revoked. But a stock client cannot tell this from "none exists". Left as it is |
+| Starved, a change of keys took up to 26 s to replace its segments, and meanwhile cores answered "no segment" without the partial mark | Such answers are now partial; see [no-path.md](no-path.md) |
 
 Seed 2's other 27 breaks are late messages in the first minutes, among hundreds during recorded
 stalls, while the audit still had only its first canary. They are probably starvation, but that is

@@ -53,5 +53,5 @@ and spread its neighbours' handshakes and comparisons over the next quarter of a
 In an overloaded run on many machines, `saved_segments_stay` broke 3,292 times. That run signed 131
 link states, some of them undone within a second, and the checker heard link states only from five
 random replicas, which pass on just the newest. So it probably took rightly withheld segments for
-lost. Each probe now subscribes to the link states of the very replica that it asks. The run was not
-repeated, so this is the likely cause and not a proven one.
+lost. Each probe now subscribes to the link states of the very replica that it asks. That was one
+of two gaps; [checker.md](checker.md#saved-segments-that-seemed-lost) has the proof of both.

@@ -50,6 +50,42 @@ from the moment of the restart.
 - A `bad_hop` in the last network is not counted, since no later link could show the packet.
 - An answer marked partial proves nothing about saved segments, and is not counted.
 
+## Saved segments that seemed lost
+
+Overloaded runs on many machines broke `saved_segments_stay` 2 to 3,292 times. Their histories were
+not kept. We guessed at link states that lasted under a second, and 5783546 had each probe subscribe
+to the replica that it asks. To prove it, we ran seven fully meshed cores and four members as three
+"machines" on loopback, for 32 s, on a starved host, and judged each history in three ways.
+
+| Fault, on 07ee752 | Runs | Breaks before 5783546 | After it | Given all machines' withdrawals |
+| --- | --- | --- | --- | --- |
+| Core links drained for 20 to 150 ms, replicas stopped for a moment | 4 | 28, 12, 0, 85 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| A core link cut for 8 s; every core's speaker paused across its return | 4 | 9, 0, 43, 0 | 9, 0, 43, 0 | 0, 0, 0, 0 |
+| The same, as one machine | 1 | 0 | 0 | |
+
+**The guess was half right.** The second gap needs several machines. A withdrawal was reported by the
+replica that signed it, to the checker on its own machine. When a sibling had taken over, the
+checker that had seen the segment saved never heard of it, and flagged it at every later probe.
+Overload changes speakers, so this fits counts in the thousands better than short link states do.
+
+Since 66bdde7 every replica reports each withdrawal and link state that it stores. That closes a
+third gap too, which we only read in the code: a link state can be replaced before the flood sends
+it to a subscriber. A withdrawal now names versions, so it excuses no later one, and a missing
+segment waits 30 s for lines that a starved collector reads late. Three runs of each fault on that
+code had no break in 482,000 checks. The first runs cannot be judged again; no run since has shown a
+loss that a signed revocation did not explain.
+
+We also read the lookup path for ways in which a complete answer could omit a saved segment:
+
+| Suspect | Why it does not |
+| --- | --- |
+| Freshness | A link with no fresh report makes the answer partial |
+| Caches | A local set is read from the shelf after a round with a majority that began after the question. Its view is made again at every change of a shelf |
+| Damping | It only delays the owner's signed "up"; until then the segment is revoked |
+| Bounded sets | An answer that was cut down is marked truncated. A displaced segment is withdrawn, with a signature |
+| Clocks | Saving and asking are timed on one machine. A replica that is over 2 s off answers busy |
+| Lost trust | It is a revocation; but it did make "no path" look final, see [no-path.md](no-path.md) |
+
 ## What is excused, and why
 
 Each excuse is a place where a fault could hide, so there are few.

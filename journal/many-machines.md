@@ -66,8 +66,8 @@ its earlier fault had ended. A plan now leaves such a link out for 5 s more; tha
 `saved_segments_stay` was reported broken in several of these runs, from 2 to 3,292 times, by a
 replica that left a core segment out of an answer. Links flapped for under a second in the worst of
 them, and the checker took link states from only five replicas, so it may have missed a short, real
-revocation. It now takes them from the replica that it asks. That cause is likely, not proven;
-the two runs since then, at a lower rate, did not show the break.
+revocation. It now takes them from the replica that it asks. That was one of two gaps, both
+since reproduced and closed; see [checker.md](checker.md#saved-segments-that-seemed-lost).
 
 ## A thousand machines
 Not run: the one request for 1,000 machines was refused for lack of capacity. The plan for them is

@@ -9,10 +9,25 @@ routers: a connection is ordered until it breaks, with the real transport's time
 Real signatures would have made a seed slow, since every replica checks the same ones. A per-thread
 memo of good signatures leaves about 50 ms a seed, failover trial included.
 
-They also differ between runs. At first 10 of 300 seeds did not repeat: two signatures made at one
-virtual instant tied, and the tie was broken by their bytes. Each node's clock now moves 1 ns per
-input, and delays come from a hash of the seed and the time, not from a shared stream. After that, 1
-of 400 seeds differed in its number of steps, and at 3e47227 none of 400. Rollovers, which make keys during a run, vary more.
+## Making a seed repeat
+
+Signatures break ties, name withdrawals and differ in length. With random ones, 10 of 300 seeds at
+first did not repeat. We tried to make behaviour independent of them: each node's clock moves 1 ns
+per input, and delays come from a hash of the seed and the time. That reached 400 of 400 seeds with
+the same number of steps, but proved nothing, and any new use of a signature could undo it.
+
+So since 2382cd1 the simulator makes its keys from the seed and signs by RFC 6979, with the `p256`
+crate; `aws-lc-rs` offers no way to fix a nonce. Only the lab links that crate, the seam in `trust`
+is per thread, and the product's own library still verifies everything. Every message and disk write
+goes into a digest, with its time. Two processes gave the same digest for each of 3,000 seeds. With
+the digest and the new act below, 600 seeds took 8.4 s where they had taken 7.0.
+
+The failover trial's session keys are still random. Its outcome is part of the story that is
+compared, and was the same in those 3,000 seeds.
+
+With repeatable bytes, a damaged disk can have its flipped bit anywhere. One seed in the first 600 hit
+the log's version. That reads as a file of a later release, so the replica refuses to start and says
+to move the file away. We left it so: setting aside what a newer release wrote would be worse.
 
 ## Breaking the product on purpose
 
@@ -28,8 +43,9 @@ and run on seeds 0 to 999. With none switched on, no seed failed.
 | No freshness rule | 8 | `revoked_excluded_5s` |
 | Keep acknowledgements from earlier incarnations | **0** | |
 
-Random faults do not find the last: it needs five replicas and four events in one order. It has a
-scripted test, `an_acknowledgement_from_an_earlier_incarnation_is_discarded`. The `fsync` call itself
+Random faults do not find the last: it needs five replicas and four events in one order. So after
+its recovery each seed now plays that order, if it has such a member, with random roles, disk and
+times. On 2ddf162 the same break fails 313 of 1,000 seeds. The `fsync` call itself
 lies below the simulator; taking it out was caught by a real power loss
 ([store-quorums.md](store-quorums.md)). The three rare ones show that the 60 seeds in `cargo test`
 are no substitute for a long run, so each also has a scripted test.
@@ -45,8 +61,9 @@ are no substitute for a long run, so each also has a scripted test.
 | Every second rollover | A path that joined a segment under the new TRC with one under the old lost its grace, and a route was left empty |
 
 The checker was wrong too. It now excuses a segment over a drained link, or behind a mute router,
-since both are revoked by a signed record; a domain that no beacon has yet come from; and a host's
-first try into a connection that died with a replica's power.
+since both are revoked by a signed record; and a host's
+first try into a connection that died with a replica's power. It also excused a domain that no beacon
+had yet come from, which hid a [wrong answer](no-path.md).
 
 ## The long runs
 

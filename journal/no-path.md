@@ -1,0 +1,34 @@
+# When "no path" may be said
+
+## The problem
+
+"No path exists" is final: a sender is refused at once. An answer was complete whenever every source
+had replied, even if beaconing had not yet filled them. So a cold start said "no path" to members
+that were seconds away, and so did cores whose segments had lost their trust in a starved change of
+keys. The audit saw the second. The simulator saw the first, and its checker excused it.
+
+## Options
+
+We built only the last; the others fell to argument.
+
+| Rule | Why not |
+| --- | --- |
+| An empty answer is always partial | A mistyped ISD-AS would never get a clear answer, nor a member whose links are all down |
+| Partial whenever a core has no segment from some other core | One core that is gone for good would keep every answer partial, and every cache asking again |
+| Partial while segments are young, judged by the host | With short lifetimes they are always young, so "the policy forbids every path" would never be said |
+| **Partial while evidence says that segments are owed** | Chosen |
+
+The evidence is a TRC or certificate for the destination with no segment and no down link to explain
+it; or a pair of cores whose segments have all lost their trust. Only what nobody has heard of needs
+a time limit, since a domain that has yet to start looks like one that does not exist. That limit is
+a minute from the replica's start, the longest that a full-size cold start may take.
+
+The price: on a lab that is under a minute old, `tessa paths` to a mistyped ISD-AS waits out its
+timeout and says "not known yet". A member that is certified but switched off gets that answer until
+its certificate ends. And a complete answer still promises only what is saved: at a cold start a
+policy may forbid the first path to arrive, and a permitted one come a moment later.
+
+## The check
+
+The simulator's excuse is gone, and it now demands that every complete answer joins its two ends
+while all links work. With the rule switched off, 17 of 1,000 seeds fail; with it, none.
