@@ -19,7 +19,7 @@ We built only the last; the others fell to argument.
 | **Partial while evidence says that segments are owed** | Chosen |
 
 The evidence is a TRC or certificate for the destination with no segment and no down link to explain
-it; or a pair of cores whose segments have all lost their trust. Only what nobody has heard of needs
+it; or a pair of cores whose segments have all expired or lost their trust. Only what nobody has heard of needs
 a time limit, since a domain that has yet to start looks like one that does not exist. That limit is
 a minute from the replica's start, the longest that a full-size cold start may take.
 
@@ -31,4 +31,5 @@ policy may forbid the first path to arrive, and a permitted one come a moment la
 ## The check
 
 The simulator's excuse is gone, and it now demands that every complete answer joins its two ends
-while all links work. With the rule switched off, 17 of 1,000 seeds fail; with it, none.
+while all links work. With the rule switched off, 17 of 1,000 seeds fail; with it, none. It then found
+what the first rule had missed, in 1 seed of 3,000: a pair of cores whose last segment had just expired.

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessa_path::set::{SegmentSet, SetKind, SetName};
+use tessa_path::set::{SetKind, SetName};
+use tessa_path::{Segment, Verified};
 use tessa_wire::IsdAs;
 
 use super::sources;
@@ -37,10 +38,10 @@ pub(super) fn any_segment(cx: &Cx, name: SetName, starting: bool) -> bool {
 
 /// Whether a core set lacks a pair of cores: one whose segments have `lapsed` and are not replaced,
 /// or one that has had no time to be beaconed. Past that, a core may well be gone for good.
-pub(super) fn pair_of_cores(
+pub(super) fn pair_of_cores<'a>(
     cx: &Cx,
     name: SetName,
-    set: &SegmentSet,
+    good: impl IntoIterator<Item = &'a Verified<Segment>>,
     mut lapsed: BTreeSet<Ends>,
     starting: bool,
 ) -> bool {
@@ -49,7 +50,10 @@ pub(super) fn pair_of_cores(
         let origins = cx.trust.cores(isd, cx.now.wall).iter().filter(|&&core| is_origin(cx, core));
         lapsed.extend(origins.map(|&origin| (origin, cx.me)));
     }
-    for segment in set.segments() {
+    let mut good = good.into_iter();
+    while !lapsed.is_empty()
+        && let Some(segment) = good.next()
+    {
         lapsed.remove(&(segment.first(), segment.last()));
     }
     !lapsed.is_empty()

@@ -84,9 +84,12 @@ impl View {
         }
         let (segments, truncated) = (self.trusted.set.segments(), self.gaps.truncated);
         (self.gaps, self.lapsed) = (Gaps { truncated, ..Gaps::default() }, self.trusted.lapsed);
+        let lives = |segment: &&Verified<Segment>| segment.servable(cx.now.wall + LIFE);
+        let mut expired = BTreeSet::new();
         let is_servable = |segment: &Verified<Segment>| {
-            if !segment.servable(cx.now.wall + LIFE) {
+            if !lives(&segment) {
                 self.lapsed = true;
+                expired.insert((segment.first(), segment.last()));
                 return false;
             }
             let verdict = cx.links.segment_verdict(cx.store.link_states(), segment, cx.now);
@@ -106,7 +109,10 @@ impl View {
         let had_some = self.trusted.to_replace || !segments.is_empty();
         self.owed = match self.set.segments() {
             [] => had_some || owed::any_segment(cx, name, versions.starting),
-            _ => self.trusted.lacks_pair,
+            _ => {
+                self.trusted.lacks_pair
+                    || owed::pair_of_cores(cx, name, segments.iter().filter(lives), expired, false)
+            }
         };
     }
 }
@@ -130,7 +136,7 @@ fn trusted<'a>(
     });
     let set = SegmentSet::new(kept.cloned().collect());
     let to_replace = !left_out.is_empty();
-    let lacks_pair = owed::pair_of_cores(cx, name, &set, left_out, starting);
+    let lacks_pair = owed::pair_of_cores(cx, name, set.segments(), left_out, starting);
     Trusted { set, lapsed, to_replace, lacks_pair }
 }
 

@@ -37,18 +37,18 @@ fn after_a_restart_past_expiry_no_path_is_given_and_the_reason_is_named() {
 
 #[test]
 fn a_host_keeps_its_paths_through_four_lifetimes_with_few_lookups() {
-// The first is the least that is allowed, where the margin for clocks takes most.
-for lifetime_s in [10, LIFETIME_S] {
-    let mut script = Script::cold(lifetime_s);
-    script.run_ms(3_000);
-    let route = script.want(D, Y);
-    script.run_ms(1_000);
-    for _ in 0..4 * lifetime_s * 10 {
-        script.run_ms(100);
-        let (directory, now) = script.world.directory(script.host(D));
-        assert!(directory.paths(route).iter().any(|path| now.wall < path.expiry()), "{now:?}");
+    // The first is the least that is allowed, where the margin for clocks takes most.
+    for lifetime_s in [10, LIFETIME_S] {
+        let mut script = Script::cold(lifetime_s);
+        script.run_ms(3_000);
+        let route = script.want(D, Y);
+        script.run_ms(1_000);
+        for _ in 0..4 * lifetime_s * 10 {
+            script.run_ms(100);
+            let (directory, now) = script.world.directory(script.host(D));
+            assert!(directory.paths(route).iter().any(|path| now.wall < path.expiry()), "{now:?}");
+        }
+        let lookups = script.world.directory(script.host(D)).0.stats().route_lookups;
+        assert!(lookups <= 4 * 6, "{lookups}");
     }
-    let lookups = script.world.directory(script.host(D)).0.stats().route_lookups;
-    assert!(lookups <= 4 * 6, "{lookups}");
-}
 }
