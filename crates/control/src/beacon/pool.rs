@@ -204,7 +204,11 @@ impl Pool {
         if self.chosen.iter().any(awaited) || connected && self.hindered {
             self.select_soon(cx);
         }
-        self.review_at = cx.now.mono;
+        // Only an offer needs the connection.
+        let offered = |entry: &Entry| entry.ingress() == ingress && entry.offer.is_some();
+        if self.kept().any(offered) {
+            self.review_at = cx.now.mono;
+        }
     }
 
     /// Cheap unless trust is in question, since every member hears of every link's changes.

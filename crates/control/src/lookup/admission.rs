@@ -81,6 +81,14 @@ impl Admission {
         overdue
     }
 
+    /// Drops what a client that has gone still has queued, so that nothing is fetched for it.
+    pub fn forget(&mut self, peer: Peer) {
+        let Some(client) = self.clients.get_mut(&peer) else { return };
+        let queued = std::mem::take(&mut client.queue);
+        self.turns.retain(|&turn| turn != peer);
+        queued.iter().for_each(|_| self.close(peer));
+    }
+
     /// One of this client's requests has had its reply.
     pub fn close(&mut self, peer: Peer) {
         let Some(client) = self.clients.get_mut(&peer) else { return };
@@ -120,6 +128,17 @@ mod tests {
         assert!(admission.offer(request(99)));
         let turn = std::iter::from_fn(|| admission.take()).position(|r| r.client == Peer::Host(99));
         assert_eq!(turn, Some(10));
+    }
+
+    #[test]
+    fn the_queue_of_a_client_that_has_gone_is_dropped() {
+        let mut admission = Admission::default();
+        assert!([1, 1, 1, 2].into_iter().all(|host| admission.offer(request(host))));
+        admission.take();
+        admission.forget(Peer::Host(1));
+        assert_eq!(admission.open(), 2);
+        assert_eq!(admission.take().map(|request| request.client), Some(Peer::Host(2)));
+        assert!(!admission.has_queued());
     }
 
     #[test]

@@ -255,6 +255,7 @@ impl Module for Lookup {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         match event {
             Event::Gone(Peer::Member(member)) => self.upstreams.on_gone(*member),
+            Event::Gone(client) => self.admission.forget(*client),
             Event::Store(StoreEvent::Synced { ticket, partial }) => {
                 self.on_synced(*ticket, *partial)
             }

@@ -104,8 +104,7 @@ impl Replica {
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
         let store = Store::new(config, log, checks, now);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        let usable = store.segments(shelf).filter(|s| s.still_trusted(&trust, now.wall).is_ok());
-        let tempo = Tempo::new(usable.map(|segment| &**segment), &mut rng, now);
+        let tempo = Tempo::new(store.segments(shelf), &trust, &mut rng, now);
         let mut cx = Cx {
             now,
             me: member.topology.isd_as,

@@ -29,6 +29,7 @@ pub(super) struct Speaker {
     siblings: Vec<Sibling>,
     /// When the next beat is due, and what the last one said.
     last_beat: Option<(Mono, Beat)>,
+    speaking: bool,
     starved_until: Mono,
     wake_at: Mono,
 }
@@ -56,13 +57,22 @@ impl Beat {
 impl Speaker {
     pub fn new(me: u8, replicas: usize) -> Speaker {
         let siblings = vec![Sibling::default(); replicas];
-        Speaker { me, siblings, last_beat: None, starved_until: Mono(0), wake_at: Mono::NEVER }
+        Speaker {
+            me,
+            siblings,
+            last_beat: None,
+            speaking: false,
+            starved_until: Mono(0),
+            wake_at: Mono::NEVER,
+        }
     }
 
     /// A sibling that has just connected is taken for able until it says otherwise, so that
-    /// replicas that start together do not all speak.
+    /// replicas that start together do not all speak. One that is speaking waits for its word.
     pub fn on_connected(&mut self, sibling: u8, now: Mono) {
-        self.on_beat(sibling, Beat { able: true, speaking: true }, now);
+        if !self.speaking {
+            self.on_beat(sibling, Beat { able: true, speaking: true }, now);
+        }
         self.last_beat = None;
     }
 
@@ -89,7 +99,9 @@ impl Speaker {
     pub fn speaks(&mut self, caught_up: bool, clock_ok: bool, now: Mono) -> bool {
         self.excuse_own_stall(now);
         let ahead = if clock_ok { usize::from(self.me) } else { self.siblings.len() };
-        caught_up && self.siblings[..ahead].iter().all(|sibling| sibling.able_until <= now)
+        self.speaking =
+            caught_up && self.siblings[..ahead].iter().all(|sibling| sibling.able_until <= now);
+        self.speaking
     }
 
     /// Whether `beat` is due to be sent. If so, it counts as sent.
@@ -160,6 +172,18 @@ mod tests {
         assert!(!second.speaks(true, true, ms(2_700)));
         second.on_gone(0);
         assert!(second.speaks(true, true, ms(2_700)));
+    }
+
+    #[test]
+    fn the_speaker_carries_on_while_an_earlier_replica_catches_up() {
+        let mut second = Speaker::new(1, 3);
+        assert!(second.speaks(true, true, ms(1_000)));
+        second.on_connected(0, ms(1_100));
+        assert!(second.speaks(true, true, ms(1_100)));
+        second.on_beat(0, Beat { able: false, speaking: false }, ms(1_110));
+        assert!(second.speaks(true, true, ms(1_110)));
+        second.on_beat(0, SPEAKING, ms(3_000));
+        assert!(!second.speaks(true, true, ms(3_000)));
     }
 
     #[test]

@@ -8,7 +8,9 @@
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
-use tessa_path::Segment;
+use tessa_path::set::Standing;
+use tessa_path::{Segment, Verified};
+use tessa_trust::TrustStore;
 
 use super::speaker::SPEAKER_GAP;
 
@@ -32,15 +34,18 @@ pub(crate) struct Tempo {
 }
 
 impl Tempo {
-    /// For a replica that found `segments` on its disk: the usable ones that lead to its member.
+    /// For a replica that found `segments` on its disk: those that lead to its member.
     pub fn new<'a>(
-        segments: impl Iterator<Item = &'a Segment>,
+        segments: impl Iterator<Item = &'a Verified<Segment>>,
+        trust: &TrustStore,
         rng: &mut fastrand::Rng,
         now: Now,
     ) -> Tempo {
         let (mut left, mut age) = (Duration::MAX, Duration::ZERO);
-        for segment in segments {
-            left = left.min(segment.expiry() - now.wall);
+        for segment in segments.filter(|segment| now.wall < segment.expiry()) {
+            // One whose keys have been replaced is wanted anew at once.
+            let is_good = Standing::of(segment, trust, now.wall) == Standing::Good;
+            left = left.min(if is_good { segment.expiry() - now.wall } else { Duration::ZERO });
             age = age.max(now.wall - segment.version().signed_at);
         }
         Tempo {
@@ -83,5 +88,30 @@ impl Tempo {
     /// Ends the easing. Returns whether there was any left.
     pub fn hurry(&mut self, now: Mono) -> bool {
         now < self.started + std::mem::take(&mut self.ease)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessa_clock::Wall;
+    use tessa_path::testing::{Link, Net, ia};
+
+    use super::*;
+
+    #[test]
+    fn only_segments_that_are_settled_lasting_and_trusted_allow_the_full_easing() {
+        let route = [ia("1-1"), ia("1-2")];
+        let mut net = Net::new(&[Link::child(route[0], route[1])]);
+        let segment = net.segment(&route);
+        let ease = |trust: &TrustStore, wall: Wall| {
+            let (rng, now) = (&mut fastrand::Rng::with_seed(1), Now { mono: Mono(0), wall });
+            Tempo::new([&segment].into_iter(), trust, rng, now).ease.as_secs()
+        };
+        let second = Duration::from_secs(1);
+        assert_eq!(ease(&net.trust, net.now + 60 * second), 25);
+        assert_eq!(ease(&net.trust, net.now + 3 * second), 3);
+        assert_eq!(ease(&net.trust, segment.expiry() - 40 * second), 2);
+        assert_eq!(ease(&net.trust, segment.expiry()), 0);
+        assert_eq!(ease(&TrustStore::new(), net.now + 60 * second), 0);
     }
 }

@@ -217,7 +217,6 @@ impl Fetcher {
             let due = (oldest.asked.max(heard) + PATIENCE).min(oldest.asked + LOST_AFTER);
             if due <= now {
                 self.replicas.outputs.push_back(Output::Close(replica));
-                self.replicas.pass_over(replica);
                 self.on_closed(replica, now);
             }
             deadline = deadline.min(due);
