@@ -7,6 +7,7 @@
 
 mod agreement;
 pub mod bundle;
+mod crowding;
 mod host;
 mod nap;
 mod outbox;

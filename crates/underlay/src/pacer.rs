@@ -6,19 +6,10 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use crate::Batch;
+use crate::crowding::{Crowding, system_gauge};
 
-/// A round that begins later than planned had to queue for a core. For each degree of that, how
-/// late it is and how long the wait may then become: a busy machine, and an overloaded one.
-const LATENESS: [(Duration, Duration); 2] = [
-    (Duration::from_micros(500), Duration::from_millis(12)),
-    (Duration::from_millis(3), Duration::from_millis(32)),
-];
 /// With less extra wait than this, the machine has time to spare.
 const SLACK: Duration = Duration::from_millis(3);
-/// The extra wait rises after a late round and falls after a punctual one. It settles where about
-/// one round in nine is late.
-const RISE: Duration = Duration::from_micros(400);
-const FALL: Duration = Duration::from_micros(50);
 /// Shorter waits than this are not worth a timer.
 const MIN_WAIT: Duration = Duration::from_micros(125);
 /// So many rounds in the time that one fewer would take with waiting start it.
@@ -37,11 +28,9 @@ const FULL_PACKETS: usize = 512;
 ///
 /// Waking up costs more than handling a packet. Under load it pays to let packets gather; when
 /// they come rarely, or each waits for the answer to the last, waiting would only add delay.
-#[derive(Debug)]
 pub struct Pacer {
-    usual: Duration,
+    crowding: Crowding,
     wait: Duration,
-    extra: Duration,
     /// When this round was to begin.
     planned: Option<Mono>,
     window: Window,
@@ -64,9 +53,8 @@ impl Pacer {
     /// `usual` is the longest wait on a machine with time to spare.
     pub fn new(usual: Duration) -> Pacer {
         Pacer {
-            usual: usual.max(MIN_WAIT),
+            crowding: Crowding::new(usual.max(MIN_WAIT), system_gauge()),
             wait: Duration::ZERO,
-            extra: Duration::ZERO,
             planned: None,
             window: Window::default(),
             before: None,
@@ -79,7 +67,7 @@ impl Pacer {
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
-        self.fit_to_machine(began);
+        self.woke(began);
         self.window.rounds += 1;
         self.window.packets += batch.packets as u32;
         let length = began - self.window.began;
@@ -98,13 +86,18 @@ impl Pacer {
         }
         if length >= self.window_length() {
             // One packet a round is what not waiting gives too.
-            if self.window.packets <= self.window.rounds && self.extra < SLACK {
+            if self.window.packets <= self.window.rounds && self.crowding.extra() < SLACK {
                 self.wait = Duration::ZERO;
             }
             self.window = Window { began, ..Window::default() };
         }
         self.planned = (!self.wait.is_zero() && !batch.more).then(|| began + self.wait);
         self.planned
+    }
+
+    /// Notes that a wait has ended. Only a caller that may sleep on before its round needs this.
+    pub fn woke(&mut self, now: Mono) {
+        self.crowding.note(now, self.planned.take().map_or(Duration::ZERO, |at| now - at));
     }
 
     /// Notes a timer that was set in place of a wait, so that its lateness counts too.
@@ -114,20 +107,7 @@ impl Pacer {
 
     /// The longest wait at present: the usual one, or more for lack of a free core.
     pub fn longest_wait(&self) -> Duration {
-        self.usual + self.extra
-    }
-
-    fn fit_to_machine(&mut self, began: Mono) {
-        let Some(planned) = self.planned.filter(|planned| began >= *planned) else {
-            self.extra = self.extra.saturating_sub(FALL / 4);
-            return;
-        };
-        let degree = LATENESS.iter().rev().find(|(late, _)| began - planned > *late);
-        self.extra = match degree.map(|(_, most)| most.saturating_sub(self.usual)) {
-            Some(most) if self.extra <= most => (self.extra + RISE).min(most),
-            // A long wait makes few rounds, and should end as quickly as a short one.
-            _ => self.extra.saturating_sub(FALL.max(self.extra / 128)),
-        };
+        self.crowding.wait()
     }
 
     fn window_length(&self) -> Duration {
@@ -141,14 +121,15 @@ impl Pacer {
         } else if batch.more || batch.bytes >= FULL_BYTES || batch.packets >= FULL_PACKETS {
             self.wait = (self.wait * 3 / 4).max(MIN_WAIT);
         } else if batch.bytes < FULL_BYTES / 2 && batch.packets < FULL_PACKETS / 2 {
-            self.wait = (self.wait * 9 / 8).min(self.longest_wait());
+            self.wait = self.wait * 9 / 8;
         }
+        self.wait = self.wait.min(self.longest_wait());
     }
 
     fn stop_if_throttling(&mut self, now: Mono, length: Duration) {
         let Some((length_before, packets_before)) = self.before.take() else { return };
         // On a full machine packets come in lumps, which looks the same.
-        if self.extra < SLACK
+        if self.crowding.extra() < SLACK
             && length_before * self.window.packets * THROTTLED < length * packets_before
         {
             self.back_off = (self.back_off * 2).clamp(*BACK_OFF.start(), *BACK_OFF.end());
@@ -194,25 +175,6 @@ mod tests {
     fn a_thin_stream_costs_no_more_rounds_than_a_thick_one() {
         let (rounds, _) = run(Duration::from_millis(2), |since| since.as_millis() as usize / 2);
         assert!(rounds < 300, "{rounds} rounds for 500 packets");
-    }
-
-    #[test]
-    fn the_wait_grows_while_rounds_begin_late_and_shrinks_after() {
-        let (mut pacer, mut now) = (Pacer::new(USUAL_WAIT), Mono(0));
-        let mut wait_after = |late| {
-            let batch = Batch { packets: 20, bytes: 500, more: false };
-            let mut wait = Duration::ZERO;
-            for _ in 0..500 {
-                wait = pacer.next_round(now, batch).map_or(USUAL_WAIT / 2, |next| next - now);
-                now += wait + late;
-            }
-            wait
-        };
-        assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
-        for (late, most) in LATENESS {
-            assert_eq!(wait_after(late * 2), most);
-        }
-        assert_eq!(wait_after(Duration::ZERO), USUAL_WAIT);
     }
 
     #[test]

@@ -217,6 +217,7 @@ impl Driver {
         let due = if has_events || batch.more { Mono(0) } else { due };
         if let Some(next) = self.pacer.next_round(began, batch) {
             tessa_underlay::nap(next - self.clock.mono());
+            self.pacer.woke(self.clock.mono());
         }
         let directory_is_ready = self.wait(due)?;
 

@@ -71,12 +71,11 @@ fn without_nodes(dir: &LabDir, layout: &Layout, network: &Network) -> Member {
     }
 }
 
-/// The more processes share a machine, the fewer wake-ups each can afford.
+/// Processes that share a machine can afford fewer wake-ups. Under load they wait longer still.
 fn batch_wait_ms(layout: &Layout) -> f64 {
     match (layout.machines.len(), layout.nodes.len() / layout.machines.len().max(1)) {
         (1, ..64) => Settings::default().batch_wait_ms,
-        (_, ..1000) => 4.0,
-        _ => 8.0,
+        _ => 4.0,
     }
 }
 

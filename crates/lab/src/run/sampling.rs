@@ -35,7 +35,10 @@ pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
     let mut times: Vec<f64> =
         (1..scenario.duration_s as u64).step_by(period).map(|s| s as f64).collect();
     for event in &scenario.events {
-        times.extend([(event.at_s - 0.6).max(0.0), event.at_s + after]);
+        // Asking many replicas is a burst of work, which must not fall among the delays of a cut.
+        let ahead =
+            if period > 1 && matches!(event.action, Action::Cut { .. }) { 2.0 } else { 0.6 };
+        times.extend([(event.at_s - ahead).max(0.0), event.at_s + after]);
         if matches!(event.action, Action::Rollover { .. } | Action::Flood { .. }) {
             times.extend((1..AFTER_EVENT.as_secs()).map(|s| event.at_s + s as f64));
         }
