@@ -62,7 +62,9 @@ pub(crate) fn choose(
     let label = |label| Ok(Choice { label, ..Choice::default() });
     match (action, action.nodes()) {
         (&Action::Cut { link, one_way, min_endpoints }, _) => {
-            traffic.links(link, one_way, min_endpoints.unwrap_or(0) as usize, rng)
+            // The links are chosen a moment before the cut, and some senders will have left by then.
+            let least = min_endpoints.unwrap_or(0) as usize;
+            traffic.links(link, one_way, least + least / 50, rng)
         }
         (&Action::Degrade { link, one_way, .. }, _) => traffic.links(link, one_way, 0, rng),
         (_, Some(NodeChoice::BusiestRouter)) => traffic.busiest_router(),

@@ -18,10 +18,12 @@ use crate::scenario::Disk;
 use crate::{LabDir, Layout, parallel};
 
 const STARTERS: usize = 8;
-/// Has glibc keep a heap in huge pages. Hosts that share a machine find their sessions cold at
-/// every wake-up, and a miss then costs half as much. Other nodes' heaps are too small to gain.
+/// Has glibc keep a heap in huge pages, and keep what is freed. Hosts that share a machine find
+/// their sessions cold at every wake-up, and a miss then costs half as much. Other nodes' heaps
+/// are too small to gain.
 const ALLOCATOR: &str = "GLIBC_TUNABLES";
-const HUGE_PAGES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=2097152";
+const HUGE_PAGES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x200000:\
+    glibc.malloc.mmap_threshold=0x100000:glibc.malloc.trim_threshold=0x4000000";
 
 /// A node to start, by index, and where to send its process id.
 type Job = (usize, Node, Sender<(usize, Result<i32>)>);

@@ -22,7 +22,8 @@ pub struct Schedule {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Cursor {
     key: u64,
-    per_s: f64,
+    /// How many it yields a second, before any step.
+    pub per_s: f64,
     stepped: bool,
     /// How many it has yielded.
     pub count: u32,

@@ -26,6 +26,10 @@ pub struct Sessions<'a> {
 /// How many connections a host tries at once.
 const AT_ONCE: usize = 256;
 const PAUSE: Nanos = SECOND / 4;
+/// What a host's heap grows by under load, for each message a second that it sends.
+const BYTES_PER_RATE: f64 = 1500.0;
+/// Small enough to come from the heap, and to stay there when freed.
+const BLOCK: usize = 64 << 10;
 
 impl<'a> Sessions<'a> {
     pub fn new(duty: &'a Duty) -> Sessions<'a> {
@@ -55,6 +59,9 @@ impl<'a> Sessions<'a> {
         let connected = self.waiting.is_empty() && self.trying.is_empty();
         // A flow has its paths once no wider lookup for them is under way.
         let ready = connected && driver.known().unsettled() == 0;
+        if ready {
+            make_room(self.duty);
+        }
         if ready || t >= tell_at {
             let wider = || connected.then(|| "some flows still look for more paths".to_owned());
             let waiting = wider().or(self.last_failure.clone()).filter(|_| !ready);
@@ -86,4 +93,12 @@ impl<'a> Sessions<'a> {
         };
         self.duty.outgoing.iter().map(|out| (out.route.flow, count(out.route))).collect()
     }
+}
+
+/// Touches the memory that the load will need. A virtual machine takes milliseconds to back a new
+/// huge page, and all hosts would ask for theirs at time 0.
+fn make_room(duty: &Duty) {
+    let per_s: f64 = duty.outgoing.iter().map(|out| out.cursor.per_s).sum();
+    let blocks = ((per_s * BYTES_PER_RATE) as usize / BLOCK).min(512);
+    std::hint::black_box(vec![vec![1u8; BLOCK]; blocks]);
 }
