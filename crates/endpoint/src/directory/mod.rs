@@ -191,6 +191,12 @@ impl Directory {
         });
     }
 
+    /// Every path of the route crosses a link that has failed. Asks for a wider set at once, so the
+    /// caller must limit how often it does this.
+    pub fn wider(&mut self, route: RouteId, now: Now) {
+        self.routes.update(route, &mut self.events, now, |route| route.want_wider(now.mono));
+    }
+
     /// Asks a replica, and again as it tells, for 30 s at most. Each try ends in [`Event::Lookup`].
     pub fn lookup(&mut self, lookup: Lookup, now: Now) -> LookupId {
         self.uncached.add(lookup, now.mono).unwrap_or_else(|id| {

@@ -241,6 +241,14 @@ impl Route {
         self.limit = self.limit.max(MORE_PATHS);
     }
 
+    /// The sender has found a failed link on every path, so these segments will not do.
+    pub fn want_wider(&mut self, now: Mono) {
+        if !self.fetching && self.due != Mono::NEVER {
+            (self.due, self.breadth, self.max_age) = (now, self.breadth.wider(), Duration::ZERO);
+            self.limit = self.limit.max(MORE_PATHS);
+        }
+    }
+
     /// About how soon it should be looked up, now that link states have changed.
     pub fn pause_after_links(
         &self,

@@ -293,6 +293,11 @@ impl Driver {
                     self.directory.more(id, now);
                 }
             }
+            Request::Wider(route) => {
+                if let Some(&id) = self.routes.get(&route) {
+                    self.directory.wider(id, now);
+                }
+            }
             Request::Release(route) => {
                 if let Some(id) = self.routes.remove(&route) {
                     self.route_keys.remove(&id);

@@ -5,6 +5,7 @@ mod outbox;
 mod pace;
 mod receive;
 mod send;
+mod throttle;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -86,7 +87,8 @@ impl Engine {
 
     /// Names the router that owns each of the network's interfaces.
     pub fn set_routers(&mut self, routers: impl IntoIterator<Item = (IfId, SocketAddr)>) {
-        self.sender.cx.paths.set_routers(routers.into_iter().collect());
+        let cx = &mut self.sender.cx;
+        cx.paths.set_routers(routers.into_iter().collect(), cx.now.mono);
     }
 
     /// Opens an endpoint with a key of its own.

@@ -1,37 +1,73 @@
-//! What keeps a host from sending too much: patience, budgets and windows.
+//! What keeps a host from sending too much: patience, budgets and each session's window.
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
-/// Congestion may hold a message up for this long. After that it makes way for fresh ones, and its
+use crate::paths::Timing;
+
+/// Congestion may hold a message up for this long, or half as long if it lasts. Then it makes way for fresh ones, and its
 /// sender is told "busy".
 pub(super) const JAM: Duration = Duration::from_secs(1);
 
 /// How much longer than its path's usual round trip a receipt may take.
 ///
-/// It settles where three receipts in a thousand are later, so a starved machine makes its host
-/// patient and not a source of resends.
+/// A cut and a slow network both make receipts overdue, but only in a slow one do they come late.
+/// So it follows the latest of those that do come, up at once and down within seconds, and keeps
+/// ahead of a growing queue. Only the first answer to a piece counts: if a resend wins, as round a
+/// link that delays, it was right not to wait.
 pub(super) struct Patience {
     seconds: f32,
+    /// The share of the last few receipts that were late.
+    late: f32,
+    at: Mono,
 }
 
 impl Patience {
     const LEAST: f32 = 0.04;
-    pub const MOST: Duration = Duration::from_millis(200);
+    /// The longest queue that is waited for: usually, and when most receipts are late. Both leave
+    /// time to fail over within a second.
+    const MOST: Duration = Duration::from_millis(350);
+    const MOST_IF_CONGESTED: Duration = Duration::from_millis(550);
+    /// A receipt that has queued for this long is late.
+    const LATE: Duration = Duration::from_millis(120);
+    /// Past this, a missing receipt is more likely late than lost.
+    const SLUGGISH: f32 = 0.15;
+    /// The lead that it keeps over a late receipt, and the share of the way that one moves it.
+    const LEAD: f32 = 1.5;
+    const RISE: f32 = 0.25;
+    /// The seconds in which it would fall to nothing.
+    const FALL: f32 = 2.0;
 
     pub fn new() -> Patience {
-        Patience { seconds: 0.1 }
+        Patience { seconds: 0.1, late: 0.0, at: Mono(0) }
     }
 
     pub fn get(&self) -> Duration {
-        Duration::from_micros((self.seconds * 1e6) as u64)
+        Duration::from_micros((self.seconds * 1e6) as u64).min(self.most())
     }
 
-    /// A receipt took `over` longer than expected.
-    pub fn observe(&mut self, over: Duration) {
-        let step = if over > self.get() { 1.05 } else { 1.0 - 0.05 * 0.003 };
-        self.seconds = (self.seconds * step).clamp(Self::LEAST, Self::MOST.as_secs_f32());
+    pub fn most(&self) -> Duration {
+        if self.is_congested() { Self::MOST_IF_CONGESTED } else { Self::MOST }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.late > 0.7
+    }
+
+    /// Whether receipts have been coming so late that spare copies and lookups would be wasted.
+    pub fn is_sluggish(&self) -> bool {
+        self.seconds > Self::SLUGGISH
+    }
+
+    pub fn observe(&mut self, timing: &Timing, now: Mono) {
+        self.late += (f32::from(u8::from(timing.queued > Self::LATE)) - self.late) / 16.0;
+        // One receipt after a silence says little, so it takes several to fall far.
+        let fall = ((now - self.at).as_secs_f32() / Self::FALL).min(Self::RISE);
+        let wanted = timing.over_usual.min(Self::MOST_IF_CONGESTED).as_secs_f32() * Self::LEAD;
+        let share = if wanted > self.seconds { Self::RISE } else { fall };
+        self.seconds = (self.seconds + (wanted - self.seconds) * share).max(Self::LEAST);
+        self.at = now;
     }
 }
 
@@ -79,6 +115,8 @@ pub(super) struct Window {
     /// Past this, growth is a few packets per round trip.
     threshold: usize,
     shrunk_at: Mono,
+    /// When a message that waited for it was last refused.
+    pub shed_at: Mono,
 }
 
 impl Window {
@@ -87,7 +125,13 @@ impl Window {
     const MOST: usize = 16 << 20;
 
     pub fn new() -> Window {
-        Window { in_flight: 0, limit: Self::FIRST, threshold: Self::MOST, shrunk_at: Mono(0) }
+        Window {
+            in_flight: 0,
+            limit: Self::FIRST,
+            threshold: Self::MOST,
+            shrunk_at: Mono(0),
+            shed_at: Mono(0),
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -116,88 +160,5 @@ impl Window {
             self.threshold = self.limit;
             self.shrunk_at = now;
         }
-    }
-}
-
-/// The bytes that a whole host may have in flight. It closes in while receipts stay very late or
-/// missing for longer than a failover takes, which is what a network past its capacity looks like.
-pub(super) struct Throttle {
-    pub in_flight: usize,
-    limit: usize,
-    period_end: Mono,
-    good: u32,
-    bad: u32,
-    bad_periods: u8,
-    stressed_until: Mono,
-    free_at: Mono,
-}
-
-impl Throttle {
-    const PERIOD: Duration = Duration::from_millis(250);
-    const LEAST: usize = 8 << 10;
-    const MOST: usize = 32 << 20;
-
-    pub fn new() -> Throttle {
-        let (limit, period_end) = (Self::MOST, Mono(0));
-        Throttle {
-            in_flight: 0,
-            limit,
-            period_end,
-            good: 0,
-            bad: 0,
-            bad_periods: 0,
-            stressed_until: period_end,
-            free_at: period_end,
-        }
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.in_flight < self.limit
-    }
-
-    /// Whether the network has been overloaded of late.
-    pub fn is_engaged(&self) -> bool {
-        self.limit < Self::MOST
-    }
-
-    /// Whether trouble has lasted longer than a failover, so that more packets would add to it.
-    pub fn is_stressed(&self, now: Mono) -> bool {
-        now < self.stressed_until
-    }
-
-    /// Notes that no session waits for the throttle.
-    pub fn note_free(&mut self, now: Mono) {
-        self.free_at = now;
-    }
-
-    /// Whether senders should be told "not sent", with `waiting` bytes in the queue. A short jam
-    /// only delays messages.
-    pub fn is_backed_up(&self, waiting: usize, now: Mono) -> bool {
-        !self.is_open() && waiting > 2 * self.limit && now - self.free_at > JAM
-    }
-
-    /// Counts a packet that was answered in fair time, or was not.
-    pub fn observe(&mut self, good: bool, now: Mono) {
-        if now >= self.period_end {
-            self.close_period(now);
-        }
-        *(if good { &mut self.good } else { &mut self.bad }) += 1;
-    }
-
-    fn close_period(&mut self, now: Mono) {
-        // One bad packet in four starts it. Once it is engaged, one in nine keeps it so.
-        let weight = if self.is_engaged() { 8 } else { 3 };
-        let overloaded = self.bad >= 4 && self.bad * weight > self.good;
-        self.bad_periods = if overloaded { self.bad_periods.saturating_add(1) } else { 0 };
-        if self.bad_periods >= 3 || overloaded && self.is_engaged() {
-            self.stressed_until = now + 2 * Self::PERIOD;
-        }
-        if self.bad_periods >= 4 || overloaded && self.is_engaged() {
-            self.limit = (self.limit.min(self.in_flight) / 2).max(Self::LEAST);
-        } else if !overloaded {
-            let step = self.limit / if self.is_stressed(now) { 8 } else { 2 };
-            self.limit = (self.limit + step).min(Self::MOST);
-        }
-        (self.good, self.bad, self.period_end) = (0, 0, now + Self::PERIOD);
     }
 }

@@ -1,26 +1,29 @@
-//! Picks the lanes that a packet takes.
+//! Picks the lane for a new packet.
 //!
-//! Each lane has a cost in time: its announced round trip, plus penalties for measured slowness,
-//! for its last packet having been lost, and for each part in doubt. The cheapest wins.
+//! Each path has a cost in time: its announced round trip and a toll for each link, plus penalties
+//! for measured slowness, for its last packet having been lost, and for each part in doubt. The
+//! cheapest wins, and its session keeps it until something changes.
 
 use std::time::Duration;
 
-use slotmap::Key;
 use smallvec::SmallVec;
-use tessa_clock::Now;
+use tessa_clock::{Mono, Now};
 
-use super::{Lane, LaneKey, PartId, Paths, RouteKey};
+use super::{Lane, LaneKey, PartId, Paths, Record, RouteKey};
 use crate::engine::SessionKey;
 
 /// The cost of a lane's last packet having been lost.
 const FAILING: Duration = Duration::from_millis(500);
 /// A lane counts as slow once it takes this much longer than is usual on this host.
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
-/// What a spare copy gives up to avoid one more part, and so to save another copy.
-const SHARED_PART: Duration = Duration::from_millis(60);
-/// A spare copy avoids lanes that cost this much more than the best: those known to be broken.
-const HOPELESS: Duration = Duration::from_secs(6);
+/// By this long after a failure, link states have told of all that was cut with it.
+pub(super) const FATHOMED: Duration = Duration::from_millis(4500);
+/// A queue this long is worth going round, by a lane that has just been seen to have none.
+const LONG_QUEUE: Duration = Duration::from_millis(100);
+const JUST_SEEN: Duration = Duration::from_secs(2);
 const RETEST_EVERY: Duration = Duration::from_secs(2);
+/// How long a session stays on a second best lane without a look at the others.
+const REFUGE_FOR: Duration = Duration::from_secs(1);
 
 /// The session that a choice is made for.
 #[derive(Clone, Copy)]
@@ -34,161 +37,201 @@ pub(crate) struct Chooser {
 }
 
 pub(crate) struct Choice {
-    pub lane: LaneKey,
-    pub favourite: Option<Favourite>,
-    /// A lane that would have won but for its own record, and is due for a probe.
+    pub favourite: Favourite,
+    /// A lane that would have won but for its own record, or its lack of one, and is due for a probe.
     pub retest: Option<LaneKey>,
 }
 
-/// A lane that won with no penalty on it or on any faster one. It goes on winning until it gets
-/// a penalty itself, or its route gets new paths.
+/// A lane that has won. It goes on winning until it gets a penalty, or its route new paths.
 #[derive(Clone, Copy)]
 pub(crate) struct Favourite {
     pub key: LaneKey,
     edition: u32,
+    toll_us: u32,
+    /// If a faster lane was hindered: until when it holds, unless a part recovers before.
+    until: Mono,
+    recoveries: u32,
 }
 
-struct Cost {
-    total: Duration,
-    /// The share of it that comes from the lane's own record.
+/// A path that is unexpired and not signed down, and what it costs.
+#[derive(Clone, Copy)]
+pub(super) struct Priced {
+    /// Its place among the route's candidates.
+    pub place: usize,
+    pub total: Duration,
+    /// The cost without penalties, and the penalty for the lane's own record.
+    base: Duration,
     own: Duration,
-    doubted: SmallVec<[PartId; 4]>,
+    /// How many of its parts are in doubt, and whether one has been for some time.
+    pub doubted: u8,
+    pub is_shunned: bool,
+    pub is_convicted: bool,
+    record: Record,
 }
 
-impl Cost {
-    fn is_plain(&self) -> bool {
-        self.own.is_zero() && self.doubted.is_empty()
+/// A route's usable paths.
+pub(super) struct Prices {
+    pub list: SmallVec<[Priced; 64]>,
+    /// The least cost without penalties of a path that is signed down.
+    down: Duration,
+    /// When a failure began whose extent is not known yet.
+    pub unfathomed: Mono,
+}
+
+impl Prices {
+    /// Links fail together, and a host hears only of those that it uses. So between a failure and
+    /// the link states that follow it, paths that have worked since are the only safe ones. This
+    /// drops the others, and those that are not `fit`, unless none would be left.
+    pub fn keep_proven(&mut self, fit: impl Fn(&Priced) -> bool) {
+        let is_kept = |it: &Priced| it.record.answered >= self.unfathomed && fit(it);
+        if self.list.iter().any(is_kept) {
+            self.list.retain(|it| is_kept(it));
+        }
     }
 }
 
 impl Paths {
     /// The cheapest lane, if any path is unexpired and not signed down.
     pub fn best(&mut self, by: Chooser, now: Now) -> Option<Choice> {
-        let mut best: Option<(Duration, LaneKey)> = None;
-        let (mut retest, mut is_unhindered) = (None, true);
-        for index in 0..self.routes[by.route].paths.len() {
-            let least = self.routes[by.route].paths[index].latency() * 2;
-            if best.is_some_and(|(cost, _)| cost <= least) {
-                break;
-            }
-            let priced = self.price(by, index, now);
-            is_unhindered &= priced.as_ref().is_some_and(|(_, cost)| cost.is_plain());
-            let Some((lane, cost)) = priced else { continue };
-            for &id in &cost.doubted {
-                let part = &mut self.parts[id];
-                part.missed_at = now.mono;
-                if by.can_probe && (cost.doubted.len() == 1 || part.witness.is_none()) {
-                    part.witness = Some(by.session);
-                }
-            }
-            if cost.doubted.is_empty() && !cost.own.is_zero() {
-                let tried = self.lanes[lane].answered.max(self.lanes[lane].lost);
-                retest = Some(retest.map_or((tried, lane), |old| (tried, lane).min(old)));
-            }
-            best = Some(best.map_or((cost.total, lane), |old| (cost.total, lane).min(old)));
+        let mut prices = self.prices(by, now);
+        let all = prices.list.clone();
+        let since = prices.unfathomed;
+        if !self.noise.is_high() {
+            prices.keep_proven(|it| {
+                !it.is_convicted && it.record.lost < since && it.own < LONG_QUEUE
+            });
         }
-        let (_, lane) = best?;
+        let best = *prices.list.iter().min_by_key(|it| it.total)?;
+        let missed = || all.iter().filter(|it| it.base < best.total);
+        let is_hindered = missed().next().is_some() || prices.down < best.total;
+        for priced in missed().filter(|it| it.doubted > 0) {
+            self.note_missed(by, priced, now.mono);
+        }
         let is_due = by.can_probe && now.mono >= self.routes[by.route].retest_at;
-        let retest = retest.map(|(_, other)| other).filter(|&other| is_due && other != lane);
+        let retest = missed().filter(|it| is_due && it.doubted == 0 && it.place != best.place);
+        let retest = retest.min_by_key(|it| it.record.answered.max(it.record.lost));
+        let retest = retest.map(|it| self.lane(by.route, it.place));
         if retest.is_some() {
             self.routes[by.route].retest_at = now.mono + RETEST_EVERY;
         }
-        let edition = self.routes[by.route].edition;
-        let favourite = is_unhindered.then_some(Favourite { key: lane, edition });
-        Some(Choice { lane, favourite, retest })
-    }
-
-    /// Whether a favourite still wins on `route`.
-    pub fn is_sound(&self, favourite: Favourite, route: RouteKey, now: Now) -> bool {
-        self.lanes.get(favourite.key).is_some_and(|lane| {
-            lane.route == route
-                && self.routes[route].edition == favourite.edition
-                && now.wall < lane.path.expiry()
-                && !lane.parts.iter().any(|&part| self.parts.is_marked(part))
-                && self.own_penalty(lane).is_zero()
-        })
-    }
-
-    /// Adds lanes to `chosen` until every part of `lost_on` that can be avoided is avoided by one of
-    /// them. If one part was to blame, some copy then gets through. Unless `desperate`, lanes known
-    /// to be broken are left out.
-    pub fn cover(
-        &mut self,
-        by: Chooser,
-        chosen: &mut SmallVec<[LaneKey; 2]>,
-        lost_on: LaneKey,
-        desperate: bool,
-        now: Now,
-    ) {
-        let Some(mut common) = self.lanes.get(lost_on).map(|lane| lane.parts.clone()) else {
-            return;
+        let key = self.lane(by.route, best.place);
+        let favourite = Favourite {
+            key,
+            edition: self.lanes[key].edition,
+            toll_us: self.toll.posted.as_micros() as u32,
+            until: if is_hindered { now.mono + REFUGE_FOR } else { Mono::NEVER },
+            recoveries: self.parts.recoveries(),
         };
-        common.retain(|part| chosen.iter().all(|&lane| self.lanes[lane].parts.contains(part)));
-        if common.is_empty() {
-            return;
+        Some(Choice { favourite, retest })
+    }
+
+    /// A session would take this path but for its doubted parts, which makes them worth a probe.
+    fn note_missed(&mut self, by: Chooser, priced: &Priced, now: Mono) {
+        let route = &self.routes[by.route];
+        for &id in route.blamable(&route.candidates[priced.place]) {
+            if self.parts.is_marked(id) && self.parts[id].doubt.is_suspect() {
+                let part = &mut self.parts[id];
+                part.missed_at = now;
+                if by.can_probe && (priced.doubted == 1 || part.witness.is_none()) {
+                    part.witness = Some(by.session);
+                }
+            }
         }
-        let mut others = self.price_all(by, now);
-        let least = others.iter().map(|&(cost, _)| cost).min().unwrap_or_default();
-        others.retain(|&(cost, _)| desperate || cost < least + HOPELESS);
-        loop {
-            let helpful = others.iter().filter_map(|&(cost, lane)| {
-                let shared = common.iter().filter(|it| self.lanes[lane].parts.contains(it)).count();
-                (shared < common.len()).then(|| (cost + SHARED_PART * shared as u32, lane))
-            });
-            let Some((_, next)) = helpful.min() else { return };
-            common.retain(|part| self.lanes[next].parts.contains(part));
-            chosen.push(next);
-        }
+    }
+
+    /// Whether a favourite still wins.
+    pub fn is_sound(&self, favourite: &Favourite, now: Now) -> bool {
+        let holds = !favourite.is_refuge()
+            || now.mono < favourite.until && favourite.recoveries == self.parts.recoveries();
+        holds
+            && favourite.toll_us == self.toll.posted.as_micros() as u32
+            && self.lanes.get(favourite.key).is_some_and(|lane| {
+                lane.edition == favourite.edition
+                    && now.wall < lane.expiry
+                    && self.parts.marked(&lane.parts).all(|part| part.is_sound())
+                    && self.own_penalty(lane).is_zero()
+            })
     }
 
     /// The lane that tests `part` with the least else in doubt.
     pub fn best_across(&mut self, by: Chooser, part: PartId, now: Now) -> Option<LaneKey> {
-        let lanes = self.price_all(by, now).into_iter();
-        lanes
-            .filter(|&(_, lane)| self.lanes[lane].parts.contains(&part))
-            .min()
-            .map(|(_, lane)| lane)
+        let (prices, route) = (self.prices(by, now), &self.routes[by.route]);
+        let crosses = |it: &&Priced| route.blamable(&route.candidates[it.place]).contains(&part);
+        let place = prices.list.iter().filter(crosses).min_by_key(|it| it.total)?.place;
+        Some(self.lane(by.route, place))
     }
 
-    fn price_all(&mut self, by: Chooser, now: Now) -> Vec<(Duration, LaneKey)> {
-        (0..self.routes[by.route].paths.len())
-            .filter_map(|index| self.price(by, index, now))
-            .map(|(lane, cost)| (cost.total, lane))
-            .collect()
-    }
-
-    fn price(&mut self, by: Chooser, index: usize, now: Now) -> Option<(LaneKey, Cost)> {
-        let key = self.lane(by.route, index)?;
-        let lane = &self.lanes[key];
-        if lane.path.expiry() <= now.wall {
-            return None;
-        }
-        let own = self.own_penalty(lane);
-        let total = lane.announced + own + spread(lane, key, by.salt);
-        let mut cost = Cost { total, own, doubted: SmallVec::new() };
-        for &id in lane.parts.iter().filter(|&&id| self.parts.is_marked(id)) {
-            let part = &self.parts[id];
-            if part.down {
-                return None;
+    pub(super) fn prices(&self, by: Chooser, now: Now) -> Prices {
+        let route = &self.routes[by.route];
+        let mut prices =
+            Prices { list: SmallVec::new(), down: Duration::MAX, unfathomed: Mono::NEVER };
+        for (place, candidate) in route.candidates.iter().enumerate() {
+            if candidate.expiry <= now.wall {
+                continue;
             }
-            if part.doubt.exists() {
-                cost.total += part.doubt.penalty(now.mono);
-                cost.doubted.push(id);
+            let (parts, announced) = (route.blamable(candidate), candidate.announced());
+            let lane = candidate.lane.map(|key| &self.lanes[key]);
+            let own = lane.map_or(Duration::ZERO, |lane| self.own_penalty(lane));
+            let record = lane.map(|lane| lane.record).unwrap_or_default();
+            let is_clear = now.mono - record.answered < JUST_SEEN
+                && record.excess.is_some_and(|it| it < route.least_excess.get() + LONG_QUEUE / 2);
+            let queue = self.mean_queue.saturating_sub(LONG_QUEUE) * u32::from(!is_clear);
+            let base = announced + self.toll_of(parts) + queue + spread(announced, parts, by.salt);
+            let mut priced = Priced {
+                place,
+                total: base + own,
+                base,
+                own,
+                doubted: 0,
+                is_shunned: false,
+                is_convicted: false,
+                record,
+            };
+            let mut is_down = false;
+            for part in self.parts.marked(parts) {
+                is_down |= part.down;
+                if !part.doubt.is_outweighed(record.answered, record.lost) {
+                    priced.total += part.doubt.penalty(self.noise.is_high(), now.mono);
+                }
+                priced.doubted += u8::from(part.doubt.is_suspect());
+                priced.is_shunned |= part.doubt.is_settled(now.mono);
+                priced.is_convicted |= part.doubt.is_convicted();
+                let failed_at = part.doubt.failed_at(now.mono);
+                let failed_at = failed_at.filter(|&at| !part.down || now.mono - at < FATHOMED);
+                prices.unfathomed = prices.unfathomed.min(failed_at.unwrap_or(Mono::NEVER));
+            }
+            if is_down {
+                prices.down = prices.down.min(base);
+            } else {
+                prices.list.push(priced);
             }
         }
-        Some((key, cost))
+        prices
     }
 
     fn own_penalty(&self, lane: &Lane) -> Duration {
-        let tolerated = || self.least_excess(lane) + self.usual_queue * 2 + SLOW_MARGIN;
-        let slowness = lane.excess.map_or(Duration::ZERO, |it| it.saturating_sub(tolerated()));
-        if lane.is_failing() { slowness + FAILING } else { slowness }
+        let over = lane.record.excess.unwrap_or_default();
+        let mut slowness = over.saturating_sub(self.mean_queue * 2 + SLOW_MARGIN);
+        if slowness > self.toll_of(&lane.parts) {
+            slowness = slowness.saturating_sub(self.least_excess(lane));
+        } else {
+            slowness = Duration::ZERO;
+        }
+        if self.is_failing(lane) { slowness + FAILING } else { slowness }
     }
 }
 
-/// A cost of up to 2 ms and a sixteenth of the round trip, fixed for each session and lane.
-fn spread(lane: &Lane, key: LaneKey, salt: u32) -> Duration {
-    let most = 2_000_000 + lane.announced.as_nanos() as u64 / 16;
-    let draw = fastrand::Rng::with_seed(key.data().as_ffi() ^ u64::from(salt) << 24).u64(..most);
-    Duration::from_nanos(draw)
+impl Favourite {
+    /// Whether it won only because a faster lane was hindered.
+    pub fn is_refuge(&self) -> bool {
+        self.until != Mono::NEVER
+    }
+}
+
+/// A cost of up to 2 ms and a sixteenth of the round trip, fixed for each session and path.
+fn spread(announced: Duration, parts: &[PartId], salt: u32) -> Duration {
+    let most = 2_000_000 + announced.as_nanos() as u64 / 16;
+    let seed =
+        parts.iter().fold(u64::from(salt), |seed, &part| seed.rotate_left(13) ^ u64::from(part));
+    Duration::from_nanos(fastrand::Rng::with_seed(seed).u64(..most))
 }

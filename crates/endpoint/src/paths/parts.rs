@@ -16,7 +16,7 @@ pub(crate) type End = (IsdAs, IfId);
 /// A place in [`Parts`].
 pub(crate) type PartId = u32;
 
-/// A link or a local router.
+/// A link, a local router, or a network that paths cross. A network is never blamed.
 #[derive(Default)]
 pub(crate) struct Part {
     pub doubt: Doubt,
@@ -31,17 +31,25 @@ pub(crate) struct Part {
     ends: [End; 2],
 }
 
-/// Every part that a path in use has named. All endpoints of a host share what is learned here.
+impl Part {
+    pub fn is_sound(&self) -> bool {
+        !self.down && !self.doubt.is_suspect()
+    }
+}
+
+/// Every part that a path has named. All endpoints of a host share what is learned here.
 /// It grows to the size of the verified topology at most.
 #[derive(Default)]
 pub(crate) struct Parts {
     parts: Vec<Part>,
     links: HashMap<End, PartId>,
     routers: HashMap<SocketAddr, PartId>,
+    networks: HashMap<IsdAs, PartId>,
     down: BTreeSet<End>,
     /// A bit for each part that is down or in doubt, or was when last reviewed. Every packet looks
     /// at its lane's parts, and this spares it a cache miss for each.
     marks: Vec<u64>,
+    recoveries: u32,
 }
 
 impl Parts {
@@ -66,6 +74,14 @@ impl Parts {
         })
     }
 
+    pub fn network(&mut self, isd_as: IsdAs) -> PartId {
+        self.networks.get(&isd_as).copied().unwrap_or_else(|| {
+            let id = self.push(Part::default());
+            self.networks.insert(isd_as, id);
+            id
+        })
+    }
+
     fn push(&mut self, part: Part) -> PartId {
         self.parts.push(part);
         self.marks.resize(self.parts.len().div_ceil(64), 0);
@@ -76,7 +92,7 @@ impl Parts {
         self.links.get(&end).copied()
     }
 
-    /// Takes a signed link state. Returns the link, if a path in use crosses it.
+    /// Takes a signed link state. Returns the link, if a path crosses it.
     pub fn set_down(&mut self, end: End, down: bool) -> Option<PartId> {
         if down {
             self.down.insert(end);
@@ -84,7 +100,8 @@ impl Parts {
             self.down.remove(&end);
         }
         let id = self.find(end)?;
-        self[id].down = self[id].ends.iter().any(|end| self.down.contains(end));
+        let is_down = self[id].ends.iter().any(|end| self.down.contains(end));
+        self.relieve(id, |part| part.down = is_down);
         self.mark(id);
         Some(id)
     }
@@ -99,16 +116,47 @@ impl Parts {
         self.marks[id as usize / 64] >> (id % 64) & 1 == 1
     }
 
-    /// Unmarks the parts that have been cleared, and returns those that are up but in doubt.
+    /// Those of `ids` that are marked.
+    pub fn marked(&self, ids: &[PartId]) -> impl Iterator<Item = &Part> {
+        ids.iter().filter(|&&id| self.is_marked(id)).map(|&id| &self[id])
+    }
+
+    /// Whether one of `ids` is signed down or convicted.
+    pub fn any_failed(&self, ids: &[PartId]) -> bool {
+        self.marked(ids).any(|part| part.down || part.doubt.is_convicted())
+    }
+
+    /// Counts the times that a part has become fit for use again.
+    pub fn recoveries(&self) -> u32 {
+        self.recoveries
+    }
+
+    /// Lets `change` speak for a part, and notes whether that has cleared it.
+    pub fn relieve(&mut self, id: PartId, change: impl FnOnce(&mut Part)) {
+        let was_sound = self[id].is_sound();
+        change(&mut self[id]);
+        self.recoveries = self.recoveries.wrapping_add((!was_sound && self[id].is_sound()).into());
+    }
+
+    /// Clears the suspects against which there is little.
+    pub fn pardon(&mut self) {
+        for id in self.review() {
+            if self[id].doubt.is_slight() {
+                self.relieve(id, |part| part.doubt = Doubt::default());
+            }
+        }
+    }
+
+    /// Unmarks the parts that have been cleared, and returns the suspects that are up.
     pub fn review(&mut self) -> Vec<PartId> {
         let mut doubted = Vec::new();
         for (word, marks) in self.marks.iter_mut().enumerate().filter(|(_, marks)| **marks != 0) {
             for (bit, part) in self.parts[word * 64..].iter().take(64).enumerate() {
                 if *marks >> bit & 1 == 0 || part.down {
                     continue;
-                } else if part.doubt.exists() {
+                } else if part.doubt.is_suspect() {
                     doubted.push((word * 64 + bit) as PartId);
-                } else {
+                } else if !part.doubt.exists() {
                     *marks &= !(1 << bit);
                 }
             }

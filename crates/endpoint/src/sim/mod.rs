@@ -18,7 +18,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use self::network::Network;
 pub use self::network::{Fault, Link};
-pub use self::trial::{Trial, trial};
+pub use self::trial::{Trial, Trouble, trial, trial_of};
 use crate::directory::NoPaths;
 use crate::{
     Address, EndpointOptions, Engine, Event, Request, RouteKey, Settled, SharedPath, Submission,
@@ -206,7 +206,9 @@ impl World {
         let now = self.now;
         host.advance(now);
         while let Some(request) = host.next_request() {
-            self.pleas.extend(matches!(request, Request::More(_)).then_some(now.mono));
+            self.pleas.extend(
+                matches!(request, Request::More(_) | Request::Wider(_)).then_some(now.mono),
+            );
             let Request::Want { route, dst, policy } = request else { continue };
             let found = match (policy.check_ends(network, dst), self.paths(network, dst, &policy)) {
                 (Err(rejection), _) => Err(NoPaths::Policy(rejection)),

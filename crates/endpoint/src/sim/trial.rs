@@ -1,13 +1,13 @@
-//! One seeded run: flows over a random mesh, of which a busy link turns hostile.
+//! One seeded run: flows over a random mesh, of which busy links turn hostile or fall silent.
 
 use std::time::Duration;
 
 use fastrand::Rng;
 use tessa_clock::Mono;
-use tessa_path::Policy;
+use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Fault, World};
+use super::{Fault, Link, Record, World};
 use crate::{EndpointOptions, Outcome};
 
 /// The promised bound on a message's delay, and on a flow's use of a link that loses its packets.
@@ -15,11 +15,22 @@ const LIMIT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(5);
 const SIZES: [usize; 8] = [16, 256, 256, 256, 256, 1028, 2425, 21_345];
 
+/// What goes wrong in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// A link in use turns hostile.
+    OneLink,
+    /// Two do at once: one in use, and one that its flows would fall back on.
+    TwoLinks,
+    /// A machine is cut off, and with it one receiver and a router each of two cores.
+    Machine,
+}
+
 /// What a run that kept the promises measured.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trial {
-    /// What the link did, in each direction.
-    pub faults: [Fault; 2],
+    /// What each failed link did, in each direction.
+    pub faults: Vec<(IfId, [Fault; 2])>,
     /// Messages sent, and those sent more than once.
     pub messages: usize,
     /// See `messages`.
@@ -28,8 +39,13 @@ pub struct Trial {
     pub worst_delay: Duration,
 }
 
-/// Plays the run of `seed`. The error says which promise broke.
+/// Plays the run of `seed` with [`Trouble::OneLink`].
 pub fn trial(seed: u64) -> Result<Trial, String> {
+    trial_of(Trouble::OneLink, seed)
+}
+
+/// Plays the run of `seed`. The error says which promise broke.
+pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
     let mut random = Rng::with_seed(seed);
     let (mut world, sources, sinks, shunned) = mesh(&mut random);
     let policy =
@@ -47,27 +63,72 @@ pub fn trial(seed: u64) -> Result<Trial, String> {
     world.run(LIMIT);
     load(&mut world, &flows, 1, &mut random);
 
-    let used = &world.messages[random.usize(..world.messages.len())].packets[0].1;
-    let link = used.hops()[random.usize(..used.hops().len() - 1)].egress;
-    let (faults, began) = (draw_faults(&mut random), world.now.mono);
-    world.link(link).faults = faults;
+    let (faults, began) = (draw(trouble, &world, &policy, &mut random), world.now.mono);
+    faults.iter().for_each(|&(link, faults)| world.link(link).faults = faults);
     load(&mut world, &flows, 4, &mut random);
-    world.run(5 * LIMIT);
+    world.run(6 * LIMIT);
 
     let can_avoid = |[from, to]: [IsdAs; 2]| {
-        let paths = world.paths(from, to, &policy);
-        paths.iter().any(|path| path.hops().iter().all(|hop| hop.egress != link))
+        let is_sound = |path: &Path| faults.iter().all(|&(link, _)| !crosses(path, link));
+        world.paths(from, to, &policy).iter().any(is_sound)
     };
     let spared: Vec<_> = flows.iter().map(|it| [it.0, it.1]).filter(|&it| can_avoid(it)).collect();
     let judged = judge(&world, &spared, shunned).and_then(|worst_delay| {
-        if faults.iter().any(|fault| fault.loss + fault.corrupt >= 0.2) {
-            spared.iter().try_for_each(|&ends| moved_off(&world, ends, link, began))?;
+        for &(link, harm) in &faults {
+            let others: Vec<_> = faults.iter().map(|it| it.0).filter(|&it| it != link).collect();
+            if harm.iter().any(|fault| fault.loss + fault.corrupt >= 0.2) {
+                spared
+                    .iter()
+                    .try_for_each(|&ends| moved_off(&world, ends, link, &others, began))?;
+            }
         }
-        let was_resent = |it: &&super::Record| it.settled.as_ref().is_some_and(|it| it.resent);
-        let resent = world.messages.iter().filter(was_resent).count();
-        Ok(Trial { faults, messages: world.messages.len(), resent, worst_delay })
+        let was_resent = |it: &&Record| it.settled.as_ref().is_some_and(|it| it.resent);
+        let (messages, resent) =
+            (world.messages.len(), world.messages.iter().filter(was_resent).count());
+        Ok(Trial { faults: faults.clone(), messages, resent, worst_delay })
     });
-    judged.map_err(|broken| format!("seed {seed}: {broken}, with link {link} at {faults:?}"))
+    judged.map_err(|broken| {
+        let (cut, hostile): (Vec<_>, Vec<_>) =
+            faults.iter().partition(|it| it.1 == [Fault::CUT; 2]);
+        let cut: Vec<_> = cut.iter().map(|it: &&(IfId, _)| it.0).collect();
+        format!("seed {seed}: {broken}, with links {cut:?} cut and {hostile:?} hostile")
+    })
+}
+
+/// The links that fail, and how.
+fn draw(
+    trouble: Trouble,
+    world: &World,
+    policy: &Policy,
+    random: &mut Rng,
+) -> Vec<(IfId, [Fault; 2])> {
+    let message = &world.messages[random.usize(..world.messages.len())];
+    let ([from, to], used) = (message.ends, message.packets[0].1.clone());
+    let any_link = |path: &Path, random: &mut Rng| {
+        (path.hops()[random.usize(..path.hops().len() - 1)].egress, draw_faults(random))
+    };
+    match trouble {
+        Trouble::OneLink => vec![any_link(&used, random)],
+        Trouble::TwoLinks => {
+            let first = any_link(&used, random);
+            let spare = world.paths(from, to, policy).into_iter().find(|it| !crosses(it, first.0));
+            [first].into_iter().chain(spare.map(|spare| any_link(&spare, random))).collect()
+        }
+        Trouble::Machine => {
+            let other_receiver = IsdAs::new(1, to.asn() ^ 1);
+            let cores = [used.hops()[1].isd_as, used.hops()[2].isd_as];
+            let is_cut = |link: &Link, random: &mut Rng| {
+                let is_at_core = cores.iter().any(|core| link.ends.contains(core));
+                link.ends.contains(&other_receiver) || is_at_core && random.bool()
+            };
+            let cut = (1..).zip(&world.network.links).filter(|(_, link)| is_cut(link, random));
+            cut.map(|(id, _)| (id, [Fault::CUT; 2])).collect()
+        }
+    }
+}
+
+fn crosses(path: &Path, link: IfId) -> bool {
+    path.hops().iter().any(|hop| hop.egress == link)
 }
 
 /// Two layers of cores between two senders and two receivers, up to 100 ms apart. Returns also a
@@ -138,7 +199,9 @@ fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Result<Duratio
         let delay = message.delay().filter(|_| spared.contains(&message.ends)).unwrap_or_default();
         if delay > LIMIT {
             let sent = message.packets.iter().map(|(at, path)| (*at - message.submitted, path));
-            let sent: Vec<_> = sent.map(|(after, path)| format!("{after:?} {}", **path)).collect();
+            let mut sent: Vec<_> =
+                sent.map(|(after, path)| format!("{after:?} {}", **path)).collect();
+            sent.dedup();
             return Err(format!("message {place} took {delay:?}, sent {sent:?}"));
         }
         worst = worst.max(delay);
@@ -146,14 +209,30 @@ fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Result<Duratio
     Ok(worst)
 }
 
-/// Checks that a flow left `link` within the limit of the first message that it had to resend.
-fn moved_off(world: &World, ends: [IsdAs; 2], link: IfId, began: Mono) -> Result<(), String> {
+/// Checks that a flow left `link` within the limit of the first message that it had to resend for
+/// it. Where `others` have failed too, only a loss that none of them explains counts.
+fn moved_off(
+    world: &World,
+    ends: [IsdAs; 2],
+    link: IfId,
+    others: &[IfId],
+    began: Mono,
+) -> Result<(), String> {
     let messages = || world.messages.iter().filter(|message| message.ends == ends);
     let lost = messages().filter(|it| it.settled.as_ref().is_some_and(|settled| settled.resent));
-    let first_loss = lost.filter(|it| it.last_use(link).is_some()).map(|it| it.submitted).min();
+    let was_lost_there = |message: &&Record| {
+        let last = message.packets.last().map(|&(at, _)| at);
+        message.packets.iter().any(|(at, path)| {
+            let is_to_blame = || Some(*at) < last && others.iter().all(|&it| !crosses(path, it));
+            crosses(path, link) && (others.is_empty() || is_to_blame())
+        })
+    };
+    let first_loss = lost.filter(was_lost_there).map(|it| it.submitted).min();
     let last_use = messages().filter_map(|message| message.last_use(link)).max();
     match first_loss.zip(last_use).map(|(first, last)| last - first.max(began)) {
-        Some(span) if span > LIMIT => Err(format!("{ends:?} used the link {span:?} after a loss")),
+        Some(span) if span > LIMIT => {
+            Err(format!("{ends:?} used link {link} {span:?} after a loss"))
+        }
         _ => Ok(()),
     }
 }

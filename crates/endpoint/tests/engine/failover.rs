@@ -1,6 +1,6 @@
 //! Traffic leaves a failed link, whichever of the three signals tells of it.
 
-use tessa_endpoint::sim::{Fault, trial};
+use tessa_endpoint::sim::{Fault, Trouble, trial, trial_of};
 use tessa_endpoint::{NotSent, Prefix};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::{Header, Packet, RawPath, Scmp};
@@ -75,6 +75,46 @@ fn seeded_meshes_keep_the_promises_and_replay_the_same() {
     let trials: Vec<_> = (0..60).map(|seed| trial(seed).unwrap()).collect();
     assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 30);
     assert_eq!(trial(5).unwrap(), trials[5]);
+}
+
+#[test]
+fn two_hostile_links_or_a_whole_machine_failing_at_once_keep_the_promises_too() {
+    for trouble in [Trouble::TwoLinks, Trouble::Machine] {
+        let trials: Vec<_> = (0..40).map(|seed| trial_of(trouble, seed).unwrap()).collect();
+        assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
+    }
+}
+
+/// Links 1 and 3 are cut together. The flow loses a message on the first, and knows nothing of the
+/// second, which lies on the path that it would try next. Link states take over a second to tell it.
+#[test]
+fn a_flow_that_has_escaped_one_cut_does_not_run_into_another_a_second_later() {
+    let (middle, last) = (IsdAs::new(2, 2), IsdAs::new(2, 3));
+    for is_late in [false, true] {
+        let mut world = warmed(&[
+            (NEAR, BOB, 10),
+            (ALICE, NEAR, 10),
+            (middle, BOB, 25),
+            (ALICE, middle, 25),
+            (ALICE, FAR, 20),
+            (FAR, BOB, 20),
+            (ALICE, last, 22),
+            (last, BOB, 35),
+        ]);
+        [1, 3].into_iter().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+        let cut = world.now.mono;
+        world.send(ALICE, BOB, 100);
+        world.run(ms(1200));
+        // A receipt that is merely late causes a resend too.
+        if is_late {
+            world.link(6).faults[1].delay = ms(150);
+        }
+        stream(&mut world, 100, ms(100), ms(500));
+        world.run(SECOND);
+        assert_all_delivered(&world, ms(300));
+        let uses = world.messages.iter().flat_map(|it| [it.last_use(1), it.last_use(3)]);
+        assert!(uses.flatten().all(|at| at - cut < SECOND));
+    }
 }
 
 /// In each of these a link that only delayed packets was once taken for overload.
@@ -167,6 +207,16 @@ fn a_notice_or_a_signed_link_state_resends_what_is_in_flight_at_once() {
         world.run(SECOND);
         assert_all_delivered(&world, ms(65));
     }
+}
+
+#[test]
+fn a_notice_that_leaves_no_path_asks_for_others_at_once() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(1), ms(5));
+    world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+    world.run(ms(1));
+    assert_eq!(world.pleas.len(), 1);
 }
 
 #[test]

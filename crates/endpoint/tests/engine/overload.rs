@@ -1,7 +1,9 @@
 //! Past capacity, senders are pushed back, and the network recovers by itself.
 
+use std::ops::Range;
+
 use tessa_endpoint::NotSent;
-use tessa_endpoint::sim::Fault;
+use tessa_endpoint::sim::{Fault, Record};
 
 use super::*;
 
@@ -39,6 +41,108 @@ fn twice_the_capacity_is_pushed_back_and_half_of_it_recovers() {
         assert_eq!(delivered + refused, overload.len(), "outcomes were left unknown");
         assert!(worst < Some(ms(50)));
     }
+}
+
+/// Ten senders with two ways each to a link that carries 4,000 messages and their receipts a second.
+struct Crowd {
+    world: World,
+    senders: Vec<IsdAs>,
+}
+
+impl Crowd {
+    const EACH_PACKET: Duration = Duration::from_micros(125);
+
+    fn new() -> Crowd {
+        let senders: Vec<_> = (10..20).map(|asn| IsdAs::new(1, asn)).collect();
+        let mut links = vec![(NEAR, BOB, 10), (ALICE, NEAR, 5), (FAR, NEAR, 5)];
+        links.extend(senders.iter().flat_map(|&sender| [(sender, NEAR, 5), (sender, FAR, 5)]));
+        let mut world = warmed(&links);
+        senders.iter().for_each(|&sender| world.start(sender, Default::default()));
+        let mut crowd = Crowd { world, senders };
+        crowd.slow_down(1);
+        crowd.offer(1000, 3 * SECOND);
+        crowd
+    }
+
+    fn slow_down(&mut self, factor: u32) {
+        self.world.link(1).capacity = Some((Self::EACH_PACKET * factor, 5 * SECOND));
+    }
+
+    fn offer(&mut self, per_second: u32, duration: Duration) -> Range<usize> {
+        let first = self.world.messages.len();
+        for turn in 0..(duration * per_second).as_secs() as usize {
+            self.world.send(self.senders[turn % self.senders.len()], BOB, 256);
+            self.world.run(SECOND / per_second);
+        }
+        first..self.world.messages.len()
+    }
+
+    fn worst_delay(&self, messages: Range<usize>) -> Duration {
+        let delay = |it: usize| self.world.messages[it].delay().unwrap_or(Duration::MAX);
+        messages.map(delay).max().unwrap()
+    }
+
+    fn resent(&self) -> usize {
+        self.world.messages.iter().filter(|it| it.settled.as_ref().unwrap().resent).count()
+    }
+}
+
+#[test]
+fn a_second_at_half_speed_costs_few_resends_and_is_made_up_at_once() {
+    let mut crowd = Crowd::new();
+    crowd.offer(3000, SECOND);
+    crowd.slow_down(2);
+    let dip = crowd.offer(3000, SECOND);
+    crowd.slow_down(1);
+    // What is queued by now still leaves at half speed, for 0.4 s. That makes a backlog of 1,400
+    // messages, and each further second has room for 1,000.
+    let catching_up = crowd.offer(3000, ms(2200));
+    let after = crowd.offer(3000, SECOND);
+    crowd.world.run(6 * SECOND);
+    let delays = [dip, catching_up, after].map(|phase| crowd.worst_delay(phase));
+    println!("{delays:?}, {} resent", crowd.resent());
+    assert_all_delivered(&crowd.world, ms(700));
+    assert!(crowd.resent() < 150 && delays[2] < ms(30));
+}
+
+#[test]
+fn past_capacity_the_network_stays_full_and_senders_soon_hear_of_it() {
+    let mut crowd = Crowd::new();
+    let began = crowd.world.now.mono;
+    let overload = crowd.offer(8000, 5 * SECOND);
+    crowd.offer(2000, ms(1500));
+    let after = crowd.offer(2000, SECOND);
+    crowd.world.run(6 * SECOND);
+    let (world, last_seconds) = (&crowd.world, began + 2 * SECOND..began + 5 * SECOND);
+    let arrivals = world.messages.iter().flat_map(|it| &it.delivered);
+    let delivered = arrivals.filter(|&at| last_seconds.contains(at)).count();
+    let is_refused = |&it: &usize| outcome(world, it) == Outcome::NotSent(NotSent::Busy);
+    let first = overload.clone().find(is_refused).map(|it| world.messages[it].submitted - began);
+    let longest = overload.filter_map(|it| world.messages[it].delay()).max().unwrap();
+    println!("{delivered} delivered, first refusal {first:?}, {longest:?}, {}", crowd.resent());
+    assert!(delivered > 3 * 4000 * 95 / 100, "the link was wasted");
+    assert!(first.is_some_and(|first| first < ms(1500)) && longest < ms(1500));
+    assert!(crowd.worst_delay(after) < ms(30));
+}
+
+/// Twenty peers, each with a fast way and one three times as long. Every link loses a little.
+#[test]
+fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
+    let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];
+    links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 10), (FAR, peer, 30)]));
+    let mut world = warmed(&links);
+    peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+    (1..=links.len() as u16).for_each(|link| world.link(link).faults[0].loss = 0.01);
+    for turn in 0..5000 {
+        world.send(ALICE, peers[turn % peers.len()], 256);
+        world.run(ms(1));
+    }
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
+    let began_far = |it: &&Record| it.packets[0].1.hops()[1].isd_as == FAR;
+    let scattered = world.messages[3000..].iter().filter(began_far).count();
+    assert!(scattered < 100, "{scattered} of the last 2,000 took the long way");
 }
 
 #[test]

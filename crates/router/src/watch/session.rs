@@ -25,6 +25,10 @@ const NOT_UP: Duration = Duration::from_secs(1);
 const GRID: Duration = Duration::from_millis(10);
 /// Silence for so many tenths of the far end's interval puts the link in doubt.
 const DOUBT_TENTHS: u32 = 28;
+/// A busy link that has been steady is in doubt sooner: after twice its longest recent silence, but
+/// not before this. Silences are remembered for one or two of these periods.
+const SOONEST_DOUBT: Duration = Duration::from_millis(38);
+const SILENCES_PERIOD: Duration = Duration::from_secs(2);
 
 /// One stalled router must not delay the warnings of a real cut by much.
 const MAX_DOUBT_GRACE: Duration = Duration::from_millis(20);
@@ -64,6 +68,8 @@ pub struct Session {
     overdue: bool,
     /// When the last stall began, and until when packets may date from then.
     backlog: (Mono, Mono),
+    /// The longest silence of the period before and of this one, and when this one ends.
+    silences: ([Duration; 2], Mono),
     /// The longest recent silence that ended well, and until when it counts.
     false_alarm: (Duration, Mono),
     /// When anything last went over the link, and when a keepalive last did, and which.
@@ -91,6 +97,7 @@ impl Session {
             proven_at: now,
             overdue: false,
             backlog: Default::default(),
+            silences: ([SLOW; 2], now),
             false_alarm: Default::default(),
             last_sent: now,
             last_keepalive: None,
@@ -138,6 +145,11 @@ impl Session {
         if self.silent {
             self.false_alarm = (now - self.last_heard, now + FALSE_ALARM_COUNTS_FOR);
         }
+        let ([before, present], ends) = &mut self.silences;
+        if now >= *ends {
+            (*before, *present, *ends) = (*present, Duration::ZERO, now + SILENCES_PERIOD);
+        }
+        *present = (now - self.last_heard).max(*present);
         (self.last_heard, self.silent) = (self.last_heard.max(now), false);
         let (stalled_at, backlog_ends) = self.backlog;
         self.proven_at = self.proven_at.max(if now < backlog_ends { stalled_at } else { now });
@@ -224,8 +236,12 @@ impl Session {
         let far = self.far?;
         let interval = self.far_interval(far);
         let down_at = self.last_heard + interval * far.detect_mult.into() + self.grace;
-        let patience = (interval * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE))
-            .max(self.false_alarm.0 * 3 / 2);
+        let mut patience = interval * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE);
+        if interval <= QUICK {
+            let [before, present] = self.silences.0;
+            patience = patience.min((before.max(present) * 2).max(SOONEST_DOUBT));
+        }
+        let patience = patience.max(self.false_alarm.0 * 3 / 2);
         Some(((self.last_heard + patience).min(down_at), down_at))
     }
 

@@ -75,6 +75,16 @@ fn users_of_a_busy_link_are_warned_within_80_ms_whichever_direction_fails() {
 }
 
 #[test]
+fn a_link_that_has_been_steady_warns_within_45_ms_but_not_when_its_traffic_stops() {
+    let mut net = Net::new(Routers::OnePerLink);
+    assert_eq!(net.load(5000), []);
+    net.wait(200);
+    assert_eq!(net.load(5000), []);
+    net.cut.extend([(1, 2), (2, 1)]);
+    assert_ne!(net.load(45), []);
+}
+
+#[test]
 fn a_sender_whose_only_packet_vanished_is_warned_too() {
     let mut net = Net::new(Routers::One);
     net.load(1000);

@@ -48,14 +48,7 @@ impl Sender {
 
     /// Sends again whatever is in flight over the parts that have just failed.
     pub(super) fn rescue(&mut self) {
-        let mut failed = std::mem::take(&mut self.cx.failed);
-        if self.cx.throttle.is_stressed(self.cx.now.mono) {
-            // Under overload, sound links look dead too.
-            failed.retain(|&part| self.cx.paths.parts[part].down);
-        }
-        if failed.is_empty() {
-            return;
-        }
+        let failed = std::mem::take(&mut self.cx.failed);
         let mut in_flight: Vec<_> = self.cx.timers.iter().map(|&Reverse(timer)| timer).collect();
         in_flight.sort_unstable();
         for (_, key, number) in in_flight {
@@ -96,7 +89,10 @@ impl Sender {
             cx.paths.parts[id].witness = None;
             return cx.now.mono + WARY_GAP;
         };
-        let wary = cx.paths.lanes[lane].is_failing() || cx.paths.parts[id].doubt.is_hearsay();
+        // Where messages have no other way, they test the part too.
+        let wary = cx.paths.is_failing(&cx.paths.lanes[lane])
+            || cx.paths.parts[id].doubt.needs_few_probes()
+            || session.favourite.is_some_and(|it| it.key == lane) && cx.paths.noise.is_high();
         let (count, gap) = if wary { (WARY_PROBES, WARY_GAP) } else { (EAGER_PROBES, EAGER_GAP) };
         let size = cx.paths.parts[id].doubt.size();
         for _ in 0..count {

@@ -5,25 +5,27 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::Shared;
+use super::blame::forgive;
 use super::session::{ASK_EVERY, Session};
 use super::transmit::{COVERED_ROUNDS, Cargo, Piece};
 use crate::Outcome;
-use crate::engine::pace::Patience;
 use crate::packet::{Note, Verdict};
 use crate::paths::{Doubt, LaneKey, PartId};
 
-/// A receipt this soon after its timeout shows a slow machine, and takes the blame back.
-const FORGIVE_WITHIN: Duration = Duration::from_millis(600);
 /// How long a lost packet is remembered, so that a very slow path can still be measured.
 const REMEMBER: Duration = Duration::from_secs(3);
 /// The lag that is assumed of a peer which answers nothing on any path.
 const SILENT_LAG: Duration = Duration::from_millis(330);
+/// How much slower than the lost one a resend's lane may have been.
+const LAG_MARGIN: Duration = Duration::from_millis(100);
 /// How long a session waits when the peer has no room.
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(50);
 /// A window does not grow while packets queue for longer than this.
 const SHORT_QUEUE: Duration = Duration::from_millis(50);
-/// Queues longer than this are a sign of overload.
-const LONG_QUEUE: Duration = Duration::from_millis(300);
+/// After a queue this long, other lanes are tried.
+const LONG_QUEUE: Duration = Duration::from_millis(250);
+/// A timer is not put off by less than this.
+const LEAST_REPRIEVE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
 pub(super) struct Sent {
@@ -44,6 +46,8 @@ pub(super) enum Fate {
     /// Timed out, and its piece has gone again. Most such packets are only slow, so the blame
     /// waits until this time.
     Overdue(Mono),
+    /// Lost, while the peer has answered nothing later either.
+    Unexplained,
     /// Blamed. Bit `n` is set if the lane's part `n` took a strike for it.
     Lost { struck: u32 },
 }
@@ -53,7 +57,7 @@ impl Sent {
     pub fn timer(&self) -> Mono {
         match self.fate {
             Fate::Overdue(until) => until,
-            Fate::Lost { .. } => self.due + REMEMBER,
+            Fate::Unexplained | Fate::Lost { .. } => self.due + REMEMBER,
             _ => self.due,
         }
     }
@@ -85,6 +89,9 @@ impl Session {
         {
             self.wake_by(cx.now.mono + ASK_EVERY, cx);
         }
+        if self.has_unexplained {
+            self.reopen_losses(cx);
+        }
         self.pump(cx);
     }
 
@@ -98,28 +105,25 @@ impl Session {
     pub fn answered(&mut self, number: u32, cx: &mut Shared) -> Option<Sent> {
         let now = cx.now.mono;
         let mut sent = self.sent.remove(number)?;
-        let was_missed = matches!(sent.fate, Fate::Overdue(_) | Fate::Lost { .. });
-        cx.out.stats.false_alarms += u64::from(was_missed);
-        if let Fate::Lost { struck } = sent.fate {
-            let lane = cx.paths.lanes.get(sent.lane).filter(|_| now - sent.due < FORGIVE_WITHIN);
-            for (place, &part) in lane.iter().flat_map(|lane| &lane.parts).take(32).enumerate() {
-                if struck >> place & 1 == 1 {
-                    cx.paths.parts[part].doubt.forgive();
-                }
-            }
-        }
+        self.reached = self.reached.max(sent.at);
+        cx.out.stats.false_alarms += u64::from(!matches!(sent.fate, Fate::Leading | Fate::Spare));
+        forgive(&sent, cx);
         if let Some(timing) = cx.paths.credit(sent.lane, sent.size, sent.at, now)
             && !matches!(sent.piece.cargo, Cargo::Hello)
         {
-            if self.needs(sent.piece.cargo) {
+            let is_first = self.needs(sent.piece.cargo);
+            if is_first {
                 self.judge_lag(&sent, timing.queued, cx);
+                cx.patience.observe(&timing, now);
+                if timing.queued > LONG_QUEUE {
+                    self.scout(sent.piece.tried, cx);
+                }
+            } else if matches!(sent.piece.cargo, Cargo::Probe(_)) && cx.patience.is_sluggish() {
+                self.favourite = None;
             }
-            if self.lag(now).is_zero() {
-                cx.patience.observe(timing.over_usual);
-            }
-            // A packet that timed out has been counted already.
-            if sent.piece.is_first_try() && !was_missed {
-                cx.throttle.observe(timing.queued < LONG_QUEUE, now);
+            if matches!(sent.piece.cargo, Cargo::Part { .. }) {
+                let size = if is_first { sent.size } else { 0 };
+                cx.throttle.answered(size, now - sent.at, &timing, now);
             }
             if sent.fate == Fate::Leading && timing.queued < SHORT_QUEUE {
                 self.window.grow(sent.size.into());
@@ -131,13 +135,12 @@ impl Session {
     }
 
     /// `sent` is the first copy of its piece to be answered. If a resend on other links had time to
-    /// beat it and did not, the delay is at the peer, and resending only adds to its work.
+    /// beat it and did not, the delay is at the peer or everywhere, and resending only adds to it.
     fn judge_lag(&mut self, sent: &Sent, queued: Duration, cx: &Shared) {
         let now = cx.now.mono;
         let unqueued = (now - sent.at).saturating_sub(queued);
-        let margin =
-            if self.lag(now).is_zero() { unqueued + Patience::MOST } else { Duration::ZERO };
-        let is_behind = queued > cx.patience.get() + margin;
+        let margin = if self.lag(now).is_zero() { unqueued + LAG_MARGIN } else { Duration::ZERO };
+        let is_behind = queued > cx.patience.get() + margin || cx.patience.is_congested();
         self.set_lag(if is_behind { queued } else { Duration::ZERO }, now);
     }
 
@@ -182,20 +185,24 @@ impl Session {
     pub fn on_timer(&mut self, number: u32, cx: &mut Shared) {
         let Some(mut sent) = self.sent.get(number).copied() else { return };
         let is_hello = matches!(sent.piece.cargo, Cargo::Hello);
-        if matches!(sent.fate, Fate::Lost { .. }) || is_hello && self.is_open() {
+        if matches!(sent.fate, Fate::Unexplained | Fate::Lost { .. }) || is_hello && self.is_open()
+        {
             self.release(&mut sent.fate, sent.size, cx);
             self.sent.remove(number);
             return;
         }
-        sent.fate = match sent.fate {
-            // A hello may be lost because nobody is at that address, which is no link's fault.
-            Fate::Overdue(_) if is_hello => Fate::Lost { struck: 0 },
-            Fate::Overdue(_) => Fate::Lost { struck: self.blame(&sent, cx) },
+        // Receipts that have come late since it left may have made the host more patient.
+        let lag = self.lag(cx.now.mono) * 3 / 2;
+        let allowed = cx.paths.lanes.get(sent.lane).map(|lane| cx.allowance(lane, lag));
+        let due = sent.at + allowed.unwrap_or_default();
+        match sent.fate {
+            Fate::Overdue(_) => sent.fate = self.blame(&sent, cx),
+            _ if due > cx.now.mono + LEAST_REPRIEVE => sent.due = due,
             _ => {
                 self.time_out(sent, cx);
-                Fate::Overdue(cx.now.mono + cx.patience.get())
+                sent.fate = Fate::Overdue(cx.now.mono + cx.patience.get());
             }
-        };
+        }
         cx.expect(sent.timer(), self.key, number);
         if let Some(record) = self.sent.get_mut(number) {
             *record = sent;
@@ -208,13 +215,11 @@ impl Session {
         cx: &mut Shared,
     ) {
         cx.out.stats.timeouts += 1;
-        // A peer that is gone, or behind a cut, is no sign of overload. One that answers in part is.
-        if piece.is_first_try() && (!self.peer.exists() || self.heard > at) {
-            cx.throttle.observe(false, cx.now.mono);
-        }
         if let Some(lane) = cx.paths.lanes.get_mut(key) {
             lane.note_loss(at);
-            if fate == Fate::Leading && (lane.worked_since(at) || piece.round > 1) {
+            let is_explained = cx.paths.parts.marked(&lane.parts).any(|it| it.doubt.explains(at));
+            if fate == Fate::Leading && !is_explained && (lane.worked_since(at) || piece.round > 1)
+            {
                 let is_persistent = piece.round > 1 && self.heard > piece.since;
                 self.window.shrink(at, is_persistent, cx.now.mono);
             }
@@ -225,48 +230,15 @@ impl Session {
             }
             self.again.push_back(Piece {
                 round: piece.round.saturating_add(1),
-                lost_on: key,
+                is_rescued: false,
                 ..piece
             });
         }
         self.release(&mut fate, size, cx);
     }
 
-    /// Spreads the blame for a loss over the lane's parts and the peer. Returns who took a strike.
-    fn blame(&mut self, &Sent { lane, size, .. }: &Sent, cx: &mut Shared) -> u32 {
-        let now = cx.now.mono;
-        let (lanes, parts) = (&cx.paths.lanes, &mut cx.paths.parts);
-        let Some(lane) = lanes.get(lane) else { return 0 };
-        if lane.parts.iter().any(|&part| parts[part].down) {
-            return 0;
-        }
-        let any = Doubt::any(lane.parts.iter().map(|&part| parts[part].doubt).chain([self.peer]));
-        self.peer.blame(any, size, now);
-        if cx.throttle.is_stressed(now) {
-            return 0;
-        }
-        let mut struck = 0;
-        for (place, &id) in lane.parts.iter().enumerate() {
-            let part = &mut parts[id];
-            let before = part.doubt;
-            if part.doubt.blame(any, size, now) && place < 32 {
-                struck |= 1 << place;
-            }
-            if part.doubt.is_convicted() && !before.is_convicted() {
-                cx.failed.push(id);
-            }
-            if part.doubt.exists() && !before.exists() {
-                (part.witness, part.missed_at) = (Some(self.key), now);
-                part.probe_at = now;
-                cx.probe_at = cx.probe_at.min(part.probe_at);
-                parts.mark(id);
-            }
-        }
-        struck
-    }
-
     /// Queues packet `number`'s piece again without waiting for its timer, if it crosses one of
-    /// the `failed` parts and the best lane does not. The caller pumps afterwards.
+    /// the `failed` parts and some lane has not failed. The caller pumps afterwards.
     pub fn rescue(&mut self, number: u32, failed: &[PartId], cx: &mut Shared) -> bool {
         let crosses = |lane, cx: &Shared| {
             let lane = cx.paths.lanes.get(lane);
@@ -278,7 +250,8 @@ impl Session {
         if fate != Fate::Leading || !crosses(lane, cx) || !self.needs(piece.cargo) {
             return false;
         }
-        if cx.paths.best(self.chooser(), cx.now).is_none_or(|choice| crosses(choice.lane, cx)) {
+        if self.choose(cx).is_none_or(|choice| cx.paths.has_failed(choice.favourite.key)) {
+            self.ask_for_more(cx);
             return false;
         }
         self.release(&mut fate, size, cx);
@@ -286,7 +259,7 @@ impl Session {
             sent.fate = fate;
         }
         cx.out.stats.rescued += 1;
-        self.again.push_back(Piece { round: piece.round.max(1), lost_on: lane, ..piece });
+        self.again.push_back(Piece { round: piece.round.max(1), is_rescued: true, ..piece });
         true
     }
 }

@@ -1,5 +1,6 @@
 //! The sending half of a host: its outgoing sessions, their timers and the limits they share.
 
+mod blame;
 mod failover;
 mod flight;
 mod open;
@@ -20,10 +21,11 @@ use tessa_underlay::prefetch;
 use self::session::{Message, Session, Stage};
 use super::Endpoint;
 use super::outbox::Outbox;
-use super::pace::{Budget, Patience, Throttle};
+use super::pace::{Budget, Patience};
+use super::throttle::Throttle;
 use crate::directory::NoPaths;
 use crate::packet::{Note, Prefix};
-use crate::paths::{PartId, Paths, RouteKey};
+use crate::paths::{Lane, PartId, Paths, RouteKey};
 use crate::{
     Address, EndpointId, Event, MAX_MESSAGE, NotSent, Outcome, Settled, Submission, Unknown,
 };
@@ -62,8 +64,10 @@ pub(super) struct Shared {
     patience: Patience,
     resends: Budget,
     probes: Budget,
+    scouts: Budget,
     lookups: Budget,
     throttle: Throttle,
+    /// The sessions that wait for the throttle, in turn.
     throttled: VecDeque<SessionKey>,
     /// Bytes of unsettled messages, and those of them that have never been sent.
     held: usize,
@@ -74,6 +78,24 @@ pub(super) struct Shared {
 impl Shared {
     fn may_probe(&mut self) -> bool {
         !self.throttle.is_stressed(self.now.mono) && self.probes.has(0.0, self.now.mono)
+    }
+
+    /// How long to wait for a receipt on `lane`, with a patience of `least` or more. What a lane has
+    /// taught the host to expect and its patience do not add up without end.
+    fn allowance(&self, lane: &Lane, least: Duration) -> Duration {
+        let (usual, most) = (self.paths.round_trip(lane), self.patience.most());
+        let mut allowed = usual + self.patience.get();
+        if allowed > lane.announced + most {
+            allowed = allowed.min(self.paths.quickest(lane) + most);
+        }
+        allowed.max(usual + least)
+    }
+
+    /// Whether a missing receipt is more likely a sign of slowness than of a failure.
+    fn is_slow(&self) -> bool {
+        self.patience.is_sluggish()
+            || self.paths.noise.is_high()
+            || self.throttle.is_stressed(self.now.mono)
     }
 
     fn expect(&mut self, due: Mono, session: SessionKey, packet: u32) {
@@ -98,6 +120,7 @@ impl Sender {
             patience: Patience::new(),
             resends: Budget::new(8192.0, 1000.0),
             probes: Budget::new(160.0, 50.0),
+            scouts: Budget::new(4.0, 1.0),
             lookups: Budget::new(3.0, 0.5),
             throttle: Throttle::new(),
             throttled: VecDeque::new(),
@@ -189,6 +212,7 @@ impl Sender {
         for (key, session) in self.sessions.iter_mut().filter(|(_, session)| session.from == from) {
             let route = cx.paths.join(session.to.isd_as, &cx.endpoints[&from].policy, key);
             cx.paths.leave(std::mem::replace(&mut session.route, route), key, cx.now.mono);
+            session.favourite = None;
             cx.to_pump.push(key);
         }
     }
@@ -249,12 +273,10 @@ impl Sender {
         {
             if let Some(session) = self.sessions.get_mut(key) {
                 session.throttled = false;
-                session.pump(&mut self.cx);
+                session.pump_in_turn(true, &mut self.cx);
             }
         }
-        if self.cx.throttled.is_empty() {
-            self.cx.throttle.note_free(self.cx.now.mono);
-        }
+        self.cx.throttle.note_queue(self.cx.throttled.is_empty(), self.cx.now.mono);
         if self.cx.probe_at <= self.cx.now.mono {
             self.probe_doubts();
         }

@@ -77,7 +77,7 @@ impl Sender {
         session.report_connection(Ok(session.id), cx);
         if let Some(sent) = answered.filter(|_| session.messages.span() == 0)
             && let Some(choice) = cx.paths.best(session.chooser(), cx.now)
-            && choice.lane == sent.lane
+            && choice.favourite.key == sent.lane
         {
             // Proves to the peer that the hello was ours, so that it keeps the session.
             session.probe(sent.lane, 0, cx);

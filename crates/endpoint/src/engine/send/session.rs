@@ -60,6 +60,10 @@ pub(super) struct Session {
     pub connect_until: Option<Mono>,
     pub hold_until: Mono,
     pub heard: Mono,
+    /// When the latest packet that was answered had been sent.
+    pub reached: Mono,
+    /// Some lost packet waits for a sign that the peer is alive.
+    pub has_unexplained: bool,
     pub wake: Mono,
     /// It is in the queue for the host's throttle.
     pub throttled: bool,
@@ -140,6 +144,8 @@ impl Session {
             hold_until: Mono(0),
             lag: (Duration::ZERO, Mono(0)),
             heard: cx.now.mono,
+            reached: Mono(0),
+            has_unexplained: false,
             wake: Mono::NEVER,
             throttled: false,
             born: cx.now.mono,

@@ -1,9 +1,8 @@
 //! Turns what a session has waiting into packets.
 //!
-//! A piece goes out on one lane at first. If it is lost, it goes again on the best lane, and on as
-//! few more as it takes for each part of the lost lane to be avoided by one copy. So one resend
-//! finds the one good path of fifty. If two such resends fail, the peer or the whole network is the
-//! likelier cause, more packets would harm it, and the session backs off.
+//! A piece goes out on one lane at first. If it is lost, it goes again on a few that share no part.
+//! If several such resends fail, the peer or the whole network is the likelier cause, more packets
+//! would harm it, and the session backs off.
 
 use std::time::Duration;
 
@@ -16,15 +15,19 @@ use super::session::{Message, Session, Stage};
 use crate::engine::outbox::Way;
 use crate::engine::pace::JAM;
 use crate::packet::{Chunk, Frame, Kind, Prefix};
-use crate::paths::{Choice, Lane, LaneKey};
+use crate::paths::{Choice, Daring, Detour, Lane, LaneKey, Tried};
 use crate::session::{Opening, TAG_LEN};
 use crate::{Event, NotSent, Outcome};
 
 /// The resends that come with spare copies.
-pub(super) const COVERED_ROUNDS: u8 = 2;
-/// The least and the most patience for a resend. In between, it is the piece's age.
-const RESEND_PATIENCE: (Duration, Duration) =
-    (Duration::from_millis(60), Duration::from_millis(200));
+pub(super) const COVERED_ROUNDS: u8 = 3;
+/// The most copies of a resend, and of one whose loss a failed part explains.
+const COPIES: usize = 4;
+const RESCUE_COPIES: usize = 3;
+/// The least patience for a resend, whose lane may never have been measured, and for one that
+/// comes with no spare copies.
+const RESEND_PATIENCE: Duration = Duration::from_millis(60);
+const LATE_PATIENCE: Duration = Duration::from_millis(200);
 /// After a silence this long, the directory is asked for more paths, and again this often.
 const ASK_FOR_MORE: Duration = Duration::from_millis(700);
 /// The patience when nothing is gained by hurrying.
@@ -60,13 +63,14 @@ pub(super) struct Piece {
     pub cargo: Cargo,
     pub round: u8,
     pub since: Mono,
-    /// The lane of its last timeout, or the null key.
-    pub lost_on: LaneKey,
+    pub tried: Tried,
+    /// It goes again because a part under it has failed, not for a timeout.
+    pub is_rescued: bool,
 }
 
 impl Piece {
     pub fn new(cargo: Cargo) -> Piece {
-        Piece { cargo, round: 0, since: Mono::NEVER, lost_on: LaneKey::default() }
+        Piece { cargo, round: 0, since: Mono::NEVER, tried: Tried::default(), is_rescued: false }
     }
 
     /// Such pieces take the best lane, so their fate shows the state of the network as a whole.
@@ -78,6 +82,11 @@ impl Piece {
 impl Session {
     /// Sends what paths, windows and budgets allow. Whatever lifts the limit calls it again.
     pub fn pump(&mut self, cx: &mut Shared) {
+        self.pump_in_turn(cx.throttled.is_empty(), cx);
+    }
+
+    /// The same. Unless it `has_turn` at the throttle, only resends may go.
+    pub fn pump_in_turn(&mut self, has_turn: bool, cx: &mut Shared) {
         if cx.now.mono < self.hold_until {
             return self.wake_by(self.hold_until, cx);
         }
@@ -86,13 +95,14 @@ impl Session {
         }
         while let Some((piece, is_new)) = self.next_piece() {
             if is_new && self.is_next_stale(cx) {
+                self.window.shed_at = cx.now.mono;
                 self.settle(self.next_unsent, Outcome::NotSent(NotSent::Busy), cx);
                 continue;
             }
             if !self.window.is_open() {
                 return;
             }
-            if !cx.throttle.is_open() {
+            if !cx.throttle.is_open() || is_new && !has_turn {
                 if !std::mem::replace(&mut self.throttled, true) {
                     cx.throttled.push_back(self.key);
                 }
@@ -107,7 +117,7 @@ impl Session {
             } else if !cx.resends.take(cx.now.mono) {
                 return self.wake_by(cx.now.mono + BUDGET_PAUSE, cx);
             }
-            self.send_piece(piece, is_new, choice.lane, cx);
+            self.send_piece(piece, is_new, choice.favourite.key, cx);
             if let Some(lane) = choice.retest {
                 self.probe(lane, u16::MAX, cx);
             }
@@ -117,19 +127,20 @@ impl Session {
     /// Whether congestion has kept the next new message waiting for too long.
     fn is_next_stale(&self, cx: &Shared) -> bool {
         let now = cx.now.mono;
-        let has_waited = |it: &Message| it.sent == 0 && now - it.submitted > JAM;
+        let longest = if now - self.window.shed_at < JAM { JAM / 2 } else { JAM };
+        let has_waited = |it: &Message| it.sent == 0 && now - it.submitted > longest;
         (cx.throttle.is_engaged() || self.window.is_congested(now))
             && self.messages.get(self.next_unsent).is_some_and(has_waited)
     }
 
     /// The best lane. While the session's favourite is sound, no other needs a look.
-    fn choose(&mut self, cx: &mut Shared) -> Option<Choice> {
-        if let Some(lane) = self.favourite.filter(|&it| cx.paths.is_sound(it, self.route, cx.now)) {
-            return Some(Choice { lane: lane.key, favourite: self.favourite, retest: None });
+    pub fn choose(&mut self, cx: &mut Shared) -> Option<Choice> {
+        if let Some(favourite) = self.favourite.filter(|it| cx.paths.is_sound(it, cx.now)) {
+            return Some(Choice { favourite, retest: None });
         }
         let choice = cx.paths.best(self.chooser(), cx.now)?;
-        self.favourite = choice.favourite;
-        if choice.favourite.is_none() {
+        self.favourite = Some(choice.favourite);
+        if choice.favourite.is_refuge() {
             cx.probe_at = cx.probe_at.min(cx.now.mono + REVIEW_DOUBTS);
         }
         Some(choice)
@@ -137,10 +148,12 @@ impl Session {
 
     /// No path works, so the directory should look for others. A whole network that is slow looks
     /// the same, and lookups would make it slower: they have a small budget.
-    fn ask_for_more(&mut self, cx: &mut Shared) {
+    pub fn ask_for_more(&mut self, cx: &mut Shared) {
         let now = cx.now.mono;
         if cx.paths.may_ask_for_more(self.route, now) && cx.lookups.take(now) {
-            cx.paths.ask_for_more(self.route, now);
+            let is_stranded = !cx.throttle.is_stressed(now)
+                && self.choose(cx).is_none_or(|choice| cx.paths.has_failed(choice.favourite.key));
+            cx.paths.ask_for_more(self.route, is_stranded, now);
         }
         self.wake_by(now + ASK_FOR_MORE, cx);
     }
@@ -215,6 +228,7 @@ impl Session {
                 self.again.push_front(Piece { cargo, ..piece });
             }
         }
+        lanes.iter().for_each(|&lane| piece.tried.add(&cx.paths.lanes[lane]));
         for (copy, &lane) in lanes.iter().enumerate() {
             self.note_use(piece.cargo, lane, !is_new || copy > 0, cx);
             self.transmit(piece, lane, copy == 0, cx);
@@ -226,25 +240,46 @@ impl Session {
         piece: Piece,
         best: LaneKey,
         cx: &mut Shared,
-    ) -> SmallVec<[LaneKey; 2]> {
+    ) -> SmallVec<[LaneKey; 4]> {
         let now = cx.now.mono;
-        let mut lanes = smallvec![best];
-        if piece.round == 0 || cx.throttle.is_stressed(now) || self.is_at_leisure() {
-            return lanes;
+        if piece.round == 0 {
+            return smallvec![best];
         }
-        if now - piece.since.max(self.heard) >= ASK_FOR_MORE {
+        let is_silent = now - piece.since.max(self.heard) >= ASK_FOR_MORE && !cx.is_slow();
+        if (is_silent || cx.paths.has_failed(best)) && !self.is_at_leisure() {
             self.ask_for_more(cx);
         }
-        // A session whose window is full is better served by the doubts that its losses raise.
-        let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
-        if piece.round > COVERED_ROUNDS || is_bulk || !self.lag(now).is_zero() {
-            return lanes;
+        // Where losses are common, the lane is probably as good as any.
+        if piece.round == 1 && !piece.is_rescued && cx.paths.noise.is_high() {
+            return smallvec![best];
         }
-        let desperate = piece.round == COVERED_ROUNDS && now - piece.since >= LEISURE;
-        cx.paths.cover(self.chooser(), &mut lanes, piece.lost_on, desperate, cx.now);
+        let daring = match piece.round {
+            1 => Daring::Proven,
+            _ if now - piece.since < LEISURE => Daring::Unknown,
+            _ => Daring::Any,
+        };
+        let spread = if piece.is_rescued || piece.round > 1 { RESCUE_COPIES } else { 1 };
+        let need = Detour { tried: piece.tried, copies: self.copies(piece, cx), spread, daring };
+        let mut lanes = cx.paths.detour(self.chooser(), need, cx.now);
         let affordable = (1..lanes.len()).take_while(|_| cx.resends.take_above(0.5, now)).count();
         lanes.truncate(1 + affordable);
         lanes
+    }
+
+    /// How many copies a resend is worth.
+    fn copies(&self, piece: Piece, cx: &Shared) -> usize {
+        let now = cx.now.mono;
+        // A session whose window is full is better served by the doubts that its losses raise.
+        let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
+        match piece.round {
+            _ if is_bulk || self.is_at_leisure() || cx.throttle.is_stressed(now) => 1,
+            _ if piece.is_rescued => RESCUE_COPIES,
+            _ if !self.lag(now).is_zero() => 1,
+            1 if cx.is_slow() => 1,
+            2 if cx.paths.noise.is_high() => 1,
+            ..=COVERED_ROUNDS => COPIES,
+            _ => 1,
+        }
     }
 
     /// Whether it is being opened ahead of need.
@@ -275,6 +310,19 @@ impl Session {
         }
     }
 
+    /// The lanes that a piece has `tried` are slow. Moving to others blindly would add to the load if
+    /// they are slow too, so a few probes go first.
+    pub fn scout(&mut self, tried: Tried, cx: &mut Shared) {
+        if cx.scouts.take(cx.now.mono) {
+            let (copies, daring) = (RESCUE_COPIES, Daring::Unknown);
+            let need = Detour { tried, copies, spread: copies, daring };
+            for lane in cx.paths.detour(self.chooser(), need, cx.now) {
+                cx.out.stats.probes += 1;
+                self.transmit(Piece::new(Cargo::Probe(0)), lane, false, cx);
+            }
+        }
+    }
+
     fn way<'a>(&self, lane: &'a Lane) -> Way<'a> {
         let next_hop = lane.router.unwrap_or(self.to.host);
         Way { dst: self.to.socket(), path: lane.path.raw(), next_hop }
@@ -282,7 +330,7 @@ impl Session {
 
     /// The bytes of a message that fit a packet of `size` on `lane`.
     fn room(&self, lane: &Lane, size: u16, cx: &Shared) -> usize {
-        let size = usize::from(size.min(lane.path.mtu()));
+        let size = usize::from(size.min(lane.mtu));
         size.saturating_sub(cx.out.overhead(self.way(lane)) + FRAMING)
     }
 
@@ -307,14 +355,12 @@ impl Session {
         let at = cx.now.mono;
         let patience = match piece.round {
             _ if self.is_at_leisure() => LEISURE,
-            _ if cx.throttle.is_stressed(at) => cx.patience.get() * 5 / 2,
-            0 => cx.patience.get(),
-            1..=COVERED_ROUNDS => (at - piece.since).clamp(RESEND_PATIENCE.0, RESEND_PATIENCE.1),
-            _ if self.heard > piece.since => RESEND_PATIENCE.1,
+            0 => Duration::ZERO,
+            1..=COVERED_ROUNDS => RESEND_PATIENCE,
+            _ if self.heard > piece.since => LATE_PATIENCE,
             _ => LEISURE,
         };
-        let patience = patience.max(self.lag(at) * 3 / 2);
-        let due = at + cx.paths.round_trip(lane) + patience;
+        let due = at + cx.allowance(lane, patience.max(self.lag(at) * 3 / 2));
         let fate = if lead { Fate::Leading } else { Fate::Spare };
         if lead {
             self.window.in_flight += usize::from(size);

@@ -1,0 +1,47 @@
+//! How much loss there is that no one part accounts for.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+/// A failed link loses many packets on the same few paths. A full line or a slow machine loses a
+/// few on many, and leaving those paths for longer ones would only make more lines full. This
+/// counts the losses that no failed part explains, so that a part is blamed only for what
+/// it loses beyond the rest.
+#[derive(Default)]
+pub(crate) struct Noise {
+    /// Both fade over [`Noise::MEMORY`].
+    strays: f32,
+    packets: f32,
+    at: Mono,
+}
+
+impl Noise {
+    const MEMORY: Duration = Duration::from_secs(2);
+    const FADE_EVERY: Duration = Duration::from_millis(50);
+    /// So many may be the first losses of links that have failed.
+    const ALLOWED: f32 = 8.0;
+    /// How many times the common rate a part must lose to stand out.
+    const MARGIN: f32 = 10.0;
+    const MOST: f32 = 0.3;
+
+    /// The chance that a packet is lost although every part of its path is sound, with a margin.
+    pub fn chance(&self) -> f32 {
+        let strays = (self.strays - Self::ALLOWED).max(0.0);
+        (Self::MARGIN * strays / self.packets.max(1.0)).min(Self::MOST)
+    }
+
+    pub fn is_high(&self) -> bool {
+        self.strays > Self::ALLOWED
+    }
+
+    /// Counts a packet that was answered, or one whose loss no failed part explains.
+    pub fn count(&mut self, is_stray: bool, now: Mono) {
+        if now - self.at >= Self::FADE_EVERY {
+            let left = (-(now - self.at).div_duration_f32(Self::MEMORY)).exp();
+            (self.strays, self.packets, self.at) = (self.strays * left, self.packets * left, now);
+        }
+        self.strays += f32::from(u8::from(is_stray));
+        self.packets += 1.0;
+    }
+}
