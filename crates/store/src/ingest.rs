@@ -25,12 +25,14 @@ impl Store {
             if let Ok(entry) = Entry::decode(payload)
                 && let Some(head) = Head::from_bytes(&entry.head)
             {
-                newest.insert(head.key, entry);
+                // Decoded again below, which is cheaper than the memory for a copy of the whole log.
+                newest.insert(head.key, payload);
             }
         });
         // In key order, trust material is in before what it vouches for.
         let mut unsealed = Vec::new();
-        for (key, entry) in newest {
+        for (key, payload) in newest {
+            let Ok(entry) = Entry::decode(payload) else { continue };
             if sealer.has_sealed(&entry) && unsealed.is_empty() {
                 let restore = |at| Some((checks.restore(key.kind, &entry.body, at)?, at));
                 self.take([now.wall, Wall(entry.verified_at)].into_iter().find_map(restore));

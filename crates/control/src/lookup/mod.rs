@@ -37,6 +37,10 @@ use crate::replica::{Cx, Event, Module, Sender};
 /// A question that has waited this long is told "busy". What was asked for it is still cached.
 const DEADLINE: Duration = Duration::from_millis(1_200);
 
+/// The same on a starved machine, where reading the question and sending the reply take time too.
+/// A partial answer still comes first.
+const STARVED_DEADLINE: Duration = Duration::from_millis(900);
+
 /// How often deadlines are looked at while anything is outstanding.
 const TICK: Duration = Duration::from_millis(100);
 
@@ -222,7 +226,11 @@ impl Lookup {
                 entry.on_failed(ask.source, now);
             }
         }
-        let wait = if readiness == Freshness::Stale { Duration::ZERO } else { DEADLINE };
+        let wait = match readiness {
+            Freshness::Stale => Duration::ZERO,
+            _ if cx.starved => STARVED_DEADLINE,
+            _ => DEADLINE,
+        };
         let queued = self.admission.take_overdue(wait, now);
         let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
         // A replica that has no round with a majority to show is cut off from its siblings.
@@ -236,7 +244,12 @@ impl Lookup {
             !entry.waiting.is_empty()
         });
         for (request, cause) in overdue {
-            let cause = if readiness == Freshness::Fresh { cause } else { Cause::Stale };
+            let cause = match readiness {
+                Freshness::Fresh => cause,
+                // The reports have not had their full time, and a sibling is no better off.
+                Freshness::Refreshing if cx.starved => Cause::Fetching,
+                Freshness::Refreshing | Freshness::Stale => Cause::Stale,
+            };
             self.admission.close(request.client);
             self.replies.push(request.client, request.id, busy(cause));
         }

@@ -121,6 +121,7 @@ impl Replica {
             rng,
             speaker: false,
             watches_links: false,
+            starved: false,
             sessions: Sessions::default(),
             events: VecDeque::new(),
             actions: VecDeque::new(),
@@ -361,6 +362,7 @@ impl Replica {
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         let (able, speaking) =
             (caught_up && clock_ok, self.speaker.speaks(caught_up, clock_ok, now));
+        self.cx.starved = self.speaker.is_starved(now);
         if (speaking, speaking && clock_ok) != (self.cx.watches_links, self.cx.speaker) {
             tracing::info!(speaking, clock_ok, "the speaker changed");
             (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);

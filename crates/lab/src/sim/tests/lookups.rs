@@ -57,6 +57,23 @@ fn lookups_for_a_detached_member_are_merged_and_it_is_found_as_soon_as_it_return
 }
 
 #[test]
+fn a_replica_that_was_kept_from_running_says_busy_sooner() {
+    let busy_within_a_second = |stall_ms| {
+        let mut script = Script::new();
+        let stall: Vec<_> = script.world.replicas_of(ia(D)).map(Fault::Pause).collect();
+        stall.iter().for_each(|&pause| script.world.begin(pause));
+        script.run_ms(stall_ms);
+        stall.iter().for_each(|&pause| script.world.end(pause));
+        script.run_ms(2_000);
+        script.world.replicas_of(ia(X)).for_each(|node| script.world.begin(Fault::Pause(node)));
+        script.ask(D, None, Y);
+        script.run_ms(1_100);
+        script.world.metric_sum("tessa_lookup_replies_total{outcome=\"busy_fetching\"}") > 0.0
+    };
+    assert_eq!([0, 1_200].map(busy_within_a_second), [false, true]);
+}
+
+#[test]
 fn a_slow_source_makes_the_answer_busy_and_never_empty() {
     let mut script = Script::new();
     let pauses: Vec<_> = script.world.replicas_of(ia(X)).map(Fault::Pause).collect();
