@@ -65,6 +65,9 @@ since both are revoked by a signed record; and a host's
 first try into a connection that died with a replica's power. It also excused a domain that no beacon
 had yet come from, which hid a [wrong answer](no-path.md).
 
+Later it was asked more: that complete answers hold the saved core segments too, and, in one seed of
+four, that the network recovers from a rollover amid faults. 2,000 seeds passed both at once.
+
 ## The long runs
 
 `tessa lab simulate --seeds 100000`, in batches of 5,000 on 28 threads of a shared machine.

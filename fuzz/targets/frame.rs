@@ -1,7 +1,11 @@
 //! Frames of control connections. How the stream is cut into pieces must not matter.
 #![no_main]
 
+use std::time::Duration;
+
+use tessa_path::set::SetName;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::LookupMessage;
 use tessa_rpc::frame::{Decoder, encode};
 
 libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| {
@@ -9,10 +13,11 @@ libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| {
 });
 
 fn seeds() {
+    let question = SetName::UP.question(1, 2, Duration::from_secs(3));
     let bodies = [
         Body::Trust(Default::default()),
         Body::Store(Default::default()),
-        Body::Lookup(Default::default()),
+        Body::Lookup(LookupMessage { questions: vec![question], answers: Vec::new() }),
     ];
     tessa_fuzz::seed("frame", [bodies.map(encode).concat()]);
 }

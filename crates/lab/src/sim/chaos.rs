@@ -84,16 +84,13 @@ pub fn run_seed(seed: u64) -> Run {
     let mut chaos = Chaos::new(seed);
     chaos.checker.run_for(&mut chaos.world, WARM_UP.mul_f64(chaos.rng.f64()));
     chaos.world.back_up();
-    let until = chaos.world.elapsed() + CHAOS;
-    while chaos.world.elapsed() < until {
-        chaos.tick();
-    }
-    chaos.end_faults(Duration::MAX);
-    chaos.checker.run_for(&mut chaos.world, RECOVERY);
-    chaos.check_recovery();
-    chaos.check_beaconing();
+    chaos.rage_for(CHAOS);
+    chaos.repair();
     let Chaos { world, checker, rng, story, .. } = &mut chaos;
     story.extend(amnesia::play(world, checker, rng));
+    if chaos.rng.u8(..4) == 0 {
+        chaos.roll_over();
+    }
     chaos.check_failover(seed);
     let Chaos { story, checker: Checker { checked, violations, .. }, world, .. } = chaos;
     Run { story, checked, violations, trace: world.trace() }
@@ -114,6 +111,34 @@ struct Chaos {
 }
 
 impl Chaos {
+    fn rage_for(&mut self, duration: Duration) {
+        let until = self.world.elapsed() + duration;
+        while self.world.elapsed() < until {
+            self.tick();
+        }
+    }
+
+    /// Ends every fault, and checks that the network recovers.
+    fn repair(&mut self) {
+        self.end_faults(Duration::MAX);
+        self.checker.run_for(&mut self.world, RECOVERY);
+        self.check_recovery();
+        self.check_beaconing();
+    }
+
+    /// Replaces a domain's roots in the midst of more faults.
+    fn roll_over(&mut self) {
+        self.rage_for(CHAOS / 8);
+        let domains = Vec::from_iter(self.world.blueprint.topology.domains());
+        let (isd, new_keys) = (domains[self.rng.usize(..domains.len())], self.rng.bool());
+        let at = self.world.elapsed();
+        self.story.push(format!("{at:>8.3?}  roll domain {isd} over (new keys: {new_keys})"));
+        self.checker.rolled_over = true;
+        self.world.roll_over(isd, new_keys);
+        self.rage_for(CHAOS / 4);
+        self.repair();
+    }
+
     /// Failover asks no replica, so it is tried on a network of its own.
     fn check_failover(&mut self, seed: u64) {
         let (promise, at) = (Promise::Failover1s, self.world.elapsed());

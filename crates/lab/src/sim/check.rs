@@ -58,6 +58,8 @@ pub struct Checker {
     pub violations: Vec<Violation>,
     /// The last try of each lookup that has ended, by host.
     pub ended: Vec<(NodeId, Attempt)>,
+    /// A domain has replaced its roots, which may have revoked any saved segment.
+    pub rolled_over: bool,
     /// The longest that one of them took, retries included.
     pub slowest: Duration,
     saved: BTreeMap<(Shelf, SegmentId), Saved>,
@@ -149,6 +151,9 @@ impl Checker {
     /// Every saved segment must be on a majority of its holder's disks, counting those that were
     /// lost and are still being restored. Call it after a fault too.
     pub fn check_disks(&mut self, world: &mut World, only: Option<IsdAs>) {
+        if self.rolled_over {
+            return;
+        }
         let holders: BTreeSet<IsdAs> = self.saved.values().map(|saved| saved.holder).collect();
         for holder in holders.into_iter().filter(|&holder| only.is_none_or(|only| only == holder)) {
             let replicas = world.replicas_of(holder);
@@ -233,7 +238,7 @@ impl Checker {
                     || format!("{}, and said that there is no path", asked()),
                 );
             }
-            if !partial && fresh && wide {
+            if !partial && fresh && wide && !self.rolled_over {
                 let missing = self.missing(world, &attempt, [src, dst], began).cloned();
                 self.expect(world, Promise::SavedSegmentsStay, missing.is_none(), || {
                     format!("{}, and left out {missing:?}", asked())
@@ -247,8 +252,8 @@ impl Checker {
         }
     }
 
-    /// An up segment of `src` or a down segment of `dst` that was saved before the lookup began,
-    /// and that nothing excuses from the answer.
+    /// An up, core or down segment for `src` and `dst` that was saved before the lookup began, and
+    /// that nothing excuses from the answer.
     fn missing(
         &self,
         world: &World,
@@ -259,12 +264,19 @@ impl Checker {
         let is_disturbed = |slot| is_disturbed(world, slot, began);
         // With a dead link anywhere, a core may be out of reach, and its down segments of no use.
         let all_connected = !(0..world.links.ends.len()).any(is_disturbed);
+        // A core needs only its own core segments.
+        let is_core = world.blueprint.topology.network(src).is_some_and(|network| network.core);
+        let ends_near =
+            |core: &Segment| core.last() == src || !is_core && core.last().isd() == src.isd();
         let due = self.saved.iter().filter_map(|(&(shelf, _), saved)| {
             let (_, segment) = saved.versions.iter().rfind(|&&(at, _)| at < began)?;
             let belongs = match shelf {
                 Shelf::Up => segment.last() == src,
                 Shelf::Down => segment.last() == dst && all_connected,
-                Shelf::Core | Shelf::Beacon => false,
+                Shelf::Core => {
+                    ends_near(segment) && segment.first().isd() == dst.isd() && all_connected
+                }
+                Shelf::Beacon => false,
             };
             let lives = segment.servable(world.wall() + MAX_SKEW)
                 && segment.hops().len() > 1
