@@ -27,9 +27,9 @@ A report is pushed, so it has no question to be dated from. The core hands out a
 monotonic clock, and the member dates reports against that. Signed wall-clock times would be simpler,
 but 2 s of allowed skew leave no room.
 
-Every core asks every other directly. Asking two cores per domain would take 16 questions in place of
-41, but adds a level of age: by our arithmetic 2.9 s at worst, of 3.3. We kept the slack and did not
-build it. Nothing is asked while there are no lookups.
+At first every core asked every other directly, for the slack. That was the dearest thing that an idle
+network did; [cost-of-freshness.md](cost-of-freshness.md) has what replaced it. Nothing is asked while
+there are no lookups.
 
 `cargo run --release -p tessa-lab --example replica_faults TOPOLOGY` simulates 420 members under 200
 lookups a second (04c176f):
@@ -47,6 +47,37 @@ In the first version of that run, 53 answers were partial, and we blamed a stall
 waiting for dead cores. Letting a core's answer stand until patience with the next runs out helped
 in one of the two bad seconds only. The other is simply the dead speakers' own domain. Lookup changed
 between the two runs as well, so the fall to 6 is not ours alone.
+
+## A patient router broke the budget
+
+The 1.5 s for detection were the router's plain detection time. Later a stalled router was given up to
+1.5 s of grace, and its stall was not counted at all, so it could say "up" 2.9 s after a cut, or later
+still. No run caught it, since the other end's revocation normally arrives first.
+
+| Option | Verdict |
+| --- | --- |
+| Budget for 2.9 s | Leaves 2 s for reports, which a calm network nearly uses up, and a long stall still breaks it |
+| Have the router say when it last heard each link | A member's report is as old as its oldest link, so every ordinary cut would age both ends by 1.4 s twice over |
+| Say "unknown" from the plain detection time on (`830ce14`) | Chosen. The state existed for starting routers: it vouches for nothing and revokes nothing |
+
+Two more holes came with it. Keepalives that waited in a socket through a stall counted as heard when
+they were read; they now date from the stall's start. And after a cut in one direction, the end that
+still hears depends on the other's patience, so that one tells it by a BFD diagnostic.
+
+What remains: if that router freezes before it has said so, the other starts counting only then.
+Closing this needs about 0.6 s more of the budget, for a case of three faults at once (the third being
+a server that misses the revocation), so [the promise](../docs/promises.md) states it.
+
+## Why reports are not signed
+
+A signature says who spoke, and the question is when. A signed wall-clock time is only good to 2 s
+either way, which is more than the budget has. A signed nonce would be exact, but needs a signature
+from each member for each server that asks. And neither stops a member from vouching for its own dead
+link. We worked out what a lie buys instead: it can only keep a dead link in answers while the signed
+"down" is kept away too, and endpoints leave such a link within a second regardless.
+
+One thing was cheap to close. A core could name 65,536 made-up members, fill the table and keep real ones
+out. Reports now count only for members with a certificate.
 
 ## Not adding load to a slow machine
 

@@ -2,6 +2,7 @@
 //! reconciliation: list what a sibling changed since we last asked, then fetch what we lack.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
@@ -11,7 +12,8 @@ use crate::group::State;
 use crate::record::{Checks, Head};
 use crate::store::{Event, Store, Ticket};
 
-const RECONCILE_EVERY: Duration = Duration::from_secs(30);
+/// Each replica has its own gap in this range, so that those which started together drift apart.
+const RECONCILE_EVERY_MS: Range<u64> = 15_000..30_000;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How long a starting replica waits for an absent one before it goes on as partial.
 const PARTIAL_AFTER: Duration = Duration::from_secs(1);
@@ -31,6 +33,7 @@ pub(crate) struct Pulls {
     /// The newest sync, until a pull starts for it; later callers can share it.
     unstarted: Option<Ticket>,
     started_at: Mono,
+    reconcile_every: Duration,
     /// The state that we have read enough for, and the change that must reach the disk first.
     earned: Option<(State, u64)>,
 }
@@ -62,12 +65,14 @@ struct Pull {
 }
 
 impl Pulls {
-    pub fn new(replicas: usize, now: Mono) -> Pulls {
+    pub fn new(replicas: usize, seed: u64, now: Mono) -> Pulls {
+        let Range { start, end } = RECONCILE_EVERY_MS;
         Pulls {
             sources: (0..replicas).map(|_| Source::default()).collect(),
             syncs: VecDeque::new(),
             unstarted: None,
             started_at: now,
+            reconcile_every: Duration::from_millis(start + seed % (end - start)),
             earned: None,
         }
     }
@@ -240,13 +245,14 @@ impl Store {
     fn poll_source(&mut self, sibling: u8, now: Mono) -> Mono {
         let (ticket, newest_sync) =
             (self.last_ticket, self.pulls.syncs.back().map(|&(ticket, _)| ticket));
+        let reconcile_at = now + self.pulls.reconcile_every;
         let source = self.pulls.source(sibling);
         if let Some(pull) = source.pull.take_if(|pull| now >= pull.ask_again_at) {
             self.ask(sibling, pull, now);
         } else if source.pull.is_none()
             && (now >= source.due || Some(source.asked_for) < newest_sync)
         {
-            (source.asked_for, source.due) = (ticket, now + RECONCILE_EVERY);
+            (source.asked_for, source.due) = (ticket, reconcile_at);
             let pull = Pull {
                 ticket,
                 id: 0,
@@ -320,5 +326,19 @@ impl Store {
             self.emit(Event::Synced { ticket, partial: !complete });
         }
         Mono::NEVER
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn replicas_that_start_together_reconcile_in_different_seconds() {
+        let seeds = (0..200_u64).map(|start| start.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let gaps = seeds.map(|seed| Pulls::new(3, seed, Mono(0)).reconcile_every.as_secs());
+        assert_eq!(gaps.collect::<BTreeSet<_>>(), (15..30).collect());
     }
 }

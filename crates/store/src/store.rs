@@ -142,7 +142,7 @@ impl Store {
             table: Table::default(),
             log: Log::new(0, 0, &config),
             writes: Writes::default(),
-            pulls: Pulls::new(config.replicas.into(), now.mono),
+            pulls: Pulls::new(config.replicas.into(), config.seed, now.mono),
             quotas: config.quotas,
             last_ticket: Ticket(0),
             last_request_id: config.seed,
