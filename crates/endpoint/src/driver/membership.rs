@@ -16,6 +16,10 @@ use crate::Engine;
 /// How often a host that is awake anyway looks whether the topology has changed.
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
+/// How long before the end of its grant a host warns of it, and how often.
+const WARN_WITHIN: Duration = Duration::from_secs(48 * 3600);
+const WARN_EVERY: Duration = Duration::from_secs(3600);
+
 pub(super) struct Membership {
     pub member: Member,
     credentials: Credentials,
@@ -23,6 +27,7 @@ pub(super) struct Membership {
     modified: Option<SystemTime>,
     /// In a host's own folder: the file of its grants, and when that was last changed.
     grants: Option<(PathBuf, Option<SystemTime>)>,
+    warn_at: Mono,
     /// The trust store's count of losses, and of this member's chains, when last looked at.
     seen: (u64, usize),
 }
@@ -37,7 +42,7 @@ impl Membership {
             (path.clone(), modified(&path))
         });
         let (modified, reload_at) = (modified(&member.dir.topology()), now.mono);
-        Ok((Membership { member, credentials, reload_at, modified, grants, seen }, trust))
+        Ok((Membership { member, credentials, reload_at, modified, grants, warn_at: now.mono, seen }, trust))
     }
 
     pub fn signer(&self, trust: &TrustStore, now: Now) -> Signer {
@@ -74,6 +79,13 @@ impl Membership {
         if std::mem::replace(seen, modified) != modified {
             self.reload_credentials();
             engine.set_signer(self.signer(trust, now), now);
+        }
+        if let Some(grant) = self.credentials.installed_signer().grant()
+            && grant.until < now.wall + WARN_WITHIN
+            && self.warn_at <= now.mono
+        {
+            self.warn_at = now.mono + WARN_EVERY;
+            tracing::warn!(until = %grant.until, "this host's grant ends; see `tessa pki host grant`");
         }
     }
 

@@ -5,6 +5,7 @@ mod ceremony;
 mod doctor;
 mod every_path;
 mod faults;
+mod grants;
 mod harness;
 mod joining;
 mod launcher;
