@@ -67,5 +67,30 @@ two entries are its own.
 | Hash on all threads, verify on all threads, then store (cb2b5a9) | 14,963 to 18,934 | 3.3 to 3.7 |
 | One round of threads, storing meanwhile (9feb8d6) | 17,808 to 22,689 | 3.9 to 4.5 |
 
-A segment cost about 200 µs of CPU, and a profile puts about three quarters of that in P-256. The goal
-leaves 120 µs, and assumed 43 µs a check. Six fully busy cores would give about 30,000 here.
+We blamed P-256 for that, and were only half right. Three other things bound it:
+
+- **Each page looked through the whole list of wanted records**, on one thread. That is quadratic,
+  and the largest serial part. Pages of 256 KiB also gave six threads too little to do (c067d2a).
+- **Helper threads decoded the segments that were kept.** glibc grows such a thread's heap with one
+  `mprotect` a page: 14,700 calls in one catch-up. Now the caller decodes ahead of them (051ccdc). We
+  expected a gain and could not show one: 27,100 to 41,100 a second, against 29,500 to 34,000.
+- **Each check parsed its key.** A thread now keeps 32 parsed keys. A segment's CPU went from 119-129 µs
+  to 118-126, with a leaner encoder of the log in the same step.
+
+| Alternating on a machine of its own, on a busy host; 15 runs each | Segments a second | Cores busy |
+| --- | --- | --- |
+| Before (07ee752) | 16,660 to 26,172 | 3.9 to 4.5 |
+| After (051ccdc), now with frames to decode as well | 24,150 to 37,331 | 4.8 to 5.5 |
+
+What is left is the library. Two checks are 72% of a profile, and take 86 µs at the very best of the
+120 that the goal allows a segment; beside busy neighbours they take over 100. No other library is faster:
+
+| One P-256 check, best of 30 batches of 200 | µs |
+| --- | --- |
+| aws-lc-rs 1.20, from the key's bytes | 44.4 |
+| The same with a parsed key | 43.2 |
+| ring 0.17 | 43.8 |
+| graviola 0.4, from bytes; parsed | 49.4; 47.6 |
+
+A table of multiples for each busy signer, or eight checks at once in AVX-512, should be several
+times faster. None of these libraries offers either, and we write no curve arithmetic of our own.

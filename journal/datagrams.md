@@ -52,6 +52,19 @@ reorder flows, which TCP and QUIC take for loss. So `f898486` moves a packet onl
 other flows. With 16 flows a link that gave 2.1 to 2.5 times. One flow of random sizes cannot be
 regrouped, and stays at 1.5 times.
 
+We looked for the rest of that case in our own code, and it is not there: 92% of the router's time is
+in system calls, and 28% is the kernel handing each datagram to the receiver's socket, which both
+routers pay for on loopback. A router that cost nothing itself would reach 1.7 times. Runs of two or
+three datagrams seemed too short to be worth splitting in the kernel, but they are (a local patch,
+three alternating runs):
+
+| One flow of mixed sizes | Packets a second per core |
+| --- | --- |
+| GSO from two datagrams on, as in the product | 254,000 to 272,000 |
+| From three on | 214,000 to 238,000 |
+| `sendmmsg` alone | 185,000 to 207,000 |
+| The stock router | 132,000 to 164,000 |
+
 ## Not built
 
 - Padding small bundles to one length, so that GSO applies under a 1,500-byte MTU. It spends

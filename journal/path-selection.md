@@ -34,6 +34,41 @@ two domains; picking across pairs is the next thing to try.
 We expected the narrow set to lose peering paths, which need the right down segment. It hardly
 does: a member has at most 8 parents, and 8 diverse segments pass through all of them.
 
+## Two cut links
+
+In one full-size run, all the paths from several members to one core crossed one of two links, and
+cutting both cost a lookup and 2.5 s. We counted such pairs offline, on all segments of the full
+topology. The table is for 6,883 pairs whose destination is a core, under a policy that forbids one
+domain. For any destination it was 19 of 6,736, and without a policy none.
+
+| | Pairs that two links can part | Pairs looked up again, wider | Latency lost to one cut, mean |
+| --- | --- | --- | --- |
+| Before | 329 | 1,065 | 1.91 ms |
+| The server's three core segments share no link (0505cb6) | 123 | 1,071 | 2.21 ms |
+| **The host widens if two core links carry all its paths** (5782901) | 0 | 1,394 | 1.91 ms |
+| Both | 0 | 1,194 | 2.20 ms |
+
+The server cannot know the policy, so its disjoint segments often lead through the forbidden domain.
+Only the host can see what is left. Three links can still part a fifth of all pairs.
+
+## What a host's start costs
+
+We took the combiner for a large part of the 21 s in which 512 hosts get their paths and sessions,
+and meant to make it several times cheaper. A profile of one full-size start at 07ee752 says otherwise:
+
+| CPU seconds | Hosts | Replicas, beaconing included |
+| --- | --- | --- |
+| Checking and making P-256 signatures | 114 | 124 |
+| X25519, for sessions | 26 | 0.5 |
+| The kernel | 14 | 28 |
+| Decoding segments | 4.5 | 6.3 |
+| Combining or selecting | 5.1 | 0.1 |
+| All | 208 | 252 |
+
+One route takes about 0.1 ms to combine, so the combiner was left alone. The start shortens only with
+fewer checks. Checking a spare path at its first use would save most of a host's, but would move
+them, and the discovery of a forgery, into the moment of failover.
+
 ## Rejected without building
 
 - **Sending the policy to the server.** Replies could be smaller, but could not be shared between

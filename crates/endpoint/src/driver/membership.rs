@@ -42,7 +42,18 @@ impl Membership {
             (path.clone(), modified(&path))
         });
         let (modified, reload_at) = (modified(&member.dir.topology()), now.mono);
-        Ok((Membership { member, credentials, reload_at, modified, grants, warn_at: now.mono, seen }, trust))
+        Ok((
+            Membership {
+                member,
+                credentials,
+                reload_at,
+                modified,
+                grants,
+                warn_at: now.mono,
+                seen,
+            },
+            trust,
+        ))
     }
 
     pub fn signer(&self, trust: &TrustStore, now: Now) -> Signer {

@@ -20,11 +20,14 @@ const MODEST_PER_S: f64 = 100.0;
 #[derive(clap::Args)]
 pub struct Args {
     /// Questions a second, from all greedy clients together. They hold no set and never back off.
-    #[arg(long, value_delimiter = ',', default_value = "2000,400000,500000,600000,800000,6000000")]
+    #[arg(long, value_delimiter = ',', default_value = "2000,200000,300000,400000,600000")]
     rates: Vec<f64>,
+    /// How often it then offers the best of those rates, and ten times what that had answered.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
+    rounds: u8,
     #[arg(long, default_value_t = 8)]
     greedy: u64,
-    #[arg(long, default_value_t = 3.0)]
+    #[arg(long, default_value_t = 0.5)]
     seconds: f64,
 }
 
@@ -46,7 +49,7 @@ pub fn run(lab: &Lab, args: &Args) -> Result<()> {
     println!(
         "offered/s  answered/s     busy/s  no reply  slowest ms  peak MiB | modest: busy  p99 ms"
     );
-    for &rate in &args.rates {
+    let step = |rate: f64| -> Result<f64> {
         let rates = (0..args.greedy).map(|_| rate / args.greedy as f64).chain([MODEST_PER_S]);
         let mut tallies = thread::scope(|scope| {
             let client = |(seed, rate)| {
@@ -61,18 +64,31 @@ pub fn run(lab: &Lab, args: &Args) -> Result<()> {
         let mut modest = tallies.pop().context("no client")?;
         let per_s =
             |count: fn(&Tally) -> u64| tallies.iter().map(count).sum::<u64>() as f64 / args.seconds;
+        let answered = per_s(|tally| tally.answered_in_time);
         let lost: u64 = tallies.iter().map(|tally| tally.sent - tally.millis.len() as u64).sum();
         let slowest = tallies.iter().flat_map(|tally| &tally.millis).fold(0.0, |a, &b| b.max(a));
         println!(
-            "{:9.0} {:11.0} {:10.0} {lost:9} {slowest:11.0} {:9} | {:12} {:7.1}",
+            "{:9.0} {answered:11.0} {:10.0} {lost:9} {slowest:11.0} {:9} | {:12} {:7.1}",
             per_s(|tally| tally.sent),
-            per_s(|tally| tally.answered_in_time),
             per_s(|tally| tally.busy),
             peak_mib(pid)?,
             modest.busy,
             quantile(&mut modest.millis, 0.99),
         );
+        Ok(answered)
+    };
+    let mut best = (0.0, 0.0);
+    for &rate in &args.rates {
+        let answered = step(rate)?;
+        best = if answered > best.0 { (answered, rate) } else { best };
     }
+    // In turn, since a shared machine's speed changes from second to second.
+    let (mut at_best, mut at_tenfold) = (0.0, 0.0);
+    for _ in 0..args.rounds {
+        at_best += step(best.1)?;
+        at_tenfold += step(10.0 * best.0)?;
+    }
+    println!("at ten times its best rate it keeps {:.0}%", 100.0 * at_tenfold / at_best);
     Ok(())
 }
 
