@@ -80,11 +80,29 @@ its capacity. So one "busy" now covers the rest of a message.
 | 400,000 | 346,000, 325,000, 308,000 | Never busy; 5.5 ms |
 | 3,000,000 | 252,000, 189,000, 245,000 | Never busy; 4.5 ms |
 
-That is 73%, 58% and 79% of each run's best, so **the goal of 80% is missed**, and the change gained
-less than we expected. Every question still has to be decoded before it is refused, which we take
-to be the rest; we did not profile it. Not reading a greedy client's socket would avoid that, but
-leave its questions without a reply. Every question had its reply within 102 ms, and the replica
-stayed under 19 MiB.
+That is 73%, 58% and 79% of each run's best, against a goal of 80%. We took decoding for the cause.
+A profile found three:
+
+- **Decoding** took 22% of the replica at 4,000,000 a second. Reading questions in place takes 5 to
+  7% (7ec4c17).
+- **The replica slept with work in hand.** After each slice of 256 answers it set a timer for "now",
+  which the runtime rounds up to the next millisecond. We noticed when a quarter of the slice gave
+  exactly a quarter of the rate (44f020b). The same nap followed every 48 signature checks.
+- **The benchmark's own clients** took turns with the replica on its core, and the machine's speed
+  varied by a quarter from one step to the next. With both fixes, single steps still gave 76%, 85% and
+  110%, and alternating steps 71%, 88% and 93%. The benchmark now also gives the replica a core.
+
+| Share kept at ten times the best rate; one domain of 70, eight alternations a run | Three runs |
+| --- | --- |
+| Before (07ee752) | 100%, 81%, 80% |
+| After (a4248ac) | 91%, 92%, 90% |
+
+So much of the miss was in the measuring. Every question has its reply within 80 ms, the replica stays
+within 20 MiB, and the modest client is never told busy.
+
+Refusing still comes before answering, so at about a hundred times its capacity a replica would do
+nothing else. Not reading a greedy client's socket would avoid that, but leave its questions without
+a reply; we did not build it.
 
 ## The workload
 

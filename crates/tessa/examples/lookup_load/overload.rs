@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
 use tessa_path::set::{Breadth, SetKind, SetName, each_answer};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::LookupMessage;
@@ -46,6 +48,7 @@ pub fn run(lab: &Lab, args: &Args) -> Result<()> {
     let me = *leaves.last().context("the lab has only cores")?;
     let replica = lab.member(me)?.topology.replicas.pop().context("no replica")?.addr;
     let pid = lab.replica_pids(me)?.pop().context("no replica")?;
+    give_own_core(pid)?;
     println!(
         "offered/s  answered/s     busy/s  no reply  slowest ms  peak MiB | modest: busy  p99 ms"
     );
@@ -90,6 +93,18 @@ pub fn run(lab: &Lab, args: &Args) -> Result<()> {
     }
     println!("at ten times its best rate it keeps {:.0}%", 100.0 * at_tenfold / at_best);
     Ok(())
+}
+
+/// Keeps the replica to one of our cores from now on, and the clients to the others. At millions
+/// of questions a second they would otherwise take turns with it.
+fn give_own_core(pid: u32) -> Result<()> {
+    let (mut ours, mut own) = (sched_getaffinity(Pid::from_raw(0))?, CpuSet::new());
+    let core =
+        (0..CpuSet::count()).find(|&core| ours.is_set(core) == Ok(true)).context("no core")?;
+    own.set(core)?;
+    ours.unset(core)?;
+    sched_setaffinity(Pid::from_raw(0), &ours).context("the clients need a core too")?;
+    Ok(sched_setaffinity(Pid::from_raw(pid.cast_signed()), &own)?)
 }
 
 fn offer(
