@@ -117,7 +117,21 @@ fn a_banks_revocation_reaches_every_host_without_any_lookup() {
 }
 
 #[test]
-fn a_member_whose_first_core_is_frozen_hears_from_its_spare() {
+fn a_member_whose_first_core_passes_nothing_on_hears_from_its_spare() {
+    let mut network = Network::new();
+    let deaf = network.world.replicas_of(ia(&core(2, 1)));
+    for from in network.world.replicas().filter(|node| !deaf.contains(node)) {
+        if !network.banks.contains(&network.world.isd_as(from)) {
+            deaf.clone().for_each(|to| network.world.begin(Fault::Block(from, to)));
+        }
+    }
+    network.cut(&core(1, 3), 4);
+    network.run_ms(4_500);
+    assert_eq!(network.hosts_that_ban(&core(1, 3), 4), DOMAINS * BANKS);
+}
+
+#[test]
+fn a_member_whose_core_is_frozen_hears_from_another() {
     let mut network = Network::new();
     network.pause(&core(2, 1));
     network.pause(&core(3, 2));
@@ -137,6 +151,14 @@ fn no_report_grows_old_while_clocks_disagree_or_a_core_freezes() {
     assert!(network.checker.ended.iter().all(|(_, answer)| is_complete(answer)));
     network.pause(&core(2, 4));
     network.look_up_for(&hosts, 10);
+    assert_eq!(network.world.metric_sum("tessa_links_unvouched_total"), 0.0);
+}
+
+#[test]
+fn no_report_grows_old_when_the_other_domains_gather_none() {
+    let mut network = Network::new();
+    network.look_up_for(&[network.hosts[0]], 15);
+    assert!(network.checker.ended.len() > 70);
     assert_eq!(network.world.metric_sum("tessa_links_unvouched_total"), 0.0);
 }
 
