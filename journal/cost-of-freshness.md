@@ -86,4 +86,5 @@ calm, where it counted 3,900 to 5,100. Its faults made 6 answers partial, as bef
 - **"The last 2 s before time 0 are idle."** They held the cores' exchange, which lingered for 3 s after the
   last lookup; the 8 s and 30 s timers of all replicas, in step since the start; and the lab's own hosts,
   which looked for time 0 ten times a second (0.33 cores). When the start got
-  quicker, the stores' first comparison, 30 s after it, moved into the window (2.7 cores). Each replica now has its own gap.
+  quicker, the stores' first comparison, 30 s after it, moved into the window (2.7 cores). Each replica now has its own gap, and
+  the next run idled at 1.9 (`2dafed1`).

@@ -141,6 +141,24 @@ fn a_member_whose_core_is_frozen_hears_from_another() {
 }
 
 #[test]
+fn a_lookup_that_comes_before_the_members_turn_fetches_the_record_at_once() {
+    let mut network = Network::new();
+    let (asker, other) = (network.hosts[0], network.hosts[1]);
+    network.look_up_for(&[asker, other], 3);
+    // The core goes on gathering reports, and the asker's replica stops.
+    network.look_up_for(&[other], 1);
+    network.world.reload(ia(&core(1, 1)), |member| member.settings.drained = [2].into());
+    network.run_ms(2);
+    network.checker.slowest = Duration::ZERO;
+    network.look_up_for(&[asker], 1);
+    assert!(
+        (1..100).contains(&network.checker.slowest.as_millis()),
+        "{:?}",
+        network.checker.slowest
+    );
+}
+
+#[test]
 fn no_report_grows_old_while_clocks_disagree_or_a_core_freezes() {
     let (mut network, mut rng) = (Network::new(), fastrand::Rng::with_seed(1));
     for node in network.world.replicas() {
