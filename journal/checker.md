@@ -86,6 +86,14 @@ We also read the lookup path for ways in which a complete answer could omit a sa
 | Clocks | Saving and asking are timed on one machine. A replica that is over 2 s off answers busy |
 | Lost trust | It is a revocation; but it did make "no path" look final, see [no-path.md](no-path.md) |
 
+## An expired segment that was not
+
+In a test on a starved machine, with 15 s segments and stalls of several seconds, `only_valid_segments`
+broke twice: a host had sent on an expired segment. The endpoint holds each path against the clock
+as it chooses it, but the lab dated that use when it next took the endpoint's events. If the expiry
+lies between two such moments, the use is now dated at the first. This cause is read from the code;
+the run's history was not kept.
+
 ## What is excused, and why
 
 Each excuse is a place where a fault could hide, so there are few.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessa_endpoint::directory::Outcome;
+use tessa_endpoint::sim::{Trouble, trial_of};
 
 use super::keys::SeededKeys;
 use super::{
@@ -91,7 +92,8 @@ pub fn run_seed(seed: u64) -> Run {
     if chaos.rng.u8(..4) == 0 {
         chaos.roll_over();
     }
-    chaos.check_failover(seed);
+    chaos.check_failover(Trouble::OneLink, seed);
+    chaos.check_failover([Trouble::TwoLinks, Trouble::Machine][seed as usize % 2], seed);
     let Chaos { story, checker: Checker { checked, violations, .. }, world, .. } = chaos;
     Run { story, checked, violations, trace: world.trace() }
 }
@@ -140,12 +142,12 @@ impl Chaos {
     }
 
     /// Failover asks no replica, so it is tried on a network of its own.
-    fn check_failover(&mut self, seed: u64) {
+    fn check_failover(&mut self, trouble: Trouble, seed: u64) {
         let (promise, at) = (Promise::Failover1s, self.world.elapsed());
-        match tessa_endpoint::sim::trial(seed) {
+        match trial_of(trouble, seed) {
             Ok(trial) => {
                 *self.checker.checked.entry(promise).or_default() += trial.messages as u64;
-                self.story.push(format!("{at:>8.3?}  try failover: {trial:?}"));
+                self.story.push(format!("{at:>8.3?}  try failover ({trouble:?}): {trial:?}"));
             }
             Err(what) => self.checker.violations.push(Violation { promise, at, what }),
         }

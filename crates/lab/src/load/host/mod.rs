@@ -173,6 +173,7 @@ impl Host<'_> {
                 Event::Directory(_) => {}
             }
         }
+        pen.events_taken = t;
     }
 
     fn obey(&mut self, t: Nanos) {

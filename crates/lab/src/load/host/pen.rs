@@ -22,6 +22,8 @@ pub struct Pen {
     pub name: String,
     /// How often it found the queue full.
     pub waits: u64,
+    /// When the host last took the endpoint's events. What it takes next happened after that.
+    pub events_taken: Nanos,
     ring: Ring,
     words: Vec<u64>,
     /// By a hash of their hops.
@@ -52,6 +54,7 @@ impl Pen {
         Ok(Pen {
             name: node.name.clone(),
             waits: 0,
+            events_taken: 0,
             ring: Ring::open(&ring_path(dir, node))?,
             words: Vec::new(),
             paths: HashMap::default(),
@@ -111,6 +114,12 @@ impl Pen {
 
     /// Has the checker verify a segment.
     pub fn show(&mut self, t: Nanos, segment: &Segment, source: Source) {
+        // A host may stall between the endpoint's look at the clock and this one.
+        let t = if (self.events_taken..=t).contains(&segment.expiry().0) {
+            self.events_taken
+        } else {
+            t
+        };
         let (node, bytes) = (self.name.clone(), segment.bytes().to_vec());
         self.fact(t, Fact::Segment { node, bytes, in_use: source == Source::InUse });
     }
