@@ -362,7 +362,7 @@ impl Replica {
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         let (able, speaking) =
             (caught_up && clock_ok, self.speaker.speaks(caught_up, clock_ok, now));
-        self.cx.starved = self.speaker.is_starved(now);
+        self.cx.starved = self.speaker.is_starved(now) || self.cx.tempo.is_starting(now);
         if (speaking, speaking && clock_ok) != (self.cx.watches_links, self.cx.speaker) {
             tracing::info!(speaking, clock_ok, "the speaker changed");
             (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);

@@ -21,6 +21,7 @@ const ROUNDS_PER_LIFE: u32 = 6;
 
 /// The longest time from a start to the last turn. The first fifth of it has no turns.
 const EASE: Duration = Duration::from_secs(25);
+const STARTING: Duration = Duration::from_secs(5);
 /// Easing takes at most one part in so many of the life that any stored segment has left.
 const LIFE_SHARE: u32 = 20;
 
@@ -72,6 +73,11 @@ impl Tempo {
     /// Whether this replica started too recently to have kept its member's connections.
     pub fn is_new(&self, now: Mono) -> bool {
         now < self.started + EASE
+    }
+
+    /// Whether it is still opening the connections that lookups need.
+    pub fn is_starting(&self, now: Mono) -> bool {
+        now < self.started + STARTING
     }
 
     /// When one neighbour or core has its turn; `now`, unless the replica is easing in.

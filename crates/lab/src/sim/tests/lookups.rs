@@ -6,7 +6,7 @@ use tessa_endpoint::directory::{Event, NoPaths, RouteId};
 use tessa_path::Policy;
 
 use super::*;
-use crate::sim::{Fault, Observation};
+use crate::sim::{DiskAfter, Fault, Observation};
 
 impl Script {
     pub(super) fn want(&mut self, from: &str, to: &str) -> RouteId {
@@ -71,6 +71,23 @@ fn a_replica_that_was_kept_from_running_says_busy_sooner() {
         script.world.metric_sum("tessa_lookup_replies_total{outcome=\"busy_fetching\"}") > 0.0
     };
     assert_eq!([0, 1_200].map(busy_within_a_second), [false, true]);
+}
+
+#[test]
+fn a_restarted_replica_that_waits_for_its_cores_does_not_send_hosts_away() {
+    let mut script = Script::new();
+    script.world.replicas_of(ia(A)).for_each(|node| script.world.begin(Fault::Pause(node)));
+    for node in script.world.replicas_of(ia(D)) {
+        script.world.begin(Fault::Kill(node, DiskAfter::Kept));
+        script.world.end(Fault::Kill(node, DiskAfter::Kept));
+    }
+    script.run_ms(200);
+    script.ask(D, Some(1), Y);
+    script.run_ms(1_100);
+    let mut replies = |outcome| {
+        script.world.metric_sum(&format!("tessa_lookup_replies_total{{outcome=\"{outcome}\"}}"))
+    };
+    assert!(replies("busy_fetching") > 0.0 && replies("busy_stale") == 0.0);
 }
 
 #[test]
