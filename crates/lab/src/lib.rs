@@ -4,6 +4,8 @@ pub mod emulate;
 pub mod events;
 pub mod flood;
 mod forecast;
+#[allow(unsafe_code)]
+mod huge_pages;
 mod input;
 pub mod keeper;
 pub mod launch;

@@ -24,6 +24,7 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     ensure!(getppid().as_raw() == keeper, "the lab was stopped");
     tessa_ops::init_logs();
     let spec = dir.spec(name)?;
+    crate::huge_pages::collapse_code();
     let table = FaultTable::open(&dir.faults())?;
     rustix::process::nice(niceness(&spec))?;
     let clock = table.clock(spec.index);

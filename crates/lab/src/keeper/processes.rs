@@ -15,15 +15,9 @@ use nix::unistd::Pid;
 use super::{State, Status};
 use crate::layout::{self, Node, Role};
 use crate::scenario::Disk;
-use crate::{LabDir, Layout, parallel};
+use crate::{LabDir, Layout, huge_pages, parallel};
 
 const STARTERS: usize = 8;
-/// Has glibc keep a heap in huge pages, and keep what is freed. Hosts that share a machine find
-/// their sessions cold at every wake-up, and a miss then costs half as much. Other nodes' heaps
-/// are too small to gain.
-const ALLOCATOR: &str = "GLIBC_TUNABLES";
-const HUGE_PAGES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x200000:\
-    glibc.malloc.mmap_threshold=0x100000:glibc.malloc.trim_threshold=0x4000000";
 
 /// A node to start, by index, and where to send its process id.
 type Job = (usize, Node, Sender<(usize, Result<i32>)>);
@@ -216,9 +210,7 @@ fn spawn(dir: &LabDir, program: &Path, node: &Node) -> Result<i32> {
     let mut command = Command::new(program);
     command.args(["lab", "node", &node.name, "--keeper", &Pid::this().to_string(), "--dir"]);
     command.arg(dir.path()).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-    if node.role == Role::Host && std::env::var_os(ALLOCATOR).is_none() {
-        command.env(ALLOCATOR, HUGE_PAGES);
-    }
+    huge_pages::ask_for(&mut command, node.role);
     Ok(command.spawn()?.id().cast_signed())
 }
 
