@@ -94,7 +94,7 @@ A profile found three:
 
 | Share kept at ten times the best rate; one domain of 70, eight alternations a run | Three runs |
 | --- | --- |
-| Before (07ee752) | 100%, 81%, 80% |
+| Before (07ee752) | 81%, 80%, and 100% of a best rate that was a quarter lower |
 | After (a4248ac) | 91%, 92%, 90% |
 
 So much of the miss was in the measuring. Every question has its reply within 80 ms, the replica stays
