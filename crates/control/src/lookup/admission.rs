@@ -20,6 +20,8 @@ pub(super) struct Request {
     pub client: Peer,
     pub id: u64,
     pub name: SetName,
+    /// The client asked for more of the set than `name` says.
+    pub narrowed: bool,
     /// The digest of the set that the client holds.
     pub held: u64,
     pub max_age: Duration,
@@ -114,7 +116,15 @@ mod tests {
 
     fn request(host: u64) -> Request {
         let (client, name) = (Peer::Host(host), SetName::UP);
-        Request { client, id: 0, name, held: 0, max_age: Duration::ZERO, arrived: Mono(0) }
+        Request {
+            client,
+            id: 0,
+            name,
+            narrowed: false,
+            held: 0,
+            max_age: Duration::ZERO,
+            arrived: Mono(0),
+        }
     }
 
     #[test]

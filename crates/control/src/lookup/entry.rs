@@ -11,7 +11,7 @@ use tessa_wire::IsdAs;
 use super::admission::Request;
 use super::sources::{self, Source};
 use super::upstream::{Ask, Upstreams};
-use super::view::{Versions, View};
+use super::view::{Versions, View, is_few_downs};
 use crate::replica::Cx;
 
 /// The oldest that a served part may be, counted from its source through every cache. Age can
@@ -95,10 +95,11 @@ impl Entry {
         let asking = self.parts.values().any(|part| part.asking);
         let verdict = |request| self.verdict(cx, request, conditions, upstreams);
         if !asking
+            || is_few_downs(name)
             || self.view.gaps.partial
             || self.waiting.iter().any(|request| verdict(request).is_some())
         {
-            self.renew(cx, name, versions);
+            self.renew(cx, name, versions, upstreams);
         }
         self.ask(cx, name, conditions, upstreams);
         let mut waiting = std::mem::take(&mut self.waiting);
@@ -108,6 +109,11 @@ impl Entry {
             gaps.map(|gaps| reply(*request, self.answer(request, gaps))).is_none()
         });
         self.waiting = waiting;
+    }
+
+    /// Whether an answer from this source could add anything that is wanted.
+    pub fn has_use_for(&self, source: Source) -> bool {
+        !(self.view.suffices && self.held(source).segments().is_empty())
     }
 
     /// What is held of a source's part.
@@ -137,11 +143,17 @@ impl Entry {
         segments.map(|segment| segment.bytes().len()).sum()
     }
 
-    fn renew(&mut self, cx: &Cx, name: SetName, versions: Versions) {
-        if self.generation.replace(versions.trust) != Some(versions.trust) {
+    fn renew(&mut self, cx: &Cx, name: SetName, versions: Versions, upstreams: &Upstreams) {
+        let is_silent = |source| upstreams.is_silent(source, cx.now.mono);
+        let needs_others = sources::are_chosen(cx, name)
+            && (self.parts.is_empty() || self.parts.keys().copied().any(is_silent));
+        if self.generation.replace(versions.trust) != Some(versions.trust) || needs_others {
             let mut old = std::mem::take(&mut self.parts);
-            let sources = sources::of(cx, name).into_iter();
+            let sources = sources::of(cx, name, is_silent).into_iter();
             self.parts = sources.map(|s| (s, old.remove(&s).unwrap_or_default())).collect();
+            if !old.is_empty() {
+                self.view.invalidate();
+            }
         }
         if !self.view.is_current(versions, cx.now.mono) {
             let fetched = self.parts.values().flat_map(|part| part.fetched.set.segments());
@@ -211,12 +223,19 @@ impl Entry {
                 gaps.partial = true;
             }
         }
+        // What is left out then is left out by choice.
+        gaps.partial &= !self.view.suffices;
+        gaps.truncated |= self.view.suffices;
         gaps.partial |= self.view.owed && !(gaps.reduced && self.view.set.segments().is_empty());
         Some(gaps)
     }
 
     /// Whether a part is recent enough for a request.
     fn serves(&self, cx: &Cx, part: &Part, request: &Request, conditions: Conditions) -> bool {
+        if self.view.suffices {
+            return part.fetched.set.segments().is_empty()
+                || part.age_at(request.arrived) <= max_age(request);
+        }
         let Some(asked) = part.asked else { return false };
         // A core has no down segments; any other empty set may be about to fill.
         let is_core = |dst: IsdAs| cx.trust.cores(dst.isd(), cx.now.wall).contains(&dst);
@@ -233,14 +252,15 @@ impl Entry {
     }
 
     fn answer(&self, request: &Request, gaps: Gaps) -> Segments {
-        let age = self.parts.values().map(|part| part.age_at(request.arrived)).max();
+        let counts = |part: &&Part| !(self.view.suffices && part.fetched.set.segments().is_empty());
+        let age = self.parts.values().filter(counts).map(|part| part.age_at(request.arrived)).max();
         let unchanged = request.held == self.view.set.digest();
         let segments = if unchanged { &[] } else { self.view.set.segments() };
         Segments {
             segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
             unchanged,
-            partial: gaps.partial,
-            truncated: gaps.truncated,
+            partial: gaps.partial || request.narrowed,
+            truncated: gaps.truncated || request.narrowed,
             reduced: gaps.reduced,
             age_ms: u32::try_from(age.unwrap_or_default().as_millis()).unwrap_or(u32::MAX),
         }

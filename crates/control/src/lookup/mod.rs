@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_path::set::{Intake, SetName, each_answer};
+use tessa_path::set::{Breadth, Intake, SetKind, SetName, each_answer};
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, Question};
 use tessa_rpc::Peer;
@@ -48,6 +48,10 @@ const TICK: Duration = Duration::from_millis(100);
 const REQUESTS_PER_POLL: usize = 256;
 const BYTES_PER_POLL: usize = 1 << 20;
 const SIGNATURES_PER_POLL: u64 = 48;
+
+/// For so long after a domain's keys have changed, the usual sets are cut down to the few segments
+/// that its senders need anyway. Each other one would cost checks that keep those senders waiting.
+const REPLACING_FOR: Duration = Duration::from_secs(7);
 
 /// The pause before a source that failed is asked again, unless it named one.
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -108,8 +112,10 @@ impl Lookup {
         }
         let max_age = Duration::from_millis(question.max_age_ms.into());
         let (client, id, held) = (sender.peer, question.id, question.held);
-        if !self.admission.offer(Request { client, id, name, held, max_age, arrived: cx.now.mono })
-        {
+        let narrowed = name.breadth == Breadth::Usual && is_being_replaced(cx, name);
+        let name = if narrowed { SetName { breadth: Breadth::Few, ..name } } else { name };
+        let request = Request { client, id, name, narrowed, held, max_age, arrived: cx.now.mono };
+        if !self.admission.offer(request) {
             return Err(busy(Cause::Overloaded));
         }
         self.wants_sync |= sources::uses_shelf(cx, name);
@@ -141,10 +147,17 @@ impl Lookup {
 
     fn verify_answers(&mut self, cx: &mut Cx) {
         let mut budget = SIGNATURES_PER_POLL;
-        while let Some((member, ask, intake)) = self.intakes.front_mut()
-            && let Some(fetched) =
+        while let Some((member, ask, intake)) = self.intakes.front_mut() {
+            if let Some(entry) = self.cache.get(ask.name).filter(|e| !e.has_use_for(ask.source)) {
+                entry.on_failed(ask.source, cx.now.mono);
+                self.intakes.pop_front();
+                continue;
+            }
+            let Some(fetched) =
                 intake.advance(&mut cx.verifier, &cx.trust, cx.now.wall, &mut budget)
-        {
+            else {
+                break;
+            };
             self.rejected_segments += u64::from(fetched.forged + fetched.lapsed);
             if fetched.forged > 0 {
                 tracing::warn!(%member, count = fetched.forged, "a core sent forged segments");
@@ -325,6 +338,20 @@ fn readiness(cx: &Cx) -> Freshness {
         Freshness::Stale
     } else {
         cx.links.freshness(cx.now)
+    }
+}
+
+/// Whether the set's segments begin or end in a domain that has just changed keys.
+fn is_being_replaced(cx: &Cx, name: SetName) -> bool {
+    let has_changed = |isd| {
+        cx.trust
+            .last_superseded(isd)
+            .is_some_and(|at| (at..at + REPLACING_FOR).contains(&cx.now.wall))
+    };
+    match name.kind {
+        SetKind::Up => false,
+        SetKind::Core(isd) => has_changed(isd) || has_changed(cx.me.isd()),
+        SetKind::Down(network) => has_changed(network.isd()),
     }
 }
 

@@ -31,8 +31,16 @@ pub(super) fn uses_shelf(cx: &Cx, name: SetName) -> bool {
     name.local || cx.member.topology.core && domain_of(cx, name) == cx.me.isd()
 }
 
+/// Whether the set comes from a few near cores of this member's choosing. Their own core segments
+/// are far fewer than those between all pairs of cores, and nobody has to gather them.
+pub(super) fn are_chosen(cx: &Cx, name: SetName) -> bool {
+    name.breadth == Breadth::Few
+        && matches!(name.kind, SetKind::Core(_))
+        && !(name.local || cx.member.topology.core)
+}
+
 /// Who else holds parts of the set.
-pub(super) fn of(cx: &Cx, name: SetName) -> Vec<Source> {
+pub(super) fn of(cx: &Cx, name: SetName, is_silent: impl Fn(Source) -> bool) -> Vec<Source> {
     if name.local {
         Vec::new()
     } else if uses_shelf(cx, name) {
@@ -42,9 +50,12 @@ pub(super) fn of(cx: &Cx, name: SetName) -> Vec<Source> {
         // A domain without a TRC has nobody to ask.
         let isd = domain_of(cx, name);
         Vec::from_iter(cx.trust.latest(isd, cx.now.wall).map(|_| Source::AnyCore(isd)))
-    } else if name.breadth == Breadth::Few && matches!(name.kind, SetKind::Core(_)) {
-        // Far fewer than those between all pairs of cores, and nobody has to gather them.
-        nearest_cores(cx, cx.me.isd()).into_iter().take(NEAR_CORES).map(Source::Core).collect()
+    } else if are_chosen(cx, name) {
+        let mut cores =
+            Vec::from_iter(nearest_cores(cx, cx.me.isd()).into_iter().map(Source::Core));
+        cores.sort_by_key(|&core| is_silent(core));
+        cores.truncate(NEAR_CORES);
+        cores
     } else {
         vec![Source::AnyCore(cx.me.isd())]
     }

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Breadth, Gaps, SegmentSet, SetName, Standing};
-use tessa_path::{Segment, Verified};
+use tessa_path::set::{Breadth, Gaps, SegmentSet, SetKind, SetName, Standing};
+use tessa_path::{Segment, Verified, are_apart};
 
 use super::owed;
 use crate::links::Verdict;
@@ -31,6 +31,8 @@ pub(super) struct View {
     pub unsure_since: Option<Mono>,
     /// Beaconing owes it segments, unless it is empty because links are down.
     pub owed: bool,
+    /// The few down segments that were asked for share no link, so others would add nothing.
+    pub suffices: bool,
     trusted: Trusted,
     /// Which of those may be served. `set` is a selection from them.
     servable: Vec<bool>,
@@ -105,6 +107,7 @@ impl View {
             self.set = SegmentSet::new(fitting(name.select(&whole)));
             self.gaps.truncated = self.set.segments().len() < whole.len();
             self.servable = servable;
+            self.suffices = is_few_downs(name) && are_apart(self.set.segments());
         }
         let had_some = self.trusted.to_replace || !segments.is_empty();
         self.owed = match self.set.segments() {
@@ -115,6 +118,11 @@ impl View {
             }
         };
     }
+}
+
+/// Whether this is a set that may suffice before all of its parts are in.
+pub(super) fn is_few_downs(name: SetName) -> bool {
+    name.breadth == Breadth::Few && matches!(name.kind, SetKind::Down(_))
 }
 
 fn trusted<'a>(

@@ -191,7 +191,8 @@ impl Fetcher {
             && let Some((replica, number, question, _)) = self.intakes.pop_front()
         {
             self.rejected_segments += u64::from(fetched.forged + fetched.lapsed);
-            if fetched.forged + fetched.lapsed > 0 {
+            // In a rollover, segments may well lapse on their way.
+            if fetched.forged > 0 || fetched.lapsed > 0 && fetched.set.segments().is_empty() {
                 self.replicas.pass_over(replica);
             }
             // "Unchanged" is only the server's word that the held segments are still good.

@@ -5,6 +5,7 @@
 //! has handed out stay usable until they expire, whether or not a replica can be reached.
 
 mod client;
+mod doubts;
 mod fetch;
 mod news;
 mod pace;
@@ -32,10 +33,11 @@ use tessa_trust::{TrustStore, feed};
 use tessa_wire::{IfId, IsdAs};
 
 pub use self::client::Client;
+use self::doubts::Doubts;
 use self::fetch::{Ending, Fetch, Fetcher, Owner};
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
 use self::pace::Pace;
-use self::recovery::{Beat, Probing};
+use self::recovery::{Batches, Beat};
 use self::replicas::Replicas;
 use self::route::{Host, Lane, Route};
 use self::routes::Routes;
@@ -46,11 +48,6 @@ use self::verdicts::{Verdict, Verdicts};
 const SIGNATURES_PER_POLL: u64 = 24;
 const ROUTES_PER_POLL: usize = 4;
 const UNCACHED_PER_POLL: usize = 1_024;
-
-/// A domain's new certificates come in several batches. Paths are judged once none has come for
-/// this long, and no later than that after the first.
-const DOUBT_DELAY: Duration = Duration::from_millis(250);
-const LONGEST_DOUBT_DELAY: Duration = Duration::from_millis(1_000);
 
 /// Routes hear of link states after this long, when the failover that they started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
@@ -88,14 +85,11 @@ pub struct Directory {
     events: VecDeque<Event>,
     /// Of first lookups and of retries.
     paces: [Pace; 2],
-    probing: Probing,
+    batches: Batches,
     next_sweep: Mono,
-    /// The trust store's counters, when they were last acted on.
+    /// The trust store's generation, when it was last acted on.
     generation: u64,
-    warnings: u64,
-    /// Routes whose signers must be judged again, and from when.
-    doubted: (Vec<RouteId>, Mono),
-    doubted_since: Option<Mono>,
+    doubts: Doubts,
     /// When routes hear of link states, and whether links went down and came up.
     links_news: Option<(Mono, bool, bool)>,
     stats: Stats,
@@ -113,7 +107,7 @@ impl Directory {
         let mut rng = fastrand::Rng::with_seed(seed);
         let replicas = Replicas::new(topology.replicas.len(), &mut rng, now.mono);
         let me = topology.isd_as;
-        let (generation, warnings) = (trust.generation(), trust.warnings());
+        let (generation, doubts) = (trust.generation(), Doubts::new(&trust));
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
             host: Host {
@@ -135,12 +129,10 @@ impl Directory {
             uncached: Uncached::default(),
             events: VecDeque::new(),
             paces: Default::default(),
-            probing: Probing::default(),
+            batches: Batches::default(),
             next_sweep: now.mono,
             generation,
-            warnings,
-            doubted: (Vec::new(), Mono::NEVER),
-            doubted_since: None,
+            doubts,
             links_news: None,
             stats: Stats::default(),
         }
@@ -275,7 +267,7 @@ impl Directory {
         if let Some((due, id)) = self.routes.next_review() {
             if due <= now.mono {
                 let host = &mut self.host;
-                self.routes.update(id, &mut self.events, now, |r| r.review(false, host, now));
+                self.routes.update(id, &mut self.events, now, |r| r.review(&[], host, now));
             }
             deadline = deadline.min(due);
         }
@@ -340,24 +332,14 @@ impl Directory {
         let next_change = now.mono + (trust.next_change() - now.wall);
         if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
             self.events.push_back(Event::Trust);
-            if std::mem::replace(&mut self.warnings, trust.warnings()) != trust.warnings() {
-                self.probing.start_over();
-                let latest = *self.doubted_since.get_or_insert(now.mono) + LONGEST_DOUBT_DELAY;
-                self.doubted = (self.route_ids(), latest.min(now.mono + DOUBT_DELAY));
-            }
+            self.doubts.on_trust(trust, &self.routes, now.mono);
         }
-        if self.doubted.1 <= now.mono {
-            let rest = self.doubted.0.len().saturating_sub(4 * ROUTES_PER_POLL);
-            for id in self.doubted.0.split_off(rest) {
-                let host = &mut self.host;
-                self.routes
-                    .update(id, &mut self.events, now, |route| route.review(true, host, now));
-            }
-            if rest == 0 {
-                (self.doubted.1, self.doubted_since) = (Mono::NEVER, None);
-            }
+        for _ in 0..4 * ROUTES_PER_POLL {
+            let Some((id, domains)) = self.doubts.take_due(now.mono) else { break };
+            let host = &mut self.host;
+            self.routes.update(id, &mut self.events, now, |route| route.review(domains, host, now));
         }
-        next_change.min(self.doubted.1)
+        next_change.min(self.doubts.next_due())
     }
 
     fn on_ended(&mut self, fetch: Fetch, ending: Ending, now: Now) {
@@ -377,7 +359,8 @@ impl Directory {
                     self.stats.route_answers += 1;
                     route.on_answer(sets, &mut self.host, now);
                     // Servers hand out superseded segments for as long as they are trusted.
-                    route.review(lane != Lane::Recovery, &mut self.host, now);
+                    let doubted = Vec::from_iter(self.host.trust.warned_of(0));
+                    route.review(&doubted, &mut self.host, now);
                 }
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }
@@ -385,10 +368,7 @@ impl Directory {
         let took = now.mono - fetch.started.mono;
         match self.paces.get_mut(lane as usize) {
             Some(pace) => pace.on_end(took, busy, &mut self.host.rng, now.mono),
-            None => {
-                let is_over = self.routes.get(id).is_none_or(|route| route.lane() != lane);
-                self.probing.on_end(is_over, &self.host.beat, now.mono);
-            }
+            None => self.batches.on_end(),
         }
         if self.next_sweep <= now.mono {
             self.next_sweep = now.mono + Duration::from_secs(60);
@@ -401,7 +381,7 @@ impl Directory {
         while let Some((due, id)) = self.routes.next_lookup(lane) {
             let due = match self.paces.get(lane as usize) {
                 Some(pace) => due.max(pace.next_start()),
-                None => due.max(self.probing.next_start()),
+                None => due.max(self.batches.next_start()),
             };
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
             let (names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
@@ -414,7 +394,7 @@ impl Directory {
             self.routes.update(id, &mut self.events, now, |route| route.fetching = true);
             match self.paces.get_mut(lane as usize) {
                 Some(pace) => pace.on_start(),
-                None => self.probing.on_start(),
+                None => self.batches.on_start(self.routes.waiting(lane), &self.host.beat, now.mono),
             }
             self.stats.route_lookups += 1;
         }
@@ -468,10 +448,6 @@ impl Directory {
             let set = self.fetcher.whole(name)?;
             set.segments().iter().all(is_intact).then(|| set.clone())
         })
-    }
-
-    fn route_ids(&self) -> Vec<RouteId> {
-        self.routes.iter().map(|(id, _)| id).collect()
     }
 }
 

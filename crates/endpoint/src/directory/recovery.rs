@@ -1,10 +1,10 @@
 //! How a route gets new paths when its own lose their trust, as when a domain replaces its keys.
 //!
 //! Then a quarter of all routes on all hosts need new segments within seconds. So each first asks
-//! for just enough to send and to fail over, all of a host's routes in one message, and fetches
+//! for just enough to send and to fail over, in batches with its host's other routes, and fetches
 //! its full set in the minutes that follow.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -17,7 +17,10 @@ use super::verdicts::{DISTRUST_GRACE, Verdict};
 pub(super) const PATHS: usize = 6;
 
 /// Beaconing takes about this long to bring the first replacements.
-pub(super) const FIRST_AFTER: Duration = Duration::from_millis(200);
+pub(super) const FIRST_AFTER: Duration = Duration::from_millis(300);
+
+/// How old a cached answer may be at the first try. Caches leave out superseded segments anyway.
+pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 
 /// When the full set is fetched: once beaconing has brought it, and spread thinly.
 pub(super) const AT_LEISURE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(200);
@@ -28,9 +31,13 @@ const SOON: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
 /// Tries for replacements before the lookup is widened. Until then they are just not beaconed yet.
 const NARROW_TRIES: u32 = 5;
 
-/// Lookups that are open at once: while replacements are not to be had yet, and once they are.
-const PROBES: usize = 6;
-const ALL_AT_ONCE: usize = 512;
+/// A host spreads its first tries over so many beats, in batches within these bounds. All hosts at
+/// once would make more work than servers and hosts can do, and messages would wait for it.
+const BATCHES: usize = 7;
+const BATCH_SIZES: RangeInclusive<usize> = 4..=256;
+
+/// With so many batches unanswered, the next one waits.
+const OPEN_BATCHES: usize = 3;
 
 const BEAT: Duration = Duration::from_millis(300);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
@@ -58,11 +65,14 @@ pub(super) enum Next {
 /// messages. Other hosts have other moments.
 pub(super) struct Beat(Duration);
 
-/// Holds a host's lookups back until a few of them show that replacements have been beaconed.
-pub(super) struct Probing {
+/// Lets a host's lookups for replacements start, one batch at each beat.
+#[derive(Default)]
+pub(super) struct Batches {
+    size: usize,
     open: usize,
-    limit: usize,
-    rests_until: Mono,
+    /// How many more the present batch takes, and when the next one begins.
+    room: usize,
+    next_at: Mono,
 }
 
 impl Recovery {
@@ -129,36 +139,32 @@ impl Beat {
     }
 }
 
-impl Default for Probing {
-    fn default() -> Probing {
-        Probing { open: 0, limit: PROBES, rests_until: Mono(0) }
-    }
-}
-
-impl Probing {
+impl Batches {
     /// When the next lookup may start; never, until one ends.
     pub fn next_start(&self) -> Mono {
-        if self.open < self.limit { self.rests_until } else { Mono::NEVER }
-    }
-
-    /// Other keys are changing, so earlier answers prove nothing.
-    pub fn start_over(&mut self) {
-        self.limit = PROBES;
-    }
-
-    pub fn on_start(&mut self) {
-        self.open += 1;
-    }
-
-    /// A lookup has ended. It was `fruitful` if its route needs no other.
-    pub fn on_end(&mut self, fruitful: bool, beat: &Beat, now: Mono) {
-        self.open -= 1;
-        if fruitful {
-            (self.limit, self.rests_until) = ((self.limit * 4).min(ALL_AT_ONCE), now);
-        } else {
-            self.limit = (self.limit - self.limit / 8).max(PROBES);
-            self.rests_until = beat.after(Duration::ZERO, now);
+        match self.open + self.size <= OPEN_BATCHES * self.size {
+            _ if self.room > 0 => Mono(0),
+            true => self.next_at,
+            false => Mono::NEVER,
         }
+    }
+
+    /// A lookup starts, and so many others are `waiting`.
+    pub fn on_start(&mut self, waiting: usize, beat: &Beat, now: Mono) {
+        if self.room == 0 {
+            let share =
+                (waiting + 1).div_ceil(BATCHES).clamp(*BATCH_SIZES.start(), *BATCH_SIZES.end());
+            self.size = self.size.max(share);
+            (self.room, self.next_at) = (self.size, beat.after(BEAT / 3, now));
+        }
+        (self.open, self.room) = (self.open + 1, self.room - 1);
+        if waiting == 0 {
+            self.room = 0;
+        }
+    }
+
+    pub fn on_end(&mut self) {
+        self.open -= 1;
     }
 }
 
@@ -166,4 +172,32 @@ impl Probing {
 fn common_links<'a>(mut paths: impl Iterator<Item = &'a Path> + Clone) -> usize {
     let Some(first) = paths.next() else { return 0 };
     first.links().filter(|&link| paths.clone().all(|path| path.links().any(|l| l == link))).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The sizes of the batches that start among `waiting` routes, if they are `answered` or not.
+    fn batches(mut waiting: usize, answered: bool) -> Vec<usize> {
+        let (mut batches, mut sizes) = (Batches::default(), Vec::new());
+        let beat = Beat::new(&mut fastrand::Rng::with_seed(1));
+        while waiting > 0 && batches.next_start() != Mono::NEVER {
+            let (now, before) = (batches.next_start(), waiting);
+            while waiting > 0 && batches.next_start() <= now {
+                waiting -= 1;
+                batches.on_start(waiting, &beat, now);
+            }
+            sizes.push(before - waiting);
+            (waiting..before).filter(|_| answered).for_each(|_| batches.on_end());
+        }
+        sizes
+    }
+
+    #[test]
+    fn lookups_are_spread_over_the_beats_and_wait_for_slow_servers() {
+        assert_eq!(batches(3, true), [3]);
+        assert_eq!(batches(210, true), [30; BATCHES]);
+        assert_eq!(batches(210, false), [30; OPEN_BATCHES]);
+    }
 }

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::set::{Breadth, Fetched, Gaps};
-use tessa_path::{LinkStates, Path, Policy, Query, all_fall_to, combine};
+use tessa_path::{LinkStates, Path, PathHop, Policy, Query, all_fall_to, combine};
 use tessa_trust::TrustStore;
-use tessa_wire::{IfId, IsdAs};
+use tessa_wire::{IfId, Isd, IsdAs};
 
 use super::recovery::{self, Next, Recovery};
 use super::verdicts::{Verdict, Verdicts};
@@ -162,7 +162,7 @@ impl Route {
         if let Some(recovery) = &mut self.recovery {
             let has_ups = host.core || !sets[0].set.segments().is_empty();
             let is_forbidden = forbidden.is_some();
-            self.settled = true;
+            (self.settled, self.max_age) = (true, RECENT);
             match recovery.on_answer((found > 0).then_some(&self.paths[..]), is_forbidden) {
                 Next::Again => self.due = host.beat.after(recovery.pause(), now.mono),
                 Next::Wider => {
@@ -273,12 +273,17 @@ impl Route {
     }
 
     /// Drops the paths that have expired or whose trust is gone for good, and hurries the next
-    /// lookup if need be. `in_doubt` says that trust may have been lost since the last review.
-    pub fn review(&mut self, in_doubt: bool, host: &mut Host, now: Now) {
+    /// lookup if need be. Keys of the `doubted` domains may have lost trust since the last review.
+    pub fn review(&mut self, doubted: &[Isd], host: &mut Host, now: Now) {
         let mut keep: Vec<bool> =
             self.paths.iter().map(|path| is_current(path, now.wall)).collect();
-        if in_doubt || self.recovery.is_some() {
-            let judge = |path| host.verdicts.of_path(path, &host.trust, now.wall);
+        if !doubted.is_empty() || self.recovery.is_some() {
+            let is_doubted = |hop: &PathHop| doubted.contains(&hop.isd_as.isd());
+            let judge =
+                |path: &Path| match self.recovery.is_some() || path.hops().iter().any(is_doubted) {
+                    true => host.verdicts.of_path(path, &host.trust, now.wall),
+                    false => Verdict::Good,
+                };
             let verdicts: Vec<_> = self.paths.iter().map(judge).collect();
             self.follow_verdicts(&verdicts, &keep, host, now.mono);
             let worst = if self.recovery.is_some() { Verdict::InGrace } else { Verdict::Good };
@@ -323,7 +328,8 @@ impl Route {
             self.recovery = Recovery::if_needed(all(), good());
             if self.recovery.is_some() {
                 self.due = self.due.min(host.beat.after(recovery::FIRST_AFTER, now));
-                (self.breadth, self.max_age, self.shortfalls) = (Breadth::Few, RECENT, 0);
+                (self.breadth, self.max_age, self.shortfalls) =
+                    (Breadth::Few, recovery::MAX_AGE, 0);
             } else if good().count() < host.options.enough {
                 self.thin = true;
                 self.refill(recovery::AT_LEISURE, self.due - now, host, now);

@@ -89,6 +89,11 @@ impl Routes {
         self.lookups[lane as usize].first().copied()
     }
 
+    /// How many routes wait in this lane.
+    pub fn waiting(&self, lane: Lane) -> usize {
+        self.lookups[lane as usize].len()
+    }
+
     /// The route that is next to be reviewed, and when.
     pub fn next_review(&self) -> Option<(Mono, RouteId)> {
         self.reviews.first().copied()

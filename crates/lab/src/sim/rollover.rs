@@ -160,8 +160,11 @@ fn all_signers(path: &Path, test: impl Fn(IsdAs, &[u8]) -> bool) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use tessa_endpoint::directory::{Event, Lookup, Outcome};
+    use tessa_store::Shelf;
+
     use super::*;
-    use crate::sim::{Blueprint, Census, Fault};
+    use crate::sim::{Blueprint, Census, Fault, Observation};
     use crate::topology::Shape;
 
     /// Two domains, where every member has routes to all others.
@@ -217,6 +220,59 @@ mod tests {
         assert!(before.iter().zip(after).all(|(&before, after)| after >= before.min(20)));
         let topology = &world.blueprint.topology;
         assert_eq!(Census::of(&world).flaws(topology, &topology.graph()), Vec::<String>::new());
+    }
+
+    #[test]
+    fn while_keys_change_lookups_get_the_few_segments_and_are_told_so() {
+        let (mut world, routes) = settled(Shape { link_factor: 2, ..Shape::new(12, 2, 5) });
+        let (host, dst) = (routes.0[routes.count() - 1].0, world.isd_as(routes.0[4 * 11].0));
+        let ask = |world: &mut World, after| {
+            world.run_for(Duration::from_secs(after));
+            let (directory, now) = world.directory(host);
+            directory.lookup(Lookup { dst, fresh: true, ..Lookup::default() }, now);
+            let until = world.elapsed() + Duration::from_secs(2);
+            let mut news = std::iter::from_fn(|| world.next_observation(until));
+            let answer = news.find_map(|news| match news {
+                Observation::Directory(_, Event::Lookup(attempt)) if attempt.last => Some(attempt),
+                _ => None,
+            });
+            answer.map(|attempt| (attempt.segments().count(), attempt.outcome)).unwrap()
+        };
+        world.roll_over(1, true);
+        let (few, during) = ask(&mut world, 2);
+        let (all, after) = ask(&mut world, 20);
+        assert_eq!([during, after], [true, false].map(|partial| Outcome::Answered { partial }));
+        assert!(0 < few && few < all, "{few} of {all}");
+    }
+
+    #[test]
+    fn a_sender_whose_nearest_cores_hang_gets_new_paths_from_another() {
+        let shape = Shape { link_factor: 2, ..Shape::new(36, 2, 8) };
+        let (mut world, mut routes) = settled(shape);
+        let nearest_first = |member| {
+            let replica = world.replica(world.replicas_of(member).start).unwrap();
+            let mut ups = Vec::from_iter(replica.store().segments(Shelf::Up));
+            ups.sort_by_key(|up| up.latency_us());
+            let mut seen = BTreeSet::new();
+            (member, Vec::from_iter(ups.iter().map(|up| up.first()).filter(|&c| seen.insert(c))))
+        };
+        let members = world.blueprint.topology.networks.iter().map(|net| net.isd_as);
+        let mut members = members.filter(|member| member.isd() == 2).map(nearest_first);
+        let borders = |core| {
+            let replica = world.replica(world.replicas_of(core).start).unwrap();
+            replica.member().topology.interfaces().any(|link| link.isd_as.isd() == 1)
+        };
+        let (sender, cores) = members.find(|(_, c)| c.len() == 3 && borders(c[2])).unwrap();
+        routes.0.retain(|&(host, route)| {
+            let paths = world.directory(host).0.paths(route);
+            world.isd_as(host) == sender && paths[0].hops().last().unwrap().isd_as.isd() == 1
+        });
+        for node in cores[..2].iter().flat_map(|&core| world.replicas_of(core)).collect::<Vec<_>>()
+        {
+            world.begin(Fault::Pause(node));
+        }
+        let aftermath = world.watch_rollover(1, true, &routes);
+        assert!(in_time(&aftermath, 9.0) && aftermath.most_stranded == 0, "{aftermath:?}");
     }
 
     #[test]

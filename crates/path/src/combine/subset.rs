@@ -62,6 +62,12 @@ pub fn fewest_apart(segments: &[Verified<Segment>]) -> Vec<Verified<Segment>> {
     }
 }
 
+/// Whether one of `segments` is left whichever link fails.
+pub fn are_apart(segments: &[Verified<Segment>]) -> bool {
+    let Some((first, others)) = segments.split_first() else { return false };
+    links(first).all(|link| others.iter().any(|other| links(other).all(|own| own != link)))
+}
+
 fn links(segment: &Segment) -> impl Iterator<Item = Link> {
     let pairs = segment.hops().array_windows();
     pairs.map(|[from, to]| Link::between((from.isd_as, from.egress), (to.isd_as, to.ingress)))

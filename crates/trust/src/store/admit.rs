@@ -95,7 +95,7 @@ impl TrustStore {
             let ids = member.chains.iter().map(Chain::id).chain(member.ban.as_ref().map(Ban::id));
             ids.for_each(|id| self.log.remove(id));
         }
-        self.count_loss();
+        self.count_loss(isd);
     }
 
     /// Adds a chain that is trusted now or will be.
@@ -150,7 +150,10 @@ impl TrustStore {
         {
             let superseded = |old: &Chain| self.is_superseded(isd_as, old.key_id(), now);
             let (any, all) = (older.iter().any(superseded), older.iter().all(superseded));
-            self.warnings += u64::from(any);
+            if any {
+                self.warn_of(isd_as.isd());
+                self.superseded_at.insert(isd_as.isd(), now);
+            }
             self.member(isd_as)?.warned = all;
         }
         Ok(true)
@@ -199,7 +202,7 @@ impl TrustStore {
             .ok_or(TrustError::Full("chains of one member"))?;
         let dropped = self.member(isd_as)?.chains.remove(first_to_end);
         self.log.remove(dropped.id());
-        self.count_loss();
+        self.count_loss(isd_as.isd());
         Ok(())
     }
 
@@ -221,7 +224,7 @@ impl TrustStore {
         if let Some(overridden) = self.member(isd_as)?.ban.replace(ban.clone()) {
             self.log.remove(overridden.id());
         }
-        self.count_loss();
+        self.count_loss(isd_as.isd());
         self.record(Material::Ban(ban));
         Ok(true)
     }

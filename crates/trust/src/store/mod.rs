@@ -4,7 +4,7 @@ mod admit;
 mod log;
 mod roots;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::Wall;
@@ -35,6 +35,10 @@ pub struct TrustStore {
     generation: u64,
     losses: u64,
     warnings: u64,
+    /// How many warnings there had been when each domain had its last.
+    warned_of: BTreeMap<Isd, u64>,
+    /// When a key of each domain was last found superseded.
+    superseded_at: BTreeMap<Isd, Wall>,
     signatures_checked: u64,
     next_change: Option<Wall>,
 }
@@ -134,6 +138,11 @@ impl TrustStore {
             && !self.is_banned(isd_as)
     }
 
+    /// When a member of the domain last moved on from a key, as far as this store has seen.
+    pub fn last_superseded(&self, isd: Isd) -> Option<Wall> {
+        self.superseded_at.get(&isd).copied()
+    }
+
     /// The latest roster of the CA with this certificate.
     pub fn roster(&self, ca: &Certificate) -> Option<&Roster> {
         self.ca(ca)?.roster.as_ref()
@@ -215,6 +224,11 @@ impl TrustStore {
         self.warnings
     }
 
+    /// The domains that it has warned of since [`TrustStore::warnings`] was at `warnings`.
+    pub fn warned_of(&self, warnings: u64) -> impl Iterator<Item = Isd> {
+        self.warned_of.iter().filter(move |(_, last)| **last > warnings).map(|(&isd, _)| isd)
+    }
+
     /// How many pieces it has dropped.
     pub fn dropped(&self) -> u64 {
         self.log.removed
@@ -258,20 +272,27 @@ impl TrustStore {
                 && self.standing(chain, now).is_err()
                 && self.key(chain.isd_as(), chain.key_id(), needed, now).is_err()
         };
-        let (mut lost, mut unwarned) = (false, false);
+        let (mut lost, mut unwarned) = (false, BTreeSet::new());
         for Member { chains, warned, .. } in self.members.values() {
             for chain in chains.iter().filter(|chain| is_lost(chain)) {
                 lost = true;
-                unwarned |= !(*warned && self.is_superseded(chain.isd_as(), chain.key_id(), now));
+                if !(*warned && self.is_superseded(chain.isd_as(), chain.key_id(), now)) {
+                    unwarned.insert(chain.isd_as().isd());
+                }
             }
         }
         self.losses += u64::from(lost);
-        self.warnings += u64::from(unwarned);
+        unwarned.into_iter().for_each(|isd| self.warn_of(isd));
     }
 
-    fn count_loss(&mut self) {
+    fn count_loss(&mut self, isd: Isd) {
         self.losses += 1;
+        self.warn_of(isd);
+    }
+
+    fn warn_of(&mut self, isd: Isd) {
         self.warnings += 1;
+        self.warned_of.insert(isd, self.warnings);
     }
 }
 

@@ -1,0 +1,56 @@
+//! Which routes must have their paths judged again, because keys may have lost their trust.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_trust::TrustStore;
+use tessa_wire::Isd;
+
+use super::RouteId;
+use super::routes::Routes;
+
+/// A domain's new certificates come in several batches. Paths are judged once none has come for
+/// this long, and no later than that after the first.
+const DELAY: Duration = Duration::from_millis(250);
+const LONGEST_DELAY: Duration = Duration::from_millis(1_000);
+
+pub(super) struct Doubts {
+    /// The trust store's count, when it was last acted on.
+    warnings: u64,
+    routes: Vec<RouteId>,
+    domains: Vec<Isd>,
+    since: Mono,
+    due: Mono,
+}
+
+impl Doubts {
+    pub fn new(trust: &TrustStore) -> Doubts {
+        let (routes, domains) = (Vec::new(), Vec::new());
+        Doubts { warnings: trust.warnings(), routes, domains, since: Mono(0), due: Mono::NEVER }
+    }
+
+    /// The trust store has changed.
+    pub fn on_trust(&mut self, trust: &TrustStore, routes: &Routes, now: Mono) {
+        let before = std::mem::replace(&mut self.warnings, trust.warnings());
+        if before == self.warnings {
+            return;
+        }
+        if self.routes.is_empty() {
+            (self.domains, self.since) = (Vec::new(), now);
+        }
+        self.domains.extend(trust.warned_of(before));
+        self.domains.sort_unstable();
+        self.domains.dedup();
+        self.routes = routes.iter().map(|(id, _)| id).collect();
+        self.due = (now + DELAY).min(self.since + LONGEST_DELAY);
+    }
+
+    pub fn next_due(&self) -> Mono {
+        if self.routes.is_empty() { Mono::NEVER } else { self.due }
+    }
+
+    /// A route to judge now, and the domains that are in doubt.
+    pub fn take_due(&mut self, now: Mono) -> Option<(RouteId, &[Isd])> {
+        Some((self.routes.pop_if(|_| self.due <= now)?, &self.domains))
+    }
+}
