@@ -11,28 +11,17 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_path::{Segment, SegmentId};
-use tessa_proto::tessa::beacon::beacon_message::Kind;
-use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers, Subscribe, Want};
-use tessa_rpc::Peer;
+use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers};
 use tessa_store::{Record, Shelf};
 use tessa_wire::{IfId, IsdAs};
 
 use super::local::{Local, UNSIGNED_RETRY, can_sign};
-use super::pool::{MAX_HELD, Needs, Pool, Work};
+use super::pool::{MAX_HELD, Needs, Pool};
 use super::route::{Route, Terms};
 use super::shelve::{self, is_stored};
-use super::{Counters, Refusal, send};
-use crate::budget::Budget;
+use super::upstream::{Asked, PoolId, Upstream};
+use super::{Counters, Refusal};
 use crate::replica::Cx;
-
-/// Beacons that one neighbour has been asked for and has not sent.
-const WINDOW: usize = 64;
-
-/// After this long, an unanswered want or a beacon without its keys counts as failed.
-const PATIENCE: Duration = Duration::from_secs(5);
-
-/// Beacons verified and signed for one link. The rest wait, the most important first.
-const BUDGET: Budget = Budget::new(500, 500);
 
 /// One neighbour's offers in one pool, and the pools that it may offer in. Others are ignored.
 const MAX_OFFERS: usize = 2 * MAX_HELD;
@@ -56,28 +45,6 @@ pub(super) struct Collector {
     losses: u64,
     /// No work is due before this.
     wake_at: Mono,
-}
-
-/// The origin at a core, and zero elsewhere.
-type PoolId = IsdAs;
-
-struct Upstream {
-    /// The wrapping sum of its offers' stamps.
-    digest: u64,
-    offer_counts: BTreeMap<PoolId, usize>,
-    compare_at: Mono,
-    /// By rank, so that every origin gets its first segment before any gets its second. A pool
-    /// has one place for each rank, which bounds the queue.
-    queue: BTreeMap<(usize, PoolId), SegmentId>,
-    asked: BTreeMap<SegmentId, Asked>,
-    budget: Budget,
-}
-
-struct Asked {
-    pool: PoolId,
-    deadline: Mono,
-    /// The answer, until it is verified. It may come ahead of a signer's chain.
-    beacon: Option<Segment>,
 }
 
 impl Collector {
@@ -397,59 +364,6 @@ impl Collector {
                 None => pool.on_failed(cx, id),
             }
         }
-    }
-}
-
-impl Upstream {
-    fn new() -> Upstream {
-        Upstream {
-            digest: 0,
-            offer_counts: BTreeMap::new(),
-            compare_at: Mono(0),
-            queue: BTreeMap::new(),
-            asked: BTreeMap::new(),
-            budget: BUDGET,
-        }
-    }
-
-    /// Works off the queue as far as window and budget allow, and returns when to go on.
-    fn work(
-        &mut self,
-        cx: &mut Cx,
-        local: &Local,
-        ingress: IfId,
-        pools: &BTreeMap<PoolId, Pool>,
-        outdated: &mut Vec<(IfId, Segment)>,
-    ) -> Mono {
-        let (now, peer) = (cx.now.mono, Peer::Neighbour(ingress));
-        if self.compare_at <= now {
-            self.compare_at = cx.next_round();
-            if cx.is_connected(peer) {
-                send(cx, peer, Kind::Subscribe(Subscribe { digest: self.digest }));
-            }
-        }
-        let (mut routes, mut next) = (Vec::new(), self.compare_at);
-        while self.asked.len() < WINDOW && !self.queue.is_empty() {
-            if self.budget.available(now) == 0 {
-                next = next.min(self.budget.ready_at(WINDOW / 4));
-                break;
-            }
-            let Some(((_, pool), id)) = self.queue.pop_first() else { break };
-            let work = pools.get(&pool).filter(|_| !self.asked.contains_key(&id));
-            match work.and_then(|pool| pool.work(cx, local, id)) {
-                Some(Work::Fetch(route)) => {
-                    routes.push(Route::encode(route.beacon()));
-                    self.asked.insert(id, Asked { pool, deadline: now + PATIENCE, beacon: None });
-                }
-                Some(Work::Terminate(segment)) => outdated.push((ingress, segment)),
-                None => continue,
-            }
-            self.budget.spend(1, now);
-        }
-        if !routes.is_empty() {
-            send(cx, peer, Kind::Want(Want { routes }));
-        }
-        self.asked.values().map(|asked| asked.deadline).fold(next, Mono::min)
     }
 }
 

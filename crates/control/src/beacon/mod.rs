@@ -23,6 +23,7 @@ mod route;
 mod select;
 mod shelve;
 mod supply;
+mod upstream;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;

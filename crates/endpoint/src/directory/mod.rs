@@ -7,6 +7,7 @@
 mod client;
 mod doubts;
 mod fetch;
+mod lookups;
 mod news;
 mod pace;
 mod recovery;
@@ -25,8 +26,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_config::Topology;
-use tessa_path::set::{Breadth, SegmentSet, SetKind, SetName, each_answer};
-use tessa_path::{LinkState, LinkStates, Path, Policy, Segment, Verified, Verifier};
+use tessa_path::set::{Breadth, each_answer};
+use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
 use tessa_trust::{TrustStore, feed};
@@ -34,7 +35,7 @@ use tessa_wire::{IfId, IsdAs};
 
 pub use self::client::Client;
 use self::doubts::Doubts;
-use self::fetch::{Ending, Fetch, Fetcher, Owner};
+use self::fetch::{Fetcher, Owner};
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
 use self::pace::Pace;
 use self::recovery::{Batches, Beat};
@@ -42,18 +43,14 @@ use self::replicas::Replicas;
 use self::route::{Host, Lane, Route};
 use self::routes::Routes;
 use self::uncached::Uncached;
-use self::verdicts::{Verdict, Verdicts};
+use self::verdicts::Verdicts;
 
 /// The work of one poll, about a millisecond each, so that messages are not kept waiting.
 const SIGNATURES_PER_POLL: u64 = 24;
 const ROUTES_PER_POLL: usize = 4;
-const UNCACHED_PER_POLL: usize = 1_024;
 
 /// Routes hear of link states after this long, when the failover that they started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
-
-/// A set with a segment younger than this may be in the middle of being replaced.
-const UNSETTLED_FOR: Duration = Duration::from_secs(10);
 
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
@@ -340,114 +337,6 @@ impl Directory {
             self.routes.update(id, &mut self.events, now, |route| route.review(domains, host, now));
         }
         next_change.min(self.doubts.next_due())
-    }
-
-    fn on_ended(&mut self, fetch: Fetch, ending: Ending, now: Now) {
-        let (id, lane) = match fetch.owner {
-            Owner::Route(id, lane) => (id, lane),
-            Owner::Uncached(id) => {
-                let attempt = self.uncached.on_ended(id, &fetch, ending, now.mono);
-                return self.events.push_back(Event::Lookup(attempt));
-            }
-        };
-        let busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
-        let replicas = self.fetcher.replicas.count() as u32;
-        self.routes.update(id, &mut self.events, now, |route| {
-            route.fetching = false;
-            match ending {
-                Ok(sets) => {
-                    self.stats.route_answers += 1;
-                    route.on_answer(sets, &mut self.host, now);
-                    // Servers hand out superseded segments for as long as they are trusted.
-                    let doubted = Vec::from_iter(self.host.trust.warned_of(0));
-                    route.review(&doubted, &mut self.host, now);
-                }
-                Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
-            }
-        });
-        let took = now.mono - fetch.started.mono;
-        match self.paces.get_mut(lane as usize) {
-            Some(pace) => pace.on_end(took, busy, &mut self.host.rng, now.mono),
-            None => self.batches.on_end(),
-        }
-        if self.next_sweep <= now.mono {
-            self.next_sweep = now.mono + Duration::from_secs(60);
-            self.fetcher.forget_unused(now.mono);
-            self.host.verdicts = Verdicts::default();
-        }
-    }
-
-    fn start_routes(&mut self, lane: Lane, now: Now) -> Mono {
-        while let Some((due, id)) = self.routes.next_lookup(lane) {
-            let due = match self.paces.get(lane as usize) {
-                Some(pace) => due.max(pace.next_start()),
-                None => due.max(self.batches.next_start()),
-            };
-            let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
-            let (names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
-            let (owner, replica) = (Owner::Route(id, lane), self.fetcher.replicas.primary());
-            let intact = match route.breadth {
-                Breadth::Few => self.intact_sets(route.dst, now),
-                _ => Default::default(),
-            };
-            self.fetcher.start(Fetch { owner, names, max_age, replica, started: now }, intact);
-            self.routes.update(id, &mut self.events, now, |route| route.fetching = true);
-            match self.paces.get_mut(lane as usize) {
-                Some(pace) => pace.on_start(),
-                None => self.batches.on_start(self.routes.waiting(lane), &self.host.beat, now.mono),
-            }
-            self.stats.route_lookups += 1;
-        }
-        Mono::NEVER
-    }
-
-    fn start_uncached(&mut self, now: Now) -> Mono {
-        for _ in 0..UNCACHED_PER_POLL {
-            let Some((id, lookup)) = self.uncached.take_due(now.mono) else { break };
-            let replicas = &self.fetcher.replicas;
-            let fetch = Fetch {
-                owner: Owner::Uncached(id),
-                names: self
-                    .names(lookup.dst, if lookup.wide { Breadth::All } else { Breadth::Usual }),
-                max_age: if lookup.fresh { Duration::ZERO } else { Duration::MAX },
-                replica: lookup
-                    .replica
-                    .map_or(replicas.primary(), |index| index % replicas.count()),
-                started: now,
-            };
-            self.fetcher.start(fetch, Default::default());
-            self.stats.uncached_lookups += 1;
-        }
-        self.uncached.next_due()
-    }
-
-    /// A core's paths start with one of its own core segments, so it needs more of those.
-    fn names(&self, dst: IsdAs, breadth: Breadth) -> [SetName; 3] {
-        let core_breadth =
-            if self.host.core && breadth > Breadth::Few { breadth.wider() } else { breadth };
-        [
-            SetName::UP,
-            SetName {
-                kind: SetKind::Core(dst.isd()),
-                breadth: core_breadth,
-                local: self.host.core,
-            },
-            SetName { kind: SetKind::Down(dst), breadth, local: false },
-        ]
-    }
-
-    /// The held sets for `dst` that no change of keys has touched. A route that is replacing its
-    /// paths does not ask for those, and so needs no majority at home for a change elsewhere.
-    fn intact_sets(&mut self, dst: IsdAs, now: Now) -> [Option<SegmentSet>; 3] {
-        self.names(dst, self.host.options.breadth).map(|name| {
-            let Host { verdicts, trust, .. } = &mut self.host;
-            let is_intact = |segment: &Verified<Segment>| {
-                segment.version().signed_at + UNSETTLED_FOR < now.wall
-                    && verdicts.of(segment, trust, now.wall) == Verdict::Good
-            };
-            let set = self.fetcher.whole(name)?;
-            set.segments().iter().all(is_intact).then(|| set.clone())
-        })
     }
 }
 

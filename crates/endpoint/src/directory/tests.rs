@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessa_config::{Router, Service};
-use tessa_path::set::SegmentSet;
+use tessa_path::set::{SegmentSet, SetName};
 use tessa_path::testing::{Link, Net, ia};
 use tessa_proto::tessa::links::States;
 use tessa_proto::tessa::lookup::{self as pb, answer};
