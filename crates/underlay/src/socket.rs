@@ -32,10 +32,8 @@ impl Socket {
         socket.set_send_buffer_size(BUFFER_BYTES)?;
         socket.bind(&local.into())?;
         // Both offloads only save work, and some kernels and sandboxes lack them.
-        let offload = !std::env::var("TESSA_VARIANT").is_ok_and(|it| it == "no-offload");
-        _ = setsockopt(&socket, sockopt::UdpGroSegment, &offload);
-        let segments =
-            AtomicBool::new(offload && setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok());
+        _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
+        let segments = AtomicBool::new(setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok());
         let udp = UdpSocket::from(socket);
         Ok(Socket {
             local: udp.local_addr()?,

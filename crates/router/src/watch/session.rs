@@ -160,10 +160,7 @@ impl Session {
         self.last_sent = self.last_sent.max(now);
         self.turn_window(now);
         self.window_packets += for_endpoints;
-        static SLOW_ONLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("TESSA_VARIANT").is_ok_and(|it| it == "slow-keepalives")
-        });
-        self.busy |= self.window_packets >= BUSY_PACKETS && !*SLOW_ONLY;
+        self.busy |= self.window_packets >= BUSY_PACKETS;
     }
 
     /// This process did not run for `stall`, and the far end may have been stopped with it.
