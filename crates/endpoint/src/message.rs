@@ -197,6 +197,12 @@ impl SharedPath {
     pub(crate) fn new(set: &Arc<[Path]>, index: usize) -> SharedPath {
         SharedPath { set: Arc::clone(set), index }
     }
+
+    /// Starts loading the path, and the count of its owners, which lies just before the set.
+    pub(crate) fn prefetch(&self) {
+        tessa_underlay::prefetch(&**self);
+        tessa_underlay::prefetch_at(self.set.as_ptr().cast::<usize>().wrapping_sub(2));
+    }
 }
 
 impl Deref for SharedPath {

@@ -27,7 +27,7 @@ pub use host::HostSocket;
 pub use nap::nap;
 pub use outbox::{Outbox, Route};
 pub use pacer::Pacer;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_at};
 pub use seam::{Arrival, Seam};
 pub use socket::Socket;
 pub use underlay::{Batch, Traffic, Underlay};

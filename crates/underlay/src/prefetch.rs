@@ -6,17 +6,27 @@
 /// about as long as one.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for a place that may hold no value yet. Any address is harmless.
+#[inline]
+pub fn prefetch_at<T>(place: *const T) {
+    prefetch_bytes(place.cast(), size_of::<T>());
+}
+
+#[inline]
+fn prefetch_bytes(start: *const i8, len: usize) {
     #[cfg(target_arch = "x86_64")]
     {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         const LINE: usize = 64;
-        let start = std::ptr::from_ref(value).cast::<i8>();
-        let end = start.addr() + size_of_val(value);
+        let end = start.addr().saturating_add(len);
         for line in (start.addr() / LINE * LINE..end).step_by(LINE) {
             // SAFETY: every x86-64 processor has the instruction, which reads nothing and never faults.
             unsafe { _mm_prefetch::<_MM_HINT_T0>(start.with_addr(line)) };
         }
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
+    let _ = (start, len);
 }

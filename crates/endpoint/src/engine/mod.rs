@@ -147,9 +147,10 @@ impl Engine {
         self.sender.cx.trace = on;
     }
 
-    /// Starts sending a message. Its end is an [`Event::Settled`].
+    /// Starts sending a message, by the next [`flush`](Self::flush). Its end is an [`Event::Settled`].
     pub fn submit(&mut self, submission: Submission, now: Now) {
-        self.sender(now).submit(submission);
+        self.sender.cx.now = now;
+        self.sender.submit(submission);
     }
 
     /// Finds paths and opens a session ahead of need. Its end is an [`Event::Connected`].
@@ -257,6 +258,7 @@ impl Engine {
 
     fn sender(&mut self, now: Now) -> &mut Sender {
         self.sender.cx.now = now;
+        self.sender.start_submitted();
         &mut self.sender
     }
 

@@ -27,17 +27,16 @@ impl<T> Numbered<T> {
         self.items.len()
     }
 
-    pub fn push(&mut self, item: T) -> u32 {
+    pub fn push(&mut self, item: T) {
         if self.items.capacity() == 0 {
             self.items.reserve_exact(2);
         }
         self.items.push_back(Some(item));
-        self.next_number() - 1
     }
 
-    /// The place of the oldest item. Finding it reads none of them.
-    pub fn oldest(&self) -> Option<&Option<T>> {
-        self.items.front()
+    /// Starts loading the oldest item or, if there is none, the place of the next.
+    pub fn prefetch(&self) {
+        tessa_underlay::prefetch_at(self.items.as_slices().0.as_ptr());
     }
 
     pub fn get(&self, number: u32) -> Option<&T> {
@@ -54,6 +53,8 @@ impl<T> Numbered<T> {
             self.floor += 1;
         }
         if self.items.is_empty() {
+            // Clearing goes back to the start of the buffer, so that few of its lines are used.
+            self.items.clear();
             self.items.shrink_to(64);
         }
         item

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::{Mono, Wall};
+use tessa_underlay::prefetch;
 
 use super::{LaneKey, PartId, Paths, RouteKey, SAFE_MTU};
 use crate::SharedPath;
@@ -126,6 +127,11 @@ impl Paths {
     /// Whether a part of the lane is signed down or convicted.
     pub fn has_failed(&self, key: LaneKey) -> bool {
         self.parts.any_failed(&self.lanes[key].parts)
+    }
+
+    /// Starts loading what a receipt on `lane` needs of its route.
+    pub fn prefetch_route(&self, lane: &Lane) {
+        self.routes.get(lane.route).into_iter().for_each(|route| prefetch(&route.least_excess));
     }
 
     /// The largest packet to send on a lane. One in doubt may be swallowing large packets.

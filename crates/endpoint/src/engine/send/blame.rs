@@ -82,7 +82,8 @@ impl Session {
                 continue;
             } else if sent.at <= self.reached {
                 sent.fate = Fate::Overdue(until);
-                cx.expect(until, self.key, number);
+                cx.timers.cancel(sent.timer);
+                sent.timer = cx.timers.set(until, self.key, number);
             } else {
                 self.has_unexplained = true;
             }

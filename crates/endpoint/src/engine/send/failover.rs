@@ -1,6 +1,5 @@
 //! Host-wide reactions to a failure: move what is in flight, and probe what is in doubt.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -49,9 +48,7 @@ impl Sender {
     /// Sends again whatever is in flight over the parts that have just failed.
     pub(super) fn rescue(&mut self) {
         let failed = std::mem::take(&mut self.cx.failed);
-        let mut in_flight: Vec<_> = self.cx.timers.iter().map(|&Reverse(timer)| timer).collect();
-        in_flight.sort_unstable();
-        for (_, key, number) in in_flight {
+        for (key, number) in self.cx.timers.awaited() {
             let Some(session) = self.sessions.get_mut(key) else { continue };
             if session.rescue(number, &failed, &mut self.cx) {
                 self.cx.to_pump.push(key);

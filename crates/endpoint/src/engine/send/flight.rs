@@ -7,6 +7,7 @@ use tessa_clock::Mono;
 use super::Shared;
 use super::blame::forgive;
 use super::session::{ASK_EVERY, Session};
+use super::timers::TimerKey;
 use super::transmit::{COVERED_ROUNDS, Cargo, Piece};
 use crate::Outcome;
 use crate::packet::{Note, Verdict};
@@ -35,6 +36,7 @@ pub(super) struct Sent {
     pub at: Mono,
     pub due: Mono,
     pub fate: Fate,
+    pub timer: TimerKey,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +56,7 @@ pub(super) enum Fate {
 
 impl Sent {
     /// When its timer is next to fire.
-    pub fn timer(&self) -> Mono {
+    fn next_look(&self) -> Mono {
         match self.fate {
             Fate::Overdue(until) => until,
             Fate::Unexplained | Fate::Lost { .. } => self.due + REMEMBER,
@@ -105,6 +107,7 @@ impl Session {
     pub fn answered(&mut self, number: u32, cx: &mut Shared) -> Option<Sent> {
         let now = cx.now.mono;
         let mut sent = self.sent.remove(number)?;
+        cx.timers.cancel(sent.timer);
         self.reached = self.reached.max(sent.at);
         cx.out.stats.false_alarms += u64::from(!matches!(sent.fate, Fate::Leading | Fate::Spare));
         forgive(&sent, cx);
@@ -203,7 +206,7 @@ impl Session {
                 sent.fate = Fate::Overdue(cx.now.mono + cx.patience.get());
             }
         }
-        cx.expect(sent.timer(), self.key, number);
+        sent.timer = cx.timers.set(sent.next_look(), self.key, number);
         if let Some(record) = self.sent.get_mut(number) {
             *record = sent;
         }

@@ -5,10 +5,11 @@ mod failover;
 mod flight;
 mod open;
 mod session;
+mod timers;
 mod transmit;
+mod warm;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +17,10 @@ use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
 use tessa_clock::{Mono, Now};
 use tessa_path::Path;
-use tessa_underlay::prefetch;
 
 use self::session::{Message, Session, Stage};
-use super::Endpoint;
+use self::timers::Timers;
+use super::{Endpoint, FETCHED_TOGETHER};
 use super::outbox::Outbox;
 use super::pace::{Budget, Patience};
 use super::throttle::Throttle;
@@ -44,6 +45,8 @@ pub(super) struct Sender {
     sessions: SlotMap<SessionKey, Session>,
     /// The session that takes each pair's new messages.
     flows: HashMap<(EndpointId, Address), SessionKey>,
+    /// Messages that wait to be started together.
+    submitted: Vec<Submission>,
 }
 
 /// Everything of a host that a session works with.
@@ -54,8 +57,7 @@ pub(super) struct Shared {
     pub endpoints: BTreeMap<EndpointId, Endpoint>,
     pub trace: bool,
     by_id: HashMap<u64, SessionKey>,
-    /// When each packet's receipt is due. Entries of answered packets are skipped.
-    timers: BinaryHeap<Reverse<(Mono, SessionKey, u32)>>,
+    timers: Timers,
     chores: BTreeSet<(Mono, SessionKey)>,
     probe_at: Mono,
     /// Parts that have failed since the last poll, and sessions with something new to send.
@@ -97,10 +99,6 @@ impl Shared {
             || self.paths.noise.is_high()
             || self.throttle.is_stressed(self.now.mono)
     }
-
-    fn expect(&mut self, due: Mono, session: SessionKey, packet: u32) {
-        self.timers.push(Reverse((due, session, packet)));
-    }
 }
 
 impl Sender {
@@ -112,7 +110,7 @@ impl Sender {
             endpoints: BTreeMap::new(),
             trace: false,
             by_id: HashMap::default(),
-            timers: BinaryHeap::new(),
+            timers: Timers::default(),
             chores: BTreeSet::new(),
             probe_at: Mono::NEVER,
             failed: Vec::new(),
@@ -128,10 +126,27 @@ impl Sender {
             unsent: 0,
             random: fastrand::Rng::with_seed(seed),
         };
-        Sender { cx, sessions: SlotMap::default(), flows: HashMap::default() }
+        Sender { cx, sessions: SlotMap::default(), flows: HashMap::default(), submitted: Vec::new() }
     }
 
-    pub fn submit(&mut self, Submission { from, to, body, tag, timeout }: Submission) {
+    pub fn submit(&mut self, submission: Submission) {
+        self.submitted.push(submission);
+        if self.submitted.len() >= FETCHED_TOGETHER {
+            self.start_submitted();
+        }
+    }
+
+    /// Must precede anything that is to find the submitted messages under way.
+    pub fn start_submitted(&mut self) {
+        if !self.submitted.is_empty() {
+            let mut submitted = std::mem::take(&mut self.submitted);
+            self.prefetch_flows(&submitted);
+            submitted.drain(..).for_each(|submission| self.start_message(submission));
+            self.submitted = submitted;
+        }
+    }
+
+    fn start_message(&mut self, Submission { from, to, body, tag, timeout }: Submission) {
         match self.admit(from, to, body.len()) {
             Ok(key) => {
                 let message = Message::new(body, tag, self.cx.now.mono, timeout);
@@ -171,7 +186,9 @@ impl Sender {
             None => self.start(from, to),
         };
         let (cx, session) = (&self.cx, &self.sessions[key]);
-        if let Some(lack) = cx.paths.routes[session.route].lack.clone().filter(is_final) {
+        if session.favourite.is_none()
+            && let Some(lack) = cx.paths.routes[session.route].lack.clone().filter(is_final)
+        {
             return Err(NotSent::NoPaths(lack));
         }
         let is_backed_up = cx.throttle.is_backed_up(cx.unsent, cx.now.mono);
@@ -200,6 +217,7 @@ impl Sender {
             return cx.to_pump.extend(sessions);
         };
         for key in sessions {
+            self.sessions[key].favourite = None;
             let unsent = |message: &Message| message.paths.is_empty();
             self.sessions[key].give_up(unsent, (why.clone(), Unknown::TimedOut), cx);
             self.sessions[key].report_connection(Err(why.clone()), cx);
@@ -225,16 +243,6 @@ impl Sender {
         }
     }
 
-    /// Starts loading what the receipts of these sessions will need.
-    pub fn prefetch(&self, ids: impl Iterator<Item = u64> + Clone) {
-        let sessions = ids.filter_map(|id| self.sessions.get(*self.cx.by_id.get(&id)?));
-        sessions.clone().for_each(prefetch);
-        for session in sessions {
-            session.sent.oldest().into_iter().for_each(prefetch);
-            session.messages.oldest().into_iter().for_each(prefetch);
-        }
-    }
-
     /// Takes a receipt packet. `None` means that it is not genuine.
     pub fn on_receipt(&mut self, prefix: Prefix, body: &[u8], scratch: &mut Vec<u8>) -> Option<()> {
         let session = &mut self.sessions[*self.cx.by_id.get(&prefix.session)?];
@@ -248,7 +256,12 @@ impl Sender {
     /// Acts on the deadlines that have passed.
     pub fn advance(&mut self) {
         let now = self.cx.now.mono;
-        self.fire_timers();
+        while let Some((key, number)) = self.cx.timers.pop(now) {
+            if let Some(session) = self.sessions.get_mut(key) {
+                session.on_timer(number, &mut self.cx);
+                self.cx.to_pump.push(key);
+            }
+        }
         while let Some(&(_, key)) = self.cx.chores.first().filter(|&&(at, _)| at <= now) {
             self.cx.chores.pop_first();
             self.sessions[key].wake = Mono::NEVER;
@@ -283,26 +296,10 @@ impl Sender {
     }
 
     pub fn deadline(&self) -> Mono {
-        let timer = self.cx.timers.peek().map_or(Mono::NEVER, |timer| timer.0.0);
         let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
-        timer.min(chore).min(self.cx.probe_at)
+        self.cx.timers.deadline().min(chore).min(self.cx.probe_at)
     }
 
-    /// Handles the receipts that are overdue, and drops the timers of those that came.
-    fn fire_timers(&mut self) {
-        while let Some(&Reverse((due, key, number))) = self.cx.timers.peek() {
-            let session = self.sessions.get_mut(key);
-            let live = session.filter(|it| it.sent.get(number).is_some_and(|it| it.timer() == due));
-            if live.is_some() && due > self.cx.now.mono {
-                return;
-            }
-            self.cx.timers.pop();
-            if let Some(session) = live {
-                session.on_timer(number, &mut self.cx);
-                self.cx.to_pump.push(key);
-            }
-        }
-    }
 }
 
 /// Whether waiting for the directory to try again is pointless.

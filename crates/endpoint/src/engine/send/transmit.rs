@@ -366,8 +366,8 @@ impl Session {
             self.window.in_flight += usize::from(size);
             cx.throttle.in_flight += usize::from(size);
         }
-        let number = self.sent.push(Sent { piece, lane: key, size, at, due, fate });
-        cx.expect(due, self.key, number);
+        let timer = cx.timers.set(due, self.key, self.sent.next_number());
+        self.sent.push(Sent { piece, lane: key, size, at, due, fate, timer });
     }
 
     fn frame(&self, cargo: Cargo, lane: &Lane, cx: &Shared) -> Option<Frame<'_>> {
