@@ -5,7 +5,7 @@
 use tessa_endpoint::sim::{Trouble, trial_of};
 
 /// So many of a kind's broken promises are shown.
-const SHOWN: usize = 4;
+const SHOWN: usize = 8;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let seeds: u64 = std::env::args().nth(1).ok_or("how many seeds?")?.parse()?;

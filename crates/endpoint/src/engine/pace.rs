@@ -143,6 +143,12 @@ impl Window {
         self.limit < Self::FIRST || now - self.shrunk_at < JAM
     }
 
+    /// The session has left a faulty path, whose losses say nothing of the next.
+    pub fn restart(&mut self) {
+        (self.limit, self.threshold) = (self.limit.max(Self::FIRST), Self::MOST);
+        self.shrunk_at = Mono(0);
+    }
+
     /// `len` bytes arrived without meeting a long queue. The limit grows to four times what is
     /// used, which leaves room for the pile-up before a cut is noticed.
     pub fn grow(&mut self, len: usize) {

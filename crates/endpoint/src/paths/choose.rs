@@ -165,6 +165,8 @@ impl Paths {
         let route = &self.routes[by.route];
         let mut prices =
             Prices { list: SmallVec::new(), down: Duration::MAX, unfathomed: Mono::NEVER };
+        let lanes = route.candidates.iter().filter_map(|it| it.lane);
+        let lost = lanes.map(|key| self.lanes[key].record.lost).max().unwrap_or_default();
         for (place, candidate) in route.candidates.iter().enumerate() {
             if candidate.expiry <= now.wall {
                 continue;
@@ -190,7 +192,7 @@ impl Paths {
             let mut is_down = false;
             for part in self.parts.marked(parts) {
                 is_down |= part.down;
-                if !part.doubt.is_outweighed(record.answered, record.lost) {
+                if !part.doubt.is_outweighed(record.answered, lost) {
                     priced.total += part.doubt.penalty(self.noise.is_high(), now.mono);
                 }
                 priced.doubted += u8::from(part.doubt.is_suspect());

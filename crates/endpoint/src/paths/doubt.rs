@@ -45,7 +45,7 @@ const PASS_RATE: f32 = 0.8;
 const SETTLED: Duration = Duration::from_millis(500);
 /// From this chance on, a part is a likely cause. Parts that always lie on one path share a chance.
 const LIKELY: f32 = 0.2;
-/// One loss elsewhere says less than a path's own record over this time.
+/// Short of a conviction, losses elsewhere say less than a path's own record over this time.
 const LATELY: Duration = Duration::from_secs(2);
 /// A router waits longer than this before it sends a notice, so a packet that passed and was sent
 /// this shortly before refutes it.
@@ -58,6 +58,14 @@ impl Doubt {
 
     pub fn is_suspect(&self) -> bool {
         self.is_suspect
+    }
+
+    pub fn is_noticed(&self) -> bool {
+        self.noticed.is_some() && self.is_convicted()
+    }
+
+    pub fn is_likely(&self) -> bool {
+        self.chance >= LIKELY
     }
 
     pub fn is_convicted(&self) -> bool {
@@ -80,13 +88,10 @@ impl Doubt {
         (self.is_convicted() && self.is_settled(now)).then_some(self.since)
     }
 
-    /// Whether a path on which packets sent at `answered` arrived, and none has been lost of late,
-    /// is a better bet than one that is not known, although it crosses this part.
+    /// Whether a path on which a packet sent at `answered` arrived, in a route that last lost one at
+    /// `lost`, is a better bet than one that is not known, although it crosses this part.
     pub fn is_outweighed(&self, answered: Mono, lost: Mono) -> bool {
-        self.strikes == 1
-            && !self.is_convicted()
-            && answered >= self.since - LATELY
-            && lost < self.since - LATELY
+        !self.is_convicted() && answered >= self.since - LATELY && lost < self.since - LATELY
     }
 
     pub fn size(&self) -> u16 {
@@ -96,7 +101,7 @@ impl Doubt {
     /// Whether it accounts for the loss of a message sent at `sent`. It does not for one that took
     /// it long after it came under suspicion: every other way must have looked as bad.
     pub fn explains(&self, sent: Mono) -> bool {
-        self.chance >= LIKELY && (self.noticed.is_some() || sent < self.since + SETTLED / 2)
+        self.is_likely() && (self.noticed.is_some() || sent < self.since + SETTLED / 2)
     }
 
     /// Whether it rests on so few losses, or so small a share, that it means nothing where losses
@@ -110,7 +115,7 @@ impl Doubt {
     pub fn penalty(&self, is_noisy: bool, now: Mono) -> Duration {
         if !self.is_suspect {
             Duration::ZERO
-        } else if is_noisy && self.chance < LIKELY {
+        } else if is_noisy && !self.is_likely() {
             Duration::from_millis(10)
         } else if self.is_convicted() && self.is_settled(now) {
             Duration::from_secs(10)

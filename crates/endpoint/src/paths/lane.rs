@@ -129,6 +129,21 @@ impl Paths {
         self.parts.any_failed(&self.lanes[key].parts)
     }
 
+    /// Whether a router has said that a link of the lane is down, and nothing has refuted it.
+    pub fn is_cut(&self, key: LaneKey) -> bool {
+        self.parts.marked(&self.lanes[key].parts).any(|part| part.doubt.is_noticed())
+    }
+
+    /// Whether a move from one lane to another leaves a likely cause of loss behind.
+    pub fn has_escaped(&self, from: LaneKey, to: LaneKey) -> bool {
+        let is_left = |id: &PartId| {
+            self.parts.is_marked(*id)
+                && self.parts[*id].doubt.is_likely()
+                && !self.lanes[to].parts.contains(id)
+        };
+        self.lanes.get(from).is_some_and(|from| from.parts.iter().any(is_left))
+    }
+
     /// Starts loading what a receipt on `lane` needs of its route.
     pub fn prefetch_route(&self, lane: &Lane) {
         self.routes.get(lane.route).into_iter().for_each(|route| prefetch(&route.least_excess));

@@ -29,6 +29,7 @@ pub(crate) struct Route {
     pub(super) ask_more_at: Mono,
     pub(super) ask_more_gap: Duration,
     pub(super) retest_at: Mono,
+    stray_at: Mono,
 }
 
 /// What it takes to price a path. Most are never used, and never get a lane.
@@ -93,6 +94,15 @@ impl Route {
         self.parts.shrink_to_fit();
         self.paths = paths;
         old
+    }
+
+    /// Loss is scattered only if many routes have it, so each counts once a second.
+    pub fn may_count_stray(&mut self, now: Mono) -> bool {
+        let may = now - self.stray_at >= Duration::from_secs(1);
+        if may {
+            self.stray_at = now;
+        }
+        may
     }
 
     /// A candidate's first router and its links.

@@ -210,12 +210,12 @@ fn a_notice_or_a_signed_link_state_resends_what_is_in_flight_at_once() {
 }
 
 #[test]
-fn a_notice_that_leaves_no_path_asks_for_others_at_once() {
+fn a_notice_that_leaves_no_path_asks_for_others_at_the_first_timeout() {
     let mut world = warmed(&[(ALICE, BOB, 10)]);
     world.link(1).faults = [Fault::CUT; 2];
     stream(&mut world, 100, ms(1), ms(5));
     world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
-    world.run(ms(1));
+    world.run(ms(150));
     assert_eq!(world.pleas.len(), 1);
 }
 
@@ -271,6 +271,20 @@ fn a_dead_peer_causes_no_storm() {
     stream(&mut world, 256, ms(1), 10 * SECOND);
     let sent = world.host(ALICE).stats().packets_sent - before;
     assert!(sent < 40_000, "{sent} packets for 10,000 messages");
+}
+
+#[test]
+fn a_dead_peer_soon_costs_fewer_packets_than_a_live_one_and_is_found_again() {
+    let mut world = diamond();
+    [2, 4].into_iter().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+    stream(&mut world, 256, ms(50), SECOND);
+    let before = world.host(ALICE).stats().packets_sent;
+    stream(&mut world, 256, ms(50), 2 * SECOND);
+    let sent = world.host(ALICE).stats().packets_sent - before;
+    assert!(sent < 20, "{sent} packets for 40 messages");
+    [2, 4].into_iter().for_each(|link| world.link(link).faults = Default::default());
+    world.run(SECOND);
+    assert_all_delivered(&world, 4 * SECOND);
 }
 
 #[test]

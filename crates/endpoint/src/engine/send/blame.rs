@@ -37,12 +37,12 @@ impl Session {
             self.has_unexplained = true;
             return Fate::Unexplained;
         }
-        if piece.is_first_try() {
+        let is_stray =
+            piece.is_first_try() && !parts.marked(&lane.parts).any(|part| part.doubt.explains(at));
+        if is_stray {
             cx.throttle.missed(now);
         }
-        // The packets of one message are lost together, and count once.
-        let is_start = piece.round == 0 && matches!(piece.cargo, Cargo::Part { offset: 0, .. });
-        if is_start && !parts.marked(&lane.parts).any(|part| part.doubt.explains(at)) {
+        if is_stray && cx.paths.routes[self.route].may_count_stray(now) {
             cx.paths.noise.count(true, now);
             if cx.paths.noise.is_high() {
                 // The losses so far may have been taken for the first of a failure.

@@ -8,15 +8,18 @@ use super::Shared;
 use super::blame::forgive;
 use super::session::{ASK_EVERY, Session};
 use super::timers::TimerKey;
-use super::transmit::{COVERED_ROUNDS, Cargo, Piece};
+use super::transmit::{Cargo, Piece};
 use crate::Outcome;
 use crate::packet::{Note, Verdict};
 use crate::paths::{Doubt, LaneKey, PartId};
 
 /// How long a lost packet is remembered, so that a very slow path can still be measured.
 const REMEMBER: Duration = Duration::from_secs(3);
-/// The lag that is assumed of a peer which answers nothing on any path.
-const SILENT_LAG: Duration = Duration::from_millis(330);
+/// A peer that has answered none of so many resends of a piece is taken to be this far behind, and
+/// after this long to be gone.
+const SILENT_ROUNDS: u8 = 2;
+const SILENT_LAG: Duration = Duration::from_millis(200);
+const GONE_AFTER: Duration = Duration::from_millis(900);
 /// How much slower than the lost one a resend's lane may have been.
 const LAG_MARGIN: Duration = Duration::from_millis(100);
 /// How long a session waits when the peer has no room.
@@ -69,7 +72,7 @@ impl Session {
     /// Takes an authenticated receipt.
     pub fn on_receipt(&mut self, below: u32, notes: impl Iterator<Item = Note>, cx: &mut Shared) {
         self.heard = cx.now.mono;
-        self.peer = Doubt::default();
+        (self.peer, self.is_silent) = (Doubt::default(), false);
         cx.paths.receipts = cx.paths.receipts.wrapping_add(1);
         let mut completed = None;
         for note in notes {
@@ -228,8 +231,9 @@ impl Session {
             }
         }
         if fate == Fate::Leading && !matches!(piece.cargo, Cargo::Ask(_)) {
-            if piece.round >= COVERED_ROUNDS && self.heard < piece.since {
+            if piece.round >= SILENT_ROUNDS && self.heard < piece.since {
                 self.set_lag(self.lag(cx.now.mono).max(SILENT_LAG), cx.now.mono);
+                self.is_silent |= cx.now.mono - piece.since >= GONE_AFTER;
             }
             self.again.push_back(Piece {
                 round: piece.round.saturating_add(1),
@@ -254,7 +258,6 @@ impl Session {
             return false;
         }
         if self.choose(cx).is_none_or(|choice| cx.paths.has_failed(choice.favourite.key)) {
-            self.ask_for_more(cx);
             return false;
         }
         self.release(&mut fate, size, cx);

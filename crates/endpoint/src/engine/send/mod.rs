@@ -20,10 +20,10 @@ use tessa_path::Path;
 
 use self::session::{Message, Session, Stage};
 use self::timers::Timers;
-use super::{Endpoint, FETCHED_TOGETHER};
 use super::outbox::Outbox;
 use super::pace::{Budget, Patience};
 use super::throttle::Throttle;
+use super::{Endpoint, FETCHED_TOGETHER};
 use crate::directory::NoPaths;
 use crate::packet::{Note, Prefix};
 use crate::paths::{Lane, PartId, Paths, RouteKey};
@@ -68,6 +68,7 @@ pub(super) struct Shared {
     probes: Budget,
     scouts: Budget,
     lookups: Budget,
+    wide_lookups: Budget,
     throttle: Throttle,
     /// The sessions that wait for the throttle, in turn.
     throttled: VecDeque<SessionKey>,
@@ -120,13 +121,19 @@ impl Sender {
             probes: Budget::new(160.0, 50.0),
             scouts: Budget::new(4.0, 1.0),
             lookups: Budget::new(3.0, 0.5),
+            wide_lookups: Budget::new(2.0, 0.05),
             throttle: Throttle::new(),
             throttled: VecDeque::new(),
             held: 0,
             unsent: 0,
             random: fastrand::Rng::with_seed(seed),
         };
-        Sender { cx, sessions: SlotMap::default(), flows: HashMap::default(), submitted: Vec::new() }
+        Sender {
+            cx,
+            sessions: SlotMap::default(),
+            flows: HashMap::default(),
+            submitted: Vec::new(),
+        }
     }
 
     pub fn submit(&mut self, submission: Submission) {
@@ -299,7 +306,6 @@ impl Sender {
         let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
         self.cx.timers.deadline().min(chore).min(self.cx.probe_at)
     }
-
 }
 
 /// Whether waiting for the directory to try again is pointless.

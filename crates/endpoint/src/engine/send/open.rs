@@ -72,6 +72,7 @@ impl Sender {
         };
         session.stage = Stage::Open(welcome.keys);
         (session.obstacle, session.heard, session.hold_until) = (None, cx.now.mono, Mono(0));
+        session.is_silent = false;
         cx.out.stats.sessions_opened += 1;
         let answered = session.answered(prefix.number, cx);
         session.report_connection(Ok(session.id), cx);

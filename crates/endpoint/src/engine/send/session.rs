@@ -62,6 +62,8 @@ pub(super) struct Session {
     pub heard: Mono,
     /// When the latest packet that was answered had been sent.
     pub reached: Mono,
+    /// The peer answers on no path, so one piece at a time is enough to find out when it does.
+    pub is_silent: bool,
     /// Some lost packet waits for a sign that the peer is alive.
     pub has_unexplained: bool,
     pub wake: Mono,
@@ -145,6 +147,7 @@ impl Session {
             lag: (Duration::ZERO, Mono(0)),
             heard: cx.now.mono,
             reached: Mono(0),
+            is_silent: false,
             has_unexplained: false,
             wake: Mono::NEVER,
             throttled: false,

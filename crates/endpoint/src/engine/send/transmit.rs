@@ -20,7 +20,7 @@ use crate::session::{Opening, TAG_LEN};
 use crate::{Event, NotSent, Outcome};
 
 /// The resends that come with spare copies.
-pub(super) const COVERED_ROUNDS: u8 = 3;
+const COVERED_ROUNDS: u8 = 3;
 /// The most copies of a resend, and of one whose loss a failed part explains.
 const COPIES: usize = 4;
 const RESCUE_COPIES: usize = 3;
@@ -99,7 +99,7 @@ impl Session {
                 self.settle(self.next_unsent, Outcome::NotSent(NotSent::Busy), cx);
                 continue;
             }
-            if !self.window.is_open() {
+            if !self.window.is_open() || self.is_silent && self.window.in_flight > 0 {
                 return;
             }
             if !cx.throttle.is_open() || is_new && !has_turn {
@@ -139,7 +139,10 @@ impl Session {
             return Some(Choice { favourite, retest: None });
         }
         let choice = cx.paths.best(self.chooser(), cx.now)?;
-        self.favourite = Some(choice.favourite);
+        let left = self.favourite.replace(choice.favourite);
+        if left.is_some_and(|left| cx.paths.has_escaped(left.key, choice.favourite.key)) {
+            self.window.restart();
+        }
         if choice.favourite.is_refuge() {
             cx.probe_at = cx.probe_at.min(cx.now.mono + REVIEW_DOUBTS);
         }
@@ -148,12 +151,15 @@ impl Session {
 
     /// No path works, so the directory should look for others. A whole network that is slow looks
     /// the same, and lookups would make it slower: they have a small budget.
-    pub fn ask_for_more(&mut self, cx: &mut Shared) {
+    fn ask_for_more(&mut self, cx: &mut Shared) {
         let now = cx.now.mono;
-        if cx.paths.may_ask_for_more(self.route, now) && cx.lookups.take(now) {
-            let is_stranded = !cx.throttle.is_stressed(now)
-                && self.choose(cx).is_none_or(|choice| cx.paths.has_failed(choice.favourite.key));
-            cx.paths.ask_for_more(self.route, is_stranded, now);
+        if cx.paths.may_ask_for_more(self.route, now) {
+            let is_stranded = !cx.is_slow()
+                && self.choose(cx).is_none_or(|choice| cx.paths.is_cut(choice.favourite.key))
+                && cx.wide_lookups.take(now);
+            if is_stranded || cx.lookups.take(now) {
+                cx.paths.ask_for_more(self.route, is_stranded, now);
+            }
         }
         self.wake_by(now + ASK_FOR_MORE, cx);
     }
@@ -245,8 +251,8 @@ impl Session {
         if piece.round == 0 {
             return smallvec![best];
         }
-        let is_silent = now - piece.since.max(self.heard) >= ASK_FOR_MORE && !cx.is_slow();
-        if (is_silent || cx.paths.has_failed(best)) && !self.is_at_leisure() {
+        let is_silent = now - piece.since.max(self.heard) >= ASK_FOR_MORE;
+        if (is_silent || cx.paths.is_cut(best)) && !cx.is_slow() && !self.is_at_leisure() {
             self.ask_for_more(cx);
         }
         // Where losses are common, the lane is probably as good as any.
@@ -272,11 +278,10 @@ impl Session {
         // A session whose window is full is better served by the doubts that its losses raise.
         let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
         match piece.round {
-            _ if is_bulk || self.is_at_leisure() || cx.throttle.is_stressed(now) => 1,
-            _ if piece.is_rescued => RESCUE_COPIES,
-            _ if !self.lag(now).is_zero() => 1,
-            1 if cx.is_slow() => 1,
-            2 if cx.paths.noise.is_high() => 1,
+            _ if self.is_at_leisure() => 1,
+            _ if piece.is_rescued && !is_bulk && !cx.throttle.is_stressed(now) => RESCUE_COPIES,
+            _ if !self.lag(now).is_zero() || cx.patience.is_congested() => 1,
+            1 if is_bulk || cx.is_slow() => 1,
             ..=COVERED_ROUNDS => COPIES,
             _ => 1,
         }

@@ -48,7 +48,8 @@ impl Sender {
 
     fn warm_lanes(&self, sessions: &[&Session]) -> Batch<&Lane> {
         let keys = sessions.iter().filter_map(|session| Some(session.favourite?.key));
-        let lanes: Batch<_> = keys.filter_map(|key: LaneKey| self.cx.paths.lanes.get(key)).collect();
+        let lanes: Batch<_> =
+            keys.filter_map(|key: LaneKey| self.cx.paths.lanes.get(key)).collect();
         lanes.iter().for_each(|&lane| prefetch(lane));
         lanes
     }
