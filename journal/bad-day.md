@@ -45,8 +45,8 @@ seconds, and so dial everybody in vain.
 
 Two ways out were rejected. Counting a replica as running only once it is calm would have passed the
 test by changing it. Giving restarted replicas a higher priority in the lab would have hidden the cost
-and not removed it. What is left to try is to let a replica with a full store answer lookups first,
-and spread its neighbours' handshakes and comparisons over the next quarter of a minute.
+and not removed it. Counting the work by its causes led to the cure; see
+[restarting every replica](restart.md).
 
 ## A false alarm of the checker
 

@@ -53,7 +53,8 @@ Replicas with an expired certificate must still form a majority, or they could n
 | QUIC bytes when idle | under 0.2 MB/s for all members |
 
 So about half of the attempts at a cold start are wasted: refused by a replica that is catching up,
-or overtaken by a rival. We left that: at about 0.5 ms each it is a few CPU-seconds.
+or overtaken by a rival. We left that, at about 0.5 ms each, and were wrong: in a
+[restart of all replicas](restart.md) the wasted attempts fed the overload that caused them.
 
 ## Wrong guesses
 

@@ -47,7 +47,8 @@ A kept disk was hardly quicker, which should have warned us. When all 1,260 repl
 35% of the machine went to checking signatures in their own logs, and lookups took 10 s to return.
 Log entries now carry an HMAC, and only entries without a good one are verified at a start. What
 siblings send is still verified in full. That was not enough: under 100,000 messages a second on the
-same machine, new connections and cold lookup caches still keep the last lookups waiting about 11 s.
+same machine, new connections and cold lookup caches still kept the last lookups waiting about 11 s;
+[restarting every replica](restart.md) tells the rest.
 
 ## On separate machines
 
