@@ -24,15 +24,58 @@ Five times the load costs the routers about a sixth more. Slack lets one timer i
 several processes. The run did not separate the delays by variant; a packet waits half the time on
 average, at about five routers and two hosts.
 
+## No one wait is right
+
+Each millisecond of wait adds about 10 ms to the worst delay across a cut, which is three trips. A
+later full-size run switched a fixed wait every 4 s, with compilers running beside it:
+
+| Messages/s | Wait | Cores of all nodes | Mean and longest delay | Routers' rounds over 2 ms late |
+| --- | --- | --- | --- | --- |
+| 50,000 | 4 ms | 20.2 | 27 and 85 ms | 0.4% |
+| 50,000 | 8 ms | 14.8 | 42 and 137 ms | 0.3% |
+| 500,000 | 6 ms | 30.3 | tipped over | 8% |
+| 500,000 | 8 ms | 26.6 | 44 and 159 ms | 0.8% |
+| 500,000 | 12 ms | 21.9 | 54 and 164 ms | 0.7% |
+| 1,000,000 | 16 ms | 26.0 | 57 and 309 ms | 1.0% |
+| 1,000,000 | 32 ms | 24.6 | 84 ms; still draining the overload | 1.8% |
+
+So the same machine wants 4, 8 or 16 ms, and the last column cannot say which until it is too late.
+
+## Two controllers
+
+**By lateness** (until `5318294`). A round that began 0.5 ms late raised the wait towards 12 ms, and
+one 3 ms late towards 32. Timer slack alone makes one round in nine that late, so it sat near 12 ms at
+any load. Routers go first in the lab's scheduling, so they stayed there while hosts starved. Hosts
+also took their idle sleep for lateness, and the quietest waited longest.
+
+**By idle time.** Every node reads the machine's idle time, a few times a second, and scales its wait
+until 15% is idle. All see one signal, so they move together with no coordinator.
+
+Alternated three times on a machine of their own, with 300 members and the rate stepped every 4 s.
+The second also has hosts touch their memory beforehand. The first pair ran while the machine was slow.
+
+| Step | Figure | By lateness | By idle time |
+| --- | --- | --- | --- |
+| 1,100,000/s from time 0 | Longest delay | 4,080, 306, 194 ms | 5,096, 445, 441 ms |
+| 55,000/s | Mean delay at its end; idle cores | 84, 53, 49 ms; 18 to 19 | 45, 28, 27 ms; 6 to 9 |
+| 605,000/s | Mean delay at its end; idle cores | 66, 52, 48 ms; 5 to 6 | 55, 54, 49 ms; 4 to 5 |
+| 1,320,000/s | Longest delay | 5,289, 3,764, 2,951 ms | 3,526, 4,040, 1,130 ms |
+| Whole run | Refused | 4,148,852; 673,029; 537,117 | 731,476; 706,683; 355 |
+
+It halves the delay at low load and carries somewhat more at the top. It costs 11 more cores at low
+load, where they are spare, and starts from a short wait, so a sudden peak is met 0.3 s later.
+
 ## The choice
 
 - The wait is a setting, 1 ms by default, because a router on its own machine gains nothing from
-  8 ms. The lab sets 4 ms, or 8 ms from 1,000 nodes a machine.
-- A round that begins late had to queue for a core. The wait then grows, to 12 ms, or to 32 ms if
-  rounds are over 3 ms late. With 12 ms as the only ceiling, routers still took 11 of the 24 cores
-  that an overloaded lab got, while hosts starved.
+  more. The lab sets 4 ms where many nodes share a machine.
+- It grows by idle time, up to 32 ms, but only in a node that has had to queue for a core. A round
+  over 3 ms late also raises it, for nodes that are held to a few cores of an idle machine.
 - Nothing waits while rounds are rarer than waiting would make them, and full batches shorten it.
 - If waiting cuts the packet rate to a quarter, the senders are waiting for answers, and it stops.
+
+Its weakness is that idle time does not say who took the rest. Other work that fills the machine
+drives the wait to 32 ms even if it would have yielded. That errs towards delay, not collapse.
 
 ## What failed
 
