@@ -8,7 +8,7 @@ With one packet per datagram it forwards about 500,000. The kernel's work per da
 ## The options
 
 All three are in the product, since a stock neighbour takes no bundles and not every kernel offers
-offload. To measure without offload, a local patch left the two socket options unset.
+offload. Commit `01d28ae` leaves the two socket options unset under `TESSA_VARIANT=no-offload`.
 
 **One router alone**, on one core, in packets a second. Single runs of 2 s of `router_load`, before
 the regrouping described below:
@@ -35,7 +35,19 @@ time on one machine, so that they shared its noise:
 A second run gave 2.41, 2.21, 2.27 and 2.69 cores, the reverse order. There the pacer had backed
 off differently: the first made 12,600 rounds a second and the last 27,900, with a median delay of
 33 ms against 23. At a dozen packets a round, then, the number of rounds matters more than the
-kind of datagram ([batching.md](batching.md)). Bundles pay as the load grows;
+kind of datagram ([batching.md](batching.md)).
+
+Once nodes that share a machine all settled on one wait, the comparison was fair. Four labs of 105
+members at 40,000 messages a second each, at the same time, at `01d28ae`:
+
+| | Routers' cores | Hosts' cores | All cores | Median delay |
+| --- | --- | --- | --- | --- |
+| One packet each, no offload | 2.35 | 1.2 | 4.03 | 79 ms |
+| One packet each, GSO and GRO | 1.85 | 0.95 | 3.27 | 78 ms |
+| Bundles within 1,500 bytes | 1.6 | 0.85 | 2.94 | 79 ms |
+| Bundles within 60,000 bytes | 1.4 | 0.7 | 2.81 | 76 ms |
+
+Bundles pay more as the load grows;
 [performance.md](../docs/performance.md) has the highest rates at full size.
 
 ## The choice

@@ -27,7 +27,11 @@ A local patch kept every link at the idle pace. Each pair ran at the same time.
 | 2 | 343 ms | 199 ms | 630 | 372 |
 | 3 | 429 ms | 201 ms | 814 | 399 |
 
-They cost the routers 2 to 8% more CPU. End-to-end detection stays the main detector, since only it
+Commit `01d28ae` has that variant as `TESSA_VARIANT=slow-keepalives`. There, with 105 members at 40,000
+messages a second and two labs of each at the same time, the worst delays were 344 and 340 ms alone
+against 188 and 190, and about 1,000 messages were resent against 400.
+
+They cost the routers 2 to 9% more CPU. End-to-end detection stays the main detector, since only it
 sees a hostile link.
 
 **False alarms under starvation.** The same network and load, which wants about 4.5 cores, held to

@@ -38,6 +38,8 @@ pub(crate) const CLASS: u8 = 0x20;
 /// Segments that one thread can be trusted to sign in a second on a busy machine.
 const PER_THREAD: f64 = 12_500.0;
 const MAX_THREADS: usize = 8;
+/// How often a member whose replicas are all away asks them again for its segments.
+const RETRY: Duration = Duration::from_millis(200);
 
 /// What the flooding machine has of its member's.
 struct Insider {
@@ -60,7 +62,21 @@ pub fn play(
     let first =
         lab.layout.nodes.iter().find(|node| node.network == from && node.role == Role::Control);
     let Some(first) = first.filter(|node| node.machine == lab.machine) else { return Ok(None) };
-    let insider = Insider::learn(Member::load(lab.dir.network(from))?)?;
+    let (member, began) = (Member::load(lab.dir.network(from))?, Instant::now());
+    let mut left = lasts;
+    let insider = loop {
+        match Insider::learn(member.clone()) {
+            Ok(insider) => break insider,
+            Err(_) if began.elapsed() + 2 * RETRY < lasts => {
+                thread::sleep(RETRY);
+                left = lasts.saturating_sub(began.elapsed());
+            }
+            Err(error) => {
+                eprintln!("tessa: {from} did not flood: {error:#}");
+                return Ok(Some(0.0));
+            }
+        }
+    };
     let socket = bind(lab, &insider.member, first.addr)?;
     let sender = Sender::new(&insider, socket)?;
     let press = Press::new(&insider, kind, per_s)?;
@@ -71,7 +87,7 @@ pub fn play(
             let press = &press;
             scope.spawn(move || while made.send(press.next_batch()).is_ok() {});
         }
-        sender.run(batches, per_s, lasts).map(Some)
+        Ok(Some(sender.run(batches, per_s, left)? * left.div_duration_f64(lasts).min(1.0)))
     })
 }
 

@@ -135,3 +135,13 @@ fn a_flood_arrives_and_changes_no_path() {
     assert!(at_core("tessa_registrations_total{outcome=\"refused\"}") > 0.0);
     assert_eq!(hops(), before);
 }
+
+#[test]
+fn a_flood_by_a_member_without_replicas_achieves_nothing_and_the_run_is_still_reported() {
+    let events = format!(
+        "[{{at_s: 0, do: kill, nodes: [\"{ALICE}/control-*\"]}}, \
+         {{at_s: 0.5, do: flood, from: \"{ALICE}\", segments_per_s: 100, kind: valid, for_s: 1}}]"
+    );
+    let report = Lab::up(SMALL).play(&format!("duration_s: 2\n{LOAD}\nevents: {events}"));
+    assert_eq!(report["events"][1]["achieved_per_s"], 0.0);
+}
