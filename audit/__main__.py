@@ -21,6 +21,7 @@ def main() -> int:
         command.add_argument("tessa", type=Path, help="the binary")
         command.add_argument("--seed", type=int, required=True)
         command.add_argument("--duration", type=int, default=1800, help="in seconds")
+        command.add_argument("--surge", type=float, help="multiplies the load for 4 s, half way")
     again = commands.add_parser("judge", help="judge what a run left in FOLDER")
     for command in (one, many, again):
         command.add_argument("folder", type=Path)
@@ -30,11 +31,12 @@ def main() -> int:
     if workspace.folder.exists() != (arguments.command == "judge"):
         parser.error("`judge` needs the folder of a run; `run` and `plan` need a new one")
     if arguments.command == "plan":
-        workspace.draw(arguments.seed, arguments.duration, scripted=True)
+        workspace.draw(arguments.seed, arguments.duration, arguments.surge, scripted=True)
         plan = [arguments.tessa, "lab", "plan", workspace.scenario, "--dir", workspace.lab]
         return subprocess.call([*plan, "--machines", arguments.machines])
     if arguments.command == "run":
-        run(arguments.tessa.resolve(), workspace, arguments.seed, arguments.duration)
+        binary = arguments.tessa.resolve()
+        run(binary, workspace, arguments.seed, arguments.duration, arguments.surge)
     gc.disable()  # Millions of entries and no cycles: collecting only costs time.
     case = workspace.case()
     results = verdict.judge(case)

@@ -24,7 +24,7 @@ _CROSSING = re.compile(r'"crossing","from":([^]]*)[^h]*header":"([^"]*)')
 
 
 def read(paths: list[Path], events: list[Event]) -> Iterator[Entry]:
-    """`events` are the scenario's, in its order. There is one history for each machine."""
+    """`events` are the scenario's, in its order, and then any surge. A machine has one history."""
     reader = _Reader(events)
     crossings: set[tuple[str, str]] = set()
     for path in paths:
@@ -53,6 +53,7 @@ class _Reader:
     def __init__(self, events: list[Event]) -> None:
         self.paths: dict[int, list[str]] = {}
         self._events = events
+        self._time_0 = 0.0
         self._played: dict[int, float] = {}
         self._flows: list[tuple[str, str]] = []
         self._messages: dict[str, Message] = {}
@@ -89,6 +90,8 @@ class _Reader:
                 self._withdrawn.append((line["segment"], at))
             case "link_state" if self._is_news(line):
                 yield from self._link_state(line["network"], line["down"], at)
+            case "start":
+                self._time_0 = at
             case "event":
                 self._played[line["index"]] = min(at, self._played.get(line["index"], at))
 
@@ -100,6 +103,9 @@ class _Reader:
         for index, at in self._played.items():
             event = self._events[index]
             yield event.as_fault(at, at, at + event.for_s)
+        for surge in (event for event in self._events if event.do == "surge"):
+            at = self._time_0 + surge.at_s
+            yield surge.as_fault(at, at, at + surge.for_s)
 
     def _follow(self, line: Line, at: float) -> None:
         name = f"{line['flow']}/{line['seq']}"

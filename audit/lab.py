@@ -10,6 +10,7 @@ from pathlib import Path
 
 from audit.record import Fault
 from audit.schedule import Event
+from audit.topology import network_of
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,13 @@ class Lab:
     def play(self, event: Event) -> Fault:
         """Plays an event, and returns once it is over."""
         start = time.time()
+        if event.do == "drain":
+            self._drain(event.link or "", True)
+            certain = time.time()
+            time.sleep(event.for_s)
+            end = time.time()
+            self._drain(event.link or "", False)
+            return event.as_fault(start, certain, end)
         if not event.by_signal:
             self._command("fault", json.dumps(event.as_yaml()))
             certain = time.time()
@@ -66,6 +74,16 @@ class Lab:
         else:
             self._signal(event.nodes, signal.SIGCONT)
         return event.as_fault(start, certain, end)
+
+    def _drain(self, end: str, drained: bool) -> None:
+        """As the manual says: edit the settings, and reload."""
+        network, _, interface = end.partition("#")
+        file = self.members[network] / "tessa.json"
+        settings = json.loads(file.read_text()) | {"drained": [int(interface)] if drained else []}
+        file.with_suffix(".new").write_text(json.dumps(settings))
+        file.with_suffix(".new").replace(file)
+        ours = [node for node in self.nodes.values() if network_of(node.name) == network]
+        self._signal([node.name for node in ours if node.role != "host"], signal.SIGHUP)
 
     def _signal(self, nodes: list[str], number: signal.Signals) -> None:
         for node in nodes:

@@ -23,10 +23,11 @@ def start_canaries(folder: Path, pid_files: list[Path]) -> list[subprocess.Popen
 
 def sample(node: str, pid: int) -> Sample:
     try:
-        pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+        resident, shared = map(int, Path(f"/proc/{pid}/statm").read_text().split()[1:3])
     except OSError:
-        pages = 0
-    return Sample(node, pid, time.time(), pages * os.sysconf("SC_PAGE_SIZE") // 1024 or None)
+        resident = shared = 0
+    kib = os.sysconf("SC_PAGE_SIZE") // 1024
+    return Sample(node, pid, time.time(), resident * kib or None, (resident - shared) * kib)
 
 
 def _disk_stalls(folder: Path) -> Iterator[Stall | None]:

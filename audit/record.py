@@ -147,6 +147,15 @@ class Transfer:
 
 
 @dataclass(slots=True)
+class Checkup:
+    """A question put once all faults were over, and what was wrong with the answer."""
+
+    subject: str
+    at: float
+    flaw: str
+
+
+@dataclass(slots=True)
 class Stall:
     """The machine kept a node waiting for a core, or a canary for the disk."""
 
@@ -162,6 +171,8 @@ class Sample:
     pid: int
     at: float
     kib: int | None
+    private_kib: int = 0
+    """Without the pages of files, such as the program's code."""
 
 
 @dataclass(slots=True)
@@ -184,6 +195,7 @@ Entry = (
     | Listing
     | Crossing
     | Transfer
+    | Checkup
     | Stall
     | Sample
     | Trouble

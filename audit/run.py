@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from audit import machine
-from audit.clients import messages, paths, tunnel
+from audit.clients import checkup, grants, messages, paths, tunnel
 from audit.clients.base import Bench
 from audit.clients.lookups import Prober
 from audit.lab import Lab
@@ -19,8 +19,10 @@ from audit.schedule import Event
 from audit.workspace import Workspace
 
 
-def run(binary: Path, workspace: Workspace, seed: int, duration_s: float) -> None:
-    topology, events = workspace.draw(seed, duration_s, scripted=False)
+def run(
+    binary: Path, workspace: Workspace, seed: int, duration_s: float, surge: float | None
+) -> None:
+    topology, events = workspace.draw(seed, duration_s, surge, scripted=False)
     lab = Lab(binary, workspace.scenario, workspace.lab)
     canaries = machine.start_canaries(workspace.folder, [n.pid_file for n in lab.nodes.values()])
     bench = Bench(lab, topology, Recorder(workspace.record), workspace.folder)
@@ -68,7 +70,8 @@ class _Play:
             time.sleep(max(0, start + event.at_s - time.time()))
             self._prober.watch(event)
             self._background(partial(self._inject, event))
-        time.sleep(max(0, start + duration_s - 3 - time.time()))
+        time.sleep(max(0, start + duration_s + checkup.SETTLE_S - time.time()))
+        checkup.examine(self._bench, self._prober, self._rng)
         self._bench.stop.set()
         for thread in self._threads:
             thread.join()
@@ -78,6 +81,9 @@ class _Play:
     def _start_clients(self) -> list[messages.Receiver]:
         bench, topology = self._bench, self._bench.topology
         bench.write_policies()
+        for network in self._rng.sample(topology.networks, len(topology.networks) // 2):
+            grants.make_host(bench, network)
+        self._background(partial(grants.renew, bench))
         receivers = [messages.Receiver(bench, n) for n in self._rng.sample(topology.networks, 6)]
         source, destination = self._rng.choice(
             [

@@ -2,14 +2,16 @@
 
 import json
 import random
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
 
 from audit.record import Fault
-from audit.topology import REPLICAS, Topology
+from audit.topology import REPLICAS, Topology, network_of
 
 SEGMENT_LIFETIME_S = 400
 _CALM_END_S = 12
+_NEAR_S = 3
+_SURGE_S = 4
 
 Options = dict[str, float | str | bool]
 _DAMAGE: list[Options] = [
@@ -38,7 +40,12 @@ class Event:
 
     @property
     def needs_hosts(self) -> bool:
-        return self.do in ("flood", "stampede") or any("/host-" in node for node in self.nodes)
+        hits_hosts = any("/host-" in node for node in self.nodes)
+        return hits_hosts or self.do in ("flood", "stampede", "surge")
+
+    def is_near(self, other: "Event") -> bool:
+        gap_s = max(self.at_s - other.at_s - other.for_s, other.at_s - self.at_s - self.for_s)
+        return gap_s < _NEAR_S
 
     def as_yaml(self) -> dict[str, object]:
         keys = {"do": self.do, "for_s": self.for_s, "link": self.link, "nodes": self.nodes}
@@ -56,57 +63,102 @@ def draw(rng: random.Random, topology: Topology, duration_s: float) -> list[Even
     """
     networks = rng.sample(topology.networks, len(topology.networks))
     domains = rng.sample([1, 2, 3] * 2, 6)
-    lanes: list[tuple[Callable[[], Event], float]] = [
-        (lambda: _link_or_router(rng, topology), 6),
-        (lambda: _replicas(rng, _favour_cores(networks[::2], topology)), 8),
-        (lambda: _replicas(rng, _favour_cores(networks[1::2], topology)), 8),
-        (lambda: _host(rng, networks), 30),
-        (lambda: _flood_or_stampede(rng, topology), 40),
-        (lambda: _rollover(rng, domains.pop()), max(120, duration_s / 6)),
+    lanes: list[tuple[Callable[[], list[Event]], float]] = [
+        (lambda: _links_or_routers(rng, topology), 6),
+        (lambda: [_replicas(rng, _favour_cores(networks[::2], topology))], 8),
+        (lambda: [_replicas(rng, _favour_cores(networks[1::2], topology))], 8),
+        (lambda: [_host(rng, networks)], 30),
+        (lambda: [_flood_or_stampede(rng, topology)], 40),
+        (lambda: [_restart_of_all(rng, topology)], min(150, duration_s / 3)),
+        (lambda: [_rollover(rng, domains.pop())], max(60, duration_s / 6)),
     ]
     events = []
     for make, gap_s in lanes:
         at_s = gap_s * rng.uniform(1, 1.5)
-        while (event := make()).for_s + at_s < duration_s - _CALM_END_S:
-            event.at_s = round(at_s, 2)
-            events.append(event)
-            at_s += event.for_s + gap_s * rng.uniform(1, 1.5)
-    return sorted(events, key=lambda event: event.at_s)
+        while (group := make())[0].for_s + at_s < duration_s - _CALM_END_S:
+            events += [replace(event, at_s=round(at_s, 2)) for event in group]
+            at_s += group[0].for_s + gap_s * rng.uniform(1, 1.5)
+    return sorted(_without_clashes(events), key=lambda event: event.at_s)
+
+
+def surge(at_s: float, factor: float) -> Event:
+    """The lab's hosts offer so many times their usual load."""
+    return Event("surge", _SURGE_S, options={"factor": factor}, at_s=at_s)
 
 
 def scenario(topology: Topology, seed: int, duration_s: float, events: list[Event]) -> str:
     """The scenario file, as JSON, which is also YAML."""
+    steps = [
+        {"at_s": at_s, "factor": factor}
+        for e in events
+        if e.do == "surge"
+        for at_s, factor in ((e.at_s, e.options["factor"]), (e.at_s + e.for_s, 1))
+    ]
     load = "{messages_per_s: 120, peers_per_endpoint: 3, skew: 0.3, same_domain: 0.3, "
-    load += "sizes: {256: 0.85, 2425: 0.14, 40000: 0.01}}"
+    load += f"sizes: {{256: 0.85, 2425: 0.14, 40000: 0.01}}, steps: {json.dumps(steps)}}}"
     policies = [{"networks": [name], "acl": topology.acl(name)} for name in topology.denied]
+    played = [{"at_s": e.at_s} | e.as_yaml() for e in events if e.do != "surge"]
     return (
         f"topology: network.topo\nseed: {seed}\nduration_s: {duration_s}\n"
         f"segment_lifetime_s: {SEGMENT_LIFETIME_S}\nload: {load}\n"
-        f"policies: {json.dumps(policies)}\n"
-        f"events: {json.dumps([{'at_s': e.at_s} | e.as_yaml() for e in events])}\n"
+        f"policies: {json.dumps(policies)}\nevents: {json.dumps(played)}\n"
     )
+
+
+def _without_clashes(events: list[Event]) -> Iterator[Event]:
+    """The lab plays faults that share a node. Drains and floods need their member's nodes up."""
+    for event in events:
+        near = [other for other in events if other is not event and other.is_near(event)]
+        hit = {node for other in near for node in other.nodes}
+        member = network_of(event.link or str(event.options.get("from")))
+        if event.do not in ("drain", "flood"):
+            yield replace(event, by_signal=event.by_signal and hit.isdisjoint(event.nodes))
+        elif member not in map(network_of, hit):
+            yield event
+
+
+def _replicas_of(network: str) -> list[str]:
+    return [f"{network}/control-{n + 1}" for n in range(REPLICAS)]
 
 
 def _favour_cores(networks: list[str], topology: Topology) -> list[str]:
     return networks + [network for network in networks if network in topology.cores]
 
 
-def _link_or_router(rng: random.Random, topology: Topology) -> Event:
+def _links_or_routers(rng: random.Random, topology: Topology) -> list[Event]:
+    """One link or router; or several at once, as when a machine fails."""
     for_s = rng.choice([1, 4, 9, 12])
-    link = rng.choice([k for k in topology.links for _ in range(3 if k.kind == "CORE" else 1)])
-    end, router = rng.choice([(link.a, link.a_router), (link.b, link.b_router)])
+    links = [k for k in topology.links for _ in range(3 if k.kind == "CORE" else 1)]
+    count = rng.choice([1, 1, 1, 2, 3])
+    ends = dict(
+        rng.choice([(k.a, k.a_router), (k.b, k.b_router)]) for k in rng.sample(links, count)
+    )
+    do = rng.choice(["link"] * 6 + ["kill", "pause", "drain"])
+    if do == "link":
+        return [_harm(rng, end, for_s) for end in ends]
+    if do == "drain":
+        return [Event(do, 12, next(iter(ends)))]
+    return [Event(do, for_s, nodes=sorted(set(ends.values())), by_signal=rng.random() < 0.5)]
+
+
+def _harm(rng: random.Random, end: str, for_s: float) -> Event:
     one_way: Options = {"one_way": rng.random() < 0.4}
-    do = rng.choice(["cut", "cut", "cut", "degrade", "degrade", "degrade", "kill", "pause"])
-    if do == "cut":
-        return Event(do, for_s, end, options=one_way)
-    if do == "degrade":
-        return Event(do, for_s, end, options=one_way | rng.choice(_DAMAGE))
-    return Event(do, for_s, nodes=[router], by_signal=rng.random() < 0.5)
+    if rng.random() < 0.5:
+        return Event("cut", for_s, end, options=one_way)
+    return Event("degrade", for_s, end, options=one_way | rng.choice(_DAMAGE))
+
+
+def _restart_of_all(rng: random.Random, topology: Topology) -> Event:
+    """Every replica of one domain, or of the whole network."""
+    domain = rng.choice(["1", "2", "3", "", "", ""])
+    networks = [network for network in topology.networks if network.startswith(domain)]
+    replicas = [replica for network in networks for replica in _replicas_of(network)]
+    return Event("kill", rng.choice([1, 3, 8]), nodes=replicas)
 
 
 def _replicas(rng: random.Random, networks: list[str]) -> Event:
     network, for_s = rng.choice(networks), rng.choice([1, 3, 8, 12])
-    replicas = rng.sample([f"{network}/control-{n + 1}" for n in range(REPLICAS)], REPLICAS)
+    replicas = rng.sample(_replicas_of(network), REPLICAS)
     one, several = replicas[:1], replicas[: rng.randint(2, REPLICAS)]
     return rng.choice(
         [
@@ -137,4 +189,5 @@ def _flood_or_stampede(rng: random.Random, topology: Topology) -> Event:
 
 
 def _rollover(rng: random.Random, isd: int) -> Event:
-    return Event("rollover", options={"isd": isd, "grace_s": 0, "new_keys": rng.random() < 0.6})
+    options: Options = {"grace_s": rng.choice([0, 0, 10]), "new_keys": rng.random() < 0.6}
+    return Event("rollover", options=options | {"isd": isd})

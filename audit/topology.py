@@ -84,6 +84,20 @@ class Topology:
                     queue.append(state)
         return {network for network, _, _ in seen}
 
+    def cores_from(
+        self, source: str, failed: Set[str], through: Set[str] = frozenset()
+    ) -> set[str]:
+        """Cores that `source` reaches upwards, and then by core links within these domains."""
+        seen, queue = {source}, [source]
+        while queue:
+            for end, phase in self._moves(queue.pop(), _UP):
+                there = network_of(self.far_end[end])
+                allowed = phase == _UP or (phase == _CORE and domain_of(there) in through)
+                if allowed and end not in failed and there not in seen:
+                    seen.add(there)
+                    queue.append(there)
+        return seen.intersection(self.cores)
+
     def _moves(self, here: str, phase: int) -> Iterator[tuple[str, int]]:
         for end, link in self._ends[here]:
             if link.kind == "CHILD" and end == link.a:

@@ -1,5 +1,6 @@
 """Holds a case against every rule, and says what came of it."""
 
+import textwrap
 from collections import Counter
 from dataclasses import dataclass
 
@@ -9,6 +10,7 @@ from audit.rules.case import Break, Case
 from audit.rules.health import memory_by_role
 
 _AFTERMATH_S = 2
+_RECOVERY_S = 5
 _EXAMPLES = 3
 
 
@@ -26,6 +28,8 @@ def judge(case: Case) -> list[Result]:
         findings = rule(case)
         result = Result(rule.__name__, findings.checked, [], [])
         for found in findings.breaks:
+            if rule in rules.TIMING and _in_a_surge(case, found):
+                continue
             excused = rule in rules.TIMING and _longest_stall(case, found) > 0
             (result.stalled if excused else result.broken).append(found)
         results.append(result)
@@ -49,8 +53,9 @@ def summary(case: Case, results: list[Result]) -> str:
         f"Lookups   {_tally([lookup.outcome for lookup in record.all(Lookup)])}",
         f"Stalls    {len(stalls)}, the longest {max(stalls, default=0):.1f} s",
     ]
-    for role, sizes in memory_by_role(case).items():
-        lines.append(f"MiB       {role:8}" + "".join(f"{size:7.1f}" for size in sizes))
+    for title, private in (("MiB", False), ("Private", True)):
+        for role, sizes in memory_by_role(case, private).items():
+            lines.append(f"{title:10}{role:8}" + "".join(f"{size:7.2f}" for size in sizes))
     lines.append(f"\n{'':9}{'rule':32}{'checked':>9}{'broken':>8}{'in a stall':>12}")
     for r in results:
         word = "BROKEN" if r.broken else "stalled" if r.stalled else "held"
@@ -68,10 +73,15 @@ def evidence(case: Case, results: list[Result], limit: int | None = None) -> str
             lines.append(f"{result.rule} at {found.start:.2f} (stall {stall:.1f} s): {found.text}")
             lines += [
                 f"    {f.start - found.start:+.1f} to {f.end - found.start:+.1f} s: "
-                f"{f.do} {' '.join(f.ends + f.nodes)} {f.options or ''}"
+                f"{f.do} {textwrap.shorten(' '.join(f.ends + f.nodes), 120)} {f.options or ''}"
                 for f in case.faults.during(found.start - 10, found.end)
             ]
     return "\n".join(lines)
+
+
+def _in_a_surge(case: Case, found: Break) -> bool:
+    """Past capacity no limit on time is promised. Soon after, all are again."""
+    return any(f.do == "surge" for f in case.faults.during(found.start - _RECOVERY_S, found.end))
 
 
 def _longest_stall(case: Case, found: Break) -> float:

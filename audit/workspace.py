@@ -8,6 +8,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from audit import history, record, schedule, topology
+from audit.clients import checkup
 from audit.lab import member_folders
 from audit.rules.case import Case
 from audit.schedule import Event
@@ -31,7 +32,9 @@ class Workspace:
     def record(self) -> Path:
         return self.folder / "record.jsonl"
 
-    def draw(self, seed: int, duration_s: float, scripted: bool) -> tuple[Topology, list[Event]]:
+    def draw(
+        self, seed: int, duration_s: float, surge: float | None, scripted: bool
+    ) -> tuple[Topology, list[Event]]:
         """Writes a new topology and scenario, and returns the events left to the caller.
 
         The scenario has all events if `scripted`. Otherwise it has those that the lab's own hosts
@@ -41,7 +44,9 @@ class Workspace:
         rng = random.Random(seed)
         network = topology.generate(rng)
         events = schedule.draw(rng, network, duration_s)
-        inside = [event for event in events if scripted or event.needs_hosts]
+        events += [schedule.surge(duration_s / 2, surge)] if surge else []
+        inside = [e for e in events if e.needs_hosts or (scripted and e.do != "drain")]
+        duration_s += 0 if scripted else checkup.SETTLE_S + checkup.TAKES_S
         network.save(self.folder / "topology.json")
         (self.folder / "network.topo").write_text(network.as_topo())
         (self.folder / "events.json").write_text(json.dumps([asdict(e) for e in inside]))

@@ -21,6 +21,8 @@ class Bench:
     folder: Path
     stop: threading.Event = field(default_factory=threading.Event)
     processes: dict[str, subprocess.Popen[str]] = field(default_factory=dict)
+    hosts: dict[str, Path] = field(default_factory=dict)
+    """The folders of the networks whose clients have a key of their own, and not the member's."""
 
     def write_policies(self) -> None:
         for network in self.topology.denied:
@@ -32,8 +34,15 @@ class Bench:
             return []
         return ["--policy", str(self._policy_file(network))]
 
+    def call(self, folder: Path, *arguments: str) -> str:
+        """Runs a command on a folder, and returns what it printed if it failed."""
+        command = [str(self.lab.binary), *arguments, "--net", str(folder)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        return f"exit {done.returncode}: {done.stdout}{done.stderr}" if done.returncode else ""
+
     def spawn(self, network: str, *arguments: str, errors: int) -> subprocess.Popen[str]:
-        command = [str(self.lab.binary), *arguments, "--net", str(self.lab.members[network])]
+        folder = self.hosts.get(network, self.lab.members[network])
+        command = [str(self.lab.binary), *arguments, "--net", str(folder)]
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, text=True)
 
     def serve(self, name: str, network: str, *arguments: str) -> str:

@@ -35,14 +35,17 @@ class Prober:
 
     def run(self, rng: random.Random) -> None:
         while not self._bench.stop.wait(0.15):
-            replica, shelf = self._choose(rng)
-            first_try, fresh = time.time(), rng.random() < 0.3
-            while True:
-                lookup = self._ask(replica, shelf, first_try, fresh)
-                self._bench.recorder.add(lookup)
-                if lookup.retry_s is None or lookup.end - first_try > _PATIENCE_S:
-                    break
-                time.sleep(lookup.retry_s)
+            self.look_up(*self._choose(rng), fresh=rng.random() < 0.3)
+
+    def look_up(self, replica: str, shelf: str, fresh: bool) -> Lookup:
+        """Retries as it is told. It records every try, and returns the last."""
+        first_try = time.time()
+        while True:
+            lookup = self._ask(replica, shelf, first_try, fresh)
+            self._bench.recorder.add(lookup)
+            if lookup.retry_s is None or lookup.end - first_try > _PATIENCE_S:
+                return lookup
+            time.sleep(lookup.retry_s)
 
     def _choose(self, rng: random.Random) -> tuple[str, str]:
         topology = self._bench.topology

@@ -8,6 +8,7 @@ SAFETY = [
     store.saved_segments_stay,
     validity.segments_are_genuine,
     validity.listed_paths_are_sound,
+    replies.no_path_is_true,
     delivery.delivered_once_and_intact,
     delivery.messages_obey_the_policy,
     delivery.tunnels_keep_bytes,
@@ -24,6 +25,7 @@ TIMING = [
     failover.dead_links_leave_lookups,
     replies.running_replicas_reply,
     replies.busy_ends,
+    replies.everything_recovers,
     delivery.tunnels_outlast_faults,
 ]
 """These assume a machine with time to spare, so a break during a stall is listed apart."""

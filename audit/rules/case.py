@@ -100,10 +100,12 @@ class Case:
             ends.update(self.topology.router_ends.get(node, []))
         return ends | {self.topology.far_end[end] for end in ends}
 
+    def failed_ends(self, start: float, end: float) -> frozenset[str]:
+        return frozenset().union(*map(self.ends_hit, self.faults.during(start - RECOVERY_S, end)))
+
     def connected(self, source: str, destination: str, start: float, end: float) -> bool:
         """Whether a permitted path was untouched by every fault of that time."""
-        faults = self.faults.during(start - RECOVERY_S, end)
-        key = (source, frozenset().union(*map(self.ends_hit, faults)))
+        key = (source, self.failed_ends(start, end))
         if key not in self._reachable:
             self._reachable[key] = self.topology.reachable(*key)
         return destination in self._reachable[key]
@@ -116,6 +118,10 @@ class Case:
                 if "/control-" in node:
                     replicas[network_of(node)].add(node)
         return {network for network, nodes in replicas.items() if len(nodes) > 1}
+
+
+def grace_end(rollover: Fault) -> float:
+    return rollover.certain + float(rollover.options.get("grace_s", 0))
 
 
 def _decode(segment: Segment) -> PathSegment | None:

@@ -9,6 +9,7 @@ from audit.topology import network_of
 _FAILOVER_S = 1
 _EXCLUSION_S = 5
 _HOST_RECOVERY_S = 6
+_DEADLY = ("cut", "kill", "pause", "drain")
 
 
 def messages_arrive_in_a_second(case: Case) -> Findings:
@@ -63,12 +64,12 @@ def _deliverable(case: Case, message: Message, end: float) -> bool:
 
 
 def dead_links_leave_lookups(case: Case) -> Findings:
-    """No answer, from a replica or from `tessa paths`, holds a link that died over 5 s ago."""
+    """No answer, from a replica or from `tessa paths`, holds a link dead or drained for 5 s."""
     findings = Findings()
 
     def judge(start: float, end: float, exits: set[str], subject: str) -> None:
         for fault in case.faults.during(start, end):
-            dead = case.ends_hit(fault) if fault.do in ("cut", "kill", "pause") else set()
+            dead = case.ends_hit(fault) if fault.do in _DEADLY else set()
             if dead and fault.certain + _EXCLUSION_S < start and end < fault.end:
                 flaw = f"{sorted(dead & exits)} offered {start - fault.certain:.1f} s after {fault}"
                 findings.check(flaw if dead & exits else None, fault.start, end, subject)

@@ -22,12 +22,14 @@ def nothing_crashes(case: Case) -> Findings:
     return findings
 
 
-def memory_by_role(case: Case) -> dict[str, list[float]]:
+def memory_by_role(case: Case, private: bool = False) -> dict[str, list[float]]:
     """Mean resident MiB in each sixth of the run, of the processes that lived through it all."""
     lives = defaultdict(list)
     for sample in case.record.all(Sample):
         if sample.kib:
-            lives[sample.node, sample.pid].append(sample.kib / 1024)
+            lives[sample.node, sample.pid].append(
+                (sample.private_kib if private else sample.kib) / 1024
+            )
     longest = max(map(len, lives.values()), default=0)
     roles = defaultdict(list)
     for (node, _), sizes in lives.items():

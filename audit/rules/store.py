@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from audit.record import Fault, Lookup, Saved
-from audit.rules.case import RECOVERY_S, Case, Findings
+from audit.rules.case import RECOVERY_S, Case, Findings, grace_end
 from audit.topology import REPLICAS, domain_of, network_of
 
 _EXPIRY_MARGIN_S = 4
@@ -55,7 +55,7 @@ def _revoked(case: Case, route: tuple[str, ...], since: float, answer: Lookup) -
         if str(rollover.options.get("isd")) in map(domain_of, ends) and rollover.start < answer.end:
             # With new keys, what was signed before is revoked for good.
             latest = since if rollover.options["new_keys"] else answer.start
-            if latest < rollover.certain + _NOTICE_S:
+            if latest < grace_end(rollover) + _NOTICE_S:
                 return True
     return any(
         tuple(revoked.exits) == route or (len(revoked.exits) == 1 and revoked.exits[0] in ends)

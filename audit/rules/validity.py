@@ -4,7 +4,7 @@ import itertools
 import math
 
 from audit.record import Fault, Listing, OfferedPath, Segment, Trust
-from audit.rules.case import Case, Findings
+from audit.rules.case import Case, Findings, grace_end
 from audit.scion.header import hops
 from audit.scion.segment import Signer, Verifier
 from audit.topology import domain_of, network_of
@@ -37,7 +37,7 @@ def segments_are_genuine(case: Case) -> Findings:
 
 
 def replaced_keys_are_dropped(case: Case) -> Findings:
-    """Nothing signed by a key that a rollover replaced is served 5 s later."""
+    """Nothing signed by a key that a rollover replaced is served 5 s after its grace period."""
     findings = Findings()
     rollovers = [fault for fault in case.record.all(Fault) if fault.options.get("new_keys")]
     first_seen: dict[Signer, float] = {}
@@ -47,7 +47,7 @@ def replaced_keys_are_dropped(case: Case) -> Findings:
         for signer in signers:
             first_seen.setdefault(signer, lookup.end)
         for rollover in rollovers:
-            if rollover.certain + _ROLLOVER_S < lookup.start:
+            if grace_end(rollover) + _ROLLOVER_S < lookup.start:
                 ours = [s for s in signers if domain_of(s[0]) == str(rollover.options["isd"])]
                 oldest = min((first_seen[signer] for signer in ours), default=math.inf)
                 flaw = f"an old key, {lookup.start - rollover.certain:.1f} s after its rollover"

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from audit import verdict
 from audit.record import (
+    Checkup,
     Crossing,
     Delivery,
     Entry,
@@ -98,6 +99,9 @@ class Rules(unittest.TestCase):
         before = (SEGMENT, Signer().segment("new"), lookup(50, "s"), rollover)
         self.holds(validity.replaced_keys_are_dropped, *before, lookup(106, "new"))
         self.breaks(validity.replaced_keys_are_dropped, "old key", *before, lookup(106, "s"))
+        rollover.options["grace_s"] = 10
+        self.holds(validity.replaced_keys_are_dropped, *before, lookup(114, "s"))
+        self.breaks(validity.replaced_keys_are_dropped, "old key", *before, lookup(116, "s"))
 
     def test_listed_paths_are_sound(self) -> None:
         rule = validity.listed_paths_are_sound
@@ -143,6 +147,7 @@ class Rules(unittest.TestCase):
         self.holds(rule, cut, SEGMENT, lookup(104, "s"), lookup(110), lookup(121, "s"))
         self.breaks(rule, "offered", cut, SEGMENT, lookup(106, "s"))
         self.breaks(rule, "offered", fault("kill", f"{LEAF}/router-A"), SEGMENT, lookup(106, "s"))
+        self.breaks(rule, "offered", fault("drain", f"{LEAF}#1"), SEGMENT, lookup(106, "s"))
         listing = Listing(LEAF, CORE, 106, 107, [OfferedPath([], [f"{LEAF}#1"], "", 0)])
         self.breaks(rule, "offered", cut, listing)
 
@@ -157,6 +162,22 @@ class Rules(unittest.TestCase):
         stuck = replace(lookup(110, outcome="busy"), first_try=104)
         self.holds(replies.busy_ends, stuck, fault("isolate", REPLICA))
         self.breaks(replies.busy_ends, "still busy", stuck, fault("kill", f"{LEAF}/control-2"))
+
+    def test_no_path_is_true(self) -> None:
+        rule, cuts = replies.no_path_is_true, [fault("cut", f"{LEAF}#{n}") for n in (1, 2)]
+        self.holds(rule, lookup(110, "s"), lookup(110, outcome="partial"))
+        self.holds(rule, *cuts, lookup(110), replace(lookup(110), shelf="core:1"))
+        for shelf in ("up", "core:2", f"down:{LEAF}"):
+            self.breaks(rule, "not marked partial", cuts[0], replace(lookup(110), shelf=shelf))
+        refused = replace(MESSAGE, outcome="refuse", remark=": the policy forbids every path")
+        self.breaks(rule, "path exists", refused)
+        self.breaks(rule, "path exists", Listing(LEAF, CORE, 0, 1, [], "no path to it exists"))
+        self.holds(rule, replace(refused, receiver=f"{FAR}/recv"))
+        self.holds(rule, replace(refused, remark=": no path server answered in time"))
+
+    def test_everything_recovers(self) -> None:
+        self.holds(replies.everything_recovers, Checkup(REPLICA, 0, ""))
+        self.breaks(replies.everything_recovers, "partial", Checkup(REPLICA, 0, "partial"))
 
     def test_delivered_once_and_intact(self) -> None:
         rule, silent = delivery.delivered_once_and_intact, replace(MESSAGE, outcome="silent")
@@ -205,3 +226,9 @@ class Stalls(unittest.TestCase):
         self.assertEqual(self.code(MESSAGE, late, Stall(50, 52)), 1)
         self.assertEqual(self.code(MESSAGE, late, stall), 3)
         self.assertEqual(self.code(MESSAGE, DELIVERY, DELIVERY, stall), 1)
+
+    def test_a_surge_lifts_the_limits_on_time_for_five_seconds_and_nothing_else(self) -> None:
+        late = replace(DELIVERY, at=103)
+        self.assertEqual(self.code(MESSAGE, late, Fault("surge", 93, 93, 97)), 0)
+        self.assertEqual(self.code(MESSAGE, late, Fault("surge", 91, 91, 95)), 1)
+        self.assertEqual(self.code(MESSAGE, DELIVERY, DELIVERY, Fault("surge", 99, 99, 103)), 1)
