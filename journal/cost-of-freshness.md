@@ -48,13 +48,24 @@ second, a cut of two links took the replicas from 1.3 to 2.1 cores, and was not 
 
 A core's router with 15 links dies: replicas go from 1.8 to 3.9 cores, and are back under 3 a second later.
 
-One router dies in each of the 110 members of a domain: the machine is full for 8 s. Replicas checked
-about 1.4 million signatures more than in a calm run. Two records from each member of the domain and one
-from every other would explain under half of that. The rest comes with 8,442 lookups, by hosts left with
-few paths or none, and some 7,000 new beacons. `failover_1s` broke in 4 of 123
-checks, with a slowest message of 1.9 s. The limit of 24 records a turn
-did not help, since every lookup fetches all that its server lacks. That has to stay: a dead peering link
-leaves a host's paths only through its record. We did not run this case on the old design.
+Killing one router in each of 28 members, as a dead machine would, signs over 200 records, and each
+process must check them all: about 330,000 checks in the replicas. The limit of 24 records a turn helps less
+than we expected, since every lookup fetches all that its server lacks. At first that server also passed them
+to its siblings. It now keeps them, and the others get them in their turns. One run each:
+
+| | Passed on (`cd7a52c`) | Kept |
+| --- | --- | --- |
+| Records | 230 | 211 |
+| Peak of the non-core replicas (calm: 0.7 cores) | 7.4 | 5.4 |
+| Peak of the whole lab (calm: 3.3) | 21.3 | 17.0 |
+
+That is flatter, not cheap: about 45 core-seconds over 5 s, or 25 ms for each replica and host. A server could fetch only the
+records of members on the segments that it serves, which covers dead peering links too. We did not build that.
+
+Killing one router in each of the 110 members of a domain fills the machine for 8 to 10 s, and `failover_1s` broke
+in 4 of 123 checks, and 8 of 234 in a second run, with messages of up to 2.9 s. We blamed link states, but that
+run signed only 130, which explains an eighth of its 1.4 million signature checks. The rest comes with 12,000 lookups, by
+hosts left with few paths or none, and 6,500 new beacons. We did not run either storm on the old design.
 
 ## The steady cost
 

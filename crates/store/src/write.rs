@@ -118,6 +118,11 @@ impl Store {
         }
     }
 
+    /// Stores a record that the siblings are in no hurry for. They read it when they next compare.
+    pub fn keep(&mut self, record: Record, now: Now) {
+        self.insert(record, now.wall);
+    }
+
     pub(crate) fn on_confirm(&mut self, from: u8, confirm: &Confirm, now: Mono) {
         let Some(mut missing) = Head::unpack(&confirm.heads) else { return };
         missing.retain(|head| !self.table.covers(head));

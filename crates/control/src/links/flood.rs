@@ -107,7 +107,12 @@ impl Flood {
             Ok(state) => {
                 *self.budget.signed.entry(signer).or_default() += 1;
                 self.known_to.insert((signer, from));
-                cx.store.share([Record::LinkState(state)], cx.now);
+                if cx.watches_links || cx.member.topology.core || signer == cx.me {
+                    cx.store.share([Record::LinkState(state)], cx.now);
+                } else {
+                    // We fetched it for our own lookups. The speaker gets it in its turn.
+                    cx.store.keep(Record::LinkState(state), cx.now);
+                }
             }
             Err(why) if why.is_unknown_key() => {
                 if self.parked.len() == MAX_PARKED {

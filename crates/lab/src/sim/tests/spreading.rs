@@ -150,7 +150,15 @@ fn a_lookup_that_comes_before_the_members_turn_fetches_the_record_at_once() {
     network.world.reload(ia(&core(1, 1)), |member| member.settings.drained = [2].into());
     network.run_ms(2);
     network.checker.slowest = Duration::ZERO;
-    network.look_up_for(&[asker], 1);
+    network.checker.look_up_cached(&mut network.world, asker, network.banks[BANKS]);
+    network.run_ms(17);
+    let holds = |node| {
+        let store = network.world.replica(node).unwrap().store();
+        store.link_states().is_down(ia(&core(1, 1)), 2)
+    };
+    let holders = network.world.replicas_of(network.banks[0]).filter(|&node| holds(node));
+    assert_eq!(holders.count(), 1, "its siblings wait for the member's turn");
+    network.run_ms(1_000);
     assert!(
         (1..100).contains(&network.checker.slowest.as_millis()),
         "{:?}",
