@@ -17,6 +17,9 @@ use super::{Chooser, Lane, LaneKey, PartId, Paths};
 const SHARED_PART: Duration = Duration::from_millis(30);
 /// What a lone copy gives up to avoid the very lane that was lost last.
 const SAME_LANE: Duration = Duration::from_millis(500);
+/// What a copy gives up to avoid a part that so many lost copies, and all of them, have crossed:
+/// more than any doubt costs.
+const COMMON_PART: (usize, Duration) = (3, Duration::from_secs(12));
 
 /// The last eight paths that a piece has taken, by their places in the route, counted from 1. When
 /// the route's paths are replaced it goes stale, which costs a worse guess and nothing else.
@@ -30,7 +33,7 @@ impl Tried {
     }
 
     /// The latest first.
-    fn places(self) -> impl Iterator<Item = usize> {
+    fn places(self) -> impl Iterator<Item = usize> + Clone {
         self.0.into_iter().filter_map(|place| usize::from(place).checked_sub(1))
     }
 }
@@ -68,6 +71,9 @@ impl Paths {
         let exposure = |it: &Priced| route.exposure(&route.candidates[it.place]);
         // A loss on a path with a part known to have failed says nothing against its other parts.
         let tried = need.tried.places().filter_map(|place| route.candidates.get(place));
+        let in_all = |part: &PartId| tried.clone().all(|it| route.blamable(it).contains(part));
+        let last = tried.clone().nth(COMMON_PART.0 - 1).map_or(&[][..], |it| route.blamable(it));
+        let always: SmallVec<[PartId; 8]> = last.iter().copied().filter(in_all).collect();
         let unexplained = tried.filter(|it| !self.parts.any_failed(route.blamable(it)));
         let mut shunned: SmallVec<[PartId; 64]> =
             unexplained.flat_map(|it| route.exposure(it)).copied().collect();
@@ -84,7 +90,11 @@ impl Paths {
             let cost = |it: &&Priced| {
                 let shared = shunned.iter().filter(|part| exposure(it).contains(part)).count();
                 let is_same = need.copies == 1 && need.tried.places().next() == Some(it.place);
-                it.total + SHARED_PART * shared as u32 + SAME_LANE * u32::from(is_same)
+                let crossed = always.iter().filter(|part| exposure(it).contains(part)).count();
+                it.total
+                    + SHARED_PART * shared as u32
+                    + SAME_LANE * u32::from(is_same)
+                    + COMMON_PART.1 * crossed as u32
             };
             let Some(next) = prices.list.iter().filter(helps).min_by_key(cost) else { break };
             if places.is_empty() {

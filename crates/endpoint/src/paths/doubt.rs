@@ -124,9 +124,10 @@ impl Doubt {
         }
     }
 
-    /// The chance that at least one of `parts` is faulty.
-    pub fn any(parts: impl Iterator<Item = Doubt>) -> f32 {
-        let none: f64 = parts.map(|part| 1.0 - f64::from(part.chance.max(PRIOR))).product();
+    /// The chance that at least one of `parts` is faulty, each counted by its weight.
+    pub fn any(parts: impl Iterator<Item = (Doubt, f32)>) -> f32 {
+        let sound = |(part, weight): (Doubt, f32)| 1.0 - f64::from(part.chance.max(PRIOR) * weight);
+        let none: f64 = parts.map(sound).product();
         (1.0 - none) as f32
     }
 
@@ -141,7 +142,8 @@ impl Doubt {
             *self = Doubt { size, since: now, ..Doubt::default() };
         }
         let least = if noise > 0.0 { PRIOR } else { SUSPECTED };
-        self.chance = (self.chance.max(PRIOR) / (any + noise * (1.0 - any))).clamp(least, CEILING);
+        self.chance =
+            (self.chance.max(PRIOR) / any.max(any + noise * (1.0 - any))).clamp(least, CEILING);
         if self.chance >= SUSPECTED && !self.is_suspect {
             (self.is_suspect, self.since, self.credits) = (true, now, 0);
         }
@@ -190,7 +192,7 @@ mod tests {
     use super::*;
 
     fn lose(parts: &mut [Doubt], path: &[usize], size: u16) {
-        let any = Doubt::any(path.iter().map(|&part| parts[part]));
+        let any = Doubt::any(path.iter().map(|&part| (parts[part], 1.0)));
         for &part in path {
             parts[part].blame(any, 0.0, size, Mono(0));
         }

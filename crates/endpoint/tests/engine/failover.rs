@@ -85,6 +85,14 @@ fn two_hostile_links_or_a_whole_machine_failing_at_once_keep_the_promises_too() 
     }
 }
 
+/// Each of these once broke a promise, mostly because the host's only router took the blame.
+#[test]
+fn a_part_that_lies_on_every_path_does_not_hide_two_failed_links() {
+    for seed in [642, 1477, 2138, 2571, 3792, 5681] {
+        trial_of(Trouble::TwoLinks, seed).unwrap();
+    }
+}
+
 /// Links 1 and 3 are cut together. The flow loses a message on the first, and knows nothing of the
 /// second, which lies on the path that it would try next. Link states take over a second to tell it.
 #[test]

@@ -9,12 +9,15 @@ use super::Shared;
 use super::flight::{Fate, Sent};
 use super::session::Session;
 use super::transmit::Cargo;
-use crate::paths::{Doubt, Parts};
+use crate::paths::{Doubt, PartId, Parts};
 
 /// A receipt this soon after its timeout shows a slow machine, and takes the blame back.
 const FORGIVE_WITHIN: Duration = Duration::from_millis(600);
 /// A peer that is silent for longer than this after a loss is its likely cause.
 const EXPLAIN_WITHIN: Duration = Duration::from_secs(1);
+/// A part that lies on every path also carried the packet that got through. If it took its full
+/// share, it would soak up the blame for two failed links, and neither would be found.
+const ALIBI: f32 = 0.2;
 
 impl Session {
     /// Spreads the blame for a loss over the lane's parts and the peer.
@@ -26,8 +29,14 @@ impl Session {
         if matches!(piece.cargo, Cargo::Hello) || parts.marked(&lane.parts).any(|part| part.down) {
             return nobody;
         }
+        let unavoidable = cx.paths.routes[self.route].unavoidable.clone();
+        let weight = |id: PartId, parts: &Parts| {
+            let has_alibi = unavoidable.contains(&id) && !parts[id].doubt.is_noticed();
+            if has_alibi { ALIBI } else { 1.0 }
+        };
         let joint = |parts: &Parts, peer| {
-            Doubt::any(lane.parts.iter().map(|&part| parts[part].doubt).chain([peer]))
+            let doubts = lane.parts.iter().map(|&id| (parts[id].doubt, weight(id, parts)));
+            Doubt::any(doubts.chain([(peer, 1.0)]))
         };
         let peer = self.peer;
         self.peer.blame(joint(parts, peer), cx.paths.noise.chance(), size, now);
@@ -52,7 +61,7 @@ impl Session {
         let (any, noise) = (joint(parts, peer), cx.paths.noise.chance());
         let mut struck = 0;
         for (place, &id) in lane.parts.iter().enumerate() {
-            let part = &mut parts[id];
+            let (any, part) = (any / weight(id, parts), &mut parts[id]);
             let before = part.doubt;
             if part.doubt.blame(any, noise, size, now) && place < 32 {
                 struck |= 1 << place;
