@@ -173,13 +173,26 @@ impl Paths {
         if queued < MAX_QUEUE {
             self.toll.add(least.get() / lane.parts.len().max(1) as u32);
             let size = if size >= lane.mtu { u16::MAX } else { size };
-            for &part in &lane.parts {
+            for place in 0..lane.parts.len() {
+                let part = self.lanes[key].parts[place];
                 if self.parts.is_marked(part) {
-                    self.parts.relieve(part, |part| part.doubt.credit(size, sent, self.receipts));
+                    self.credit_part(part, size, sent, now);
                 }
             }
         }
         Some(Timing { over_usual, queued })
+    }
+
+    fn credit_part(&mut self, id: PartId, size: u16, sent: Mono, now: Mono) {
+        let was_convicted = self.parts[id].doubt.is_convicted();
+        self.parts.relieve(id, |part| part.doubt.credit(size, sent, self.receipts));
+        let part = &mut self.parts[id];
+        if was_convicted && !part.doubt.is_convicted() {
+            part.acquitted_at = Some(now);
+            if !part.doubt.exists() {
+                self.noise.count_false_alarm(now);
+            }
+        }
     }
 }
 

@@ -24,6 +24,7 @@ impl Noise {
     /// How many times the common rate a part must lose to stand out.
     const MARGIN: f32 = 10.0;
     const MOST: f32 = 0.3;
+    const STRAYS_PER_FALSE_ALARM: u32 = 3;
 
     /// The chance that a packet is lost although every part of its path is sound, with a margin.
     pub fn chance(&self) -> f32 {
@@ -33,6 +34,16 @@ impl Noise {
 
     pub fn is_high(&self) -> bool {
         self.strays > Self::ALLOWED
+    }
+
+    /// Counts a router's notice. A cut brings one or two, and a stalled machine dozens.
+    pub fn count_notice(&mut self, now: Mono) {
+        self.count(true, now);
+    }
+
+    /// Counts a notice that one receipt has refuted.
+    pub fn count_false_alarm(&mut self, now: Mono) {
+        (0..Self::STRAYS_PER_FALSE_ALARM).for_each(|_| self.count(true, now));
     }
 
     /// Counts a packet that was answered, or one whose loss no failed part explains.

@@ -28,6 +28,8 @@ pub(crate) struct Part {
     pub missed_at: Mono,
     /// When to probe it next.
     pub probe_at: Mono,
+    /// When receipts last overturned its conviction.
+    pub acquitted_at: Option<Mono>,
     ends: [End; 2],
 }
 

@@ -256,6 +256,25 @@ fn false_and_replayed_notices_remove_no_healthy_path() {
 }
 
 #[test]
+fn false_alarms_in_a_row_resend_once_and_a_later_cut_is_still_met_at_once() {
+    let mut world = diamond();
+    let alarm = |world: &mut World| {
+        let before = world.host(ALICE).stats().rescued;
+        stream(world, 100, ms(1), ms(5));
+        world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+        stream(world, 100, ms(50), ms(500));
+        world.host(ALICE).stats().rescued - before
+    };
+    assert!(alarm(&mut world) > 0);
+    assert_eq!([alarm(&mut world), alarm(&mut world)], [0, 0]);
+    world.run(3 * SECOND);
+    world.link(1).faults = [Fault::CUT; 2];
+    assert!(alarm(&mut world) > 0);
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(65));
+}
+
+#[test]
 fn a_link_signed_down_is_not_used_until_both_ends_say_up() {
     let mut world = warmed(&[(ALICE, BOB, 10)]);
     let now = world.now;

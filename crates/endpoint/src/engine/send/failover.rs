@@ -17,6 +17,9 @@ const EAGER_GAP: Duration = Duration::from_millis(50);
 const WARY_GAP: Duration = Duration::from_millis(250);
 /// A part that no message has had to avoid for this long is no longer probed.
 const MISSED_WITHIN: Duration = Duration::from_secs(10);
+/// For this long after a false alarm, what is in flight over a part waits for its timeouts. A full
+/// line looks dead again and again, and sending everything twice each time would keep it full.
+const CRIED_WOLF: Duration = Duration::from_secs(3);
 
 impl Sender {
     /// Takes a signed link state.
@@ -42,12 +45,20 @@ impl Sender {
             parts.mark(link);
             self.cx.failed.push(link);
             self.cx.probe_at = now;
+            self.cx.paths.noise.count_notice(now);
         }
     }
 
     /// Sends again whatever is in flight over the parts that have just failed.
     pub(super) fn rescue(&mut self) {
-        let failed = std::mem::take(&mut self.cx.failed);
+        let mut failed = std::mem::take(&mut self.cx.failed);
+        let (now, parts) = (self.cx.now.mono, &self.cx.paths.parts);
+        let cried_wolf =
+            |id: PartId| parts[id].acquitted_at.is_some_and(|at| now - at < CRIED_WOLF);
+        failed.retain(|&id| parts[id].down || !cried_wolf(id));
+        if failed.is_empty() {
+            return;
+        }
         for (key, number) in self.cx.timers.awaited() {
             let Some(session) = self.sessions.get_mut(key) else { continue };
             if session.rescue(number, &failed, &mut self.cx) {

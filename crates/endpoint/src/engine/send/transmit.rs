@@ -256,7 +256,7 @@ impl Session {
             self.ask_for_more(cx);
         }
         // Where losses are common, the lane is probably as good as any.
-        if piece.round == 1 && !piece.is_rescued && cx.paths.noise.is_high() {
+        if piece.round == 1 && cx.paths.noise.is_high() {
             return smallvec![best];
         }
         let daring = match piece.round {
