@@ -66,7 +66,10 @@ first try into a connection that died with a replica's power. It also excused a 
 had yet come from, which hid a [wrong answer](no-path.md).
 
 Later it was asked more: that complete answers hold the saved core segments too, and, in one seed of
-four, that the network recovers from a rollover amid faults. 2,000 seeds passed both at once.
+four, that the network recovers from a rollover amid faults. The second found a real fault, in 1 seed of
+about 30,000. A member signed "down", crashed before writing it, and came back with a new key. It then
+rejected its own record from its neighbours, saw no need to sign "up", and the link stayed out for
+good. A member that holds no link state of its own, and is offered one that it cannot verify, now signs one.
 
 ## The long runs
 

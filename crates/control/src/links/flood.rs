@@ -103,7 +103,9 @@ impl Flood {
             self.rejected += 1;
             return;
         }
-        match cx.verifier.verify(&cx.trust, state.clone(), cx.now.wall) {
+        let verdict = cx.verifier.verify(&cx.trust, state.clone(), cx.now.wall);
+        cx.links.has_stray_state |= signer == cx.me && verdict.is_err();
+        match verdict {
             Ok(state) => {
                 *self.budget.signed.entry(signer).or_default() += 1;
                 self.known_to.insert((signer, from));

@@ -278,7 +278,10 @@ impl OwnLinks {
         let held = cx.store.link_states().get(cx.me);
         let number = held.map_or(0, |state| state.number());
         let matches = held.map_or(&[][..], |state| state.down()).iter().eq(down);
-        let trusted = held.is_none_or(|state| state.still_trusted(&cx.trust, cx.now.wall).is_ok());
+        // Having no link state means "all up" only while nobody else has one of ours.
+        let trusted = held.map_or(!cx.links.has_stray_state, |state| {
+            state.still_trusted(&cx.trust, cx.now.wall).is_ok()
+        });
         if matches && trusted || cx.now.mono < self.sign_not_before {
             return matches.then_some(number);
         }

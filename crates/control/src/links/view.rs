@@ -21,6 +21,8 @@ pub(crate) struct LinkView {
     pub(super) up: BTreeSet<IfId>,
     pub(super) probed: BTreeSet<IfId>,
     pub(super) clock_is_off: bool,
+    /// Others may hold a link state of ours that we cannot take back, as one under a replaced key.
+    pub(super) has_stray_state: bool,
     /// When the link state that we hold was last known to match the member's routers. Sorted,
     /// since every answer passes over all of it.
     as_of: Vec<(IsdAs, Mono)>,

@@ -263,3 +263,21 @@ fn a_replica_that_missed_a_revocation_does_not_replace_it_with_good_news_of_anot
         assert!(parent.store().link_states().is_down(ia(E), 2));
     }
 }
+
+#[test]
+fn a_member_that_lost_its_link_state_and_its_key_can_still_say_that_the_link_is_up() {
+    let mut script = Script::new();
+    let cut = Fault::Cut(script.slot(C, 3));
+    script.world.begin(cut);
+    script.run_ms(5_000);
+    // No promise covers the segments on these disks, or those under the old keys.
+    script.checker.rolled_over = true;
+    let kills = [0, 1, 2].map(|replica| Fault::Kill(script.replica(C, replica), DiskAfter::Empty));
+    kills.into_iter().for_each(|kill| script.world.begin(kill));
+    script.world.end(cut);
+    script.world.roll_over(1, true);
+    script.run_ms(6_000);
+    kills.into_iter().for_each(|kill| script.world.end(kill));
+    script.run_ms(12_000);
+    assert!(crosses(&script.look_up(A, None, E).unwrap(), C, 3));
+}
