@@ -180,7 +180,7 @@ impl Directory {
         });
     }
 
-    /// Every path of the route crosses a link that has failed. Asks for a wider set at once, so the
+    /// Links have failed under most of the route's paths. Asks for a wider set at once, so the
     /// caller must limit how often it does this.
     pub fn wider(&mut self, route: RouteId, now: Now) {
         self.routes.update(route, &mut self.events, now, |route| route.want_wider(now.mono));

@@ -241,7 +241,7 @@ impl Route {
         self.limit = self.limit.max(MORE_PATHS);
     }
 
-    /// The sender has found a failed link on every path, so these segments will not do.
+    /// The sender has found failed links on most paths and no way through, so these segments will not do.
     pub fn want_wider(&mut self, now: Mono) {
         if !self.fetching && self.due != Mono::NEVER {
             (self.due, self.breadth, self.max_age) = (now, self.breadth.wider(), Duration::ZERO);

@@ -24,6 +24,8 @@ const JUST_SEEN: Duration = Duration::from_secs(2);
 const RETEST_EVERY: Duration = Duration::from_secs(2);
 /// How long a session stays on a second best lane without a look at the others.
 const REFUGE_FOR: Duration = Duration::from_secs(1);
+/// The same for one that is in doubt itself.
+const DOUBTED_FOR: Duration = Duration::from_millis(100);
 
 /// The session that a choice is made for.
 #[derive(Clone, Copy)]
@@ -51,6 +53,8 @@ pub(crate) struct Favourite {
     /// If a faster lane was hindered: until when it holds, unless a part recovers before.
     until: Mono,
     recoveries: u32,
+    /// How many of its parts were in doubt, and whether one was convicted.
+    doubts: (u8, bool),
 }
 
 /// A path that is unexpired and not signed down, and what it costs.
@@ -119,7 +123,12 @@ impl Paths {
             key,
             edition: self.lanes[key].edition,
             toll_us: self.toll.posted.as_micros() as u32,
-            until: if is_hindered { now.mono + REFUGE_FOR } else { Mono::NEVER },
+            until: match best.doubted {
+                0 if is_hindered => now.mono + REFUGE_FOR,
+                0 => Mono::NEVER,
+                _ => now.mono + DOUBTED_FOR,
+            },
+            doubts: (best.doubted, best.is_convicted),
             recoveries: self.parts.recoveries(),
         };
         Some(Choice { favourite, retest })
@@ -148,9 +157,17 @@ impl Paths {
             && self.lanes.get(favourite.key).is_some_and(|lane| {
                 lane.edition == favourite.edition
                     && now.wall < lane.expiry
-                    && self.parts.marked(&lane.parts).all(|part| part.is_sound())
+                    && self.doubts_of(lane) == Some(favourite.doubts)
                     && self.own_penalty(lane).is_zero()
             })
+    }
+
+    /// How many of a lane's parts are in doubt, and whether one is convicted; unless one is down.
+    fn doubts_of(&self, lane: &Lane) -> Option<(u8, bool)> {
+        self.parts.marked(&lane.parts).try_fold((0, false), |(count, convicted), part| {
+            let count = count + u8::from(part.doubt.is_suspect());
+            (!part.down).then_some((count, convicted || part.doubt.is_convicted()))
+        })
     }
 
     /// The lane that tests `part` with the least else in doubt.

@@ -13,7 +13,8 @@ use tessa_clock::Now;
 use super::choose::{FATHOMED, Priced};
 use super::{Chooser, Lane, LaneKey, PartId, Paths};
 
-/// What a copy gives up to avoid one more part of another copy, or of a lost one.
+/// What a copy gives up to avoid one more part of another copy, or of a lost one. It grows with
+/// the square of their number, so that the search widens however slow the other paths are.
 const SHARED_PART: Duration = Duration::from_millis(30);
 /// What a lone copy gives up to avoid the very lane that was lost last.
 const SAME_LANE: Duration = Duration::from_millis(500);
@@ -88,7 +89,8 @@ impl Paths {
                     || places.len() < need.spread && it.doubted == 0 && !places.contains(&it.place)
             };
             let cost = |it: &&Priced| {
-                let shared = shunned.iter().filter(|part| exposure(it).contains(part)).count();
+                let times = |part| shunned.iter().filter(|it| *it == part).count().pow(2);
+                let shared: usize = exposure(it).iter().map(times).sum();
                 let is_same = need.copies == 1 && need.tried.places().next() == Some(it.place);
                 let crossed = always.iter().filter(|part| exposure(it).contains(part)).count();
                 it.total

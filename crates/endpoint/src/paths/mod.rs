@@ -28,6 +28,7 @@ pub(crate) use self::doubt::Doubt;
 pub(crate) use self::lane::{Lane, Timing};
 use self::lane::{Record, Toll};
 use self::noise::Noise;
+use self::parts::Part;
 pub(crate) use self::parts::{PartId, Parts};
 use self::route::Route;
 use crate::SharedPath;
@@ -53,7 +54,7 @@ pub enum Request {
     },
     /// None of the route's paths works. Look for others.
     More(RouteKey),
-    /// Each of its paths crosses a link that is known to have failed. Look for others at once.
+    /// Most of its paths are known to be cut, and the rest do not work. Look for others at once.
     Wider(RouteKey),
     /// No session uses the route any more.
     Release(RouteKey),
@@ -147,6 +148,15 @@ impl Paths {
     /// Whether a route has paths, and has not asked for others a moment ago.
     pub fn may_ask_for_more(&self, key: RouteKey, now: Mono) -> bool {
         now >= self.routes[key].ask_more_at && !self.routes[key].paths.is_empty()
+    }
+
+    /// Whether notices or link states have named a link of half of a route's paths, or more.
+    pub fn is_mostly_cut(&self, key: RouteKey) -> bool {
+        let route = &self.routes[key];
+        let is_named = |part: &Part| part.down || part.doubt.is_noticed();
+        let parts = route.candidates.iter().map(|it| route.blamable(it));
+        let cut = parts.filter(|parts| self.parts.marked(parts).any(is_named)).count();
+        cut * 2 >= route.candidates.len()
     }
 
     pub fn ask_for_more(&mut self, key: RouteKey, is_stranded: bool, now: Mono) {

@@ -93,6 +93,22 @@ fn a_part_that_lies_on_every_path_does_not_hide_two_failed_links() {
     }
 }
 
+/// Forty paths cross link 1 or link 2, and the one that is left takes 80 ms longer.
+#[test]
+fn the_one_slow_way_round_two_cuts_is_found_within_a_second() {
+    let (left, right) = (IsdAs::new(4, 1), IsdAs::new(4, 2));
+    let mut links = vec![(left, BOB, 30), (right, BOB, 30), (ALICE, FAR, 60), (FAR, BOB, 60)];
+    for asn in 1..=40 {
+        let via = IsdAs::new(2, asn);
+        links.extend([(ALICE, via, 5), (via, [left, right][asn as usize % 2], 5)]);
+    }
+    let mut world = warmed(&links);
+    [1, 2].into_iter().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+    world.send(ALICE, BOB, 256);
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
+}
+
 /// Links 1 and 3 are cut together. The flow loses a message on the first, and knows nothing of the
 /// second, which lies on the path that it would try next. Link states take over a second to tell it.
 #[test]
@@ -224,6 +240,16 @@ fn a_notice_that_leaves_no_path_asks_for_others_at_the_first_timeout() {
     stream(&mut world, 100, ms(1), ms(5));
     world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
     world.run(ms(150));
+    assert_eq!(world.pleas.len(), 1);
+}
+
+#[test]
+fn a_notice_for_half_the_paths_and_silence_on_the_rest_asks_for_others_early() {
+    let mut world = diamond();
+    [1, 3].into_iter().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+    stream(&mut world, 100, ms(1), ms(5));
+    world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+    world.run(ms(300));
     assert_eq!(world.pleas.len(), 1);
 }
 

@@ -154,14 +154,20 @@ impl Session {
     fn ask_for_more(&mut self, cx: &mut Shared) {
         let now = cx.now.mono;
         if cx.paths.may_ask_for_more(self.route, now) {
-            let is_stranded = !cx.is_slow()
-                && self.choose(cx).is_none_or(|choice| cx.paths.is_cut(choice.favourite.key))
-                && cx.wide_lookups.take(now);
-            if is_stranded || cx.lookups.take(now) {
+            let is_stranded = self.is_stranded(cx) && cx.wide_lookups.take(now);
+            if is_stranded || !cx.is_slow() && cx.lookups.take(now) {
                 cx.paths.ask_for_more(self.route, is_stranded, now);
             }
         }
         self.wake_by(now + ASK_FOR_MORE, cx);
+    }
+
+    /// Whether the paths are the likelier cause of silence, and not the peer or a slow network: most
+    /// are known to be cut.
+    fn is_stranded(&self, cx: &Shared) -> bool {
+        !cx.patience.is_congested()
+            && !cx.throttle.is_stressed(cx.now.mono)
+            && cx.paths.is_mostly_cut(self.route)
     }
 
     /// Makes a hello, if there is a path to send it on.
@@ -252,7 +258,10 @@ impl Session {
             return smallvec![best];
         }
         let is_silent = now - piece.since.max(self.heard) >= ASK_FOR_MORE;
-        if (is_silent || cx.paths.is_cut(best)) && !cx.is_slow() && !self.is_at_leisure() {
+        let has_failed_twice = piece.round > 1 && self.heard < piece.since;
+        let is_lost =
+            is_silent || cx.paths.is_cut(best) || has_failed_twice && self.is_stranded(cx);
+        if is_lost && !self.is_at_leisure() {
             self.ask_for_more(cx);
         }
         // Where losses are common, the lane is probably as good as any.
@@ -280,6 +289,7 @@ impl Session {
         match piece.round {
             _ if self.is_at_leisure() => 1,
             _ if piece.is_rescued && !is_bulk && !cx.throttle.is_stressed(now) => RESCUE_COPIES,
+            COVERED_ROUNDS if self.heard < piece.since && !self.is_silent => COPIES,
             _ if !self.lag(now).is_zero() || cx.patience.is_congested() => 1,
             1 if is_bulk || cx.is_slow() => 1,
             ..=COVERED_ROUNDS => COPIES,
