@@ -46,7 +46,7 @@ out a slow leak.
 | Finding | What became of it |
 | --- | --- |
 | On a starved machine (836e823), a restarted host went 33 s without paths to three peers, although its replicas answered others in 0.1 s after 8 s. A new `tessa send` likewise failed for 15 to 20 s. This accounts for 7 of seed 2's 34 breaks | cf941d2 has a host rest only after a full round of lookups. The starvation was not reproduced on purpose afterwards |
-| One message (seed 1436) waited 1.15 s. It was due 9.3 s after its receiver's domain had changed keys, while two of its sender's three replicas were paused, and it left as they resumed | Open. It fits the 10 s limit on paths that have lost their trust: without a majority at home there is no replacement, so messages wait. The rule was left strict |
+| One message (seed 1436) waited 1.15 s. It was due 9.3 s after its receiver's domain had changed keys, while two of its sender's three replicas were paused, and it left as they resumed | A host asked for its own up segments again with every replacement, and those need a majority at home. Since c5660d0 it asks only for the sets that changed, and a simulator test covers it. A sender in the domain that changes its keys still needs its majority |
 | The manual put a history at 350 bytes a message. It was 1,070 at 5,000 messages/s, and about 20,000 at 120/s, where every crossing is written | The manual now adds the sampled packets |
 | Starved, a change of keys took up to 26 s to replace its segments, and meanwhile cores answered "no segment" without the partial mark | Such answers are now partial; see [no-path.md](no-path.md) |
 

@@ -42,19 +42,30 @@ A route that is held counts for 60% of its cost, and a pool settles for 250 ms. 
 
 ## Growth
 
-| Cold start, per member | 42 networks, 6 cores | 420, 32 | 1,300, 75 |
-| --- | --- | --- | --- |
-| Signatures made | 49 | 324 | 575 |
-| Checked: segments; certificates | 103; 60 | 565; 516 | 1,070; 1,525 |
-| KiB: beaconing; registration; trust | 24; 28; 34 | 238; 28; 323 | 508; 25; 962 |
-| Memory, KiB | 302 | 1,648 | 3,785 |
+`cargo run --release -p tessa-lab --example beaconing -- start TOPOLOGY`, one replica per member, on
+`tessaline.topo` and on `lab topology --neighbours 25` with 2, 10 and 18 domains. One run each, with
+rosters as in 733f918.
 
-The run with 4,200 networks and 177 cores was stopped at 35 GiB, after 25 minutes of CPU, unfinished.
+| Cold start, per member | 42 networks, 6 cores | 420, 32 | 1,300, 73 | 4,200, 172 |
+| --- | --- | --- | --- | --- |
+| Signatures made | 49 | 322 | 546 | 865 |
+| Checked: segments | 103 | 578 | 1,015 | 1,749 |
+| Checked: trust material | 31 | 167 | 394 | 1,117 |
+| The same before rosters | 60 | 516 | 1,525 (75 cores) | Stopped at 35 GiB |
+| KiB: beaconing; registration; trust | 24; 28; 40 | 240; 49; 361 | 477; 25; 1,044 | 855; 27; 3,248 |
+| Memory, KiB | 323 | 1,733 | 3,797 | 9,447 |
+
+The largest settled in 6 s of virtual time with no flaw, and took 38 GiB and 35 minutes of CPU.
 
 Beaconing's growth is all in the cores, which must keep segments from every origin. In meshes of 10,
 30 and 60 cores, each signed 857, 3,723 and 8,255 entries and stored 410, 1,414 and 2,918, and in the
-10 and the 60 no pair could be parted by three links. Trust grows faster than it must: every member
-fetches and checks every chain, though it needs only those on its paths. That is not fixed.
+10 and the 60 no pair could be parted by three links.
+
+Checks of trust material grew with the members, and now grow with the cores, at 5 to 6.5 each: their
+votes, CA certificates and [rosters](rekeying.md). **Its bytes and memory still grow with the members**,
+by 0.8 KiB sent for each, since everybody holds every chain. Fetching chains on need was weighed and
+not built. A link state or a session's first packet can come from any member, so each would then wait
+for a fetch, the first at the moment of a cut; and a rollover would have to find out who holds what.
 
 ## Verifying 50,000 a second: a miss
 

@@ -111,18 +111,8 @@ Full size at 60,000 messages a second, with the cut and the stampede of `stamped
 all their answers after 284 ms. The worst message took 387 ms; the baseline's, with three links cut
 at 50,000 a second and no stampede, took 232 ms, so this does not show that a stampede is free.
 
-## Not solved: a domain replaces all its keys
+## When a domain replaces all its keys
 
-Then some 25,000 routes really need new segments within seconds, while the domain beacons again and
-opens all its connections anew. Hosts ask for a smaller set (3 down segments), as soon as a signer
-has a new key, in a lane with short rests.
-
-| New keys, no grace | Lookups caused in 5 s | All flows recovered |
-| --- | --- | --- |
-| 105 networks, 10,000 messages/s | 5,114 | After 1.6 s; nothing refused |
-| Full size, 60,000/s, before the lane (2acf974) | 24,654 | Not by the run's end, 23 s later |
-| Full size, 50,000/s, with it | 8,230 | Not by the run's end, 21 s later; 81,264 messages refused |
-
-At full size the one machine has no idle time from the rollover on, replicas take over half of it, and
-the domain's cores leave questions unanswered for 2 s. Asking less did not help, so the next thing
-to cut is the work that is not lookup: every process verifying every new chain, and the handshakes.
+Then 32,760 routes really need new segments within seconds. Asking for smaller sets in a lane with
+short rests was not enough: at full size the flows had not recovered after 21 s.
+[rekeying.md](rekeying.md) says what was.

@@ -19,7 +19,7 @@ that touches the domain must be signed again while no path is trusted.
 4. **With new keys**, a segment whose signer has moved on is replaced at once, and endpoints fetch
    replacements before the old ones lapse.
 
-## Measurements
+## In the simulator
 
 `cargo run --release -p tessa-lab --example rollover -- TOPOLOGY PEERS 1` runs the real replicas and
 directories in virtual time, so it has link delays but no CPU time. Each figure is one run, of seed
@@ -73,14 +73,13 @@ replicas, and 39 MB between members.
 
 ## Real processes
 
-The 60 networks as real processes at 3,000 messages/s, while a full-size lab and several compilers
-shared the machine (load average about 1,000 on 32 cores), before and after skipping the wait and
-with other changes to lookups in between:
+None of the above has CPU time in it, and at full size on one machine this design failed: with new
+keys, 442,446 messages were refused. [rekeying.md](rekeying.md) has the diagnosis and the cure. The
+same simulation of 420 networks after it (`29734f3`, but for the size of a batch):
 
-| Run | Keys kept: recovered, signatures, slowest message | Keys replaced |
-| --- | --- | --- |
-| Before | 1,692 ms, 0, 454 ms | Did not recover; 11,481 of 66,015 messages refused |
-| After | 345 ms, 0, 133 ms | Did not recover for every flow; 27 refused |
+| Keys | Signatures made | Checked by replicas | Untrusted | Stranded | All under the new TRC |
+| --- | --- | --- | --- | --- | --- |
+| Kept | 0 | 27,747 | 0 | 0 | 0.4 s |
+| Replaced | 7,428 in 5 s, 22,692 in 12 s; more follow until 18 s | 207,555 | 0 | 0 | 1.9 s |
 
-Both runs broke `busy_when_overloaded`, and `only_valid_segments` once each. Keeping the keys is
-thus cheap enough to survive a starved machine, and replacing them is not.
+So what made real processes many times quicker made the simulation slower: all of it is waiting.

@@ -1,0 +1,93 @@
+# A domain replaces all its keys
+
+## The problem
+
+In the simulator a rollover with new keys took 1.2 s ([rollover.md](rollover.md)). With 2,700 real
+processes on 32 cores it never ended: old paths lapsed after 10 s, and 442,446 messages were refused.
+Even with kept keys it took 4.7 s. Traffic left about 15 cores free, so 5 s allowed 75 core-seconds.
+
+All runs below are full size at 100,000 messages/s, with the events of `rollover.yaml` moved to 3, 11
+and 23 s of 26. Each is one run, with compilers at low priority on the same machine, and other parts
+got cheaper meanwhile. CPU by role was read every second, and `perf record` ran throughout.
+
+## Diagnosis (07ee752)
+
+| In the first 5 s | Keys kept (90 members) | Keys replaced (110) |
+| --- | --- | --- |
+| Core-seconds above normal | 39, within 3 s | 68, and the machine stayed full for 15 s more |
+| Of which P-256 | 16 | 21 |
+| Certificates issued | 90 | **316** |
+| Trust signatures checked by replicas | 136,000 | 338,000 |
+| Handshakes begun | 1,500 | **19,100** |
+| Beacons that cores sent | 0 | **1,853** |
+| Lookup replies: answered; busy | 9,400; 43 | 8,600; 41,400 |
+
+The counts for kept keys cover 9 s. There was no one cause, but four that fed each other:
+
+1. **Every process checked every chain**, at 200 µs with its parsing. A P-256 check takes 40 µs on an
+   idle machine and about 90 µs on this one when it is full.
+2. **A new key closed all connections.** The CAs then did not hear each other within their 1 s, so
+   the second and third in line issued everything again, and everybody checked that too.
+3. **Everything was judged again and again.** Each batch of chains made cores go through all their
+   segments, and hosts through all their paths, even with kept keys. A route that waited for new paths
+   judged its old ones twice a second. That cost hosts more than twice what their signatures did.
+4. **Seven processes were the bottleneck.** Every new path starts at the speaker of one of the
+   domain's cores. Among a thousand runnable processes they got a few percent of a core each, and spent
+   it on 160,000 offers. Their reports aged, and servers turned stale.
+
+Hosts also asked in rounds of 8 to 48, one after the other. That is probably why 222 cores had needed 8 s.
+
+## Steps
+
+| Added | Kept: recovered | Replaced: recovered | Refused | Slowest message |
+| --- | --- | --- | --- | --- |
+| Nothing | 2.5 s | 25 s | 172,087 | 5,135 ms |
+| Keys proven in place (394d7ae), rosters, a few beacons first, all lookups at once | 1.0 s; 1.4 s | 17.7 s; 21.4 s | 3,695; 25,976 | 5,152 ms |
+| Offers stay put, one warning per loss, hosts probe first | 1.0 s | 13.1 s | 544 | 4,487 ms |
+| Core segments from two near cores, no new choices meanwhile (c5660d0) | 0.8 s | 7.8 s | 0 | 293 ms |
+| Other lookups cut down to the same few segments | 1.0 s | 8.3 s | 0 | 383 ms |
+| A down set is done once two of its segments share no link | 0.9 s | 6.5 s | 2,238 | 1,799 ms |
+| Even batches in place of probing, and a batching wait that grows with load | 0.9 s | 4.5 s | 0 | 663 ms |
+| Seven batches for eight (29734f3); `rollover.yaml` as it is | 0.8 s | 4.1 s | 0 | 355 ms |
+
+Only the last two kept every promise. In the last, the cut 12 s later caused one lookup, and its
+slowest message took 280 ms. The rows without a commit were states of a working copy.
+
+## Decisions
+
+**Rosters, not lazy checks.** A CA signs one list of its certificates' hashes, so a replica checks 23
+to 26 signatures in a rollover where it had checked 108. The alternative was to hold chains unchecked
+until their first use. We estimated 40 checks, since a host's paths cross half of a domain, and did not
+build it: a forged chain would take the place of the real one in every store below its sender until
+somebody used it. A roster leaves each process as independent as it was.
+
+**New keys are proven on the open connection**, by signing a value from the TLS exporter. A signed
+announcement alone would not do: whoever had stolen the old key could replay it on their own connection.
+
+**Two paths first, not one.** One down and one core segment would halve the checks in the first
+seconds. But old paths lapse after 9 s, so a second round would have to follow at once, or a cut would
+find flows without a spare. For the same reason core segments come from two near cores, though one would
+save half of their checks. Neither variant was built. The full sets follow over three minutes: a usual
+lookup costs about 7 ms at host and replica, and there are 32,760.
+
+**Superseded offers are not withdrawn.** Withdrawing them made every pool choose anew among whatever
+had arrived, and again later. Leaving them makes a change of keys look like a routine refresh.
+
+## Wrong guesses
+
+- **"Ask for everything at once; wake-ups are the cost."** Hosts made 82,167 lookups in 5 s, mostly
+  answered busy, and so starved the beaconing that they were waiting for.
+- **"Then probe, and ask for everything once a probe succeeds"** (c5660d0, removed in 29734f3). This
+  worked only while the cores were slow. Once they were quick, 500 hosts and 400 replicas verified at
+  the same time, and busy hosts got too small a share of the CPU for their messages. Hosts now spread
+  their lookups over 2 s, and a median lookup takes 0.1 to 0.4 s, where it took up to 2 s.
+- **"Half of the checks come from the scenario's own 200 lookups a second."** Cutting those down left
+  the time as it was, in a noisier run. It stays, since each still costs hundreds of checks otherwise.
+- **"Partial means ask again."** A core with only old segments of a member called its part partial, so
+  its peers gathered the whole set again every 300 ms. Ending that cut their questions from 52,000 to 17,000.
+
+## What is left
+
+The margin is under a second, and on a machine with less to spare recovery takes longer: hosts slow
+down with their servers, and have 9 s. For up to 200 s a route has about 6 paths, not 32. They survive
+the loss of any one link that the old ones would have, but are not chosen to survive two.
