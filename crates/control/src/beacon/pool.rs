@@ -270,12 +270,13 @@ impl Pool {
         let is_sound = |entry: &Entry| entry.is_trusted(cx) && !entry.is_blocked(cx);
         let sound =
             chosen.iter().filter(|(_, entry, is_old)| old > 0 && !is_old && is_sound(entry));
-        let mut turns = self.rekeying.turns(cx, local, origin, sound.count(), old);
+        let sound: Vec<_> = sound.map(|(_, entry, _)| entry.ingress()).collect();
+        let mut turns = self.rekeying.turns(cx, local, origin, &sound, old);
         for (rank, (id, entry, has_old_key)) in chosen.into_iter().enumerate() {
             missing += usize::from(entry.held.is_none());
             if entry.work(cx, local).is_some() {
                 let due = match entry.failed {
-                    false if has_old_key => turns.take(rank),
+                    false if has_old_key => turns.take(cx, rank, entry.ingress()),
                     false if !entry.is_trusted(cx) => now.mono,
                     _ => entry.not_before,
                 };

@@ -4,11 +4,13 @@
 //! few of them to go on, so each pool replaces its most important ones at once, and the rest when
 //! the senders have theirs.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_store::Shelf;
-use tessa_wire::IsdAs;
+use tessa_wire::{IfId, IsdAs};
 
 use super::local::Local;
 use crate::replica::Cx;
@@ -35,6 +37,8 @@ pub(super) struct Turns {
     first: usize,
     /// Segments under present keys, held or under way.
     sound: usize,
+    /// The routers by which they come in.
+    routers: BTreeSet<Option<SocketAddr>>,
     now: Mono,
     rest_at: Mono,
 }
@@ -45,13 +49,13 @@ impl Rekeying {
         self.rest_at.filter(|&at| self.has_first && now < at)
     }
 
-    /// For a pool that holds so many `sound` and `old` segments.
+    /// For a pool that holds `sound` segments on these interfaces, and so many `old` ones.
     pub fn turns(
         &mut self,
         cx: &Cx,
         local: &Local,
         origin: IsdAs,
-        sound: usize,
+        sound: &[IfId],
         old: usize,
     ) -> Turns {
         // All cores come to one origin at the same time, so that its segments spread in one wave.
@@ -60,8 +64,9 @@ impl Rekeying {
         let share = || fastrand::Rng::with_seed(by.0).f32();
         let rest_at =
             self.rest_at.unwrap_or_else(|| cx.now.mono + REST_AFTER + REST_SPREAD.mul_f32(share()));
-        *self = Rekeying { rest_at: (old > 0).then_some(rest_at), has_first: sound > 0 };
-        Turns { first, sound, now: cx.now.mono, rest_at }
+        *self = Rekeying { rest_at: (old > 0).then_some(rest_at), has_first: !sound.is_empty() };
+        let routers = sound.iter().map(|&ingress| router(cx, ingress)).collect();
+        Turns { first, sound: sound.len(), routers, now: cx.now.mono, rest_at }
     }
 }
 
@@ -69,11 +74,19 @@ impl Turns {
     /// When to replace a segment that can be replaced now. Ask in the order of rank.
     ///
     /// Those of the first ranks may be long in coming, so until there are enough, any will do.
-    pub fn take(&mut self, rank: usize) -> Mono {
-        if rank.min(self.sound) >= self.first {
+    /// Nor are there enough while all come in by one router.
+    pub fn take(&mut self, cx: &Cx, rank: usize, ingress: IfId) -> Mono {
+        let router = router(cx, ingress);
+        let adds_router = self.routers.len() < 2 && !self.routers.contains(&router);
+        if rank.min(self.sound) >= self.first && !adds_router {
             return self.rest_at;
         }
         self.sound += 1;
+        self.routers.insert(router);
         self.now
     }
+}
+
+fn router(cx: &Cx, ingress: IfId) -> Option<SocketAddr> {
+    cx.member.topology.router_of(ingress).map(|router| router.internal_addr)
 }

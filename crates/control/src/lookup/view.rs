@@ -104,7 +104,7 @@ impl View {
         if before != self.trusted.set.digest() || servable != self.servable {
             let whole = segments.iter().zip(&servable).filter(|(_, servable)| **servable);
             let whole: Vec<_> = whole.map(|(segment, _)| segment.clone()).collect();
-            self.set = SegmentSet::new(fitting(name.select(&whole)));
+            self.set = SegmentSet::new(fitting(select(cx, name, &whole)));
             self.gaps.truncated = self.set.segments().len() < whole.len();
             self.servable = servable;
             self.suffices = is_few_downs(name) && are_apart(self.set.segments());
@@ -146,6 +146,27 @@ fn trusted<'a>(
     let to_replace = !left_out.is_empty();
     let lacks_pair = owed::pair_of_cores(cx, name, set.segments(), left_out, starting);
     Trusted { set, lapsed, to_replace, lacks_pair }
+}
+
+/// Segments name links but no routers. So to the few that end here, this replica adds one by
+/// another of its routers if all from an origin come in by the same.
+fn select(cx: &Cx, name: SetName, whole: &[Verified<Segment>]) -> Vec<Verified<Segment>> {
+    let mut chosen = name.select(whole);
+    if name.breadth == Breadth::Few && name.local && matches!(name.kind, SetKind::Core(_)) {
+        let router = |segment: &Segment| {
+            let router = cx.member.topology.router_of(segment.last_hop().ingress);
+            router.map(|router| router.internal_addr)
+        };
+        let origins: BTreeSet<_> = chosen.iter().map(|segment| segment.first()).collect();
+        for origin in origins {
+            let is_its = |segment: &&Verified<Segment>| segment.first() == origin;
+            let used: BTreeSet<_> = chosen.iter().filter(is_its).map(|s| router(s)).collect();
+            let others = whole.iter().filter(is_its).filter(|s| !used.contains(&router(s)));
+            let other = others.min_by_key(|segment| segment.latency_us());
+            chosen.extend(other.filter(|_| used.len() == 1).cloned());
+        }
+    }
+    chosen
 }
 
 fn fitting(mut segments: Vec<Verified<Segment>>) -> Vec<Verified<Segment>> {

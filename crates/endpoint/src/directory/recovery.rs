@@ -23,7 +23,7 @@ pub(super) const FIRST_AFTER: Duration = Duration::from_millis(300);
 pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 
 /// When the full set is fetched: once beaconing has brought it, and spread thinly.
-pub(super) const AT_LEISURE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(200);
+pub(super) const AT_LEISURE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(100);
 
 /// The same, for a route that one link's failure would leave without a path.
 const SOON: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);

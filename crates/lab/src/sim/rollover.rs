@@ -160,6 +160,8 @@ fn all_signers(path: &Path, test: impl Fn(IsdAs, &[u8]) -> bool) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use tessa_endpoint::directory::{Event, Lookup, Outcome};
     use tessa_store::Shelf;
 
@@ -220,6 +222,26 @@ mod tests {
         assert!(before.iter().zip(after).all(|(&before, after)| after >= before.min(20)));
         let topology = &world.blueprint.topology;
         assert_eq!(Census::of(&world).flaws(topology, &topology.graph()), Vec::<String>::new());
+    }
+
+    #[test]
+    fn a_cores_first_new_paths_leave_by_more_than_one_router() {
+        let (mut world, mut routes) = settled(Shape { link_factor: 2, ..Shape::new(36, 2, 8) });
+        let blueprint = Arc::clone(&world.blueprint);
+        let routers_used = |world: &mut World, (host, route)| {
+            let topology = &blueprint.members[blueprint.member_index(world.isd_as(host))].topology;
+            let paths = world.directory(host).0.paths(route);
+            let routers = paths.iter().filter_map(|path| topology.router_of(path.first_egress()));
+            let abroad = paths[0].hops().last().unwrap().isd_as.isd() != topology.isd_as.isd();
+            let used = routers.map(|router| router.internal_addr).collect::<BTreeSet<_>>().len();
+            if topology.core && abroad { used } else { 0 }
+        };
+        routes.0.retain(|&route| routers_used(&mut world, route) > 1);
+        assert!(routes.count() > 50);
+        world.roll_over(1, true);
+        world.run_for(Duration::from_secs(5));
+        let single = routes.0.iter().filter(|&&route| routers_used(&mut world, route) < 2);
+        assert_eq!(single.count(), 0);
     }
 
     #[test]
