@@ -170,7 +170,7 @@ mod tests {
     use crate::scenario::Event;
 
     fn chosen(event: &str) -> Choice {
-        let underlay = Underlay { plain: false, mtu: 1500 };
+        let underlay = Underlay { mtu: 1500, ..Underlay::default() };
         let layout = Layout::unplaced(&Scenario::built_in(), Vec::new(), underlay);
         let mut senders = vec![Vec::new(); layout.end_routers.len()];
         // The first nine links join cores.

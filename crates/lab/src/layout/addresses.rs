@@ -138,7 +138,8 @@ mod tests {
         let mut scenario = Scenario::built_in();
         let Topology { networks, .. } = &mut scenario.topology;
         networks[0].dispatched_ports = "31000-31100".parse().unwrap();
-        let layout = Layout::local(&scenario, Underlay { plain: false, mtu: 1500 }).unwrap();
+        let layout =
+            Layout::local(&scenario, Underlay { mtu: 1500, ..Underlay::default() }).unwrap();
         let nodes = layout.nodes.iter().flat_map(|node| [node.addr, node.metrics]);
         let all: Vec<_> = nodes.chain(layout.end_addrs.iter().copied()).collect();
         assert_eq!(all.iter().collect::<BTreeSet<_>>().len(), all.len());

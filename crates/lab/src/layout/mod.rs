@@ -59,6 +59,9 @@ pub struct Underlay {
     pub plain: bool,
     /// The largest IP packet.
     pub mtu: u16,
+    /// How long busy nodes let packets gather, if not what suits the number of nodes a machine.
+    #[serde(default)]
+    pub batch_wait_ms: Option<u8>,
 }
 
 /// One process.
@@ -203,7 +206,7 @@ impl Layout {
 /// Bundles, nearly as large as loopback carries.
 impl Default for Underlay {
     fn default() -> Underlay {
-        Underlay { plain: false, mtu: 60_000 }
+        Underlay { plain: false, mtu: 60_000, batch_wait_ms: None }
     }
 }
 

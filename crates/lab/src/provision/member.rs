@@ -64,7 +64,7 @@ fn without_nodes(dir: &LabDir, layout: &Layout, network: &Network) -> Member {
         settings: Settings {
             bundles: !layout.underlay.plain,
             underlay_mtu: layout.underlay.mtu,
-            batch_wait_ms: batch_wait_ms(layout),
+            batch_wait_ms: (layout.underlay.batch_wait_ms).map_or(batch_wait_ms(layout), f64::from),
             segment_lifetime_s: layout.segment_lifetime_s.into(),
             ..Settings::default()
         },

@@ -121,7 +121,7 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
         (scenario.segment_lifetime_s != lab.layout.segment_lifetime_s, "segment_lifetime_s"),
         (
             options.underlay.is_some_and(|asked| asked != lab.layout.underlay),
-            "--plain or --underlay-mtu",
+            "--plain, --underlay-mtu or --batch-wait-ms",
         ),
     ];
     if let Some((_, what)) = differences.iter().find(|(differs, _)| *differs) {

@@ -94,13 +94,18 @@ struct UnderlayArgs {
     /// The largest IP packet between nodes [default: 60000].
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1500..))]
     underlay_mtu: Option<u16>,
+    /// How long busy nodes let packets gather. Longer means fewer datagrams, and more delay.
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(1..=12))]
+    batch_wait_ms: Option<u8>,
 }
 
 impl UnderlayArgs {
     /// What was asked for, if anything.
     fn underlay(&self) -> Option<Underlay> {
-        let mtu = self.underlay_mtu.unwrap_or(Underlay::default().mtu);
-        (self.plain || self.underlay_mtu.is_some()).then_some(Underlay { plain: self.plain, mtu })
+        let UnderlayArgs { plain, underlay_mtu, batch_wait_ms } = *self;
+        let mtu = underlay_mtu.unwrap_or(Underlay::default().mtu);
+        let is_asked = plain || underlay_mtu.is_some() || batch_wait_ms.is_some();
+        is_asked.then_some(Underlay { plain, mtu, batch_wait_ms })
     }
 }
 
