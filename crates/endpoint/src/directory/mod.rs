@@ -183,7 +183,8 @@ impl Directory {
     /// Links have failed under most of the route's paths. Asks for a wider set at once, so the
     /// caller must limit how often it does this.
     pub fn wider(&mut self, route: RouteId, now: Now) {
-        self.routes.update(route, &mut self.events, now, |route| route.want_wider(now.mono));
+        self.routes
+            .update(route, &mut self.events, now, |route| route.want_wider(&self.host, now.mono));
     }
 
     /// Asks a replica, and again as it tells, for 30 s at most. Each try ends in [`Event::Lookup`].

@@ -242,9 +242,13 @@ impl Route {
     }
 
     /// The sender has found failed links on most paths and no way through, so these segments will not do.
-    pub fn want_wider(&mut self, now: Mono) {
+    pub fn want_wider(&mut self, host: &Host, now: Mono) {
         if !self.fetching && self.due != Mono::NEVER {
-            (self.due, self.breadth, self.max_age) = (now, self.breadth.wider(), Duration::ZERO);
+            // Many hosts ask at once. One that has plenty of paths lacks other segments, not newer
+            // ones, so the servers may answer it from their caches.
+            let plenty = self.paths.len() >= host.options.enough;
+            self.max_age = if plenty { ANY_AGE } else { Duration::ZERO };
+            (self.due, self.breadth) = (now, self.breadth.wider());
             self.limit = self.limit.max(MORE_PATHS);
         }
     }

@@ -390,6 +390,19 @@ fn a_stale_replica_is_left_only_for_one_that_answers() {
 }
 
 #[test]
+fn a_stranded_sender_gets_a_wider_lookup_although_it_has_just_asked_for_more() {
+    let mut bench = Bench::new(20);
+    let route = bench.want();
+    bench.run(SECOND);
+    bench.directory.more(route, bench.now);
+    bench.run(SECOND);
+    let lookups = bench.lookups();
+    bench.directory.wider(route, bench.now);
+    bench.run(SECOND / 10);
+    assert_eq!(bench.lookups() - lookups, 1);
+}
+
+#[test]
 fn a_sender_that_keeps_asking_for_more_than_plenty_causes_few_lookups() {
     let mut bench = Bench::new(20);
     let route = bench.want();

@@ -145,6 +145,27 @@ fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
     assert!(scattered < 100, "{scattered} of the last 2,000 took the long way");
 }
 
+/// With round trips of 400 ms there is no time to try the same path again.
+#[test]
+fn a_hostile_link_is_left_in_time_also_amid_scattered_loss_on_long_paths() {
+    let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 100), (ALICE, FAR, 110), (NEAR, BOB, 10)];
+    links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 100), (FAR, peer, 110)]));
+    let mut world = warmed(&links);
+    peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+    (4..=links.len() as u16).step_by(2).for_each(|link| world.link(link).faults[0].loss = 0.03);
+    for turn in 0..5000 {
+        if turn == 4000 {
+            world.link(1).faults[0].loss = 0.5;
+        }
+        world.send(ALICE, peers[turn % peers.len()], 256);
+        world.run(ms(1));
+    }
+    world.run(2 * SECOND);
+    let slowest = world.messages[4000..].iter().map(|it| it.delay().unwrap()).max().unwrap();
+    assert!(slowest < SECOND, "{slowest:?}");
+}
+
 #[test]
 fn a_peer_that_falls_behind_is_not_buried_in_resends() {
     let mut world = diamond();

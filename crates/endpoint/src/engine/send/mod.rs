@@ -4,6 +4,7 @@ mod blame;
 mod failover;
 mod flight;
 mod open;
+mod resend;
 mod session;
 mod timers;
 mod transmit;
@@ -121,7 +122,7 @@ impl Sender {
             probes: Budget::new(160.0, 50.0),
             scouts: Budget::new(4.0, 1.0),
             lookups: Budget::new(3.0, 0.5),
-            wide_lookups: Budget::new(3.0, 0.2),
+            wide_lookups: Budget::new(2.0, 0.1),
             throttle: Throttle::new(),
             throttled: VecDeque::new(),
             held: 0,
