@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tessa_clock::Mono;
+use tessa_wire::IsdAs;
 
 /// A failed link loses many packets on the same few paths. A full line or a slow machine loses a
 /// few on many, and leaving those paths for longer ones would only make more lines full. This
@@ -14,6 +16,8 @@ pub(crate) struct Noise {
     strays: f32,
     packets: f32,
     at: Mono,
+    /// A few of the networks whose notices have just counted.
+    notifiers: SmallVec<[(IsdAs, Mono); 4]>,
 }
 
 impl Noise {
@@ -36,9 +40,16 @@ impl Noise {
         self.strays > Self::ALLOWED
     }
 
-    /// Counts a router's notice. A cut brings one or two, and a stalled machine dozens.
-    pub fn count_notice(&mut self, now: Mono) {
-        self.count(true, now);
+    /// Counts a notice from `network`. A cut brings one or two, and a stalled machine dozens. A dead
+    /// router's sibling names each of its links, which counts once.
+    pub fn count_notice(&mut self, network: IsdAs, now: Mono) {
+        self.notifiers.retain(|&mut (_, at)| now - at < Self::MEMORY / 2);
+        if self.notifiers.iter().all(|&(other, _)| other != network) {
+            self.count(true, now);
+            if self.notifiers.len() < self.notifiers.inline_size() {
+                self.notifiers.push((network, now));
+            }
+        }
     }
 
     /// Counts a notice that one receipt has refuted.
@@ -54,5 +65,20 @@ impl Noise {
         }
         self.strays += f32::from(u8::from(is_stray));
         self.packets += 1.0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_notices_are_noise_only_if_many_networks_send_them() {
+        let is_high = |networks: u64| {
+            let mut noise = Noise::default();
+            (0..20).for_each(|n| noise.count_notice(IsdAs::new(1, 1 + n % networks), Mono::START));
+            noise.is_high()
+        };
+        assert!(!is_high(3) && is_high(20));
     }
 }

@@ -45,7 +45,7 @@ impl Sender {
             parts.mark(link);
             self.cx.failed.push(link);
             self.cx.probe_at = now;
-            self.cx.paths.noise.count_notice(now);
+            self.cx.paths.noise.count_notice(isd_as, now);
         }
     }
 
