@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, Protocol, TypeVar
 
-from audit.record import Fault, Lookup, Record, Revoked, Segment, Stall
+from audit.record import Fault, Listing, Lookup, OfferedPath, Record, Revoked, Segment, Stall
 from audit.scion.segment import PathSegment
 from audit.topology import Topology, network_of
 
@@ -90,6 +90,14 @@ class Case:
             if all(f.do != "lie" for f in self.hit(lookup.replica, lookup.start - 1, lookup.end))
         ]
 
+    @cached_property
+    def listed(self) -> dict[tuple[str, str], list[list[OfferedPath]]]:
+        """What each run of `tessa paths` printed, by source and destination."""
+        listed = defaultdict(list)
+        for listing in self.record.all(Listing):
+            listed[listing.source, listing.destination].append(listing.paths)
+        return listed
+
     def hit(self, node: str, start: float, end: float) -> list[Fault]:
         return [fault for fault in self.faults.during(start, end) if node in fault.nodes]
 
@@ -109,6 +117,13 @@ class Case:
         if key not in self._reachable:
             self._reachable[key] = self.topology.reachable(*key)
         return destination in self._reachable[key]
+
+    def findable(self, source: str, destination: str, start: float, end: float) -> bool:
+        """The same for a new host, which gets no segment of a network cut off from its cores."""
+        topology, failed = self.topology, self.failed_ends(start, end)
+        orphans = {leaf for leaf in topology.leaves if not topology.cores_from(leaf, failed)}
+        failed |= {link_end for link_end in topology.far_end if network_of(link_end) in orphans}
+        return destination in topology.reachable(source, failed)
 
     def without_majority(self, start: float, end: float) -> set[str]:
         """Networks with faults on more than one replica."""

@@ -1,34 +1,69 @@
 """Promise 4: failed links are left in 1 s and are out of lookups in 5 s."""
 
+import math
 from collections import defaultdict
+from collections.abc import Iterator
 
 from audit.record import Delivery, Listing, Message
-from audit.rules.case import Case, Findings
-from audit.topology import network_of
+from audit.rules.case import Case, Findings, grace_end
+from audit.topology import domain_of, network_of
 
 _FAILOVER_S = 1
 _EXCLUSION_S = 5
 _HOST_RECOVERY_S = 6
+_REPLACEMENT_S = 5
+_LAPSE_S = 8
+_LONGEST_WAIT_S = 35
 _DEADLY = ("cut", "kill", "pause", "drain")
 
 
 def messages_arrive_in_a_second(case: Case) -> Findings:
     """On an open session with two running ends and a permitted path that no fault touches."""
     findings = Findings()
+    for message, arrived in _warm_messages(case):
+        if not _left_without_trust(case, message):
+            delay = arrived - message.start
+            late = delay > _FAILOVER_S
+            flaw = f"took {delay:.2f} s ({_spares(case, message)})" if late else None
+            findings.check(flaw, message.start, message.start + _FAILOVER_S, message)
+    return findings
+
+
+def senders_resume_with_servers(case: Case) -> Findings:
+    """A message with no trusted path is "not sent", or arrives soon after its servers are back."""
+    findings = Findings()
+    for message, arrived in _warm_messages(case):
+        if _left_without_trust(case, message):
+            back = _majority_back(case, network_of(message.sender), message.start - _REPLACEMENT_S)
+            limit = max(back + _REPLACEMENT_S, message.start) + _FAILOVER_S
+            late = arrived > limit and message.outcome != "refuse"
+            flaw = f"took {arrived - back:.2f} s from the servers' return" if late else None
+            findings.check(flaw, message.start, limit, message)
+    return findings
+
+
+def _warm_messages(case: Case) -> Iterator[tuple[Message, float]]:
+    """Those that the faults leave a way, each with the time of its arrival."""
     arrived = {delivery.name: delivery.at for delivery in case.record.all(Delivery)}
     acknowledged = defaultdict(list)
     for message in case.record.all(Message):
         if message.outcome == "ack":
             acknowledged[_flow(message)].append(message)
     for message in case.record.all(Message):
-        start, end = message.start, message.start + _FAILOVER_S
         if not message.warm or _on_dead_session(case, message, acknowledged):
             continue
-        if _deliverable(case, message, end):
-            delay = arrived.get(message.name, float("inf")) - start
-            flaw = f"took {delay:.2f} s" if delay > _FAILOVER_S else None
-            findings.check(flaw, start, end, message)
-    return findings
+        if _deliverable(case, message, message.start + _FAILOVER_S):
+            yield message, arrived.get(message.name, math.inf)
+
+
+def _spares(case: Case, message: Message) -> str:
+    """A hint at whether a cached path was whole. The sender's own cache cannot be seen."""
+    pair = network_of(message.sender), network_of(message.receiver)
+    paths = max(case.listed.get(pair, []), key=len, default=[])
+    faults = case.faults.during(message.start, message.start + _FAILOVER_S)
+    failed = set().union(*map(case.ends_hit, faults))
+    whole = sum(failed.isdisjoint(path.exits) for path in paths)
+    return f"{whole} of {len(paths)} listed paths were whole"
 
 
 def _flow(message: Message) -> str:
@@ -41,6 +76,33 @@ def _on_dead_session(case: Case, message: Message, acknowledged: dict[str, list[
         return False
     last = max((m.start for m in acknowledged[_flow(message)] if m.end < message.start), default=0)
     return any(fault.do == "kill" for fault in case.hit(message.receiver, last, message.start))
+
+
+def _left_without_trust(case: Case, message: Message) -> bool:
+    """New keys have ended its paths, and its servers were gone when the replacement was due.
+
+    A host may use such paths for 10 s at most. After that it must wait for the servers.
+    """
+    source, ends = network_of(message.sender), (message.sender, message.receiver)
+    for rollover in case.faults.during(message.start - _LONGEST_WAIT_S, message.start):
+        if rollover.options.get("new_keys") and str(rollover.options["isd"]) in map(
+            domain_of, ends
+        ):
+            due, lately = grace_end(rollover) + _REPLACEMENT_S, message.start - _REPLACEMENT_S
+            gone = case.without_majority(due, due) & case.without_majority(lately, message.start)
+            if grace_end(rollover) + _LAPSE_S < message.start and source in gone:
+                return True
+    return False
+
+
+def _majority_back(case: Case, network: str, since: float) -> float:
+    """The end of the network's first time without a majority that lasts until `since` or later."""
+    ends = sorted(fault.end for fault in case.faults.during(since, since + _LONGEST_WAIT_S))
+    for end in ends:
+        gone_then, gone_after = (case.without_majority(at, at) for at in (end, end + 1e-3))
+        if network in gone_then - gone_after:
+            return end
+    return since
 
 
 def new_senders_get_through(case: Case) -> Findings:

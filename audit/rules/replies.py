@@ -9,7 +9,7 @@ from audit.topology import domain_of, network_of
 _REPLY_S = 2
 _RESTART_S = 2
 _RECOVERY_S = 5
-_FINAL = re.compile("no path (?!server)|policy forbids")
+_FINAL = re.compile("no path (?!server|.* is known yet)|policy forbids")
 
 
 def running_replicas_reply(case: Case) -> Findings:
@@ -58,7 +58,7 @@ def no_path_is_true(case: Case) -> Findings:
         faults = case.faults.during(start - 1, end)
         lied_to = any(f.do == "lie" and network_of(f.nodes[0]) == source for f in faults)
         if _FINAL.search(told.remark) and not lied_to:
-            wrong = case.connected(source, destination, start, end)
+            wrong = case.findable(source, destination, start, end)
             findings.check("a permitted path exists" if wrong else None, start, end, told)
 
     for message in case.record.all(Message):

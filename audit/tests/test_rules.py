@@ -135,6 +135,22 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "7/2", unknown)
         self.breaks(rule, "7/2", restart, new_session, unknown)
 
+    def test_messages_may_wait_only_if_new_keys_meet_servers_that_are_gone(self) -> None:
+        rule, late = failover.messages_arrive_in_a_second, replace(MESSAGE, start=110)
+        gone = [fault("kill", REPLICA), fault("pause", f"{LEAF}/control-2")]
+        rollover = Fault("rollover", 99, 99, 99, options={"isd": 1, "new_keys": True})
+        self.holds(rule, late, rollover, *gone)
+        self.breaks(rule, "inf", late, *gone)
+        self.breaks(rule, "inf", late, rollover, gone[0])
+        self.breaks(rule, "inf", replace(late, start=106.9), rollover, *gone)
+        self.breaks(rule, "inf", replace(late, start=126), rollover, *gone)
+        self.breaks(rule, "inf", late, replace(rollover, start=94, certain=94, end=94), *gone)
+        rule = failover.senders_resume_with_servers
+        self.holds(rule, late, rollover, *gone, replace(DELIVERY, at=125.9))
+        self.holds(rule, replace(late, outcome="refuse"), rollover, *gone)
+        self.breaks(rule, "6.10", late, rollover, *gone, replace(DELIVERY, at=126.1))
+        self.breaks(rule, "inf", replace(late, outcome="unknown"), rollover, *gone)
+
     def test_new_senders_get_through(self) -> None:
         rule, one = failover.new_senders_get_through, fault("kill", REPLICA)
         refused = replace(MESSAGE, warm=False, outcome="refuse")
@@ -174,6 +190,7 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "path exists", Listing(LEAF, CORE, 0, 1, [], "no path to it exists"))
         self.holds(rule, replace(refused, receiver=f"{FAR}/recv"))
         self.holds(rule, replace(refused, remark=": no path server answered in time"))
+        self.holds(rule, replace(refused, remark=f": no path to {CORE} is known yet"))
 
     def test_everything_recovers(self) -> None:
         self.holds(replies.everything_recovers, Checkup(REPLICA, 0, ""))
