@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 use tessa_wire::LinkTo;
@@ -11,6 +11,10 @@ use tessa_wire::LinkTo;
 use crate::Layout;
 use crate::layout::Role;
 use crate::scenario::{Action, LinkChoice, NodeChoice};
+
+/// Why an event cannot be played on one machine.
+pub(crate) const NEEDS_MACHINES: &str =
+    "busiest-machine needs a lab on two or more machines; see `tessa lab plan`";
 
 /// By slot: the endpoints whose messages leave by that link end.
 pub(crate) type Senders = Vec<Vec<u32>>;
@@ -48,7 +52,7 @@ impl Choice {
 pub(crate) fn depends_on_traffic(action: &Action) -> bool {
     matches!(action, Action::Cut { min_endpoints: Some(_), .. })
         || !matches!(action.link(), None | Some(LinkChoice::End(_)))
-        || action.nodes() == Some(&NodeChoice::BusiestRouter)
+        || matches!(action.nodes(), Some(NodeChoice::BusiestRouter | NodeChoice::BusiestMachine))
 }
 
 /// Settles an action's targets. Where nothing is in use, every link counts as equally busy.
@@ -68,6 +72,7 @@ pub(crate) fn choose(
         }
         (&Action::Degrade { link, one_way, .. }, _) => traffic.links(link, one_way, 0, rng),
         (_, Some(NodeChoice::BusiestRouter)) => traffic.busiest_router(),
+        (_, Some(NodeChoice::BusiestMachine)) => traffic.busiest_machine(),
         (_, Some(NodeChoice::Named(patterns))) => {
             let hit = |index: &usize| {
                 let node = &layout.nodes[*index];
@@ -159,6 +164,18 @@ impl Traffic<'_> {
         let (router, _) = busiest.context("the topology has no router")?;
         let label = self.layout.nodes[router].name.clone();
         Ok(Choice { label, slots: Vec::new(), nodes: vec![router] })
+    }
+
+    fn busiest_machine(&self) -> Result<Choice> {
+        let Layout { nodes, machines, .. } = self.layout;
+        ensure!(machines.len() > 1, NEEDS_MACHINES);
+        let router = self.busiest_router()?;
+        let machine = nodes[router.nodes[0]].machine;
+        Ok(Choice {
+            label: format!("{}, which runs {}", machines[machine].name, router.label),
+            slots: Vec::new(),
+            nodes: (0..nodes.len()).filter(|node| nodes[*node].machine == machine).collect(),
+        })
     }
 }
 

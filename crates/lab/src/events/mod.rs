@@ -5,7 +5,7 @@ mod choose;
 use std::time::Duration;
 
 use anyhow::Result;
-pub(crate) use choose::{Choice, Senders, choose, depends_on_traffic};
+pub(crate) use choose::{Choice, NEEDS_MACHINES, Senders, choose, depends_on_traffic};
 use fastrand::Rng;
 use tessa_clock::{Clock, Wall};
 

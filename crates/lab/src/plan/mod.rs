@@ -47,6 +47,10 @@ pub fn write(scenario: &Scenario, fleet: &Fleet, underlay: Underlay, dir: &Path)
     layout.choices = settle_events(scenario, &layout, &mut outlook)?;
     let traffic = outlook.heaviest(scenario, &layout)?;
     place::place(&mut layout, &traffic, fleet);
+    if scenario.hits_a_machine() {
+        // Only now is it known who shares that machine.
+        layout.choices = settle_events(scenario, &layout, &mut outlook)?;
+    }
     let ways = place::between_machines(&layout, &outlook.without(Vec::new())?.traffic(&layout));
     layout.address_on_machines()?;
     provision::create(&dir, &layout, scenario)?;
@@ -156,4 +160,28 @@ fn notes(layout: &Layout) -> Vec<String> {
         ));
     }
     notes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{Action, Event, NodeChoice};
+
+    #[test]
+    fn the_busiest_machine_is_settled_after_placement_and_needs_a_second_one() {
+        let mut scenario = Scenario::built_in();
+        let action = Action::Pause { nodes: NodeChoice::BusiestMachine };
+        scenario.events = vec![Event { at_s: 1.0, for_s: None, action }];
+        let plan = |machines| {
+            let names = (1..=machines).map(|last| format!("192.0.2.{last}")).collect();
+            let fleet = Fleet { names, speeds: Vec::new(), sites: Vec::new() };
+            write(&scenario, &fleet, Underlay::default(), tempfile::tempdir().unwrap().path())
+        };
+        let Layout { nodes, choices, .. } = plan(4).unwrap().layout;
+        let machine = nodes[choices[0].nodes[0]].machine;
+        let there: Vec<_> = (0..nodes.len()).filter(|at| nodes[*at].machine == machine).collect();
+        assert_eq!(choices[0].nodes, there);
+        assert!(there.len() < nodes.len() / 2);
+        assert!(plan(1).err().unwrap().to_string().contains("two or more machines"));
+    }
 }

@@ -108,10 +108,12 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
                 "a lab is up in {}; name a scenario to play on it",
                 dir.display()
             );
+            ensure!(!scenario.hits_a_machine(), events::NEEDS_MACHINES);
             (lab, scenario)
         }
         (dir, _) => {
             let scenario = given.unwrap_or_else(Scenario::built_in);
+            ensure!(!scenario.hits_a_machine(), events::NEEDS_MACHINES);
             let underlay = options.underlay.unwrap_or_default();
             (Lab::create(&scenario, dir.as_deref(), underlay, progress)?, scenario)
         }
@@ -201,8 +203,11 @@ impl Stage<'_> {
 
     fn needing_old_disks(&self) -> Result<Vec<usize>> {
         let mut nodes = Vec::new();
-        for event in &self.scenario.events {
-            if let Action::Kill { disk: Disk::Old, nodes: NodeChoice::Named(_) } = event.action {
+        for (index, event) in self.scenario.events.iter().enumerate() {
+            let Action::Kill { disk: Disk::Old, nodes: choice } = &event.action else { continue };
+            if let Some(planned) = self.lab.layout.choices.get(index) {
+                nodes.extend(&planned.nodes);
+            } else if matches!(choice, NodeChoice::Named(_)) {
                 let rng = &mut events::rng(self.scenario, 0);
                 nodes.extend(
                     events::choose(&event.action, &self.lab.layout, &Senders::new(), rng)?.nodes,

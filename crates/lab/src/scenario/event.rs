@@ -62,6 +62,8 @@ pub enum NodeChoice {
     Named(Vec<String>),
     /// The router that the most endpoints sent through in the last 5 s.
     BusiestRouter,
+    /// Every node on that router's machine, in a lab on many machines.
+    BusiestMachine,
 }
 
 /// What a degraded link does. The first five are shares of its packets.

@@ -85,6 +85,11 @@ pub struct PolicyRule {
 }
 
 impl Scenario {
+    /// Whether an event hits a whole machine.
+    pub(crate) fn hits_a_machine(&self) -> bool {
+        self.events.iter().any(|event| event.action.nodes() == Some(&NodeChoice::BusiestMachine))
+    }
+
     /// Reads and checks a scenario and the topology that it names.
     pub fn load(path: &Path) -> Result<Scenario, InputError> {
         let folder = path.parent().unwrap_or(Path::new(""));

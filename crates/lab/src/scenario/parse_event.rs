@@ -229,11 +229,17 @@ fn nodes(
     if patterns == &["busiest-router"] && !only_replicas {
         return Ok(NodeChoice::BusiestRouter);
     }
+    if patterns == &["busiest-machine"] && !only_replicas {
+        return Ok(NodeChoice::BusiestMachine);
+    }
     let all = layout::nodes(topology);
     for pattern in patterns {
         let mut matched = all.iter().filter(|node| node.matches(pattern)).peekable();
         if matched.peek().is_none() {
-            let known = all.iter().map(|node| node.name.as_str()).chain(["busiest-router"]);
+            let known = all
+                .iter()
+                .map(|node| node.name.as_str())
+                .chain(["busiest-router", "busiest-machine"]);
             let message = format!("{pattern:?} matches no node{}", likely(pattern, known));
             return Err(source.at(names, message));
         }
@@ -253,7 +259,7 @@ impl<'de> Deserialize<'de> for Names {
             type Value = Names;
 
             fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.write_str("a list of node names, or busiest-router")
+                f.write_str("a list of node names, busiest-router or busiest-machine")
             }
 
             fn visit_str<E: de::Error>(self, name: &str) -> Result<Names, E> {
