@@ -51,6 +51,22 @@ domain. For any destination it was 19 of 6,736, and without a policy none.
 The server cannot know the policy, so its disjoint segments often lead through the forbidden domain.
 Only the host can see what is left. Three links can still part a fifth of all pairs.
 
+## One dead router
+
+In another run, one router of a destination took all 32 paths to it. Its domain has seven cores, so
+"the fastest from each core" filled seven of the eight places, over two links that share a router.
+We had counted links and networks, and segments do not say which links share a router. A reply now
+adds a segment over each link into the destination that it would have left out.
+
+| Offline, 28,914 pairs with the workload's policies | Pairs that one router can part | Down segments a reply |
+| --- | --- | --- |
+| Before | 23 | 7.66 |
+| Every way in | 0 | 8.32 |
+
+A core as destination, and routers on the way, have no such rule. None of 28,844 pairs with a core as
+destination could be parted, but some have only three ways in, so that is partly luck. Widening
+whenever there are under four raised the wider lookups from 4,598 to 8,775, and was left out.
+
 ## What a host's start costs
 
 We took the combiner for a large part of the 21 s in which 512 hosts get their paths and sessions,

@@ -24,6 +24,7 @@ use tessa_wire::{IfId, IsdAs};
 use self::assemble::Legs;
 use self::graph::{Crossing, Graph, Piece};
 pub use self::path::{Link, Path, PathHop};
+pub(crate) use self::subset::with_every_way_in;
 pub use self::subset::{are_apart, diverse_subset, fewest_apart};
 pub use self::weakness::all_fall_to;
 use crate::{Policy, Segment, Verified};

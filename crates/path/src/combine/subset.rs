@@ -1,6 +1,6 @@
 //! Picks the segments for a bounded reply.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessa_wire::IsdAs;
 
@@ -43,6 +43,19 @@ pub fn diverse_subset(segments: &[Verified<Segment>], limit: usize) -> Vec<Verif
         sharing.take(&[index]);
     }
     segments.iter().zip(taken).filter(|(_, taken)| *taken).map(|(kept, _)| kept.clone()).collect()
+}
+
+/// [`diverse_subset`] of the segments that end at one network, and beyond `limit` the fastest over
+/// each link into it that those leave out, up to `limit` more. Nothing says which of its links share
+/// a router, so only all of them together are sure to outlast one.
+pub fn with_every_way_in(segments: &[Verified<Segment>], limit: usize) -> Vec<Verified<Segment>> {
+    let mut taken = diverse_subset(segments, limit);
+    let mut ways_in: BTreeSet<_> = taken.iter().map(|s| s.last_hop().ingress).collect();
+    let mut by_latency: Vec<_> = segments.iter().collect();
+    by_latency.sort_by_key(|segment| segment.latency_us());
+    let others = by_latency.into_iter().filter(|s| ways_in.insert(s.last_hop().ingress));
+    taken.extend(others.take(limit).cloned());
+    taken
 }
 
 /// The fastest segment, and as few others as it takes for one to be left after any link fails that

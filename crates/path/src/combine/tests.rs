@@ -4,6 +4,7 @@ use std::time::Duration;
 use tessa_wire::LinkTo;
 
 use super::*;
+use crate::set::{Breadth, SetKind, SetName};
 use crate::testing::{self, Net, ia};
 
 /// Links written as `a=b` (core), `a>b` (parent and child) or `a~b` (peers), each with an optional
@@ -195,6 +196,20 @@ fn paths_fall_to_as_many_links_as_their_narrowest_place_has() {
     };
     assert_eq!([fewest(&[]), fewest(&["2-9"]), fewest(&["2-9", "1-9"])], [1, 2, 3].map(Some));
     assert_eq!(fewest(&["1-1", "2-1"]), None);
+}
+
+#[test]
+fn the_usual_down_segments_give_a_path_over_each_link_into_the_destination() {
+    // The fastest way from each of eight cores is through 2-20. The other parents are slow.
+    let fast: String = (1..=8).map(|core| format!("1-1=2-{core} 2-{core}>2-20 ")).collect();
+    let slow = "2-1>2-21/9 2-2>2-22/9 2-20>2-99 2-21>2-99 2-22>2-99";
+    let (mut shelves, policy) =
+        (Shelves::of(&mut net(&format!("{fast} {slow}"))), Policy::default());
+    let name = SetName { kind: SetKind::Down(ia("2-99")), breadth: Breadth::Usual, local: false };
+    shelves.by_leaf.entry(ia("2-99")).and_modify(|downs| *downs = name.select(downs));
+    let paths = combine(&Query { limit: 32, ..shelves.query("1-1", "2-99", &policy) });
+    let ways_in: BTreeSet<_> = paths.iter().map(|p| p.hops()[p.hops().len() - 1].ingress).collect();
+    assert_eq!(ways_in.len(), 3);
 }
 
 /// 20 up, 100 core and 20 down segments between 1-9 and 2-9. One core link is far slower.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_proto::tessa::lookup::{Kind, Question};
 use tessa_wire::{Isd, IsdAs};
 
+use crate::combine::with_every_way_in;
 use crate::{Segment, Verified, diverse_subset, fewest_apart};
 
 /// Names a set, as seen from the member that is asked.
@@ -111,8 +112,10 @@ impl SetName {
         let is_core = matches!(self.kind, SetKind::Core(_));
         let pick = |segments: &[_]| match self.breadth {
             Breadth::Few => fewest_apart(segments),
-            Breadth::Usual => diverse_subset(segments, if is_core { 3 } else { 8 }),
-            Breadth::Wide => diverse_subset(segments, if is_core { 10 } else { 24 }),
+            Breadth::Usual if is_core => diverse_subset(segments, 3),
+            Breadth::Usual => with_every_way_in(segments, 8),
+            Breadth::Wide if is_core => diverse_subset(segments, 10),
+            Breadth::Wide => with_every_way_in(segments, 24),
             Breadth::All => segments.to_vec(),
         };
         if !is_core || self.breadth == Breadth::All {
