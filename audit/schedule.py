@@ -59,10 +59,13 @@ class Event:
 def draw(rng: random.Random, topology: Topology, duration_s: float) -> list[Event]:
     """Independent lanes of faults, so that those of links, replicas and hosts overlap.
 
-    The two replica lanes hit different networks, which keeps lost disks a minority.
+    The two replica lanes hit different networks, which keeps lost disks a minority. The replicas
+    of one core and one other member are never killed, so that their memory can be watched.
     """
     networks = rng.sample(topology.networks, len(topology.networks))
     domains = rng.sample([1, 2, 3] * 2, 6)
+    watched = [next(n for n in networks if n in kind) for kind in (topology.cores, topology.leaves)]
+    spared = {replica for network in watched for replica in _replicas_of(network)}
     lanes: list[tuple[Callable[[], list[Event]], float]] = [
         (lambda: _links_or_routers(rng, topology), 6),
         (lambda: [_replicas(rng, _favour_cores(networks[::2], topology))], 8),
@@ -78,6 +81,9 @@ def draw(rng: random.Random, topology: Topology, duration_s: float) -> list[Even
         while (group := make())[0].for_s + at_s < duration_s - _CALM_END_S:
             events += [replace(event, at_s=round(at_s, 2)) for event in group]
             at_s += group[0].for_s + gap_s * rng.uniform(1, 1.5)
+    for event in events:
+        event.nodes = [node for node in event.nodes if event.do != "kill" or node not in spared]
+    events = [event for event in events if event.nodes or event.do != "kill"]
     return sorted(_without_clashes(events), key=lambda event: event.at_s)
 
 
