@@ -256,13 +256,14 @@ impl Driver {
     /// Sends what is queued, as before the host is dropped.
     pub fn flush(&mut self) {
         let now = self.clock.now();
+        let socket = &mut self.socket;
+        self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
+        socket.flush();
+        // These come last, since sending is what finds out that paths are needed.
         while let Some(request) = self.engine.next_request() {
             self.ask(request, now);
             self.directory_due = now.mono;
         }
-        let socket = &mut self.socket;
-        self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
-        socket.flush();
     }
 
     /// Sleeps until `due` or until something is readable. Returns whether the directory is.

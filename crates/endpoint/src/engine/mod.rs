@@ -246,7 +246,7 @@ impl Engine {
         !self.sender.cx.out.events.is_empty()
     }
 
-    /// The next thing to ask of the directory.
+    /// The next thing to ask of the directory. A [`flush`](Self::flush) may add to these.
     pub fn next_request(&mut self) -> Option<Request> {
         self.sender.cx.paths.requests.pop_front()
     }

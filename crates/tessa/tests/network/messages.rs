@@ -150,3 +150,17 @@ fn a_tunnel_admits_only_listed_members_and_follows_its_policy_file() {
     reload("acl: ['+']");
     eventually(10, "the tunnel does not recover", || echoes(&listening));
 }
+
+#[test]
+fn a_first_message_asks_for_paths_before_its_host_sleeps() {
+    use tessa_endpoint::{Address, Driver, Submission};
+
+    let lab = Lab::up(SMALL);
+    let mut driver = Driver::open(lab.net(ALICE), Default::default()).unwrap();
+    let from = driver.add_endpoint(Default::default()).unwrap();
+    let to = Address { isd_as: BOB.parse().unwrap(), ..from };
+    let timeout = std::time::Duration::from_secs(5);
+    driver.submit(Submission { from: from.endpoint, to, body: "".into(), tag: 0, timeout });
+    driver.flush();
+    assert_eq!(driver.known().unsettled(), 1);
+}

@@ -58,7 +58,8 @@ fn paying(lab: &Lab, meanwhile: impl FnOnce()) {
             let sent =
                 async { alice.send(bob.address(), body.clone()).await.map_err(|e| e.to_string()) };
             assert_eq!(tokio::try_join!(received, sent).unwrap().0.body, body);
-            assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+            let took = began.elapsed();
+            assert!(took < Duration::from_secs(1), "payment {number} took {took:?}");
         }
     };
     std::thread::scope(|scope| {
