@@ -148,6 +148,16 @@ impl Net {
         &self.members[&isd_as].ports
     }
 
+    /// Has every network sign with its latest key, as after a rollover.
+    pub fn renew_signers(&mut self) {
+        for (isd_as, member) in &mut self.members {
+            member.signer = self.domains[&isd_as.isd()].signer(*isd_as);
+        }
+        for domain in self.domains.values() {
+            domain.add_to(&mut self.trust, self.now).expect("a rollover verifies");
+        }
+    }
+
     /// A network's signer.
     pub fn signer(&self, isd_as: IsdAs) -> &Signer {
         &self.members[&isd_as].signer

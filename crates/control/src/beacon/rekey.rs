@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tessa_clock::Mono;
+use tessa_path::set::pause_by_size;
 use tessa_store::Shelf;
 use tessa_wire::{IfId, IsdAs};
 
@@ -19,7 +20,7 @@ use crate::replica::Cx;
 const FIRST_CORE: usize = 3;
 const FIRST_UP: usize = 10;
 
-/// The rest follow after this long, and up to [`REST_SPREAD`] later.
+/// In a large network, the rest follow after this long, and up to [`REST_SPREAD`] later.
 const REST_AFTER: Duration = Duration::from_secs(6);
 const REST_SPREAD: Duration = Duration::from_secs(12);
 
@@ -62,8 +63,8 @@ impl Rekeying {
         let (first, by) =
             if local.shelf == Shelf::Core { (FIRST_CORE, origin) } else { (FIRST_UP, cx.me) };
         let share = || fastrand::Rng::with_seed(by.0).f32();
-        let rest_at =
-            self.rest_at.unwrap_or_else(|| cx.now.mono + REST_AFTER + REST_SPREAD.mul_f32(share()));
+        let pause = || pause_by_size(&cx.trust, REST_AFTER + REST_SPREAD.mul_f32(share()));
+        let rest_at = self.rest_at.unwrap_or_else(|| cx.now.mono + pause());
         *self = Rekeying { rest_at: (old > 0).then_some(rest_at), has_first: !sound.is_empty() };
         let routers = sound.iter().map(|&ingress| router(cx, ingress)).collect();
         Turns { first, sound: sound.len(), routers, now: cx.now.mono, rest_at }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_path::set::{Breadth, Intake, SetKind, SetName, each_answer};
+use tessa_path::set::{Breadth, Intake, SetKind, SetName, each_answer, pause_by_size};
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, Question};
 use tessa_rpc::Peer;
@@ -344,9 +344,9 @@ fn readiness(cx: &Cx) -> Freshness {
 /// Whether the set's segments begin or end in a domain that has just changed keys.
 fn is_being_replaced(cx: &Cx, name: SetName) -> bool {
     let has_changed = |isd| {
-        cx.trust
-            .last_superseded(isd)
-            .is_some_and(|at| (at..at + REPLACING_FOR).contains(&cx.now.wall))
+        cx.trust.last_superseded(isd).is_some_and(|at| {
+            (at..at + pause_by_size(&cx.trust, REPLACING_FOR)).contains(&cx.now.wall)
+        })
     };
     match name.kind {
         SetKind::Up => false,

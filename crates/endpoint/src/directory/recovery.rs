@@ -22,8 +22,8 @@ pub(super) const FIRST_AFTER: Duration = Duration::from_millis(300);
 /// How old a cached answer may be at the first try. Caches leave out superseded segments anyway.
 pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 
-/// When the full set is fetched: once beaconing has brought it, and spread thinly.
-pub(super) const AT_LEISURE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(100);
+/// When the full set is fetched in a large network: once beaconing has brought it, and spread thinly.
+pub(super) const AT_LEISURE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(80);
 
 /// The same, for a route that one link's failure would leave without a path.
 const SOON: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
@@ -47,6 +47,8 @@ const REVIEW_GAP: Duration = Duration::from_millis(500);
 pub(super) struct Recovery {
     /// When the old paths, which it still sends on, are next judged.
     pub review_at: Mono,
+    /// Until when those are sure to be allowed. They stay as spares, since the first new ones are few.
+    pub spares_until: Mono,
     /// How many links all of its old paths crossed, so that no new ones can avoid them either.
     unavoidable: usize,
     tries: u32,
@@ -81,8 +83,12 @@ impl Recovery {
         all: impl Iterator<Item = &'a Path> + Clone,
         good: impl Iterator<Item = &'a Path> + Clone,
     ) -> Option<Recovery> {
-        let recovery =
-            Recovery { review_at: Mono::NEVER, unavoidable: common_links(all), tries: 0 };
+        let recovery = Recovery {
+            review_at: Mono::NEVER,
+            spares_until: Mono(0),
+            unavoidable: common_links(all),
+            tries: 0,
+        };
         (good.clone().count() < FEW_PATHS || !recovery.is_robust(good)).then_some(recovery)
     }
 
@@ -112,12 +118,15 @@ impl Recovery {
 
     /// The route's paths have been judged.
     pub fn on_review(&mut self, verdicts: &[Verdict], now: Mono) {
-        self.review_at = match verdicts.iter().filter(|&&verdict| verdict < Verdict::Unusable).max()
-        {
+        let worst = verdicts.iter().filter(|&&verdict| verdict < Verdict::Unusable).max();
+        self.review_at = match worst {
             Some(Verdict::InGrace) => now + REVIEW_GAP,
             Some(Verdict::Superseded) => now + DISTRUST_GRACE,
             _ => Mono::NEVER,
         };
+        if worst == Some(&Verdict::Superseded) {
+            self.spares_until = self.review_at;
+        }
     }
 
     /// Whether `paths` outlast each failure of one link that the old paths would have.

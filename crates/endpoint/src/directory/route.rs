@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
-use tessa_path::set::{Breadth, Fetched, Gaps};
+use tessa_path::set::{Breadth, Fetched, Gaps, pause_by_size};
 use tessa_path::{LinkStates, Path, PathHop, Policy, Query, all_fall_to, combine};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, Isd, IsdAs};
@@ -85,6 +85,8 @@ pub(super) struct Route {
     recovery: Option<Recovery>,
     /// It has had a few paths since then, and no full answer yet.
     thin: bool,
+    /// While it keeps old paths beside the first new ones: until when.
+    spares_until: Option<Mono>,
 }
 
 impl Route {
@@ -106,6 +108,7 @@ impl Route {
             reduced: false,
             recovery: None,
             thin: false,
+            spares_until: None,
         }
     }
 
@@ -138,7 +141,8 @@ impl Route {
         let first = !self.settled;
         let rejected = sets.iter().any(|fetched| fetched.forged + fetched.lapsed > 0);
         let forbidden = (found == 0).then(|| self.rejection(sets, host, now.wall)).flatten();
-        for old in self.paths.iter() {
+        let earlier = take(&mut self.paths);
+        for old in earlier.iter() {
             if paths.len() < self.limit
                 && paths.iter().all(|path| path.hops() != old.hops())
                 && is_current(old, now.wall)
@@ -158,15 +162,20 @@ impl Route {
         });
         (self.failures, self.reduced) = (0, gaps.reduced);
 
-        self.thin = self.recovery.is_some();
+        (self.thin, self.spares_until) = (self.recovery.is_some(), None);
         if let Some(recovery) = &mut self.recovery {
             let has_ups = host.core || !sets[0].set.segments().is_empty();
             let is_forbidden = forbidden.is_some();
             (self.settled, self.max_age) = (true, RECENT);
-            match recovery.on_answer((found > 0).then_some(&self.paths[..]), is_forbidden) {
-                Next::Again => self.due = host.beat.after(recovery.pause(), now.mono),
+            let next = recovery.on_answer((found > 0).then_some(&self.paths[..]), is_forbidden);
+            let (pause, spares_until) = (recovery.pause(), recovery.spares_until);
+            if found > 0 && now.mono < spares_until {
+                self.add_spares(&earlier, spares_until);
+            }
+            match next {
+                Next::Again => self.due = host.beat.after(pause, now.mono),
                 Next::Wider => {
-                    self.due = host.beat.after(recovery.pause(), now.mono);
+                    self.due = host.beat.after(pause, now.mono);
                     if gaps.truncated && has_ups {
                         self.breadth = self.breadth.wider();
                     }
@@ -281,16 +290,22 @@ impl Route {
     pub fn review(&mut self, doubted: &[Isd], host: &mut Host, now: Now) {
         let mut keep: Vec<bool> =
             self.paths.iter().map(|path| is_current(path, now.wall)).collect();
-        if !doubted.is_empty() || self.recovery.is_some() {
+        let in_flux = self.recovery.is_some() || self.spares_until.is_some();
+        if in_flux || !doubted.is_empty() {
             let is_doubted = |hop: &PathHop| doubted.contains(&hop.isd_as.isd());
-            let judge =
-                |path: &Path| match self.recovery.is_some() || path.hops().iter().any(is_doubted) {
-                    true => host.verdicts.of_path(path, &host.trust, now.wall),
-                    false => Verdict::Good,
-                };
+            let judge = |path: &Path| match in_flux || path.hops().iter().any(is_doubted) {
+                true => host.verdicts.of_path(path, &host.trust, now.wall),
+                false => Verdict::Good,
+            };
             let verdicts: Vec<_> = self.paths.iter().map(judge).collect();
-            self.follow_verdicts(&verdicts, &keep, host, now.mono);
-            let worst = if self.recovery.is_some() { Verdict::InGrace } else { Verdict::Good };
+            // Losing its spares is no reason to recover again.
+            let has_spares = self.spares_until.is_some() && verdicts.contains(&Verdict::Good);
+            if self.recovery.is_some() || !has_spares {
+                self.follow_verdicts(&verdicts, &keep, host, now.mono);
+            }
+            self.spares_until.take_if(|until| *until <= now.mono);
+            let keeps_old = self.recovery.is_some() || self.spares_until.is_some();
+            let worst = if keeps_old { Verdict::InGrace } else { Verdict::Good };
             keep.iter_mut().zip(verdicts).for_each(|(kept, verdict)| *kept &= verdict <= worst);
         }
         if keep.contains(&false) {
@@ -308,7 +323,17 @@ impl Route {
     pub fn review_due(&self, now: Now) -> Mono {
         let expiry = self.paths.iter().map(Path::expiry).min().unwrap_or(Wall::NEVER);
         let recovery = self.recovery.as_ref().map_or(Mono::NEVER, |recovery| recovery.review_at);
-        recovery.min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+        let spares = self.spares_until.unwrap_or(Mono::NEVER);
+        recovery.min(spares).min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+    }
+
+    /// Fills the places left with `old` paths, until the given time.
+    fn add_spares(&mut self, old: &[Path], until: Mono) {
+        let is_missing = |old: &&Path| self.paths.iter().all(|path| path.hops() != old.hops());
+        let all = self.paths.iter().chain(old.iter().filter(is_missing)).take(self.limit);
+        let mut paths = Vec::from_iter(all.cloned());
+        paths.sort_by_key(Path::latency);
+        (self.paths, self.spares_until) = (paths.into(), Some(until));
     }
 
     /// Starts or ends the recovery, by the verdicts on the paths that are `current`.
@@ -347,7 +372,7 @@ impl Route {
     /// Has the full set of paths fetched at a random time `within` the range, or after `latest`.
     fn refill(&mut self, within: Range<Duration>, latest: Duration, host: &mut Host, now: Mono) {
         let pause = within.start + (within.end - within.start).mul_f32(host.rng.f32());
-        let pause = pause.min(latest);
+        let pause = pause_by_size(&host.trust, pause).max(RECENT).min(latest);
         (self.due, self.max_age) = (now + pause, (pause / 8).clamp(RECENT, ANY_AGE));
     }
 

@@ -163,6 +163,7 @@ mod tests {
     use std::sync::Arc;
 
     use tessa_endpoint::directory::{Event, Lookup, Outcome};
+    use tessa_path::set::Standing;
     use tessa_store::Shelf;
 
     use super::*;
@@ -205,23 +206,38 @@ mod tests {
     }
 
     #[test]
-    fn new_keys_bring_a_few_paths_that_share_no_link_first_and_all_the_others_later() {
+    fn new_keys_leave_no_route_fragile_and_all_paths_return() {
         let (mut world, routes) = settled(Shape { link_factor: 2, ..Shape::new(30, 2, 8) });
         let before = path_counts(&mut world, &routes);
-        let made = |world: &mut World| world.metric_sum("tessa_signatures_made_total") as u64;
-        let made_before = made(&mut world);
 
         let first = world.watch_rollover(1, true, &routes);
         assert!(in_time(&first, 5.0) && first.fragile == 0, "{first:?}");
         assert!(first.lookups < 2 * routes.count() as u64, "{first:?}");
-        assert!(first.checked_by_hosts < 8 * routes.count() as u64, "{first:?}");
 
-        world.run_for(Duration::from_secs(200));
-        assert!(first.signed_first < (made(&mut world) - made_before) * 3 / 4, "{first:?}");
+        world.run_for(Duration::from_secs(10));
         let after = path_counts(&mut world, &routes);
         assert!(before.iter().zip(after).all(|(&before, after)| after >= before.min(20)));
         let topology = &world.blueprint.topology;
         assert_eq!(Census::of(&world).flaws(topology, &topology.graph()), Vec::<String>::new());
+    }
+
+    #[test]
+    fn a_larger_network_replaces_a_few_segments_first_and_the_rest_later() {
+        let topology = Shape::new(100, 3, 12).generate().unwrap();
+        let mut world =
+            World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
+        let made_after = |world: &mut World, ms| {
+            world.run_for(Duration::from_millis(ms));
+            world.metric_sum("tessa_signatures_made_total")
+        };
+        let before = made_after(&mut world, 10_000);
+        world.roll_over(1, true);
+        let first = made_after(&mut world, 1_400) - before;
+        let topology = world.blueprint.topology.clone();
+        let graph = topology.graph();
+        let all = made_after(&mut world, 10_000) - before;
+        assert!(0.0 < first && first < all * 2.0 / 3.0, "{first} of {all}");
+        assert_eq!(Census::of(&world).flaws(&topology, &graph), Vec::<String>::new());
     }
 
     #[test]
@@ -231,7 +247,10 @@ mod tests {
         let routers_used = |world: &mut World, (host, route)| {
             let topology = &blueprint.members[blueprint.member_index(world.isd_as(host))].topology;
             let paths = world.directory(host).0.paths(route);
-            let routers = paths.iter().filter_map(|path| topology.router_of(path.first_egress()));
+            let (directory, now) = world.directory(host);
+            let is_good = |s| Standing::of(s, directory.trust(), now.wall) == Standing::Good;
+            let good = paths.iter().filter(|path| path.segments().all(is_good));
+            let routers = good.filter_map(|path| topology.router_of(path.first_egress()));
             let abroad = paths[0].hops().last().unwrap().isd_as.isd() != topology.isd_as.isd();
             let used = routers.map(|router| router.internal_addr).collect::<BTreeSet<_>>().len();
             if topology.core && abroad { used } else { 0 }
@@ -239,9 +258,16 @@ mod tests {
         routes.0.retain(|&route| routers_used(&mut world, route) > 1);
         assert!(routes.count() > 50);
         world.roll_over(1, true);
-        world.run_for(Duration::from_secs(5));
-        let single = routes.0.iter().filter(|&&route| routers_used(&mut world, route) < 2);
-        assert_eq!(single.count(), 0);
+        world.run_for(Duration::from_millis(500));
+        for _ in 0..45 {
+            world.run_for(Duration::from_millis(100));
+            routes.0.retain(|&route| {
+                let used = routers_used(&mut world, route);
+                assert_ne!(used, 1, "after {:?}", world.elapsed());
+                used == 0
+            });
+        }
+        assert_eq!(routes.count(), 0);
     }
 
     #[test]
@@ -249,7 +275,7 @@ mod tests {
         let (mut world, routes) = settled(Shape { link_factor: 2, ..Shape::new(12, 2, 5) });
         let (host, dst) = (routes.0[routes.count() - 1].0, world.isd_as(routes.0[4 * 11].0));
         let ask = |world: &mut World, after| {
-            world.run_for(Duration::from_secs(after));
+            world.run_for(Duration::from_millis(after));
             let (directory, now) = world.directory(host);
             directory.lookup(Lookup { dst, fresh: true, ..Lookup::default() }, now);
             let until = world.elapsed() + Duration::from_secs(2);
@@ -261,8 +287,8 @@ mod tests {
             answer.map(|attempt| (attempt.segments().count(), attempt.outcome)).unwrap()
         };
         world.roll_over(1, true);
-        let (few, during) = ask(&mut world, 2);
-        let (all, after) = ask(&mut world, 20);
+        let (few, during) = ask(&mut world, 150);
+        let (all, after) = ask(&mut world, 20_000);
         assert_eq!([during, after], [true, false].map(|partial| Outcome::Answered { partial }));
         assert!(0 < few && few < all, "{few} of {all}");
     }

@@ -158,6 +158,11 @@ impl TrustStore {
         self.members.range(IsdAs::new(isd, 0)..=IsdAs::new(isd, u64::MAX)).map(|(&ia, _)| ia)
     }
 
+    /// How many members, of all domains, have a chain or a ban.
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
     /// The latest decision to ban the member or to let it back in.
     pub fn ban(&self, isd_as: IsdAs) -> Option<&Ban> {
         self.members.get(&isd_as)?.ban.as_ref()
