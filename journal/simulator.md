@@ -71,6 +71,11 @@ about 30,000. A member signed "down", crashed before writing it, and came back w
 rejected its own record from its neighbours, saw no need to sign "up", and the link stayed out for
 good. A member that holds no link state of its own, and is offered one that it cannot verify, now signs one.
 
+Each seed then got a second failover trial, with two hostile links or a machine cut off. At first
+10 of 12,000 failed, by up to 2.4 s for a message. On 31301af, 4 of 10,000 still did: three flows came
+back to a failed link 1.4 to 3.4 s after a loss, and one message took 1,015 ms. One more seed failed
+for the model's fault: it kept a handshake going across a change of keys, which the real transport ends.
+
 ## The long runs
 
 `tessa lab simulate --seeds 100000`, in batches of 5,000 on 28 threads of a shared machine.

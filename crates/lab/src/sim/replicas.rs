@@ -113,6 +113,7 @@ impl World {
     fn set_identity(&mut self, node: NodeId, chain: &Chain) {
         let old = self.nodes[node].identity.replace(chain.clone());
         if old.is_some_and(|old| old.key() != chain.key()) {
+            self.end_handshakes(node);
             let peers = self.nodes[node].connections.keys().copied();
             let members = peers.filter(|peer| !matches!(peer, Peer::Sibling(_) | Peer::Host(_)));
             let (member, ca) = (chain.member().raw().clone(), chain.ca().raw().clone());

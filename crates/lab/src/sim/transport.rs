@@ -233,6 +233,20 @@ impl World {
         }
     }
 
+    /// Ends the connections to other members that are not yet open at this node.
+    pub(super) fn end_handshakes(&mut self, node: NodeId) {
+        let this = &self.nodes[node];
+        let meshed = self.transport.connections.iter().filter(|(_, it)| !it.route.is_empty());
+        let unfinished = meshed.filter_map(|(&id, it)| {
+            let side = it.ends.iter().position(|end| (end.node, end.life) == (node, this.life))?;
+            (this.connections.get(&it.ends[side].peer) != Some(&(id, side))).then_some((id, side))
+        });
+        unfinished
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|(id, side)| self.abandon(id, side, true));
+    }
+
     fn abandon(&mut self, id: ConnectionId, side: usize, says_so: bool) {
         let heard = says_so && self.passes(id, side);
         let Some(Connection { ends, latency, .. }) = self.transport.connections.remove(&id) else {
