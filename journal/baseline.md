@@ -54,4 +54,5 @@ later than the baseline, to stop false alarms on a full machine, and are the nex
 
 The first of those two runs also showed one flow, of 119,029 checked, on the cut link 1,257 ms after
 its first loss. Its messages were on time. That is just before the signed link state arrives, so a
-host seems to have tried a doubted path again. We have not found why.
+host seems to have tried a doubted path again. [several-failures.md](several-failures.md) has the likely cause,
+and accounts for the delay.

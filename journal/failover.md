@@ -1,5 +1,8 @@
 # Finding the bad link from receipts alone
 
+This is the first design. [several-failures.md](several-failures.md) and [slowness.md](slowness.md) say
+what changed since.
+
 ## The problem
 
 A hostile link passes keepalives, so only the sender can notice it, and it has one second. Most flows

@@ -7,7 +7,7 @@ every replica, so a false one is dear. And 11,000 idle sessions should cost next
 
 ## The choice
 
-Silence is judged twice. After 70 ms on a busy link it is *in doubt*: recent senders get an SCMP
+Silence is judged twice. After 70 ms on a busy link ([later from 38](several-failures.md)) it is *in doubt*: recent senders get an SCMP
 hint, and packets are still forwarded. After 1,425 ms, busy or idle, it is *down*. Since that time
 never changes, the pace can change without BFD's poll sequence, which the stock router discards.
 Any valid packet counts as life, so a busy link needs few keepalives and an overflowing socket

@@ -29,7 +29,8 @@ load: {messages_per_s: 220000, steps: [{at_s: 8, factor: 0.25}], peers_per_endpo
 Every refusal was "too much is waiting to be sent". The network recovers 2.5 s after the rate drops;
 after that one half-second of seed 3 reached 173 ms.
 
-## What it shows is still wrong
+## What it showed was still wrong
 Refusals begin only after 2 s, so the first messages of an overload wait up to 5 s before senders
 hear of it. And delivery under overload is below capacity on the worst seed: about 87,000 a second,
 counting the backlog. Every one of the 114,000 to 143,000 timeouts in a run was a false alarm.
+[slowness.md](slowness.md) has what was done about it.
