@@ -2,7 +2,7 @@
 
 The scenario: 420 members, 100,000 messages/s and 200 lookups/s for 60 s, with eleven faults. It ends
 by killing all 1,260 replicas for 5 s and, meanwhile, the busiest router. Everything ran on one
-32-core machine, which other work shared in the runs below. Each row but the last is one run, on seed 1.
+32-core machine, which other work shared in the runs below. A row is one run on seed 1 unless it says otherwise.
 
 | Commit | Rate | Delivered | Longest delay | What happened |
 | --- | --- | --- | --- | --- |
@@ -11,6 +11,8 @@ by killing all 1,260 replicas for 5 s and, meanwhile, the busiest router. Everyt
 | `ee1c495` | 40,000 | 99.95% | 3.4 s | Nine faults passed. Restarting the replicas stalled one host, which refused 1,317 messages |
 | `032cb28` | 100,000 | all | 757 ms | Only `busy_when_overloaded` broke, 1,871 times, after the restart of all replicas |
 | `86d61dc`, three seeds | 100,000 | all | 465, 680 and 1,248 ms | `busy_when_overloaded` broke 2,117 to 2,927 times. On seed 3 one flow also broke `failover_1s`, during the restart |
+| `29734f3`, three seeds | 100,000 | all | 620, 1,161 and 606 ms | The restart passed on all three. Seed 2 broke `failover_1s` 9 times on the link that spoils half its packets: a message was resent on the same path |
+| `2dca61e`, seed 2 | 100,000 | all | 767 ms | That was cured, but 7 flows still used that link for over 1 s after their first loss. Compilers had stretched the batching wait, in this run and the three before |
 
 In no run was a message lost, duplicated or corrupted, a policy broken or a bad segment passed on. What
 failed was always time, for want of CPU; see [overload](overload.md) for the cures. The faults that I
