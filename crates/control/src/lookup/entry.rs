@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_path::set::{Breadth, Fetched, Gaps, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::lookup::Segments;
+use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
 use super::admission::Request;
@@ -254,8 +255,10 @@ impl Entry {
     fn answer(&self, request: &Request, gaps: Gaps) -> Segments {
         let counts = |part: &&Part| !(self.view.suffices && part.fetched.set.segments().is_empty());
         let age = self.parts.values().filter(counts).map(|part| part.age_at(request.arrived)).max();
-        let unchanged = request.held == self.view.set.digest();
-        let segments = if unchanged { &[] } else { self.view.set.segments() };
+        let set = self.view.for_hosts.as_ref().filter(|_| matches!(request.client, Peer::Host(_)));
+        let set = set.unwrap_or(&self.view.set);
+        let unchanged = request.held == set.digest();
+        let segments = if unchanged { &[] } else { set.segments() };
         Segments {
             segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
             unchanged,

@@ -23,6 +23,8 @@ const MAX_ANSWER_BYTES: usize = 3 << 20;
 #[derive(Default)]
 pub(super) struct View {
     pub set: SegmentSet,
+    /// What this member's own hosts get, if that is more.
+    pub for_hosts: Option<SegmentSet>,
     /// `partial` here means that a link has no fresh report.
     pub gaps: Gaps,
     /// Some segments have expired or are losing trust, so their replacements should exist.
@@ -104,7 +106,8 @@ impl View {
         if before != self.trusted.set.digest() || servable != self.servable {
             let whole = segments.iter().zip(&servable).filter(|(_, servable)| **servable);
             let whole: Vec<_> = whole.map(|(segment, _)| segment.clone()).collect();
-            self.set = SegmentSet::new(fitting(select(cx, name, &whole)));
+            self.set = SegmentSet::new(fitting(name.select(&whole)));
+            self.for_hosts = by_two_routers(cx, name, &self.set, &whole);
             self.gaps.truncated = self.set.segments().len() < whole.len();
             self.servable = servable;
             self.suffices = is_few_downs(name) && are_apart(self.set.segments());
@@ -148,25 +151,29 @@ fn trusted<'a>(
     Trusted { set, lapsed, to_replace, lacks_pair }
 }
 
-/// Segments name links but no routers. So to the few that end here, this replica adds one by
-/// another of its routers if all from an origin come in by the same.
-fn select(cx: &Cx, name: SetName, whole: &[Verified<Segment>]) -> Vec<Verified<Segment>> {
-    let mut chosen = name.select(whole);
-    if name.breadth == Breadth::Few && name.local && matches!(name.kind, SetKind::Core(_)) {
-        let router = |segment: &Segment| {
-            let router = cx.member.topology.router_of(segment.last_hop().ingress);
-            router.map(|router| router.internal_addr)
-        };
-        let origins: BTreeSet<_> = chosen.iter().map(|segment| segment.first()).collect();
-        for origin in origins {
-            let is_its = |segment: &&Verified<Segment>| segment.first() == origin;
-            let used: BTreeSet<_> = chosen.iter().filter(is_its).map(|s| router(s)).collect();
-            let others = whole.iter().filter(is_its).filter(|s| !used.contains(&router(s)));
-            let other = others.min_by_key(|segment| segment.latency_us());
-            chosen.extend(other.filter(|_| used.len() == 1).cloned());
-        }
+/// Segments name links but no routers. So where all of a core's few segments from one origin come
+/// in by the same router, this adds one by another.
+fn by_two_routers(
+    cx: &Cx,
+    name: SetName,
+    few: &SegmentSet,
+    whole: &[Verified<Segment>],
+) -> Option<SegmentSet> {
+    if !(name.breadth == Breadth::Few && name.local && matches!(name.kind, SetKind::Core(_))) {
+        return None;
     }
-    chosen
+    let router = |segment: &Segment| {
+        let router = cx.member.topology.router_of(segment.last_hop().ingress);
+        router.map(|router| router.internal_addr)
+    };
+    let origins: BTreeSet<_> = few.segments().iter().map(|segment| segment.first()).collect();
+    let added = origins.into_iter().filter_map(|origin| {
+        let is_its = |segment: &&Verified<Segment>| segment.first() == origin;
+        let used: BTreeSet<_> = few.segments().iter().filter(is_its).map(|s| router(s)).collect();
+        let others = whole.iter().filter(is_its).filter(|s| !used.contains(&router(s)));
+        others.min_by_key(|segment| segment.latency_us()).filter(|_| used.len() == 1)
+    });
+    Some(SegmentSet::new(few.segments().iter().chain(added).cloned().collect()))
 }
 
 fn fitting(mut segments: Vec<Verified<Segment>>) -> Vec<Verified<Segment>> {
