@@ -49,9 +49,32 @@ Hosts also asked in rounds of 8 to 48, one after the other. That is probably why
 | A down set is done once two of its segments share no link | 0.9 s | 6.5 s | 2,238 | 1,799 ms |
 | Even batches in place of probing, and a batching wait that grows with load | 0.9 s | 4.5 s | 0 | 663 ms |
 | Seven batches for eight (29734f3); `rollover.yaml` as it is | 0.8 s | 4.1 s | 0 | 355 ms |
+| Two routers first, spares kept, earlier refill (ba4a195); the same file | 1.0 s | **5.4 s** | 0 | 410 ms |
 
-Only the last two kept every promise. In the last, the cut 12 s later caused one lookup, and its
-slowest message took 280 ms. The rows without a commit were states of a working copy.
+Only the last three kept every promise. In the last two, the cut 12 s later caused 1 and 3 lookups, and
+its slowest message took 280 and 290 ms. The rows without a commit were states of a working copy.
+The last run misses the 5 s. The machine was slower in it (ready after 39 s), and members below
+the cores checked a third core segment that they then left out. de53dc7 ends that; its figure is in
+[performance](../docs/performance.md).
+
+## Failures soon afterwards
+
+Two runs on seed 2 cut the busiest core link 3 s after the new keys, and killed the busiest router at 14 s.
+
+| | Recovered | Slowest at the cut | Slowest at the router's death |
+| --- | --- | --- | --- |
+| 95bcd74 | 4.5 s | 550 ms | 2,800 ms; 17 flows over 1 s |
+| 59be38c, on a slower machine | 7.5 s, and 2 replies later than 2 s | 2,014 ms | 10 messages ended unknown; 18 flows over 1 s in both events |
+
+The late flows that the report names all left one core, which lost a link to the cut and then a router.
+We first blamed the router alone, and had a core's first segments come in by two (59be38c). That did not
+help these flows, so we take it to be the two failures together. The [audit](audit.md) found the same
+on 29 members, where the pauses served nothing, and noticed that the first new paths pushed out old ones
+that were still allowed. Since ba4a195 the pauses shrink with the network and old paths stay as spares.
+These two failures were not run again at full size after that.
+
+In the first of those runs another domain then replaced its keys with 10 s of grace. No message took
+over 343 ms. Beaconing is not paced then, and hosts change over only when the grace ends: 12.6 s in all.
 
 ## Decisions
 
@@ -67,7 +90,7 @@ announcement alone would not do: whoever had stolen the old key could replay it 
 **Two paths first, not one.** One down and one core segment would halve the checks in the first
 seconds. But old paths lapse after 9 s, so a second round would have to follow at once, or a cut would
 find flows without a spare. For the same reason core segments come from two near cores, though one would
-save half of their checks. Neither variant was built. The full sets follow over three minutes: a usual
+save half of their checks. Neither variant was built. The full sets follow over a minute: a usual
 lookup costs about 7 ms at host and replica, and there are 32,760.
 
 **Superseded offers are not withdrawn.** Withdrawing them made every pool choose anew among whatever
@@ -88,6 +111,6 @@ had arrived, and again later. Leaving them makes a change of keys look like a ro
 
 ## What is left
 
-The margin is under a second, and on a machine with less to spare recovery takes longer: hosts slow
-down with their servers, and have 9 s. For up to 200 s a route has about 6 paths, not 32. They survive
+There is no margin to speak of, and on a machine with less to spare recovery takes longer: hosts slow
+down with their servers, and have 9 s. For up to 80 s a route has about 6 paths, not 32. They survive
 the loss of any one link that the old ones would have, but are not chosen to survive two.
