@@ -43,6 +43,8 @@ const CEILING: f32 = 0.999;
 const PASS_RATE: f32 = 0.8;
 /// A conviction that has stood this long outweighs any number of fresh suspicions.
 const SETTLED: Duration = Duration::from_millis(500);
+/// No false alarm outlasts the probes of this time.
+const OUTAGE: Duration = Duration::from_millis(1200);
 /// From this chance on, a part is a likely cause. Parts that always lie on one path share a chance.
 const LIKELY: f32 = 0.2;
 /// Short of a conviction, losses elsewhere say less than a path's own record over this time.
@@ -81,6 +83,11 @@ impl Doubt {
     /// Whether it has stood for long enough to be more than a passing delay.
     pub fn is_settled(&self, now: Mono) -> bool {
         self.is_suspect && now - self.since > SETTLED
+    }
+
+    /// Whether it has stood for so long that the part really was out.
+    pub fn is_outage(&self, now: Mono) -> bool {
+        self.is_suspect && now - self.since > OUTAGE
     }
 
     /// When the part failed, if that is certain by now.

@@ -184,7 +184,9 @@ impl Paths {
     }
 
     fn credit_part(&mut self, id: PartId, size: u16, sent: Mono, now: Mono) {
-        let was_convicted = self.parts[id].doubt.is_convicted();
+        // A part that comes back after a real outage has not cried wolf, and says nothing of noise.
+        let doubt = self.parts[id].doubt;
+        let was_convicted = doubt.is_convicted() && !doubt.is_outage(now);
         self.parts.relieve(id, |part| part.doubt.credit(size, sent, self.receipts));
         let part = &mut self.parts[id];
         if was_convicted && !part.doubt.is_convicted() {

@@ -301,6 +301,22 @@ fn false_alarms_in_a_row_resend_once_and_a_later_cut_is_still_met_at_once() {
 }
 
 #[test]
+fn a_link_that_comes_back_from_an_outage_has_raised_no_false_alarm() {
+    let mut world = diamond();
+    for _ in 0..2 {
+        let before = world.host(ALICE).stats().rescued;
+        world.link(1).faults = [Fault::CUT; 2];
+        stream(&mut world, 100, ms(1), ms(5));
+        world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+        stream(&mut world, 100, ms(50), 2 * SECOND);
+        assert!(world.host(ALICE).stats().rescued > before);
+        world.link(1).faults = Default::default();
+        stream(&mut world, 100, ms(50), 2 * SECOND);
+        assert_eq!(world.messages.last().unwrap().delay(), Some(ms(20)));
+    }
+}
+
+#[test]
 fn a_link_signed_down_is_not_used_until_both_ends_say_up() {
     let mut world = warmed(&[(ALICE, BOB, 10)]);
     let now = world.now;
