@@ -106,14 +106,20 @@ def _majority_back(case: Case, network: str, since: float) -> float:
 
 
 def new_senders_get_through(case: Case) -> Findings:
-    """A fresh `tessa send` succeeds while a path and a majority of every network's replicas do."""
+    """A fresh `tessa send` succeeds while a path and a majority of every network's replicas do.
+
+    If no lookup may return that path, it may say "not sent" instead.
+    """
     findings = Findings()
     for message in case.record.all(Message):
         if message.warm or message.outcome == "killed":
             continue
         servers_gone = case.without_majority(message.start - _EXCLUSION_S, message.end)
         if _deliverable(case, message, message.end) and not servers_gone:
-            flaw = None if message.outcome == "ack" else "not acknowledged"
+            pair = network_of(message.sender), network_of(message.receiver)
+            may_refuse = not case.findable(*pair, message.start, message.end)
+            good = message.outcome == "ack" or (may_refuse and message.outcome == "refuse")
+            flaw = None if good else "not acknowledged"
             findings.check(flaw, message.start, message.end, message)
     return findings
 

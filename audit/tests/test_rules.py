@@ -27,6 +27,7 @@ from audit.tests.world import (
     KEYS,
     LEAF,
     REPLICA,
+    TOPOLOGY,
     Signer,
     case,
     fault,
@@ -34,6 +35,7 @@ from audit.tests.world import (
     lookup,
     path,
 )
+from audit.topology import Link
 
 Rule = Callable[[Case], Findings]
 SIGNER = Signer()
@@ -157,6 +159,19 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "not acknowledged", one, refused)
         self.holds(rule, one, fault("kill", f"{LEAF}/control-2"), refused)
         self.holds(rule, replace(refused, receiver=f"{FAR}/recv"))
+
+    def test_a_new_sender_with_only_a_peering_link_left_may_say_not_sent(self) -> None:
+        peering = Link(f"{LEAF}#3", f"{FAR}#2", f"{LEAF}/router-A", f"{FAR}/router-A", "PEER", 1)
+        topology = replace(TOPOLOGY, links=[*TOPOLOGY.links, peering], denied={})
+
+        def broken(outcome: str, *cuts: int) -> bool:
+            message = replace(MESSAGE, receiver=f"{FAR}/recv", warm=False, outcome=outcome)
+            record = case(message, *(fault("cut", f"{LEAF}#{n}") for n in cuts))
+            return bool(failover.new_senders_get_through(replace(record, topology=topology)).breaks)
+
+        self.assertFalse(broken("refuse", 1, 2))
+        self.assertTrue(broken("unknown", 1, 2))
+        self.assertTrue(broken("refuse", 1))
 
     def test_dead_links_leave_lookups(self) -> None:
         rule, cut = failover.dead_links_leave_lookups, fault("cut", f"{LEAF}#1")
