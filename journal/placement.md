@@ -29,18 +29,67 @@ well, and at 32 machines the gathering is worth more. At 128 the chosen search s
 floor; single moves do not get it further. The floor of 1.90 is the busiest router on its own, which
 no placement can split.
 
-### What real machines showed
+That table is of the first search, which weighed machines only.
+
+### Replicas are spread first
 The first plan for 74 machines of 3 cores priced a message between machines at 20 µs, to balance
 bytes. Under that price a replica weighed next to nothing, and the search used replicas to fill gaps:
-one machine got 94 and others none. Nine machines had under 7% idle while the one with the busiest
-router had 78%; of those nine, the two that we looked into held 94 and 63 replicas. The model had
-shown an even load. Replicas are now spread first, 14 to 18 a machine, and stay; and the prices are
-about twice those behind the table above. See many-machines.md.
+one machine got 94 and others none, and nine machines had under 7% idle. The model had shown an even
+load. Replicas are now spread first, and stay; and the prices are about twice those behind the table.
+
+### The way between two machines has a load too
+Gathering neighbours has a price that we did not foresee. A network's two routers must be apart, so
+the search put a domain's A routers on one machine and its B routers on another, and all that changed
+routers in that domain took one way. A way carries far less than a line
+([many-machines.md](many-machines.md)). With 105 members on 8 machines, one way had 285 of the
+5,650 Mbit/s at 325,000 messages a second, and the network collapsed there or at the next step, in
+both runs. With each way as one more load in the sum (9e3112e), the same machines and the same
+endpoint code got through 500,000 and collapsed at 600,000.
+
+How much should a way count? Forecasts for the peak on 33 machines, in Mbit/s each way:
+
+| Price of a way, per message | The five busiest ways | All between machines | One run at 2,000,000 a second |
+| --- | --- | --- | --- |
+| **100 µs**, 65% of it within a site | 350, 316, 276, 273, 243 | 40,600 | 0.04% refused |
+| 150 µs, 80% | 259, 236, 215, 209, 194 | 41,700 | not run |
+| 300 µs, 80% | 259, 232, 196, 187, 187 | 43,400 | 7.7% refused |
+| 450 µs, 80% | 259, 232, 195, 187, 187 | 46,200 | not run |
+
+After the first run we blamed its busiest ways and expected the third row to be clean. It collapsed
+three times: flows that leave their paths then fill whole lines. One machine also lost a core to
+other tenants in that run, so the two runs do not settle it; the price stayed. The other rows differ
+from the first in two constants, and were not committed. The floor of 259 is what two routers of one
+core exchange.
+
+### Heat
+Single moves get stuck: two heavy neighbours never join if either move alone does harm. So for 200
+passes each harm is overrated at random, by less and less. Messages a second through the mean line,
+for the peak on 32 machines:
+
+| Most overrating at first | None | 0.5 | **2** | 6 | 2, over 1,500 passes |
+| --- | --- | --- | --- | --- | --- |
+| Mean line | 354,789 | 347,299 | 335,270 | 346,089 | 330,459 |
+
+### Speeds, sites and faults
+Machines of one kind differed twofold in speed, and stood in two sites, so `--speeds` and `--sites`
+exist. They help less than we hoped: which machine is slow changes within minutes.
+
+The search takes, for each two nodes, the most that they exchange with no fault or during any of the
+scenario's link and router faults, as an operator leaves room for a link's failure. So a plan knows
+its scenario's cut. It does not know `busiest-machine`, which is settled after placement.
 
 ## Which link is the busiest
-The forecast deals the flows among four copies of the topology, each with up to 3 ms of noise on every
-link, to stand for endpoints that spread over nearly as fast paths. It named the same three busiest
-core links, in the same order, as a measured run at 50,000 messages a second.
+The forecast deals the flows among copies of the topology, each with its own noise on every link, to
+stand for endpoints that spread over nearly as fast paths. Four copies with up to 3 ms named the same
+three busiest core links, in the same order, as a measured run at 50,000 messages a second.
+
+It now has 16 copies, the endpoints' own narrow noise, and 2 ms for each link's routers. Against the
+bytes measured at 2,000,000 a second, its sum was 4% low, and 14 of the 16 busiest ways were within about
+a fifth. The worst, forecast at 350 Mbit/s, carried 184.
+
+We hoped that wider spreading in the endpoints would relieve the busiest router. By the forecast it
+would not: with noise of a sixteenth, an eighth, a quarter and a half of each latency, that router
+carries 1,327, 1,313, 1,270 and 1,217 Mbit/s. Between domains there is no nearly as fast path.
 
 At first it promised 15,169 senders for those three where 10,098 were measured, and would have cut
 too few links for `min_endpoints: 8000`. We blamed the spreading. The cause was simpler: at that
