@@ -1,8 +1,8 @@
 //! How long a wait the machine needs.
 //!
 //! Nodes that share a machine spend most of it on waking up, and a longer wait means fewer
-//! wake-ups. Each node reads the same idle time, so together they keep some of the machine spare
-//! with the shortest wait that does so.
+//! wake-ups. Each node reads the same idle time and derives the same wait from it, so together
+//! they keep some of the machine spare.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -12,22 +12,25 @@ use nix::unistd::{SysconfVar, sysconf};
 use tessa_clock::Mono;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(32);
-/// The share of the machine to keep idle, for the work that a fault brings.
-const SPARE: f64 = 0.15;
-/// With too little spare, the wait grows by this many times the shortfall at each look. With too
-/// much, it shrinks by so many times the excess each second.
-const RISE: f64 = 3.0;
-const FALL_PER_S: f64 = 5.0;
+/// With this share of the machine idle, the usual wait will do. As the share falls to [`FULL`],
+/// the wait grows by a constant factor for each percent, up to the longest.
+const ROOMY: f64 = 0.36;
+const FULL: f64 = 0.03;
+/// The time constant with which the wait follows that, and the same on a full and a roomy machine.
+const SETTLES_IN: Duration = Duration::from_millis(700);
+const HURRIES_IN: Duration = Duration::from_millis(150);
+const RELAXES_IN: Duration = Duration::from_millis(1200);
 /// How often to look at the machine, and how often while it is full.
 const LOOK_EVERY: Duration = Duration::from_millis(150);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// A reading older than this says little of the present.
 const STALE: Duration = Duration::from_millis(500);
-/// A round that begins so late had to queue for a core. Until one does, others' work is no reason
-/// to wait longer.
+/// A round that begins so late had to queue for a core. Unless one has lately, others' work is no
+/// reason to wait longer.
 const QUEUED: Duration = Duration::from_micros(250);
-/// A round that begins so late lengthens the wait by this factor at once. A node that is held to
-/// a few cores starves on an idle machine too.
+const LATELY: Duration = Duration::from_secs(2);
+/// A node that is held to a few cores starves on a roomy machine too. There, a round that begins
+/// so late lengthens the wait by this factor.
 const STARVED: Duration = Duration::from_millis(3);
 const STARVED_RISE: f64 = 1.1;
 
@@ -42,14 +45,23 @@ pub(crate) struct Crowding {
     /// The last look, and what the gauge said.
     looked: (Mono, Option<Duration>),
     look_at: Mono,
-    has_queued: bool,
+    queued_until: Mono,
+    is_roomy: bool,
 }
 
 impl Crowding {
     /// `usual` is the wait on a machine with time to spare.
     pub fn new(usual: Duration, gauge: Gauge) -> Crowding {
         let (looked, look_at) = ((Mono(0), None), Mono(0));
-        Crowding { usual, wait: usual, gauge, looked, look_at, has_queued: false }
+        Crowding {
+            usual,
+            wait: usual,
+            gauge,
+            looked,
+            look_at,
+            queued_until: Mono(0),
+            is_roomy: true,
+        }
     }
 
     pub fn wait(&self) -> Duration {
@@ -63,11 +75,13 @@ impl Crowding {
 
     /// Notes a round that began at `now`, so much `late`.
     pub fn note(&mut self, now: Mono, late: Duration) {
-        self.has_queued |= late > QUEUED;
-        if late > STARVED {
+        if late > QUEUED {
+            self.queued_until = now + LATELY;
+        }
+        if late > STARVED && self.is_roomy {
             self.scale(STARVED_RISE);
         }
-        if now >= self.look_at && (self.has_queued || self.wait > self.usual) {
+        if now >= self.look_at && (now < self.queued_until || self.wait > self.usual) {
             self.look(now);
         }
     }
@@ -75,18 +89,23 @@ impl Crowding {
     fn look(&mut self, now: Mono) {
         let reading = (self.gauge)();
         let (then, before) = std::mem::replace(&mut self.looked, (now, reading));
-        let (span, has_queued) = (now - then, std::mem::take(&mut self.has_queued));
-        let idle =
-            reading.zip(before).map(|(to, from)| to.saturating_sub(from).div_duration_f64(span));
-        let idle = idle.unwrap_or(2.0 * SPARE);
-        let is_full = idle < SPARE / 3.0;
-        if idle < SPARE && has_queued {
-            self.scale(1.0 + RISE * (SPARE - idle));
-        } else {
-            let excess = if idle < SPARE { SPARE } else { (idle - SPARE).min(SPARE) };
-            self.scale((-FALL_PER_S * excess * span.as_secs_f64()).exp());
+        let span = now - then;
+        let idle = reading.zip(before).filter(|_| now < self.queued_until);
+        let idle = idle.map_or(1.0, |(to, from)| to.saturating_sub(from).div_duration_f64(span));
+        let crowding = ((ROOMY - idle) / (ROOMY - FULL)).clamp(0.0, 1.0);
+        let wanted = self.usual.mul_f64(LONGEST_WAIT.div_duration_f64(self.usual).powf(crowding));
+        let is_full = idle < FULL;
+        self.is_roomy = idle >= ROOMY;
+        let steps = match (is_full, self.is_roomy) {
+            (true, _) => LOOK_AGAIN.div_duration_f64(HURRIES_IN),
+            (_, true) => span.div_duration_f64(RELAXES_IN),
+            _ => span.div_duration_f64(SETTLES_IN),
+        };
+        self.scale(wanted.div_duration_f64(self.wait).powf(1.0 - (-steps).exp()));
+        if self.extra() < self.usual / 50 {
+            self.wait = self.usual;
         }
-        let is_unsure = span > STALE || is_full && self.wait < LONGEST_WAIT;
+        let is_unsure = span > STALE || is_full && self.wait < LONGEST_WAIT * 7 / 8;
         self.look_at = now + if is_unsure { LOOK_AGAIN } else { LOOK_EVERY };
     }
 
@@ -148,12 +167,23 @@ mod tests {
     }
 
     #[test]
-    fn a_sudden_load_is_met_quickly_and_then_leaves_the_spare_share_idle() {
+    fn a_sudden_load_is_met_quickly_and_then_leaves_some_of_the_machine_idle() {
         let mut node = Node::new();
         assert!(node.run(400, 0.65, 0.8, LATE) > 0.0);
-        assert!((node.run(4000, 0.65, 0.8, LATE) - SPARE).abs() < 0.02);
-        node.run(3000, 0.2, 0.5, LATE);
+        assert!((0.08..ROOMY).contains(&node.run(4000, 0.65, 0.8, LATE)));
+        node.run(7000, 0.2, 0.5, LATE);
         assert_eq!(node.crowding.wait(), USUAL);
+    }
+
+    /// Otherwise the nodes that the scheduler favours would spend what the others save.
+    #[test]
+    fn nodes_on_one_machine_agree_however_late_each_is() {
+        let [early, late] = [LATE, 2 * STARVED].map(|late| {
+            let mut node = Node::new();
+            node.run(5000, 0.85, 0.0, late);
+            node.crowding.wait()
+        });
+        assert!(early > 2 * USUAL && early.abs_diff(late) < early / 20, "{early:?}, {late:?}");
     }
 
     #[test]
@@ -168,7 +198,7 @@ mod tests {
         let mut node = Node::new();
         node.run(1000, 0.0, 0.0, 2 * STARVED);
         assert!(node.crowding.wait() > LONGEST_WAIT * 3 / 4);
-        node.run(4000, 0.0, 0.0, Duration::ZERO);
+        node.run(7000, 0.0, 0.0, Duration::ZERO);
         assert_eq!(node.crowding.wait(), USUAL);
     }
 }
