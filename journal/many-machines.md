@@ -1,8 +1,8 @@
 # The peak on many small machines
 
 The target is 2,000,000 messages a second on at most 256 cores, with a worst delay of 300 ms across
-a cut. **That is missed.** The network now carries that rate without collapsing for good, but refuses some
-messages and delays others by seconds. The highest rate at which every promise held is 1,200,000.
+a cut. **That is missed.** The network now delivers 99.2 to 100% of that rate, but no such run kept
+`failover_1s`. Every promise held in all four runs at 1,200,000, with worst delays of 239 to 732 ms.
 
 All machines here are virtual. Their traffic goes through a tunnel, one thread on each machine's own
 cores. They differ twofold in speed, and other tenants take up to two cores from one or another of
@@ -93,7 +93,9 @@ They were switches in a local patch.
 | **B, and every notice counts as a loss** | 0; 0 | 144; 156 |
 
 The runs are noisy, and A may be as good. B was chosen because it still meets a real cut at once on a
-noisy network, unless that very link has just cried wolf.
+noisy network, unless that very link has just cried wolf. We feared for the cut all the same, and
+alternated the two on four groups of machines at 500,000 a second, 12 runs each. Without B the worst
+delay across a cut had a median of 407 ms, from 199 ms to a refusal; with it 214 ms, from 203 to 647.
 
 **The batching wait** is the other lever. Nodes lengthen it when their machine's CPU is full, but they
 cannot see a full tunnel, so a lab takes `--batch-wait-ms`. On the same small network two groups at
@@ -101,7 +103,7 @@ cannot see a full tunnel, so a lab takes `--batch-wait-ms`. On the same small ne
 253,000 and 257,000. The calm network's longest delay went from about 90 to 110 ms.
 
 ## Results
-33 machines with 252 cores, the best of about 45 that we measured; the peak workload, seed 1.
+33 machines with 252 cores, left after we put aside the slowest 11 of 44; the peak workload, seed 1.
 
 ```sh
 tessa lab plan peak-cut.yaml --machines a,b,… --speeds … --sites … --batch-wait-ms 8 --rate N --dir plan
@@ -111,10 +113,19 @@ tessa lab plan peak-cut.yaml --machines a,b,… --speeds … --sites … --batch
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 2,000,000 | 8 ms | 31301af, nearly | 21,620; 0 | 1,249 | 2.8 s | `failover_1s` broken | 73 |
 | 2,000,000 | 8 ms | de53dc7 | 474,776; 11,161 | rest of the run | 5.3 s | `failover_1s` broken | 83 |
+| 2,000,000 | 8 ms | 0b789ee | 146,349; 1,438 | 1,939 | 5.1 s | `failover_1s` broken | 77 |
+| 2,000,000 | 8 ms | 0b789ee | 0; 0 | 926 | 1.2 s | `failover_1s` broken by one flow | 66 |
 | 1,200,000 | 8 ms | de53dc7 | 0; 0 | 732 | 789 ms | held | 52 |
+| 1,200,000 | 8 ms | 0b789ee | 0; 0 | 431 | 727 ms | held | 49 |
+| 1,200,000 | 8 ms | 0b789ee | 0; 0 | 239 | 494 ms | held | 49 |
+| 1,200,000 | 8 ms | 0b789ee | 0; 0 | 527 | 539 ms | held | 49 |
+| 600,000 | 4 ms | 0b789ee | 0; 0 | 223 | 223 ms | held | 50 |
 
 One refused message near the cut makes `worst_delay_ms` the rest of the run. "Cores" leaves out the
-tunnels. At 2,000,000 the worst seconds are the first, when the load starts all at once.
+tunnels. At 2,000,000 the worst seconds are mostly the first, when the load starts all at once.
+The one flow used the cut link again 2.5 s after its first loss; we did not find why. In the last run
+at 1,200,000, one machine had 66 flows without a session at time 0, since no path server had answered
+in time.
 
 **A machine cut off.** A run of 24 s had the cut at 6 s, and paused every node of the busiest router's
 machine at 18 s (`busiest-machine`). The delays are those of flows whose ends live elsewhere.
@@ -123,6 +134,7 @@ machine at 18 s (`busiest-machine`). The delays are those of flows whose ends li
 | --- | --- | --- | --- | --- |
 | 900,000 | 4 ms | c8b61b6 | 568 ms | 577 ms |
 | 1,500,000 | 8 ms | c8b61b6 | 1,017 ms | 849 ms |
+| 2,000,000 | 8 ms | 0b789ee | 2,380 ms | Some were refused or unaccounted for |
 
 **Other settings.** One ramp each of c8b61b6, with a wait of 4 ms, a step every 3 s and no cut.
 
@@ -132,7 +144,7 @@ machine at 18 s (`busiest-machine`). The delays are those of flows whose ends li
 | ISO 20022 sizes only | 500,000 | 131 ms | 650,000 |
 | `--plain` | 300,000 | 140 ms | 400,000 |
 
-The machines' clocks were up to 240 ms apart; corrected, delays are right to about 5 ms. The first and
+The machines' clocks were up to 280 ms apart; corrected, delays are right to about 5 ms. The first and
 the last of these ramps ended in so heavy an overload that the closing measurement of the clocks was
 itself delayed, and their reports claim only 1 s and 4 s.
 
