@@ -171,7 +171,7 @@ mod tests {
         let mut node = Node::new();
         assert!(node.run(400, 0.65, 0.8, LATE) > 0.0);
         assert!((0.08..ROOMY).contains(&node.run(4000, 0.65, 0.8, LATE)));
-        node.run(7000, 0.2, 0.5, LATE);
+        node.run(7000, 0.2, 0.3, LATE);
         assert_eq!(node.crowding.wait(), USUAL);
     }
 
