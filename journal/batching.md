@@ -41,15 +41,15 @@ later full-size run switched a fixed wait every 4 s, with compilers running besi
 
 So the same machine wants 4, 8 or 16 ms, and the last column cannot say which until it is too late.
 
-## Two controllers
+## Three controllers
 
 **By lateness** (until `5318294`). A round that began 0.5 ms late raised the wait towards 12 ms, and
 one 3 ms late towards 32. Timer slack alone makes one round in nine that late, so it sat near 12 ms at
 any load. Routers go first in the lab's scheduling, so they stayed there while hosts starved. Hosts
 also took their idle sleep for lateness, and the quietest waited longest.
 
-**By idle time.** Every node reads the machine's idle time, a few times a second, and scales its wait
-until 15% is idle. All see one signal, so they move together with no coordinator.
+**Towards a fixed idle share** (`5318294`, until `0b789ee`). Every node reads the machine's idle time, a few times a second, and scales its wait
+until 15% is idle. All see one signal, so we expected them to move together with no coordinator.
 
 Alternated three times on a machine of their own, with 300 members and the rate stepped every 4 s.
 The second also has hosts touch their memory beforehand. The first pair ran while the machine was slow.
@@ -65,12 +65,32 @@ The second also has hosts touch their memory beforehand. The first pair ran whil
 It halves the delay at low load and carries somewhat more at the top. It costs 11 more cores at low
 load, where they are spare, and starts from a short wait, so a sudden peak is met 0.3 s later.
 
+**As a function of the idle share** (`0b789ee`). They did not move together. On a quiet machine at
+500,000 a second the second controller took 28.7 cores for a mean delay of 50 ms, where a fixed 8 ms had
+taken 26.6 for 44. Each node integrated by itself, and a very late round added to its wait. Hosts are late
+more often, so by our reading they wound up to the limit, and routers spent what that saved. Now the idle
+share names a wait, the same for all, and each node only smooths its way there. Full size, 500,000 a second:
+
+| Controller | Worst delay across the cut, by seed | Median | Cores of routers; hosts; all |
+| --- | --- | --- | --- |
+| Towards 15% idle (`de53dc7`, `55c0282`) | 297 and 529 (both seed 1), 243 | 49 ms | 17.8; 8.1; 28.7 |
+| A function that starts at 24% idle | 250, 251 | 40 ms | 16.7; 9.7; 29.3 |
+| **The same from 36% idle** | 239, 234, 282 | 39 ms | 15.8; 9.3; 27.8 |
+
+Fixed waits of 8 and 11 ms gave 214 and 220 ms in shortened runs, so a longer wait would probably save several
+cores for little delay. We did not get to try a higher start than 36%.
+
+At 1,000,000 a second from time 0 it is too slow: the backlog of the first moments took 9 s to clear, with
+152,531 messages refused, though the rest of that run was calm. We guessed that starting at 12 ms would
+cure it. That run was far worse, with 23% refused, and we do not know why. An earlier run that other
+work had held at 32 ms from the start kept every promise, with a worst delay of 480 ms on 25 cores.
+
 ## The choice
 
 - The wait is a setting, 1 ms by default, because a router on its own machine gains nothing from
   more. The lab sets 4 ms where many nodes share a machine.
-- It grows by idle time, up to 32 ms, but only in a node that has had to queue for a core. A round
-  over 3 ms late also raises it, for nodes that are held to a few cores of an idle machine.
+- It grows by idle time, up to 32 ms, but only in a node that has had to queue for a core. On a roomy
+  machine a round over 3 ms late also raises it, for nodes that are held to a few of its cores.
 - Nothing waits while rounds are rarer than waiting would make them, and full batches shorten it.
 - If waiting cuts the packet rate to a quarter, the senders are waiting for answers, and it stops.
 

@@ -6,7 +6,7 @@ Outside it, nothing built them, so they could go stale unseen. Checking them as 
 own would have built the dependencies again. As members that are not default members, they cost
 `clippy` a few seconds, and `cargo test` nothing.
 
-On 95bcd74, twelve of the fourteen ran for 10 minutes each, with overflow checks and a limit of 1 GB,
+On 95bcd74, all fourteen ran for 10 minutes each, with overflow checks and a limit of 1 GB,
 on a busy machine. None failed.
 
 | Target | Million inputs | Target | Million inputs |
@@ -17,6 +17,7 @@ on a busy machine. None failed.
 | `underlay` | 147 | `router` | 7 |
 | `segment` | 102 | `store` | 4 |
 | `frame` | 58 | `scenario` | 1 |
+| `topology` | 8 | `policy` | 7 |
 
 ## A cold CI
 

@@ -93,3 +93,15 @@ further run at 250,000 a second, without the paused hosts, with a larger budget 
 broke, and a wide lookup took a median of 8 s. So asking afterwards is no substitute for having the path.
 Lookups now return a segment over each link into the destination, and wide ones may come from caches.
 The scenario has not been run since.
+
+## A router comes back
+
+On the bad day's seed 2, flows stayed on a link that lost half their packets for up to 1.2 s. That fault begins
+a second after a paused router resumes. Each of its links was then acquitted, which counted as a false alarm, so
+hosts took the network for noisy and wanted several losses before they would suspect anything. Since `55c0282`
+a conviction that stood for 1.2 s counts as a real outage. On a quiet machine that event went from 1,090 ms
+to 750, one run each, so the cause is likely and not proven. It is not the whole cause: on `0b789ee` one
+flow of seed 3 still took 1,024 ms.
+
+We also tried blaming every loss by the age of 700 ms. On paths with round trips of 400 ms amid scattered loss
+a message then took 1,120 ms, so that was dropped.
