@@ -38,7 +38,10 @@ def busy_ends(case: Case) -> Findings:
             continue
         if case.without_majority(start, end) & {network, *case.topology.cores}:
             continue
-        if any(case.connected(network, core, start, end) for core in case.topology.cores):
+        topology = case.topology
+        # A core that reaches no other member holds no report, and must answer busy.
+        others = topology.networks if network in topology.cores else topology.cores
+        if any(case.connected(network, other, start, end) for other in others if other != network):
             stuck = lookup.outcome == "busy" and lookup.first_try < start
             findings.check("still busy" if stuck else None, lookup.first_try, end, lookup)
     return findings

@@ -193,6 +193,10 @@ class Rules(unittest.TestCase):
         stuck = replace(lookup(110, outcome="busy"), first_try=104)
         self.holds(replies.busy_ends, stuck, fault("isolate", REPLICA))
         self.breaks(replies.busy_ends, "still busy", stuck, fault("kill", f"{LEAF}/control-2"))
+        stuck.replica = f"{CORE}/control-1"
+        routers = [fault("pause", f"{CORE}/router-{tag}") for tag in "AB"]
+        self.holds(replies.busy_ends, stuck, *routers)
+        self.breaks(replies.busy_ends, "still busy", stuck, routers[0])
 
     def test_no_path_is_true(self) -> None:
         rule, cuts = replies.no_path_is_true, [fault("cut", f"{LEAF}#{n}") for n in (1, 2)]
