@@ -2,15 +2,11 @@
 
 pub mod emulate;
 pub mod events;
-pub mod flood;
 mod forecast;
-#[allow(unsafe_code)]
-mod huge_pages;
 mod input;
 pub mod keeper;
 pub mod launch;
 pub mod layout;
-mod lie;
 pub mod load;
 mod measure;
 pub mod node;
@@ -19,7 +15,6 @@ pub mod plan;
 mod probe;
 mod provision;
 pub mod report;
-pub mod rollover;
 pub mod run;
 pub mod scenario;
 pub mod sim;

@@ -27,7 +27,7 @@ pub struct Fate {
 /// Whether a packet is an endpoint's, rather than BFD, SCMP, control traffic or a flood.
 #[inline]
 pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
-    ![CONTROL_CLASS, crate::flood::CLASS].contains(&packet.traffic_class())
+    ![CONTROL_CLASS, crate::events::flood::CLASS].contains(&packet.traffic_class())
         && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP)
 }
 

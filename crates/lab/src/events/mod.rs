@@ -1,6 +1,9 @@
 //! Playing events: on a scenario's schedule, or one at a time.
 
 mod choose;
+pub(crate) mod flood;
+pub(crate) mod lie;
+pub(crate) mod rollover;
 
 use std::time::Duration;
 
@@ -9,12 +12,12 @@ pub(crate) use choose::{Choice, NEEDS_MACHINES, Senders, choose, depends_on_traf
 use fastrand::Rng;
 use tessa_clock::{Clock, Wall};
 
+use crate::Scenario;
 use crate::forecast::Forecast;
 use crate::keeper::{Fault, Harm};
 use crate::launch::Lab;
 use crate::load::{self, Flows};
 use crate::scenario::{Action, Event};
-use crate::{Scenario, flood, rollover};
 
 /// Plays one event on a lab that is up, and says what it did. A fault is in force on return, and
 /// the lab undoes it in time. "Busiest" goes by where the last scenario's flows are expected.

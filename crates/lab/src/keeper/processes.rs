@@ -14,8 +14,9 @@ use nix::unistd::Pid;
 
 use super::{State, Status};
 use crate::layout::{self, Node, Role};
+use crate::node::huge_pages;
 use crate::scenario::Disk;
-use crate::{LabDir, Layout, huge_pages, parallel};
+use crate::{LabDir, Layout, parallel};
 
 const STARTERS: usize = 8;
 

@@ -10,7 +10,7 @@ use crate::scenario::Action;
 use crate::{LabDir, Scenario, parallel};
 
 pub(super) fn issue(dir: &LabDir, scenario: &Scenario) -> Result<()> {
-    crate::rollover::prepare(dir, scenario, Clock::system().now().wall)?;
+    crate::events::rollover::prepare(dir, scenario, Clock::system().now().wall)?;
     let found = |isd: &Isd| domain(dir, scenario, *isd).with_context(|| format!("domain {isd}"));
     parallel::map(&scenario.topology.domains(), found).into_iter().collect()
 }

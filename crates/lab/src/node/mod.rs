@@ -1,5 +1,8 @@
 //! One node of a lab: a real router, replica or host, with the emulation wrapped round it.
 
+#[allow(unsafe_code)]
+pub(crate) mod huge_pages;
+
 use std::cell::RefCell;
 
 use anyhow::{Result, ensure};
@@ -14,8 +17,8 @@ use tessa_wire::IsdAs;
 
 use crate::LabDir;
 use crate::emulate::{FaultTable, Links};
+use crate::events::lie::Liar;
 use crate::layout::{NodeSpec, Role};
-use crate::lie::Liar;
 use crate::load::{self, Tap};
 
 /// Runs the node called `name`, as a child of the process `keeper`, until either is stopped.
@@ -24,7 +27,7 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     ensure!(getppid().as_raw() == keeper, "the lab was stopped");
     tessa_ops::init_logs();
     let spec = dir.spec(name)?;
-    crate::huge_pages::collapse_code();
+    huge_pages::collapse_code();
     let table = FaultTable::open(&dir.faults())?;
     rustix::process::nice(niceness(&spec))?;
     let clock = table.clock(spec.index);
