@@ -1,16 +1,8 @@
 //! The two kinds of field that a path is made of.
 
-use std::time::Duration;
-
 use tessa_clock::Wall;
 
 use crate::{HopMac, IfId};
-
-/// How long a hop lasts: `exp_time + 1` units of 337.5 s.
-#[inline]
-pub const fn hop_lifetime(exp_time: u8) -> Duration {
-    Duration::from_millis(337_500 * (exp_time as u64 + 1))
-}
 
 /// When a hop of a segment that began at `timestamp` expires.
 #[inline]
@@ -67,7 +59,7 @@ pub struct HopField {
     pub ingress_alert: bool,
     /// Asks the router at `egress` to answer a traceroute.
     pub egress_alert: bool,
-    /// See [`hop_lifetime`].
+    /// The hop lasts `exp_time + 1` units of 337.5 s.
     pub exp_time: u8,
     /// Where the beacon entered the network.
     pub ingress: IfId,

@@ -16,7 +16,7 @@ pub mod scmp;
 pub mod status;
 
 pub use addr::{BadAddr, END_HOST_PORT, Host, ScionAddr};
-pub use field::{HopField, InfoField, hop_expiry, hop_lifetime};
+pub use field::{HopField, InfoField, hop_expiry};
 pub use header::Header;
 pub use isd_as::{BadIsdAs, IfId, Isd, IsdAs, LinkTo};
 pub use mac::{HopKey, HopMac};
