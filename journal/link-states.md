@@ -92,6 +92,25 @@ At full size a starved machine turned one cut into 1,600 link states.
 
 We made these together with changes in other parts, and did not measure each alone.
 
+## Damping held down the only link
+
+Seeds 54150 and 89054 ended with two neighbouring cores that had no segment from each other, 12 s
+after the last repair. Both runs had changed keys, so we suspected the rollover. The traces showed no
+beacon wanted or refused: one end still listed the link as down. It had failed seven times and was
+serving a hold of 16 s. The way around left the domain and re-entered it, which no path may. So damping,
+which is there to spare the network, had parted two members whose link worked.
+
+| Option | Why not |
+| --- | --- |
+| Give the check longer | The outage is real, and up to 32 s long |
+| Beacon over a held link | Segments would exist and the check would pass, but lookups would still leave them out |
+| Shorten every hold | A link with a good alternative would again flood a link state every few seconds |
+
+Now a hold ends after 2 s if the member has no usable segment without the link. A parent cannot know
+that of its child, and link states reach it slowly, so it takes the child's call over the link as the
+sign that the child's hold is over. A needed link that keeps flapping costs about one link state a
+second. A link that has an alternative is damped as before.
+
 ## Limits
 
 A stock router does not report, so its links count as up while the neighbour's replicas answer across

@@ -3,35 +3,66 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
+use tessa_path::{Segment, Verified};
+use tessa_store::Shelf;
+use tessa_wire::{IfId, LinkTo};
+
+use crate::replica::Cx;
 
 const FIRST_HOLD: Duration = Duration::from_millis(500);
 const LONGEST_HOLD: Duration = Duration::from_secs(32);
+/// The longest hold of a link that nothing else can stand in for.
+const HOLD_IF_NEEDED: Duration = Duration::from_secs(2);
 /// A link that stays up this long is forgiven.
 const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 
 /// One link's history. "Down" always counts at once. "Up" does too after a single failure; after
-/// each further one, it must first last twice as long as before.
+/// each further one, it must first last twice as long as before, unless the link is needed.
 #[derive(Default)]
 pub(super) struct Damping {
     failures: u32,
     up_since: Option<Mono>,
+    /// The far end has called since the last failure, so its own hold is over.
+    called: bool,
 }
 
 impl Damping {
     pub fn on_down(&mut self, now: Mono) {
         if let Some(since) = self.up_since.take() {
+            self.called = false;
             self.failures =
                 if now - since >= FORGIVE_AFTER { 1 } else { self.failures.saturating_add(1) };
         }
     }
 
+    /// The neighbour has opened a connection over the link. A parent cannot tell otherwise that
+    /// its child needs it.
+    pub fn on_called(&mut self) {
+        self.called = true;
+    }
+
     /// Returns from when the link may be announced as up.
-    pub fn on_up(&mut self, now: Mono) -> Mono {
+    pub fn on_up(&mut self, now: Mono, is_needed: impl FnOnce() -> bool) -> Mono {
         let hold = match self.failures.checked_sub(2) {
             Some(doublings) => (FIRST_HOLD * (1 << doublings.min(16))).min(LONGEST_HOLD),
             None => Duration::ZERO,
         };
-        *self.up_since.get_or_insert(now) + hold
+        let since = *self.up_since.get_or_insert(now);
+        let cut_short = now < since + hold && (self.called || is_needed());
+        since + if cut_short { hold.min(HOLD_IF_NEEDED) } else { hold }
+    }
+}
+
+/// Whether this member is cut off without the link: from all cores, or as a core from that neighbour.
+pub(super) fn is_needed(cx: &Cx, id: IfId) -> bool {
+    let Some(link) = cx.member.topology.interface(id) else { return false };
+    let is_usable = |segment: &Verified<Segment>| {
+        segment.servable(cx.now.wall) && !cx.store.link_states().blocks(segment)
+    };
+    match link.link_to {
+        LinkTo::Core => !cx.store.starting_at(Shelf::Core, link.isd_as).any(is_usable),
+        LinkTo::Parent => !cx.store.segments(Shelf::Up).any(is_usable),
+        LinkTo::Child | LinkTo::Peer => false,
     }
 }
 
@@ -43,7 +74,7 @@ mod tests {
     fn holds_double_up_to_a_limit_and_are_forgiven() {
         let (mut damping, mut now) = (Damping::default(), Mono(0));
         let mut flap = |up_for: u64| {
-            let hold = damping.on_up(now) - now;
+            let hold = damping.on_up(now, || false) - now;
             now += Duration::from_secs(up_for);
             damping.on_down(now);
             hold.as_millis()

@@ -106,6 +106,9 @@ impl Module for Links {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         match *event {
             Event::Connected(sender) => {
+                if let (Peer::Caller(_), Some(interface)) = (sender.peer, sender.interface) {
+                    self.own.on_called(interface);
+                }
                 self.clock.on_connected(cx, sender.peer);
                 self.reports.on_connected(sender.peer);
                 flood::on_connected(cx, sender.peer);

@@ -15,7 +15,7 @@ use tessa_wire::IfId;
 use tessa_wire::status::InterfaceState;
 
 use super::clock;
-use super::damping::Damping;
+use super::damping::{Damping, is_needed};
 use super::routers::{Router, Routers};
 use crate::replica::{Cx, Event};
 
@@ -141,6 +141,11 @@ impl OwnLinks {
         }
     }
 
+    /// The neighbour on this link has opened a connection over it.
+    pub fn on_called(&mut self, interface: IfId) {
+        self.links.entry(interface).and_modify(|link| link.damping.on_called());
+    }
+
     pub fn on_probe_answer(&mut self, cx: &Cx, interface: IfId, asked_at: Mono) {
         if let Some(link) = self.links.get_mut(&interface).filter(|_| cx.links.is_probed(interface))
         {
@@ -215,7 +220,8 @@ impl OwnLinks {
                 survey.probed.extend(router.is_doubted().then_some(id));
                 match link.find(id, router, now < self.starting_until, now) {
                     Finding::Up(at) => {
-                        let (from, is_old) = (link.damping.on_up(now), now >= at + UP_COUNTS_FOR);
+                        let from = link.damping.on_up(now, || is_needed(cx, id));
+                        let is_old = now >= at + UP_COUNTS_FOR;
                         if listed_down && now < from {
                             survey.down.insert(id);
                             self.judge_at = self.judge_at.min(from);

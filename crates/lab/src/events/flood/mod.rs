@@ -112,6 +112,7 @@ fn ask(
 ) -> Result<(Signer, Vec<Verified<Segment>>)> {
     let (clock, deadline) = (Clock::system(), Instant::now() + Duration::from_secs(2));
     let mut trust = credentials.trust_store(clock.now().wall)?;
+    let mut verifier = Verifier::new();
     let mut link = HostLink::connect(replica)?;
     link.send(Body::Trust(feed::subscribe(&trust)));
     let question = Question { kind: Kind::Up.into(), breadth: 3, ..Question::default() };
@@ -133,9 +134,8 @@ fn ask(
                 _ => continue,
             };
             let now = clock.now().wall;
-            let verify = |bytes: &[u8]| {
-                Verifier::new().verify(&trust, Segment::decode(bytes).ok()?, now).ok()
-            };
+            let mut verify =
+                |bytes: &[u8]| verifier.verify(&trust, Segment::decode(bytes).ok()?, now).ok();
             let segments = match outcome {
                 _ if member.topology.core => Some(Vec::new()),
                 Some(Outcome::Segments(set)) => set.segments.iter().map(|s| verify(s)).collect(),

@@ -216,6 +216,24 @@ fn a_flapping_link_is_held_down() {
 }
 
 #[test]
+fn a_flapping_link_that_is_the_only_way_returns_within_seconds() {
+    // D has one parent, and no path may leave a domain to get from A to B.
+    for (member, interface) in [(D, 1), (A, 1)] {
+        let mut script = Script::new();
+        let cut = Fault::Cut(script.slot(member, interface));
+        for _ in 0..8 {
+            script.world.begin(cut);
+            script.run_ms(2_000);
+            script.world.end(cut);
+            script.run_ms(2_000);
+        }
+        script.run_ms(2_000);
+        let to = if member == D { D } else { B };
+        assert!(crosses(&script.look_up(A, None, to).unwrap(), member, interface), "{member}");
+    }
+}
+
+#[test]
 fn links_behind_a_stock_router_stay_up_and_are_revoked_when_it_dies() {
     let mut script = Script::new();
     script.world.begin(Fault::MuteRouter(ia(E), 1));
