@@ -1,17 +1,23 @@
 //! Simulates two rollovers with no grace: domain 2 keeps its members' keys, then domain 1 replaces
-//! them.
+//! them. With `refill`, only the second, and what the routes' paths are worth in the 90 s after it.
 //!
-//! `cargo run --release -p tessa-lab --example rollover -- TOPOLOGY PEERS_PER_MEMBER SEED`
+//! `cargo run --release -p tessa-lab --example rollover -- TOPOLOGY PEERS_PER_MEMBER SEED [refill]`
 
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tessa_lab::Topology;
-use tessa_lab::sim::{Blueprint, World};
+use tessa_lab::sim::{Blueprint, Exposure, Routes, Weakened, World};
 
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
-    let [topology, peers, seed] = &args[..] else { bail!("give TOPOLOGY PEERS_PER_MEMBER SEED") };
+    let (refill, args) = match args.split_last() {
+        Some((last, others)) if last == "refill" => (true, others),
+        _ => (false, &args[..]),
+    };
+    let [topology, peers, seed] = args else {
+        bail!("give TOPOLOGY PEERS_PER_MEMBER SEED [refill]")
+    };
     let blueprint =
         Blueprint::new(Topology::load(topology.as_ref())?, Duration::from_secs(21_600))?;
     let mut world = World::new(&blueprint, seed.parse()?);
@@ -19,6 +25,10 @@ fn main() -> Result<()> {
     world.run_for(Duration::from_secs(30));
     let routes = world.keep_routes(peers.parse()?);
     println!("{} routes", routes.count());
+    if refill {
+        watch_refill(&mut world, &routes);
+        return Ok(());
+    }
     for (isd, new_keys) in [(2, false), (1, true)] {
         world.measure_traffic();
         println!(
@@ -31,4 +41,27 @@ fn main() -> Result<()> {
         );
     }
     Ok(())
+}
+
+fn watch_refill(world: &mut World, routes: &Routes) {
+    let work = |world: &mut World| {
+        let (lookups, by_hosts) = world.hosts_work(routes);
+        [lookups, by_hosts, world.metric_sum("tessa_signatures_checked_total") as u64]
+    };
+    let (before, start, done) = (Exposure::of(world, routes), world.elapsed(), work(world));
+    println!("{} have under 20 paths", before.with_fewer_than(20));
+    println!(
+        "second, under 20 paths, weakened: link, two links, router; lookups; checked: hosts, replicas"
+    );
+    world.roll_over(1, true);
+    for second in [2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 15, 20, 30, 50, 90] {
+        world.run_for(start + Duration::from_secs(second) - world.elapsed());
+        let now = Exposure::of(world, routes);
+        let Weakened { by_link, by_two_links, by_router } = now.weakened_since(&before);
+        let (short, total) = (now.with_fewer_than(20), work(world));
+        let [lookups, by_hosts, by_replicas] = [0, 1, 2].map(|at| total[at] - done[at]);
+        println!(
+            "{second:>3} {short:>6} {by_link:>6} {by_two_links:>6} {by_router:>6} {lookups:>8} {by_hosts:>8} {by_replicas:>8}"
+        );
+    }
 }

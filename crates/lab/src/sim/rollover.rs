@@ -1,6 +1,7 @@
 //! A rollover in virtual time: how soon paths follow it, and what it costs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_endpoint::directory::RouteId;
@@ -130,7 +131,7 @@ impl World {
     }
 
     /// The lookups that the routes' hosts have made, and the signatures that they have checked.
-    fn hosts_work(&mut self, routes: &Routes) -> (u64, u64) {
+    pub fn hosts_work(&mut self, routes: &Routes) -> (u64, u64) {
         let hosts: BTreeSet<NodeId> = routes.0.iter().map(|&(host, _)| host).collect();
         hosts.into_iter().map(|host| self.directory(host).0.stats()).fold((0, 0), |sum, stats| {
             (sum.0 + stats.route_lookups, sum.1 + stats.signatures_checked)
@@ -150,6 +151,11 @@ impl Routes {
     pub fn count(&self) -> usize {
         self.0.len()
     }
+
+    /// The present paths of each.
+    pub fn paths(&self, world: &mut World) -> Vec<Arc<[Path]>> {
+        self.0.iter().map(|&(host, route)| world.directory(host).0.paths(route)).collect()
+    }
 }
 
 fn all_signers(path: &Path, test: impl Fn(IsdAs, &[u8]) -> bool) -> bool {
@@ -160,8 +166,6 @@ fn all_signers(path: &Path, test: impl Fn(IsdAs, &[u8]) -> bool) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tessa_endpoint::directory::{Event, Lookup, Outcome};
     use tessa_path::set::Standing;
     use tessa_store::Shelf;

@@ -152,7 +152,7 @@ fn of(segments: &BTreeMap<IsdAs, Vec<Verified<Segment>>>, isd_as: IsdAs) -> &[Ve
 }
 
 /// Whether `count` more links can join `down` so that no path is left, and the topology survives.
-fn can_cut(
+pub(super) fn can_cut(
     paths: &[Vec<usize>],
     down: &mut Vec<usize>,
     count: usize,
