@@ -94,7 +94,7 @@ impl TrustStore {
         now: Wall,
     ) -> Result<Signed, TrustError> {
         let signed = Signed::parse(message)?;
-        let mut key = self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?;
+        let mut key = self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?.clone();
         if !signed.metadata.is_empty() {
             let grant = Grant::parse(&signed.metadata)?;
             grant.covers(ip, now)?;

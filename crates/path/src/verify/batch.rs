@@ -1,16 +1,14 @@
 //! Verifying many segments at once, on several threads.
 
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread;
 
 use bytes::Bytes;
-use foldhash::fast::RandomState;
 use tessa_clock::Wall;
 use tessa_trust::TrustStore;
 
-use super::memory::{Fingerprint, Memory, Prefixes};
+use super::memory::{Entry, Fingerprint, Memory, Prefixes};
 use super::{Rejected, Verified, Verifier};
 use crate::{Malformed, Segment};
 
@@ -30,18 +28,24 @@ impl Verifier {
         now: Wall,
         mut take: impl FnMut(usize, Verdict),
     ) {
+        let helpers = self.helpers.min(encoded.len() / PER_THREAD);
         let batch = Batch {
             trust,
             encoded,
             now,
-            memory: &self.memory,
             next: AtomicUsize::new(0),
-            signatures: Mutex::default(),
+            ledger: Mutex::new(Ledger {
+                memory: &mut self.memory,
+                checked: &mut self.signatures_checked,
+                under_way: Vec::new(),
+                waiting: 0,
+            }),
+            settled: Condvar::new(),
             decoded: encoded.iter().map(|_| OnceLock::new()).collect(),
             verdicts: encoded.iter().map(|_| OnceLock::new()).collect(),
         };
         thread::scope(|scope| {
-            for _ in 0..self.helpers.min(encoded.len() / PER_THREAD) {
+            for _ in 0..helpers {
                 // If the system has no thread to spare, the others do this one's share.
                 drop(thread::Builder::new().spawn_scoped(scope, || while batch.work() {}));
             }
@@ -53,13 +57,6 @@ impl Verifier {
                 take(index, verdict.wait().clone());
             }
         });
-        let signatures = batch.signatures.into_inner().unwrap_or_else(PoisonError::into_inner);
-        self.signatures_checked += signatures.len() as u64;
-        for (fingerprint, outcome) in signatures {
-            if outcome.get() == Some(&Ok(())) {
-                self.memory.remember(fingerprint);
-            }
-        }
     }
 }
 
@@ -68,18 +65,25 @@ struct Batch<'a> {
     trust: &'a TrustStore,
     encoded: &'a [Bytes],
     now: Wall,
-    memory: &'a Memory,
     /// The first segment that no thread has taken on.
     next: AtomicUsize,
-    /// The signatures that were new. A prefix that several segments share is checked once.
-    signatures: Mutex<HashMap<Fingerprint, Arc<Outcome>, RandomState>>,
+    ledger: Mutex<Ledger<'a>>,
+    /// Wakes those that wait for a signature under way.
+    settled: Condvar,
     decoded: Vec<OnceLock<Result<Segment, Malformed>>>,
     verdicts: Vec<OnceLock<Verdict>>,
 }
 
-type Outcome = OnceLock<Result<(), Rejected>>;
+/// Kept up to date by every thread, so that nothing is left to do once the helpers have ended.
+struct Ledger<'a> {
+    memory: &'a mut Memory,
+    checked: &'a mut u64,
+    /// The signatures being checked, so that a prefix that several segments share is checked once.
+    under_way: Vec<Fingerprint>,
+    waiting: usize,
+}
 
-impl Batch<'_> {
+impl<'a> Batch<'a> {
     /// Judges one segment. Returns false if none was left.
     fn work(&self) -> bool {
         let index = self.next.fetch_add(1, Ordering::Relaxed);
@@ -94,13 +98,38 @@ impl Batch<'_> {
 
     fn judge(&self, segment: Segment) -> Verdict {
         for entry in Prefixes::of(&segment, self.trust, self.now)?.0.iter().rev() {
-            if !self.memory.contains(&entry.fingerprint) {
-                let mut signatures = self.signatures.lock().unwrap_or_else(PoisonError::into_inner);
-                let outcome = Arc::clone(signatures.entry(entry.fingerprint).or_default());
-                drop(signatures);
-                outcome.get_or_init(|| entry.check(&segment)).clone()?;
-            }
+            self.check(entry, &segment)?;
         }
         Ok(Verified(segment))
+    }
+
+    fn check(&self, entry: &Entry, segment: &Segment) -> Result<(), Rejected> {
+        let mut ledger = self.ledger();
+        while ledger.under_way.contains(&entry.fingerprint) {
+            ledger.waiting += 1;
+            ledger = self.settled.wait(ledger).unwrap_or_else(PoisonError::into_inner);
+            ledger.waiting -= 1;
+        }
+        if ledger.memory.recalls(&entry.fingerprint) {
+            return Ok(());
+        }
+        ledger.under_way.push(entry.fingerprint);
+        *ledger.checked += 1;
+        drop(ledger);
+
+        let outcome = entry.check(segment);
+        let mut ledger = self.ledger();
+        ledger.under_way.retain(|other| *other != entry.fingerprint);
+        if outcome.is_ok() {
+            ledger.memory.remember(entry.fingerprint);
+        }
+        if ledger.waiting > 0 {
+            self.settled.notify_all();
+        }
+        outcome
+    }
+
+    fn ledger(&self) -> MutexGuard<'_, Ledger<'a>> {
+        self.ledger.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -33,11 +33,7 @@ impl Memory {
         self.old.iter().chain(&self.young)
     }
 
-    pub fn contains(&self, fingerprint: &Fingerprint) -> bool {
-        self.young.contains(fingerprint) || self.old.contains(fingerprint)
-    }
-
-    /// As `contains`, and keeps the fingerprint for longer.
+    /// Whether it holds the fingerprint, which it then keeps for longer.
     pub fn recalls(&mut self, fingerprint: &Fingerprint) -> bool {
         if self.young.contains(fingerprint) {
             return true;
@@ -58,17 +54,17 @@ impl Memory {
 }
 
 /// The entries of an unexpired segment whose keys are all trusted.
-pub(super) struct Prefixes(pub SmallVec<[Entry; 6]>);
+pub(super) struct Prefixes<'t>(pub SmallVec<[Entry<'t>; 6]>);
 
 /// One signature to check.
-pub(super) struct Entry {
+pub(super) struct Entry<'t> {
     pub fingerprint: Fingerprint,
     index: usize,
-    key: PublicKey,
+    key: &'t PublicKey,
 }
 
-impl Prefixes {
-    pub fn of(segment: &Segment, trust: &TrustStore, now: Wall) -> Result<Prefixes, Rejected> {
+impl<'t> Prefixes<'t> {
+    pub fn of(segment: &Segment, trust: &'t TrustStore, now: Wall) -> Result<Self, Rejected> {
         check_time(segment, now)?;
         let mut hash = Context::new(&SHA256);
         absorb(&mut hash, segment.info());
@@ -83,7 +79,7 @@ impl Prefixes {
     }
 }
 
-impl Entry {
+impl Entry<'_> {
     pub fn check(&self, segment: &Segment) -> Result<(), Rejected> {
         let hop = &segment.hops()[self.index];
         let (parts, raw) = (segment.signed(hop), segment.bytes());
@@ -92,7 +88,7 @@ impl Entry {
             signature: raw.slice_ref(parts.signature),
         };
         let associated = segment.associated_data(self.index);
-        match Signed::parse(&message).map(|signed| signed.verify(&self.key, &associated)) {
+        match Signed::parse(&message).map(|signed| signed.verify(self.key, &associated)) {
             Ok(Ok(())) => Ok(()),
             _ => Err(Rejected::Signature(hop.isd_as)),
         }

@@ -182,7 +182,7 @@ impl sealed::Checks for LinkState {
         trust: &TrustStore,
         now: Wall,
     ) -> Result<(), Rejected> {
-        verifier.check_statement(self.statement(), &statement_key(self.statement(), trust, now)?)
+        verifier.check_statement(self.statement(), statement_key(self.statement(), trust, now)?)
     }
 }
 
@@ -205,7 +205,7 @@ impl sealed::Checks for Withdrawal {
         now: Wall,
     ) -> Result<(), Rejected> {
         self.check_trust(trust, now)?;
-        verifier.check_statement(self.statement(), &statement_key(self.statement(), trust, now)?)
+        verifier.check_statement(self.statement(), statement_key(self.statement(), trust, now)?)
     }
 }
 
@@ -221,12 +221,12 @@ fn check_time(segment: &Segment, now: Wall) -> Result<(), Rejected> {
 }
 
 /// The hop's key, if its certificate covers the hop's whole life.
-fn hop_key(
+fn hop_key<'t>(
     segment: &Segment,
     hop: &Hop,
-    trust: &TrustStore,
+    trust: &'t TrustStore,
     now: Wall,
-) -> Result<PublicKey, Rejected> {
+) -> Result<&'t PublicKey, Rejected> {
     let from = Wall::from_secs(segment.timestamp().into());
     let life = Validity { from, until: hop_expiry(segment.timestamp(), hop.exp_time) };
     trust
@@ -235,11 +235,11 @@ fn hop_key(
 }
 
 /// The signer's key, if its certificate holds now.
-fn statement_key(
+fn statement_key<'t>(
     Statement { signed, .. }: &Statement,
-    trust: &TrustStore,
+    trust: &'t TrustStore,
     now: Wall,
-) -> Result<PublicKey, Rejected> {
+) -> Result<&'t PublicKey, Rejected> {
     trust
         .key(signed.isd_as, &signed.key_id, Validity { from: now, until: now }, now)
         .map_err(|error| Rejected::Untrusted(signed.isd_as, error))

@@ -64,14 +64,14 @@ impl TrustStore {
         key_id: &[u8],
         covering: Validity,
         now: Wall,
-    ) -> Result<PublicKey, TrustError> {
+    ) -> Result<&PublicKey, TrustError> {
         if self.is_banned(isd_as) {
             return Err(TrustError::Banned(isd_as));
         }
         let mut refusal = TrustError::UnknownKey(isd_as);
         for chain in self.chains(isd_as).iter().filter(|chain| chain.key_id() == key_id) {
             refusal = match self.standing(chain, now) {
-                Ok(_) if chain.validity().covers(covering) => return Ok(chain.key().clone()),
+                Ok(_) if chain.validity().covers(covering) => return Ok(chain.key()),
                 Ok(_) => TrustError::NotCovered(isd_as, covering),
                 Err(error) => error,
             };
@@ -88,7 +88,7 @@ impl TrustStore {
     ) -> Result<Signed, TrustError> {
         let signed = Signed::parse(message)?;
         let key = self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?;
-        signed.verify(&key, associated)?;
+        signed.verify(key, associated)?;
         Ok(signed)
     }
 
@@ -109,7 +109,7 @@ impl TrustStore {
     /// It checks no signature, and so suits a TLS peer at each use.
     pub fn vouches_for(&self, chain: &Chain, now: Wall) -> bool {
         let key = self.key(chain.isd_as(), chain.key_id(), Validity::at(now), now);
-        key.is_ok_and(|key| key == *chain.key())
+        key.is_ok_and(|key| key == chain.key())
     }
 
     /// The newest active TRC that vouches for a held chain, bans aside.
