@@ -7,7 +7,10 @@ use super::beaconing::can_cut;
 use super::{Routes, World};
 
 /// The links and the routers of each path of each route, at one moment.
-pub struct Exposure(Vec<[Vec<Vec<usize>>; 2]>);
+pub struct Exposure(Vec<Parts>);
+
+/// The links of each path of one route, and the routers of each.
+type Parts = [Vec<Vec<usize>>; 2];
 
 /// How many routes can lose every path to something that one of their earlier paths avoided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,7 +53,7 @@ impl Exposure {
     /// Compares with the same routes at an `earlier` moment.
     pub fn weakened_since(&self, earlier: &Exposure) -> Weakened {
         let falling = |kind: usize, failures: usize| {
-            let falls = |(now, then): &(&[Vec<Vec<usize>>; 2], &[Vec<Vec<usize>>; 2])| {
+            let falls = |(now, then): &(&Parts, &Parts)| {
                 let spares_one = |down: &[usize]| {
                     then[kind].iter().any(|path| !path.iter().any(|part| down.contains(part)))
                 };
