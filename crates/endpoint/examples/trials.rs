@@ -1,20 +1,22 @@
 //! Plays seeded failover runs in virtual time, and sums up each kind of trouble.
 //!
-//! `cargo run --release -p tessa-endpoint --example trials -- SEEDS`
+//! `cargo run --release -p tessa-endpoint --example trials -- SEEDS [KIND]`
 
-use tessa_endpoint::sim::{Trouble, trial_of};
+use std::error::Error;
+use std::thread;
+
+use tessa_endpoint::sim::{Trial, Trouble, trial_of};
 
 /// So many of a kind's broken promises are shown.
 const SHOWN: usize = 8;
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
+fn main() -> Result<(), Box<dyn Error>> {
     let seeds: u64 = std::env::args().nth(1).ok_or("how many seeds?")?.parse()?;
-    let kinds = [Trouble::OneLink, Trouble::TwoLinks, Trouble::Machine];
-    let play = move |kind| (0..seeds).map(|seed| trial_of(kind, seed)).collect::<Vec<_>>();
-    let threads = kinds.map(|kind| std::thread::spawn(move || play(kind)));
+    let only = std::env::args().nth(2);
+    let is_wanted = |kind: &Trouble| only.as_ref().is_none_or(|only| *only == format!("{kind:?}"));
     let mut any_broke = false;
-    for (kind, thread) in kinds.into_iter().zip(threads) {
-        let runs = thread.join().map_err(|_| "a run panicked")?;
+    for kind in Trouble::ALL.into_iter().filter(is_wanted) {
+        let runs = play(kind, seeds)?;
         let mut delays: Vec<_> = runs.iter().flatten().map(|run| run.worst_delay).collect();
         delays.sort_unstable();
         let [median, p99, most] =
@@ -27,4 +29,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         any_broke |= broken > 0;
     }
     if any_broke { Err("a promise broke".into()) } else { Ok(()) }
+}
+
+/// Plays the first `seeds` on all cores.
+fn play(kind: Trouble, seeds: u64) -> Result<Vec<Result<Trial, String>>, Box<dyn Error>> {
+    let cores = thread::available_parallelism()?.get();
+    let share = move |first| (first..seeds).step_by(cores).map(|seed| trial_of(kind, seed)).collect::<Vec<_>>();
+    let threads: Vec<_> = (0..cores as u64).map(|first| thread::spawn(move || share(first))).collect();
+    let mut runs = Vec::new();
+    for thread in threads {
+        runs.extend(thread.join().map_err(|_| "a run panicked")?);
+    }
+    Ok(runs)
 }

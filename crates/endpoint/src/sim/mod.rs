@@ -4,6 +4,7 @@
 //! receipts to go by. A seed fixes everything but the keys.
 
 mod network;
+mod tangle;
 mod trial;
 
 use std::collections::BTreeMap;
@@ -68,6 +69,8 @@ pub struct Record {
     pub settled: Option<Settled>,
     /// When each of its packets left, and on which path.
     pub packets: Vec<(Mono, SharedPath)>,
+    /// When some of it first went again.
+    pub resent_at: Option<Mono>,
     body: Bytes,
 }
 
@@ -176,6 +179,7 @@ impl World {
             delivered: Vec::new(),
             settled: None,
             packets: Vec::new(),
+            resent_at: None,
             body: body.clone(),
         });
         let (to, timeout) = (World::address(to), Duration::from_secs(5));
@@ -247,8 +251,10 @@ impl World {
                     let record = &mut self.messages[settled.tag as usize];
                     self.strays += usize::from(record.settled.replace(settled).is_some());
                 }
-                Event::Transmitted { tag, path, .. } => {
-                    self.messages[tag as usize].packets.push((self.now.mono, path));
+                Event::Transmitted { tag, path, resend } => {
+                    let record = &mut self.messages[tag as usize];
+                    record.packets.push((self.now.mono, path));
+                    record.resent_at = record.resent_at.or(resend.then_some(self.now.mono));
                 }
                 Event::Connected { .. } | Event::Directory(_) => {}
             }

@@ -27,7 +27,12 @@ pub struct Link {
     pub packets: u64,
     /// The time that each packet takes to send, and the longest queue. By default none.
     pub capacity: Option<(Duration, Duration)>,
+    /// Packets gather for up to this long and cross together, as between busy routers. No path
+    /// announces it.
+    pub wait: Duration,
     free_at: Mono,
+    /// For each end, when its latest bundle leaves, and a draw that all its packets share.
+    bundles: [(Mono, f64); 2],
 }
 
 impl Link {
@@ -38,7 +43,9 @@ impl Link {
             faults: Default::default(),
             packets: 0,
             capacity: None,
+            wait: Duration::ZERO,
             free_at: Mono(0),
+            bundles: Default::default(),
         }
     }
 }
@@ -48,6 +55,8 @@ impl Link {
 pub struct Fault {
     /// The share that vanishes.
     pub loss: f64,
+    /// The share of bundles that vanishes, each with all its packets.
+    pub bundle_loss: f64,
     /// The share in which one bit of the payload flips.
     pub corrupt: f64,
     /// The share that comes again up to 2 s later.
@@ -61,7 +70,12 @@ pub struct Fault {
 impl Fault {
     /// Everything vanishes.
     pub const CUT: Fault =
-        Fault { loss: 1.0, corrupt: 0.0, replay: 0.0, delay: Duration::ZERO, mtu: None };
+        Fault { loss: 1.0, bundle_loss: 0.0, corrupt: 0.0, replay: 0.0, delay: Duration::ZERO, mtu: None };
+
+    /// Whether it takes so many packets that flows must leave the link, and not only resend.
+    pub fn is_heavy(&self) -> bool {
+        self.loss + self.bundle_loss + self.corrupt >= 0.2
+    }
 }
 
 /// When a packet reaches which network. The count keeps equal times in order.
@@ -137,7 +151,14 @@ impl Network {
             return;
         }
         link.free_at = link.free_at.max(now) + each;
-        let when = link.free_at + link.latency + fault.delay;
+        let bundle = &mut link.bundles[side];
+        if !link.wait.is_zero() && bundle.0 < link.free_at {
+            *bundle = (link.free_at + link.wait.mul_f64(self.random.f64()), self.random.f64());
+        }
+        if bundle.1 < fault.bundle_loss {
+            return;
+        }
+        let when = link.free_at.max(bundle.0) + link.latency + fault.delay;
         if self.random.f64() < fault.loss || fault.mtu.is_some_and(|mtu| packet.len() > mtu) {
             return;
         }

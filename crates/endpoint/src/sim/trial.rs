@@ -11,8 +11,8 @@ use super::{Fault, Link, Record, World};
 use crate::{EndpointOptions, Outcome};
 
 /// The promised bound on a message's delay, and on a flow's use of a link that loses its packets.
-const LIMIT: Duration = Duration::from_secs(1);
-const TICK: Duration = Duration::from_millis(5);
+pub(super) const LIMIT: Duration = Duration::from_secs(1);
+pub(super) const TICK: Duration = Duration::from_millis(5);
 const SIZES: [usize; 8] = [16, 256, 256, 256, 256, 1028, 2425, 21_345];
 
 /// What goes wrong in a run.
@@ -24,6 +24,14 @@ pub enum Trouble {
     TwoLinks,
     /// A machine is cut off, and with it one receiver and a router each of two cores.
     Machine,
+    /// Two or three links in use turn hostile within a second, in a small tangle of busy routers
+    /// where every member sends.
+    Tangle,
+}
+
+impl Trouble {
+    /// Every kind.
+    pub const ALL: [Trouble; 4] = [Self::OneLink, Self::TwoLinks, Self::Machine, Self::Tangle];
 }
 
 /// What a run that kept the promises measured.
@@ -39,6 +47,13 @@ pub struct Trial {
     pub worst_delay: Duration,
 }
 
+impl Trial {
+    pub(super) fn of(world: &World, faults: Vec<(IfId, [Fault; 2])>, worst_delay: Duration) -> Trial {
+        let resent = world.messages.iter().filter(|it| it.resent_at.is_some()).count();
+        Trial { faults, messages: world.messages.len(), resent, worst_delay }
+    }
+}
+
 /// Plays the run of `seed` with [`Trouble::OneLink`].
 pub fn trial(seed: u64) -> Result<Trial, String> {
     trial_of(Trouble::OneLink, seed)
@@ -47,6 +62,9 @@ pub fn trial(seed: u64) -> Result<Trial, String> {
 /// Plays the run of `seed`. The error says which promise broke.
 pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
     let mut random = Rng::with_seed(seed);
+    if trouble == Trouble::Tangle {
+        return super::tangle::play(&mut random).map_err(|broken| format!("seed {seed}: {broken}"));
+    }
     let (mut world, sources, sinks, shunned) = mesh(&mut random);
     let policy =
         Policy::new(&[format!("- {shunned}"), "+".into()], None).map_err(|e| e.to_string())?;
@@ -61,11 +79,11 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
         world.send(from, to, 16);
     }
     world.run(LIMIT);
-    load(&mut world, &flows, 1, &mut random);
+    load(&mut world, &flows, LIMIT, &mut random);
 
     let (faults, began) = (draw(trouble, &world, &policy, &mut random), world.now.mono);
     faults.iter().for_each(|&(link, faults)| world.link(link).faults = faults);
-    load(&mut world, &flows, 4, &mut random);
+    load(&mut world, &flows, 4 * LIMIT, &mut random);
     world.run(6 * LIMIT);
 
     let can_avoid = |[from, to]: [IsdAs; 2]| {
@@ -76,16 +94,13 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
     let judged = judge(&world, &spared, shunned).and_then(|worst_delay| {
         for &(link, harm) in &faults {
             let others: Vec<_> = faults.iter().map(|it| it.0).filter(|&it| it != link).collect();
-            if harm.iter().any(|fault| fault.loss + fault.corrupt >= 0.2) {
+            if harm.iter().any(Fault::is_heavy) {
                 spared
                     .iter()
                     .try_for_each(|&ends| moved_off(&world, ends, link, &others, began))?;
             }
         }
-        let was_resent = |it: &&Record| it.settled.as_ref().is_some_and(|it| it.resent);
-        let (messages, resent) =
-            (world.messages.len(), world.messages.iter().filter(was_resent).count());
-        Ok(Trial { faults: faults.clone(), messages, resent, worst_delay })
+        Ok(Trial::of(&world, faults.clone(), worst_delay))
     });
     judged.map_err(|broken| {
         let (cut, hostile): (Vec<_>, Vec<_>) =
@@ -108,7 +123,7 @@ fn draw(
         (path.hops()[random.usize(..path.hops().len() - 1)].egress, draw_faults(random))
     };
     match trouble {
-        Trouble::OneLink => vec![any_link(&used, random)],
+        Trouble::OneLink | Trouble::Tangle => vec![any_link(&used, random)],
         Trouble::TwoLinks => {
             let first = any_link(&used, random);
             let spare = world.paths(from, to, policy).into_iter().find(|it| !crosses(it, first.0));
@@ -127,7 +142,7 @@ fn draw(
     }
 }
 
-fn crosses(path: &Path, link: IfId) -> bool {
+pub(super) fn crosses(path: &Path, link: IfId) -> bool {
     path.hops().iter().any(|hop| hop.egress == link)
 }
 
@@ -147,7 +162,7 @@ fn mesh(random: &mut Rng) -> (World, [IsdAs; 2], [IsdAs; 2], IsdAs) {
     (World::new(&links, random.u64(..)), pair(&layers[0]), pair(&layers[3]), layers[1][0])
 }
 
-fn draw_faults(random: &mut Rng) -> [Fault; 2] {
+pub(super) fn draw_faults(random: &mut Rng) -> [Fault; 2] {
     let (share, sound) = (0.2 + 0.7 * random.f64(), Fault::default());
     let fault = match random.u8(..7) {
         0 | 1 => Fault::CUT,
@@ -160,8 +175,8 @@ fn draw_faults(random: &mut Rng) -> [Fault; 2] {
     [[fault, fault], [fault, sound], [sound, fault]][random.usize(..3)]
 }
 
-fn load(world: &mut World, flows: &[(IsdAs, IsdAs, f64)], seconds: u32, random: &mut Rng) {
-    for _ in 0..seconds * 200 {
+pub(super) fn load(world: &mut World, flows: &[(IsdAs, IsdAs, f64)], duration: Duration, random: &mut Rng) {
+    for _ in 0..duration.as_millis() / TICK.as_millis() {
         for &(from, to, chance) in flows {
             if random.f64() < chance {
                 world.send(from, to, SIZES[random.usize(..SIZES.len())]);
@@ -172,7 +187,7 @@ fn load(world: &mut World, flows: &[(IsdAs, IsdAs, f64)], seconds: u32, random: 
 }
 
 /// Checks delivery and policy for all flows, and delay for the `spared`. Returns their worst.
-fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Result<Duration, String> {
+pub(super) fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Result<Duration, String> {
     if world.strays > 0 {
         return Err("a message was damaged or settled twice".into());
     }
