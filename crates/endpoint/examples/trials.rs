@@ -34,8 +34,11 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// Plays the first `seeds` on all cores.
 fn play(kind: Trouble, seeds: u64) -> Result<Vec<Result<Trial, String>>, Box<dyn Error>> {
     let cores = thread::available_parallelism()?.get();
-    let share = move |first| (first..seeds).step_by(cores).map(|seed| trial_of(kind, seed)).collect::<Vec<_>>();
-    let threads: Vec<_> = (0..cores as u64).map(|first| thread::spawn(move || share(first))).collect();
+    let share = move |first| {
+        (first..seeds).step_by(cores).map(|seed| trial_of(kind, seed)).collect::<Vec<_>>()
+    };
+    let threads: Vec<_> =
+        (0..cores as u64).map(|first| thread::spawn(move || share(first))).collect();
     let mut runs = Vec::new();
     for thread in threads {
         runs.extend(thread.join().map_err(|_| "a run panicked")?);

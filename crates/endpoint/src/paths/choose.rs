@@ -9,11 +9,17 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessa_clock::{Mono, Now};
 
-use super::{Lane, LaneKey, PartId, Paths, Record, RouteKey};
+use super::{Diagnosis, Lane, LaneKey, PartId, Paths, Record, RouteKey};
 use crate::engine::SessionKey;
 
 /// The cost of a lane's last packet having been lost.
 const FAILING: Duration = Duration::from_millis(500);
+/// The cost of its having lost one for certain, until it has proved good.
+const STRUCK: Duration = Duration::from_secs(1);
+/// The cost of one more fault that would have to exist for a path to be sound.
+pub(super) const FAULT: Duration = Duration::from_secs(2);
+/// For this long, a lane's losses say something of the others in its route.
+const TELLING: Duration = Duration::from_secs(5);
 /// A lane counts as slow once it takes this much longer than is usual on this host.
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
 /// By this long after a failure, link states have told of all that was cut with it.
@@ -80,6 +86,8 @@ pub(super) struct Prices {
     down: Duration,
     /// When a failure began whose extent is not known yet.
     pub unfathomed: Mono,
+    /// The lanes that have been losing packets.
+    pub diagnosis: Diagnosis,
 }
 
 impl Prices {
@@ -105,7 +113,11 @@ impl Paths {
                 !it.is_convicted && it.record.lost < since && it.own < LONG_QUEUE
             });
         }
-        let best = *prices.list.iter().min_by_key(|it| it.total)?;
+        let route = &self.routes[by.route];
+        let faults = |it: &Priced| {
+            prices.diagnosis.faults_besides(route.exposure(&route.candidates[it.place]))
+        };
+        let best = *prices.list.iter().min_by_key(|it| it.total + FAULT * faults(it))?;
         let missed = || all.iter().filter(|it| it.base < best.total);
         let is_hindered = missed().next().is_some() || prices.down < best.total;
         for priced in missed().filter(|it| it.doubted > 0) {
@@ -180,8 +192,12 @@ impl Paths {
 
     pub(super) fn prices(&self, by: Chooser, now: Now) -> Prices {
         let route = &self.routes[by.route];
-        let mut prices =
-            Prices { list: SmallVec::new(), down: Duration::MAX, unfathomed: Mono::NEVER };
+        let mut prices = Prices {
+            list: SmallVec::new(),
+            down: Duration::MAX,
+            unfathomed: Mono::NEVER,
+            diagnosis: Diagnosis::default(),
+        };
         let lanes = route.candidates.iter().filter_map(|it| it.lane);
         let lost = lanes.map(|key| self.lanes[key].record.lost).max().unwrap_or_default();
         for (place, candidate) in route.candidates.iter().enumerate() {
@@ -219,6 +235,12 @@ impl Paths {
                 let failed_at = failed_at.filter(|&at| !part.down || now.mono - at < FATHOMED);
                 prices.unfathomed = prices.unfathomed.min(failed_at.unwrap_or(Mono::NEVER));
             }
+            if lane.is_some_and(|it| self.is_losing(it))
+                && now.mono - record.lost < TELLING
+                && !is_down
+            {
+                prices.diagnosis.add(place, route.exposure(candidate), &self.parts);
+            }
             if is_down {
                 prices.down = prices.down.min(base);
             } else {
@@ -236,7 +258,16 @@ impl Paths {
         } else {
             slowness = Duration::ZERO;
         }
-        if self.is_failing(lane) { slowness + FAILING } else { slowness }
+        let losses = u32::from(lane.record.losses.clamp(1, 5)) * u32::from(self.is_failing(lane));
+        slowness + FAILING * losses.pow(2) + STRUCK * u32::from(self.is_struck(lane))
+    }
+
+    fn is_struck(&self, lane: &Lane) -> bool {
+        lane.record.is_struck() && !self.noise.is_high()
+    }
+
+    fn is_losing(&self, lane: &Lane) -> bool {
+        self.is_failing(lane) || self.is_struck(lane)
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessa_clock::Now;
 
-use super::choose::{FATHOMED, Priced};
+use super::choose::{FATHOMED, FAULT, Priced};
 use super::{Chooser, Lane, LaneKey, PartId, Paths};
 
 /// What a copy gives up to avoid one more part of another copy, or of a lost one. It grows with
@@ -18,9 +18,6 @@ use super::{Chooser, Lane, LaneKey, PartId, Paths};
 const SHARED_PART: Duration = Duration::from_millis(30);
 /// What a lone copy gives up to avoid the very lane that was lost last.
 const SAME_LANE: Duration = Duration::from_millis(500);
-/// What a copy gives up to avoid a part that so many lost copies, and all of them, have crossed:
-/// more than any doubt costs.
-const COMMON_PART: (usize, Duration) = (3, Duration::from_secs(12));
 
 /// The last eight paths that a piece has taken, by their places in the route, counted from 1. When
 /// the route's paths are replaced it goes stale, which costs a worse guess and nothing else.
@@ -72,9 +69,10 @@ impl Paths {
         let exposure = |it: &Priced| route.exposure(&route.candidates[it.place]);
         // A loss on a path with a part known to have failed says nothing against its other parts.
         let tried = need.tried.places().filter_map(|place| route.candidates.get(place));
-        let in_all = |part: &PartId| tried.clone().all(|it| route.blamable(it).contains(part));
-        let last = tried.clone().nth(COMMON_PART.0 - 1).map_or(&[][..], |it| route.blamable(it));
-        let always: SmallVec<[PartId; 8]> = last.iter().copied().filter(in_all).collect();
+        let mut diagnosis = prices.diagnosis.clone();
+        for place in need.tried.places().filter(|&place| place < route.candidates.len()) {
+            diagnosis.add(place, route.exposure(&route.candidates[place]), &self.parts);
+        }
         let unexplained = tried.filter(|it| !self.parts.any_failed(route.blamable(it)));
         let mut shunned: SmallVec<[PartId; 64]> =
             unexplained.flat_map(|it| route.exposure(it)).copied().collect();
@@ -92,11 +90,10 @@ impl Paths {
                 let times = |part| shunned.iter().filter(|it| *it == part).count().pow(2);
                 let shared: usize = exposure(it).iter().map(times).sum();
                 let is_same = need.copies == 1 && need.tried.places().next() == Some(it.place);
-                let crossed = always.iter().filter(|part| exposure(it).contains(part)).count();
                 it.total
                     + SHARED_PART * shared as u32
                     + SAME_LANE * u32::from(is_same)
-                    + COMMON_PART.1 * crossed as u32
+                    + FAULT * diagnosis.faults_besides(exposure(it))
             };
             let Some(next) = prices.list.iter().filter(helps).min_by_key(cost) else { break };
             if places.is_empty() {
@@ -104,6 +101,7 @@ impl Paths {
             }
             common.retain(|part| exposure(next).contains(part));
             shunned.extend_from_slice(exposure(next));
+            diagnosis.add(next.place, exposure(next), &self.parts);
             places.push(next.place);
         }
         places.into_iter().map(|place| self.lane(by.route, place)).collect()

@@ -74,6 +74,11 @@ impl Doubt {
         self.chance >= CONVICTED
     }
 
+    /// Whether it rests on a notice alone, so that one success ends it.
+    pub fn is_hearsay(&self) -> bool {
+        self.strikes == 0
+    }
+
     /// Whether many probes would tell no more than a few: it rests on a notice alone, so that one
     /// success ends it, or the part is convicted and still passes nothing.
     pub fn needs_few_probes(&self) -> bool {
@@ -133,9 +138,7 @@ impl Doubt {
 
     /// The chance that at least one of `parts` is faulty, each counted by its weight.
     pub fn any(parts: impl Iterator<Item = (Doubt, f32)>) -> f32 {
-        let sound = |(part, weight): (Doubt, f32)| 1.0 - f64::from(part.chance.max(PRIOR) * weight);
-        let none: f64 = parts.map(sound).product();
-        (1.0 - none) as f32
+        parts.map(|(part, weight)| part.chance.max(PRIOR) * weight).sum::<f32>().min(1.0)
     }
 
     /// A packet of `size` bytes was lost on a path whose parts had the joint chance `any`, where

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tessa_clock::{Mono, Wall};
 use tessa_underlay::prefetch;
 
-use super::{LaneKey, PartId, Paths, RouteKey, SAFE_MTU};
+use super::{LaneKey, PartId, Paths, Record, RouteKey, SAFE_MTU};
 use crate::SharedPath;
 
 /// A lane this much slower than its route's best is treated as one that loses packets, so a link
@@ -30,20 +30,7 @@ pub(crate) struct Lane {
     pub(super) edition: u32,
     /// Twice the announced latency.
     pub announced: Duration,
-    pub(super) record: Record,
-}
-
-/// What has been seen of a lane. It outlives the renewal of the lane's path.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Record {
-    /// The round trip beyond what is announced. It falls at once and rises slowly, so that one
-    /// stall does not make a lane look slow.
-    pub excess: Option<Duration>,
-    /// When the latest packets that were answered, and that were lost, had been sent.
-    pub answered: Mono,
-    pub lost: Mono,
-    /// Losses since the last answer.
-    losses: u8,
+    pub record: Record,
 }
 
 /// What one receipt showed about delay.
@@ -82,13 +69,6 @@ impl Lane {
     pub fn worked_since(&self, sent: Mono) -> bool {
         self.record.answered >= sent
     }
-
-    pub fn note_loss(&mut self, sent: Mono) {
-        if sent > self.record.answered.max(self.record.lost) {
-            self.record.losses = self.record.losses.saturating_add(1);
-        }
-        self.record.lost = self.record.lost.max(sent);
-    }
 }
 
 impl Paths {
@@ -124,6 +104,17 @@ impl Paths {
         lost > answered && (losses > 1 || !self.noise.is_high())
     }
 
+    /// Whether a lane is kept out of use by its strikes alone, and has lost nothing sent at `sent` or later.
+    pub fn is_redeeming(&self, key: LaneKey, sent: Mono) -> bool {
+        let Lane { record, parts, .. } = &self.lanes[key];
+        record.is_struck() && record.lost < sent && self.parts.marked(parts).all(|it| it.is_sound())
+    }
+
+    /// Whether the lane or one of its parts has something to prove.
+    pub fn is_on_trial(&self, lane: &Lane) -> bool {
+        lane.record.is_struck() || self.parts.marked(&lane.parts).next().is_some()
+    }
+
     /// Whether a part of the lane is signed down or convicted.
     pub fn has_failed(&self, key: LaneKey) -> bool {
         self.parts.any_failed(&self.lanes[key].parts)
@@ -155,13 +146,19 @@ impl Paths {
         lane.mtu.min(if doubted || self.is_failing(lane) { SAFE_MTU } else { u16::MAX })
     }
 
-    /// A packet of `size` bytes, sent at `sent`, has been answered.
-    pub fn credit(&mut self, key: LaneKey, size: u16, sent: Mono, now: Mono) -> Option<Timing> {
+    /// A packet of `size` bytes, sent at `sent`, has been answered. If it is not `in_order`, an earlier one may be lost.
+    pub fn credit(
+        &mut self,
+        key: LaneKey,
+        size: u16,
+        sent: Mono,
+        in_order: bool,
+        now: Mono,
+    ) -> Option<Timing> {
         let over_usual = (now - sent).saturating_sub(self.round_trip(self.lanes.get(key)?));
         self.noise.count(false, now);
         let lane = &mut self.lanes[key];
         let (record, excess) = (&mut lane.record, (now - sent).saturating_sub(lane.announced));
-        (record.answered, record.losses) = (record.answered.max(sent), 0);
         if record.lost == sent && excess < MAX_QUEUE {
             record.lost = Mono(0);
         }
@@ -170,12 +167,14 @@ impl Paths {
         least.add(excess, now);
         let queued = excess - least.get();
         self.mean_queue = blend(self.mean_queue, queued.min(2 * MAX_QUEUE), 64);
+        lane.record.answer(sent, in_order && queued < MAX_QUEUE);
         if queued < MAX_QUEUE {
+            let vouches = in_order && lane.record.vouches();
             self.toll.add(least.get() / lane.parts.len().max(1) as u32);
             let size = if size >= lane.mtu { u16::MAX } else { size };
             for place in 0..lane.parts.len() {
                 let part = self.lanes[key].parts[place];
-                if self.parts.is_marked(part) {
+                if self.parts.is_marked(part) && (vouches || self.parts[part].doubt.is_hearsay()) {
                     self.credit_part(part, size, sent, now);
                 }
             }

@@ -6,10 +6,12 @@
 
 mod choose;
 mod detour;
+mod diagnosis;
 mod doubt;
 mod lane;
 mod noise;
 mod parts;
+mod record;
 mod route;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,12 +26,14 @@ use tessa_wire::{IfId, IsdAs};
 
 pub(crate) use self::choose::{Choice, Chooser, Favourite};
 pub(crate) use self::detour::{Daring, Detour, Tried};
+use self::diagnosis::Diagnosis;
 pub(crate) use self::doubt::Doubt;
+use self::lane::Toll;
 pub(crate) use self::lane::{Lane, Timing};
-use self::lane::{Record, Toll};
 use self::noise::Noise;
 use self::parts::Part;
 pub(crate) use self::parts::{PartId, Parts};
+use self::record::Record;
 use self::route::Route;
 use crate::SharedPath;
 use crate::engine::SessionKey;

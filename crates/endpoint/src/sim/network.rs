@@ -69,8 +69,14 @@ pub struct Fault {
 
 impl Fault {
     /// Everything vanishes.
-    pub const CUT: Fault =
-        Fault { loss: 1.0, bundle_loss: 0.0, corrupt: 0.0, replay: 0.0, delay: Duration::ZERO, mtu: None };
+    pub const CUT: Fault = Fault {
+        loss: 1.0,
+        bundle_loss: 0.0,
+        corrupt: 0.0,
+        replay: 0.0,
+        delay: Duration::ZERO,
+        mtu: None,
+    };
 
     /// Whether it takes so many packets that flows must leave the link, and not only resend.
     pub fn is_heavy(&self) -> bool {

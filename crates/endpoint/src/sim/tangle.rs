@@ -53,7 +53,8 @@ pub(super) fn play(random: &mut Rng) -> Result<Trial, String> {
     world.run(6 * LIMIT);
 
     let is_sound = |path: &Path| hostile.iter().all(|it| !crosses(path, it.0));
-    let can_avoid = |&[from, to]: &[IsdAs; 2]| world.paths(from, to, &Default::default()).iter().any(is_sound);
+    let can_avoid =
+        |&[from, to]: &[IsdAs; 2]| world.paths(from, to, &Default::default()).iter().any(is_sound);
     let spared: Vec<_> = flows.iter().map(|it| [it.0, it.1]).filter(can_avoid).collect();
     let judged = judge(&world, &spared, IsdAs::new(9, 9)).and_then(|worst_delay| {
         for fault in hostile.iter().filter(|it| it.1.iter().any(Fault::is_heavy)) {
@@ -101,7 +102,10 @@ fn moved_off(world: &World, ends: [IsdAs; 2], &(link, _, began): &Hostile) -> Re
     match lost.min().zip(last_use) {
         Some((first, last)) if last - first > LIMIT => {
             let [from, to] = ends;
-            Err(format!("{from} to {to} lost a message at {first:?} and used link {link} {:?} later", last - first))
+            Err(format!(
+                "{from} to {to} lost a message at {first:?} and used link {link} {:?} later",
+                last - first
+            ))
         }
         _ => Ok(()),
     }

@@ -48,7 +48,11 @@ pub struct Trial {
 }
 
 impl Trial {
-    pub(super) fn of(world: &World, faults: Vec<(IfId, [Fault; 2])>, worst_delay: Duration) -> Trial {
+    pub(super) fn of(
+        world: &World,
+        faults: Vec<(IfId, [Fault; 2])>,
+        worst_delay: Duration,
+    ) -> Trial {
         let resent = world.messages.iter().filter(|it| it.resent_at.is_some()).count();
         Trial { faults, messages: world.messages.len(), resent, worst_delay }
     }
@@ -175,7 +179,12 @@ pub(super) fn draw_faults(random: &mut Rng) -> [Fault; 2] {
     [[fault, fault], [fault, sound], [sound, fault]][random.usize(..3)]
 }
 
-pub(super) fn load(world: &mut World, flows: &[(IsdAs, IsdAs, f64)], duration: Duration, random: &mut Rng) {
+pub(super) fn load(
+    world: &mut World,
+    flows: &[(IsdAs, IsdAs, f64)],
+    duration: Duration,
+    random: &mut Rng,
+) {
     for _ in 0..duration.as_millis() / TICK.as_millis() {
         for &(from, to, chance) in flows {
             if random.f64() < chance {
@@ -187,7 +196,11 @@ pub(super) fn load(world: &mut World, flows: &[(IsdAs, IsdAs, f64)], duration: D
 }
 
 /// Checks delivery and policy for all flows, and delay for the `spared`. Returns their worst.
-pub(super) fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Result<Duration, String> {
+pub(super) fn judge(
+    world: &World,
+    spared: &[[IsdAs; 2]],
+    shunned: IsdAs,
+) -> Result<Duration, String> {
     if world.strays > 0 {
         return Err("a message was damaged or settled twice".into());
     }
@@ -217,7 +230,10 @@ pub(super) fn judge(world: &World, spared: &[[IsdAs; 2]], shunned: IsdAs) -> Res
             let mut sent: Vec<_> =
                 sent.map(|(after, path)| format!("{after:?} {}", **path)).collect();
             sent.dedup();
-            return Err(format!("message {place} took {delay:?}, sent {sent:?}"));
+            let ([from, to], at) = (message.ends, message.submitted);
+            return Err(format!(
+                "message {place} of {from} to {to} at {at:?} took {delay:?}, sent {sent:?}"
+            ));
         }
         worst = worst.max(delay);
     }

@@ -18,13 +18,19 @@ const EXPLAIN_WITHIN: Duration = Duration::from_secs(1);
 /// A part that lies on every path also carried the packet that got through. If it took its full
 /// share, it would soak up the blame for two failed links, and neither would be found.
 const ALIBI: f32 = 0.2;
+/// The bit of [`Fate::Lost`] that stands for the lane itself.
+const LANE: u32 = 1 << 31;
 
 impl Session {
     /// Spreads the blame for a loss over the lane's parts and the peer.
-    pub fn blame(&mut self, &Sent { piece, lane, size, at, .. }: &Sent, cx: &mut Shared) -> Fate {
+    pub fn blame(
+        &mut self,
+        &Sent { piece, lane: key, size, at, .. }: &Sent,
+        cx: &mut Shared,
+    ) -> Fate {
         let (now, nobody) = (cx.now.mono, Fate::Lost { struck: 0 });
         let (lanes, parts) = (&cx.paths.lanes, &mut cx.paths.parts);
-        let Some(lane) = lanes.get(lane) else { return nobody };
+        let Some(lane) = lanes.get(key) else { return nobody };
         // A hello may be lost because nobody is at that address, which is no link's fault.
         if matches!(piece.cargo, Cargo::Hello) || parts.marked(&lane.parts).any(|part| part.down) {
             return nobody;
@@ -59,11 +65,12 @@ impl Session {
             }
         }
         let (any, noise) = (joint(parts, peer), cx.paths.noise.chance());
-        let mut struck = 0;
+        let is_cut = parts.marked(&lane.parts).any(|part| part.doubt.is_noticed());
+        let mut struck = if is_cut || noise > 0.0 { 0 } else { LANE };
         for (place, &id) in lane.parts.iter().enumerate() {
             let (any, part) = (any / weight(id, parts), &mut parts[id]);
             let before = part.doubt;
-            if part.doubt.blame(any, noise, size, now) && place < 32 {
+            if part.doubt.blame(any, noise, size, now) && place < 31 {
                 struck |= 1 << place;
             }
             if part.doubt.is_convicted() && !before.is_convicted() {
@@ -77,6 +84,9 @@ impl Session {
             if part.doubt.exists() {
                 parts.mark(id);
             }
+        }
+        if struck & LANE != 0 {
+            cx.paths.lanes[key].record.strike();
         }
         Fate::Lost { struck }
     }
@@ -103,8 +113,11 @@ impl Session {
 /// The receipt of `sent` has come after all. Takes back the strikes that it caused.
 pub(super) fn forgive(sent: &Sent, cx: &mut Shared) {
     let Fate::Lost { struck } = sent.fate else { return };
+    if let Some(lane) = cx.paths.lanes.get_mut(sent.lane).filter(|_| struck & LANE != 0) {
+        lane.record.forgive();
+    }
     let lane = cx.paths.lanes.get(sent.lane).filter(|_| cx.now.mono - sent.due < FORGIVE_WITHIN);
-    for (place, &part) in lane.iter().flat_map(|lane| &lane.parts).take(32).enumerate() {
+    for (place, &part) in lane.iter().flat_map(|lane| &lane.parts).take(31).enumerate() {
         if struck >> place & 1 == 1 {
             cx.paths.parts.relieve(part, |part| part.doubt.forgive());
         }

@@ -30,6 +30,8 @@ const SHORT_QUEUE: Duration = Duration::from_millis(50);
 const LONG_QUEUE: Duration = Duration::from_millis(250);
 /// A timer is not put off by less than this.
 const LEAST_REPRIEVE: Duration = Duration::from_millis(10);
+/// So many packets back, an answer looks for one that it has overtaken.
+const LOOK_BACK: u32 = 32;
 
 #[derive(Clone, Copy)]
 pub(super) struct Sent {
@@ -58,6 +60,10 @@ pub(super) enum Fate {
 }
 
 impl Sent {
+    fn is_awaited(&self) -> bool {
+        matches!(self.fate, Fate::Leading | Fate::Spare)
+    }
+
     /// When its timer is next to fire.
     fn next_look(&self) -> Mono {
         match self.fate {
@@ -112,9 +118,11 @@ impl Session {
         let mut sent = self.sent.remove(number)?;
         cx.timers.cancel(sent.timer);
         self.reached = self.reached.max(sent.at);
-        cx.out.stats.false_alarms += u64::from(!matches!(sent.fate, Fate::Leading | Fate::Spare));
+        cx.out.stats.false_alarms += u64::from(!sent.is_awaited());
         forgive(&sent, cx);
-        if let Some(timing) = cx.paths.credit(sent.lane, sent.size, sent.at, now)
+        let is_on_trial = cx.paths.lanes.get(sent.lane).is_some_and(|it| cx.paths.is_on_trial(it));
+        let in_order = !is_on_trial || !self.awaits_before(number, sent.lane);
+        if let Some(timing) = cx.paths.credit(sent.lane, sent.size, sent.at, in_order, now)
             && !matches!(sent.piece.cargo, Cargo::Hello)
         {
             let is_first = self.needs(sent.piece.cargo);
@@ -127,6 +135,14 @@ impl Session {
             } else if matches!(sent.piece.cargo, Cargo::Probe(_)) && cx.patience.is_sluggish() {
                 self.favourite = None;
             }
+            // Each answer on a struck lane calls for two more probes, until it loses one or has proved good.
+            if let Cargo::Probe(size) = sent.piece.cargo
+                && in_order
+                && timing.queued < LONG_QUEUE
+                && cx.paths.is_redeeming(sent.lane, sent.at)
+            {
+                (0..2).for_each(|_| self.probe(sent.lane, size, cx));
+            }
             if matches!(sent.piece.cargo, Cargo::Part { .. }) {
                 let size = if is_first { sent.size } else { 0 };
                 cx.throttle.answered(size, now - sent.at, &timing, now);
@@ -138,6 +154,13 @@ impl Session {
         let fate = sent.fate;
         self.release(&mut sent.fate, sent.size, cx);
         Some(Sent { fate, ..sent })
+    }
+
+    /// Whether a packet that took `lane` shortly before packet `number` is still awaited.
+    fn awaits_before(&self, number: u32, lane: LaneKey) -> bool {
+        let mut before =
+            (number.saturating_sub(LOOK_BACK)..number).filter_map(|it| self.sent.get(it));
+        before.any(|it| it.lane == lane && it.is_awaited())
     }
 
     /// `sent` is the first copy of its piece to be answered. If a resend on other links had time to
@@ -222,7 +245,7 @@ impl Session {
     ) {
         cx.out.stats.timeouts += 1;
         if let Some(lane) = cx.paths.lanes.get_mut(key) {
-            lane.note_loss(at);
+            lane.record.miss(at);
             let is_explained = cx.paths.parts.marked(&lane.parts).any(|it| it.doubt.explains(at));
             if fate == Fate::Leading && !is_explained && (lane.worked_since(at) || piece.round > 1)
             {
