@@ -226,7 +226,7 @@ impl Paths {
             for part in self.parts.marked(parts) {
                 is_down |= part.down;
                 if !part.doubt.is_outweighed(record.answered, lost) {
-                    priced.total += part.doubt.penalty(self.noise.is_high(), now.mono);
+                    priced.total += part.doubt.penalty(now.mono);
                 }
                 priced.doubted += u8::from(part.doubt.is_suspect());
                 priced.is_shunned |= part.doubt.is_settled(now.mono);

@@ -13,6 +13,8 @@ use crate::SharedPath;
 /// A lane this much slower than its route's best is treated as one that loses packets, so a link
 /// cannot hold messages up by teaching senders to wait.
 const MAX_QUEUE: Duration = Duration::from_millis(250);
+/// A shorter queue is no sign of congestion.
+pub(crate) const SHORT_QUEUE: Duration = Duration::from_millis(50);
 /// No longer queue is expected of a new lane, even if most of a host's traffic meets it.
 const MAX_USUAL_QUEUE: Duration = Duration::from_millis(70);
 
@@ -110,6 +112,14 @@ impl Paths {
         record.is_struck() && record.lost < sent && self.parts.marked(parts).all(|it| it.is_sound())
     }
 
+    /// Whether a lane shows neither loss nor queues.
+    pub fn is_clear(&self, key: LaneKey) -> bool {
+        let Lane { record, parts, .. } = &self.lanes[key];
+        record.vouches()
+            && !record.is_queued
+            && !self.parts.marked(parts).any(|it| it.doubt.is_likely())
+    }
+
     /// Whether the lane or one of its parts has something to prove.
     pub fn is_on_trial(&self, lane: &Lane) -> bool {
         lane.record.is_struck() || self.parts.marked(&lane.parts).next().is_some()
@@ -168,32 +178,12 @@ impl Paths {
         let queued = excess - least.get();
         self.mean_queue = blend(self.mean_queue, queued.min(2 * MAX_QUEUE), 64);
         lane.record.answer(sent, in_order && queued < MAX_QUEUE);
+        lane.record.is_queued = queued >= SHORT_QUEUE;
         if queued < MAX_QUEUE {
-            let vouches = in_order && lane.record.vouches();
             self.toll.add(least.get() / lane.parts.len().max(1) as u32);
-            let size = if size >= lane.mtu { u16::MAX } else { size };
-            for place in 0..lane.parts.len() {
-                let part = self.lanes[key].parts[place];
-                if self.parts.is_marked(part) && (vouches || self.parts[part].doubt.is_hearsay()) {
-                    self.credit_part(part, size, sent, now);
-                }
-            }
+            self.speak_for(key, size, sent, in_order, now);
         }
         Some(Timing { over_usual, queued })
-    }
-
-    fn credit_part(&mut self, id: PartId, size: u16, sent: Mono, now: Mono) {
-        // A part that comes back after a real outage has not cried wolf, and says nothing of noise.
-        let doubt = self.parts[id].doubt;
-        let was_convicted = doubt.is_convicted() && !doubt.is_outage(now);
-        self.parts.relieve(id, |part| part.doubt.credit(size, sent, self.receipts));
-        let part = &mut self.parts[id];
-        if was_convicted && !part.doubt.is_convicted() {
-            part.acquitted_at = Some(now);
-            if !part.doubt.exists() {
-                self.noise.count_false_alarm(now);
-            }
-        }
     }
 }
 

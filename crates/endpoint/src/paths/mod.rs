@@ -4,10 +4,12 @@
 //! its measured delay. Lanes are made of *parts*, links and local routers, which all routes share:
 //! what one flow's loss shows about a link moves every other flow too.
 
+mod cases;
 mod choose;
 mod detour;
 mod diagnosis;
 mod doubt;
+mod evidence;
 mod lane;
 mod noise;
 mod parts;
@@ -24,12 +26,13 @@ use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
+use self::cases::Cases;
 pub(crate) use self::choose::{Choice, Chooser, Favourite};
 pub(crate) use self::detour::{Daring, Detour, Tried};
 use self::diagnosis::Diagnosis;
-pub(crate) use self::doubt::Doubt;
+use self::doubt::Doubt;
 use self::lane::Toll;
-pub(crate) use self::lane::{Lane, Timing};
+pub(crate) use self::lane::{Lane, SHORT_QUEUE, Timing};
 use self::noise::Noise;
 use self::parts::Part;
 pub(crate) use self::parts::{PartId, Parts};
@@ -83,6 +86,7 @@ pub(crate) struct Paths {
     /// Counts receipts, so that each is credited once.
     pub receipts: u32,
     pub requests: VecDeque<Request>,
+    cases: Cases,
     routers: Routers,
     by_purpose: BTreeMap<(IsdAs, Policy), RouteKey>,
     withdrawn: VecDeque<(Mono, LaneKey)>,

@@ -25,16 +25,7 @@ impl Noise {
     const FADE_EVERY: Duration = Duration::from_millis(50);
     /// So many may be the first losses of links that have failed.
     const ALLOWED: f32 = 8.0;
-    /// How many times the common rate a part must lose to stand out.
-    const MARGIN: f32 = 10.0;
-    const MOST: f32 = 0.3;
     const STRAYS_PER_FALSE_ALARM: u32 = 3;
-
-    /// The chance that a packet is lost although every part of its path is sound, with a margin.
-    pub fn chance(&self) -> f32 {
-        let strays = (self.strays - Self::ALLOWED).max(0.0);
-        (Self::MARGIN * strays / self.packets.max(1.0)).min(Self::MOST)
-    }
 
     pub fn is_high(&self) -> bool {
         self.strays > Self::ALLOWED

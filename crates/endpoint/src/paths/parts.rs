@@ -140,29 +140,23 @@ impl Parts {
         self.recoveries = self.recoveries.wrapping_add((!was_sound && self[id].is_sound()).into());
     }
 
-    /// Clears the suspects against which there is little.
-    pub fn pardon(&mut self) {
-        for id in self.review() {
-            if self[id].doubt.is_slight() {
-                self.relieve(id, |part| part.doubt = Doubt::default());
-            }
-        }
+    /// The parts that are marked.
+    pub fn all_marked(&self) -> Vec<PartId> {
+        let words = (0..).zip(&self.marks).filter(|(_, marks)| **marks != 0);
+        let ids = words.flat_map(|(word, _): (PartId, _)| word * 64..(word + 1) * 64);
+        ids.filter(|&id| self.is_marked(id)).collect()
     }
 
     /// Unmarks the parts that have been cleared, and returns the suspects that are up.
     pub fn review(&mut self) -> Vec<PartId> {
-        let mut doubted = Vec::new();
-        for (word, marks) in self.marks.iter_mut().enumerate().filter(|(_, marks)| **marks != 0) {
-            for (bit, part) in self.parts[word * 64..].iter().take(64).enumerate() {
-                if *marks >> bit & 1 == 0 || part.down {
-                    continue;
-                } else if part.doubt.is_suspect() {
-                    doubted.push((word * 64 + bit) as PartId);
-                } else if !part.doubt.exists() {
-                    *marks &= !(1 << bit);
-                }
+        let mut doubted = self.all_marked();
+        doubted.retain(|&id| {
+            let part = &self.parts[id as usize];
+            if !part.down && !part.doubt.exists() {
+                self.marks[id as usize / 64] &= !(1 << (id % 64));
             }
-        }
+            !part.down && part.doubt.is_suspect()
+        });
         doubted
     }
 }

@@ -19,6 +19,8 @@ pub(crate) struct Record {
     /// When the latest packets that were answered, and that were lost, had been sent.
     pub answered: Mono,
     pub lost: Mono,
+    /// The last answer had waited in a queue.
+    pub is_queued: bool,
     /// Losses since the last answer, and answers since the last loss.
     pub losses: u8,
     streak: u8,
@@ -39,6 +41,10 @@ impl Record {
         self.strikes = self.strikes.saturating_add(1);
     }
 
+    pub fn pardon(&mut self) {
+        self.strikes = 0;
+    }
+
     pub fn forgive(&mut self) {
         self.strikes = self.strikes.saturating_sub(1);
     }
@@ -56,6 +62,11 @@ impl Record {
     /// Whether it has lost a packet for certain, and has not proved good since.
     pub fn is_struck(&self) -> bool {
         self.strikes > 0
+    }
+
+    /// Whether hardly anything has passed since it lost a packet.
+    pub fn has_just_lost(&self) -> bool {
+        self.lost > Mono(0) && self.streak < 2
     }
 
     /// Whether its answers say that its parts are sound.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use tessa_clock::{Mono, Wall};
 use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
@@ -25,8 +24,6 @@ pub(crate) struct Route {
     pub(super) candidates: Vec<Candidate>,
     /// The parts of each candidate in turn.
     parts: Vec<PartId>,
-    /// The parts that all of them have.
-    pub unavoidable: SmallVec<[PartId; 4]>,
     /// The least that round trips have lately taken beyond what was announced.
     pub(super) least_excess: Least,
     pub(super) ask_more_at: Mono,
@@ -95,10 +92,6 @@ impl Route {
             });
         }
         self.parts.shrink_to_fit();
-        let in_all =
-            |part: &&PartId| self.candidates.iter().all(|it| self.blamable(it).contains(part));
-        let first = self.candidates.first().map_or(&[][..], |it| self.blamable(it));
-        self.unavoidable = first.iter().filter(in_all).copied().collect();
         self.paths = paths;
         old
     }

@@ -24,7 +24,7 @@ const CRIED_WOLF: Duration = Duration::from_secs(3);
 impl Sender {
     /// Takes a signed link state.
     pub fn set_link(&mut self, isd_as: IsdAs, interface: IfId, down: bool) {
-        let Some(link) = self.cx.paths.parts.set_down((isd_as, interface), down) else { return };
+        let Some(link) = self.cx.paths.set_down((isd_as, interface), down) else { return };
         if down {
             self.cx.failed.push(link);
         } else {
@@ -39,12 +39,13 @@ impl Sender {
     pub fn hint(&mut self, isd_as: IsdAs, interface: IfId) {
         let (now, parts) = (self.cx.now.mono, &mut self.cx.paths.parts);
         let Some(link) = parts.find((isd_as, interface)) else { return };
-        if !parts[link].doubt.is_convicted() {
+        if !parts[link].doubt.is_noticed() {
             parts[link].doubt.hint(now);
             parts[link].missed_at = now;
             parts.mark(link);
             self.cx.failed.push(link);
             self.cx.probe_at = now;
+            self.cx.paths.explain(link);
             self.cx.paths.noise.count_notice(isd_as, now);
         }
     }
@@ -98,15 +99,17 @@ impl Sender {
             return cx.now.mono + WARY_GAP;
         };
         // Where messages have no other way, they test the part too.
+        let record = cx.paths.lanes[lane].record;
         let wary = cx.paths.is_failing(&cx.paths.lanes[lane])
-            || cx.paths.parts[id].doubt.needs_few_probes()
+            || cx.paths.parts[id].doubt.is_noticed()
+            || record.has_just_lost()
             || session.favourite.is_some_and(|it| it.key == lane) && cx.paths.noise.is_high();
         let (count, gap) = if wary { (WARY_PROBES, WARY_GAP) } else { (EAGER_PROBES, EAGER_GAP) };
         let size = cx.paths.parts[id].doubt.size();
         for _ in 0..count {
             session.probe(lane, size, cx);
         }
-        if session.peer.is_convicted() {
+        if session.is_peer_at_fault() {
             cx.paths.parts[id].witness = None;
         }
         cx.now.mono + gap.max(cx.paths.round_trip(&cx.paths.lanes[lane]))

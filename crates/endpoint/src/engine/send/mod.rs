@@ -193,13 +193,14 @@ impl Sender {
             None if self.sessions.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
             None => self.start(from, to),
         };
-        let (cx, session) = (&self.cx, &self.sessions[key]);
+        let (cx, session) = (&mut self.cx, &mut self.sessions[key]);
         if session.favourite.is_none()
             && let Some(lack) = cx.paths.routes[session.route].lack.clone().filter(is_final)
         {
             return Err(NotSent::NoPaths(lack));
         }
-        let is_backed_up = cx.throttle.is_backed_up(cx.unsent, cx.now.mono);
+        let is_backed_up =
+            cx.throttle.is_backed_up(cx.unsent, cx.now.mono) && !session.has_clear_way(cx);
         if is_backed_up || cx.held + len > MAX_HOST_BYTES || !session.has_room(len) {
             return Err(NotSent::Busy);
         }
@@ -281,6 +282,9 @@ impl Sender {
 
     /// Sends whatever has become possible or necessary.
     pub fn flush(&mut self) {
+        if self.cx.paths.judge(&mut self.cx.failed, self.cx.now.mono) {
+            self.cx.probe_at = self.cx.now.mono;
+        }
         if !self.cx.failed.is_empty() {
             self.rescue();
         }

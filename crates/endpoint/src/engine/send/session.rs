@@ -13,7 +13,7 @@ use super::{SessionKey, Shared};
 use crate::engine::numbered::Numbered;
 use crate::engine::pace::Window;
 use crate::engine::{MAX_OPEN_MESSAGES, MAX_SESSION_BYTES, SENDER_IDLE};
-use crate::paths::{Chooser, Doubt, Favourite, RouteKey};
+use crate::paths::{Chooser, Favourite, RouteKey};
 use crate::ranges::Ranges;
 use crate::session::{Keys, Opening};
 use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, SharedPath, Unknown};
@@ -52,8 +52,8 @@ pub(super) struct Session {
     pub again: VecDeque<Piece>,
     pub sent: Numbered<Sent>,
     pub window: Window,
-    /// The chance that the peer's host, and not the network, is losing packets.
-    pub peer: Doubt,
+    /// Losses since the last receipt for which no part is a likely cause.
+    pub unanswered: u8,
     /// Why the handshake has not succeeded, if the peer has given a sign.
     pub obstacle: Option<Box<NotSent>>,
     /// Until when the application waits to hear that the session is open.
@@ -140,7 +140,7 @@ impl Session {
             again: VecDeque::new(),
             sent: Numbered::new(),
             window: Window::new(),
-            peer: Doubt::default(),
+            unanswered: 0,
             obstacle: None,
             connect_until: None,
             hold_until: Mono(0),
@@ -161,7 +161,7 @@ impl Session {
     }
 
     pub fn chooser(&self) -> Chooser {
-        let can_probe = self.is_open() && !self.retired && !self.peer.is_convicted();
+        let can_probe = self.is_open() && !self.retired && !self.is_peer_at_fault();
         Chooser { session: self.key, route: self.route, salt: self.salt, can_probe }
     }
 
@@ -288,7 +288,7 @@ impl Session {
             route.lack.clone().map_or(NotSent::LookupTimedOut, NotSent::NoPaths)
         } else if cx.paths.best(self.chooser(), cx.now).is_none() {
             NotSent::PathsDown
-        } else if self.is_open() && !self.peer.is_convicted() {
+        } else if self.is_open() && !self.is_peer_at_fault() {
             NotSent::Busy
         } else {
             self.obstacle.as_deref().cloned().unwrap_or(NotSent::NoAnswer)

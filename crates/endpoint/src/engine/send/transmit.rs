@@ -84,7 +84,7 @@ impl Session {
             if !self.window.is_open() || self.is_silent && self.window.in_flight > 0 {
                 return;
             }
-            if !cx.throttle.is_open() || is_new && !has_turn {
+            if (!cx.throttle.is_open() || is_new && !has_turn) && !self.has_clear_way(cx) {
                 if !std::mem::replace(&mut self.throttled, true) {
                     cx.throttled.push_back(self.key);
                 }
@@ -104,6 +104,12 @@ impl Session {
                 self.probe(lane, u16::MAX, cx);
             }
         }
+    }
+
+    /// Whether its lane shows no sign of the overload that the host meets. The throttle then spares
+    /// it, so that a peer behind a bad link does not hold up payments to all the others.
+    pub fn has_clear_way(&mut self, cx: &mut Shared) -> bool {
+        !self.is_silent && self.choose(cx).is_some_and(|it| cx.paths.is_clear(it.favourite.key))
     }
 
     /// Whether congestion has kept the next new message waiting for too long.

@@ -1,0 +1,166 @@
+//! The lanes that have lost packets, and which of their parts are to blame.
+//!
+//! A lane that loses a packet opens a case against all its parts. Packets that cross a part on other
+//! lanes count in its favour. The blame is shared out afresh from the open cases whenever they
+//! change, so it does not depend on the order of events, and none sticks to a part by mistake.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tessa_clock::Mono;
+
+use super::doubt::{CONVICTED, Finding, LIKELY};
+use super::{LaneKey, PartId};
+
+/// Past so many, the case that has been quiet for longest is dropped.
+const MOST: usize = 64;
+/// The share of packets that pass the least faulty part which must still be avoided.
+const PASS_RATE: f32 = 0.8;
+/// So many credits clear a part of a case.
+const ACQUITS: u8 = 48;
+/// From this share of a case, a part is a suspect; and from this, it stays one until it is cleared.
+const SUSPECTED: f32 = 0.02;
+const NAMED: f32 = 0.1;
+/// Where losses are common, chance is as likely a cause as a part with this many of them in a row.
+const NOISE: f32 = 4.0;
+/// A case with no loss for this long is laid to its convicted part alone, so that it ends when that
+/// one is repaired.
+const COLD: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Cases {
+    open: Vec<Case>,
+    has_changed: bool,
+}
+
+struct Case {
+    lane: LaneKey,
+    accused: SmallVec<[Accused; 8]>,
+    /// The smallest packet lost. Smaller ones that pass prove nothing.
+    size: u16,
+    /// When its first and its latest lost packet were sent.
+    first: Mono,
+    last: Mono,
+    losses: u16,
+    answers: u16,
+}
+
+struct Accused {
+    part: PartId,
+    credits: u8,
+    /// The last receipt that counted in its favour.
+    credited: u32,
+    is_named: bool,
+}
+
+impl Accused {
+    /// The chance that a faulty part would have earned its credits.
+    fn luck(&self) -> f32 {
+        PASS_RATE.powi(self.credits.into())
+    }
+}
+
+impl Case {
+    /// What it counts for. Amid noise, only losses beyond one in seven do.
+    fn weight(&self, is_noisy: bool) -> f32 {
+        let beyond = f32::from(self.losses) - f32::from(self.answers) / 6.0;
+        if is_noisy { beyond.clamp(0.0, 2.0 * NOISE) } else { 1.0 }
+    }
+}
+
+impl Cases {
+    /// A packet of `size` bytes, sent on `lane` at `sent`, was lost by one of `parts`.
+    pub fn accuse(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono) {
+        self.has_changed = true;
+        let accused = |&part: &PartId| Accused { part, credits: 0, credited: 0, is_named: false };
+        if let Some(case) = self.open.iter_mut().find(|it| it.lane == lane) {
+            (case.size, case.last) = (case.size.min(size), case.last.max(sent));
+            case.losses = case.losses.saturating_add(1);
+            return;
+        }
+        if self.open.len() >= MOST {
+            let quietest = (0..MOST).min_by_key(|&place| self.open[place].last);
+            self.open.swap_remove(quietest.unwrap_or_default());
+        }
+        let accused = parts.iter().map(accused).collect();
+        self.open.push(Case {
+            lane,
+            accused,
+            size,
+            first: sent,
+            last: sent,
+            losses: 1,
+            answers: 0,
+        });
+    }
+
+    /// A packet that was taken for lost on `lane` had only been slow.
+    pub fn forgive(&mut self, lane: LaneKey) {
+        self.has_changed = true;
+        self.open.retain_mut(|case| {
+            case.losses -= u16::from(case.lane == lane);
+            case.losses > 0
+        });
+    }
+
+    /// Closes the cases that a part known to have failed accounts for. Returns their lanes.
+    pub fn close(&mut self, part: PartId) -> Vec<LaneKey> {
+        self.has_changed = true;
+        let is_explained = |case: &mut Case| case.accused.iter().any(|it| it.part == part);
+        self.open.extract_if(.., is_explained).map(|case| case.lane).collect()
+    }
+
+    /// A packet of `size` bytes, sent on `lane` at `sent`, has been answered, and speaks for `parts`.
+    /// A receipt counts once, however many packets it answers: the loss may be on its way back.
+    pub fn credit(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono, receipt: u32) {
+        for case in self.open.iter_mut().filter(|it| size >= it.size && sent > it.first) {
+            case.answers = case.answers.saturating_add(u16::from(case.lane == lane));
+            for accused in case.accused.iter_mut().filter(|it| parts.contains(&it.part)) {
+                accused.credits += u8::from(accused.credited != receipt);
+                accused.credited = receipt;
+            }
+            case.accused.retain(|it| it.credits < ACQUITS);
+            self.has_changed = true;
+        }
+        self.open.retain(|case| !case.accused.is_empty());
+    }
+
+    /// What the open cases say of each part that they accuse, if they have changed.
+    pub fn judge(&mut self, is_noisy: bool, now: Mono) -> Option<BTreeMap<PartId, Finding>> {
+        if !std::mem::take(&mut self.has_changed) {
+            return None;
+        }
+        // One fault is likelier than several, so a part gains steeply with the cases that it fits.
+        let mut fits = BTreeMap::<PartId, f32>::new();
+        for case in &self.open {
+            for accused in &case.accused {
+                *fits.entry(accused.part).or_default() += case.weight(is_noisy) * accused.luck();
+            }
+        }
+        let mut findings = BTreeMap::<PartId, Finding>::new();
+        for case in &mut self.open {
+            let weight = case.weight(is_noisy);
+            let odds = |it: &Accused| weight.min(1.0) * it.luck() * fits[&it.part].powi(4);
+            let chance = if is_noisy { NOISE.powi(4) } else { f32::MIN_POSITIVE };
+            let all = chance + case.accused.iter().map(odds).sum::<f32>();
+            let is_convicted = |it: &Accused| odds(it) / all >= CONVICTED;
+            if now - case.last > COLD && case.accused.iter().any(is_convicted) {
+                case.accused.retain(|it| is_convicted(it));
+            }
+            for accused in &mut case.accused {
+                let share = odds(accused) / all;
+                accused.is_named = if is_noisy {
+                    share >= LIKELY || accused.is_named && weight > NOISE
+                } else {
+                    accused.is_named || share >= NAMED
+                };
+                let finding = findings.entry(accused.part).or_default();
+                finding.chance = finding.chance.max(share);
+                finding.is_suspect |= accused.is_named || share >= SUSPECTED && !is_noisy;
+                finding.size = finding.size.max(case.size);
+            }
+        }
+        Some(findings)
+    }
+}
