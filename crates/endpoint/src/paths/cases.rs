@@ -19,6 +19,8 @@ const MOST: usize = 64;
 const PASS_RATE: f32 = 0.8;
 /// So many credits clear a part of a case.
 const ACQUITS: u8 = 48;
+/// Answers this close in time have come together.
+const TOGETHER: Duration = Duration::from_millis(1);
 /// From this share of a case, a part is a suspect; and from this, it stays one until it is cleared.
 const SUSPECTED: f32 = 0.02;
 const NAMED: f32 = 0.1;
@@ -49,8 +51,8 @@ struct Case {
 struct Accused {
     part: PartId,
     credits: u8,
-    /// The last receipt that counted in its favour.
-    credited: u32,
+    /// When the last of them came.
+    credited: Mono,
     is_named: bool,
 }
 
@@ -73,7 +75,7 @@ impl Cases {
     /// A packet of `size` bytes, sent on `lane` at `sent`, was lost by one of `parts`.
     pub fn accuse(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono) {
         self.has_changed = true;
-        let accused = |&part: &PartId| Accused { part, credits: 0, credited: 0, is_named: false };
+        let accused = |&part: &PartId| Accused { part, credits: 0, credited: Mono(0), is_named: false };
         if let Some(case) = self.open.iter_mut().find(|it| it.lane == lane) {
             (case.size, case.last) = (case.size.min(size), case.last.max(sent));
             case.losses = case.losses.saturating_add(1);
@@ -112,13 +114,14 @@ impl Cases {
     }
 
     /// A packet of `size` bytes, sent on `lane` at `sent`, has been answered, and speaks for `parts`.
-    /// A receipt counts once, however many packets it answers: the loss may be on its way back.
-    pub fn credit(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono, receipt: u32) {
+    /// Answers that come together count once: they may have shared a receipt or a bundle, and their fate.
+    pub fn credit(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono, now: Mono) {
         for case in self.open.iter_mut().filter(|it| size >= it.size && sent > it.first) {
             case.answers = case.answers.saturating_add(u16::from(case.lane == lane));
             for accused in case.accused.iter_mut().filter(|it| parts.contains(&it.part)) {
-                accused.credits += u8::from(accused.credited != receipt);
-                accused.credited = receipt;
+                if now - accused.credited >= TOGETHER {
+                    (accused.credits, accused.credited) = (accused.credits + 1, now);
+                }
             }
             case.accused.retain(|it| it.credits < ACQUITS);
             self.has_changed = true;

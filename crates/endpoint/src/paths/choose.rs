@@ -108,11 +108,9 @@ impl Paths {
         let mut prices = self.prices(by, now);
         let all = prices.list.clone();
         let since = prices.unfathomed;
-        if !self.noise.is_high() {
-            prices.keep_proven(|it| {
-                !it.is_convicted && it.record.lost < since && it.own < LONG_QUEUE
-            });
-        }
+        prices.keep_proven(|it| {
+            !it.is_convicted && (it.record.lost < since || self.noise.is_high()) && it.own < LONG_QUEUE
+        });
         let route = &self.routes[by.route];
         let faults = |it: &Priced| {
             prices.diagnosis.faults_besides(route.exposure(&route.candidates[it.place]))
@@ -231,7 +229,8 @@ impl Paths {
                 priced.doubted += u8::from(part.doubt.is_suspect());
                 priced.is_shunned |= part.doubt.is_settled(now.mono);
                 priced.is_convicted |= part.doubt.is_convicted();
-                let failed_at = part.doubt.failed_at(now.mono);
+                let is_certain = part.down || part.doubt.is_noticed() || !self.noise.is_high();
+                let failed_at = part.doubt.failed_at(now.mono).filter(|_| is_certain);
                 let failed_at = failed_at.filter(|&at| !part.down || now.mono - at < FATHOMED);
                 prices.unfathomed = prices.unfathomed.min(failed_at.unwrap_or(Mono::NEVER));
             }

@@ -86,7 +86,7 @@ impl Doubt {
     /// Whether a path on which a packet sent at `answered` arrived, in a route that last lost one at
     /// `lost`, is a better bet than one that is not known, although it crosses this part.
     pub fn is_outweighed(&self, answered: Mono, lost: Mono) -> bool {
-        !self.is_convicted() && answered >= self.since - LATELY && lost < self.since - LATELY
+        !self.is_likely() && answered >= self.since - LATELY && lost < self.since - LATELY
     }
 
     /// The size of the probes that can clear it.

@@ -54,7 +54,7 @@ impl Paths {
         }
         let size = if size >= lane.mtu { u16::MAX } else { size };
         let vouches = self.noise.is_high() || in_order && lane.record.vouches();
-        self.cases.credit(key, if vouches { &marked } else { &[] }, size, sent, self.receipts);
+        self.cases.credit(key, if vouches { &marked } else { &[] }, size, sent, now);
         for id in marked {
             self.revise(id, now, |doubt| doubt.pass(sent));
         }

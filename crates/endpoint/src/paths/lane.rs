@@ -14,7 +14,7 @@ use crate::SharedPath;
 /// cannot hold messages up by teaching senders to wait.
 const MAX_QUEUE: Duration = Duration::from_millis(250);
 /// A shorter queue is no sign of congestion.
-pub(crate) const SHORT_QUEUE: Duration = Duration::from_millis(50);
+const CONGESTED: Duration = Duration::from_millis(150);
 /// No longer queue is expected of a new lane, even if most of a host's traffic meets it.
 const MAX_USUAL_QUEUE: Duration = Duration::from_millis(70);
 
@@ -115,9 +115,9 @@ impl Paths {
     /// Whether a lane shows neither loss nor queues.
     pub fn is_clear(&self, key: LaneKey) -> bool {
         let Lane { record, parts, .. } = &self.lanes[key];
-        record.vouches()
-            && !record.is_queued
-            && !self.parts.marked(parts).any(|it| it.doubt.is_likely())
+        let is_doubted = || self.parts.marked(parts).any(|it| it.doubt.is_likely());
+        let is_losing = if self.noise.is_high() { !record.vouches() || is_doubted() } else { record.is_struck() && is_doubted() };
+        !is_losing && !record.is_queued
     }
 
     /// Whether the lane or one of its parts has something to prove.
@@ -178,7 +178,7 @@ impl Paths {
         let queued = excess - least.get();
         self.mean_queue = blend(self.mean_queue, queued.min(2 * MAX_QUEUE), 64);
         lane.record.answer(sent, in_order && queued < MAX_QUEUE);
-        lane.record.is_queued = queued >= SHORT_QUEUE;
+        lane.record.is_queued = queued >= CONGESTED;
         if queued < MAX_QUEUE {
             self.toll.add(least.get() / lane.parts.len().max(1) as u32);
             self.speak_for(key, size, sent, in_order, now);

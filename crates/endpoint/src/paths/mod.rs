@@ -32,7 +32,7 @@ pub(crate) use self::detour::{Daring, Detour, Tried};
 use self::diagnosis::Diagnosis;
 use self::doubt::Doubt;
 use self::lane::Toll;
-pub(crate) use self::lane::{Lane, SHORT_QUEUE, Timing};
+pub(crate) use self::lane::{Lane, Timing};
 use self::noise::Noise;
 use self::parts::Part;
 pub(crate) use self::parts::{PartId, Parts};
@@ -83,8 +83,6 @@ pub(crate) struct Paths {
     pub lanes: SlotMap<LaneKey, Lane>,
     pub parts: Parts,
     pub noise: Noise,
-    /// Counts receipts, so that each is credited once.
-    pub receipts: u32,
     pub requests: VecDeque<Request>,
     cases: Cases,
     routers: Routers,

@@ -6,15 +6,14 @@ use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
 use super::Sender;
-use crate::paths::PartId;
+use crate::paths::{LaneKey, PartId};
 
-/// Probes per round for a part that may well be sound, and for one that keeps failing or that
-/// a single probe would clear.
-const EAGER_PROBES: usize = 12;
-const WARY_PROBES: usize = 2;
-/// The least time between rounds, for each kind.
-const EAGER_GAP: Duration = Duration::from_millis(50);
-const WARY_GAP: Duration = Duration::from_millis(250);
+/// The gap between probes of a part that may well be sound, and of one that keeps failing or that a
+/// single probe would clear. Probes go singly, since those that leave together are lost together.
+const EAGER_GAP: Duration = Duration::from_millis(8);
+const WARY_GAP: Duration = Duration::from_millis(125);
+/// How long probes wait when their budget is spent.
+const BUDGET_PAUSE: Duration = Duration::from_millis(20);
 /// A part that no message has had to avoid for this long is no longer probed.
 const MISSED_WITHIN: Duration = Duration::from_secs(10);
 /// For this long after a false alarm, what is in flight over a part waits for its timeouts. A full
@@ -77,18 +76,19 @@ impl Sender {
         let mut turns: Vec<_> = missed.map(|&id| (parts[id].probe_at, id)).collect();
         turns.sort_unstable();
         self.cx.probe_at = Mono::NEVER;
+        let mut probed = Vec::new();
         for (mut at, id) in turns {
             // A part that finds the budget spent keeps its place in the queue.
             if at <= now && self.cx.may_probe() {
-                at = self.probe(id);
+                at = self.probe(id, &mut probed);
                 self.cx.paths.parts[id].probe_at = at;
             }
-            self.cx.probe_at = self.cx.probe_at.min(at.max(now + EAGER_GAP));
+            self.cx.probe_at = self.cx.probe_at.min(if at > now { at } else { now + BUDGET_PAUSE });
         }
     }
 
-    /// Sends one round of probes across a part. Returns the time of the next.
-    fn probe(&mut self, id: PartId) -> Mono {
+    /// Sends a probe across a part, unless one of those just `probed` will do. Returns the time of the next.
+    fn probe(&mut self, id: PartId, probed: &mut Vec<(LaneKey, u16)>) -> Mono {
         let cx = &mut self.cx;
         let witness = cx.paths.parts[id].witness.and_then(|key| self.sessions.get_mut(key));
         let found = witness.filter(|session| session.is_open()).and_then(|session| {
@@ -104,14 +104,14 @@ impl Sender {
             || cx.paths.parts[id].doubt.is_noticed()
             || record.has_just_lost()
             || session.favourite.is_some_and(|it| it.key == lane) && cx.paths.noise.is_high();
-        let (count, gap) = if wary { (WARY_PROBES, WARY_GAP) } else { (EAGER_PROBES, EAGER_GAP) };
         let size = cx.paths.parts[id].doubt.size();
-        for _ in 0..count {
+        if !probed.contains(&(lane, size)) {
+            probed.push((lane, size));
             session.probe(lane, size, cx);
         }
         if session.is_peer_at_fault() {
             cx.paths.parts[id].witness = None;
         }
-        cx.now.mono + gap.max(cx.paths.round_trip(&cx.paths.lanes[lane]))
+        cx.now.mono + if wary { WARY_GAP } else { EAGER_GAP }
     }
 }

@@ -11,7 +11,7 @@ use super::timers::TimerKey;
 use super::transmit::{Cargo, Piece};
 use crate::Outcome;
 use crate::packet::{Note, Verdict};
-use crate::paths::{LaneKey, PartId, SHORT_QUEUE};
+use crate::paths::{LaneKey, PartId};
 
 /// How long a lost packet is remembered, so that a very slow path can still be measured.
 const REMEMBER: Duration = Duration::from_secs(3);
@@ -24,6 +24,8 @@ const GONE_AFTER: Duration = Duration::from_millis(900);
 const LAG_MARGIN: Duration = Duration::from_millis(100);
 /// How long a session waits when the peer has no room.
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(50);
+/// A window does not grow while packets queue for longer than this.
+const SHORT_QUEUE: Duration = Duration::from_millis(50);
 /// After a queue this long, other lanes are tried.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
 /// A timer is not put off by less than this.
@@ -77,7 +79,6 @@ impl Session {
     pub fn on_receipt(&mut self, below: u32, notes: impl Iterator<Item = Note>, cx: &mut Shared) {
         self.heard = cx.now.mono;
         (self.unanswered, self.is_silent) = (0, false);
-        cx.paths.receipts = cx.paths.receipts.wrapping_add(1);
         let mut completed = None;
         for note in notes {
             for number in note.numbers() {
