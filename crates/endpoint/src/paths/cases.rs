@@ -75,7 +75,8 @@ impl Cases {
     /// A packet of `size` bytes, sent on `lane` at `sent`, was lost by one of `parts`.
     pub fn accuse(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono) {
         self.has_changed = true;
-        let accused = |&part: &PartId| Accused { part, credits: 0, credited: Mono(0), is_named: false };
+        let accused =
+            |&part: &PartId| Accused { part, credits: 0, credited: Mono(0), is_named: false };
         if let Some(case) = self.open.iter_mut().find(|it| it.lane == lane) {
             (case.size, case.last) = (case.size.min(size), case.last.max(sent));
             case.losses = case.losses.saturating_add(1);
@@ -165,5 +166,60 @@ impl Cases {
             }
         }
         Some(findings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotmap::KeyData;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn lane(number: usize) -> LaneKey {
+        KeyData::from_ffi(number as u64).into()
+    }
+
+    fn losing(lanes: &[&[PartId]], size: u16) -> Cases {
+        let mut cases = Cases::default();
+        for (number, parts) in lanes.iter().enumerate() {
+            cases.accuse(lane(number), parts, size, Mono::START);
+        }
+        cases
+    }
+
+    fn pass(cases: &mut Cases, part: PartId, size: u16, times: u32, gap: Duration) {
+        for turn in 0..times {
+            cases.credit(lane(99), &[part], size, Mono::START + MS, Mono::START + gap * turn);
+        }
+    }
+
+    fn convicted(cases: &mut Cases) -> Vec<PartId> {
+        let findings = cases.judge(false, Mono::START).unwrap();
+        findings.into_iter().filter(|(_, it)| it.chance >= CONVICTED).map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn the_part_common_to_failed_paths_is_convicted() {
+        assert_eq!(convicted(&mut losing(&[&[0, 1, 2], &[3, 1, 4], &[5, 1, 6]], 100)), [1]);
+    }
+
+    #[test]
+    fn blame_moves_on_to_two_faults_once_the_part_that_they_share_proves_sound() {
+        let mut cases = losing(&[&[0, 1, 2], &[0, 1, 3], &[0, 4, 5], &[0, 4, 6]], 100);
+        assert_eq!(convicted(&mut cases), [0]);
+        pass(&mut cases, 0, 100, 10, MS);
+        assert_eq!(convicted(&mut cases), [1, 4]);
+    }
+
+    #[test]
+    fn clearing_takes_many_separate_successes_of_the_lost_size() {
+        let mut cases = losing(&[&[0]], 1400);
+        pass(&mut cases, 0, 300, 1000, MS);
+        pass(&mut cases, 0, 1400, 1000, Duration::ZERO);
+        assert_eq!(convicted(&mut cases), [0]);
+        pass(&mut cases, 0, 1400, ACQUITS.into(), MS);
+        assert!(cases.judge(false, Mono::START).unwrap().is_empty());
     }
 }

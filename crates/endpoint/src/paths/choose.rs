@@ -76,6 +76,8 @@ pub(super) struct Priced {
     pub doubted: u8,
     pub is_shunned: bool,
     pub is_convicted: bool,
+    /// One of its parts has been a likely cause of loss for some time.
+    is_left: bool,
     record: Record,
 }
 
@@ -91,6 +93,20 @@ pub(super) struct Prices {
 }
 
 impl Prices {
+    /// Drops the paths that flows have left for good reason, as long as another has had no worse
+    /// than one overdue receipt. That may be a mere delay, and is no cause to go back.
+    pub fn stay_away(&mut self) {
+        let is_refuge = |it: &Priced| {
+            !it.is_left
+                && !it.record.is_struck()
+                && it.record.losses <= 1
+                && it.own < FAILING + LONG_QUEUE
+        };
+        if self.list.iter().any(is_refuge) {
+            self.list.retain(|it| !it.is_left);
+        }
+    }
+
     /// Links fail together, and a host hears only of those that it uses. So between a failure and
     /// the link states that follow it, paths that have worked since are the only safe ones. This
     /// drops the others, and those that are not `fit`, unless none would be left.
@@ -108,8 +124,11 @@ impl Paths {
         let mut prices = self.prices(by, now);
         let all = prices.list.clone();
         let since = prices.unfathomed;
+        prices.stay_away();
         prices.keep_proven(|it| {
-            !it.is_convicted && (it.record.lost < since || self.noise.is_high()) && it.own < LONG_QUEUE
+            !it.is_convicted
+                && (it.record.lost < since || self.noise.is_high())
+                && it.own < LONG_QUEUE
         });
         let route = &self.routes[by.route];
         let faults = |it: &Priced| {
@@ -218,6 +237,7 @@ impl Paths {
                 doubted: 0,
                 is_shunned: false,
                 is_convicted: false,
+                is_left: false,
                 record,
             };
             let mut is_down = false;
@@ -228,6 +248,7 @@ impl Paths {
                 }
                 priced.doubted += u8::from(part.doubt.is_suspect());
                 priced.is_shunned |= part.doubt.is_settled(now.mono);
+                priced.is_left |= part.doubt.is_settled(now.mono) && part.doubt.is_likely();
                 priced.is_convicted |= part.doubt.is_convicted();
                 let is_certain = part.down || part.doubt.is_noticed() || !self.noise.is_high();
                 let failed_at = part.doubt.failed_at(now.mono).filter(|_| is_certain);

@@ -62,6 +62,9 @@ impl Paths {
     /// or is signed down.
     pub fn detour(&mut self, by: Chooser, need: Detour, now: Now) -> SmallVec<[LaneKey; 4]> {
         let mut prices = self.prices(by, now);
+        if need.daring == Daring::Proven {
+            prices.stay_away();
+        }
         if need.daring == Daring::Proven && now.mono - prices.unfathomed < FATHOMED {
             prices.keep_proven(|it| !it.is_convicted);
         }

@@ -116,7 +116,11 @@ impl Paths {
     pub fn is_clear(&self, key: LaneKey) -> bool {
         let Lane { record, parts, .. } = &self.lanes[key];
         let is_doubted = || self.parts.marked(parts).any(|it| it.doubt.is_likely());
-        let is_losing = if self.noise.is_high() { !record.vouches() || is_doubted() } else { record.is_struck() && is_doubted() };
+        let is_losing = if self.noise.is_high() {
+            !record.vouches() || is_doubted()
+        } else {
+            record.is_struck() && is_doubted()
+        };
         !is_losing && !record.is_queued
     }
 

@@ -85,6 +85,37 @@ fn two_hostile_links_or_a_whole_machine_failing_at_once_keep_the_promises_too() 
     }
 }
 
+#[test]
+fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
+    let trials: Vec<_> = (0..24).map(|seed| trial_of(Trouble::Tangle, seed).unwrap()).collect();
+    assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
+}
+
+#[test]
+fn probes_that_share_a_bundle_do_not_clear_a_link_that_loses_whole_bundles() {
+    let mut world = diamond();
+    world.link(1).wait = ms(5);
+    world.link(1).faults[0].bundle_loss = 0.25;
+    let began = world.now.mono;
+    stream(&mut world, 100, ms(10), 20 * SECOND);
+    assert!(world.messages.iter().filter_map(|it| it.last_use(1)).all(|at| at - began < SECOND));
+}
+
+#[test]
+fn a_peer_behind_a_bad_link_holds_up_no_other() {
+    let carol = IsdAs::new(1, 3);
+    let mut world = warmed(&[(ALICE, BOB, 10), (ALICE, carol, 10)]);
+    world.start(carol, Default::default());
+    world.link(1).faults[0].loss = 0.6;
+    for _ in 0..500 {
+        world.send(ALICE, carol, 1000);
+        stream(&mut world, 1000, ms(1), ms(10));
+    }
+    world.run(6 * SECOND);
+    let mut delays = world.messages.iter().filter(|it| it.ends[1] == carol).map(|it| it.delay());
+    assert!(delays.all(|delay| delay.is_some_and(|delay| delay < ms(100))));
+}
+
 /// Each of these once broke a promise, mostly because the host's only router took the blame.
 #[test]
 fn a_part_that_lies_on_every_path_does_not_hide_two_failed_links() {
