@@ -17,6 +17,7 @@ mod ports;
 mod settings;
 mod topology;
 mod topology_json;
+mod unique;
 
 use std::path::{Path, PathBuf};
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessa_wire::IfId;
 
 use crate::Topology;
+use crate::unique::unique;
 
 const VERSION: u32 = 1;
 
@@ -27,7 +28,7 @@ pub struct Settings {
     /// How long the segments that this member originates last.
     pub segment_lifetime_s: f64,
     /// Each link's one-way delay, which beacons announce.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unique")]
     pub latency_ms: BTreeMap<IfId, f64>,
     /// Interfaces to announce as down while they still forward.
     pub drained: BTreeSet<IfId>,
@@ -35,6 +36,7 @@ pub struct Settings {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub host_ip: Option<IpAddr>,
     /// Per router or replica, by its name in the topology.
+    #[serde(deserialize_with = "unique")]
     pub nodes: BTreeMap<String, NodeSettings>,
 }
 

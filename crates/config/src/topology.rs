@@ -10,6 +10,9 @@ use tessa_wire::{IfId, IsdAs, LinkTo};
 use crate::PortRange;
 use crate::topology_json::TopologyJson;
 
+/// Below this, a packet has no room for a path and a message.
+const MIN_MTU: u16 = 512;
+
 /// What SCION's `topology.json` says.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "TopologyJson", into = "TopologyJson")]
@@ -128,6 +131,10 @@ impl Topology {
         if !(1..=5).contains(&self.replicas.len()) {
             let count = self.replicas.len();
             return Err(format!("control_service lists {count} replicas; run 1, 3 or 5"));
+        }
+        let mtus = self.interfaces().map(|interface| interface.mtu).chain([self.mtu]);
+        if let Some(mtu) = mtus.min().filter(|mtu| *mtu < MIN_MTU) {
+            return Err(format!("an mtu of {mtu} carries no message; the least is {MIN_MTU}"));
         }
         let mut seen = BTreeSet::new();
         for interface in self.interfaces() {

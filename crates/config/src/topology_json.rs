@@ -7,6 +7,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
+use crate::unique::unique;
 use crate::{Bfd, Interface, PortRange, Router, Service, Topology};
 
 #[derive(Serialize, Deserialize)]
@@ -18,8 +19,9 @@ pub(crate) struct TopologyJson {
     attributes: Vec<Attribute>,
     #[serde(default)]
     dispatched_ports: Option<PortRange>,
+    #[serde(deserialize_with = "unique")]
     control_service: BTreeMap<String, ServiceJson>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "unique")]
     border_routers: BTreeMap<String, RouterJson>,
     // SCION's other keys, which mean nothing to us.
     #[serde(default, skip_serializing, rename = "timestamp")]
@@ -57,6 +59,7 @@ struct ServiceJson {
 #[serde(deny_unknown_fields)]
 struct RouterJson {
     internal_addr: SocketAddr,
+    #[serde(deserialize_with = "unique")]
     interfaces: BTreeMap<IfId, InterfaceJson>,
 }
 

@@ -52,6 +52,10 @@ fn mistakes_are_named() {
         ("PARENT", "core", "interface 41 is a core link"),
         ("PARENT", "peer", "needs remote_interface_id"),
         ("31000-32767", "9-1", "not a port range"),
+        ("1280", "128", "an mtu of 128"),
+        ("}}}}}", r#"}}, "41": {}}}}"#, r#""41" is listed a second time at line 8"#),
+        ("}}}}}", r#"}}}}, "router-A": {}}"#, r#""router-A" is listed a second time"#),
+        (r#"31000"}}"#, r#"31000"}, "control-1": {}}"#, r#""control-1" is listed a second time"#),
     ] {
         let error = load(&TOPOLOGY.replace(from, to), "{}").unwrap_err();
         assert!(error.contains("topology.json") && error.contains(expected), "{error}");
@@ -61,6 +65,8 @@ fn mistakes_are_named() {
         (r#"{"drained": [7]}"#, "interface 7"),
         (r#"{"nodes": {"router-B": {}}}"#, "router-B"),
         (r#"{"bundle": false}"#, "unknown field `bundle`"),
+        (r#"{"latency_ms": {"41": 1, "41": 2}}"#, r#""41" is listed a second time"#),
+        (r#"{"nodes": {"router-A": {}, "router-A": {}}}"#, r#""router-A" is listed a second"#),
     ] {
         let error = load(TOPOLOGY, settings).unwrap_err();
         assert!(error.contains("tessa.json") && error.contains(expected), "{error}");
