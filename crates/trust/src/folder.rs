@@ -352,8 +352,17 @@ pub fn read_blocks(path: &Path, label: &str) -> Result<Vec<Vec<u8>>, FolderError
     if let [0x30, 0x81..=0x83, ..] = bytes[..] {
         return Ok(vec![bytes]);
     }
-    let blocks = at(path, pem::parse_many(bytes))?.into_iter();
-    Ok(blocks.filter(|block| block.tag().ends_with(label)).map(Pem::into_contents).collect())
+    let blocks = at(path, pem::parse_many(&bytes))?;
+    // The parser passes over a block without an end, and with it a voter or a member's next key.
+    let text = String::from_utf8_lossy(&bytes);
+    if text.matches("-----BEGIN ").count() > blocks.len() {
+        return at(path, Err("is cut short: a PEM block has no END line"));
+    }
+    Ok(blocks
+        .into_iter()
+        .filter(|block| block.tag().ends_with(label))
+        .map(Pem::into_contents)
+        .collect())
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, FolderError> {
