@@ -50,7 +50,7 @@ impl Source<'_> {
                     let rest = rest.chars().skip(column.saturating_sub(1) as usize).take(40);
                     format!("expected {wanted}, but found {:?}", rest.collect::<String>())
                 }
-                None => with_likely_key(message),
+                None => in_plain_words(message),
             };
             InputError { file: self.0.to_owned(), line, message }
         })
@@ -129,10 +129,17 @@ fn wanted(complaint: &str) -> Option<&'static str> {
     })
 }
 
-/// Adds the nearest known name to serde's complaint about an unknown one.
-fn with_likely_key(message: &str) -> String {
+/// The parser's complaint about a key, with the likely fix.
+fn in_plain_words(message: &str) -> String {
+    if let Some(rest) = message.strip_prefix("duplicate mapping key: ") {
+        let key = rest.rsplit_once(", set ").map_or(rest, |(key, _)| key);
+        return format!("`{key}` is given a second time; remove one");
+    }
     let hint = message.split_once("`, expected ").map(|(before, known)| {
         let typed = before.rsplit('`').next().unwrap_or_default();
+        if typed.contains(':') {
+            return "; put a space after the colon".to_owned();
+        }
         likely(typed, known.split([' ', ',', '`']).filter(|word| !["one", "of"].contains(word)))
     });
     format!("{}{}", message.replacen("unknown field", "unknown key", 1), hint.unwrap_or_default())
