@@ -1,4 +1,4 @@
-//! `tessa control`.
+//! `tessa control`: one of a member's control replicas.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -6,7 +6,6 @@ use std::process::ExitCode;
 use tessa_clock::Clock;
 use tessa_control::NoHooks;
 
-/// Runs one control replica. SIGHUP makes it read the member's folder again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The replica's name under `control_service` in topology.json.

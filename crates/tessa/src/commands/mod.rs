@@ -1,9 +1,18 @@
-//! One module per command.
+//! One module per command. `host` and `lookup` hold what several share.
+
+/// Prints a line on what a command has done. A reader that has gone is no reason to stop half way,
+/// as `println!` would.
+macro_rules! say {
+    ($($line:tt)*) => {
+        drop($crate::commands::print(&(format!($($line)*) + "\n")))
+    };
+}
 
 mod control;
 mod doctor;
 mod host;
 mod lab;
+mod lookup;
 mod paths;
 mod ping;
 mod pki;
@@ -13,10 +22,12 @@ mod send;
 mod traceroute;
 mod tunnel;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run one of a member's control replicas.
     Control(control::Args),
     /// Start whole networks, load them, break them and check the promises.
     Lab(lab::Args),
@@ -56,5 +67,13 @@ impl Command {
             Command::Recv(args) => recv::run(args),
             Command::Tunnel(args) => tunnel::run(args),
         }
+    }
+}
+
+/// Prints a listing, of which the reader may want only the start.
+fn print(text: &str) -> io::Result<()> {
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written,
     }
 }

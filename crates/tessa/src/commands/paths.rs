@@ -1,18 +1,17 @@
 //! `tessa paths`: the verified paths from this network to another.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde_json::{Value, json};
 use tessa_clock::Clock;
 use tessa_config::{Member, Topology};
-use tessa_endpoint::directory::{Client, Options};
-use tessa_path::set::Breadth;
 use tessa_path::{Path, Policy, Rejection};
 use tessa_wire::IsdAs;
+
+use super::lookup::{self, USUAL_PATHS, USUAL_TIMEOUT_S, read_policy};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,20 +20,20 @@ pub struct Args {
     /// This member's folder.
     #[arg(long, value_name = "NETDIR")]
     net: PathBuf,
-    /// Lists only paths that this policy allows, and says why others are rejected.
+    /// List only paths that this policy allows, and say why others are rejected.
     #[arg(long, value_name = "FILE")]
     policy: Option<PathBuf>,
-    /// Prints JSON.
+    /// Print JSON.
     #[arg(long)]
     json: bool,
     /// The most paths to list.
-    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u16).range(1..=2_000))]
+    #[arg(long, default_value_t = USUAL_PATHS, value_parser = clap::value_parser!(u16).range(1..=2_000))]
     max: u16,
-    /// Bypasses the path servers' caches.
+    /// Bypass the path servers' caches.
     #[arg(long)]
     fresh: bool,
     /// Seconds to wait for path servers that are busy or silent.
-    #[arg(long, default_value_t = 8, value_name = "SECONDS")]
+    #[arg(long, default_value_t = USUAL_TIMEOUT_S, value_name = "SECONDS")]
     timeout: u16,
 }
 
@@ -43,10 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(!args.dst.is_wildcard(), "{} is a wildcard; name one network", args.dst);
     let policy = read_policy(args.policy.as_deref())?;
     let (member, clock) = (Member::load(&args.net)?, Clock::system());
-    let trust = tessa_trust::Credentials::load(&args.net)?.trust_store(clock.now().wall)?;
-    let max = args.max.into();
-    let options = Options { paths: max, enough: max, breadth: Breadth::Usual, fresh: args.fresh };
-    let mut client = Client::open(&member.topology, trust, options, clock.now())?;
+    let mut client = lookup::client(&member, args.max, args.fresh, &clock)?;
     let timeout = Duration::from_secs(args.timeout.into());
 
     let found = client.find(args.dst, &policy, &clock, timeout);
@@ -65,21 +61,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         to_text(paths, &rejected)
     };
-    match std::io::stdout().write_all(output.as_bytes()) {
-        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => return Err(error.into()),
-        _ => {}
-    }
+    super::print(&output)?;
     if let Err(why) = found {
         eprintln!("tessa: {why}");
         return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// The policy in a file; without one, the policy that allows all.
-pub fn read_policy(file: Option<&std::path::Path>) -> anyhow::Result<Policy> {
-    let Some(file) = file else { return Ok(Policy::default()) };
-    Policy::parse(&tessa_config::read_text(file)?).with_context(|| file.display().to_string())
 }
 
 fn to_text(paths: &[Path], rejected: &[(&Path, Rejection)]) -> String {

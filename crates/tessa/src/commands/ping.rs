@@ -9,13 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tessa_clock::Clock;
 use tessa_config::Member;
-use tessa_endpoint::directory::{Client, Options};
 use tessa_endpoint::{Answer, Pinger};
 use tessa_wire::{IsdAs, ScionAddr};
 
-use super::paths::read_policy;
-
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
+use super::lookup::{self, USUAL_PATHS, USUAL_TIMEOUT_S, read_policy};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,12 +39,12 @@ pub struct Target {
     /// This member's folder.
     #[arg(long, value_name = "NETDIR")]
     net: PathBuf,
-    /// Uses only paths that this policy allows.
+    /// Use only paths that this policy allows.
     #[arg(long, value_name = "FILE")]
     policy: Option<PathBuf>,
     /// Which path, as `tessa paths` numbers them.
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=50))]
-    path: u8,
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=USUAL_PATHS.into()))]
+    path: u16,
     /// How long to wait for each answer.
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
@@ -84,10 +81,9 @@ impl Target {
         let (policy, dst) = (read_policy(self.policy.as_deref())?, self.dst.isd_as);
         let (member, clock) = (Member::load(&self.net)?, Clock::system());
         ensure!(dst != member.topology.isd_as, "{dst} is this network; name another");
-        let trust = tessa_trust::Credentials::load(&self.net)?.trust_store(clock.now().wall)?;
-        let options = Options { paths: 50, enough: 50, ..Options::default() };
-        let mut client = Client::open(&member.topology, trust, options, clock.now())?;
-        let paths = match client.find(dst, &policy, &clock, LOOKUP_TIMEOUT) {
+        let mut client = lookup::client(&member, USUAL_PATHS, false, &clock)?;
+        let timeout = Duration::from_secs(USUAL_TIMEOUT_S.into());
+        let paths = match client.find(dst, &policy, &clock, timeout) {
             Ok(paths) => paths,
             Err(why) => {
                 eprintln!("tessa: {why}");

@@ -20,13 +20,13 @@ const PREVIEW_BYTES: usize = 60;
 pub struct Args {
     #[command(flatten)]
     host: HostArgs,
-    /// Exits after this many messages.
+    /// Exit after this many messages.
     #[arg(long, value_name = "N")]
     count: Option<u64>,
-    /// Saves each message there as a numbered file, on disk before it is acknowledged.
+    /// Save each message there as a numbered file, on disk before it is acknowledged.
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
-    /// Admits only these members; 0 is a wildcard [default: all].
+    /// Admit only these members; 0 is a wildcard [default: all].
     #[arg(long, value_name = "ISD-AS", num_args = 1..)]
     allow: Vec<IsdAs>,
 }

@@ -1,7 +1,7 @@
 //! `tessa send`: files as messages.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tessa_endpoint::{Address, EndpointOptions, MAX_MESSAGE};
 
 use super::host::{HostArgs, block_on};
-use super::paths::read_policy;
+use super::lookup::read_policy;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +21,7 @@ pub struct Args {
     files: Vec<PathBuf>,
     #[command(flatten)]
     host: HostArgs,
-    /// Uses only paths that this policy allows.
+    /// Use only paths that this policy allows.
     #[arg(long, value_name = "FILE")]
     policy: Option<PathBuf>,
     /// How long to keep trying each message [default: 5, and 1 more per MiB].
@@ -48,11 +48,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                     let paths: Vec<_> =
                         acknowledged.paths.iter().map(|it| it.to_string()).collect();
                     let paths = paths.join("; ");
-                    // A reader that has gone is no reason to stop half way.
-                    let _ = writeln!(
-                        std::io::stdout(),
-                        "{name}: acknowledged, {len} bytes over {paths}"
-                    );
+                    say!("{name}: acknowledged, {len} bytes over {paths}");
                 }
                 Err(error) => {
                     eprintln!("{name}: {error}");

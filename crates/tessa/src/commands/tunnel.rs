@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, lookup_host};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::host::{HostArgs, block_on};
-use super::paths::read_policy;
+use super::lookup::read_policy;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,7 +49,7 @@ enum Side {
 struct Common {
     #[command(flatten)]
     host: HostArgs,
-    /// Sends only over paths that this policy allows. SIGHUP reads it again.
+    /// Send only over paths that this policy allows. SIGHUP reads it again.
     #[arg(long, value_name = "FILE")]
     policy: Option<PathBuf>,
 }

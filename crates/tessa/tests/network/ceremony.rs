@@ -124,6 +124,26 @@ fn a_ca_does_not_hand_a_members_name_to_other_keys() {
 }
 
 #[test]
+fn a_file_that_is_cut_short_is_refused_although_its_first_blocks_are_whole() {
+    let desk = Desk::founded();
+    for name in ["b.crt", "m.csr"] {
+        let whole = fs::read(desk.0.path().join(name)).unwrap();
+        fs::write(desk.0.path().join(name), &whole[..whole.len() - 100]).unwrap();
+    }
+    desk.refuses("trc build a.crt b.crt --cores 7-1 --out 1.pld", "b.crt: is cut short");
+    desk.refuses("approve m.csr --net a --out m.pem", "m.csr: is cut short");
+}
+
+#[test]
+fn a_step_is_finished_although_nobody_reads_what_it_prints() {
+    let desk = Desk::founded();
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    desk.pki("cert 7-1 regular root --net a --out new.crt").stdout(writer).succeeds();
+    desk.all("trc build new.crt --after 1.trc --grace 1h --out 2.pld");
+}
+
+#[test]
 fn scion_pki_verifies_our_trcs_and_chains() {
     let Some(programs) = folder_from("TESSA_SCION_BIN") else { return };
     let desk = Desk::founded();

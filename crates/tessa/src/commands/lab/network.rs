@@ -10,6 +10,7 @@ use tessa_lab::scenario::Event;
 use tessa_lab::{LabDir, Scenario, events};
 
 use super::{Dir, UnderlayArgs};
+use crate::commands::print;
 
 #[derive(clap::Args)]
 pub struct UpArgs {
@@ -60,10 +61,7 @@ pub fn status(dir: &Path) -> Result<()> {
         };
         text += &format!("{:width$}  {word:8} {pid:>8}  {}{cause}\n", node.name, node.addr);
     }
-    match io::stdout().write_all(text.as_bytes()) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
+    Ok(print(&text)?)
 }
 
 pub fn fault(event: &str, dir: &Path) -> Result<()> {

@@ -35,10 +35,10 @@ pub fn run(args: Args) -> ExitCode {
 fn one(seed: u64) -> bool {
     tessa_ops::init_logs();
     let run = sim::run_seed(seed);
-    run.story.iter().for_each(|line| println!("{line}"));
+    run.story.iter().for_each(|line| say!("{line}"));
     print_checks(&run.checked);
-    run.violations.iter().for_each(|violation| println!("{violation}"));
-    println!(
+    run.violations.iter().for_each(|violation| say!("{violation}"));
+    say!(
         "Seed {seed} left the trace {:016x} and broke {} checks.",
         run.trace,
         run.violations.len()
@@ -57,7 +57,7 @@ fn many(args: &Args) -> bool {
         args.from..args.from.saturating_add(args.seeds),
         threads,
         |seed, failure| {
-            failure.into_iter().for_each(|failure| println!("seed {seed}: {failure}"));
+            failure.into_iter().for_each(|failure| say!("seed {seed}: {failure}"));
             let done = done.fetch_add(1, Ordering::Relaxed) + 1;
             if shows_progress {
                 eprint!("{done} of {}\r", args.seeds);
@@ -65,18 +65,18 @@ fn many(args: &Args) -> bool {
         },
     );
     print_checks(&batch.checked);
-    println!(
+    say!(
         "{} of {} seeds broke a promise, in {:.1?}.",
         batch.failures.len(),
         done.into_inner(),
         began.elapsed()
     );
     if let Some(seed) = batch.failures.keys().next() {
-        println!("To see one: tessa lab simulate --seed {seed}");
+        say!("To see one: tessa lab simulate --seed {seed}");
     }
     batch.failures.is_empty()
 }
 
 fn print_checks(checked: &Tally) {
-    checked.iter().for_each(|(promise, count)| println!("{promise:<24}{count:>12} checks"));
+    checked.iter().for_each(|(promise, count)| say!("{promise:<24}{count:>12} checks"));
 }

@@ -1,9 +1,9 @@
 //! `tessa lab topology`.
 
-use std::io::Write;
-
 use anyhow::Result;
 use tessa_lab::topology::Shape;
+
+use crate::commands::print;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,5 +31,5 @@ pub fn run(args: Args) -> Result<()> {
     let usual = Shape::new(args.networks, args.domains, args.neighbours);
     let endpoints = args.endpoints.unwrap_or(usual.endpoints);
     let shape = Shape { endpoints, link_factor: args.link_factor, seed: args.seed, ..usual };
-    Ok(std::io::stdout().write_all(shape.generate()?.to_string().as_bytes())?)
+    Ok(print(&shape.generate()?.to_string())?)
 }

@@ -61,8 +61,8 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
     write_public(&args.out, chain_pem(&chain).as_bytes())?;
     args.net.folder().save_issued(&chain)?;
     args.net.folder().save_authority(&authority)?;
-    println!("enrolled {member}, digest {digest}; {RELOAD}");
-    println!("wrote {}, valid {}", args.out.display(), chain.validity());
+    say!("enrolled {member}, digest {digest}; {RELOAD}");
+    say!("wrote {}, valid {}", args.out.display(), chain.validity());
     Ok(())
 }
 
@@ -101,7 +101,7 @@ pub fn retire(args: RetireArgs) -> Result<()> {
         ensure!(entry.retire_key(), "{member} has no next key enrolled; nothing was changed");
     }
     args.net.folder().save_authority(&authority)?;
-    println!("moved {} members on to their next keys; {RELOAD}", members.len());
+    say!("moved {} members on to their next keys; {RELOAD}", members.len());
     Ok(())
 }
 
@@ -118,7 +118,7 @@ pub fn unenrol(args: UnenrolArgs) -> Result<()> {
     let mut authority = authority(&args.net)?;
     authority.register.remove(&args.member).ok_or(CannotIssue::NotEnrolled(args.member))?;
     args.net.folder().save_authority(&authority)?;
-    println!("took {} out of the register; {RELOAD}", args.member);
+    say!("took {} out of the register; {RELOAD}", args.member);
     Ok(())
 }
 
@@ -142,10 +142,10 @@ pub fn ban(args: BanArgs, now: Wall) -> Result<()> {
     let earlier = trust.ban(member).filter(|ban| ban.trc() == trc.id());
     let after = earlier.map_or(Wall(0), |ban| ban.decided_at + Duration::from_nanos(1));
     let ban = authority.ban(member, args.lift, now.max(after), trc)?;
-    println!("saved {}", args.net.folder().save_ban(&ban)?.display());
+    say!("saved {}", args.net.folder().save_ban(&ban)?.display());
     let took = replicas::hand_over(&args.net, &[Material::Ban(ban)])?;
     ensure!(took > 0, "no replica took it, so it has no effect until one starts or reloads");
-    println!("{member} is {}", if args.lift { "no longer banned" } else { "banned" });
+    say!("{member} is {}", if args.lift { "no longer banned" } else { "banned" });
     Ok(())
 }
 

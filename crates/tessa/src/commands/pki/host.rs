@@ -43,7 +43,7 @@ pub struct KeyArgs {
 fn key(args: KeyArgs) -> Result<()> {
     let spki = host_folder(&args.net)?.keep_host_key()?.public().spki();
     write_public(&args.out, to_pem(KEY_LABEL, [&spki]).as_bytes())?;
-    println!("digest {}", digest(&spki));
+    say!("digest {}", digest(&spki));
     Ok(())
 }
 
@@ -81,7 +81,7 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     member.save()?;
     folder.save_grants(&grants)?;
-    println!(
+    say!(
         "{} may run a host of {} at {}, {time}",
         args.out.display(),
         member.topology.isd_as,

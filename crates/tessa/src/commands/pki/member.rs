@@ -34,9 +34,9 @@ pub fn keys(args: KeysArgs) -> Result<()> {
             made.push(path);
         }
     }
-    made.iter().for_each(|path| println!("made {}", path.display()));
+    made.iter().for_each(|path| say!("made {}", path.display()));
     if made.is_empty() {
-        println!("every key is there already");
+        say!("every key is there already");
     }
     Ok(())
 }
@@ -62,8 +62,8 @@ pub fn request(args: RequestArgs) -> Result<()> {
     );
     let requests = keys.iter().map(|key| key.signing_request(args.member));
     write_public(&args.out, to_pem(REQUEST_LABEL, requests).as_bytes())?;
-    println!("{} asks to enrol {} keys", args.member, keys.len());
-    println!("digest {}", request_digest(args.member, keys.iter().map(PrivateKey::public)));
+    say!("{} asks to enrol {} keys", args.member, keys.len());
+    say!("digest {}", request_digest(args.member, keys.iter().map(PrivateKey::public)));
     Ok(())
 }
 
@@ -91,7 +91,7 @@ pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {
             "{file} is not trusted; are the domain's TRCs in {dir}? See `tessa pki trc publish`"
         )
     })?;
-    println!("installed {}, valid {}", folder.save_chain(&chain)?.display(), chain.validity());
+    say!("installed {}, valid {}", folder.save_chain(&chain)?.display(), chain.validity());
     Ok(())
 }
 
@@ -101,9 +101,9 @@ pub fn pull(net: Net, now: Wall) -> Result<()> {
     ensure!(replicas::learn(&net, &mut trust, now)?, "no replica of {} answers", net.dir.display());
     let learned = trust.domains().flat_map(|isd| trust.trcs(isd));
     for trc in learned.filter(|trc| !own.trcs.contains(trc)) {
-        println!("saved {}, digest {}", folder.save_trc(trc)?.display(), digest(trc.raw_payload()));
+        say!("saved {}, digest {}", folder.save_trc(trc)?.display(), digest(trc.raw_payload()));
     }
     let signer = own.signer(&trust, now);
-    println!("saved {}, valid {}", folder.save_chain(signer.chain())?.display(), signer.validity());
+    say!("saved {}, valid {}", folder.save_chain(signer.chain())?.display(), signer.validity());
     Ok(())
 }

@@ -55,7 +55,7 @@ pub fn cert(args: CertArgs, now: Wall) -> Result<()> {
     ];
     for (_, kind) in kinds.into_iter().filter(|(role, _)| args.roles.contains(role)) {
         let identity = Identity::standard(kind, member, now)?;
-        println!("made {} and its key", folder.add_identity(&identity)?.display());
+        say!("made {} and its key", folder.add_identity(&identity)?.display());
         if kind == Kind::Root {
             folder.save_authority(&match existing.clone() {
                 Some(ca) => Authority { key: PrivateKey::generate(), ..ca },
@@ -199,7 +199,7 @@ fn build(args: BuildArgs, now: Wall) -> Result<()> {
     let der = payload.encode()?;
     describe(&Trc::unsigned(&der)?);
     for signer in payload.follows(before.as_ref().map(Trc::payload))?.signers {
-        println!("must sign      {signer}");
+        say!("must sign      {signer}");
     }
     Ok(write_public(&args.out, to_pem(PAYLOAD_LABEL, [der]).as_bytes())?)
 }
@@ -213,16 +213,16 @@ fn describe(trc: &Trc) {
     let Payload { id, validity, grace, quorum, description, .. } = trc.payload();
     let list =
         |members: &[IsdAs]| members.iter().map(IsdAs::to_string).collect::<Vec<_>>().join(",");
-    println!("TRC            {id} {description:?}");
-    println!("valid          {validity}");
-    println!("grace          {}", format_duration(*grace));
-    println!("quorum         {quorum}");
-    println!("cores          {}", list(&trc.payload().cores));
-    println!("authoritative  {}", list(&trc.payload().authoritative));
+    say!("TRC            {id} {description:?}");
+    say!("valid          {validity}");
+    say!("grace          {}", format_duration(*grace));
+    say!("quorum         {quorum}");
+    say!("cores          {}", list(&trc.payload().cores));
+    say!("authoritative  {}", list(&trc.payload().authoritative));
     for cert in &trc.payload().certificates {
-        println!("certificate    {cert}, key {}", hex::encode(cert.key().id()));
+        say!("certificate    {cert}, key {}", hex::encode(cert.key().id()));
     }
-    println!("digest         {}", digest(trc.raw_payload()));
+    say!("digest         {}", digest(trc.raw_payload()));
 }
 
 #[derive(clap::Args)]
@@ -260,7 +260,7 @@ fn sign(args: SignArgs, now: Wall) -> Result<()> {
         args.net.dir.display()
     );
     describe(&part);
-    signers.iter().for_each(|signer| println!("signed as      {}", signer.cert));
+    signers.iter().for_each(|signer| say!("signed as      {}", signer.cert));
     write_trc(&args.out, &part)
 }
 
@@ -270,7 +270,7 @@ fn combine(parts: &[PathBuf], out: &Path) -> Result<()> {
         whole =
             whole.combined_with(&read_trc(path)?).with_context(|| path.display().to_string())?;
     }
-    println!("{} has the signatures of {} parts", whole.id(), parts.len());
+    say!("{} has the signatures of {} parts", whole.id(), parts.len());
     write_trc(out, &whole)
 }
 
@@ -284,7 +284,7 @@ fn verify(paths: &[PathBuf], chain: Option<&Path>, now: Wall) -> Result<()> {
     for (trc, before) in trcs.iter().zip(befores) {
         let id = trc.id();
         if before.is_none() && id.predecessor().is_some() && (trcs.len() > 1 || chain.is_some()) {
-            println!("{id} is taken on trust");
+            say!("{id} is taken on trust");
             continue;
         }
         ensure!(
@@ -296,13 +296,13 @@ fn verify(paths: &[PathBuf], chain: Option<&Path>, now: Wall) -> Result<()> {
             Some(Kind::Regular) => "regular update",
             Some(_) => "sensitive update",
         };
-        println!("{id} is a valid {what}, digest {}", digest(trc.raw_payload()));
+        say!("{id} is a valid {what}, digest {}", digest(trc.raw_payload()));
     }
     if let Some(chain) = chain.map(read_chain).transpose()? {
         let mut trust = TrustStore::new();
         trust.install(&trcs, now)?;
         trust.verify_chain(&chain, now)?;
-        println!("the chain of {} is trusted", chain.isd_as());
+        say!("the chain of {} is trusted", chain.isd_as());
     }
     Ok(())
 }
@@ -351,12 +351,12 @@ fn publish(args: PublishArgs, now: Wall) -> Result<()> {
     folder.remove_trcs(replaced)?;
     for trc in lines.iter().filter(|trc| !installed.contains(trc)) {
         let path = folder.save_trc(trc)?;
-        println!("installed {}, digest {}", path.display(), digest(trc.raw_payload()));
+        say!("installed {}, digest {}", path.display(), digest(trc.raw_payload()));
     }
     let pieces: Vec<Material> = lines.into_iter().cloned().map(Material::Trc).collect();
     match replicas::hand_over(&args.net, &pieces)? {
-        0 => println!("the replicas will take it up when they start, or on SIGHUP"),
-        count => println!("{count} running replicas hold it"),
+        0 => say!("the replicas will take it up when they start, or on SIGHUP"),
+        count => say!("{count} running replicas hold it"),
     }
     Ok(())
 }
