@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually};
+use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, eventually};
 
 /// Waits until the doctor at `network` names `cause` with `words` in the detail.
 #[track_caller]
@@ -62,10 +62,7 @@ fn each_fault_is_named() {
 
 #[test]
 fn a_certificate_near_or_past_its_end_is_named() {
-    let lab = Lab::up(
-        "ASes: {1-1: {core: true, replicas: 1}, 1-2: {replicas: 1}}\n\
-                       links: [{a: 1-1#1, b: 1-2#1, linkAtoB: CHILD}]",
-    );
+    let lab = Lab::up(PAIR);
     // Certificates last three days, and the only CA is gone.
     lab.fault("{do: kill, nodes: [1-1/control-1]}");
     lab.fault("{do: skew_clock, nodes: [1-2/control-1], offset_s: 250000}");

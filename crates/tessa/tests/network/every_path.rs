@@ -12,7 +12,7 @@ use tessa_lab::load;
 use tessa_lab::{Scenario, Topology};
 use tessa_wire::{Header, IsdAs, Packet, PathType, RawPath, ScionAddr};
 
-use crate::harness::{Lab, Run, folder_from, tessa};
+use crate::harness::{Lab, Run, eventually, exits, folder_from, tessa};
 
 const CAP: usize = 50;
 const THREADS: usize = 4;
@@ -46,9 +46,54 @@ links:
   - {a: 1-11-B, b: 2-30-B, linkAtoB: PEER}
 "#;
 
+/// A chain with a fork at its foot, and peering from core to leaf, across domains and above both
+/// ends. The shortest way between the two cores of domain 1 leads through domain 2.
+const CHAIN: &str = r#"
+ASes:
+  "1-1": {core: true, replicas: 1}
+  "1-2": {core: true, replicas: 1}
+  "1-3": {replicas: 1}
+  "1-4": {replicas: 1}
+  "1-5": {replicas: 1}
+  "1-6": {replicas: 1}
+  "2-1": {core: true, replicas: 1}
+  "2-2": {replicas: 1}
+links:
+  - {a: "1-1-A#1", b: "1-2-A#1", linkAtoB: CORE, latency_ms: 9}
+  - {a: "1-1-A#2", b: "2-1-A#1", linkAtoB: CORE}
+  - {a: "1-2-A#2", b: "2-1-A#2", linkAtoB: CORE}
+  - {a: "1-1-A#3", b: "1-3-A#1", linkAtoB: CHILD}
+  - {a: "1-3-A#2", b: "1-4-A#1", linkAtoB: CHILD}
+  - {a: "1-4-A#2", b: "1-5-A#1", linkAtoB: CHILD}
+  - {a: "1-4-B#3", b: "1-6-A#1", linkAtoB: CHILD}
+  - {a: "2-1-A#3", b: "2-2-A#1", linkAtoB: CHILD}
+  - {a: "1-2-A#3", b: "1-5-A#2", linkAtoB: PEER}
+  - {a: "1-3-A#3", b: "2-2-A#2", linkAtoB: PEER}
+  - {a: "1-3-A#4", b: "2-1-A#4", linkAtoB: PEER}
+"#;
+
 #[test]
-fn in_a_tangle_of_shortcuts_and_peering() {
-    check_all_pairs(TANGLE);
+fn in_a_tangle_and_a_cut_shortcut_is_left_out_near_and_far() {
+    let lab = check_all_pairs(TANGLE);
+    // The shortcut from 1-31 to 1-30 turns at 1-20, and 2-10 has no part in it.
+    assert!(uses(&lab, "1-31", "1-30", "1-20#3") && uses(&lab, "2-10", "1-30", "1-20#3"));
+    lab.fault("{do: cut, link: '1-20#3'}");
+    eventually(5, "the cut link is left out", || {
+        !uses(&lab, "1-31", "1-30", "1-20#3") && !uses(&lab, "2-10", "1-30", "1-20#3")
+    });
+    assert!(uses(&lab, "1-31", "1-30", "1-20#4") && uses(&lab, "2-10", "1-30", "1-20#4"));
+}
+
+#[test]
+fn in_a_chain_and_a_cut_peering_or_core_link_leaves_every_cache() {
+    let lab = check_all_pairs(CHAIN);
+    let cases = [("1-6", "2-2", "1-3#3"), ("1-6", "2-1", "1-1#2"), ("2-2", "1-6", "1-1#3")];
+    assert!(cases.iter().all(|(from, to, end)| uses(&lab, from, to, end)));
+    for (from, to, end) in [cases[0], cases[1]] {
+        lab.fault(&format!("{{do: cut, link: '{end}'}}"));
+        eventually(5, "the cut link is left out", || !uses(&lab, from, to, end));
+        assert!(!lab.paths(from, to).is_empty());
+    }
 }
 
 #[test]
@@ -57,7 +102,13 @@ fn in_scions_default_topology() {
     check_all_pairs(&std::fs::read_to_string(samples.join("topologies/default.topo")).unwrap());
 }
 
-fn check_all_pairs(text: &str) {
+/// Whether one of the paths between two networks leaves by the link's `end`.
+fn uses(lab: &Lab, from: &str, to: &str, end: &str) -> bool {
+    lab.paths(from, to).iter().any(|path| exits(path).iter().any(|exit| exit == end))
+}
+
+/// Returns the lab, with every cache warm.
+fn check_all_pairs(text: &str) -> Lab {
     let lab = Lab::up(text);
     let topology = Topology::parse("the topology", text).unwrap();
     let names: Vec<IsdAs> = topology.networks.iter().map(|network| network.isd_as).collect();
@@ -97,6 +148,7 @@ fn check_all_pairs(text: &str) {
             scope.spawn(|| own.for_each(&check_pairs_to));
         }
     });
+    lab
 }
 
 fn expected(path: &[Exit]) -> String {

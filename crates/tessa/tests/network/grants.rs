@@ -3,13 +3,11 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::harness::{Lab, Run, eventually, tessa};
+use crate::harness::{Lab, PAIR, Run, eventually, tessa};
 
 #[test]
 fn a_host_is_refused_once_its_grant_ends_and_takes_up_a_new_one_while_it_runs() {
-    let lab = Lab::up(
-        "ASes:\n  '1-1': {core: true, replicas: 1}\n  '1-2': {replicas: 1}\nlinks:\n  - {a: '1-1#1', b: '1-2#1', linkAtoB: CHILD}\n",
-    );
+    let lab = Lab::up(PAIR);
     let (folder, key) = (lab.scratch("teller"), lab.scratch("teller.pub"));
     let ip = tessa_config::Member::load(lab.net("1-2")).unwrap().settings.host_ip.unwrap();
     let on_host = |args: &[&str]| {

@@ -5,10 +5,7 @@ use std::path::Path;
 
 use nix::sys::signal::Signal;
 
-use crate::harness::{Run, SMALL, eventually, tessa, turn};
-
-const PAIR: &str = "ASes: {1-1: {core: true, replicas: 1}, 1-2: {replicas: 1}}\n\
-                    links: [{a: 1-1#1, b: 1-2#1, linkAtoB: CHILD}]";
+use crate::harness::{PAIR, Run, SMALL, eventually, tessa, turn};
 
 /// How many processes name `dir` on their command lines.
 fn processes_in(dir: &Path) -> usize {

@@ -1,4 +1,4 @@
-//! End-to-end tests: the `tessa` binary against real labs, one lab at a time.
+//! End-to-end tests: the `tessa` binary against real labs.
 
 mod beaconing;
 mod ceremony;

@@ -1,135 +1,18 @@
 //! Lookups and `tessa paths`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
-use tessa_check::{End, Graph, Kind, Link, Name, Policy, Towards};
 use tessa_path::set::{SetName, each_answer};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::LookupMessage;
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_rpc::HostLink;
-use tessa_wire::{Header, LinkTo, Packet, PathType, RawPath, ScionAddr};
 
-use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, folder_from};
-
-/// A chain with a fork at its foot, and peering from core to leaf, across domains and above both
-/// ends. The shortest way between the two cores of domain 1 leads through domain 2.
-const TANGLE: &str = r#"
-ASes:
-  "1-1": {core: true, replicas: 1}
-  "1-2": {core: true, replicas: 1}
-  "1-3": {replicas: 1}
-  "1-4": {replicas: 1}
-  "1-5": {replicas: 1}
-  "1-6": {replicas: 1}
-  "2-1": {core: true, replicas: 1}
-  "2-2": {replicas: 1}
-links:
-  - {a: "1-1-A#1", b: "1-2-A#1", linkAtoB: CORE, latency_ms: 9}
-  - {a: "1-1-A#2", b: "2-1-A#1", linkAtoB: CORE}
-  - {a: "1-2-A#2", b: "2-1-A#2", linkAtoB: CORE}
-  - {a: "1-1-A#3", b: "1-3-A#1", linkAtoB: CHILD}
-  - {a: "1-3-A#2", b: "1-4-A#1", linkAtoB: CHILD}
-  - {a: "1-4-A#2", b: "1-5-A#1", linkAtoB: CHILD}
-  - {a: "1-4-B#3", b: "1-6-A#1", linkAtoB: CHILD}
-  - {a: "2-1-A#3", b: "2-2-A#1", linkAtoB: CHILD}
-  - {a: "1-2-A#3", b: "1-5-A#2", linkAtoB: PEER}
-  - {a: "1-3-A#3", b: "2-2-A#2", linkAtoB: PEER}
-  - {a: "1-3-A#4", b: "2-1-A#4", linkAtoB: PEER}
-"#;
-
-/// A path as the interfaces that it leaves by.
-fn exits(path: &Value) -> Vec<String> {
-    let hops = path["hops"].as_array().unwrap().iter().filter(|hop| hop["egress"] != 0);
-    hops.map(|hop| format!("{}#{}", hop["isd_as"].as_str().unwrap(), hop["egress"])).collect()
-}
-
-fn graph(lab: &Lab) -> Graph {
-    let topology = tessa_lab::LabDir::new(&lab.dir()).unwrap().layout().unwrap().topology;
-    let end = |end: &tessa_lab::topology::End| End(Name(end.isd_as.0), end.id);
-    let links = topology.links.iter().map(|link| {
-        let kind = match link.kind {
-            LinkTo::Core => Kind::Core,
-            LinkTo::Parent => Kind::Parent,
-            LinkTo::Child => Kind::Child,
-            LinkTo::Peer => Kind::Peer,
-        };
-        Link { a: end(&link.a), b: end(&link.b), kind, latency_us: 0 }
-    });
-    Graph::new(topology.networks.iter().map(|n| Name(n.isd_as.0)).collect(), links.collect())
-}
-
-/// A socket in a network, on the address of its routers.
-fn host_socket(lab: &Lab, network: &str) -> (UdpSocket, ScionAddr) {
-    let topology = tessa_config::Member::load(lab.net(network)).unwrap().topology;
-    let socket = UdpSocket::bind((topology.routers[0].internal_addr.ip(), 0)).unwrap();
-    socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
-    let addr = ScionAddr::new(topology.isd_as, socket.local_addr().unwrap());
-    (socket, addr)
-}
-
-/// Holds `tessa paths` against the checker's enumeration, and sends a packet along each path.
-fn assert_all_pairs(lab: &Lab) {
-    let (graph, policy) = (graph(lab), Policy::default());
-    let names: Vec<String> = graph.networks().iter().map(Name::to_string).collect();
-    let sockets: Vec<_> = names.iter().map(|name| host_socket(lab, name)).collect();
-    for (to, dst) in names.iter().enumerate() {
-        let towards = Towards::new(&graph, &policy, &[], to);
-        for (from, src) in names.iter().enumerate().filter(|(from, _)| *from != to) {
-            let name = |exit: &tessa_check::Exit| format!("{}#{}", exit.from.0, exit.from.1);
-            let all = towards.paths(from, usize::MAX);
-            let all: BTreeSet<Vec<_>> = all.iter().map(|p| p.iter().map(name).collect()).collect();
-            let paths = lab.paths(src, dst);
-            let found: BTreeSet<_> = paths.iter().map(exits).collect();
-            assert!(found.is_subset(&all), "{src} to {dst}: {found:?} against {all:?}");
-            assert_eq!(found.len(), all.len().min(50), "{src} to {dst}: {found:?} against {all:?}");
-            for path in &paths {
-                assert_carries(path, &sockets[from], &sockets[to]);
-            }
-        }
-    }
-}
-
-fn assert_carries(path: &Value, from: &(UdpSocket, ScionAddr), to: &(UdpSocket, ScionAddr)) {
-    let raw = hex::decode(path["raw"].as_str().unwrap()).unwrap();
-    let (header, mut packet) = (RawPath::from_bytes(PathType::Scion, &raw).unwrap(), Vec::new());
-    Header::new(from.1, to.1, &header).write_udp(&mut packet, &raw);
-    let next_hop: SocketAddr = path["next_hop"].as_str().unwrap().parse().unwrap();
-    from.0.send_to(&packet, next_hop).unwrap();
-    let mut buffer = [0; 2048];
-    let length = to.0.recv(&mut buffer).unwrap_or_else(|error| panic!("{error} on {path}"));
-    assert_eq!(Packet::parse(&buffer[..length]).unwrap().udp().unwrap().payload, raw);
-}
-
-#[test]
-fn every_peering_shortcut_and_core_path_is_found_and_carries_a_packet() {
-    let lab = Lab::up(TANGLE);
-    assert_all_pairs(&lab);
-
-    // Every cache is warm now. A cut link leaves them all, a peering link too.
-    let uses =
-        |from, to, end: &str| lab.paths(from, to).iter().any(|p| exits(p).iter().any(|e| e == end));
-    let cases = [("1-6", "2-2", "1-3#3"), ("1-6", "2-1", "1-1#2"), ("2-2", "1-6", "1-1#3")];
-    assert!(cases.iter().all(|(from, to, end)| uses(from, to, end)));
-    for (from, to, end) in [cases[0], cases[1]] {
-        lab.fault(&format!("{{do: cut, link: '{end}'}}"));
-        eventually(5, "the cut link is left out", || !uses(from, to, end));
-        assert!(!lab.paths(from, to).is_empty());
-    }
-}
-
-#[test]
-fn scions_default_topology_has_all_its_paths() {
-    let Some(samples) = folder_from("TESSA_SCION_SAMPLES") else { return };
-    assert_all_pairs(&Lab::up(
-        &std::fs::read_to_string(samples.join("topologies/default.topo")).unwrap(),
-    ));
-}
+use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, eventually, exits, folder_from};
 
 #[test]
 fn paths_obeys_a_policy_and_names_each_cause_of_having_none() {
@@ -236,9 +119,7 @@ fn many_long_segments_arrive_whole_over_narrow_lossy_links() {
 
 #[test]
 fn past_its_share_a_client_is_told_busy_and_every_question_has_one_reply() {
-    let lab = Lab::up(
-        "ASes:\n  '1-1': {core: true, replicas: 1}\n  '1-2': {replicas: 1}\nlinks:\n  - {a: '1-1#1', b: '1-2#1', linkAtoB: CHILD}\n",
-    );
+    let lab = Lab::up(PAIR);
     let mut link = HostLink::connect(lab.node("1-2/control-1", "grpc").parse().unwrap()).unwrap();
     let mut questions: Vec<_> =
         (0..10_000).map(|id| SetName::UP.question(id, 0, Duration::MAX)).collect();

@@ -4,14 +4,14 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::MutexGuard;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Background, Run, tessa, turn};
+use super::turn::{Turn, turn};
+use super::{Background, Run, tessa};
 
 /// Routers and replicas with their paths ready. They stop when this is dropped, or the test dies.
 pub struct Lab {
@@ -19,7 +19,7 @@ pub struct Lab {
     pub manifest: Value,
     holder: Background,
     folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
 }
 
 /// A running `tessa recv`.

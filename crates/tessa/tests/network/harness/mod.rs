@@ -2,14 +2,15 @@
 
 mod lab;
 mod process;
+mod turn;
 
 use std::path::PathBuf;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 pub use lab::Lab;
 pub use process::{Background, Run, tessa};
 use serde_json::Value;
+pub use turn::turn;
 
 /// Two domains of two cores and a bank each. Every member has two routers, and any one link or
 /// router can fail without parting the banks.
@@ -37,16 +38,13 @@ links:
   - {a: "2-ff00:0:210-B#3", b: "2-ff00:0:211-A#1", linkAtoB: CHILD, latency_ms: 1}
   - {a: "2-ff00:0:220-A#3", b: "2-ff00:0:211-B#2", linkAtoB: CHILD, latency_ms: 1}
 "#;
+/// A core, `1-1`, and its child `1-2`, with one router and one replica each.
+pub const PAIR: &str = "ASes: {1-1: {core: true, replicas: 1}, 1-2: {replicas: 1}}\n\
+                        links: [{a: 1-1#1, b: 1-2#1, linkAtoB: CHILD}]";
 /// The bank in domain 1 of [`SMALL`].
 pub const ALICE: &str = "1-ff00:0:111";
 /// The bank in domain 2 of [`SMALL`].
 pub const BOB: &str = "2-ff00:0:211";
-
-/// Waits until no other test runs a lab. [`Lab::up`] and [`play`] take their turn themselves.
-pub fn turn() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 /// Plays a scenario on a new lab and returns its report. `scenario` leaves out the `topology` key.
 /// Panics unless every promise held.
@@ -66,6 +64,12 @@ pub fn assert_all_delivered(report: &Value) {
     for bad in ["refused", "unknown", "lost", "duplicated", "corrupted"] {
         assert_eq!(messages[bad], 0, "{messages}");
     }
+}
+
+/// A path of `tessa paths --json` as the interfaces that it leaves by.
+pub fn exits(path: &Value) -> Vec<String> {
+    let hops = path["hops"].as_array().unwrap().iter().filter(|hop| hop["egress"] != 0);
+    hops.map(|hop| format!("{}#{}", hop["isd_as"].as_str().unwrap(), hop["egress"])).collect()
 }
 
 /// Waits up to `seconds` for `condition`, and panics with `what` if it never holds.
