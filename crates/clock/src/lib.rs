@@ -2,10 +2,14 @@
 //!
 //! Protocol logic never reads a clock: the daemon or the simulator passes it a [`Now`].
 
+mod budget;
+
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+pub use budget::Budget;
 
 /// How far two members' wall clocks may differ.
 pub const MAX_SKEW: Duration = Duration::from_secs(2);

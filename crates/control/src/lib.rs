@@ -4,7 +4,6 @@
 //! with real ones, and the simulator with virtual ones.
 
 mod beacon;
-mod budget;
 mod daemon;
 mod grpc;
 mod links;

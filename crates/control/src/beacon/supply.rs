@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 use tessa_path::{Segment, SegmentId, Stamp, Verified};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers};
@@ -17,7 +17,6 @@ use tessa_wire::{IfId, LinkTo};
 use super::local::{Local, UNSIGNED_RETRY, can_sign, moved_on};
 use super::route::{Route, Terms};
 use super::{Counters, send};
-use crate::budget::Budget;
 use crate::replica::Cx;
 
 /// Changes wait this long for others to travel with.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 use tessa_path::{Segment, SegmentId};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::beacon::{Subscribe, Want};
@@ -14,7 +14,6 @@ use super::local::Local;
 use super::pool::{Pool, Work};
 use super::route::Route;
 use super::send;
-use crate::budget::Budget;
 use crate::replica::Cx;
 
 /// Beacons that one neighbour has been asked for and has not sent.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 use tessa_path::set::SetName;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::LookupMessage;
@@ -11,7 +11,6 @@ use tessa_rpc::Peer;
 use tessa_wire::{Isd, IsdAs};
 
 use super::sources::{self, Source};
-use crate::budget::Budget;
 use crate::replica::Cx;
 
 /// Questions that one member may owe us. Others wait their turn, one per cached set at most.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tessa_clock::Budget;
 use tessa_ops::Snapshot;
 use tessa_path::{Malformed, Rejected, Segment, Withdrawal};
 use tessa_proto::tessa::beacon::register_message::Kind;
@@ -14,7 +15,6 @@ use tessa_store::{Event as StoreEvent, Record, Refused, Shelf, State, Ticket};
 use tessa_wire::IsdAs;
 
 use super::{Held, QUOTA, digest, send};
-use crate::budget::Budget;
 use crate::replica::{Cx, Event, Sender};
 
 /// Requests, segments and withdrawals from one member. Past it, the answer is busy.

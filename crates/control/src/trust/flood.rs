@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
@@ -16,7 +16,6 @@ use tessa_trust::{Material, MaterialId};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::{live, send, send_batches};
-use crate::budget::Budget;
 use crate::replica::{Cx, Sender};
 
 /// The least time between two rounds of offers.

@@ -1,10 +1,9 @@
 //! SCMP packets back to a packet's sender, at a bounded rate.
 
 use std::hash::BuildHasher;
-use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 use tessa_underlay::{Outbox, Route};
 use tessa_wire::scmp::{self, MAX_ERROR_PACKET, ScmpError};
 use tessa_wire::{Header, Host, Packet, RawPath, ScionAddr, Scmp, protocol};
@@ -14,33 +13,17 @@ use crate::table::Table;
 /// Senders are hashed into so many budgets.
 const BUDGETS: usize = 512;
 /// 500 replies a second to each, and 50 at once.
-const PER_SENDER: Rate = Rate { gap: Duration::from_millis(2), burst: 50 };
+const PER_SENDER: Budget = Budget::new(500, 50);
 /// 20,000 a second in all, and enough at once to warn every user of a few links.
-const IN_ALL: Rate = Rate { gap: Duration::from_micros(50), burst: 10_000 };
+const IN_ALL: Budget = Budget::new(20_000, 10_000);
 
 /// Sends replies. What is over budget is counted and not sent.
 #[derive(Debug)]
 pub struct Replier {
-    /// When each budget is full again.
-    senders: Box<[Mono; BUDGETS]>,
-    all: Mono,
+    senders: Box<[Budget; BUDGETS]>,
+    all: Budget,
     pub sent: u64,
     pub limited: u64,
-}
-
-struct Rate {
-    gap: Duration,
-    burst: u32,
-}
-
-impl Rate {
-    fn take(&self, full_at: &mut Mono, now: Mono) -> bool {
-        let allowed = *full_at - now < self.gap * self.burst;
-        if allowed {
-            *full_at = now.max(*full_at) + self.gap;
-        }
-        allowed
-    }
 }
 
 /// A packet as it arrived, perhaps cut short, and the way that it came.
@@ -66,7 +49,7 @@ pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
 
 impl Replier {
     pub fn new() -> Replier {
-        Replier { senders: Box::new([Mono(0); BUDGETS]), all: Mono(0), sent: 0, limited: 0 }
+        Replier { senders: Box::new([PER_SENDER; BUDGETS]), all: IN_ALL, sent: 0, limited: 0 }
     }
 
     /// Reports `error`, unless the original is itself an error.
@@ -100,7 +83,7 @@ impl Replier {
         message: impl FnOnce(&Header<'_>) -> Scmp<'a>,
     ) {
         let budget = &mut self.senders[sender_key(&to.packet) as usize % BUDGETS];
-        if !(PER_SENDER.take(budget, now) && IN_ALL.take(&mut self.all, now)) {
+        if !(budget.take(now) && self.all.take(now)) {
             self.limited += 1;
             return;
         }

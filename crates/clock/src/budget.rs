@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use crate::Mono;
 
 /// Allows a steady rate of work, and a burst after a pause.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Budget {
+pub struct Budget {
     each: Duration,
     burst: Duration,
     /// When the work done so far will have been paid for.
@@ -14,6 +14,7 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
+    /// One that is full.
     pub const fn new(per_second: u64, burst: u64) -> Budget {
         let each = 1_000_000_000 / per_second;
         let (each, burst) = (Duration::from_nanos(each), Duration::from_nanos(each * burst));
@@ -25,6 +26,16 @@ impl Budget {
         (self.burst.saturating_sub(self.paid_at - now).as_nanos() / self.each.as_nanos()) as usize
     }
 
+    /// Spends one unit if it is available, and says whether it was.
+    pub fn take(&mut self, now: Mono) -> bool {
+        let is_available = self.ready_at(1) <= now;
+        if is_available {
+            self.spend(1, now);
+        }
+        is_available
+    }
+
+    /// Spends `units`, available or not.
     pub fn spend(&mut self, units: usize, now: Mono) {
         self.paid_at = self.paid_at.max(now) + self.each * units as u32;
     }
@@ -48,5 +59,7 @@ mod tests {
         assert_eq!(budget.ready_at(3), start + Duration::from_millis(30));
         assert_eq!(budget.available(budget.ready_at(3)), 3);
         assert_eq!(budget.available(start + Duration::from_secs(60)), 10);
+        let later = start + Duration::from_millis(35);
+        assert_eq!([(); 4].map(|()| budget.take(later)), [true, true, true, false]);
     }
 }
