@@ -72,7 +72,7 @@ pub(super) struct Priced {
     /// The cost without penalties, and the penalty for the lane's own record.
     base: Duration,
     own: Duration,
-    /// How many of its parts are in doubt, and whether one has been for some time.
+    /// How many of its parts are in doubt, and whether one is convicted or has been for some time.
     pub doubted: u8,
     pub is_shunned: bool,
     pub is_convicted: bool,
@@ -247,7 +247,7 @@ impl Paths {
                     priced.total += part.doubt.penalty(now.mono);
                 }
                 priced.doubted += u8::from(part.doubt.is_suspect());
-                priced.is_shunned |= part.doubt.is_settled(now.mono);
+                priced.is_shunned |= part.doubt.is_settled(now.mono) || part.doubt.is_convicted();
                 priced.is_left |= part.doubt.is_settled(now.mono) && part.doubt.is_likely();
                 priced.is_convicted |= part.doubt.is_convicted();
                 let is_certain = part.down || part.doubt.is_noticed() || !self.noise.is_high();

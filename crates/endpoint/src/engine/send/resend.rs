@@ -56,7 +56,7 @@ impl Session {
         }
         let daring = if has_time {
             Daring::Proven
-        } else if now - piece.since < LEISURE {
+        } else if piece.round == 1 || now - piece.since < LEISURE {
             Daring::Unknown
         } else {
             Daring::Any
