@@ -167,6 +167,16 @@ impl Layout {
         self.machines.iter().any(|machine| machine.name != LOCAL)
     }
 
+    /// How long busy nodes let packets gather. Processes that share a machine can afford fewer
+    /// wake-ups, and under load they wait longer still.
+    pub(crate) fn batch_wait_ms(&self) -> f64 {
+        match (self.underlay.batch_wait_ms, self.machines.len(), self.nodes.len()) {
+            (Some(ms), ..) => ms.into(),
+            (None, 1, ..64) => tessa_config::Settings::default().batch_wait_ms,
+            _ => 4.0,
+        }
+    }
+
     /// The index of the node with this name.
     pub fn place_of(&self, name: &str) -> Option<usize> {
         self.nodes.iter().position(|node| node.name == name)

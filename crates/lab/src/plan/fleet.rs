@@ -2,15 +2,22 @@
 
 use anyhow::{Result, ensure};
 
+use super::work::Work;
+
 const MAX_MACHINES: usize = 4096;
 const MAX_SPEED_RATIO: f64 = 100.0;
+const USUAL_CORES: u16 = 4;
+/// With more of its cores in use, a machine stalls now and then.
+const USABLE: f64 = 0.75;
 
 /// The machines to plan for.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Fleet {
     /// Host names or addresses.
     pub names: Vec<String>,
-    /// How much each can do, in any unit. If empty, they are alike.
+    /// How many cores each has, or one number for all. If empty, four.
+    pub cores: Vec<u16>,
+    /// How fast each one's cores and line are, in any unit. If empty, they are alike.
     pub speeds: Vec<f64>,
     /// Where each stands. If empty, no two are taken to share a site.
     pub sites: Vec<String>,
@@ -20,12 +27,16 @@ impl Fleet {
     pub(super) fn check(&self) -> Result<()> {
         let machines = self.names.len();
         ensure!((1..=MAX_MACHINES).contains(&machines), "name 1 to {MAX_MACHINES} machines");
-        for (option, given) in [("--speeds", self.speeds.len()), ("--sites", self.sites.len())] {
+        let cores = if self.cores.len() == 1 { machines } else { self.cores.len() };
+        for (option, given) in
+            [("--cores", cores), ("--speeds", self.speeds.len()), ("--sites", self.sites.len())]
+        {
             ensure!(
                 given == 0 || given == machines,
                 "{option} lists {given} and --machines {machines}; give one for each machine"
             );
         }
+        ensure!(!self.cores.contains(&0), "a machine has 0 cores; leave it out");
         ensure!(
             self.sites.iter().all(|site| !site.is_empty()),
             "a site's name is empty; look for a stray comma"
@@ -47,8 +58,15 @@ impl Fleet {
         self.speeds.iter().copied().fold(0.0, f64::max)
     }
 
+    /// The load that fills each machine.
+    pub(super) fn capacities(&self) -> Vec<Work> {
+        let cores = self.cores.iter().copied().cycle().chain(std::iter::repeat(USUAL_CORES));
+        let full = |(speed, cores)| Work { cores: USABLE * f64::from(cores), line: 1.0 } * speed;
+        self.relative_speeds().into_iter().zip(cores).map(full).collect()
+    }
+
     /// Each machine's speed, with a mean of 1.
-    pub(super) fn relative_speeds(&self) -> Vec<f64> {
+    fn relative_speeds(&self) -> Vec<f64> {
         if self.speeds.is_empty() {
             return vec![1.0; self.names.len()];
         }
@@ -73,10 +91,35 @@ mod tests {
     use super::*;
 
     #[test]
+    fn cores_are_given_for_each_machine_or_once_for_all() {
+        let fleet = |cores: &[u16]| Fleet {
+            names: vec![String::new(); 3],
+            cores: cores.into(),
+            ..Fleet::default()
+        };
+        let cores = |given: &[u16]| -> Vec<f64> {
+            fleet(given).check().unwrap();
+            fleet(given).capacities().iter().map(|full| full.cores / USABLE).collect()
+        };
+        assert_eq!(
+            [cores(&[]), cores(&[2]), cores(&[1, 2, 8])],
+            [[4.0; 3], [2.0; 3], [1.0, 2.0, 8.0]]
+        );
+        let refusal = |given: &[u16]| fleet(given).check().unwrap_err().to_string();
+        assert!(refusal(&[1, 2]).starts_with("--cores lists 2 and --machines 3"));
+        assert!(refusal(&[1, 0, 2]).contains("0 cores"));
+    }
+
+    #[test]
     fn speeds_and_sites_that_do_not_fit_are_refused() {
         let refusal = |speeds: &[f64], sites: &[&str]| {
             let sites = sites.iter().map(|site| site.to_string()).collect();
-            let fleet = Fleet { names: vec!["a".into(), "b".into()], speeds: speeds.into(), sites };
+            let fleet = Fleet {
+                names: vec!["a".into(), "b".into()],
+                speeds: speeds.into(),
+                sites,
+                ..Fleet::default()
+            };
             fleet.check().err().map(|error| error.to_string()).unwrap_or_default()
         };
         assert_eq!(refusal(&[3.0, 2.0], &["x", "y"]), "");

@@ -3,6 +3,7 @@
 mod fleet;
 mod outlook;
 mod place;
+mod work;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 pub use self::fleet::Fleet;
 use self::outlook::{Outlook, settle_events};
+use self::work::Work;
 use crate::forecast::Traffic;
 use crate::keeper::Keeper;
 use crate::launch::Lab;
@@ -46,7 +48,7 @@ pub fn write(scenario: &Scenario, fleet: &Fleet, underlay: Underlay, dir: &Path)
     let mut outlook = Outlook::new(&flows);
     layout.choices = settle_events(scenario, &layout, &mut outlook)?;
     let traffic = outlook.heaviest(scenario, &layout)?;
-    place::place(&mut layout, &traffic, fleet);
+    let loads = place::place(&mut layout, &traffic, fleet);
     if scenario.hits_a_machine() {
         // Only now is it known who shares that machine.
         layout.choices = settle_events(scenario, &layout, &mut outlook)?;
@@ -54,7 +56,9 @@ pub fn write(scenario: &Scenario, fleet: &Fleet, underlay: Underlay, dir: &Path)
     let ways = place::between_machines(&layout, &outlook.without(Vec::new())?.traffic(&layout));
     layout.address_on_machines()?;
     provision::create(&dir, &layout, scenario)?;
-    Ok(Plan { notes: notes(&layout), ways, layout })
+    let mut notes = notes(&layout);
+    notes.extend(overload(&loads, fleet));
+    Ok(Plan { notes, ways, layout })
 }
 
 impl fmt::Display for Plan {
@@ -162,10 +166,35 @@ fn notes(layout: &Layout) -> Vec<String> {
     notes
 }
 
+/// A note, if some machines are expected to run out of CPU.
+fn overload(loads: &[Work], fleet: &Fleet) -> Option<String> {
+    let shares = loads.iter().zip(fleet.capacities()).map(|(load, full)| load.cores / full.cores);
+    let over: Vec<_> = shares.zip(&fleet.names).filter(|(share, _)| *share > 1.0).collect();
+    let (share, name) = over.iter().max_by(|a, b| a.0.total_cmp(&b.0))?;
+    Some(format!(
+        "{} of the machines may run out of CPU; {name} needs about {share:.1} times what it can spare",
+        over.len()
+    ))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::scenario::{Action, Event, NodeChoice};
+
+    #[test]
+    fn a_plan_says_when_its_machines_are_too_small() {
+        let mut scenario = Scenario::built_in();
+        scenario.load.messages_per_s = 400_000.0;
+        let warns = |cores| {
+            let names = (1..=4).map(|last| format!("192.0.2.{last}")).collect();
+            let fleet = Fleet { names, cores: vec![cores], ..Fleet::default() };
+            let dir = tempfile::tempdir().unwrap();
+            let plan = write(&scenario, &fleet, Underlay::default(), dir.path()).unwrap();
+            plan.to_string().contains("4 of the machines may run out of CPU")
+        };
+        assert!(warns(1) && !warns(16));
+    }
 
     #[test]
     fn the_busiest_machine_is_settled_after_placement_and_needs_a_second_one() {
@@ -174,7 +203,7 @@ mod tests {
         scenario.events = vec![Event { at_s: 1.0, for_s: None, action }];
         let plan = |machines| {
             let names = (1..=machines).map(|last| format!("192.0.2.{last}")).collect();
-            let fleet = Fleet { names, speeds: Vec::new(), sites: Vec::new() };
+            let fleet = Fleet { names, ..Fleet::default() };
             write(&scenario, &fleet, Underlay::default(), tempfile::tempdir().unwrap().path())
         };
         let Layout { nodes, choices, .. } = plan(4).unwrap().layout;

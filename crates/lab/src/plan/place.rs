@@ -1,38 +1,21 @@
 //! Which machine runs which node.
 //!
-//! Traffic between machines costs several times what it costs within one, so the search keeps
-//! heavy neighbours together while it evens out the load. The way between any two machines carries
-//! much less than a machine's whole line, so it has a load too. The search lowers the sum of all
-//! these loads, each raised to a power, one move at a time.
+//! Three things fill up: a machine's cores, its line, and the way between two machines, which
+//! carries much less than a line. The search lowers the sum of how full they all are, each raised
+//! to a power, one move at a time. That keeps heavy neighbours together and evens out the load.
 
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
 
 use super::Fleet;
+use super::work::{self, Demand, Work};
 use crate::Layout;
 use crate::forecast::Traffic;
 use crate::layout::Role;
 
-/// Seconds of CPU that each end of an exchange spends on a datagram, and on a message in one.
-#[derive(Clone, Copy)]
-struct Price {
-    datagram: f64,
-    message: f64,
-}
-
-const WITHIN: Price = Price { datagram: 7e-6, message: 0.6e-6 };
-/// Between small virtual machines, with the work of their virtual network.
-const BETWEEN: Price = Price { datagram: 40e-6, message: 10e-6 };
-/// Makes a message between two machines comparable with a machine's work. One way between small
-/// virtual machines is full at about a sixth of what fills a line.
-const WAY_S_PER_MESSAGE: f64 = 100e-6;
 /// Within one site a way carries half as much again before bursts begin to overflow it.
 const WITHIN_SITE: f64 = 0.65;
-/// A host's own work on a message that it sends or receives.
-const HOST_S_PER_MESSAGE: f64 = 8e-6;
-/// Bundling holds a busy exchange near this many datagrams a second each way.
-const MOST_DATAGRAMS_PER_S: f64 = 300.0;
 /// The higher, the more an even load counts against less traffic between machines. The low
 /// one gathers neighbours, and the high one then takes the peaks off.
 const POWERS: [i32; 2] = [3, 10];
@@ -42,11 +25,12 @@ const PASSES: usize = 30;
 const HEAT: f64 = 2.0;
 const HOT_PASSES: usize = 200;
 
-/// Sets each node's machine, and returns each machine's load as the search weighs it.
-pub(super) fn place(layout: &mut Layout, traffic: &Traffic, fleet: &Fleet) -> Vec<f64> {
+/// Sets each node's machine, and returns each machine's load.
+pub(super) fn place(layout: &mut Layout, traffic: &Traffic, fleet: &Fleet) -> Vec<Work> {
     let mut search = Search::new(layout, traffic, fleet);
     let mut order: Vec<usize> = (0..layout.nodes.len()).collect();
-    order.sort_by(|a, b| search.alone[*b].total_cmp(&search.alone[*a]));
+    let cores = |node: &usize| search.demands[*node].alone.cores;
+    order.sort_by(|a, b| cores(b).total_cmp(&cores(a)));
     // Replicas work hardest when traffic is at its worst. As stuffing for the gaps that traffic
     // leaves, dozens would end up on one machine, so they are spread evenly and then stay.
     let (replicas, others): (Vec<usize>, Vec<usize>) =
@@ -75,27 +59,16 @@ pub(super) fn between_machines(layout: &Layout, traffic: &Traffic) -> Traffic {
     ways
 }
 
-/// Whom a node exchanges messages with.
-#[derive(Clone)]
-struct Partner {
-    node: usize,
-    /// What each of the two saves when they share a machine.
-    saving: f64,
-    /// The load on the way between their machines when they do not.
-    way: f64,
-}
-
 struct Search {
-    /// A node's load when all its partners are on other machines.
-    alone: Vec<f64>,
-    partners: Vec<Vec<Partner>>,
+    demands: Vec<Demand>,
     /// The nodes that should not fail with it: its network's other routers, or other replicas.
     kin: Vec<Vec<usize>>,
     machine_of: Vec<Option<usize>>,
-    /// By machine, with a mean of 1.
-    speeds: Vec<f64>,
+    /// The load that fills each machine.
+    capacities: Vec<Work>,
+    mean_cores: f64,
     sites: Vec<usize>,
-    load: Vec<f64>,
+    load: Vec<Work>,
     /// By the machines at its two ends, in either order.
     ways: Vec<Vec<f64>>,
     rng: Rng,
@@ -103,45 +76,23 @@ struct Search {
 
 impl Search {
     fn new(layout: &Layout, traffic: &Traffic, fleet: &Fleet) -> Search {
-        let is_core = |network| layout.topology.network(network).is_some_and(|n| n.core);
         let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
-        let mut alone = Vec::new();
         for (index, node) in layout.nodes.iter().enumerate() {
             groups.entry((node.network, node.role)).or_default().push(index);
-            // The replicas' share stands for their work at the start and after events.
-            alone.push(match node.role {
-                Role::Control if is_core(node.network) => 0.05,
-                _ => 0.01,
-            });
         }
         let kin = (layout.nodes.iter().enumerate()).map(|(index, node)| {
             let group = groups[&(node.network, node.role)].iter().copied();
             group.filter(|other| *other != index && node.role != Role::Host).collect()
         });
-
-        let mut partners = vec![Vec::new(); alone.len()];
-        for (&(a, b), &rate) in traffic {
-            // Every message has a receipt going the other way.
-            let datagrams =
-                2.0 * if layout.underlay.plain { rate } else { rate.min(MOST_DATAGRAMS_PER_S) };
-            let cost = |price: Price| datagrams * price.datagram + rate * price.message;
-            for (node, partner) in [(a, b), (b, a)] {
-                let is_host = layout.nodes[node].role == Role::Host;
-                alone[node] +=
-                    cost(BETWEEN) + if is_host { rate * HOST_S_PER_MESSAGE } else { 0.0 };
-                let (saving, way) = (cost(BETWEEN) - cost(WITHIN), rate * WAY_S_PER_MESSAGE);
-                partners[node].push(Partner { node: partner, saving, way });
-            }
-        }
-        let machines = layout.machines.len();
+        let (machines, capacities) = (layout.machines.len(), fleet.capacities());
         Search {
-            machine_of: vec![None; alone.len()],
-            alone,
-            partners,
+            machine_of: vec![None; layout.nodes.len()],
+            demands: work::demands(layout, traffic),
             kin: kin.collect(),
-            speeds: fleet.relative_speeds(),
+            mean_cores: capacities.iter().map(|full| full.cores).sum::<f64>() / machines as f64,
+            capacities,
             sites: fleet.site_numbers(),
-            load: vec![0.0; machines],
+            load: vec![Work::default(); machines],
             ways: vec![vec![0.0; machines]; machines],
             rng: Rng::with_seed(0),
         }
@@ -160,11 +111,11 @@ impl Search {
 
     /// Puts `node` where it does least harm, as far as `heat` lets it see. Returns whether it moved.
     fn improve(&mut self, node: usize, power: i32, heat: f64) -> bool {
-        let mut added = vec![self.alone[node]; self.load.len()];
+        let mut added = vec![self.demands[node].alone; self.load.len()];
         let mut towards: BTreeMap<usize, f64> = BTreeMap::new();
-        for partner in &self.partners[node] {
+        for partner in &self.demands[node].partners {
             if let Some(machine) = self.machine_of[partner.node] {
-                added[machine] -= 2.0 * partner.saving;
+                added[machine] = added[machine] + partner.saving * -2.0;
                 *towards.entry(machine).or_default() += partner.way;
             }
         }
@@ -175,8 +126,13 @@ impl Search {
         let before = self.machine_of[node];
         before.inspect(|&machine| self.charge(machine, -1.0, &added, &towards));
         let growth = |load: f64, more: f64| (load + more).powi(power) - load.powi(power);
-        let mut harm: Vec<f64> = (self.speeds.iter().zip(&self.load).zip(&added))
-            .map(|((speed, load), added)| speed * growth(load / speed, added / speed))
+        let filling = |full: f64, load: f64, more: f64| growth(load / full, more / full);
+        let mut harm: Vec<f64> = (self.capacities.iter().zip(&self.load).zip(&added))
+            .map(|((full, load), added)| {
+                // Weighed by capacity, so that the least sum leaves all equally full.
+                full.cores * filling(full.cores, load.cores, added.cores) / self.mean_cores
+                    + full.line * filling(full.line, load.line, added.line)
+            })
             .collect();
         for (&far, &more) in &towards {
             for (near, &load) in self.ways[far].iter().enumerate().filter(|(at, _)| *at != far) {
@@ -195,8 +151,14 @@ impl Search {
     }
 
     /// Adds a node's loads at `machine`, or with a `sign` of -1 takes them off.
-    fn charge(&mut self, machine: usize, sign: f64, added: &[f64], towards: &BTreeMap<usize, f64>) {
-        self.load[machine] += sign * added[machine];
+    fn charge(
+        &mut self,
+        machine: usize,
+        sign: f64,
+        added: &[Work],
+        towards: &BTreeMap<usize, f64>,
+    ) {
+        self.load[machine] = self.load[machine] + added[machine] * sign;
         for (&far, load) in towards.iter().filter(|(far, _)| **far != machine) {
             self.ways[machine][far] += sign * load;
             self.ways[far][machine] += sign * load;
@@ -216,6 +178,11 @@ mod tests {
 
     /// The built-in scenario at a high rate, placed on machines of these speeds and sites.
     fn placed(speeds: &[f64], sites: &[&str]) -> (Layout, Traffic, Vec<f64>) {
+        placed_with(&[], speeds, sites)
+    }
+
+    /// The same with these cores. The loads are in cores.
+    fn placed_with(cores: &[u16], speeds: &[f64], sites: &[&str]) -> (Layout, Traffic, Vec<f64>) {
         let mut scenario = Scenario::built_in();
         scenario.load.messages_per_s = 200_000.0;
         let machines = vec![Machine { name: String::new(), ip: [0; 4].into() }; speeds.len()];
@@ -224,11 +191,12 @@ mod tests {
             Forecast::new(&Flows::draw(&scenario).unwrap(), &[]).unwrap().traffic(&layout);
         let fleet = Fleet {
             names: vec![String::new(); speeds.len()],
+            cores: cores.to_vec(),
             speeds: speeds.to_vec(),
             sites: sites.iter().map(|site| site.to_string()).collect(),
         };
         let loads = place(&mut layout, &traffic, &fleet);
-        (layout, traffic, loads)
+        (layout, traffic, loads.iter().map(|load| load.cores).collect())
     }
 
     #[test]
@@ -262,6 +230,20 @@ mod tests {
             ways.filter(|((a, b), _)| a % 2 != b % 2).map(|(_, rate)| rate).fold(0.0, f64::max)
         };
         assert!(busiest_across(&["a", "b", "a", "b", "a", "b"]) < 0.9 * busiest_across(&[]));
+    }
+
+    #[test]
+    fn a_machine_with_few_cores_gets_less() {
+        let (_, _, loads) = placed_with(&[2, 2, 2, 2, 2, 2, 2, 1], &[1.0; 8], &[]);
+        let usual = loads[..7].iter().sum::<f64>() / 7.0;
+        assert!((0.35..0.65).contains(&(loads[7] / usual)), "{loads:?}");
+    }
+
+    #[test]
+    fn small_machines_are_not_overfilled_to_spare_the_ways() {
+        let busiest =
+            |cores| placed_with(&[cores], &[1.0; 24], &[]).2.into_iter().fold(0.0, f64::max);
+        assert!(busiest(1) < 0.9 * busiest(8), "{} and {}", busiest(1), busiest(8));
     }
 
     #[test]

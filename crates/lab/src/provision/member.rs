@@ -64,18 +64,10 @@ fn without_nodes(dir: &LabDir, layout: &Layout, network: &Network) -> Member {
         settings: Settings {
             bundles: !layout.underlay.plain,
             underlay_mtu: layout.underlay.mtu,
-            batch_wait_ms: (layout.underlay.batch_wait_ms).map_or(batch_wait_ms(layout), f64::from),
+            batch_wait_ms: layout.batch_wait_ms(),
             segment_lifetime_s: layout.segment_lifetime_s.into(),
             ..Settings::default()
         },
-    }
-}
-
-/// Processes that share a machine can afford fewer wake-ups. Under load they wait longer still.
-fn batch_wait_ms(layout: &Layout) -> f64 {
-    match (layout.machines.len(), layout.nodes.len() / layout.machines.len().max(1)) {
-        (1, ..64) => Settings::default().batch_wait_ms,
-        _ => 4.0,
     }
 }
 

@@ -45,7 +45,10 @@ pub struct PlanArgs {
     /// Host names or addresses.
     #[arg(long, value_name = "A,B,…", value_delimiter = ',', required = true)]
     machines: Vec<String>,
-    /// How much each machine can do, in any unit, if they are not alike.
+    /// How many cores each machine has, or one number for all [default: 4].
+    #[arg(long, value_name = "8,2,…", value_delimiter = ',')]
+    cores: Vec<u16>,
+    /// How fast each machine's cores and line are, in any unit, if they are not alike.
     #[arg(long, value_name = "1,0.6,…", value_delimiter = ',')]
     speeds: Vec<f64>,
     /// Where each machine stands. The heaviest traffic is kept within a site.
@@ -120,7 +123,8 @@ pub fn plan(args: PlanArgs) -> Result<()> {
     let mut scenario = Scenario::load(&args.scenario)?;
     scenario.replace(args.changes.rate, args.changes.seed);
     let underlay = args.underlay.underlay().unwrap_or_default();
-    let fleet = Fleet { names: args.machines, speeds: args.speeds, sites: args.sites };
+    let fleet =
+        Fleet { names: args.machines, cores: args.cores, speeds: args.speeds, sites: args.sites };
     let plan = tessa_lab::plan::write(&scenario, &fleet, underlay, &args.dir.path)?;
     Ok(write!(io::stdout(), "{plan}")?)
 }
