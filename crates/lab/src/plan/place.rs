@@ -40,6 +40,7 @@ pub(super) fn place(layout: &mut Layout, traffic: &Traffic, fleet: &Fleet) -> Ve
         let heat = HEAT * pass as f64 / HOT_PASSES as f64;
         others.iter().for_each(|node| _ = search.improve(*node, POWERS[0], heat));
     }
+    search.trade();
     search.settle(&others);
     for (node, machine) in layout.nodes.iter_mut().zip(search.machine_of) {
         node.machine = machine.unwrap_or(0);
@@ -126,12 +127,9 @@ impl Search {
         let before = self.machine_of[node];
         before.inspect(|&machine| self.charge(machine, -1.0, &added, &towards));
         let growth = |load: f64, more: f64| (load + more).powi(power) - load.powi(power);
-        let filling = |full: f64, load: f64, more: f64| growth(load / full, more / full);
-        let mut harm: Vec<f64> = (self.capacities.iter().zip(&self.load).zip(&added))
-            .map(|((full, load), added)| {
-                // Weighed by capacity, so that the least sum leaves all equally full.
-                full.cores * filling(full.cores, load.cores, added.cores) / self.mean_cores
-                    + full.line * filling(full.line, load.line, added.line)
+        let mut harm: Vec<f64> = (self.load.iter().zip(&added).enumerate())
+            .map(|(at, (&load, &added))| {
+                self.strain(at, load + added, power) - self.strain(at, load, power)
             })
             .collect();
         for (&far, &more) in &towards {
@@ -148,6 +146,39 @@ impl Search {
         best.inspect(|&machine| self.charge(machine, 1.0, &added, &towards));
         self.machine_of[node] = best;
         best != before
+    }
+
+    /// What `load` on `machine` adds to the sum. Each part is weighed by its capacity, so that the
+    /// least sum leaves all machines equally full.
+    fn strain(&self, machine: usize, load: Work, power: i32) -> f64 {
+        let full = self.capacities[machine];
+        (load.cores / full.cores).powi(power) * full.cores / self.mean_cores
+            + (load.line / full.line).powi(power) * full.line
+    }
+
+    /// Lets two machines trade all their nodes where that helps. Heavy neighbours never move one by
+    /// one, so nothing else would take them to the fastest machine.
+    fn trade(&mut self) {
+        let machines = self.load.len();
+        let is_lone: Vec<bool> = self
+            .sites
+            .iter()
+            .map(|site| self.sites.iter().filter(|s| *s == site).count() == 1)
+            .collect();
+        for (a, b) in (0..machines).flat_map(|a| (a + 1..machines).map(move |b| (a, b))) {
+            let sum = |on_a: usize, on_b: usize| {
+                self.strain(a, self.load[on_a], POWERS[1])
+                    + self.strain(b, self.load[on_b], POWERS[1])
+            };
+            let keeps_ways = self.sites[a] == self.sites[b] || is_lone[a] && is_lone[b];
+            if keeps_ways && sum(b, a) < sum(a, b) {
+                self.load.swap(a, b);
+                self.ways.swap(a, b);
+                self.ways.iter_mut().for_each(|ways| ways.swap(a, b));
+                let moved = self.machine_of.iter_mut().flatten().filter(|at| [a, b].contains(at));
+                moved.for_each(|at| *at = a + b - *at);
+            }
+        }
     }
 
     /// Adds a node's loads at `machine`, or with a `sign` of -1 takes them off.
@@ -244,6 +275,15 @@ mod tests {
         let busiest =
             |cores| placed_with(&[cores], &[1.0; 24], &[]).2.into_iter().fold(0.0, f64::max);
         assert!(busiest(1) < 0.9 * busiest(8), "{} and {}", busiest(1), busiest(8));
+    }
+
+    #[test]
+    fn the_heaviest_load_goes_to_a_machine_that_is_only_a_little_faster() {
+        for fastest in [0, 11, 23] {
+            let speeds: Vec<_> = (0..24).map(|at| if at == fastest { 1.05 } else { 1.0 }).collect();
+            let (_, _, loads) = placed(&speeds, &[]);
+            assert!(loads.iter().all(|load| *load <= loads[fastest]), "{loads:?}");
+        }
     }
 
     #[test]
