@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 use tessa_clock::{Mono, Now, Wall};
-use tessa_path::Verifier;
-use tessa_path::set::{Fetched, Gaps, Intake, SegmentSet, SetKind, SetName};
+use tessa_path::set::{Breadth, Fetched, Gaps, Intake, SegmentSet, SetKind, SetName};
+use tessa_path::{Segment, Verified, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, answer};
 use tessa_trust::TrustStore;
@@ -27,6 +27,9 @@ const LOST_AFTER: Duration = Duration::from_secs(10);
 
 /// A set that no fetch asked for in this time is dropped. Paths keep their own segments.
 const UNUSED_FOR: Duration = Duration::from_secs(7_200);
+
+/// How many segments a set keeps from earlier answers.
+const MAX_SPARES: usize = 256;
 
 /// The longest retry time that is obeyed.
 const MAX_RETRY: Duration = Duration::from_secs(5);
@@ -68,6 +71,8 @@ pub(super) struct Fetcher {
     first_unsent: u64,
     pub ended: VecDeque<(Fetch, Ending)>,
     pub rejected_segments: u64,
+    /// How many answers have changed a set.
+    pub arrivals: u64,
 }
 
 struct Question {
@@ -84,10 +89,28 @@ type Waiting = SmallVec<[u64; 1]>;
 #[derive(Clone, Default)]
 struct Held {
     set: SegmentSet,
+    /// Segments of earlier answers that the last one lacked, since it had gaps.
+    spares: SegmentSet,
     /// [`TrustStore::losses`] when its signers were last judged.
     losses: u64,
     partial: bool,
     used: Mono,
+}
+
+impl Held {
+    fn segments(&self) -> impl Iterator<Item = &Verified<Segment>> {
+        self.set.segments().iter().chain(self.spares.segments())
+    }
+
+    fn replace(&mut self, Fetched { set, gaps, .. }: &Fetched, now: Wall) {
+        let is_missing = |old: &&Verified<Segment>| {
+            old.servable(now) && set.segments().binary_search_by_key(&old.id(), |s| s.id()).is_err()
+        };
+        let room = if gaps.partial || gaps.reduced { MAX_SPARES } else { 0 };
+        let spares = self.segments().filter(is_missing).take(room).cloned().collect();
+        (self.set, self.spares, self.partial) =
+            (set.clone(), SegmentSet::new(spares), gaps.partial);
+    }
 }
 
 impl Fetcher {
@@ -106,6 +129,7 @@ impl Fetcher {
             first_unsent: 0,
             ended: VecDeque::new(),
             rejected_segments: 0,
+            arrivals: 0,
         }
     }
 
@@ -137,6 +161,13 @@ impl Fetcher {
     pub fn whole(&self, name: SetName) -> Option<&SegmentSet> {
         let held = self.held.get(&name).filter(|held| !held.partial)?;
         Some(&held.set).filter(|set| !set.segments().is_empty())
+    }
+
+    /// Every held segment of this kind, whatever breadth it came in. Some may have lapsed.
+    pub fn stock(&self, kind: SetKind) -> impl Iterator<Item = &Verified<Segment>> {
+        let first = SetName { kind, breadth: Breadth::Few, local: false };
+        let sets = self.held.range(first..).take_while(move |(name, _)| name.kind == kind);
+        sets.flat_map(|(_, held)| held.segments())
     }
 
     pub fn on_answer(&mut self, replica: usize, answer: Answer, now: Mono) {
@@ -200,9 +231,10 @@ impl Fetcher {
             fetched.set = fetched.set.retain(|segment| {
                 now < segment.expiry() && (judged || segment.still_trusted(trust, now).is_ok())
             });
-            let (set, partial) = (fetched.set.clone(), fetched.gaps.partial);
-            let held = Held { set, losses: trust.losses(), partial, used: question.asked };
-            self.held.insert(question.name, held);
+            let held = self.held.entry(question.name).or_default();
+            self.arrivals += u64::from(held.set.digest() != fetched.set.digest());
+            held.replace(&fetched, now);
+            (held.losses, held.used) = (trust.losses(), question.asked);
             self.end(replica, number, question, Ok(fetched));
         }
         !self.intakes.is_empty()

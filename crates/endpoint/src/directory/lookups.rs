@@ -8,7 +8,7 @@ use tessa_path::{Segment, Verified};
 use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, Owner};
-use super::route::{Host, Lane};
+use super::route::{FEW_PATHS, Host, Lane};
 use super::verdicts::{Verdict, Verdicts};
 use super::{Directory, Event, Outcome};
 
@@ -31,6 +31,7 @@ impl Directory {
         let replicas = self.fetcher.replicas.count() as u32;
         self.routes.update(id, &mut self.events, now, |route| {
             route.fetching = false;
+            let is_whole = ending.as_ref().is_ok_and(|sets| sets.iter().all(|s| !s.gaps.partial));
             match ending {
                 Ok(sets) => {
                     self.stats.route_answers += 1;
@@ -41,6 +42,8 @@ impl Directory {
                 }
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }
+            let wanted = if is_whole || lane == Lane::Recovery { 1 } else { FEW_PATHS };
+            route.patch(wanted, &self.fetcher, &mut self.host, now.wall);
         });
         let took = now.mono - fetch.started.mono;
         match self.paces.get_mut(lane as usize) {

@@ -10,6 +10,7 @@ mod fetch;
 mod lookups;
 mod news;
 mod pace;
+mod patch;
 mod recovery;
 mod replicas;
 mod route;
@@ -38,6 +39,7 @@ use self::doubts::Doubts;
 use self::fetch::{Fetcher, Owner};
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
 use self::pace::Pace;
+use self::patch::Stranded;
 use self::recovery::{Batches, Beat};
 use self::replicas::Replicas;
 use self::route::{Host, Lane, Route};
@@ -78,6 +80,7 @@ pub struct Directory {
     verifier: Verifier,
     fetcher: Fetcher,
     routes: Routes,
+    stranded: Stranded,
     uncached: Uncached,
     events: VecDeque<Event>,
     /// Of first lookups and of retries.
@@ -123,6 +126,7 @@ impl Directory {
             verifier: Verifier::new(),
             fetcher: Fetcher::new(me, replicas),
             routes: Routes::default(),
+            stranded: Stranded::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
             paces: Default::default(),
@@ -262,6 +266,7 @@ impl Directory {
             routes += usize::from(matches!(fetch.owner, Owner::Route(..)));
             self.on_ended(fetch, ending, now);
         }
+        deadline = deadline.min(self.patch_stranded(now));
         if let Some((due, id)) = self.routes.next_review() {
             if due <= now.mono {
                 let host = &mut self.host;

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::set::{Breadth, Fetched, Gaps, pause_by_size};
-use tessa_path::{LinkStates, Path, PathHop, Policy, Query, all_fall_to, combine};
+use tessa_path::{
+    LinkStates, Path, PathHop, Policy, Query, Segment, Verified, all_fall_to, combine,
+};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, Isd, IsdAs};
 
@@ -68,6 +70,8 @@ pub(super) struct Route {
     pub paths: Arc<[Path]>,
     /// Why `paths` is empty, once that is known.
     pub why: Option<NoPaths>,
+    /// The interfaces that its sender last suspected. It keeps a few paths that avoid them.
+    pub suspects: Vec<(IsdAs, IfId)>,
     /// The next lookup: when, how wide and how recent.
     pub due: Mono,
     pub breadth: Breadth,
@@ -97,6 +101,7 @@ impl Route {
             users: 0,
             paths: Arc::default(),
             why: None,
+            suspects: Vec::new(),
             due: now,
             breadth: host.options.breadth,
             max_age: if host.options.fresh { Duration::ZERO } else { ANY_AGE },
@@ -124,7 +129,8 @@ impl Route {
     }
 
     /// Makes paths of an answer. Earlier paths that are still valid fill the places left: their
-    /// segments may be cut above the part that they use, or only for now.
+    /// segments may be cut above the part that they use, or only for now. The last few that avoid
+    /// the failures stay in any case.
     pub fn on_answer(&mut self, mut sets: [Fetched; 3], host: &mut Host, now: Now) {
         if self.recovery.is_some() {
             for Fetched { set, .. } in &mut sets {
@@ -136,19 +142,21 @@ impl Route {
         let mut gaps = Gaps::default();
         sets.iter().for_each(|fetched| gaps |= fetched.gaps);
         let limit = if self.recovery.is_some() { recovery::PATHS } else { self.limit };
-        let mut paths = self.combine(sets, &self.policy, limit, host, now.wall);
+        let mut paths = self.combine(segments(sets), &self.policy, &[], limit, host, now.wall);
         let (found, renew_in) = (paths.len(), renew_in(&paths, &mut host.rng, now.wall));
         let first = !self.settled;
         let rejected = sets.iter().any(|fetched| fetched.forged + fetched.lapsed > 0);
         let forbidden = (found == 0).then(|| self.rejection(sets, host, now.wall)).flatten();
         let earlier = take(&mut self.paths);
-        for old in earlier.iter() {
-            if paths.len() < self.limit
+        let mut clear = paths.iter().filter(|p| self.is_clear(p, host)).take(FEW_PATHS).count();
+        for old in self.clear_first(&earlier, host) {
+            if (paths.len() < self.limit || clear < FEW_PATHS && self.is_clear(old, host))
                 && paths.iter().all(|path| path.hops() != old.hops())
                 && is_current(old, now.wall)
                 && (found == 0
                     || host.verdicts.of_path(old, &host.trust, now.wall) == Verdict::Good)
             {
+                clear += 1;
                 paths.push(old.clone());
             }
         }
@@ -387,14 +395,15 @@ impl Route {
 
     /// Why the policy rejects the fastest path, if there is one.
     fn rejection(&self, sets: &[Fetched; 3], host: &Host, now: Wall) -> Option<NoPaths> {
-        let fastest = self.combine(sets, &Policy::default(), 1, host, now).pop()?;
+        let fastest = self.combine(segments(sets), &Policy::default(), &[], 1, host, now).pop()?;
         self.policy.check(fastest.hops()).err().map(NoPaths::Policy)
     }
 
-    fn combine(
+    pub fn combine(
         &self,
-        [ups, cores, downs]: &[Fetched; 3],
+        [ups, cores, downs]: [&[Verified<Segment>]; 3],
         policy: &Policy,
+        avoided: &[(IsdAs, IfId)],
         limit: usize,
         host: &Host,
         now: Wall,
@@ -402,12 +411,13 @@ impl Route {
         combine(&Query {
             src: host.me,
             dst: self.dst,
-            ups: ups.set.segments(),
-            cores: cores.set.segments(),
-            downs: downs.set.segments(),
+            ups,
+            cores,
+            downs,
             policy,
             is_down: &|isd_as, id| {
                 host.link_states.is_down(isd_as, id)
+                    || avoided.contains(&(isd_as, id))
                     || isd_as == host.me && !host.routers.contains_key(&id)
             },
             router_of: &|id| host.routers.get(&id).copied().unwrap_or(0),
@@ -415,6 +425,10 @@ impl Route {
             limit,
         })
     }
+}
+
+fn segments(sets: &[Fetched; 3]) -> [&[Verified<Segment>]; 3] {
+    sets.each_ref().map(|fetched| fetched.set.segments())
 }
 
 fn is_current(path: &Path, now: Wall) -> bool {

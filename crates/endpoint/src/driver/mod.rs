@@ -289,6 +289,11 @@ impl Driver {
                 self.routes.insert(route, id);
                 self.route_keys.insert(id, route);
             }
+            Request::Around(route, suspects) => {
+                if let Some(&id) = self.routes.get(&route) {
+                    self.directory.around(id, suspects, now);
+                }
+            }
             Request::More(route) => {
                 if let Some(&id) = self.routes.get(&route) {
                     self.directory.more(id, now);

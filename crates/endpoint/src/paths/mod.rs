@@ -59,6 +59,8 @@ pub enum Request {
         /// What they must satisfy.
         policy: Policy,
     },
+    /// None of the route's paths works. Make others of the segments at hand, around these suspects.
+    Around(RouteKey, Vec<(IsdAs, IfId)>),
     /// None of the route's paths works. Look for others.
     More(RouteKey),
     /// Most of its paths are known to be cut, and the rest do not work. Look for others at once.
@@ -73,6 +75,10 @@ const SAFE_MTU: u16 = 1232;
 const LINGER: Duration = Duration::from_secs(5);
 /// The first and the longest gap between requests for more paths, while the trouble lasts.
 const ASK_MORE_GAP: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
+/// The gap between requests that need no lookup.
+const ASK_AROUND_GAP: Duration = Duration::from_millis(50);
+/// More suspects than this mean a slow network, and avoiding them would gain nothing.
+const MAX_SUSPECTS: usize = 64;
 
 /// The router that owns each of this network's interfaces.
 type Routers = BTreeMap<IfId, SocketAddr>;
@@ -148,6 +154,18 @@ impl Paths {
                     self.withdrawn.push_back((now, lane_key));
                 }
             }
+        }
+    }
+
+    /// Asks for paths that avoid every link and router that has likely failed.
+    pub fn ask_around(&mut self, key: RouteKey, now: Mono) {
+        let route = &mut self.routes[key];
+        if now >= route.ask_around_at && !route.paths.is_empty() {
+            route.ask_around_at = now + ASK_AROUND_GAP;
+            let me = route.paths[0].hops()[0].isd_as;
+            let lost = self.routers.iter().filter(|(_, addr)| self.parts.is_router_lost(**addr));
+            let suspects = self.parts.lost_links().chain(lost.map(|(&id, _)| (me, id)));
+            self.requests.push_back(Request::Around(key, suspects.take(MAX_SUSPECTS).collect()));
         }
     }
 

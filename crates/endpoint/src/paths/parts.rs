@@ -128,6 +128,18 @@ impl Parts {
         self.marked(ids).any(|part| part.down || part.doubt.is_convicted())
     }
 
+    /// One end of each link that has likely failed, and is not signed down.
+    pub fn lost_links(&self) -> impl Iterator<Item = End> {
+        let words = self.marks.iter().zip(self.parts.chunks(64)).filter(|(marks, _)| **marks != 0);
+        let lost = words.flat_map(|(_, parts)| parts).filter(|p| !p.down && p.doubt.is_likely());
+        lost.map(|part| part.ends[0]).filter(|end| end.1 != 0)
+    }
+
+    /// Whether this local router has likely failed.
+    pub fn is_router_lost(&self, addr: SocketAddr) -> bool {
+        self.routers.get(&addr).is_some_and(|&id| self[id].doubt.is_likely())
+    }
+
     /// Counts the times that a part has become fit for use again.
     pub fn recoveries(&self) -> u32 {
         self.recoveries

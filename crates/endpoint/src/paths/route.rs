@@ -26,6 +26,7 @@ pub(crate) struct Route {
     parts: Vec<PartId>,
     /// The least that round trips have lately taken beyond what was announced.
     pub(super) least_excess: Least,
+    pub(super) ask_around_at: Mono,
     pub(super) ask_more_at: Mono,
     pub(super) ask_more_gap: Duration,
     pub(super) retest_at: Mono,

@@ -122,6 +122,7 @@ impl Session {
     /// the same, and lookups would make it slower: they have a small budget.
     pub fn ask_for_more(&mut self, cx: &mut Shared) {
         let now = cx.now.mono;
+        cx.paths.ask_around(self.route, now);
         if cx.paths.may_ask_for_more(self.route, now) {
             let is_stranded = self.is_stranded(cx) && cx.wide_lookups.take(now);
             if is_stranded || !cx.is_slow() && cx.lookups.take(now) {

@@ -1,5 +1,7 @@
 //! The directory against scripted replicas, in virtual time.
 
+mod patches;
+
 use std::collections::BTreeMap;
 
 use tessa_config::{Router, Service};
@@ -23,6 +25,8 @@ enum Manner {
     Busy,
     Stale,
     Tampers,
+    /// Says that its answers are partial.
+    CutOff,
 }
 
 struct Bench {
@@ -123,6 +127,7 @@ impl Bench {
                 segments,
                 unchanged,
                 truncated,
+                partial: manner == Manner::CutOff,
                 ..Default::default()
             }),
         };

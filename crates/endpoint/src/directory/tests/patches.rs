@@ -1,0 +1,71 @@
+//! Paths around failures, from the segments at hand.
+
+use super::*;
+
+/// The interfaces by which the route's paths leave for Bob's domain.
+fn crossings(bench: &Bench, route: RouteId) -> Vec<(IsdAs, IfId)> {
+    let paths = bench.directory.paths(route);
+    paths.iter().map(|path| (path.hops()[1].isd_as, path.hops()[1].egress)).collect()
+}
+
+/// A route that keeps only 4 of the 12 paths that its segments allow.
+fn narrow_route() -> (Bench, RouteId) {
+    let mut bench = Bench::new(3);
+    bench.directory.host.options = Options { paths: 4, enough: 4, ..Options::default() };
+    let route = bench.want();
+    bench.run(SECOND);
+    (bench, route)
+}
+
+#[test]
+fn a_sender_gets_paths_around_its_suspects_with_every_server_dead() {
+    let (mut bench, route) = narrow_route();
+    bench.manners = [Manner::Dead; 3];
+    let failed = crossings(&bench, route);
+    bench.directory.around(route, failed.clone(), bench.now);
+    let others = crossings(&bench, route).into_iter().filter(|end| !failed.contains(end));
+    assert_eq!(others.count(), 8);
+}
+
+#[test]
+fn a_later_answer_does_not_take_those_paths_away() {
+    let (mut bench, route) = narrow_route();
+    let failed = crossings(&bench, route);
+    bench.directory.around(route, failed.clone(), bench.now);
+    let lookups = bench.lookups();
+    bench.run(SECOND * 6_000);
+    assert!(bench.lookups() > lookups);
+    let others = crossings(&bench, route).into_iter().filter(|end| !failed.contains(end));
+    assert_eq!(others.count(), 4);
+}
+
+#[test]
+fn a_partial_answer_is_combined_with_the_segments_that_it_lacks() {
+    let mut bench = Bench::new(1);
+    let all = std::mem::take(&mut bench.shelf);
+    let is_second_up = |s: &tessa_path::Segment| (s.first(), s.last()) == (ia("1-2"), ia(ALICE));
+    bench.shelf.extend(all.iter().filter(|s| !is_second_up(s)).cloned());
+    let route = bench.want();
+    bench.run(SECOND);
+    // The servers now have the other way up, and cannot reach those who hold the rest.
+    bench.shelf = all.iter().filter(|s| is_second_up(s)).cloned().collect();
+    bench.manners = [Manner::CutOff; 3];
+    let first_way = bench.directory.paths(route)[0].first_egress();
+    bench.link_state(ALICE, 1, &[first_way]);
+    bench.run(SECOND);
+    assert!(bench.directory.paths(route).iter().any(|path| path.first_egress() != first_way));
+}
+
+#[test]
+fn a_stranded_route_profits_from_the_lookup_of_another() {
+    let mut bench = Bench::new(5);
+    bench.directory.host.options.enough = 4;
+    let route = bench.want();
+    bench.run(SECOND);
+    let failed = crossings(&bench, route);
+    bench.directory.around(route, failed.clone(), bench.now);
+    assert_eq!(crossings(&bench, route), failed);
+    bench.directory.lookup(Lookup { dst: ia("2-1"), wide: true, ..Lookup::default() }, bench.now);
+    bench.run(SECOND / 10);
+    assert!(crossings(&bench, route).iter().any(|end| !failed.contains(end)));
+}
