@@ -1,9 +1,11 @@
-//! What every daemon shows its operator: metrics, health and logs.
+//! What every daemon shows its operator: metrics, health and logs; and what keeps it small.
 
 mod http;
+mod memory;
 mod snapshot;
 
 pub use http::{get, serve};
+pub use memory::Trimmer;
 pub use snapshot::{Snapshot, metric_sum};
 
 use tracing::level_filters::LevelFilter;

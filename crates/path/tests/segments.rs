@@ -147,6 +147,24 @@ fn each_signature_is_checked_once_but_trust_and_time_at_each_use() {
 }
 
 #[test]
+fn signatures_are_forgotten_after_their_segments_have_expired_and_not_before() {
+    let (mut net, mut verifier) = (net(), Verifier::new());
+    net.lifetime = Duration::from_secs(60);
+    let (mut live, mut sizes) = (Vec::new(), Vec::new());
+    for round in 1..=100 {
+        net.now = net.now + Duration::from_secs(10);
+        live.push(down_segment(&mut net));
+        live.retain(|segment| segment.servable(net.now));
+        for segment in &live {
+            verifier.verify(&net.trust, segment.clone(), net.now).unwrap();
+        }
+        assert_eq!(verifier.signatures_checked(), 3 * round);
+        sizes.push(verifier.remembered().len());
+    }
+    assert!(sizes[50..].iter().max() <= sizes[..25].iter().max(), "{sizes:?}");
+}
+
+#[test]
 fn a_recalled_signature_vouches_for_nothing_else() {
     let mut net = net();
     let segment = down_segment(&mut net);

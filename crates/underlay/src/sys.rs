@@ -46,6 +46,19 @@ impl Inbox {
         Inbox { bytes: vec![0; SLOTS * SLOT_BYTES].into() }
     }
 
+    /// Gives back the pages that datagrams have reached.
+    pub fn release_pages(&mut self) {
+        // A multiple of every page size.
+        #[repr(align(65_536))]
+        struct Pages(#[expect(dead_code)] [u8; 65_536]);
+        // SAFETY: any bytes are valid as `Pages`. The range is whole pages of our own private buffer,
+        // and the advice only makes them read as zeros.
+        unsafe {
+            let (_, pages, _) = self.bytes.align_to_mut::<Pages>();
+            libc::madvise(pages.as_mut_ptr().cast(), size_of_val(pages), libc::MADV_DONTNEED);
+        }
+    }
+
     /// Reads up to `slots` waiting datagrams, [`SLOTS`] at most, and returns how many there were.
     pub fn receive(
         &mut self,

@@ -199,6 +199,13 @@ impl Underlay {
         self.seam.as_ref()?.next_due()
     }
 
+    /// Sends what is queued, and frees the buffers, which bursts and peers long gone have left large.
+    pub fn shed(&mut self) {
+        self.flush();
+        self.packets.outbox = Outbox::default();
+        self.inbox.release_pages();
+    }
+
     /// Sends what is queued, if that has become a lot.
     #[inline]
     pub fn flush_if_full(&mut self) {

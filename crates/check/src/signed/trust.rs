@@ -22,6 +22,8 @@ pub struct Trust {
     chains: HashMap<(Name, Vec<u8>), Vec<Chain>>,
     /// Digests of key, content and signature that were found to agree.
     good: HashSet<Vec<u8>>,
+    /// When those were last forgotten.
+    cleared: Nanos,
 }
 
 /// Why a segment must not reach an endpoint.
@@ -73,8 +75,9 @@ struct Certificate {
 const SPREAD: Nanos = 5 * SECOND;
 /// How far clocks may differ.
 const SKEW: Nanos = 2 * SECOND;
-/// Past this many remembered signatures, all are forgotten.
+/// Past this many remembered signatures, or after this long, all are forgotten.
 const MAX_REMEMBERED: usize = 200_000;
+const REMEMBERED_FOR: Nanos = 300 * SECOND;
 
 const ISD_AS: &[u8] = &[0x2b, 6, 1, 4, 1, 0x83, 0xb0, 0x1c, 1, 2, 1];
 const ROOT_USE: &[u8] = &[0x2b, 6, 1, 4, 1, 0x83, 0xb0, 0x1c, 1, 3, 3];
@@ -127,8 +130,8 @@ impl Trust {
         if segment.expiry() <= now {
             return Err(Invalid::Expired);
         }
-        if self.good.len() > MAX_REMEMBERED {
-            self.good.clear();
+        if self.good.len() > MAX_REMEMBERED || now > self.cleared + REMEMBERED_FOR {
+            (self.good, self.cleared) = (HashSet::new(), now);
         }
         let mut earlier = segment.info.to_vec();
         for (i, entry) in segment.entries.iter().enumerate() {
@@ -147,7 +150,7 @@ impl Trust {
     }
 
     fn key(&mut self, entry: &Entry, created: Nanos, now: Nanos) -> Result<Vec<u8>, Invalid> {
-        let Trust { trcs, chains, good } = self;
+        let Trust { trcs, chains, good, .. } = self;
         let chains = chains.get(&(entry.network, entry.key_id.to_vec()));
         let domain = entry.network.domain();
         let mut roots = Vec::new();

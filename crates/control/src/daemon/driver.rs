@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use tessa_clock::Clock;
-use tessa_ops::Snapshot;
+use tessa_ops::{Snapshot, Trimmer};
 use tessa_rpc::tls::SiblingTls;
 use tessa_rpc::{Mesh, MeshEvent, Peer};
 use tessa_store::{Disk, Memo};
@@ -57,6 +57,7 @@ pub(super) async fn run(
     handle.pass_on(signal(SignalKind::interrupt())?, || Input::Stop);
     let mut driver = Driver::start(netdir, name, clock, handle, hooks).await?;
     let (mut alarm, mut batch) = (Alarm::new()?, Vec::new());
+    let mut trimmer = Trimmer::new(driver.clock.mono());
     loop {
         // Whatever woke us, everything that has arrived is taken in before any timeout is judged.
         let more = driver.receive()?;
@@ -69,6 +70,7 @@ pub(super) async fn run(
         driver.drop_silent_siblings();
         let deadline = driver.work();
         driver.memo.keep_up(driver.replica.verifier(), driver.clock.mono());
+        trimmer.keep_up(driver.clock.mono(), || {});
         if more || !inputs.is_empty() || deadline <= Instant::now() {
             // The connections' tasks share this thread.
             yield_now().await;

@@ -57,6 +57,10 @@ impl Verifier {
                 take(index, verdict.wait().clone());
             }
         });
+        let good = batch.verdicts.iter().filter_map(|verdict| verdict.get()?.as_ref().ok());
+        if let Some(expiry) = good.map(|segment| segment.expiry()).max() {
+            batch.ledger().memory.on_good(expiry, now);
+        }
     }
 }
 

@@ -25,6 +25,9 @@ const GENERATION: usize = 57_000;
 pub(super) struct Memory {
     young: HashSet<Fingerprint, RandomState>,
     old: HashSet<Fingerprint, RandomState>,
+    /// When the last segment of each generation expires, if that is known.
+    young_until: Option<Wall>,
+    old_until: Option<Wall>,
 }
 
 impl Memory {
@@ -47,9 +50,22 @@ impl Memory {
 
     pub fn remember(&mut self, fingerprint: Fingerprint) {
         if self.young.len() >= GENERATION {
-            self.old = mem::take(&mut self.young);
+            self.age();
         }
         self.young.insert(fingerprint);
+    }
+
+    /// A segment that lives until `expiry` was found good. Drops the old generation once all of its
+    /// segments have expired, so that the size follows the segments in use and not the uptime.
+    pub fn on_good(&mut self, expiry: Wall, now: Wall) {
+        self.young_until = self.young_until.max(Some(expiry));
+        if now >= *self.old_until.get_or_insert(expiry) {
+            self.age();
+        }
+    }
+
+    fn age(&mut self) {
+        (self.old, self.old_until) = (mem::take(&mut self.young), self.young_until.take());
     }
 }
 

@@ -167,6 +167,7 @@ impl sealed::Checks for Segment {
                 verifier.memory.remember(entry.fingerprint);
             }
         }
+        verifier.memory.on_good(self.expiry(), now);
         Ok(())
     }
 }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tessa_clock::Clock;
+use tessa_ops::Trimmer;
 use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Route, Seam, Socket, Underlay};
 
 use super::listener::Listener;
@@ -58,6 +59,7 @@ impl Worker<'_> {
         let mut forwarder = Forwarder::new(self.table.clone());
         let mut pacer = Pacer::new(self.batch_wait);
         let (mut planned, mut rounds) = (self.clock.mono(), 0);
+        let mut trimmer = Trimmer::new(planned);
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
@@ -93,6 +95,7 @@ impl Worker<'_> {
             if is_stopped {
                 return Ok(());
             }
+            trimmer.keep_up(now.mono, || underlay.shed());
 
             let gather = (keepalives >= CHORUS).then(|| now.mono + self.batch_wait);
             match pacer.next_round(now.mono, batch).or(gather) {
