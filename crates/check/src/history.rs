@@ -88,6 +88,11 @@ pub enum Fact {
     Event(Box<Event>),
     /// The event at this position of the scenario was undone.
     Undo { index: usize },
+    /// A fault that is not the scenario's. It excuses what any fault does, but nothing is measured
+    /// about it. These are numbered on their own.
+    Outside(Box<Event>),
+    /// The fault from outside with this number has ended.
+    OutsideEnd { index: usize },
     /// An emulated link saw a packet pass.
     Crossing(Box<Crossing>),
     /// A TRC, in DER.
@@ -280,7 +285,7 @@ pub struct Event {
 }
 
 /// A new TRC for one domain.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rollover {
     /// The domain.
     pub domain: u16,

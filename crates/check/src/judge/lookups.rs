@@ -53,7 +53,8 @@ pub(crate) fn check_exclusion(
     events: &mut [EventFindings],
     tally: &mut Tally,
 ) {
-    let cuts = world.faults.iter().filter(|fault| fault.event.harm == Harm::Cut);
+    let cuts =
+        world.faults.iter().filter(|fault| fault.event.harm == Harm::Cut && !fault.is_outside);
     for cut in cuts.filter(|cut| cut.during.start <= lookup.start && t < cut.during.end) {
         if !cut
             .event

@@ -198,8 +198,14 @@ impl Judge {
                 self.shelves.revocations.link_state(t, *network, *number, down)
             }
             Fact::Event(event) => self.begin(t, event)?,
-            Fact::Undo { index } => {
-                let fault = world.faults.iter_mut().find(|fault| fault.event.index == *index);
+            Fact::Outside(event) => {
+                self.check_links(event)?;
+                self.world.faults.push(Fault::new(t, event, true));
+            }
+            Fact::Undo { index } | Fact::OutsideEnd { index } => {
+                let which = (*index, matches!(fact, Fact::OutsideEnd { .. }));
+                let fault =
+                    world.faults.iter_mut().find(|f| (f.event.index, f.is_outside) == which);
                 fault.ok_or(BadRecord::Unknown("event"))?.during.end = t;
             }
             Fact::Crossing(crossing) => self.crossings.observe(world, t, crossing, promises),
@@ -234,7 +240,7 @@ impl Judge {
         for losses in std::mem::take(&mut self.losses) {
             self.close_losses(losses);
         }
-        for fault in &self.world.faults {
+        for fault in self.world.faults.iter().filter(|fault| !fault.is_outside) {
             let event = &mut self.events[fault.event.index];
             event.rest_of_run = self.now - fault.during.start;
             if self.wanting.contains(&fault.event.index) {
@@ -364,11 +370,14 @@ impl Judge {
         Ok(())
     }
 
+    fn check_links(&self, event: &Event) -> Result<(), BadRecord> {
+        let known = event.links.iter().all(|link| *link < self.world.graph.links().len());
+        known.then_some(()).ok_or(BadRecord::Unknown("link"))
+    }
+
     fn begin(&mut self, t: Nanos, event: &Event) -> Result<(), BadRecord> {
+        self.check_links(event)?;
         let found = self.events.get_mut(event.index).ok_or(BadRecord::Unknown("event"))?;
-        if event.links.iter().any(|link| *link >= self.world.graph.links().len()) {
-            return Err(BadRecord::Unknown("link"));
-        }
         found.target = Some(event.target.clone());
         (found.links, found.is_link_fault) = (event.links.clone(), !event.links.is_empty());
         found.endpoints_hit =
@@ -377,7 +386,7 @@ impl Judge {
         if matches!(event.harm, Harm::Cut | Harm::Lossy) {
             self.losses.push(Losses::new(self.world.faults.len()));
         }
-        self.world.faults.push(Fault::new(t, event));
+        self.world.faults.push(Fault::new(t, event, false));
         Ok(())
     }
 }

@@ -24,6 +24,8 @@ pub struct World {
 /// An event that was played.
 pub(crate) struct Fault {
     pub event: Event,
+    /// It is not the scenario's.
+    pub is_outside: bool,
     /// The nodes that it stops.
     pub stopped: HashSet<String>,
     /// The networks in which it stops a host.
@@ -87,10 +89,11 @@ impl World {
 }
 
 impl Fault {
-    pub fn new(t: Nanos, event: &Event) -> Fault {
+    pub fn new(t: Nanos, event: &Event, is_outside: bool) -> Fault {
         let hosts = event.stopped.iter().filter(|node| node.contains("/host"));
         Fault {
             event: event.clone(),
+            is_outside,
             stopped: event.stopped.iter().cloned().collect(),
             without_host: hosts.filter_map(|host| network_of(host)).collect(),
             during: t..if event.momentary { t } else { Nanos::MAX },

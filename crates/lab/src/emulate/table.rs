@@ -11,7 +11,7 @@ use tessa_clock::Clock;
 use super::SharedWords;
 use crate::scenario::Degradation;
 
-const FORMAT: u64 = u64::from_be_bytes(*b"faults\0\x02");
+const FORMAT: u64 = u64::from_be_bytes(*b"faults\0\x03");
 /// The format, the number of link ends, and the next two. A node that finds those unchanged need
 /// not read its own slots, each of which lies on a page that it has not touched.
 const HEADER_WORDS: usize = 4;
@@ -126,12 +126,18 @@ impl FaultTable {
 
     /// Has a replica put bad segments into its answers, or stop.
     pub fn set_lying(&self, node: usize, lying: bool) {
-        self.node(node)[LYING].store(lying.into(), Release);
+        let changes = (self.node(node)[LYING].load(Acquire) >> 1) + 1;
+        self.node(node)[LYING].store(changes << 1 | u64::from(lying), Release);
     }
 
     /// Whether a replica puts bad segments into its answers.
     pub fn is_lying(&self, node: usize) -> bool {
-        self.node(node)[LYING].load(Acquire) != 0
+        self.honest_spell(node).is_none()
+    }
+
+    /// Unless a replica lies: a number that stays the same until it does.
+    pub fn honest_spell(&self, node: usize) -> Option<u64> {
+        Some(self.node(node)[LYING].load(Acquire)).filter(|word| word & 1 == 0)
     }
 
     /// Shifts a node's wall clock.

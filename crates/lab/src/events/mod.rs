@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 pub(crate) use choose::{Choice, NEEDS_MACHINES, Senders, choose, depends_on_traffic};
 use fastrand::Rng;
+use tessa_check::history::{Rollover, SECOND};
 use tessa_clock::{Clock, Wall};
 
 use crate::Scenario;
@@ -60,18 +61,27 @@ pub(crate) fn describe(event: &Event, choice: &Choice) -> String {
     format!("{} {}{lasts}", event.action.name(), choice.label)
 }
 
+/// What an event breaks, if anything.
+pub(crate) fn harm(action: &Action) -> Option<Harm> {
+    Some(match *action {
+        Action::Cut { .. } => Harm::Cut,
+        Action::Degrade { how, .. } => Harm::Degrade(how),
+        Action::Kill { disk, .. } => Harm::Kill(disk),
+        Action::Pause { .. } => Harm::Pause,
+        Action::Isolate { .. } => Harm::Isolate,
+        Action::SkewClock { offset_s, .. } => Harm::Skew((offset_s * 1e9) as i64),
+        Action::Lie { .. } => Harm::Lie,
+        Action::Rollover { isd: domain, grace_s, new_keys } => {
+            Harm::Rollover(Rollover { domain, grace: u64::from(grace_s) * SECOND, new_keys })
+        }
+        Action::Stampede { .. } | Action::Flood { .. } => return None,
+    })
+}
+
 /// What the keeper is to do, for the events that break something.
 pub(crate) fn fault(action: &Action, choice: &Choice) -> Option<Fault> {
-    let (harm, targets) = match *action {
-        Action::Cut { .. } => (Harm::Cut, &choice.slots),
-        Action::Degrade { how, .. } => (Harm::Degrade(how), &choice.slots),
-        Action::Kill { disk, .. } => (Harm::Kill(disk), &choice.nodes),
-        Action::Pause { .. } => (Harm::Pause, &choice.nodes),
-        Action::Isolate { .. } => (Harm::Isolate, &choice.nodes),
-        Action::SkewClock { offset_s, .. } => (Harm::Skew((offset_s * 1e9) as i64), &choice.nodes),
-        Action::Lie { .. } => (Harm::Lie, &choice.nodes),
-        Action::Stampede { .. } | Action::Flood { .. } | Action::Rollover { .. } => return None,
-    };
+    let harm = harm(action)?;
+    let targets = if harm.is_to_links() { &choice.slots } else { &choice.nodes };
     Some(Fault { harm, targets: targets.clone() })
 }
 

@@ -5,16 +5,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
+use tessa_check::history::{Nanos, Rollover};
 
 use super::State;
 use super::processes::Processes;
 use super::server::Caller;
 use crate::LabDir;
 use crate::emulate::FaultTable;
+use crate::load::now;
 use crate::scenario::{Degradation, Disk};
 
 /// An event with its targets settled.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     /// What is done to them.
     pub harm: Harm,
@@ -23,7 +25,7 @@ pub struct Fault {
 }
 
 /// What a fault does to each of its targets.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Harm {
     /// Drops what a link end sends.
     Cut,
@@ -39,7 +41,27 @@ pub enum Harm {
     Skew(i64),
     /// Has a replica put bad segments into its answers.
     Lie,
+    /// Nothing: the caller replaces the roots. It is listed for a moment, so that a run hears of it.
+    Rollover(Rollover),
 }
+
+/// A fault that is not the present run's own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outside {
+    /// What it does.
+    pub fault: Fault,
+    /// When it began, unless a signal from elsewhere caused it.
+    pub since: Option<Nanos>,
+}
+
+impl Harm {
+    /// Whether its targets are link ends.
+    pub fn is_to_links(self) -> bool {
+        matches!(self, Harm::Cut | Harm::Degrade(_))
+    }
+}
+
+const ROLLOVER_LISTED_FOR: Duration = Duration::from_secs(2);
 
 pub(super) struct Faults {
     table: FaultTable,
@@ -49,6 +71,7 @@ pub(super) struct Faults {
 
 struct Active {
     fault: Fault,
+    since: Nanos,
     until: Option<Instant>,
     owner: Caller,
 }
@@ -66,12 +89,10 @@ impl Faults {
         processes: &mut Processes,
     ) -> Result<()> {
         let layout = processes.layout();
-        let count = match fault.harm {
-            Harm::Cut | Harm::Degrade(_) => layout.end_addrs.len(),
-            _ => layout.nodes.len(),
-        };
+        let count =
+            if fault.harm.is_to_links() { layout.end_addrs.len() } else { layout.nodes.len() };
         ensure!(fault.targets.iter().all(|target| *target < count), "the fault is for another lab");
-        let until = lasts.map(|lasts| Instant::now() + lasts);
+        let (since, mut until) = (now(), lasts.map(|lasts| Instant::now() + lasts));
         match fault.harm {
             Harm::Kill(disk) => {
                 if disk == Disk::Old {
@@ -80,9 +101,10 @@ impl Faults {
                 processes.kill(&fault.targets, State::Killed);
             }
             Harm::Pause => processes.signal(&fault.targets, Signal::SIGSTOP),
+            Harm::Rollover(_) => until = Some(Instant::now() + ROLLOVER_LISTED_FOR),
             _ => {}
         }
-        self.active.push(Active { fault: fault.clone(), until, owner });
+        self.active.push(Active { fault: fault.clone(), since, until, owner });
         self.write_table(&fault);
         Ok(())
     }
@@ -94,6 +116,21 @@ impl Faults {
                 fault.targets.retain(|node| !nodes.contains(node));
             }
         }
+    }
+
+    /// The faults of others than `run`, and the nodes that signals from elsewhere have stopped.
+    pub fn outside(&self, run: Option<Caller>, nodes: &[State]) -> Vec<Outside> {
+        let played = self.active.iter().filter(|active| Some(active.owner) != run);
+        let played = played.map(|it| Outside { fault: it.fault.clone(), since: Some(it.since) });
+        let signalled = nodes.iter().enumerate().filter_map(|(node, state)| {
+            let harm = match state {
+                State::Paused(_) if self.like(Harm::Pause, node).next().is_none() => Harm::Pause,
+                State::Died(cause) if cause == Signal::SIGKILL.as_str() => Harm::Kill(Disk::Kept),
+                _ => return None,
+            };
+            Some(Outside { fault: Fault { harm, targets: vec![node] }, since: None })
+        });
+        played.chain(signalled).collect()
     }
 
     pub fn next_undo(&self) -> Option<Instant> {
@@ -150,7 +187,7 @@ impl Faults {
                 (Harm::Degrade(_), _) => self.table.set_degradation(target, None),
                 (_, Some(Harm::Skew(offset))) => self.table.set_clock_offset_ns(target, offset),
                 (Harm::Skew(_), _) => self.table.set_clock_offset_ns(target, 0),
-                (Harm::Kill(_) | Harm::Pause, _) => {}
+                (Harm::Kill(_) | Harm::Pause | Harm::Rollover(_), _) => {}
             }
         }
     }

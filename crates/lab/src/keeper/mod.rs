@@ -19,7 +19,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, bail};
-pub use faults::{Fault, Harm};
+pub use faults::{Fault, Harm, Outside};
 use serde::{Deserialize, Serialize};
 pub use server::serve;
 
@@ -57,6 +57,9 @@ pub struct Status {
     pub machine: usize,
     /// By node index.
     pub nodes: Vec<State>,
+    /// What is in force besides the present run's own events.
+    #[serde(default)]
+    pub outside: Vec<Outside>,
 }
 
 #[derive(Serialize, Deserialize)]

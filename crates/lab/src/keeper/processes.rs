@@ -12,7 +12,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 
-use super::{State, Status};
+use super::{Outside, State, Status};
 use crate::layout::{self, Node, Role};
 use crate::node::huge_pages;
 use crate::scenario::Disk;
@@ -64,8 +64,9 @@ impl Processes {
         &self.layout
     }
 
-    pub fn status(&self) -> Status {
-        Status { pid: Pid::this().as_raw(), machine: self.machine, nodes: self.states.clone() }
+    pub fn status(&self, outside: impl FnOnce(&[State]) -> Vec<Outside>) -> Status {
+        let (pid, nodes) = (Pid::this().as_raw(), self.states.clone());
+        Status { pid, machine: self.machine, outside: outside(&nodes), nodes }
     }
 
     /// Those of `nodes` that belong on this machine.

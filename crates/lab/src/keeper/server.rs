@@ -142,7 +142,10 @@ impl Server {
                 let processes = Processes::new(&self.dir, machine)?;
                 self.lab = Some((processes, Faults::open(&self.dir)?));
             }
-            Request::Status => return Ok(Some(self.lab()?.0.status())),
+            Request::Status => {
+                let (run, (processes, faults)) = (self.run, self.lab()?);
+                return Ok(Some(processes.status(|nodes| faults.outside(run, nodes))));
+            }
             Request::Start(nodes) => {
                 let (processes, faults) = self.lab()?;
                 faults.forget_signals(&nodes);

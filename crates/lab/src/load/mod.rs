@@ -10,6 +10,7 @@
 //! Nodes only write down what they see. All counting happens in the collector, inside
 //! `tessa lab run`, which no event kills.
 
+mod account;
 mod board;
 mod clocks;
 mod collector;
@@ -33,13 +34,15 @@ pub(crate) use collector::Collector;
 pub use flows::{Endpoint, Flow, Flows, setup};
 pub(crate) use note::{Counted, Trail};
 pub use tap::Tap;
-use tessa_check::history::{self, Fact, Harm, Nanos};
+use tessa_check::history::{Fact, Nanos};
 use tessa_clock::Wall;
 
-use crate::probe;
+use crate::emulate::FaultTable;
+use crate::keeper::Outside;
 use crate::report::{Measured, Part, Size};
 use crate::scenario::Action;
-use crate::{LabDir, Layout, Scenario};
+use crate::{LabDir, Layout, Scenario, events, probe};
+use account::Outsiders;
 use board::{Board, Order};
 use clocks::{Clocks, Offset};
 
@@ -56,6 +59,7 @@ pub struct Load {
     collector: Arc<Turns>,
     /// By event, the nodes that it has stopped.
     stopped: Mutex<Vec<Vec<usize>>>,
+    outsiders: Mutex<Outsiders>,
 }
 
 /// How a load is measured.
@@ -93,10 +97,6 @@ pub struct Target {
 
 /// How often the collector drains the nodes' queues.
 const DRAIN_EVERY: Duration = Duration::from_millis(100);
-/// From this share of packets lost, flows must leave a link.
-const LOSSY: f64 = 0.2;
-/// With this much added delay, a link no longer counts as a path.
-const USELESS_DELAY_MS: f64 = 500.0;
 
 impl Load {
     /// Draws the flows and starts to collect. Call it once the members have their keys, and
@@ -130,7 +130,12 @@ impl Load {
         let clocks = Clocks::start(&layout.machines, options.machine)
             .context("cannot compare clocks with the other machines")?;
         let shared = Shared(Arc::downgrade(&collector));
-        probe::start(Arc::clone(&layout), options.machine, shared.clone())?;
+        probe::start(
+            Arc::clone(&layout),
+            options.machine,
+            FaultTable::open(&dir.faults())?,
+            shared.clone(),
+        )?;
         thread::Builder::new().name("collector".into()).spawn(move || {
             while let Some(round_ended) = shared.with(Collector::drain) {
                 if round_ended {
@@ -149,6 +154,7 @@ impl Load {
             offset: OnceLock::new(),
             collector,
             stopped,
+            outsiders: Mutex::default(),
         })
     }
 
@@ -184,39 +190,9 @@ impl Load {
     /// Call this just before the scenario's event at `index` takes effect. It plays a stampede.
     pub fn began(&self, index: usize, target: &Target) -> Result<()> {
         let action = &self.scenario.events[index].action;
-        let names = target.nodes.iter().map(|node| self.layout.nodes[*node].name.clone()).collect();
-        let mut event = history::Event {
-            index,
-            action: action.name().to_owned(),
-            target: target.label.clone(),
-            links: target.links.clone(),
-            momentary: matches!(action, Action::Stampede { .. } | Action::Rollover { .. }),
-            ..history::Event::default()
-        };
-        match action {
-            Action::Cut { .. } => event.harm = Harm::Cut,
-            Action::Degrade { how, .. } => {
-                if (1.0 - how.loss) * (1.0 - how.corrupt) * (1.0 - how.bad_hop) <= 1.0 - LOSSY {
-                    event.harm = Harm::Lossy;
-                } else if how.mtu.is_some() || how.delay_ms >= USELESS_DELAY_MS {
-                    event.harm = Harm::Unusable;
-                }
-            }
-            Action::Kill { .. } | Action::Pause { .. } => event.stopped = names,
-            &Action::Rollover { isd, grace_s, new_keys } => {
-                event.rollover = Some(history::Rollover {
-                    domain: isd,
-                    grace: u64::from(grace_s) * history::SECOND,
-                    new_keys,
-                });
-            }
-            _ => event.impaired = names,
-        }
-        if matches!(action, Action::Kill { .. } | Action::Pause { .. } | Action::Isolate { .. }) {
-            let ends = self.layout.end_routers.chunks(2).enumerate();
-            let own = ends.filter(|(_, routers)| routers.iter().any(|r| target.nodes.contains(r)));
-            (event.links, event.harm) = (own.map(|(link, _)| link).collect(), Harm::Unusable);
-        }
+        let mut event = account::event(&self.layout, events::harm(action), target);
+        (event.index, event.action) = (index, action.name().to_owned());
+        event.momentary |= matches!(action, Action::Stampede { .. });
         self.with(|collector| {
             if !event.stopped.is_empty() {
                 collector.set_stopped(&target.nodes, true, matches!(action, Action::Kill { .. }));
@@ -244,6 +220,13 @@ impl Load {
             collector.record(t, Fact::Undo { index });
             self.show_cuts(collector);
         });
+    }
+
+    /// Tells the checker which faults are in force that are not the scenario's.
+    pub fn set_outside(&self, faults: Vec<Outside>) {
+        for (t, fact) in lock(&self.outsiders).news(&self.layout, faults) {
+            self.with(|collector| collector.record(t, fact));
+        }
     }
 
     /// Whether the scenario's time is up and this machine's messages and lookups are all settled.

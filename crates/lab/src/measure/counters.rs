@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tessa_ops::metric_sum;
 
@@ -33,8 +34,8 @@ pub(super) struct Counters {
 }
 
 impl Counters {
-    /// Asks each of `replicas`. One that does not answer keeps its last figures.
-    pub fn sample(&mut self, replicas: &[Replica]) -> ControlWork {
+    /// Asks each of `replicas`, over the time `sweep`. One that does not answer keeps its last figures.
+    pub fn sample(&mut self, replicas: &[Replica], sweep: Duration) -> ControlWork {
         let read = |(_, _, addr): &Replica| {
             let text = tessa_ops::get(*addr, "/metrics").ok()?;
             let names = [
@@ -47,7 +48,8 @@ impl Counters {
             Some(names.map(|name| metric_sum(&text, name) as u64))
         };
         let mut replicas_ready = 0;
-        for ((index, pid, _), values) in replicas.iter().zip(parallel::map(replicas, read)) {
+        for ((index, pid, _), values) in replicas.iter().zip(parallel::paced(replicas, sweep, read))
+        {
             let Some([sent, made, checked, stored, ready]) = values else { continue };
             self.counts.insert((*index, *pid), [sent, made, checked]);
             self.stored.insert(*index, stored);

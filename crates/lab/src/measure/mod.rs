@@ -45,6 +45,11 @@ impl<'a> Meter<'a> {
 
     /// The work of the replicas so far.
     pub fn control(&self) -> Result<ControlWork> {
+        self.control_over(Duration::ZERO)
+    }
+
+    /// The same, with the asking spread over `sweep`. It counts as of the middle of that time.
+    pub fn control_over(&self, sweep: Duration) -> Result<ControlWork> {
         let status = self.keeper.status()?;
         let running =
             self.layout.nodes_on(status.machine, Role::Control).filter_map(|(index, node)| {
@@ -52,8 +57,8 @@ impl<'a> Meter<'a> {
                 Some((index, pid, node.metrics))
             });
         let mut counters = lock(&self.counters);
-        let asked = Instant::now();
-        let work = counters.sample(&running.collect::<Vec<_>>());
+        let asked = Instant::now() + sweep / 2;
+        let work = counters.sample(&running.collect::<Vec<_>>(), sweep);
         lock(&self.signatures).push((asked, work.signatures_made));
         Ok(work)
     }

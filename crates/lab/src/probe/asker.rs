@@ -16,6 +16,7 @@ use tessa_rpc::HostLink;
 
 use super::watchlist::{Watch, Watchlist};
 use crate::Layout;
+use crate::emulate::FaultTable;
 use crate::load::now;
 
 /// One watch at work.
@@ -24,6 +25,8 @@ pub struct Asker {
     pub link: Option<HostLink>,
     /// When the open question was asked.
     asked: Option<Nanos>,
+    /// The replica's [`FaultTable::honest_spell`] then.
+    spell: Option<u64>,
     next: Nanos,
     tries: u64,
     answer: Answer,
@@ -47,6 +50,8 @@ pub struct Ended {
     start: Nanos,
     outcome: Outcome,
     complete: bool,
+    /// The replica was not made to lie meanwhile, by whomever.
+    honest: bool,
 }
 
 /// The pause between questions while something is about to change, and otherwise.
@@ -62,6 +67,7 @@ impl Asker {
             watch,
             link: None,
             asked: None,
+            spell: None,
             next,
             tries: 0,
             answer: Answer::default(),
@@ -79,7 +85,10 @@ impl Asker {
     }
 
     /// Asks if it is time, and reads what has come.
-    pub fn drive(&mut self, layout: &Layout) -> Option<Ended> {
+    pub fn drive(&mut self, layout: &Layout, faults: &FaultTable) -> Option<Ended> {
+        if self.asked.is_none() {
+            self.spell = faults.honest_spell(self.watch.replica);
+        }
         let result = self.exchange(layout);
         let (t, start) = (now(), self.asked.or_else(|| self.drop_link_if(result.is_err()))?);
         let (outcome, complete) = match result {
@@ -89,7 +98,8 @@ impl Asker {
         };
         self.drop_link_if(outcome == Outcome::Unanswered);
         (self.asked, self.next) = (None, start + KEEN);
-        Some(Ended { t, start, outcome, complete })
+        let honest = self.spell.is_some() && self.spell == faults.honest_spell(self.watch.replica);
+        Some(Ended { t, start, outcome, complete, honest })
     }
 
     fn drop_link_if(&mut self, broken: bool) -> Option<Nanos> {
@@ -143,7 +153,7 @@ impl Asker {
         layout: &Layout,
         watchlist: &Watchlist,
     ) -> Vec<(Nanos, Fact)> {
-        let Ended { t, start, outcome, complete } = *ended;
+        let Ended { t, start, outcome, complete, honest } = *ended;
         let replica = &layout.nodes[self.watch.replica].name;
         let mut lookup = Lookup {
             by: history::Asker::Checker,
@@ -154,7 +164,7 @@ impl Asker {
             ..Lookup::default()
         };
         let mut facts = Vec::new();
-        if outcome == Outcome::Answered && !watchlist.may_lie(replica, start) {
+        if outcome == Outcome::Answered && honest {
             lookup.about.clone_from(&self.watch.about);
             lookup.holds = watchlist.cut_links().filter(|link| self.holds(layout, *link)).collect();
             lookup.complete_for = self.watch.shelf().filter(|_| complete);

@@ -16,6 +16,7 @@ use tessa_rpc::HostLink;
 pub use watchlist::Watchlist;
 
 use crate::Layout;
+use crate::emulate::FaultTable;
 use crate::load::{Shared, now};
 use asker::Asker;
 use feed::Feed;
@@ -24,13 +25,19 @@ use feed::Feed;
 const TICK_MS: u8 = 20;
 
 /// Starts the thread that asks this machine's replicas. It ends with the run.
-pub fn start(layout: Arc<Layout>, machine: usize, collector: Shared) -> io::Result<()> {
+pub fn start(
+    layout: Arc<Layout>,
+    machine: usize,
+    faults: FaultTable,
+    collector: Shared,
+) -> io::Result<()> {
     let (mut feed, mut askers) = (Feed::new(&layout, machine), Vec::<Asker>::new());
     let work = move || {
         loop {
             let mut facts = Vec::new();
             feed.drive(&mut facts);
-            let ended: Vec<_> = askers.iter_mut().map(|asker| asker.drive(&layout)).collect();
+            let ended: Vec<_> =
+                askers.iter_mut().map(|asker| asker.drive(&layout, &faults)).collect();
             let running = collector.with(|collector| {
                 for (asker, ended) in askers.iter_mut().zip(ended) {
                     facts.extend(

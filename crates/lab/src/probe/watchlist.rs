@@ -22,8 +22,6 @@ pub struct Watchlist {
     shelves: BTreeMap<(Name, Shelf), BTreeSet<String>>,
     /// The events in force.
     events: BTreeMap<usize, Event>,
-    /// Until when each replica may lie.
-    liars: BTreeMap<String, Nanos>,
     news: Vec<Watch>,
     next_spot_check: Nanos,
     rng: Rng,
@@ -65,7 +63,6 @@ impl Watchlist {
             start: None,
             shelves: BTreeMap::new(),
             events: BTreeMap::new(),
-            liars: BTreeMap::new(),
             news: Vec::new(),
             next_spot_check: 0,
             rng: Rng::with_seed(machine as u64),
@@ -86,10 +83,6 @@ impl Watchlist {
             Fact::Event(event) => self.began(t, event),
             Fact::Undo { index } => {
                 let Some(event) = self.events.remove(index) else { return };
-                self.liars
-                    .iter_mut()
-                    .filter(|(n, _)| event.impaired.contains(n))
-                    .for_each(|(_, until)| *until = t + SECOND);
                 self.watch_replicas(
                     event.stopped.iter().chain(&event.impaired),
                     None,
@@ -126,11 +119,6 @@ impl Watchlist {
         self.events.contains_key(&index)
     }
 
-    /// Whether an answer that a replica gave at `t` may be a lie.
-    pub fn may_lie(&self, replica: &str, t: Nanos) -> bool {
-        self.liars.get(replica).is_some_and(|until| t < *until)
-    }
-
     /// The links that are cut now.
     pub fn cut_links(&self) -> impl Iterator<Item = usize> {
         self.events
@@ -149,9 +137,7 @@ impl Watchlist {
 
     fn began(&mut self, t: Nanos, event: &Event) {
         self.events.insert(event.index, event.clone());
-        if event.action == "lie" {
-            self.liars.extend(event.impaired.iter().map(|name| (name.clone(), Nanos::MAX)));
-        } else {
+        if event.action != "lie" {
             self.watch_replicas(event.impaired.iter(), Some(event.index), (t, t));
         }
         if event.harm == Harm::Cut {

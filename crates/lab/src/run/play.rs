@@ -38,8 +38,9 @@ impl Stage<'_> {
 
         let (at_end, achieved_per_s) = thread::scope(|scope| -> Result<_> {
             // The samplers stop when these channels close.
-            let [(_usage, usage_over), (_control, control_over)] =
-                [mpsc::channel(), mpsc::channel()];
+            let [(_usage, usage_over), (_control, control_over), (_outside, outside_over)] =
+                [(); 3].map(|()| mpsc::channel());
+            scope.spawn(move || sampling::outside(*self, &outside_over));
             scope.spawn(move || sampling::usage(meter, &usage_over));
             scope.spawn(move || sampling::control(*self, time_0, &control_over));
             let events: Vec<_> = (0..scenario.events.len())

@@ -3,6 +3,9 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use tessa_clock::Clock;
+use tessa_ops::Trimmer;
+
 use super::Stage;
 use crate::layout::Role;
 use crate::measure::Meter;
@@ -12,12 +15,22 @@ use crate::scenario::Action;
 pub(super) const AFTER_EVENT: Duration = Duration::from_secs(5);
 /// Up to this many replicas are asked for their counters every second.
 const FEW_REPLICAS: usize = 200;
+/// In seconds: a sweep over the replicas is spread out, since a burst of work would add to the
+/// delays that are being measured. It ends this long before an event.
+const SWEEP_PER_REPLICA: f64 = 0.001;
+const LONGEST_SWEEP: f64 = 0.9;
+const AHEAD: f64 = 0.6;
+/// How often the keeper is asked for faults from outside.
+const OUTSIDE_GAP: Duration = Duration::from_millis(250);
 /// During a run, PSS is read again when memory has grown by this share.
 const GROWTH: f64 = 0.1;
 
 /// Samples CPU time every second, so that little is missed of a killed process, and memory less often.
 pub(super) fn usage(meter: &Meter, over: &Receiver<()>) {
+    let clock = Clock::system();
+    let mut trimmer = Trimmer::new(clock.mono());
     for second in 1.. {
+        trimmer.keep_up(clock.mono(), || {});
         if !wait(over, Instant::now() + Duration::from_secs(1)) || meter.cpu().is_err() {
             return;
         }
@@ -31,22 +44,32 @@ pub(super) fn usage(meter: &Meter, over: &Receiver<()>) {
 pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
     let scenario = stage.scenario;
     let after = AFTER_EVENT.as_secs_f64();
-    let period = if stage.lab.nodes(Role::Control).len() <= FEW_REPLICAS { 1 } else { 30 };
+    let replicas = stage.lab.nodes(Role::Control).len();
+    let period = if replicas <= FEW_REPLICAS { 1 } else { 30 };
+    let sweep = (SWEEP_PER_REPLICA * replicas as f64).min(LONGEST_SWEEP);
     let mut times: Vec<f64> =
         (1..scenario.duration_s as u64).step_by(period).map(|s| s as f64).collect();
     for event in &scenario.events {
-        // Asking many replicas is a burst of work, which must not fall among the delays of a cut.
-        let ahead =
-            if period > 1 && matches!(event.action, Action::Cut { .. }) { 2.0 } else { 0.6 };
-        times.extend([(event.at_s - ahead).max(0.0), event.at_s + after]);
+        times.extend([(event.at_s - AHEAD - sweep / 2.0).max(0.0), event.at_s + after]);
         if matches!(event.action, Action::Rollover { .. } | Action::Flood { .. }) {
             times.extend((1..AFTER_EVENT.as_secs()).map(|s| event.at_s + s as f64));
         }
     }
     times.sort_by(f64::total_cmp);
-    times.dedup_by(|next, kept| *next - *kept < 0.3);
+    times.dedup_by(|next, kept| *next - *kept < sweep.max(AHEAD / 2.0));
     for time in times {
-        if !wait(over, time_0 + Duration::from_secs_f64(time)) || stage.meter.control().is_err() {
+        let begin = time_0 + Duration::from_secs_f64((time - sweep / 2.0).max(0.0));
+        if !wait(over, begin) || stage.meter.control_over(Duration::from_secs_f64(sweep)).is_err() {
+            return;
+        }
+    }
+}
+
+/// Keeps the checker informed of the faults that are not the scenario's.
+pub(super) fn outside(stage: Stage, over: &Receiver<()>) {
+    while let Ok(status) = stage.lab.keeper.status() {
+        stage.load.set_outside(status.outside);
+        if !wait(over, Instant::now() + OUTSIDE_GAP) {
             return;
         }
     }

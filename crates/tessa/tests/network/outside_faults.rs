@@ -55,6 +55,20 @@ fn killed_and_frozen_processes_cost_no_message() {
     assert_none_later_than_1_s(&report);
 }
 
+#[test]
+fn a_run_does_not_blame_the_network_for_faults_played_beside_it() {
+    let lab = Lab::up(SMALL);
+    let report = lab.play_while(LOAD, || {
+        lab.fault(r#"{do: lie, nodes: ["*/control-2"], for_s: 2}"#);
+        lab.fault(r#"{do: pause, nodes: ["1-*/control-3"], for_s: 3}"#);
+        lab.fault("{do: rollover, isd: 2, grace_s: 0, new_keys: true}");
+    });
+    assert_all_delivered(&report);
+    for promise in ["only_valid_segments", "busy_when_overloaded", "saved_segments_stay"] {
+        assert!(report["promises"][promise]["checked"].as_u64() > Some(0), "{promise}");
+    }
+}
+
 /// Runs `test` with a network, and so a firewall and routes, of its own. What it starts shares them.
 fn in_own_network(test: fn()) {
     let thread = thread::Builder::new().name(thread::current().name().unwrap_or("").into());

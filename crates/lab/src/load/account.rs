@@ -1,0 +1,78 @@
+//! How the history tells of a fault: one of the scenario's, or one from outside the run.
+
+use tessa_check::history::{self, Fact, Harm, Nanos};
+
+use super::{Target, now};
+use crate::Layout;
+use crate::keeper::{self, Outside};
+
+/// From this share of packets lost, flows must leave a link.
+const LOSSY: f64 = 0.2;
+/// With this much added delay, a link no longer counts as a path.
+const USELESS_DELAY_MS: f64 = 500.0;
+
+/// What the checker must know of `harm` done to `target`. A flood or a stampede does none.
+pub(super) fn event(
+    layout: &Layout,
+    harm: Option<keeper::Harm>,
+    target: &Target,
+) -> history::Event {
+    use keeper::Harm::*;
+    let names = target.nodes.iter().map(|node| layout.nodes[*node].name.clone()).collect();
+    let mut event = history::Event {
+        target: target.label.clone(),
+        links: target.links.clone(),
+        ..history::Event::default()
+    };
+    match harm {
+        Some(Cut) => event.harm = Harm::Cut,
+        Some(Degrade(how)) => {
+            if (1.0 - how.loss) * (1.0 - how.corrupt) * (1.0 - how.bad_hop) <= 1.0 - LOSSY {
+                event.harm = Harm::Lossy;
+            } else if how.mtu.is_some() || how.delay_ms >= USELESS_DELAY_MS {
+                event.harm = Harm::Unusable;
+            }
+        }
+        Some(Kill(_) | Pause) => event.stopped = names,
+        Some(Rollover(rollover)) => (event.rollover, event.momentary) = (Some(rollover), true),
+        Some(Isolate | Skew(_) | Lie) | None => event.impaired = names,
+    }
+    if matches!(harm, Some(Kill(_) | Pause | Isolate)) {
+        let ends = layout.end_routers.chunks(2).enumerate();
+        let own = ends.filter(|(_, routers)| routers.iter().any(|r| target.nodes.contains(r)));
+        (event.links, event.harm) = (own.map(|(link, _)| link).collect(), Harm::Unusable);
+    }
+    event
+}
+
+/// The faults from outside that the history has told of, and not yet of their end.
+#[derive(Default)]
+pub(super) struct Outsiders {
+    open: Vec<(usize, Outside)>,
+    count: usize,
+}
+
+impl Outsiders {
+    /// The lines that bring the history up to date with the faults that are `in_force`.
+    pub fn news(&mut self, layout: &Layout, in_force: Vec<Outside>) -> Vec<(Nanos, Fact)> {
+        let over = self.open.extract_if(.., |(_, known)| !in_force.contains(known));
+        let mut lines = Vec::from_iter(over.map(|(index, _)| (now(), Fact::OutsideEnd { index })));
+        for outside in in_force {
+            if self.open.iter().any(|(_, known)| *known == outside) {
+                continue;
+            }
+            let keeper::Fault { harm, ref targets } = outside.fault;
+            let mut target = Target::default();
+            if harm.is_to_links() {
+                target.links = targets.iter().map(|slot| slot / 2).collect();
+            } else {
+                target.nodes.clone_from(targets);
+            }
+            let event = history::Event { index: self.count, ..event(layout, Some(harm), &target) };
+            lines.push((outside.since.unwrap_or_else(now), Fact::Outside(Box::new(event))));
+            self.open.push((self.count, outside));
+            self.count += 1;
+        }
+        lines
+    }
+}
