@@ -1,7 +1,11 @@
-//! Simulates three core routers, or four core links, failing at once, and prints how long the routes
-//! that lost every path waited for one that works. The scenario gives the topology and the policies.
+//! Simulates several failures at once, and prints how long the routes that lost every path waited for
+//! one that works, and what that cost. The scenario gives the topology, the policies, and with
+//! `peers_per_endpoint` each host's routes.
 //!
 //! `cargo run --release -p tessa-lab --example stranded SCENARIO EPISODES`
+//!
+//! An episode takes three core routers or four core links. With `domain` for EPISODES there is one,
+//! which takes the first router of each member of domain 1.
 //!
 //! Senders are a model: every 100 ms they learn of the first dead link of each path that they have,
 //! and they ask for lookups about as often as an engine may.
@@ -21,14 +25,14 @@ use tessa_wire::{IfId, IsdAs, LinkTo};
 const STEP_MS: u64 = 20;
 const LEARN_EVERY_MS: u64 = 100;
 const WATCH_MS: u64 = 10_000;
-const PEERS: usize = 12;
 
 struct Sender {
     host: NodeId,
     suspects: BTreeSet<(IsdAs, IfId)>,
-    wide_lookups: u32,
-    /// The routes that wait, and when each may next ask for a lookup.
-    routes: Vec<(RouteId, u64)>,
+    /// How often it has asked for a wider set, and for more.
+    asked: [u64; 2],
+    /// The routes that wait: when each may next ask for a lookup, and whether it has a way at all.
+    routes: Vec<(RouteId, u64, bool)>,
 }
 
 fn main() -> Result<()> {
@@ -38,8 +42,12 @@ fn main() -> Result<()> {
     let scenario = Scenario::load(Path::new(file))?;
     let blueprint = Blueprint::new(scenario.topology.clone(), Duration::from_secs(21_600))?;
     let (mut waits, mut routes) = (Vec::new(), 0);
-    for seed in 0..episodes.parse()? {
-        let all = episode(&scenario, &blueprint, seed)?;
+    let (is_domain, mut spent) = (episodes == "domain", [0; 3]);
+    for seed in 0..if is_domain { 1 } else { episodes.parse()? } {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let (all, cost) =
+            episode(&scenario, &blueprint, draw_faults(&blueprint, is_domain, rng), rng)?;
+        spent = [0, 1, 2].map(|kind| spent[kind] + cost[kind]);
         routes += all.len();
         waits.extend(all.into_iter().filter(|&wait| wait > 0));
     }
@@ -48,13 +56,29 @@ fn main() -> Result<()> {
     for limit in [300, 700, 1_000, 2_000, 4_000, WATCH_MS - 1] {
         println!("over {limit} ms: {}", over(limit));
     }
+    let [lookups, by_hosts, by_replicas] = spent;
+    println!("{lookups} lookups; signature checks: {by_hosts} by hosts, {by_replicas} by replicas");
     Ok(())
 }
 
-/// The wait of each route for which the topology still has a permitted path.
-fn episode(scenario: &Scenario, blueprint: &Arc<Blueprint>, seed: u64) -> Result<Vec<u64>> {
-    let (mut world, mut rng) = (World::new(blueprint, seed), fastrand::Rng::with_seed(seed));
-    let (faults, dead) = draw_faults(blueprint, &mut rng);
+/// Lookups, and the signature checks of hosts and of replicas, so far.
+fn cost(world: &mut World, senders: &[Sender]) -> [u64; 3] {
+    let stats = Vec::from_iter(senders.iter().map(|it| world.directory(it.host).0.stats()));
+    [
+        stats.iter().map(|stats| stats.route_lookups).sum(),
+        stats.iter().map(|stats| stats.signatures_checked).sum(),
+        world.metric_sum("tessa_signatures_checked_total") as u64,
+    ]
+}
+
+/// The wait of each route for which the topology still has a permitted path, and the [`cost`].
+fn episode(
+    scenario: &Scenario,
+    blueprint: &Arc<Blueprint>,
+    (faults, dead): (Vec<Fault>, Vec<usize>),
+    rng: &mut fastrand::Rng,
+) -> Result<(Vec<u64>, [u64; 3])> {
+    let mut world = World::new(blueprint, rng.u64(..));
     let truth = tessa_check::World::new(&load::setup(scenario))?;
     let (mut reach, networks) = (truth.reach(&dead), &scenario.topology.networks);
     world.run_for(Duration::from_secs(10));
@@ -65,13 +89,18 @@ fn episode(scenario: &Scenario, blueprint: &Arc<Blueprint>, seed: u64) -> Result
         let (policy, host) =
             (policy.transpose()?.unwrap_or_default(), world.add_host(network.isd_as));
         let (directory, now) = world.directory(host);
-        let peers = rng.choose_multiple(0..networks.len(), PEERS).into_iter();
-        let peers = peers.filter(|&to| to != from && reach.has_path(from, to));
-        let routes = peers.map(|to| (directory.want(networks[to].isd_as, &policy, now), 0));
+        let peers = rng
+            .choose_multiple(0..networks.len(), scenario.load.peers_per_endpoint as usize)
+            .into_iter();
+        let peers = peers.filter(|&to| to != from);
+        let routes = peers.map(|to| {
+            (directory.want(networks[to].isd_as, &policy, now), 0, reach.has_path(from, to))
+        });
         let routes = routes.collect();
-        senders.push(Sender { host, suspects: BTreeSet::new(), wide_lookups: 2, routes });
+        senders.push(Sender { host, suspects: BTreeSet::new(), asked: [0; 2], routes });
     }
-    world.run_for(Duration::from_secs(10));
+    world.run_for(Duration::from_secs(20));
+    let before = cost(&mut world, &senders);
     faults.into_iter().for_each(|fault| world.begin(fault));
 
     let is_dead = |(isd_as, id): &(IsdAs, IfId)| {
@@ -79,8 +108,8 @@ fn episode(scenario: &Scenario, blueprint: &Arc<Blueprint>, seed: u64) -> Result
     };
     let mut waits = Vec::new();
     for ms in (0..WATCH_MS).step_by(STEP_MS as usize) {
-        for Sender { host, suspects, wide_lookups, routes } in &mut senders {
-            routes.retain_mut(|(route, ask_at)| {
+        for Sender { host, suspects, asked, routes } in &mut senders {
+            routes.retain_mut(|(route, ask_at, has_way)| {
                 let (directory, now) = world.directory(*host);
                 let first_dead = |path: &tessa_path::Path| {
                     path.hops().iter().map(|hop| (hop.isd_as, hop.egress)).find(is_dead)
@@ -88,18 +117,18 @@ fn episode(scenario: &Scenario, blueprint: &Arc<Blueprint>, seed: u64) -> Result
                 let paths = directory.paths(*route);
                 let Some(culprits) = paths.iter().map(first_dead).collect::<Option<Vec<_>>>()
                 else {
-                    waits.push(ms);
+                    waits.extend(has_way.then_some(ms));
                     return false;
                 };
-                if ms > 0 && ms % LEARN_EVERY_MS == 0 {
+                if !paths.is_empty() && ms > 0 && ms % LEARN_EVERY_MS == 0 {
                     suspects.extend(culprits);
                     directory.around(*route, suspects.iter().copied().collect(), now);
-                    if *ask_at <= ms {
-                        match wide_lookups.checked_sub(1) {
-                            Some(_) => directory.wider(*route, now),
-                            None => directory.more(*route, now),
-                        }
-                        (*wide_lookups, *ask_at) = (wide_lookups.saturating_sub(1), 2 * ms + 900);
+                    if *ask_at <= ms && asked[0] < 2 {
+                        directory.wider(*route, now);
+                        (asked[0], *ask_at) = (asked[0] + 1, 2 * ms + 900);
+                    } else if *ask_at <= ms && asked[1] < 3 + ms / 2_000 {
+                        directory.more(*route, now);
+                        (asked[1], *ask_at) = (asked[1] + 1, 2 * ms + 900);
                     }
                 }
                 true
@@ -107,26 +136,37 @@ fn episode(scenario: &Scenario, blueprint: &Arc<Blueprint>, seed: u64) -> Result
         }
         world.run_for(Duration::from_millis(STEP_MS));
     }
-    waits.extend(senders.iter().flat_map(|sender| &sender.routes).map(|_| WATCH_MS));
-    Ok(waits)
+    waits.extend(
+        senders.iter().flat_map(|sender| &sender.routes).filter(|it| it.2).map(|_| WATCH_MS),
+    );
+    let after = cost(&mut world, &senders);
+    Ok((waits, [0, 1, 2].map(|kind| after[kind] - before[kind])))
 }
 
 /// The faults, and the links that they take out.
-fn draw_faults(blueprint: &Blueprint, rng: &mut fastrand::Rng) -> (Vec<Fault>, Vec<usize>) {
-    if rng.u8(..3) == 0 {
+fn draw_faults(
+    blueprint: &Blueprint,
+    is_domain: bool,
+    rng: &mut fastrand::Rng,
+) -> (Vec<Fault>, Vec<usize>) {
+    if !is_domain && rng.u8(..3) == 0 {
         let links = blueprint.topology.links.iter().enumerate();
         let core_links =
             links.filter(|(_, link)| link.kind == LinkTo::Core).map(|(index, _)| index);
         let dead = rng.choose_multiple(core_links, 4);
         return (dead.iter().map(|link| Fault::Cut(2 * link)).collect(), dead);
     }
-    let cores = blueprint.members.iter().map(|member| &member.topology).filter(|it| it.core);
+    let members = blueprint.members.iter().map(|member| &member.topology);
+    let cores = members.clone().filter(|it| it.core);
     let routers = cores.flat_map(|core| (0..core.routers.len()).map(move |index| (core, index)));
     let (mut faults, mut dead) = (Vec::new(), Vec::new());
-    for (core, index) in rng.choose_multiple(routers, 3) {
-        faults.push(Fault::KillRouter(core.isd_as, index));
-        let ends = core.routers[index].interfaces.iter();
-        dead.extend(ends.filter_map(|end| Some(blueprint.slot(core.isd_as, end.id)? / 2)));
+    let firsts = members.filter(|it| it.isd_as.isd() == 1).map(|member| (member, 0));
+    for (member, index) in
+        if is_domain { firsts.collect() } else { rng.choose_multiple(routers, 3) }
+    {
+        faults.push(Fault::KillRouter(member.isd_as, index));
+        let ends = member.routers[index].interfaces.iter();
+        dead.extend(ends.filter_map(|end| Some(blueprint.slot(member.isd_as, end.id)? / 2)));
     }
     (faults, dead)
 }

@@ -152,7 +152,7 @@ fn signatures_are_forgotten_after_their_segments_have_expired_and_not_before() {
     net.lifetime = Duration::from_secs(60);
     let (mut live, mut sizes) = (Vec::new(), Vec::new());
     for round in 1..=100 {
-        net.now = net.now + Duration::from_secs(10);
+        net.now += Duration::from_secs(10);
         live.push(down_segment(&mut net));
         live.retain(|segment| segment.servable(net.now));
         for segment in &live {
