@@ -115,38 +115,46 @@ impl LinkState {
 
 /// The newest known record of each member.
 #[derive(Clone, Debug, Default)]
-pub struct LinkStates(BTreeMap<IsdAs, Verified<LinkState>>);
+pub struct LinkStates {
+    records: BTreeMap<IsdAs, Verified<LinkState>>,
+    /// What they list. After a large failure, every hop of every path is held against this.
+    down: foldhash::HashSet<(IsdAs, IfId)>,
+}
 
 impl LinkStates {
     /// Keeps `state` if it supersedes the member's present record, and says whether it did.
     pub fn insert(&mut self, state: Verified<LinkState>) -> bool {
         let newer = self.get(state.isd_as()).is_none_or(|held| state.supersedes(held));
         if newer {
-            self.0.insert(state.isd_as(), state);
+            let isd_as = state.isd_as();
+            for &id in self.records.get(&isd_as).into_iter().flat_map(|old| old.down()) {
+                self.down.remove(&(isd_as, id));
+            }
+            self.down.extend(state.down().iter().map(|&id| (isd_as, id)));
+            self.records.insert(isd_as, state);
         }
         newer
     }
 
     /// A member's record.
     pub fn get(&self, isd_as: IsdAs) -> Option<&Verified<LinkState>> {
-        self.0.get(&isd_as)
+        self.records.get(&isd_as)
     }
 
     /// All records, by member.
     pub fn iter(&self) -> impl Iterator<Item = &Verified<LinkState>> {
-        self.0.values()
+        self.records.values()
     }
 
     /// Whether this end says that its link is down. The other end may say so instead.
     pub fn is_down(&self, isd_as: IsdAs, interface: IfId) -> bool {
-        self.get(isd_as).is_some_and(|state| state.is_down(interface))
+        self.down.contains(&(isd_as, interface))
     }
 
     /// Whether a link between two of the segment's hops is down. Peer entries do not count.
     pub fn blocks(&self, segment: &Segment) -> bool {
         segment.hops().iter().any(|hop| {
-            let state = self.get(hop.isd_as);
-            state.is_some_and(|state| state.is_down(hop.ingress) || state.is_down(hop.egress))
+            self.is_down(hop.isd_as, hop.ingress) || self.is_down(hop.isd_as, hop.egress)
         })
     }
 }

@@ -165,9 +165,18 @@ impl Fetcher {
 
     /// Every held segment of this kind, whatever breadth it came in. Some may have lapsed.
     pub fn stock(&self, kind: SetKind) -> impl Iterator<Item = &Verified<Segment>> {
+        self.held_of(kind).flat_map(Held::segments)
+    }
+
+    /// Changes when the [`Fetcher::stock`] gains a segment.
+    pub fn stock_digest(&self, kind: SetKind) -> u64 {
+        self.held_of(kind).fold(0, |sum, held| sum.wrapping_add(held.set.digest()))
+    }
+
+    fn held_of(&self, kind: SetKind) -> impl Iterator<Item = &Held> {
         let first = SetName { kind, breadth: Breadth::Few, local: false };
         let sets = self.held.range(first..).take_while(move |(name, _)| name.kind == kind);
-        sets.flat_map(|(_, held)| held.segments())
+        sets.map(|(_, held)| held)
     }
 
     pub fn on_answer(&mut self, replica: usize, answer: Answer, now: Mono) {

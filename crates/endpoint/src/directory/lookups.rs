@@ -43,7 +43,8 @@ impl Directory {
                 Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
             }
             let wanted = if is_whole || lane == Lane::Recovery { 1 } else { FEW_PATHS };
-            route.patch(wanted, &self.fetcher, &mut self.host, now.wall);
+            route.patches.spent = None;
+            route.patch(wanted, &self.fetcher, &mut self.host, now);
         });
         let took = now.mono - fetch.started.mono;
         match self.paces.get_mut(lane as usize) {
@@ -64,7 +65,10 @@ impl Directory {
                 None => due.max(self.batches.next_start()),
             };
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
-            let (names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
+            let (mut names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
+            if route.all_downs && route.breadth > Breadth::Few {
+                names[2].breadth = Breadth::All;
+            }
             let (owner, replica) = (Owner::Route(id, lane), self.fetcher.replicas.primary());
             let intact = match route.breadth {
                 Breadth::Few => self.intact_sets(route.dst, now),

@@ -17,10 +17,11 @@ mod route;
 mod routes;
 #[cfg(test)]
 mod tests;
+mod trouble;
 mod uncached;
 mod verdicts;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,6 +93,8 @@ pub struct Directory {
     doubts: Doubts,
     /// When routes hear of link states, and whether links went down and came up.
     links_news: Option<(Mono, bool, bool)>,
+    /// The routes that have yet to act on such news.
+    concerned: BTreeSet<(RouteId, bool, bool)>,
     stats: Stats,
 }
 
@@ -135,6 +138,7 @@ impl Directory {
             generation,
             doubts,
             links_news: None,
+            concerned: BTreeSet::new(),
             stats: Stats::default(),
         }
     }
@@ -315,14 +319,24 @@ impl Directory {
 
     fn follow_links(&mut self, now: Now) -> Mono {
         if let Some((_, went_down, came_up)) = self.links_news.take_if(|news| news.0 <= now.mono) {
-            let pause = |(id, route): (_, &Route)| {
-                Some((id, route.pause_after_links(went_down, came_up, &self.host)?))
+            let is_concerned = |(id, route): (_, &Route)| {
+                route.pause_after_links(went_down, came_up, &self.host).map(|_| id)
             };
-            for (id, pause) in self.routes.iter().filter_map(pause).collect::<Vec<_>>() {
-                self.routes.update(id, &mut self.events, now, |route| {
-                    route.hurry(pause, &mut self.host, now.mono)
-                });
-            }
+            let concerned = self.routes.iter().filter_map(is_concerned);
+            self.concerned.extend(concerned.map(|id| (id, went_down, came_up)));
+        }
+        for (id, went_down, came_up) in
+            std::iter::from_fn(|| self.concerned.pop_first()).take(ROUTES_PER_POLL)
+        {
+            self.routes.update(id, &mut self.events, now, |route| {
+                route.patch(1, &self.fetcher, &mut self.host, now);
+                if let Some(pause) = route.pause_after_links(went_down, came_up, &self.host) {
+                    route.hurry(pause, &mut self.host, now.mono);
+                }
+            });
+        }
+        if !self.concerned.is_empty() {
+            return now.mono;
         }
         self.links_news.map_or(Mono::NEVER, |news| news.0)
     }

@@ -17,6 +17,7 @@ use tessa_path::{
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, Isd, IsdAs};
 
+use super::patch::Patches;
 use super::recovery::{self, Next, Recovery};
 use super::verdicts::{Verdict, Verdicts};
 use super::{NoPaths, Options, Outcome};
@@ -25,18 +26,10 @@ use super::{NoPaths, Options, Outcome};
 pub(super) const FEW_PATHS: usize = 4;
 
 /// How old a cached answer may be when nothing is amiss, and when something is.
-const ANY_AGE: Duration = Duration::from_secs(300);
-const RECENT: Duration = Duration::from_millis(500);
+pub(super) const ANY_AGE: Duration = Duration::from_secs(300);
+pub(super) const RECENT: Duration = Duration::from_millis(500);
 
-/// A host's senders may ask for more paths once in this time: for a route that has few, and for one
-/// that has plenty. When plenty of diverse paths fail together the cause is nearly always overload
-/// or a dead peer, and a wide lookup costs as much as twenty usual ones.
-const MORE_GAPS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(20)];
-
-/// How many paths a route keeps once its sender has asked for more.
-const MORE_PATHS: usize = 50;
-
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
 /// What all routes of a host share.
 pub(super) struct Host {
@@ -50,7 +43,7 @@ pub(super) struct Host {
     pub beat: recovery::Beat,
     pub link_states: LinkStates,
     pub rng: fastrand::Rng,
-    /// When each of [`MORE_GAPS`] has passed.
+    /// When senders may next ask for more paths: for a route with few, and for one with plenty.
     pub more_from: [Mono; 2],
 }
 
@@ -70,25 +63,28 @@ pub(super) struct Route {
     pub paths: Arc<[Path]>,
     /// Why `paths` is empty, once that is known.
     pub why: Option<NoPaths>,
-    /// The interfaces that its sender last suspected. It keeps a few paths that avoid them.
-    pub suspects: Vec<(IsdAs, IfId)>,
+    pub patches: Patches,
     /// The next lookup: when, how wide and how recent.
     pub due: Mono,
     pub breadth: Breadth,
+    /// Whether it asks for every down segment, whatever its breadth.
+    pub all_downs: bool,
     pub max_age: Duration,
     pub fetching: bool,
     /// Whether it has had an answer, and no wider lookup is under way.
     pub settled: bool,
-    limit: usize,
+    pub limit: usize,
     /// Lookups in a row that got no answer, and answers in a row that left something to wish for.
     failures: u32,
-    shortfalls: u32,
+    pub shortfalls: u32,
     /// The last answer lacked segments because a link was down.
-    reduced: bool,
+    pub reduced: bool,
+    /// It gave no path.
+    pub found_none: bool,
     /// Present from when its paths lose trust until it has a few others.
-    recovery: Option<Recovery>,
+    pub recovery: Option<Recovery>,
     /// It has had a few paths since then, and no full answer yet.
-    thin: bool,
+    pub thin: bool,
     /// While it keeps old paths beside the first new ones: until when.
     spares_until: Option<Mono>,
 }
@@ -101,16 +97,18 @@ impl Route {
             users: 0,
             paths: Arc::default(),
             why: None,
-            suspects: Vec::new(),
+            patches: Patches::default(),
             due: now,
             breadth: host.options.breadth,
             max_age: if host.options.fresh { Duration::ZERO } else { ANY_AGE },
+            all_downs: false,
             fetching: false,
             settled: false,
             limit: host.options.paths,
             failures: 0,
             shortfalls: 0,
             reduced: false,
+            found_none: false,
             recovery: None,
             thin: false,
             spares_until: None,
@@ -168,7 +166,7 @@ impl Route {
             Some(why) => why,
             None => NoPaths::NoneExists(self.dst),
         });
-        (self.failures, self.reduced) = (0, gaps.reduced);
+        (self.failures, self.reduced, self.found_none) = (0, gaps.reduced, found == 0);
 
         (self.thin, self.spares_until) = (self.recovery.is_some(), None);
         if let Some(recovery) = &mut self.recovery {
@@ -196,12 +194,21 @@ impl Route {
             return;
         }
 
-        let enough = host.options.enough;
-        let fragile = self.needs_more_cores(&sets[1], host, now.wall);
-        self.settled =
-            !(found < enough && gaps.truncated && self.breadth < Breadth::All || fragile);
+        // Everybody looks up at once after a failure, so a route that it hit makes do with a few.
+        let is_hit = gaps.reduced && earlier.iter().any(|path| !self.is_clear(path, host));
+        let enough = if is_hit { FEW_PATHS } else { host.options.enough };
+        let cores_may_help = forbidden.is_some() || found > 0 && !is_hit;
+        let can_widen = self.breadth < Breadth::All
+            && if cores_may_help {
+                gaps.truncated
+            } else {
+                sets[2].gaps.truncated && !self.all_downs
+            };
+        let fragile = !is_hit && found > 0 && self.needs_more_cores(&sets[1], host, now.wall);
+        self.settled = !(found < enough && can_widen || fragile);
         if !self.settled {
-            (self.breadth, self.due, self.why) = (self.breadth.wider(), now.mono, None);
+            self.widen(cores_may_help);
+            (self.due, self.why) = (now.mono, None);
             return;
         }
         let settling = sets.iter().any(|fetched| fetched.set.is_settling(now.wall));
@@ -240,57 +247,6 @@ impl Route {
         if self.paths.is_empty() && rounds > 0 {
             self.why = Some(why);
         }
-    }
-
-    /// The sender gets through on none of the paths.
-    pub fn want_more(&mut self, host: &mut Host, now: Mono) {
-        let plenty = self.paths.len() >= host.options.enough;
-        let from = &mut host.more_from[usize::from(plenty)];
-        let is_asking = self.fetching || self.recovery.is_some();
-        if now < *from || is_asking || self.due <= now || self.due == Mono::NEVER {
-            return;
-        }
-        (*from, self.due) = (now + MORE_GAPS[usize::from(plenty)], now);
-        // The segments that it has may give more paths; only then are the servers troubled.
-        if !self.thin && (self.paths.len() < self.limit || self.limit >= MORE_PATHS) {
-            (self.breadth, self.max_age) = (self.breadth.wider(), Duration::ZERO);
-        }
-        self.limit = self.limit.max(MORE_PATHS);
-    }
-
-    /// The sender has found failed links on most paths and no way through, so these segments will not do.
-    pub fn want_wider(&mut self, host: &Host, now: Mono) {
-        if !self.fetching && self.due != Mono::NEVER {
-            // Many hosts ask at once. One that has plenty of paths lacks other segments, not newer
-            // ones, so the servers may answer it from their caches.
-            let plenty = self.paths.len() >= host.options.enough;
-            self.max_age = if plenty { ANY_AGE } else { Duration::ZERO };
-            (self.due, self.breadth) = (now, self.breadth.wider());
-            self.limit = self.limit.max(MORE_PATHS);
-        }
-    }
-
-    /// About how soon it should be looked up, now that link states have changed.
-    pub fn pause_after_links(
-        &self,
-        went_down: bool,
-        came_up: bool,
-        host: &Host,
-    ) -> Option<Duration> {
-        let is_up = |path: &&Path| {
-            path.links().flat_map(|link| link.0).all(|(ia, id)| !host.link_states.is_down(ia, id))
-        };
-        let usable = self.paths.iter().filter(is_up).take(FEW_PATHS).count();
-        let thinned = went_down && usable < FEW_PATHS.min(self.paths.len());
-        let restorable = came_up && (self.reduced || usable == 0) && self.due != Mono::NEVER;
-        // Every host hears of a link at the same moment. Only those that cannot send hurry.
-        (thinned || restorable).then_some(if usable == 0 { SECOND / 4 } else { SECOND * 20 })
-    }
-
-    /// Has it looked up after about `pause`, unless that is due sooner.
-    pub fn hurry(&mut self, pause: Duration, host: &mut Host, now: Mono) {
-        self.due = self.due.min(now + spread(pause, &mut host.rng));
-        (self.max_age, self.shortfalls) = (self.max_age.min(RECENT.max(pause / 8)), 0);
     }
 
     /// Drops the paths that have expired or whose trust is gone for good, and hurries the next
@@ -452,6 +408,6 @@ fn backoff(first: Duration, factor: u32, tries: u32, most: Duration) -> Duration
 }
 
 /// From half to one and a half times `pause`, so that hosts that start together drift apart.
-fn spread(pause: Duration, rng: &mut fastrand::Rng) -> Duration {
+pub(super) fn spread(pause: Duration, rng: &mut fastrand::Rng) -> Duration {
     pause.mul_f32(0.5 + rng.f32())
 }

@@ -43,9 +43,12 @@ impl Stage<'_> {
             scope.spawn(move || sampling::outside(*self, &outside_over));
             scope.spawn(move || sampling::usage(meter, &usage_over));
             scope.spawn(move || sampling::control(*self, time_0, &control_over));
-            let events: Vec<_> = (0..scenario.events.len())
-                .map(|index| scope.spawn(move || self.play_event(index, time_0, wall_0, end)))
-                .collect();
+            // Threads that live at the same time get a heap each, and those stay as large as they were.
+            let begin = |index: usize| {
+                sleep_until(self.choose_at(index, time_0).min(end));
+                (index, scope.spawn(move || self.play_event(index, time_0, wall_0, end)))
+            };
+            let events = events::in_order(scenario).into_iter().map(begin).collect();
             sleep_until(end);
             let at_end = meter.cpu()?;
             self.await_end(end)?;
@@ -88,6 +91,13 @@ impl Stage<'_> {
         Ok(())
     }
 
+    /// When the targets of the event at `index` are chosen.
+    fn choose_at(&self, index: usize, time_0: Instant) -> Instant {
+        let endpoints = self.lab.layout.nodes.iter().map(|node| node.endpoints).sum();
+        let at = time_0 + Duration::from_secs_f64(self.scenario.events[index].at_s);
+        at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints
+    }
+
     /// Returns the rate that a flood achieved.
     fn play_event(
         &self,
@@ -98,8 +108,6 @@ impl Stage<'_> {
     ) -> Result<Option<f64>> {
         let event = &self.scenario.events[index];
         let at = time_0 + Duration::from_secs_f64(event.at_s);
-        let endpoints = self.lab.layout.nodes.iter().map(|node| node.endpoints).sum();
-        sleep_until(at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints);
         let choice = self.choose(index)?;
         sleep_until(at);
         let target = Target {
@@ -142,9 +150,11 @@ impl Stage<'_> {
     }
 }
 
-fn achieved(events: Vec<ScopedJoinHandle<Result<Option<f64>>>>) -> Result<BTreeMap<usize, f64>> {
+fn achieved(
+    events: BTreeMap<usize, ScopedJoinHandle<Result<Option<f64>>>>,
+) -> Result<BTreeMap<usize, f64>> {
     let mut rates = BTreeMap::new();
-    for (index, event) in events.into_iter().enumerate() {
+    for (index, event) in events {
         let outcome = event.join().map_err(|_| anyhow!("event {} failed", index + 1))?;
         let rate = outcome.map_err(|error| error.context(format!("event {} failed", index + 1)))?;
         rates.extend(rate.map(|rate| (index, rate)));
