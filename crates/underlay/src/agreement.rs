@@ -2,7 +2,8 @@
 //!
 //! An offer is a lease: it lapses unless renewed, so a peer that is replaced by stock SCION soon
 //! gets plain packets again. A peer is asked only while there is traffic worth bundling, so idle
-//! nodes exchange nothing.
+//! nodes exchange nothing. Once agreed, any packet carries the renewal, a keepalive too: a link
+//! that suddenly fills cannot afford a round trip of plain packets.
 
 use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -51,6 +52,8 @@ struct Peer {
     offer: Option<(u16, Instant)>,
     counting_since: Instant,
     sent: usize,
+    /// When a lone packet last carried our offer.
+    renewed: Instant,
 }
 
 /// How to send to one peer now.
@@ -60,6 +63,8 @@ pub(crate) struct Terms {
     pub limit: usize,
     /// Whether to ask for an offer.
     pub ask: bool,
+    /// Whether even a lone packet goes in a bundle, to renew our own offer.
+    pub renew: bool,
 }
 
 impl Agreements {
@@ -106,7 +111,12 @@ impl Agreements {
         let became_worth_it = peer.sent < WORTH_ASKING && peer.sent + packets >= WORTH_ASKING;
         peer.sent += packets;
         let stale = peer.offer.is_none_or(|(_, at)| now - at >= ASK_EVERY);
-        Terms { limit: peer.limit(now), ask: may_ask && became_worth_it && stale }
+        let limit = peer.limit(now);
+        let renew = limit > 0 && now - peer.renewed >= ASK_EVERY;
+        if renew {
+            peer.renewed = now;
+        }
+        Terms { limit, ask: may_ask && became_worth_it && stale, renew }
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -123,7 +133,8 @@ impl Table {
         if self.peers.len() >= MAX_PEERS {
             return self.peers.get_mut(&addr);
         }
-        Some(self.peers.entry(addr).or_insert(Peer { offer: None, counting_since: now, sent: 0 }))
+        let new = Peer { offer: None, counting_since: now, sent: 0, renewed: now };
+        Some(self.peers.entry(addr).or_insert(new))
     }
 }
 
@@ -143,12 +154,13 @@ mod tests {
         let (peer, start) = ("127.0.0.1:1".parse().unwrap(), Instant::now());
         let terms =
             |packets, ms| agreements.terms(peer, true, packets, start + Duration::from_millis(ms));
-        assert_eq!(terms(1, 0), Terms { limit: 0, ask: false });
-        assert_eq!(terms(20, 1), Terms { limit: 0, ask: true });
-        assert_eq!(terms(20, 2), Terms { limit: 0, ask: false });
+        assert_eq!(terms(1, 0), Terms { limit: 0, ask: false, renew: false });
+        assert_eq!(terms(20, 1), Terms { limit: 0, ask: true, renew: false });
+        assert_eq!(terms(20, 2), Terms { limit: 0, ask: false, renew: false });
         agreements.offered(peer, 60_000, start);
-        assert_eq!(terms(20, 3), Terms { limit: 8972, ask: false });
-        assert_eq!(terms(20, 1500), Terms { limit: 8972, ask: true });
-        assert_eq!(terms(1, 3001), Terms { limit: 0, ask: false });
+        assert_eq!(terms(20, 3), Terms { limit: 8972, ask: false, renew: false });
+        assert_eq!(terms(20, 1500), Terms { limit: 8972, ask: true, renew: true });
+        assert_eq!(terms(1, 2000), Terms { limit: 8972, ask: false, renew: false });
+        assert_eq!(terms(1, 3001), Terms { limit: 0, ask: false, renew: false });
     }
 }

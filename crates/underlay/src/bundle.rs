@@ -68,6 +68,16 @@ pub fn unpack<'a>(
     Ok(())
 }
 
+/// The packet in `datagram`, if it holds exactly one.
+#[inline]
+pub fn lone_packet(datagram: &[u8]) -> Option<&[u8]> {
+    if Offer::of(datagram).is_none() {
+        return Some(datagram);
+    }
+    let body = &datagram[HEADER_LEN..];
+    (first_len(body)? == body.len()).then(|| &body[PREFIX_LEN..])
+}
+
 /// Appends to a bundle's `body` the packet that `fill` appends. Returns false, and leaves the
 /// body as it was, if the packet is empty or too long.
 #[inline]

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 
 use smallvec::SmallVec;
 
+use crate::agreement::Terms;
 use crate::bundle::{self, HEADER_LEN, PREFIX_LEN};
 use crate::outbox::Queue;
 use crate::sys::{self, Transmit};
@@ -37,11 +38,11 @@ impl<'a> Datagrams<'a> {
         packets.into_iter().for_each(|packet| self.add(&[packet], 1));
     }
 
-    /// Splits a queue into bundles of at most `limit` bytes. A packet that shares its datagram
-    /// with no other goes as it is.
-    pub fn add_bundles(&mut self, queue: &'a Queue, header: &'a [u8], limit: usize) {
-        let mut body = &queue.body[..];
-        if queue.packets > 1 && HEADER_LEN + body.len() <= limit {
+    /// Splits a queue into bundles. A packet that shares its datagram with no other goes as it is,
+    /// unless the terms call for a renewal.
+    pub fn add_bundles(&mut self, queue: &'a Queue, header: &'a [u8], terms: Terms) {
+        let (mut body, limit) = (&queue.body[..], terms.limit);
+        if (queue.packets > 1 || terms.renew) && HEADER_LEN + body.len() <= limit {
             return self.add(&[header, body], queue.packets as u64);
         }
         while let Some(mut len) = bundle::first_len(body) {

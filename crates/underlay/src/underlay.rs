@@ -241,7 +241,7 @@ impl Underlay {
             let mut datagrams = Datagrams::default();
             match terms.limit {
                 0 => datagrams.add_plain(&queue.body),
-                limit => datagrams.add_bundles(queue, &offer, limit),
+                _ => datagrams.add_bundles(queue, &offer, terms),
             }
             if terms.ask {
                 datagrams.add(&[&question], 0);

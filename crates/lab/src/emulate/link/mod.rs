@@ -222,7 +222,8 @@ impl Seam for Links {
 impl End {
     /// Whether `datagram` is a keepalive of a link that is up, and the same as the last.
     fn repeats_keepalive(&mut self, datagram: &[u8]) -> bool {
-        let packet = Packet::parse(datagram).ok().filter(|p| p.next_header() == protocol::BFD);
+        let packet = bundle::lone_packet(datagram).and_then(|packet| Packet::parse(packet).ok());
+        let packet = packet.filter(|packet| packet.next_header() == protocol::BFD);
         packet.and_then(|packet| bfd::Control::parse(packet.payload()).ok()).is_some_and(
             |control| {
                 self.keepalive.replace(control) == Some(control) && control.state == bfd::State::Up
