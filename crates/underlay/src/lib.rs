@@ -9,7 +9,6 @@ mod agreement;
 pub mod bundle;
 mod crowding;
 mod host;
-mod nap;
 mod outbox;
 mod pacer;
 #[allow(unsafe_code)]
@@ -24,7 +23,6 @@ mod underlay;
 
 pub use agreement::{Agreements, Bundling};
 pub use host::HostSocket;
-pub use nap::nap;
 pub use outbox::{Outbox, Route};
 pub use pacer::Pacer;
 pub use prefetch::{prefetch, prefetch_at};

@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use nix::sys::prctl::set_timerslack;
+use tessa_clock::{Clock, Mono};
 
 use crate::Batch;
 use crate::crowding::{Crowding, system_gauge};
@@ -31,7 +32,7 @@ const FULL_PACKETS: usize = 512;
 pub struct Pacer {
     crowding: Crowding,
     wait: Duration,
-    /// When this round was to begin.
+    /// When a timer was to begin this round.
     planned: Option<Mono>,
     window: Window,
     /// The window that started the waiting, until the next has been compared with it.
@@ -67,7 +68,7 @@ impl Pacer {
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
-        self.woke(began);
+        self.crowding.note(began, self.planned.take().map_or(Duration::ZERO, |at| began - at));
         self.window.rounds += 1;
         self.window.packets += batch.packets as u32;
         let length = began - self.window.began;
@@ -91,13 +92,23 @@ impl Pacer {
             }
             self.window = Window { began, ..Window::default() };
         }
-        self.planned = (!self.wait.is_zero() && !batch.more).then(|| began + self.wait);
-        self.planned
+        (!self.wait.is_zero() && !batch.more).then(|| began + self.wait)
     }
 
-    /// Notes that a wait has ended. Only a caller that may sleep on before its round needs this.
-    pub fn woke(&mut self, now: Mono) {
-        self.crowding.note(now, self.planned.take().map_or(Duration::ZERO, |at| now - at));
+    /// Sleeps for at least three quarters of the time until `next`, and notes how late it woke.
+    ///
+    /// The leeway lets the kernel wake many processes with one timer interrupt, which is dear in a
+    /// virtual machine.
+    pub fn nap(&mut self, next: Mono, clock: &Clock) {
+        let time = next - clock.mono();
+        let leeway = time / 4;
+        // A refusal only costs the saving.
+        _ = set_timerslack(leeway.as_nanos() as _);
+        std::thread::sleep(time - leeway);
+        // Zero restores the default.
+        _ = set_timerslack(0);
+        let now = clock.mono();
+        self.crowding.note(now, now - next);
     }
 
     /// Notes a timer that was set in place of a wait, so that its lateness counts too.

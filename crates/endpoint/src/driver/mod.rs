@@ -216,8 +216,7 @@ impl Driver {
         let due = until.min(self.engine.deadline()).min(self.directory_due);
         let due = if has_events || batch.more { Mono(0) } else { due };
         if let Some(next) = self.pacer.next_round(began, batch) {
-            tessa_underlay::nap(next - self.clock.mono());
-            self.pacer.woke(self.clock.mono());
+            self.pacer.nap(next, &self.clock);
         }
         let directory_is_ready = self.wait(due)?;
 

@@ -188,10 +188,7 @@ impl Engine {
 
     /// Takes a SCION packet that came from the underlay address `via`.
     pub fn receive(&mut self, via: SocketAddr, bytes: &[u8], trust: &TrustStore, now: Now) {
-        self.sender.cx.now = now;
-        if self.dispatch(via, bytes, trust).is_none() {
-            self.sender.cx.out.stats.rejected += 1;
-        }
+        self.receive_all(via, &[bytes], trust, now);
     }
 
     /// Takes several packets, faster than one by one: their sessions are fetched from memory together.
@@ -202,14 +199,20 @@ impl Engine {
         trust: &TrustStore,
         now: Now,
     ) {
+        self.sender.cx.now = now;
         for packets in packets.chunks(FETCHED_TOGETHER) {
-            let prefixes: SmallVec<[_; FETCHED_TOGETHER]> =
-                packets.iter().filter_map(|packet| prefix_of(packet.as_ref())).collect();
+            let parsed: SmallVec<[_; FETCHED_TOGETHER]> =
+                packets.iter().map(|packet| Parsed::new(via, packet.as_ref())).collect();
+            let prefixes = parsed.iter().flatten().filter_map(Parsed::prefix);
             let sessions =
-                |kind| prefixes.iter().filter(move |it| it.kind == kind).map(|it| it.session);
+                |kind| prefixes.clone().filter(move |it| it.kind == kind).map(|it| it.session);
             self.receiver.prefetch(sessions(Kind::Data));
             self.sender.prefetch(sessions(Kind::Receipt));
-            packets.iter().for_each(|packet| self.receive(via, packet.as_ref(), trust, now));
+            for packet in &parsed {
+                if packet.as_ref().and_then(|packet| self.dispatch(packet, trust)).is_none() {
+                    self.sender.cx.out.stats.rejected += 1;
+                }
+            }
         }
     }
 
@@ -280,11 +283,11 @@ impl Engine {
     }
 
     /// `None` means that the packet is malformed, damaged or forged.
-    fn dispatch(&mut self, via: SocketAddr, bytes: &[u8], trust: &TrustStore) -> Option<()> {
-        let packet = &Packet::parse(bytes).ok()?;
-        let Ok(udp) = packet.udp() else { return self.on_scmp(packet.scmp().ok()?) };
-        let (prefix, body) = Prefix::parse(udp.payload)?;
-        let arrival = Arrival { packet, via, src: udp.src, prefix, body };
+    fn dispatch(&mut self, packet: &Parsed, trust: &TrustStore) -> Option<()> {
+        let arrival @ &Arrival { prefix, body, .. } = match packet {
+            Parsed::Message(arrival) => arrival,
+            Parsed::Other(packet) => return self.on_scmp(packet.scmp().ok()?),
+        };
         let (sender, scratch) = (&mut self.sender, &mut self.scratch);
         match prefix.kind {
             Kind::Data => self.receiver.on_data(arrival, scratch, &mut context(sender)),
@@ -312,6 +315,25 @@ impl Engine {
             self.sender.cx.out.stats.hints_ignored += 1;
         }
         Some(())
+    }
+}
+
+/// A received packet, with its headers read.
+enum Parsed<'a> {
+    Message(Arrival<'a>),
+    Other(Packet<&'a [u8]>),
+}
+
+impl<'a> Parsed<'a> {
+    fn new(via: SocketAddr, bytes: &'a [u8]) -> Option<Parsed<'a>> {
+        let packet = Packet::parse(bytes).ok()?;
+        let Ok(udp) = packet.udp() else { return Some(Parsed::Other(packet)) };
+        let (prefix, body) = Prefix::parse(udp.payload)?;
+        Some(Parsed::Message(Arrival { packet, via, src: udp.src, prefix, body }))
+    }
+
+    fn prefix(&self) -> Option<Prefix> {
+        if let Parsed::Message(arrival) = self { Some(arrival.prefix) } else { None }
     }
 }
 

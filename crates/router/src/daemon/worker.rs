@@ -102,7 +102,7 @@ impl Worker<'_> {
                 _ if batch.more => planned = self.clock.mono(),
                 Some(next) => {
                     planned = next;
-                    tessa_underlay::nap(next - self.clock.mono());
+                    pacer.nap(next, self.clock);
                 }
                 None => {
                     planned = deadline;

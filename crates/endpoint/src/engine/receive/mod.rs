@@ -44,9 +44,8 @@ pub(super) struct Receiver {
 }
 
 /// A received packet of the message protocol.
-#[derive(Clone, Copy)]
 pub(super) struct Arrival<'a> {
-    pub packet: &'a Packet<&'a [u8]>,
+    pub packet: Packet<&'a [u8]>,
     /// The router, or the neighbour in this network, that handed it over.
     pub via: SocketAddr,
     pub src: ScionAddr,
@@ -104,7 +103,7 @@ impl Receiver {
     }
 
     /// Takes a hello. `None` means that it is not genuine.
-    pub fn on_hello(&mut self, it: Arrival, trust: &TrustStore, cx: &mut Context) -> Option<()> {
+    pub fn on_hello(&mut self, it: &Arrival, trust: &TrustStore, cx: &mut Context) -> Option<()> {
         let hello = Hello::parse(it.body).filter(|hello| hello.session() == it.prefix.session)?;
         if !self.knows(it.prefix.session)
             && let Err(refusal) = self.accept(it, &hello, trust, cx)
@@ -120,7 +119,7 @@ impl Receiver {
     /// Opens the session of a new hello. The error is `None` if the hello deserves no answer.
     fn accept(
         &mut self,
-        it: Arrival,
+        it: &Arrival,
         hello: &Hello,
         trust: &TrustStore,
         cx: &mut Context,
@@ -164,7 +163,7 @@ impl Receiver {
         Ok(())
     }
 
-    fn refuse(&mut self, it: Arrival, refusal: Refusal, cx: &mut Context) -> Option<()> {
+    fn refuse(&mut self, it: &Arrival, refusal: Refusal, cx: &mut Context) -> Option<()> {
         if !self.refusals.take(cx.now.mono) {
             return Some(());
         }
@@ -172,7 +171,7 @@ impl Receiver {
     }
 
     /// Takes a data packet. `None` means that it is not genuine.
-    pub fn on_data(&mut self, it: Arrival, scratch: &mut Vec<u8>, cx: &mut Context) -> Option<()> {
+    pub fn on_data(&mut self, it: &Arrival, scratch: &mut Vec<u8>, cx: &mut Context) -> Option<()> {
         let Prefix { session: id, number, .. } = it.prefix;
         let Some(session) = self.sessions.get_mut(&id) else {
             return self.refuse(it, Refusal::UnknownSession, cx);
@@ -299,7 +298,7 @@ impl Incoming {
 }
 
 /// Answers a packet in clear, on its reversed path.
-fn reply(to: Arrival, kind: Kind, body: &[u8], out: &mut Outbox) -> Option<()> {
+fn reply(to: &Arrival, kind: Kind, body: &[u8], out: &mut Outbox) -> Option<()> {
     let way = Way { dst: to.src, path: &to.packet.reply_path().ok()?, next_hop: to.via };
     out.send(way, Prefix { kind, ..to.prefix }, None, |out| out.extend_from_slice(body));
     Some(())
