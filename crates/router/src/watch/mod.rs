@@ -38,6 +38,7 @@ pub struct Watch {
     reports: u64,
     /// The longest recent stall of this process, and until when it counts.
     stall: (Duration, Mono),
+    extra_wait: Duration,
     rng: Rng,
 }
 
@@ -108,6 +109,7 @@ impl Watch {
             replicas: BTreeMap::new(),
             reports: 0,
             stall: Default::default(),
+            extra_wait: Duration::ZERO,
             rng,
         }
     }
@@ -134,6 +136,11 @@ impl Watch {
     pub fn excuse(&mut self, now: Mono, stall: Duration) {
         self.links.iter_mut().for_each(|link| link.session.excuse(now, stall));
         self.be_patient(now, stall);
+    }
+
+    /// The router waits so much longer between rounds than usual, for lack of a free core.
+    pub fn set_extra_wait(&mut self, extra: Duration) {
+        self.extra_wait = extra;
     }
 
     /// This process has been slow by `stall`, so its neighbours may be too.
@@ -191,7 +198,7 @@ impl Watch {
             }
             if sent > 0 {
                 link.packets_out += sent;
-                link.session.sent(now, sent_for_endpoints);
+                link.session.sent(now, sent_for_endpoints, self.extra_wait);
             }
         }
         for heard in heard {

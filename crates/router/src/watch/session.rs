@@ -9,6 +9,7 @@
 //! A stalled router waits longer before it calls a link down. From the plain detection time on,
 //! such a link is *overdue*: it still forwards, but nobody may vouch for it.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
@@ -36,7 +37,10 @@ const MAX_DOUBT_GRACE: Duration = Duration::from_millis(20);
 const FALSE_ALARM_COUNTS_FOR: Duration = Duration::from_secs(3);
 
 /// A link is busy from so many packets in one [`BUSY_WINDOW`], until a window has half as many.
-const BUSY_PACKETS: u64 = 20;
+/// Filling a thin link's gaps with keepalives is the first thing that a crowded machine gives up,
+/// so the bar rises with each millisecond of extra batching wait.
+const BUSY_PACKETS: RangeInclusive<u64> = 20..=140;
+const BUSY_PACKETS_PER_MS: u64 = 12;
 const BUSY_WINDOW: Duration = Duration::from_millis(500);
 
 /// What is read this soon after a stall may have waited in the socket since the stall began.
@@ -77,6 +81,7 @@ pub struct Session {
     last_keepalive: Option<(Mono, Control)>,
     owes_final: bool,
     busy: bool,
+    busy_packets: u64,
     window_ends: Mono,
     window_packets: u64,
 }
@@ -103,6 +108,7 @@ impl Session {
             last_keepalive: None,
             owes_final: false,
             busy: false,
+            busy_packets: *BUSY_PACKETS.start(),
             window_ends: now,
             window_packets: 0,
         }
@@ -155,12 +161,15 @@ impl Session {
         self.proven_at = self.proven_at.max(if now < backlog_ends { stalled_at } else { now });
     }
 
-    /// Packets went over the link, `for_endpoints` of them not control traffic.
-    pub fn sent(&mut self, now: Mono, for_endpoints: u64) {
+    /// Packets went over the link, `for_endpoints` of them not control traffic. The router
+    /// waits so much `extra` between rounds for lack of a free core.
+    pub fn sent(&mut self, now: Mono, for_endpoints: u64, extra: Duration) {
+        let raised = BUSY_PACKETS.start() + extra.as_millis() as u64 * BUSY_PACKETS_PER_MS;
+        self.busy_packets = raised.min(*BUSY_PACKETS.end());
         self.last_sent = self.last_sent.max(now);
         self.turn_window(now);
         self.window_packets += for_endpoints;
-        self.busy |= self.window_packets >= BUSY_PACKETS;
+        self.busy |= self.window_packets >= self.busy_packets;
     }
 
     /// This process did not run for `stall`, and the far end may have been stopped with it.
@@ -226,7 +235,7 @@ impl Session {
 
     fn turn_window(&mut self, now: Mono) {
         if now >= self.window_ends {
-            self.busy &= self.window_packets >= BUSY_PACKETS / 2;
+            self.busy &= self.window_packets >= self.busy_packets / 2;
             (self.window_ends, self.window_packets) = (now + BUSY_WINDOW, 0);
         }
     }

@@ -60,6 +60,30 @@ fn idle_links_cost_under_three_keepalives_a_second_each_way_also_after_load() {
 }
 
 #[test]
+fn a_crowded_machine_keeps_the_quick_pace_for_thick_links_only() {
+    let keepalives_on_thin_links = |net: &mut Net| {
+        net.keepalives = 0;
+        for _ in 0..60 {
+            net.send_over(5, 7, &long_path());
+            net.wait(17);
+            net.send_over(5, 7, &long_path());
+            net.wait(33);
+        }
+        net.received.clear();
+        net.keepalives
+    };
+    let roomy = keepalives_on_thin_links(&mut Net::new(Routers::One));
+    let mut net = Net::new(Routers::One);
+    net.nodes.iter_mut().for_each(|node| node.watch.set_extra_wait(Duration::from_millis(6)));
+    let crowded = keepalives_on_thin_links(&mut net);
+    assert!(crowded * 2 < roomy, "{crowded} against {roomy}");
+
+    assert_eq!(net.load(2000), []);
+    net.cut.extend([(1, 2), (2, 1)]);
+    assert_ne!(net.load(80), []);
+}
+
+#[test]
 fn users_of_a_busy_link_are_warned_within_80_ms_whichever_direction_fails() {
     for cut in [vec![(1, 2)], vec![(2, 1)], vec![(1, 2), (2, 1)]] {
         let mut net = Net::new(Routers::OnePerLink);
