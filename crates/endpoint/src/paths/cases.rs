@@ -10,7 +10,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
-use super::doubt::{CONVICTED, Finding, LIKELY};
+use super::doubt::{CONVICTED, Finding};
 use super::{LaneKey, PartId};
 
 /// Past so many, the case that has been quiet for longest is dropped.
@@ -24,16 +24,15 @@ const TOGETHER: Duration = Duration::from_millis(1);
 /// From this share of a case, a part is a suspect; and from this, it stays one until it is cleared.
 const SUSPECTED: f32 = 0.02;
 const NAMED: f32 = 0.1;
-/// Where losses are common, chance is as likely a cause as a part with this many of them in a row.
-const NOISE: f32 = 4.0;
+/// So many losses are no chance, even where losses are common.
+const SEVERAL: u32 = 5;
 /// A case with no loss for this long is laid to its convicted part alone, so that it ends when that
-/// one is repaired.
+/// one is repaired. A loss after that begins a new case.
 const COLD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Cases {
     open: Vec<Case>,
-    has_changed: bool,
 }
 
 struct Case {
@@ -45,7 +44,6 @@ struct Case {
     first: Mono,
     last: Mono,
     losses: u16,
-    answers: u16,
 }
 
 struct Accused {
@@ -63,20 +61,12 @@ impl Accused {
     }
 }
 
-impl Case {
-    /// What it counts for. Amid noise, only losses beyond one in seven do.
-    fn weight(&self, is_noisy: bool) -> f32 {
-        let beyond = f32::from(self.losses) - f32::from(self.answers) / 6.0;
-        if is_noisy { beyond.clamp(0.0, 2.0 * NOISE) } else { 1.0 }
-    }
-}
-
 impl Cases {
     /// A packet of `size` bytes, sent on `lane` at `sent`, was lost by one of `parts`.
     pub fn accuse(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono) {
-        self.has_changed = true;
         let accused =
             |&part: &PartId| Accused { part, credits: 0, credited: Mono(0), is_named: false };
+        self.open.retain(|it| it.lane != lane || sent - it.last <= COLD);
         if let Some(case) = self.open.iter_mut().find(|it| it.lane == lane) {
             (case.size, case.last) = (case.size.min(size), case.last.max(sent));
             case.losses = case.losses.saturating_add(1);
@@ -87,85 +77,84 @@ impl Cases {
             self.open.swap_remove(quietest.unwrap_or_default());
         }
         let accused = parts.iter().map(accused).collect();
-        self.open.push(Case {
-            lane,
-            accused,
-            size,
-            first: sent,
-            last: sent,
-            losses: 1,
-            answers: 0,
-        });
+        self.open.push(Case { lane, accused, size, first: sent, last: sent, losses: 1 });
     }
 
     /// A packet that was taken for lost on `lane` had only been slow.
     pub fn forgive(&mut self, lane: LaneKey) {
-        self.has_changed = true;
         self.open.retain_mut(|case| {
             case.losses -= u16::from(case.lane == lane);
             case.losses > 0
         });
     }
 
-    /// Closes the cases that a part known to have failed accounts for. Returns their lanes.
+    /// Closes the cases that a link which is signed down accounts for. Returns their lanes.
     pub fn close(&mut self, part: PartId) -> Vec<LaneKey> {
-        self.has_changed = true;
         let is_explained = |case: &mut Case| case.accused.iter().any(|it| it.part == part);
         self.open.extract_if(.., is_explained).map(|case| case.lane).collect()
     }
 
-    /// A packet of `size` bytes, sent on `lane` at `sent`, has been answered, and speaks for `parts`.
+    /// A packet of `size` bytes, sent at `sent`, has been answered, and speaks for `parts`.
     /// Answers that come together count once: they may have shared a receipt or a bundle, and their fate.
-    pub fn credit(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono, now: Mono) {
+    pub fn credit(&mut self, parts: &[PartId], size: u16, sent: Mono, now: Mono) {
         for case in self.open.iter_mut().filter(|it| size >= it.size && sent > it.first) {
-            case.answers = case.answers.saturating_add(u16::from(case.lane == lane));
             for accused in case.accused.iter_mut().filter(|it| parts.contains(&it.part)) {
                 if now - accused.credited >= TOGETHER {
                     (accused.credits, accused.credited) = (accused.credits + 1, now);
                 }
             }
             case.accused.retain(|it| it.credits < ACQUITS);
-            self.has_changed = true;
         }
         self.open.retain(|case| !case.accused.is_empty());
     }
 
-    /// What the open cases say of each part that they accuse, if they have changed.
-    pub fn judge(&mut self, is_noisy: bool, now: Mono) -> Option<BTreeMap<PartId, Finding>> {
-        if !std::mem::take(&mut self.has_changed) {
-            return None;
-        }
-        // One fault is likelier than several, so a part gains steeply with the cases that it fits.
-        let mut fits = BTreeMap::<PartId, f32>::new();
+    /// Closes the cases that chance may have opened: all but those of a part that is convicted, and
+    /// of several losses. Returns their lanes.
+    pub fn dismiss(&mut self, is_convicted: impl Fn(PartId) -> bool) -> Vec<LaneKey> {
+        let mut losses = BTreeMap::<PartId, u32>::new();
         for case in &self.open {
-            for accused in &case.accused {
-                *fits.entry(accused.part).or_default() += case.weight(is_noisy) * accused.luck();
+            for accused in case.accused.iter().filter(|it| is_convicted(it.part)) {
+                *losses.entry(accused.part).or_default() += u32::from(case.losses);
             }
         }
+        let is_grave = |it: &Accused| losses.get(&it.part).is_some_and(|&losses| losses >= SEVERAL);
+        self.open
+            .extract_if(.., |case| !case.accused.iter().any(is_grave))
+            .map(|case| case.lane)
+            .collect()
+    }
+
+    /// What the open cases say of each part that they accuse. A notice draws the blame to its link
+    /// but settles no case, or a hostile link would clear itself by sending one.
+    pub fn judge(
+        &mut self,
+        is_noticed: impl Fn(PartId) -> bool,
+        now: Mono,
+    ) -> BTreeMap<PartId, Finding> {
+        // One fault is likelier than several, so a part gains steeply with the cases that it fits.
+        let mut fits = BTreeMap::<PartId, f32>::new();
+        for accused in self.open.iter().flat_map(|case| &case.accused) {
+            let notice = if is_noticed(accused.part) { MOST as f32 } else { 0.0 };
+            *fits.entry(accused.part).or_insert(notice) += accused.luck();
+        }
+        let odds = |it: &Accused| f64::from(it.luck()) * f64::from(fits[&it.part]).powi(4);
         let mut findings = BTreeMap::<PartId, Finding>::new();
         for case in &mut self.open {
-            let weight = case.weight(is_noisy);
-            let odds = |it: &Accused| weight.min(1.0) * it.luck() * fits[&it.part].powi(4);
-            let chance = if is_noisy { NOISE.powi(4) } else { f32::MIN_POSITIVE };
-            let all = chance + case.accused.iter().map(odds).sum::<f32>();
-            let is_convicted = |it: &Accused| odds(it) / all >= CONVICTED;
+            let all: f64 = case.accused.iter().map(odds).sum();
+            let share = |it: &Accused| (odds(it) / all) as f32;
+            let is_convicted = |it: &Accused| share(it) >= CONVICTED && !is_noticed(it.part);
             if now - case.last > COLD && case.accused.iter().any(is_convicted) {
                 case.accused.retain(|it| is_convicted(it));
             }
             for accused in &mut case.accused {
-                let share = odds(accused) / all;
-                accused.is_named = if is_noisy {
-                    share >= LIKELY || accused.is_named && weight > NOISE
-                } else {
-                    accused.is_named || share >= NAMED
-                };
-                let finding = findings.entry(accused.part).or_default();
-                finding.chance = finding.chance.max(share);
-                finding.is_suspect |= accused.is_named || share >= SUSPECTED && !is_noisy;
-                finding.size = finding.size.max(case.size);
+                let share = share(accused);
+                accused.is_named |= share >= NAMED;
+                let is_suspect = accused.is_named || share >= SUSPECTED;
+                let finding = Finding { chance: share, is_suspect, size: case.size };
+                findings.entry(accused.part).or_default().add(finding);
             }
         }
-        Some(findings)
+        findings
     }
 }
 
@@ -191,12 +180,12 @@ mod tests {
 
     fn pass(cases: &mut Cases, part: PartId, size: u16, times: u32, gap: Duration) {
         for turn in 0..times {
-            cases.credit(lane(99), &[part], size, Mono::START + MS, Mono::START + gap * turn);
+            cases.credit(&[part], size, Mono::START + MS, Mono::START + gap * turn);
         }
     }
 
     fn convicted(cases: &mut Cases) -> Vec<PartId> {
-        let findings = cases.judge(false, Mono::START).unwrap();
+        let findings = cases.judge(|_| false, Mono::START);
         findings.into_iter().filter(|(_, it)| it.chance >= CONVICTED).map(|it| it.0).collect()
     }
 
@@ -220,6 +209,6 @@ mod tests {
         pass(&mut cases, 0, 1400, 1000, Duration::ZERO);
         assert_eq!(convicted(&mut cases), [0]);
         pass(&mut cases, 0, 1400, ACQUITS.into(), MS);
-        assert!(cases.judge(false, Mono::START).unwrap().is_empty());
+        assert!(cases.judge(|_| false, Mono::START).is_empty());
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessa_clock::Now;
 
-use super::choose::{FATHOMED, FAULT, Priced};
+use super::price::{FATHOMED, FAULT, Priced};
 use super::{Chooser, Lane, LaneKey, PartId, Paths};
 
 /// What a copy gives up to avoid one more part of another copy, or of a lost one. It grows with

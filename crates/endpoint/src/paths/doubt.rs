@@ -18,7 +18,7 @@ const LATELY: Duration = Duration::from_secs(2);
 /// this shortly before refutes it.
 const NOTICE_LAG: Duration = Duration::from_millis(30);
 
-/// What the open cases say of a part.
+/// What losses say of a part.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Finding {
     /// That it is faulty.
@@ -27,6 +27,15 @@ pub(crate) struct Finding {
     pub is_suspect: bool,
     /// Smaller packets do not clear it.
     pub size: u16,
+}
+
+impl Finding {
+    /// Keeps the graver of the two in each respect.
+    pub fn add(&mut self, other: Finding) {
+        self.chance = self.chance.max(other.chance);
+        self.is_suspect |= other.is_suspect;
+        self.size = self.size.max(other.size);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]

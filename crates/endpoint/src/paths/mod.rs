@@ -12,7 +12,9 @@ mod doubt;
 mod evidence;
 mod lane;
 mod noise;
+mod outliers;
 mod parts;
+mod price;
 mod record;
 mod route;
 
@@ -26,11 +28,11 @@ use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
-use self::cases::Cases;
 pub(crate) use self::choose::{Choice, Chooser, Favourite};
 pub(crate) use self::detour::{Daring, Detour, Tried};
 use self::diagnosis::Diagnosis;
 use self::doubt::Doubt;
+use self::evidence::Evidence;
 use self::lane::Toll;
 pub(crate) use self::lane::{Lane, Timing};
 use self::noise::Noise;
@@ -90,7 +92,7 @@ pub(crate) struct Paths {
     pub parts: Parts,
     pub noise: Noise,
     pub requests: VecDeque<Request>,
-    cases: Cases,
+    evidence: Evidence,
     routers: Routers,
     by_purpose: BTreeMap<(IsdAs, Policy), RouteKey>,
     withdrawn: VecDeque<(Mono, LaneKey)>,

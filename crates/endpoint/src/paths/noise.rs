@@ -25,7 +25,14 @@ impl Noise {
     const FADE_EVERY: Duration = Duration::from_millis(50);
     /// So many may be the first losses of links that have failed.
     const ALLOWED: f32 = 8.0;
+    /// Each route counts only once a second, so there are more strays than are counted.
+    const MARGIN: f32 = 2.0;
     const STRAYS_PER_FALSE_ALARM: u32 = 3;
+
+    /// The share of packets that sound paths lose, with a margin.
+    pub fn share(&self) -> f32 {
+        Self::MARGIN * self.strays / self.packets.max(1.0)
+    }
 
     pub fn is_high(&self) -> bool {
         self.strays > Self::ALLOWED

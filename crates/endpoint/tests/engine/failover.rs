@@ -313,6 +313,18 @@ fn false_and_replayed_notices_remove_no_healthy_path() {
 }
 
 #[test]
+fn a_hostile_link_does_not_clear_itself_with_a_notice() {
+    let mut world = diamond();
+    let (notice, began) = (link_down_notice(&world.last_packets[&ALICE]), world.now.mono);
+    world.link(1).faults[0].loss = 0.3;
+    for _ in 0..20 {
+        stream(&mut world, 100, ms(10), ms(500));
+        world.inject(ALICE, &notice);
+    }
+    assert!(world.messages.iter().filter_map(|it| it.last_use(1)).all(|at| at - began < SECOND));
+}
+
+#[test]
 fn false_alarms_in_a_row_resend_once_and_a_later_cut_is_still_met_at_once() {
     let mut world = diamond();
     let alarm = |world: &mut World| {

@@ -145,6 +145,33 @@ fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
     assert!(scattered < 100, "{scattered} of the last 2,000 took the long way");
 }
 
+#[test]
+fn a_lossy_link_stands_out_from_loss_on_all_sides() {
+    let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];
+    links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 10), (FAR, peer, 30)]));
+    for (link, loss, onset) in
+        (0..12).map(|turn| ([1, 4][turn % 2], [0.25, 0.5, 1.0][turn % 3], 4000 + 37 * turn))
+    {
+        let mut world = warmed(&links);
+        peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+        (1..=links.len() as u16).for_each(|link| world.link(link).faults[0].loss = 0.01);
+        for turn in 0..onset + 3000 {
+            if turn == onset {
+                world.link(link).faults[0].loss = loss;
+            }
+            world.send(ALICE, peers[turn % peers.len()], 256);
+            world.run(ms(1));
+        }
+        let since = &world.messages[onset + 1..];
+        let first_loss =
+            since.iter().find(|it| it.resent_at.is_some() && it.last_use(link).is_some());
+        let last_use = since.iter().filter_map(|it| it.last_use(link)).max().unwrap();
+        let stayed = last_use - first_loss.unwrap().submitted;
+        assert!(stayed <= SECOND, "link {link} lost {loss}, and was used for {stayed:?}");
+    }
+}
+
 /// With round trips of 400 ms there is no time to try the same path again.
 #[test]
 fn a_hostile_link_is_left_in_time_also_amid_scattered_loss_on_long_paths() {

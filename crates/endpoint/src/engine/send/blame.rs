@@ -40,7 +40,9 @@ impl Session {
             self.has_unexplained = true;
             return Fate::Unexplained;
         }
-        if piece.is_first_try() && !parts.marked(&lane.parts).any(|part| part.doubt.explains(at)) {
+        let is_stray =
+            piece.is_first_try() && !parts.marked(&lane.parts).any(|part| part.doubt.explains(at));
+        if is_stray {
             cx.throttle.missed(now);
             if cx.paths.routes[self.route].may_count_stray(now) {
                 cx.paths.noise.count(true, now);
@@ -50,6 +52,10 @@ impl Session {
             parts[id].witness.get_or_insert(self.key);
         }
         cx.paths.accuse(key, size, at);
+        if is_stray {
+            // The next loss may be of the same cause, and must not count as noise.
+            cx.judge();
+        }
         Fate::Lost { is_blamed: true }
     }
 

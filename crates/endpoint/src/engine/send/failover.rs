@@ -36,16 +36,9 @@ impl Sender {
     /// Takes a router's unsigned word that a link is down. Traffic leaves the link if it can, and
     /// returns after one answered probe.
     pub fn hint(&mut self, isd_as: IsdAs, interface: IfId) {
-        let (now, parts) = (self.cx.now.mono, &mut self.cx.paths.parts);
-        let Some(link) = parts.find((isd_as, interface)) else { return };
-        if !parts[link].doubt.is_noticed() {
-            parts[link].doubt.hint(now);
-            parts[link].missed_at = now;
-            parts.mark(link);
+        if let Some(link) = self.cx.paths.notice((isd_as, interface), self.cx.now.mono) {
             self.cx.failed.push(link);
-            self.cx.probe_at = now;
-            self.cx.paths.explain(link);
-            self.cx.paths.noise.count_notice(isd_as, now);
+            self.cx.probe_at = self.cx.now.mono;
         }
     }
 

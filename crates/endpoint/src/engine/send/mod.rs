@@ -80,6 +80,13 @@ pub(super) struct Shared {
 }
 
 impl Shared {
+    /// Brings doubts up to date, and has new suspects probed.
+    fn judge(&mut self) {
+        if self.paths.judge(&mut self.failed, self.now.mono) {
+            self.probe_at = self.now.mono;
+        }
+    }
+
     fn may_probe(&mut self) -> bool {
         !self.throttle.is_stressed(self.now.mono) && self.probes.has(0.0, self.now.mono)
     }
@@ -282,9 +289,7 @@ impl Sender {
 
     /// Sends whatever has become possible or necessary.
     pub fn flush(&mut self) {
-        if self.cx.paths.judge(&mut self.cx.failed, self.cx.now.mono) {
-            self.cx.probe_at = self.cx.now.mono;
-        }
+        self.cx.judge();
         if !self.cx.failed.is_empty() {
             self.rescue();
         }
