@@ -21,7 +21,7 @@ const FIRST_CORE: usize = 3;
 const FIRST_UP: usize = 10;
 
 /// In a large network, the rest follow after this long, and up to [`REST_SPREAD`] later.
-const REST_AFTER: Duration = Duration::from_secs(6);
+const REST_AFTER: Duration = Duration::from_secs(14);
 const REST_SPREAD: Duration = Duration::from_secs(12);
 
 /// A pool's progress.

@@ -51,7 +51,7 @@ const SIGNATURES_PER_POLL: u64 = 48;
 
 /// For so long after a domain's keys have changed, the usual sets are cut down to the few segments
 /// that its senders need anyway. Each other one would cost checks that keep those senders waiting.
-const REPLACING_FOR: Duration = Duration::from_secs(7);
+const REPLACING_FOR: Duration = Duration::from_secs(4);
 
 /// The pause before a source that failed is asked again, unless it named one.
 const RETRY_GAP: Duration = Duration::from_millis(100);

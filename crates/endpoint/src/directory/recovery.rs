@@ -2,15 +2,16 @@
 //!
 //! Then a quarter of all routes on all hosts need new segments within seconds. So each first asks
 //! for just enough to send and to fail over, in batches with its host's other routes, and fetches
-//! its full set in the minutes that follow.
+//! its full set in the seconds for which its old paths may still serve as spares.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_path::Path;
+use tessa_path::set::pause_by_size;
 
-use super::route::FEW_PATHS;
+use super::route::{FEW_PATHS, Host};
 use super::verdicts::{DISTRUST_GRACE, Verdict};
 
 /// How many paths a route makes of the first replacements.
@@ -22,11 +23,12 @@ pub(super) const FIRST_AFTER: Duration = Duration::from_millis(300);
 /// How old a cached answer may be at the first try. Caches leave out superseded segments anyway.
 pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 
-/// When the full set is fetched in a large network: once beaconing has brought it, and spread thinly.
-pub(super) const AT_LEISURE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(80);
+/// When the full set is fetched in a large network, counted from the first sign of new keys: after
+/// all routes have their first paths, and before the old ones end.
+const REFILL: Range<Duration> = Duration::from_millis(4_500)..Duration::from_millis(8_000);
 
-/// The same, for a route that one link's failure would leave without a path.
-const SOON: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
+/// And at the earliest, when beaconing has settled.
+const REFILL_NOT_BEFORE: Duration = Duration::from_millis(1_500);
 
 /// Tries for replacements before the lookup is widened. Until then they are just not beaconed yet.
 const NARROW_TRIES: u32 = 5;
@@ -45,10 +47,7 @@ const REVIEW_GAP: Duration = Duration::from_millis(500);
 
 /// A route's search for paths in place of those that are losing trust.
 pub(super) struct Recovery {
-    /// When the old paths, which it still sends on, are next judged.
-    pub review_at: Mono,
-    /// Until when those are sure to be allowed. They stay as spares, since the first new ones are few.
-    pub spares_until: Mono,
+    pub began: Mono,
     /// How many links all of its old paths crossed, so that no new ones can avoid them either.
     unavoidable: usize,
     tries: u32,
@@ -59,8 +58,8 @@ pub(super) enum Next {
     Again,
     /// Again, and for more segments if there are more.
     Wider,
-    /// The recovery is over. The full set is fetched within this time.
-    Refill(Range<Duration>),
+    /// The recovery is over. The full set is fetched next.
+    Refill,
 }
 
 /// The moments at which a host asks for replacements. Its routes keep to them, and so share their
@@ -82,13 +81,9 @@ impl Recovery {
     pub fn if_needed<'a>(
         all: impl Iterator<Item = &'a Path> + Clone,
         good: impl Iterator<Item = &'a Path> + Clone,
+        now: Mono,
     ) -> Option<Recovery> {
-        let recovery = Recovery {
-            review_at: Mono::NEVER,
-            spares_until: Mono(0),
-            unavoidable: common_links(all),
-            tries: 0,
-        };
+        let recovery = Recovery { began: now, unavoidable: common_links(all), tries: 0 };
         (good.clone().count() < FEW_PATHS || !recovery.is_robust(good)).then_some(recovery)
     }
 
@@ -101,8 +96,9 @@ impl Recovery {
     pub fn on_answer(&mut self, paths: Option<&[Path]>, is_forbidden: bool) -> Next {
         self.tries = self.tries.saturating_add(1);
         match paths {
-            Some(paths) if self.is_robust(paths.iter()) => Next::Refill(AT_LEISURE),
-            Some(_) if self.tries >= NARROW_TRIES => Next::Refill(SOON),
+            Some(paths) if self.is_robust(paths.iter()) || self.tries >= NARROW_TRIES => {
+                Next::Refill
+            }
             None if is_forbidden || self.tries >= NARROW_TRIES => Next::Wider,
             _ => Next::Again,
         }
@@ -114,19 +110,6 @@ impl Recovery {
         (BEAT / 3 * self.tries.min(NARROW_TRIES))
             .saturating_mul(2u32.saturating_pow(doublings))
             .min(LONGEST_PAUSE)
-    }
-
-    /// The route's paths have been judged.
-    pub fn on_review(&mut self, verdicts: &[Verdict], now: Mono) {
-        let worst = verdicts.iter().filter(|&&verdict| verdict < Verdict::Unusable).max();
-        self.review_at = match worst {
-            Some(Verdict::InGrace) => now + REVIEW_GAP,
-            Some(Verdict::Superseded) => now + DISTRUST_GRACE,
-            _ => Mono::NEVER,
-        };
-        if worst == Some(&Verdict::Superseded) {
-            self.spares_until = self.review_at;
-        }
     }
 
     /// Whether `paths` outlast each failure of one link that the old paths would have.
@@ -174,6 +157,22 @@ impl Batches {
 
     pub fn on_end(&mut self) {
         self.open -= 1;
+    }
+}
+
+/// When a route whose paths began to lose trust at `began` fetches its full set.
+pub(super) fn refill_at(began: Mono, host: &mut Host, now: Mono) -> Mono {
+    let from = (began + pause_by_size(&host.trust, REFILL.start).max(REFILL_NOT_BEFORE)).max(now);
+    let spread = pause_by_size(&host.trust, REFILL.end - REFILL.start);
+    host.beat.after(from - now + spread.mul_f32(host.rng.f32()), now)
+}
+
+/// When paths with these verdicts are next judged, if some are losing trust and still allowed.
+pub(super) fn next_review(verdicts: &[Verdict], now: Mono) -> Option<Mono> {
+    match verdicts.iter().filter(|&&verdict| verdict < Verdict::Unusable).max()? {
+        Verdict::InGrace => Some(now + REVIEW_GAP),
+        Verdict::Superseded => Some(now + DISTRUST_GRACE),
+        Verdict::Good | Verdict::Unusable => None,
     }
 }
 

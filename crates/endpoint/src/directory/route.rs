@@ -5,12 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
-use tessa_path::set::{Breadth, Fetched, Gaps, pause_by_size};
+use tessa_path::set::{Breadth, Fetched, Gaps};
 use tessa_path::{
     LinkStates, Path, PathHop, Policy, Query, Segment, Verified, all_fall_to, combine,
 };
@@ -85,8 +84,8 @@ pub(super) struct Route {
     pub recovery: Option<Recovery>,
     /// It has had a few paths since then, and no full answer yet.
     pub thin: bool,
-    /// While it keeps old paths beside the first new ones: until when.
-    spares_until: Option<Mono>,
+    /// While it keeps paths that are losing trust: when they are next judged.
+    spares_due: Option<Mono>,
 }
 
 impl Route {
@@ -111,7 +110,7 @@ impl Route {
             found_none: false,
             recovery: None,
             thin: false,
-            spares_until: None,
+            spares_due: None,
         }
     }
 
@@ -168,16 +167,15 @@ impl Route {
         });
         (self.failures, self.reduced, self.found_none) = (0, gaps.reduced, found == 0);
 
-        (self.thin, self.spares_until) = (self.recovery.is_some(), None);
+        let had_spares = self.spares_due.take().is_some();
+        self.thin = self.recovery.is_some() || self.thin && gaps.partial;
         if let Some(recovery) = &mut self.recovery {
             let has_ups = host.core || !sets[0].set.segments().is_empty();
             let is_forbidden = forbidden.is_some();
             (self.settled, self.max_age) = (true, RECENT);
             let next = recovery.on_answer((found > 0).then_some(&self.paths[..]), is_forbidden);
-            let (pause, spares_until) = (recovery.pause(), recovery.spares_until);
-            if found > 0 && now.mono < spares_until {
-                self.add_spares(&earlier, spares_until);
-            }
+            let (pause, began) = (recovery.pause(), recovery.began);
+            self.add_spares(&earlier, now.mono);
             match next {
                 Next::Again => self.due = host.beat.after(pause, now.mono),
                 Next::Wider => {
@@ -186,9 +184,9 @@ impl Route {
                         self.breadth = self.breadth.wider();
                     }
                 }
-                Next::Refill(within) => {
+                Next::Refill => {
                     (self.recovery, self.breadth) = (None, host.options.breadth);
-                    self.refill(within, renew_in, host, now.mono);
+                    self.refill(began, renew_in, host, now.mono);
                 }
             }
             return;
@@ -205,6 +203,9 @@ impl Route {
                 sets[2].gaps.truncated && !self.all_downs
             };
         let fragile = !is_hit && found > 0 && self.needs_more_cores(&sets[1], host, now.wall);
+        if had_spares && (found < enough || fragile || gaps.partial) {
+            self.add_spares(&earlier, now.mono);
+        }
         self.settled = !(found < enough && can_widen || fragile);
         if !self.settled {
             self.widen(cores_may_help);
@@ -254,7 +255,7 @@ impl Route {
     pub fn review(&mut self, doubted: &[Isd], host: &mut Host, now: Now) {
         let mut keep: Vec<bool> =
             self.paths.iter().map(|path| is_current(path, now.wall)).collect();
-        let in_flux = self.recovery.is_some() || self.spares_until.is_some();
+        let in_flux = self.recovery.is_some() || self.spares_due.is_some();
         if in_flux || !doubted.is_empty() {
             let is_doubted = |hop: &PathHop| doubted.contains(&hop.isd_as.isd());
             let judge = |path: &Path| match in_flux || path.hops().iter().any(is_doubted) {
@@ -263,12 +264,12 @@ impl Route {
             };
             let verdicts: Vec<_> = self.paths.iter().map(judge).collect();
             // Losing its spares is no reason to recover again.
-            let has_spares = self.spares_until.is_some() && verdicts.contains(&Verdict::Good);
+            let has_spares = self.spares_due.is_some() && verdicts.contains(&Verdict::Good);
             if self.recovery.is_some() || !has_spares {
                 self.follow_verdicts(&verdicts, &keep, host, now.mono);
             }
-            self.spares_until.take_if(|until| *until <= now.mono);
-            let keeps_old = self.recovery.is_some() || self.spares_until.is_some();
+            let keeps_old = in_flux || self.recovery.is_some() || self.thin;
+            self.spares_due = recovery::next_review(&verdicts, now.mono).filter(|_| keeps_old);
             let worst = if keeps_old { Verdict::InGrace } else { Verdict::Good };
             keep.iter_mut().zip(verdicts).for_each(|(kept, verdict)| *kept &= verdict <= worst);
         }
@@ -286,18 +287,16 @@ impl Route {
     /// When [`Route::review`] has a path to drop, whether or not a lookup has ended by then.
     pub fn review_due(&self, now: Now) -> Mono {
         let expiry = self.paths.iter().map(Path::expiry).min().unwrap_or(Wall::NEVER);
-        let recovery = self.recovery.as_ref().map_or(Mono::NEVER, |recovery| recovery.review_at);
-        let spares = self.spares_until.unwrap_or(Mono::NEVER);
-        recovery.min(spares).min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+        self.spares_due.unwrap_or(Mono::NEVER).min(now.mono + ((expiry - MAX_SKEW) - now.wall))
     }
 
-    /// Fills the places left with `old` paths, until the given time.
-    fn add_spares(&mut self, old: &[Path], until: Mono) {
+    /// Fills the places left with `old` paths, which a review must judge before they are used.
+    fn add_spares(&mut self, old: &[Path], now: Mono) {
         let is_missing = |old: &&Path| self.paths.iter().all(|path| path.hops() != old.hops());
         let all = self.paths.iter().chain(old.iter().filter(is_missing)).take(self.limit);
         let mut paths = Vec::from_iter(all.cloned());
         paths.sort_by_key(Path::latency);
-        (self.paths, self.spares_until) = (paths.into(), Some(until));
+        (self.paths, self.spares_due) = (paths.into(), Some(now));
     }
 
     /// Starts or ends the recovery, by the verdicts on the paths that are `current`.
@@ -318,26 +317,22 @@ impl Route {
                 (self.breadth, self.max_age) = (host.options.breadth, ANY_AGE);
             }
         } else if self.recovery.is_none() {
-            self.recovery = Recovery::if_needed(all(), good());
+            self.recovery = Recovery::if_needed(all(), good(), now);
             if self.recovery.is_some() {
                 self.due = self.due.min(host.beat.after(recovery::FIRST_AFTER, now));
                 (self.breadth, self.max_age, self.shortfalls) =
                     (Breadth::Few, recovery::MAX_AGE, 0);
             } else if good().count() < host.options.enough {
                 self.thin = true;
-                self.refill(recovery::AT_LEISURE, self.due - now, host, now);
+                self.refill(now, self.due - now, host, now);
             }
-        }
-        if let Some(recovery) = &mut self.recovery {
-            recovery.on_review(verdicts, now);
         }
     }
 
-    /// Has the full set of paths fetched at a random time `within` the range, or after `latest`.
-    fn refill(&mut self, within: Range<Duration>, latest: Duration, host: &mut Host, now: Mono) {
-        let pause = within.start + (within.end - within.start).mul_f32(host.rng.f32());
-        let pause = pause_by_size(&host.trust, pause).max(RECENT).min(latest);
-        (self.due, self.max_age) = (now + pause, (pause / 8).clamp(RECENT, ANY_AGE));
+    /// Has the full set of paths fetched in its turn, or after `latest`.
+    fn refill(&mut self, began: Mono, latest: Duration, host: &mut Host, now: Mono) {
+        self.due = recovery::refill_at(began, host, now).min(now + latest);
+        self.max_age = (self.due - began).min(recovery::MAX_AGE);
     }
 
     /// Whether two cut links between cores would take every path, although the servers have more

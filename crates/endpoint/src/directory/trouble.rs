@@ -25,7 +25,7 @@ const PATCH_TRIAL: Duration = Duration::from_millis(500);
 impl Route {
     /// The sender gets through on none of the paths.
     pub fn want_more(&mut self, host: &mut Host, now: Mono) {
-        let plenty = self.paths.len() >= host.options.enough;
+        let plenty = !self.thin && self.paths.len() >= host.options.enough;
         let from = &mut host.more_from[usize::from(plenty)];
         let is_asking = self.fetching || self.recovery.is_some() || self.is_on_trial(now);
         if now < *from || is_asking || self.due <= now || self.due == Mono::NEVER {
@@ -44,6 +44,9 @@ impl Route {
     pub fn want_wider(&mut self, host: &Host, now: Mono) {
         if self.is_on_trial(now) {
             self.patches.owes_lookup = true;
+        } else if self.thin && self.recovery.is_none() {
+            // The usual sets are new to it, and others have brought them into the caches.
+            (self.due, self.patches.owes_lookup) = (self.due.min(now), false);
         } else if !self.fetching && self.due != Mono::NEVER {
             // Many hosts ask at once. One that has plenty of paths lacks other segments, not newer
             // ones, so the servers may answer it from their caches.
