@@ -22,9 +22,20 @@ fn main() -> Result<()> {
         Blueprint::new(Topology::load(topology.as_ref())?, Duration::from_secs(21_600))?;
     let mut world = World::new(&blueprint, seed.parse()?);
     world.forget_disks();
+    world.measure_traffic();
     world.run_for(Duration::from_secs(30));
     let routes = world.keep_routes(peers.parse()?);
-    println!("{} routes", routes.count());
+    let replicas = || world.replicas().filter_map(|node| world.replica(node));
+    let held = replicas().map(|replica| replica.trust().member_count()).sum::<usize>();
+    println!(
+        "{} routes; a replica holds the chains of {} members",
+        routes.count(),
+        held / replicas().count()
+    );
+    println!(
+        "  messages and bytes between members: {:?}",
+        world.traffic.take().unwrap_or_default()
+    );
     if refill {
         watch_refill(&mut world, &routes);
         return Ok(());
