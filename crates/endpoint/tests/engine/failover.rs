@@ -91,29 +91,20 @@ fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
     assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
 }
 
+/// In each of these, probes that shared a bundle once cleared a link that loses whole bundles.
 #[test]
-fn probes_that_share_a_bundle_do_not_clear_a_link_that_loses_whole_bundles() {
-    let mut world = diamond();
-    world.link(1).wait = ms(5);
-    world.link(1).faults[0].bundle_loss = 0.25;
-    let began = world.now.mono;
-    stream(&mut world, 100, ms(10), 20 * SECOND);
-    assert!(world.messages.iter().filter_map(|it| it.last_use(1)).all(|at| at - began < SECOND));
+fn a_few_lucky_bundles_clear_no_link() {
+    for seed in [17, 741, 957] {
+        trial_of(Trouble::Tangle, seed).unwrap();
+    }
 }
 
+/// In each of these, a flow with no sound path once had its host refuse the messages of others.
 #[test]
 fn a_peer_behind_a_bad_link_holds_up_no_other() {
-    let carol = IsdAs::new(1, 3);
-    let mut world = warmed(&[(ALICE, BOB, 10), (ALICE, carol, 10)]);
-    world.start(carol, Default::default());
-    world.link(1).faults[0].loss = 0.6;
-    for _ in 0..500 {
-        world.send(ALICE, carol, 1000);
-        stream(&mut world, 1000, ms(1), ms(10));
+    for seed in [49, 104, 121, 698] {
+        trial_of(Trouble::Tangle, seed).unwrap();
     }
-    world.run(6 * SECOND);
-    let mut delays = world.messages.iter().filter(|it| it.ends[1] == carol).map(|it| it.delay());
-    assert!(delays.all(|delay| delay.is_some_and(|delay| delay < ms(100))));
 }
 
 /// Each of these once broke a promise, mostly because the host's only router took the blame.
