@@ -150,7 +150,8 @@ impl Cases {
                 let share = share(accused);
                 accused.is_named |= share >= NAMED;
                 let is_suspect = accused.is_named || share >= SUSPECTED;
-                let finding = Finding { chance: share, is_suspect, size: case.size };
+                let finding =
+                    Finding { chance: share, is_suspect, size: case.size, lost: case.last };
                 findings.entry(accused.part).or_default().add(finding);
             }
         }

@@ -10,6 +10,8 @@ pub(super) const LIKELY: f32 = 0.2;
 pub(super) const CONVICTED: f32 = 0.9;
 /// A conviction that has stood this long outweighs fresh suspicions.
 const SETTLED: Duration = Duration::from_millis(500);
+/// A part that has lost a packet this recently has not been repaired.
+const STILL: Duration = Duration::from_millis(800);
 /// No false alarm outlasts the probes of this time.
 const OUTAGE: Duration = Duration::from_millis(1200);
 /// Short of a conviction, losses elsewhere say less than a path's own record over this time.
@@ -27,6 +29,8 @@ pub(crate) struct Finding {
     pub is_suspect: bool,
     /// Smaller packets do not clear it.
     pub size: u16,
+    /// When the latest packet that it is accused of losing was sent.
+    pub lost: Mono,
 }
 
 impl Finding {
@@ -35,6 +39,7 @@ impl Finding {
         self.chance = self.chance.max(other.chance);
         self.is_suspect |= other.is_suspect;
         self.size = self.size.max(other.size);
+        self.lost = self.lost.max(other.lost);
     }
 }
 
@@ -96,6 +101,11 @@ impl Doubt {
     /// `lost`, is a better bet than one that is not known, although it crosses this part.
     pub fn is_outweighed(&self, answered: Mono, lost: Mono) -> bool {
         !self.is_likely() && answered >= self.since - LATELY && lost < self.since - LATELY
+    }
+
+    /// Whether it is convicted and still loses packets, so that many probes would tell no more than a few.
+    pub fn is_still_losing(&self, now: Mono) -> bool {
+        self.is_convicted() && now - self.finding.unwrap_or_default().lost < STILL
     }
 
     /// The size of the probes that can clear it.

@@ -103,7 +103,7 @@ impl Paths {
     /// Whether its last packet was lost; or its last two, where losses are common.
     pub fn is_failing(&self, lane: &Lane) -> bool {
         let Record { answered, lost, losses, .. } = lane.record;
-        lost > answered && (losses > 1 || !self.noise.is_high())
+        lost > answered && (losses > 1 || !self.noise.is_restless())
     }
 
     /// Whether a lane is kept out of use by its strikes alone, and has lost nothing sent at `sent` or later.

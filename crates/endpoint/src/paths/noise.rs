@@ -12,9 +12,11 @@ use tessa_wire::IsdAs;
 /// it loses beyond the rest.
 #[derive(Default)]
 pub(crate) struct Noise {
-    /// Both fade over [`Noise::MEMORY`].
+    /// All three fade over [`Noise::MEMORY`].
     strays: f32,
     packets: f32,
+    /// Notices, which a stalled or returning router sends without any loss.
+    alarms: f32,
     at: Mono,
     /// A few of the networks whose notices have just counted.
     notifiers: SmallVec<[(IsdAs, Mono); 4]>,
@@ -27,13 +29,20 @@ impl Noise {
     const ALLOWED: f32 = 8.0;
     /// Each route counts only once a second, so there are more strays than are counted.
     const MARGIN: f32 = 2.0;
-    const STRAYS_PER_FALSE_ALARM: u32 = 3;
+    /// What a notice counts for once it is refuted.
+    const FALSE_ALARM: f32 = 3.0;
 
     /// The share of packets that sound paths lose, with a margin.
     pub fn share(&self) -> f32 {
         Self::MARGIN * self.strays / self.packets.max(1.0)
     }
 
+    /// Whether losses or notices come from all sides, so that a missing receipt is no cause for haste.
+    pub fn is_restless(&self) -> bool {
+        self.strays + self.alarms > Self::ALLOWED
+    }
+
+    /// Whether losses come from all sides, so that one says little about its path.
     pub fn is_high(&self) -> bool {
         self.strays > Self::ALLOWED
     }
@@ -43,7 +52,8 @@ impl Noise {
     pub fn count_notice(&mut self, network: IsdAs, now: Mono) {
         self.notifiers.retain(|&mut (_, at)| now - at < Self::MEMORY / 2);
         if self.notifiers.iter().all(|&(other, _)| other != network) {
-            self.count(true, now);
+            self.fade(now);
+            self.alarms += 1.0;
             if self.notifiers.len() < self.notifiers.inline_size() {
                 self.notifiers.push((network, now));
             }
@@ -52,17 +62,25 @@ impl Noise {
 
     /// Counts a notice that one receipt has refuted.
     pub fn count_false_alarm(&mut self, now: Mono) {
-        (0..Self::STRAYS_PER_FALSE_ALARM).for_each(|_| self.count(true, now));
+        self.fade(now);
+        self.alarms += Self::FALSE_ALARM;
     }
 
     /// Counts a packet that was answered, or one whose loss no failed part explains.
     pub fn count(&mut self, is_stray: bool, now: Mono) {
-        if now - self.at >= Self::FADE_EVERY {
-            let left = (-(now - self.at).div_duration_f32(Self::MEMORY)).exp();
-            (self.strays, self.packets, self.at) = (self.strays * left, self.packets * left, now);
-        }
+        self.fade(now);
         self.strays += f32::from(u8::from(is_stray));
         self.packets += 1.0;
+    }
+
+    fn fade(&mut self, now: Mono) {
+        if now - self.at >= Self::FADE_EVERY {
+            let left = (-(now - self.at).div_duration_f32(Self::MEMORY)).exp();
+            [&mut self.strays, &mut self.packets, &mut self.alarms]
+                .into_iter()
+                .for_each(|it| *it *= left);
+            self.at = now;
+        }
     }
 }
 
@@ -71,12 +89,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn many_notices_are_noise_only_if_many_networks_send_them() {
-        let is_high = |networks: u64| {
+    fn notices_make_a_host_restless_if_many_networks_send_them_but_hide_no_loss() {
+        let after_notices_of = |networks: u64| {
             let mut noise = Noise::default();
             (0..20).for_each(|n| noise.count_notice(IsdAs::new(1, 1 + n % networks), Mono::START));
-            noise.is_high()
+            (noise.is_restless(), noise.is_high())
         };
-        assert!(!is_high(3) && is_high(20));
+        assert_eq!([3, 20].map(after_notices_of), [(false, false), (true, false)]);
     }
 }

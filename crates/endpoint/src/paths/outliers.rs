@@ -57,7 +57,14 @@ impl Outliers {
 
     pub fn findings(&self) -> impl Iterator<Item = (PartId, Finding)> {
         self.scores.iter().map(|(&part, score)| {
-            (part, Finding { chance: score.chance(), is_suspect: score.is_suspect, size: 0 })
+            (
+                part,
+                Finding {
+                    chance: score.chance(),
+                    is_suspect: score.is_suspect,
+                    ..Finding::default()
+                },
+            )
         })
     }
 }

@@ -14,6 +14,9 @@ use super::transmit::Cargo;
 const FORGIVE_WITHIN: Duration = Duration::from_millis(600);
 /// A peer that is silent for longer than this after a loss is its likely cause.
 const EXPLAIN_WITHIN: Duration = Duration::from_secs(1);
+/// Where losses are common, one raises no doubt, and a quiet flow would never learn more. So many
+/// probes follow it, and each of them that is lost: they multiply on a bad link, and die out elsewhere.
+const SPOT_CHECK: usize = 8;
 /// After so many losses with no answer and no likely cause, the peer is the likeliest.
 const PEER_AT_FAULT: u8 = 2;
 
@@ -51,7 +54,11 @@ impl Session {
         for &id in &lane.parts {
             parts[id].witness.get_or_insert(self.key);
         }
+        let is_unheeded = !parts.marked(&lane.parts).any(|part| part.doubt.is_suspect());
         cx.paths.accuse(key, size, at);
+        if is_unheeded && cx.paths.noise.is_high() && cx.spot_checks.take(now) {
+            (0..SPOT_CHECK).for_each(|_| self.probe(key, 0, cx));
+        }
         if is_stray {
             // The next loss may be of the same cause, and must not count as noise.
             cx.judge();

@@ -95,6 +95,7 @@ impl Sender {
         let record = cx.paths.lanes[lane].record;
         let wary = cx.paths.is_failing(&cx.paths.lanes[lane])
             || cx.paths.parts[id].doubt.is_noticed()
+            || cx.paths.parts[id].doubt.is_still_losing(cx.now.mono)
             || record.has_just_lost()
             || session.favourite.is_some_and(|it| it.key == lane) && cx.paths.noise.is_high();
         let size = cx.paths.parts[id].doubt.size();

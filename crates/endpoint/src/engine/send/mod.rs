@@ -68,6 +68,7 @@ pub(super) struct Shared {
     resends: Budget,
     probes: Budget,
     scouts: Budget,
+    spot_checks: Budget,
     lookups: Budget,
     wide_lookups: Budget,
     throttle: Throttle,
@@ -105,7 +106,7 @@ impl Shared {
     /// Whether a missing receipt is more likely a sign of slowness than of a failure.
     fn is_slow(&self) -> bool {
         self.patience.is_sluggish()
-            || self.paths.noise.is_high()
+            || self.paths.noise.is_restless()
             || self.throttle.is_stressed(self.now.mono)
     }
 }
@@ -128,6 +129,7 @@ impl Sender {
             resends: Budget::new(8192.0, 1000.0),
             probes: Budget::new(160.0, 50.0),
             scouts: Budget::new(4.0, 1.0),
+            spot_checks: Budget::new(8.0, 3.0),
             lookups: Budget::new(3.0, 0.5),
             wide_lookups: Budget::new(2.0, 0.1),
             throttle: Throttle::new(),

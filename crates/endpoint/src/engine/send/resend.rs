@@ -51,7 +51,7 @@ impl Session {
         }
         // Where losses are common, the lane is probably as good as any.
         let has_time = piece.round == 1 && now - piece.since < URGENT;
-        if has_time && cx.paths.noise.is_high() {
+        if has_time && cx.paths.noise.is_restless() {
             return smallvec![best];
         }
         let daring = if has_time {
