@@ -42,6 +42,8 @@ pub(super) struct Fetch {
     pub max_age: Duration,
     pub replica: usize,
     pub started: Now,
+    /// [`TrustStore::losses`] then.
+    pub losses: u64,
 }
 
 #[derive(Clone, Copy, Debug)]

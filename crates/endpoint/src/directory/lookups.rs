@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now};
-use tessa_path::set::{Breadth, SegmentSet, SetKind, SetName};
+use tessa_clock::{Mono, Now, Wall};
+use tessa_path::set::{Breadth, Fetched, SegmentSet, SetKind, SetName};
 use tessa_path::{Segment, Verified};
+use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, Owner};
@@ -19,10 +20,16 @@ const UNCACHED_PER_POLL: usize = 1_024;
 const UNSETTLED_FOR: Duration = Duration::from_secs(10);
 
 impl Directory {
-    pub(super) fn on_ended(&mut self, fetch: Fetch, ending: Ending, now: Now) {
+    pub(super) fn on_ended(&mut self, fetch: Fetch, mut ending: Ending, now: Now) {
         let (id, lane) = match fetch.owner {
             Owner::Route(id, lane) => (id, lane),
             Owner::Uncached(id) => {
+                // A set may have lost trust while it waited for the others.
+                if fetch.losses != self.host.trust.losses() {
+                    for fetched in ending.iter_mut().flatten() {
+                        drop_lapsed(fetched, &self.host.trust, now.wall);
+                    }
+                }
                 let attempt = self.uncached.on_ended(id, &fetch, ending, now.mono);
                 return self.events.push_back(Event::Lookup(attempt));
             }
@@ -74,7 +81,9 @@ impl Directory {
                 Breadth::Few => self.intact_sets(route.dst, now),
                 _ => Default::default(),
             };
-            self.fetcher.start(Fetch { owner, names, max_age, replica, started: now }, intact);
+            let losses = self.host.trust.losses();
+            self.fetcher
+                .start(Fetch { owner, names, max_age, replica, started: now, losses }, intact);
             self.routes.update(id, &mut self.events, now, |route| route.fetching = true);
             match self.paces.get_mut(lane as usize) {
                 Some(pace) => pace.on_start(),
@@ -98,6 +107,7 @@ impl Directory {
                     .replica
                     .map_or(replicas.primary(), |index| index % replicas.count()),
                 started: now,
+                losses: self.host.trust.losses(),
             };
             self.fetcher.start(fetch, Default::default());
             self.stats.uncached_lookups += 1;
@@ -133,4 +143,10 @@ impl Directory {
             set.segments().iter().all(is_intact).then(|| set.clone())
         })
     }
+}
+
+fn drop_lapsed(Fetched { set, gaps, .. }: &mut Fetched, trust: &TrustStore, now: Wall) {
+    let whole = set.digest();
+    *set = std::mem::take(set).retain(|segment| segment.still_trusted(trust, now).is_ok());
+    gaps.partial |= set.digest() != whole;
 }

@@ -6,6 +6,7 @@
 //! sibling's time, the connection's and the disk's are not.
 
 use std::collections::BTreeMap;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use tessa_path::Verifier;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::frame::{self, Decoder};
 use tessa_store::{Checks, Config, Output, Record, Shelf, State, Store};
-use tessa_trust::TrustStore;
+use tessa_trust::{Hash, PrivateKey, TrustStore};
 
 struct Side {
     store: Store,
@@ -70,15 +71,27 @@ pub fn measure(world: &World, threads: usize) {
         }
         let (stored, cpu) = until_stored.expect("a replica that has caught up holds every segment");
         let rate = |time: Duration| segments.len() as f64 / time.as_secs_f64();
+        let each = replica.verifier.signatures_checked() as f64 / segments.len() as f64;
         println!(
             "{:.0} segments/s on {threads} threads, using {:.1} cores; {:.0}/s with the log sealed; \
-             {:.2} signatures checked for each",
+             {each:.2} signatures checked for each, which alone would allow {:.0}/s",
             rate(stored),
             cpu.as_secs_f64() / stored.as_secs_f64(),
             rate(spent),
-            replica.verifier.signatures_checked() as f64 / segments.len() as f64,
+            bare_checks_per_s(threads) / each,
         );
     }
+}
+
+/// What the library does on this machine, on so many threads that have nothing else to do.
+fn bare_checks_per_s(threads: usize) -> f64 {
+    const EACH: usize = 5_000;
+    let (key, message) = (PrivateKey::generate(), [&b"segment"[..]]);
+    let signatures = Vec::from_iter((0..EACH).map(|_| key.sign(message)));
+    let check = || signatures.iter().all(|s| key.public().verifies(Hash::Sha256, message, s));
+    let start = Instant::now();
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(|| assert!(check())))));
+    (threads * EACH) as f64 / start.elapsed().as_secs_f64()
 }
 
 type Frames = Vec<Bytes>;

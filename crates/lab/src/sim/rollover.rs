@@ -171,7 +171,7 @@ mod tests {
     use tessa_store::Shelf;
 
     use super::*;
-    use crate::sim::{Blueprint, Census, Fault, Observation};
+    use crate::sim::{Blueprint, Census, Exposure, Fault, Observation, Weakened};
     use crate::topology::Shape;
 
     /// Two domains, where every member has routes to all others.
@@ -242,6 +242,22 @@ mod tests {
         let all = made_after(&mut world, 10_000) - before;
         assert!(0.0 < first && first < all * 2.0 / 3.0, "{first} of {all}");
         assert_eq!(Census::of(&world).flaws(&topology, &graph), Vec::<String>::new());
+    }
+
+    #[test]
+    fn at_no_time_after_new_keys_does_one_router_take_all_of_a_routes_paths() {
+        let topology = Shape::new(100, 3, 12).generate().unwrap();
+        let mut world =
+            World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
+        world.run_for(Duration::from_secs(20));
+        let routes = world.keep_routes(3);
+        let before = Exposure::of(&mut world, &routes);
+        world.roll_over(1, true);
+        for second in 1..=12 {
+            world.run_for(Duration::from_secs(1));
+            let weakened = Exposure::of(&mut world, &routes).weakened_since(&before);
+            assert_eq!(weakened, Weakened::default(), "after {second} s");
+        }
     }
 
     #[test]

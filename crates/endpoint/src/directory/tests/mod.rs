@@ -1,6 +1,7 @@
 //! The directory against scripted replicas, in virtual time.
 
 mod patches;
+mod rollover;
 
 use std::collections::BTreeMap;
 
@@ -327,47 +328,6 @@ fn an_old_link_state_changes_nothing() {
     });
     assert_eq!(news.collect::<Vec<_>>(), [(1, true), (1, false)]);
     assert!(!bench.directory.is_down(ia("1-1"), 1));
-}
-
-#[test]
-fn paths_survive_a_rollover_and_with_new_keys_ten_seconds_at_most() {
-    for new_keys in [true, false] {
-        let mut bench = Bench::new(1);
-        let route = bench.want();
-        bench.run(SECOND);
-        bench.net.now = bench.now.wall;
-        let domain = bench.net.domains.get_mut(&2).unwrap();
-        domain.roll_over(Duration::ZERO, new_keys, bench.now.wall).unwrap();
-        domain.add_to(&mut bench.directory.host.trust, bench.now.wall).unwrap();
-        bench.run(SECOND * 6);
-        assert!(!bench.directory.paths(route).is_empty());
-        bench.run(SECOND * 4);
-        assert_eq!(bench.directory.paths(route).is_empty(), new_keys);
-    }
-}
-
-#[test]
-fn old_paths_stay_beside_the_first_new_ones_and_a_full_set_follows() {
-    let mut bench = Bench::new(6);
-    let route = bench.want();
-    bench.run(SECOND * 20);
-    let before = bench.directory.paths(route).len();
-    bench.net.now = bench.now.wall;
-    let domain = bench.net.domains.get_mut(&2).unwrap();
-    domain.roll_over(Duration::ZERO, true, bench.now.wall).unwrap();
-    domain.add_to(&mut bench.directory.host.trust, bench.now.wall).unwrap();
-    bench.net.renew_signers();
-    bench.beacon();
-    let old_and_new = |bench: &mut Bench| {
-        let (paths, host) = (bench.directory.paths(route), &mut bench.directory.host);
-        let verdicts = paths.iter().map(|p| host.verdicts.of_path(p, &host.trust, bench.now.wall));
-        let new = verdicts.filter(|&verdict| verdict == verdicts::Verdict::Good).count();
-        (paths.len() - new, new)
-    };
-    bench.run(SECOND);
-    assert_eq!(old_and_new(&mut bench), (before - recovery::PATHS, recovery::PATHS));
-    bench.run(SECOND * 6);
-    assert_eq!(old_and_new(&mut bench), (0, before));
 }
 
 #[test]
