@@ -1,7 +1,7 @@
 # Finding the bad link from receipts alone
 
-This is the first design. [several-failures.md](several-failures.md) and [slowness.md](slowness.md) say
-what changed since.
+This is the first design. [several-failures.md](several-failures.md), [slowness.md](slowness.md) and
+[blame.md](blame.md) say what changed since.
 
 ## The problem
 

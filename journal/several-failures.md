@@ -106,9 +106,9 @@ flow of seed 3 still took 1,024 ms.
 We also tried blaming every loss by the age of 700 ms. On paths with round trips of 400 ms amid scattered loss
 a message then took 1,120 ms, so that was dropped.
 
-## Still open: returning to a lossy link
+## Returning to a lossy link
 
-In the small bad day of the tests, flows go back to a link with 30% one-way loss 1.3 to 1.7 s after their first
-loss, while a second link swallows large packets. It happened in 3 or 4 of 6 runs on each of three commits up to
-`55c0282`. We guessed that an answered probe made a suspect path count as proven in `Paths::best`. Requiring
-no doubted part there did not help: 11 of 14 runs broke. The small penalty under noise, and `pardon`, are untried.
+In the small bad day of the tests, flows went back to a link with 30% one-way loss 1.3 to 1.7 s after their first
+loss, while a second link swallowed large packets. It happened in 3 or 4 of 6 runs on each of three commits up to
+`55c0282`. We guessed that an answered probe made a suspect path count as proven. Requiring no doubted part there did
+not help: 11 of 14 runs broke. The cause lay in the running chances themselves, and [blame.md](blame.md) replaces them.
