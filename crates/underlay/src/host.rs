@@ -35,6 +35,11 @@ impl HostSocket {
         self.underlay.flush_if_full();
     }
 
+    /// Sends what is queued, and frees the buffers that bursts have left large.
+    pub fn shed(&mut self) {
+        self.underlay.shed();
+    }
+
     /// Sends what is queued. What the kernel has no room for is dropped and counted.
     pub fn flush(&mut self) {
         self.underlay.flush();

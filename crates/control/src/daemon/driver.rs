@@ -70,7 +70,7 @@ pub(super) async fn run(
         driver.drop_silent_siblings();
         let deadline = driver.work();
         driver.memo.keep_up(driver.replica.verifier(), driver.clock.mono());
-        trimmer.keep_up(driver.clock.mono(), || {});
+        trimmer.keep_up(driver.clock.mono(), || driver.socket.shed());
         if more || !inputs.is_empty() || deadline <= Instant::now() {
             // The connections' tasks share this thread.
             yield_now().await;
