@@ -38,6 +38,10 @@ const PARTIAL_AFTER: Duration = Duration::from_millis(800);
 /// How long a set is held back when one of its links has just lost its fresh report.
 const REPORT_WAIT: Duration = Duration::from_millis(400);
 
+/// Hosts ask for wide sets when failures have taken their paths, and those may have taken the
+/// nearest core too. So such a question goes to up to so many others, before patience runs out.
+const HEDGES: u8 = 2;
+
 #[derive(Default)]
 pub(super) struct Entry {
     parts: BTreeMap<Source, Part>,
@@ -177,12 +181,16 @@ impl Entry {
             let due = part.asked.is_some_and(|at| now - at >= after);
             let recheck = || (due && upstreams.may_recheck(now)).then_some(after);
             if let Some(max_age) = needed.or_else(recheck) {
+                let is_urgent = needed.is_some()
+                    && name.breadth > Breadth::Usual
+                    && matches!(source, Source::AnyCore(_));
                 asks.push(Ask {
                     name,
                     source,
                     held: part.fetched.set.digest(),
                     max_age,
                     made: now,
+                    hedges: if is_urgent { HEDGES } else { 0 },
                 });
             }
         }

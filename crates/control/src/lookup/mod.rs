@@ -66,7 +66,7 @@ pub(crate) struct Lookup {
     /// Sets that requests wait for, and those of them that have news.
     awaited: BTreeSet<SetName>,
     stirred: BTreeSet<SetName>,
-    /// Answers being verified. Each stands for a cached set's one open question to its source.
+    /// Answers being verified. Each stands for an open question of a cached set.
     intakes: VecDeque<(IsdAs, Ask, Intake)>,
     /// Rounds with a majority, and when each began.
     syncs: VecDeque<(Ticket, Mono)>,
@@ -238,6 +238,9 @@ impl Lookup {
             if let Some(entry) = self.cache.get(ask.name) {
                 entry.on_failed(ask.source, now);
             }
+        }
+        if !cx.starved {
+            self.upstreams.hedge(cx);
         }
         let wait = match readiness {
             Freshness::Stale => Duration::ZERO,

@@ -19,6 +19,9 @@ const WINDOW: usize = 128;
 /// A working server replies sooner than this, if only with "busy".
 const PATIENCE: Duration = Duration::from_millis(1_800);
 
+/// After a silence this long, a question that may be hedged goes to another core too.
+const HEDGE_AFTER: Duration = Duration::from_millis(300);
+
 /// A server that replies to others has lost a question this old.
 const LOST_AFTER: Duration = Duration::from_secs(10);
 
@@ -42,6 +45,8 @@ pub(super) struct Ask {
     /// Counted back from `made`.
     pub max_age: Duration,
     pub made: Mono,
+    /// How many more cores may be asked beside a silent one.
+    pub hedges: u8,
 }
 
 #[derive(Default)]
@@ -115,6 +120,24 @@ impl Upstreams {
         let Some(upstream) = self.members.get_mut(&member) else { return };
         for (ask, _) in std::mem::take(&mut upstream.sent).into_values().rev() {
             upstream.queued.push_front(ask);
+        }
+    }
+
+    /// Puts the questions that may be hedged to another core, if theirs is silent.
+    pub fn hedge(&mut self, cx: &Cx) {
+        let (now, mut copies) = (cx.now.mono, Vec::new());
+        for (&member, it) in self.members.iter_mut().filter(|(_, it)| now - it.heard >= HEDGE_AFTER)
+        {
+            let open = it.sent.values_mut().map(|(ask, _)| ask).chain(&mut it.queued);
+            for ask in open.filter(|ask| ask.hedges > 0) {
+                copies.push((member, Ask { hedges: std::mem::take(&mut ask.hedges) - 1, ..*ask }));
+                it.avoid_until = now + AVOID_FOR;
+            }
+        }
+        for (silent, copy) in copies {
+            if self.choose(cx, copy.source) != Some(silent) {
+                self.ask(cx, copy);
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessa_endpoint::directory::{Event, NoPaths, RouteId};
+use tessa_endpoint::directory::{Event, Lookup, NoPaths, RouteId};
 use tessa_path::Policy;
 
 use super::*;
@@ -104,6 +104,27 @@ fn a_slow_source_makes_the_answer_busy_and_never_empty() {
     script.run_ms(3_000);
     let [answer] = &script.answers()[..] else { panic!("the lookup was not answered once") };
     assert!(answer.segments().any(|segment| segment.last() == ia(Y)));
+}
+
+#[test]
+fn a_wide_lookup_does_not_wait_for_a_core_that_was_just_cut_off() {
+    let mut script = Script::new();
+    // X asks A, which is nearer than B.
+    script.ask(Y, Some(1), E);
+    script.run_ms(1_000);
+    script.world.begin(Fault::Pause(script.replica(A, 0)));
+    script.world.begin(Fault::Pause(script.replica(A, 1)));
+    script.world.begin(Fault::Pause(script.replica(A, 2)));
+    let host = script.host(Y);
+    let (directory, now) = script.world.directory(host);
+    directory.lookup(Lookup { dst: ia(E), wide: true, replica: Some(1), fresh: true }, now);
+    let until = script.world.elapsed() + Duration::from_millis(1_800);
+    let mut observed = std::iter::from_fn(|| script.world.next_observation(until));
+    assert!(observed.any(|seen| matches!(
+        seen,
+        Observation::Directory(_, Event::Lookup(attempt))
+            if attempt.segments().any(|segment| segment.last() == ia(E))
+    )));
 }
 
 #[test]
