@@ -117,6 +117,7 @@ class _Reader:
             message.start = line["due"] / 1e9
         elif line["type"] == "transmit":
             message.paths.append(self.paths[line["path"]])
+            message.sent_at.append(at)
         else:
             message.outcome, message.end = line["type"], at
 

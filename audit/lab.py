@@ -19,7 +19,13 @@ class Node:
     role: str
     pid_file: Path
     log: Path
+    data_dir: Path
     grpc: str | None
+
+    @staticmethod
+    def listed(node: dict[str, str]) -> "Node":
+        pid_file, log, data = (Path(node[key] or "") for key in ("pid_file", "log", "data_dir"))
+        return Node(node["name"], node["role"], pid_file, log, data, node["grpc"])
 
     def pid(self) -> int | None:
         try:
@@ -41,10 +47,7 @@ class Lab:
         self._command("up", str(scenario))
         listed = json.loads((folder / "lab.json").read_text())
         self.members = member_folders(folder)
-        self.nodes = {
-            n["name"]: Node(n["name"], n["role"], Path(n["pid_file"]), Path(n["log"]), n["grpc"])
-            for n in listed["nodes"]
-        }
+        self.nodes = {node["name"]: Node.listed(node) for node in listed["nodes"]}
 
     def down(self) -> None:
         self._command("down")
@@ -52,12 +55,13 @@ class Lab:
     def play(self, event: Event) -> Fault:
         """Plays an event, and returns once it is over."""
         start = time.time()
-        if event.do == "drain":
-            self._drain(event.link or "", True)
+        if event.do in ("drain", "ban"):
+            switch = self._drain if event.do == "drain" else self._ban
+            switch(event, True)
             certain = time.time()
             time.sleep(event.for_s)
             end = time.time()
-            self._drain(event.link or "", False)
+            switch(event, False)
             return event.as_fault(start, certain, end)
         if not event.by_signal:
             self._command("fault", json.dumps(event.as_yaml()))
@@ -70,20 +74,33 @@ class Lab:
         end = time.time()
         if event.do == "kill":
             for node in event.nodes:
+                if event.options.get("disk") == "damaged":
+                    self._damage(node)
                 self._command("start", node)
         else:
             self._signal(event.nodes, signal.SIGCONT)
         return event.as_fault(start, certain, end)
 
-    def _drain(self, end: str, drained: bool) -> None:
+    def _drain(self, event: Event, drained: bool) -> None:
         """As the manual says: edit the settings, and reload."""
-        network, _, interface = end.partition("#")
+        network, _, interface = str(event.link).partition("#")
         file = self.members[network] / "tessa.json"
         settings = json.loads(file.read_text()) | {"drained": [int(interface)] if drained else []}
         file.with_suffix(".new").write_text(json.dumps(settings))
         file.with_suffix(".new").replace(file)
         ours = [node for node in self.nodes.values() if network_of(node.name) == network]
         self._signal([node.name for node in ours if node.role != "host"], signal.SIGHUP)
+
+    def _ban(self, event: Event, banned: bool) -> None:
+        holder = self.members[str(event.options["from"])]
+        lift = [] if banned else ["--lift"]
+        self._call("pki", "ban", str(event.options["member"]), "--net", str(holder), *lift)
+
+    def _damage(self, replica: str) -> None:
+        file = self.nodes[replica].data_dir / "store.log"
+        data = bytearray(file.read_bytes())
+        data[len(data) // 2] ^= 0xFF
+        file.write_bytes(data)
 
     def _signal(self, nodes: list[str], number: signal.Signals) -> None:
         for node in nodes:
@@ -94,7 +111,10 @@ class Lab:
             os.kill(pid, number)
 
     def _command(self, *arguments: str) -> None:
-        command = [str(self.binary), "lab", *arguments, "--dir", str(self.folder)]
+        self._call("lab", *arguments, "--dir", str(self.folder))
+
+    def _call(self, *arguments: str) -> None:
+        command = [str(self.binary), *arguments]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode != 0:
             raise RuntimeError(f"{' '.join(command)}: {done.stderr[-500:]}")

@@ -36,6 +36,8 @@ class Message:
     warm: bool = False
     """Whether the sender already had its paths and session."""
     remark: str = ""
+    sent_at: list[float] = field(default_factory=list)
+    """When it left on each of `paths`. Only the lab's hosts tell."""
 
 
 @dataclass(slots=True)
@@ -120,6 +122,8 @@ class Listing:
     end: float
     paths: list[OfferedPath]
     remark: str = ""
+    via: str | None = None
+    """A network that the policy's `sequence` also demands."""
 
 
 @dataclass(slots=True)

@@ -43,6 +43,11 @@ class Event:
         hits_hosts = any("/host-" in node for node in self.nodes)
         return hits_hosts or self.do in ("flood", "stampede", "surge")
 
+    @property
+    def needs_folders(self) -> bool:
+        """No event of the lab does this: the audit works on a member's files."""
+        return self.do in ("drain", "ban") or self.options.get("disk") == "damaged"
+
     def is_near(self, other: "Event") -> bool:
         gap_s = max(self.at_s - other.at_s - other.for_s, other.at_s - self.at_s - self.for_s)
         return gap_s < _NEAR_S
@@ -74,6 +79,7 @@ def draw(rng: random.Random, topology: Topology, duration_s: float) -> list[Even
         (lambda: [_flood_or_stampede(rng, topology)], 40),
         (lambda: [_restart_of_all(rng, topology)], min(150, duration_s / 3)),
         (lambda: [_rollover(rng, domains.pop())], max(60, duration_s / 6)),
+        (lambda: [_ban(rng, topology)], 100),
     ]
     events = []
     for make, gap_s in lanes:
@@ -112,12 +118,14 @@ def scenario(topology: Topology, seed: int, duration_s: float, events: list[Even
 
 
 def _without_clashes(events: list[Event]) -> Iterator[Event]:
-    """The lab plays faults that share a node. Drains and floods need their member's nodes up."""
+    """The lab plays faults that share a node. Those that a member does need its nodes up."""
     for event in events:
         near = [other for other in events if other is not event and other.is_near(event)]
         hit = {node for other in near for node in other.nodes}
         member = network_of(event.link or str(event.options.get("from")))
-        if event.do not in ("drain", "flood"):
+        if event.options.get("disk") == "damaged" and not hit.isdisjoint(event.nodes):
+            yield replace(event, by_signal=False, options={"disk": "empty"})
+        elif event.do not in ("drain", "flood", "ban"):
             yield replace(event, by_signal=event.by_signal and hit.isdisjoint(event.nodes))
         elif member not in map(network_of, hit):
             yield event
@@ -171,6 +179,7 @@ def _replicas(rng: random.Random, networks: list[str]) -> Event:
             Event("kill", for_s, nodes=one, by_signal=True),
             Event("kill", for_s, nodes=one, options={"disk": "old"}),
             Event("kill", for_s, nodes=one, options={"disk": "empty"}),
+            Event("kill", for_s, nodes=one, options={"disk": "damaged"}, by_signal=True),
             Event("kill", for_s, nodes=several, by_signal=rng.random() < 0.5),
             Event("pause", for_s, nodes=one, by_signal=rng.random() < 0.5),
             Event("pause", for_s, nodes=several, by_signal=True),
@@ -192,6 +201,11 @@ def _flood_or_stampede(rng: random.Random, topology: Topology) -> Event:
         return Event("stampede", options={"endpoints": 2 * len(topology.networks)})
     source = rng.choice(topology.networks)
     return Event("flood", 5, options={"from": source, "segments_per_s": 1000, "kind": kind})
+
+
+def _ban(rng: random.Random, topology: Topology) -> Event:
+    member = rng.choice(topology.leaves)
+    return Event("ban", 12, options={"from": topology.issuer(member), "member": member})
 
 
 def _rollover(rng: random.Random, isd: int) -> Event:

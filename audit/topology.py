@@ -58,6 +58,9 @@ class Topology:
             ends[link.b_router].append(link.b)
         return dict(ends)
 
+    def issuer(self, member: str) -> str:
+        return next(core for core in self.cores if domain_of(core) == domain_of(member))
+
     def forbids(self, sender: str, network: str) -> bool:
         denied = self.denied.get(sender, [])
         return network in denied or domain_of(network) in denied
@@ -122,8 +125,7 @@ class Topology:
             roles = "core: true, voting: true, authoritative: true, issuing: true"
             lines.append(f'  "{core}": {{{roles}}}')
         for leaf in self.leaves:
-            issuer = next(core for core in self.cores if domain_of(core) == domain_of(leaf))
-            lines.append(f'  "{leaf}": {{cert_issuer: "{issuer}"}}')
+            lines.append(f'  "{leaf}": {{cert_issuer: "{self.issuer(leaf)}"}}')
         lines.append("links:")
         for k in self.links:
             a, b = k.a.replace("#", f"-{k.a_router[-1]}#"), k.b.replace("#", f"-{k.b_router[-1]}#")

@@ -45,7 +45,7 @@ class Workspace:
         network = topology.generate(rng)
         events = schedule.draw(rng, network, duration_s)
         events += [schedule.surge(duration_s / 2, surge)] if surge else []
-        inside = [e for e in events if e.needs_hosts or (scripted and e.do != "drain")]
+        inside = [e for e in events if e.needs_hosts or (scripted and not e.needs_folders)]
         duration_s += 0 if scripted else checkup.SETTLE_S + checkup.TAKES_S
         network.save(self.folder / "topology.json")
         (self.folder / "network.topo").write_text(network.as_topo())

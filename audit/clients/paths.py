@@ -13,7 +13,9 @@ from audit.record import Listing, OfferedPath
 def list_paths(bench: Bench, rng: random.Random) -> None:
     while not bench.stop.wait(0.3):
         source, destination = rng.sample(bench.topology.networks, 2)
-        arguments = ["paths", destination, "--json", *bench.policy(source)]
+        via = rng.choice(bench.topology.cores) if rng.random() < 0.2 else None
+        policy = _policy_via(bench, source, via) if via else bench.policy(source)
+        arguments = ["paths", destination, "--json", *policy]
         start = time.time()
         output, errors = bench.spawn(source, *arguments, errors=subprocess.PIPE).communicate()
         paths = [
@@ -25,4 +27,11 @@ def list_paths(bench: Bench, rng: random.Random) -> None:
             )
             for path in (json.loads(output)["paths"] if output else [])
         ]
-        bench.recorder.add(Listing(source, destination, start, time.time(), paths, errors[:200]))
+        listing = Listing(source, destination, start, time.time(), paths, errors[:200], via)
+        bench.recorder.add(listing)
+
+
+def _policy_via(bench: Bench, source: str, via: str) -> list[str]:
+    file = bench.folder / "policy-via.json"
+    file.write_text(json.dumps({"acl": bench.topology.acl(source), "sequence": f"0* {via} 0*"}))
+    return ["--policy", str(file)]

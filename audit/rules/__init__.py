@@ -21,6 +21,7 @@ TIMING = [
     store.stale_replicas_do_not_serve,
     validity.replaced_keys_are_dropped,
     failover.messages_arrive_in_a_second,
+    failover.traffic_leaves_failed_links,
     failover.senders_resume_with_servers,
     failover.new_senders_get_through,
     failover.dead_links_leave_lookups,

@@ -104,6 +104,8 @@ class Case:
     def ends_hit(self, fault: Fault) -> set[str]:
         """Both ends of each link that the fault harms."""
         ends = set(fault.ends)
+        if fault.do == "ban":
+            ends = {e for e in self.topology.far_end if network_of(e) == fault.options["member"]}
         for node in fault.nodes:
             ends.update(self.topology.router_ends.get(node, []))
         return ends | {self.topology.far_end[end] for end in ends}

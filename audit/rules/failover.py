@@ -1,10 +1,11 @@
 """Promise 4: failed links are left in 1 s and are out of lookups in 5 s."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 
-from audit.record import Delivery, Listing, Message
+from audit.record import Delivery, Fault, Listing, Message
 from audit.rules.case import Case, Findings, grace_end
 from audit.topology import domain_of, network_of
 
@@ -14,7 +15,9 @@ _HOST_RECOVERY_S = 6
 _REPLACEMENT_S = 5
 _LAPSE_S = 8
 _LONGEST_WAIT_S = 35
-_DEADLY = ("cut", "kill", "pause", "drain")
+_HEAVY_LOSS = 0.2
+_RESEND_S = 0.02
+_DEADLY = ("cut", "kill", "pause", "drain", "ban")
 
 
 def messages_arrive_in_a_second(case: Case) -> Findings:
@@ -27,6 +30,47 @@ def messages_arrive_in_a_second(case: Case) -> Findings:
             flaw = f"took {delay:.2f} s ({_spares(case, message)})" if late else None
             findings.check(flaw, message.start, message.start + _FAILOVER_S, message)
     return findings
+
+
+def traffic_leaves_failed_links(case: Case) -> Findings:
+    """From 1 s after a flow's first loss on a link, it sends nothing over it while the fault lasts.
+
+    For cuts, stopped routers and losses of 20% or more. A drain loses nothing, and counts from
+    when lookups must exclude it.
+    """
+    findings = Findings()
+    messages = sorted((m for m in case.record.all(Message) if m.sent_at), key=lambda m: m.start)
+    starts = [message.start for message in messages]
+    for fault in case.record.all(Fault):
+        if fault.do not in _DEADLY and float(fault.options.get("loss", 0)) < _HEAVY_LOSS:
+            continue
+        ends, uses = case.ends_hit(fault), defaultdict(list)
+        earliest = bisect_left(starts, fault.certain - _HOST_RECOVERY_S)
+        for message in messages[earliest : bisect_left(starts, fault.end)] if ends else []:
+            for at, path in zip(message.sent_at, message.paths, strict=True):
+                if fault.certain < at < fault.end and not ends.isdisjoint(path):
+                    uses[_flow(message)].append((at, path, message))
+        for flow in uses.values():
+            last, _, message = max(flow, key=lambda use: use[0])
+            since = min(_known_from(case, fault, *use) for use in flow)
+            if since < math.inf and _deliverable(case, message, last):
+                flaw = f"used {sorted(ends)} {last - since:.2f} s after its loss at {since:.2f}"
+                late = last - since > _FAILOVER_S
+                findings.check(flaw if late else None, min(since, last), last, message)
+    return findings
+
+
+def _known_from(case: Case, fault: Fault, at: float, path: list[str], message: Message) -> float:
+    """When this use of the link could tell the sender of the fault; infinite if it could not."""
+    if fault.do in ("drain", "ban"):
+        needed = {network_of(message.sender), *case.topology.cores}
+        untold = case.without_majority(fault.start - _EXCLUSION_S, at) & needed
+        return math.inf if untold else fault.certain + _EXCLUSION_S
+    others = (other for other in case.faults.during(at, at + _FAILOVER_S) if other is not fault)
+    alone = all(case.ends_hit(other).isdisjoint(path) for other in others)
+    resent = message.sent_at[-1] > at + _RESEND_S
+    certain = fault.do != "degrade" or fault.options["loss"] == 1
+    return at if certain or (alone and resent) else math.inf
 
 
 def senders_resume_with_servers(case: Case) -> Findings:
@@ -132,7 +176,10 @@ def _deliverable(case: Case, message: Message, end: float) -> bool:
 
 
 def dead_links_leave_lookups(case: Case) -> Findings:
-    """No answer, from a replica or from `tessa paths`, holds a link dead or drained for 5 s."""
+    """No answer, from a replica or from `tessa paths`, holds a link dead or drained for 5 s.
+
+    A ban takes all of a member's links.
+    """
     findings = Findings()
 
     def judge(start: float, end: float, exits: set[str], subject: str) -> None:

@@ -48,11 +48,14 @@ def memory_by_role(case: Case, private: bool = False) -> dict[str, list[float]]:
 
 
 def memory_stays_flat(case: Case) -> Findings:
-    """In a run of 20 minutes or more, no role of the product grows by 15% in the second half."""
+    """In a run of 20 minutes or more, no role of the product grows by 15% in the second half.
+
+    Private memory is judged too, since the program's own pages would hide a leak.
+    """
     findings = Findings()
     times = [sample.at for sample in case.record.all(Sample)]
     if times and max(times) - min(times) >= _LONG_RUN_S:
-        for role, sizes in memory_by_role(case).items():
+        for role, sizes in [*memory_by_role(case).items(), *memory_by_role(case, True).items()]:
             if role != "load":
                 grew = sizes[-1] > sizes[_PARTS // 2 - 1] * _GROWTH
                 findings.check(f"{role} grows" if grew else None, times[-1], times[-1], sizes)

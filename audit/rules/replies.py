@@ -67,7 +67,8 @@ def no_path_is_true(case: Case) -> Findings:
     for message in case.record.all(Message):
         judge(network_of(message.sender), network_of(message.receiver), message)
     for listing in case.record.all(Listing):
-        judge(listing.source, listing.destination, listing)
+        if not listing.via:
+            judge(listing.source, listing.destination, listing)
     return findings
 
 

@@ -73,6 +73,8 @@ def _route_flaw(case: Case, listing: Listing, path: OfferedPath) -> str | None:
         return "its links do not lead from the source to the destination"
     if any(case.topology.forbids(listing.source, network) for network in entered):
         return "the policy forbids it"
+    if listing.via and listing.via not in path.networks:
+        return f"it misses {listing.via}, which the sequence demands"
     if len(set(domains)) != len(domains):
         return "it leaves a domain and enters it again"
     return "it has expired" if path.expiry <= listing.start else None

@@ -118,6 +118,8 @@ class Rules(unittest.TestCase):
             "again": replace(good, networks=[CORE, FAR, CORE, LEAF], exits=out_and_back),
         }.items():
             self.breaks(rule, why, Listing(CORE, LEAF, 0, 1, [bad]))
+        self.holds(rule, Listing(CORE, LEAF, 0, 1, [good], via=CORE))
+        self.breaks(rule, "sequence", Listing(CORE, LEAF, 0, 1, [good], via=FAR))
         abroad = replace(good, networks=[LEAF, CORE, FAR], exits=[f"{LEAF}#1", f"{CORE}#3"])
         self.breaks(rule, "policy", Listing(LEAF, FAR, 0, 1, [abroad]))
 
@@ -128,6 +130,24 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "inf", cut, MESSAGE)
         self.holds(rule, cut, fault("kill", f"{CORE}/router-B"), MESSAGE)
         self.holds(rule, fault("pause", MESSAGE.receiver), MESSAGE)
+
+    def test_traffic_leaves_failed_links(self) -> None:
+        rule, bad, good = failover.traffic_leaves_failed_links, [f"{LEAF}#1"], [f"{LEAF}#2"]
+
+        def sent(*uses: tuple[float, list[str]]) -> Message:
+            times, paths = map(list, zip(*uses, strict=True))
+            return replace(MESSAGE, name="7/1", start=uses[0][0], sent_at=times, paths=paths)
+
+        cut, lossy = fault("cut", f"{CORE}#1"), fault("degrade", f"{CORE}#1", loss=0.3)
+        lost, again = sent((101, bad), (101.1, good)), sent((102.1, bad))
+        self.holds(rule, cut, lost, sent((101.9, bad)), sent((110, good)), sent((121, bad)))
+        self.breaks(rule, "1.10", cut, lost, again)
+        self.breaks(rule, "1.10", fault("pause", f"{CORE}/router-A"), lost, again)
+        self.breaks(rule, "1.10", lossy, lost, again)
+        self.holds(rule, lossy, sent((101, bad)), again)
+        self.holds(rule, cut, fault("cut", f"{CORE}#2"), lost, again)
+        self.holds(rule, fault("drain", f"{CORE}#1"), lost, sent((105.9, bad)))
+        self.breaks(rule, "1.10", fault("drain", f"{CORE}#1"), sent((106.1, bad)))
 
     def test_only_the_first_messages_after_a_restart_may_end_as_unknown(self) -> None:
         rule, restart = failover.messages_arrive_in_a_second, fault("kill", MESSAGE.receiver)
@@ -179,6 +199,8 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "offered", cut, SEGMENT, lookup(106, "s"))
         self.breaks(rule, "offered", fault("kill", f"{LEAF}/router-A"), SEGMENT, lookup(106, "s"))
         self.breaks(rule, "offered", fault("drain", f"{LEAF}#1"), SEGMENT, lookup(106, "s"))
+        ban = Fault("ban", 100, 100, 120, options={"member": LEAF})
+        self.breaks(rule, "offered", ban, SEGMENT, lookup(106, "s"))
         listing = Listing(LEAF, CORE, 106, 107, [OfferedPath([], [f"{LEAF}#1"], "", 0)])
         self.breaks(rule, "offered", cut, listing)
 
@@ -250,6 +272,8 @@ class Rules(unittest.TestCase):
         times, rule = range(0, 1800, 10), health.memory_stays_flat
         self.holds(rule, *(Sample(REPLICA, 7, at, 5000 + min(at, 300)) for at in times))
         self.breaks(rule, "control grows", *(Sample(REPLICA, 7, at, 5000 + 2 * at) for at in times))
+        hidden = (Sample(REPLICA, 7, at, 30_000 + at, 3000 + at) for at in times)
+        self.breaks(rule, "control grows", *hidden)
 
 
 class Stalls(unittest.TestCase):
