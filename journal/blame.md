@@ -35,7 +35,7 @@ Runs of 1,000 that broke a promise, on seeds 0 to 999 (or the rate over 2,000 or
 
 We tuned on those seeds. On seeds 10,000 to 11,999, which we had not seen, 224 runs broke at 0f75097 and 10 at
 51e7751. On 20,000 to 22,999, 25 broke at 82a687b. The three older trials broke in none of 5,000 runs each, and
-their worst delays did not move. The test passed 12 runs of 12, where it had failed 6 of 8.
+their worst delays did not move. The test passed 12 runs of 12, where it had failed 6 of 8, on a machine with other work.
 
 Two designs were worked out on paper only. Belief propagation swings from one link to the other when two always lie on
 the same paths. A search over sets of faulty links is exact, but a dead machine is a dozen faults at once.
@@ -57,7 +57,7 @@ the same paths. A search over sets of faulty links is exact, but a dead machine 
 
 One loss then says nothing, and cases are the wrong tool. We first gave them a weight and a share for chance. Flows
 then stayed on a link with 25% or 50% loss for over a second in 14 runs of 16. A running log-likelihood per link (CUSUM)
-took its place (51e7751): 60 to 760 ms in the same runs.
+took its place (51e7751): 60 to 760 ms in the same test, with the fault a second later.
 
 That was not the end of the bad day's weak spot, the lossy link that follows a paused router. At a quarter of full size,
 all 64 hosts took the network for noisy during 2.5 s after the router came back, with no packet lost. Notices counted
