@@ -95,3 +95,17 @@ fn revoked_excluded_5s_is_broken_by_an_answer_that_still_holds_the_link() {
     assert_eq!(in_time.events[0].excluded, Some(4_900_000_000));
     history.lookup(15_300, 15_310, probe(&[0])).breaks("revoked_excluded_5s");
 }
+
+#[test]
+fn a_pause_from_outside_excuses_only_its_own_replica_and_time() {
+    let silent_at = |start, paused: &str| {
+        History::new()
+            .with(3_000, json!({"type": "outside", "stopped": [paused]}))
+            .with(6_000, json!({"type": "outside_end", "index": 0}))
+            .lookup(start, start + 2_100, json!({"outcome": "unanswered"}))
+            .lookup(30_000, 30_100, json!({"outcome": "answered"}))
+    };
+    silent_at(4_000, "1-1/control-1").keeps("busy_when_overloaded");
+    silent_at(4_000, "1-1/control-2").breaks("busy_when_overloaded");
+    silent_at(9_000, "1-1/control-1").breaks("busy_when_overloaded");
+}

@@ -24,6 +24,10 @@ use super::{NoPaths, Options, Outcome};
 /// With fewer paths that are up and trusted, a route looks for more.
 pub(super) const FEW_PATHS: usize = 4;
 
+/// With up to so many members, a network has few links between its domains, and wide sets cost it
+/// little. Its routes prepare for more failures at once.
+const SMALL_NETWORK: usize = 64;
+
 /// How old a cached answer may be when nothing is amiss, and when something is.
 pub(super) const ANY_AGE: Duration = Duration::from_secs(300);
 pub(super) const RECENT: Duration = Duration::from_millis(500);
@@ -335,13 +339,14 @@ impl Route {
         self.max_age = (self.due - began).min(recovery::MAX_AGE);
     }
 
-    /// Whether two cut links between cores would take every path, although the servers have more
+    /// Whether a few cut links between cores would take every path, although the servers have more
     /// core segments. A policy can leave little of the usual few.
     fn needs_more_cores(&self, cores: &Fetched, host: &Host, now: Wall) -> bool {
         let is_core = |isd_as: IsdAs| host.trust.cores(isd_as.isd(), now).contains(&isd_as);
+        let cuts = if host.trust.member_count() <= SMALL_NETWORK { 4 } else { 2 };
         self.breadth == Breadth::Usual
             && cores.gaps.truncated
-            && all_fall_to(&self.paths, 2, &|link| link.0.iter().all(|end| is_core(end.0)))
+            && all_fall_to(&self.paths, cuts, &|link| link.0.iter().all(|end| is_core(end.0)))
     }
 
     /// Why the policy rejects the fastest path, if there is one.

@@ -45,7 +45,13 @@ struct Bench {
 impl Bench {
     /// Each end has two cores above it, and each of those has `width` links to each far core.
     fn new(width: usize) -> Bench {
-        let mut links = Vec::new();
+        Bench::among(width, 0)
+    }
+
+    /// The same, in a network with so many more members.
+    fn among(width: usize, others: usize) -> Bench {
+        let other = |n| Link::child(ia("2-1"), ia(&format!("2-{}", 100 + n)));
+        let mut links = Vec::from_iter((0..others).map(other));
         for (near, far) in [("1-1", "2-1"), ("1-2", "2-2")] {
             links.extend([Link::child(ia(near), ia(ALICE)), Link::child(ia(far), ia(BOB))]);
             for far in ["2-1", "2-2"] {
@@ -208,7 +214,7 @@ fn a_narrow_answer_is_widened_until_there_are_enough_paths() {
 
 #[test]
 fn an_answer_is_widened_if_two_core_links_carry_all_that_the_policy_leaves() {
-    let mut bench = Bench::new(6);
+    let mut bench = Bench::among(6, 60);
     bench.directory.host.options.enough = 2;
     let mut paths_under = |acl: &[&str]| {
         let route = bench.directory.want(ia(BOB), &Policy::new(acl, None).unwrap(), bench.now);
@@ -219,6 +225,16 @@ fn an_answer_is_widened_if_two_core_links_carry_all_that_the_policy_leaves() {
     let one_less = format!("- 1-1#{}", three[0].hops()[1].egress);
     let widened = paths_under(&[&one_less, "- 1-2", "- 2-2", "+"]);
     assert_eq!((three.len(), widened.len()), (3, 5));
+}
+
+#[test]
+fn in_a_small_network_it_is_widened_if_three_do() {
+    let mut bench = Bench::new(6);
+    bench.directory.host.options.enough = 2;
+    let policy = Policy::new(&["- 1-2", "- 2-2", "+"], None).unwrap();
+    let route = bench.directory.want(ia(BOB), &policy, bench.now);
+    bench.run(SECOND);
+    assert_eq!(bench.directory.paths(route).len(), 6);
 }
 
 #[test]

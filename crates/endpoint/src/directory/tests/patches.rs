@@ -69,3 +69,25 @@ fn a_stranded_route_profits_from_the_lookup_of_another() {
     bench.run(SECOND / 10);
     assert!(crossings(&bench, route).iter().any(|end| !failed.contains(end)));
 }
+
+#[test]
+fn a_peer_whose_own_links_are_down_causes_no_wide_lookup_and_no_hurry_at_further_news() {
+    let mut bench = Bench::new(20);
+    bench.directory.host.options.enough = 8;
+    let route = bench.want();
+    bench.run(SECOND);
+    let sent = bench.segments_sent;
+    bench.shelf.retain(|segment| segment.last() != ia(BOB));
+    bench.link_state(BOB, 1, &[1, 2]);
+    bench.run(SECOND * 10);
+    bench.directory.around(route, Vec::new(), bench.now);
+    bench.directory.wider(route, bench.now);
+    bench.run(SECOND);
+    let lookups = bench.lookups();
+    for number in 1..10 {
+        bench.link_state("2-1", number, &Vec::from_iter(900..900 + number as IfId));
+        bench.run(SECOND / 2);
+    }
+    assert!(bench.lookups() - lookups <= 1, "{}", bench.lookups() - lookups);
+    assert_eq!(bench.segments_sent, sent);
+}
