@@ -59,11 +59,12 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
 /// Who goes first when the nodes that share a machine want more than it has.
 ///
 /// With equal shares the busiest routers starve first, their links are taken for dead, and the
-/// news of that starves more. All yield to the lab itself, which must play events on time.
+/// news of that starves more. Hosts come after routers, since a message that has not left yet sets
+/// off no timeout. All yield to the lab itself, which must play events on time.
 fn niceness(spec: &NodeSpec) -> i32 {
     match (spec.node.role, spec.core) {
-        (Role::Router, true) => 3,
-        (Role::Router, false) => 8,
+        (Role::Router, true) => 1,
+        (Role::Router, false) => 5,
         // A host adds up to 9 to this, once it knows its load.
         (Role::Host, _) => 2,
         (Role::Control, true) => 12,

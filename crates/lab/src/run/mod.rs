@@ -1,10 +1,11 @@
 //! `tessa lab run`: start a lab or use the one that is up, load it, play the events and measure.
 
+mod backing;
 mod play;
 mod sampling;
 
 use std::path::PathBuf;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -63,7 +64,12 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
         lab.start_network(&meter, deadline, progress)?;
     }
     meter.memory_mib(0.0)?;
-    remarks.extend(stage.start_hosts(time_0.map(|at| at - IDLE))?);
+    let (backing, started) = thread::scope(|scope| {
+        let backing = scope.spawn(|| backing::touch(&scenario.load, lab.layout.machines.len()));
+        let started = stage.start_hosts(time_0.map(|at| at - IDLE));
+        (backing.join().ok().flatten(), started)
+    });
+    remarks.extend(started?);
     lab.keeper.save_disks(stage.needing_old_disks()?)?;
     meter.memory_mib(0.0)?;
     meter.control()?;
@@ -72,7 +78,7 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
     let wall = options.share.map_or_else(|| Clock::system().now().wall + IDLE, |(_, at)| at);
     let (ahead, now) = (load.start(wall), Clock::system().now().wall);
     let time_0 = Instant::now() + (ahead - now) - (now - ahead);
-    let mut measured = stage.play(time_0, wall)?;
+    let mut measured = stage.play(time_0, wall, backing)?;
     measured.ready_s = ready_s;
     measured.remarks.extend(remarks);
     measured.remarks.extend(lab.deaths(&[Role::Router, Role::Control, Role::Host])?);

@@ -6,6 +6,7 @@ use std::thread::{self, ScopedJoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use memmap2::MmapMut;
 use tessa_clock::Wall;
 
 use super::{IDLE, Stage, sampling};
@@ -16,6 +17,9 @@ use crate::report::{Control, Cost, Measured};
 
 /// How long after `duration_s` a run ends at the latest.
 const GRACE: Duration = Duration::from_secs(10);
+/// The [backing](super::backing) is freed so long before time 0. Left for seconds, it may go back to
+/// the hypervisor.
+const FREE_AHEAD: Duration = Duration::from_millis(300);
 /// Targets are chosen this long before their event, so that choosing does not delay it; and
 /// earlier still, the more endpoints there are to count.
 const CHOOSE_AHEAD: Duration = Duration::from_millis(100);
@@ -23,11 +27,18 @@ const CHOOSE_AHEAD_PER_ENDPOINT: Duration = Duration::from_micros(40);
 
 impl Stage<'_> {
     /// Returns all that the lab measures itself, but for the time to get ready.
-    pub(super) fn play(&self, time_0: Instant, wall_0: Wall) -> Result<Measured> {
+    pub(super) fn play(
+        &self,
+        time_0: Instant,
+        wall_0: Wall,
+        backing: Option<MmapMut>,
+    ) -> Result<Measured> {
         let Stage { scenario, meter, progress, .. } = *self;
         let end = time_0 + Duration::from_secs_f64(scenario.duration_s);
         sleep_until(time_0 - IDLE);
         let (idle_from, before) = (Instant::now(), meter.cpu()?);
+        sleep_until(time_0 - FREE_AHEAD);
+        drop(backing);
         sleep_until(time_0);
         let (idle_s, at_start) = (idle_from.elapsed().as_secs_f64(), meter.cpu()?);
         tessa_config::write_public(&self.lab.dir.run().join("started"), &[])?;
