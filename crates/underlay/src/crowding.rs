@@ -3,6 +3,9 @@
 //! Nodes that share a machine spend most of it on waking up, and a longer wait means fewer
 //! wake-ups. Each node reads the same idle time and derives the same wait from it, so together
 //! they keep some of the machine spare.
+//!
+//! A backlog breeds timeouts and resends, which then keep it alive. So when the machine fills just as
+//! a node's own traffic leaps, the wait overshoots at once, and comes down at leisure.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -20,9 +23,18 @@ const FULL: f64 = 0.03;
 const SETTLES_IN: Duration = Duration::from_millis(700);
 const HURRIES_IN: Duration = Duration::from_millis(150);
 const RELAXES_IN: Duration = Duration::from_millis(1200);
-/// How often to look at the machine, and how often while it is full.
+/// Traffic surges if it is so many times its recent rate, and amounts to so many packets.
+const SURGE: f64 = 4.0;
+const SURGE_PACKETS: f64 = 32.0;
+/// The time constant of the recent rate.
+const RECENT: Duration = Duration::from_secs(1);
+/// The wait for a surge that fills the machine, and the time constant with which it returns to the
+/// longest while the machine stays full.
+const SURGE_WAIT: Duration = Duration::from_millis(48);
+const EBBS_IN: Duration = Duration::from_secs(4);
+/// How often to look at the machine, and how often while it is full or traffic surges.
 const LOOK_EVERY: Duration = Duration::from_millis(150);
-const LOOK_AGAIN: Duration = Duration::from_millis(50);
+const LOOK_AGAIN: Duration = Duration::from_millis(30);
 /// A reading older than this says little of the present.
 const STALE: Duration = Duration::from_millis(500);
 /// A round that begins so late had to queue for a core. Unless one has lately, others' work is no
@@ -47,6 +59,9 @@ pub(crate) struct Crowding {
     look_at: Mono,
     queued_until: Mono,
     is_roomy: bool,
+    /// Packets since the last look, and how many a second there were before.
+    packets: usize,
+    recent_rate: f64,
 }
 
 impl Crowding {
@@ -61,6 +76,8 @@ impl Crowding {
             look_at,
             queued_until: Mono(0),
             is_roomy: true,
+            packets: 0,
+            recent_rate: 0.0,
         }
     }
 
@@ -73,17 +90,28 @@ impl Crowding {
         self.wait - self.usual
     }
 
+    /// Notes the packets of a round.
+    pub fn count(&mut self, packets: usize) {
+        self.packets += packets;
+    }
+
     /// Notes a round that began at `now`, so much `late`.
     pub fn note(&mut self, now: Mono, late: Duration) {
         if late > QUEUED {
             self.queued_until = now + LATELY;
         }
-        if late > STARVED && self.is_roomy {
-            self.scale(STARVED_RISE);
+        if late > STARVED && self.is_roomy && self.wait < LONGEST_WAIT {
+            self.wait = self.wait.mul_f64(STARVED_RISE).min(LONGEST_WAIT);
         }
-        if now >= self.look_at && (now < self.queued_until || self.wait > self.usual) {
+        let span = now - self.looked.0;
+        let is_due = now >= self.look_at || span >= LOOK_AGAIN && self.is_surging(span);
+        if is_due && (now < self.queued_until || self.wait > self.usual) {
             self.look(now);
         }
+    }
+
+    fn is_surging(&self, span: Duration) -> bool {
+        self.packets as f64 > SURGE_PACKETS + SURGE * self.recent_rate * span.as_secs_f64()
     }
 
     fn look(&mut self, now: Mono) {
@@ -96,22 +124,28 @@ impl Crowding {
         let wanted = self.usual.mul_f64(LONGEST_WAIT.div_duration_f64(self.usual).powf(crowding));
         let is_full = idle < FULL;
         self.is_roomy = idle >= ROOMY;
-        let steps = match (is_full, self.is_roomy) {
-            (true, _) => LOOK_AGAIN.div_duration_f64(HURRIES_IN),
-            (_, true) => span.div_duration_f64(RELAXES_IN),
-            _ => span.div_duration_f64(SETTLES_IN),
+        let (wanted, share) = match (is_full, self.is_roomy) {
+            (true, _) if self.is_surging(span) => (SURGE_WAIT, 1.0),
+            (true, _) if self.wait > wanted => (wanted, settled(span, EBBS_IN)),
+            (true, _) => (wanted, settled(span.min(2 * LOOK_AGAIN), HURRIES_IN)),
+            (_, true) => (wanted, settled(span, RELAXES_IN)),
+            _ => (wanted, settled(span, SETTLES_IN)),
         };
-        self.scale(wanted.div_duration_f64(self.wait).powf(1.0 - (-steps).exp()));
+        let factor = wanted.div_duration_f64(self.wait).powf(share);
+        self.wait = self.wait.mul_f64(factor).max(self.usual);
         if self.extra() < self.usual / 50 {
             self.wait = self.usual;
         }
+        let rate = std::mem::take(&mut self.packets) as f64 / span.max(LOOK_AGAIN).as_secs_f64();
+        self.recent_rate += (rate - self.recent_rate) * settled(span, RECENT);
         let is_unsure = span > STALE || is_full && self.wait < LONGEST_WAIT * 7 / 8;
         self.look_at = now + if is_unsure { LOOK_AGAIN } else { LOOK_EVERY };
     }
+}
 
-    fn scale(&mut self, factor: f64) {
-        self.wait = self.wait.mul_f64(factor).min(LONGEST_WAIT).max(self.usual);
-    }
+/// The share of the way that something with this time constant goes in `span`.
+fn settled(span: Duration, constant: Duration) -> f64 {
+    1.0 - (-span.div_duration_f64(constant)).exp()
 }
 
 /// Linux's count of idle time. Some sandboxes hide it or leave it at zero.
@@ -142,6 +176,7 @@ mod tests {
         crowding: Crowding,
         idle: Arc<Mutex<Duration>>,
         now: Mono,
+        packets_per_ms: usize,
     }
 
     impl Node {
@@ -149,7 +184,12 @@ mod tests {
             let idle = Arc::new(Mutex::new(Duration::ZERO));
             let gauge = Arc::clone(&idle);
             let gauge = Box::new(move || Some(*gauge.lock().unwrap()));
-            Node { crowding: Crowding::new(USUAL, gauge), idle, now: Mono::START }
+            Node {
+                crowding: Crowding::new(USUAL, gauge),
+                idle,
+                now: Mono::START,
+                packets_per_ms: 0,
+            }
         }
 
         /// Returns the machine's idle share at the end.
@@ -160,6 +200,7 @@ mod tests {
                 idle = (1.0 - work - waking * USUAL.div_duration_f64(wait)).max(0.0);
                 *self.idle.lock().unwrap() += wait.mul_f64(idle);
                 self.now += wait;
+                self.crowding.count(self.packets_per_ms * wait.as_millis() as usize);
                 self.crowding.note(self.now, late);
             }
             idle
@@ -173,6 +214,24 @@ mod tests {
         assert!((0.08..ROOMY).contains(&node.run(4000, 0.65, 0.8, LATE)));
         node.run(7000, 0.2, 0.3, LATE);
         assert_eq!(node.crowding.wait(), USUAL);
+    }
+
+    #[test]
+    fn the_wait_overshoots_only_if_traffic_leaps_as_the_machine_fills() {
+        let after_100_ms = |packets_per_ms, work| {
+            let mut node = Node::new();
+            node.packets_per_ms = 1;
+            node.run(5000, 0.1, 0.0, LATE);
+            node.packets_per_ms = packets_per_ms;
+            node.run(100, work, 0.0, LATE);
+            node
+        };
+        assert!(after_100_ms(1, 1.0).crowding.wait() < LONGEST_WAIT / 2);
+        assert_eq!(after_100_ms(20, 0.5).crowding.wait(), USUAL);
+        let mut surged = after_100_ms(20, 1.0);
+        assert!(surged.crowding.wait() > LONGEST_WAIT);
+        surged.run(20_000, 1.0, 0.0, LATE);
+        assert!(surged.crowding.wait().abs_diff(LONGEST_WAIT) < LATE);
     }
 
     /// Otherwise the nodes that the scheduler favours would spend what the others save.

@@ -68,6 +68,7 @@ impl Pacer {
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
+        self.crowding.count(batch.packets);
         self.crowding.note(began, self.planned.take().map_or(Duration::ZERO, |at| began - at));
         self.window.rounds += 1;
         self.window.packets += batch.packets as u32;
