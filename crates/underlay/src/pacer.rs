@@ -122,6 +122,11 @@ impl Pacer {
         self.crowding.wait()
     }
 
+    /// How much of that is for lack of a free core.
+    pub fn extra_wait(&self) -> Duration {
+        self.crowding.extra()
+    }
+
     fn window_length(&self) -> Duration {
         self.longest_wait() * (BUSY_ROUNDS - 1)
     }

@@ -218,6 +218,7 @@ impl Driver {
         if let Some(next) = self.pacer.next_round(began, batch) {
             self.pacer.nap(next, &self.clock);
         }
+        self.engine.set_extra_wait(self.pacer.extra_wait());
         let directory_is_ready = self.wait(due)?;
 
         let mut now = self.clock.now();

@@ -147,6 +147,12 @@ impl Engine {
         self.sender.cx.trace = on;
     }
 
+    /// Says how much longer than usual the nodes of this machine let packets gather, so that the
+    /// first receipts to come later for it are not taken for lost.
+    pub fn set_extra_wait(&mut self, extra: Duration) {
+        self.sender.cx.extra_wait = extra;
+    }
+
     /// Starts sending a message, by the next [`flush`](Self::flush). Its end is an [`Event::Settled`].
     pub fn submit(&mut self, submission: Submission, now: Now) {
         self.sender.cx.now = now;

@@ -66,7 +66,7 @@ fn niceness(spec: &NodeSpec) -> i32 {
         (Role::Router, true) => 1,
         (Role::Router, false) => 5,
         // A host adds up to 9 to this, once it knows its load.
-        (Role::Host, _) => 2,
+        (Role::Host, _) => 5,
         (Role::Control, true) => 12,
         (Role::Control, false) => 17,
     }

@@ -86,7 +86,7 @@ impl Worker<'_> {
                 board.watch.excuse(now.mono, now.mono - planned);
             }
             board.watch.be_patient(now.mono, pacer.longest_wait().saturating_sub(EXPECTED_WAIT));
-            board.watch.set_extra_wait(pacer.longest_wait().saturating_sub(self.batch_wait));
+            board.watch.set_extra_wait(pacer.extra_wait());
             let keepalives = forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
             let deadline = board.watch.deadline(now.mono, listens);
             board.workers[self.index] =

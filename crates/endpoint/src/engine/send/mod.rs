@@ -57,6 +57,7 @@ pub(super) struct Shared {
     pub paths: Paths,
     pub endpoints: BTreeMap<EndpointId, Endpoint>,
     pub trace: bool,
+    pub extra_wait: Duration,
     by_id: HashMap<u64, SessionKey>,
     timers: Timers,
     chores: BTreeSet<(Mono, SessionKey)>,
@@ -100,7 +101,9 @@ impl Shared {
         if allowed > lane.announced + most {
             allowed = allowed.min(self.paths.quickest(lane) + most);
         }
-        allowed.max(usual + least)
+        // A packet and its receipt wait at about two nodes for each part.
+        let gathering = (self.extra_wait * 2 * lane.parts.len() as u32).min(most);
+        allowed.max(usual + least).max(lane.announced + gathering)
     }
 
     /// Whether a missing receipt is more likely a sign of slowness than of a failure.
@@ -119,6 +122,7 @@ impl Sender {
             paths: Paths::default(),
             endpoints: BTreeMap::new(),
             trace: false,
+            extra_wait: Duration::ZERO,
             by_id: HashMap::default(),
             timers: Timers::default(),
             chores: BTreeSet::new(),
