@@ -119,6 +119,23 @@ mod tests {
     }
 
     #[test]
+    fn lone_packets_keep_an_agreement_alive() {
+        let (mut a, mut b) = (socket("127.0.0.1", true, 65_535), socket("127.0.0.1", true, 65_535));
+        exchange(&mut a, &mut b);
+        for _ in 0..8 {
+            std::thread::sleep(std::time::Duration::from_millis(450));
+            for _ in 0..2 {
+                a.queue(b.local_addr(), |out| out.push(7));
+                a.flush();
+                poll(&mut [PollFd::new(b.as_fd(), PollFlags::POLLIN)], 5000u16).unwrap();
+                assert_eq!(b.receive(|_, packet| assert_eq!(packet, [7])).unwrap().packets, 1);
+                std::mem::swap(&mut a, &mut b);
+            }
+        }
+        assert!(exchange(&mut a, &mut b) <= 2, "one bundle, and perhaps a question");
+    }
+
+    #[test]
     fn a_peer_that_makes_no_offer_gets_plain_packets() {
         let (mut a, mut b) = (socket("127.0.0.1", true, 9000), socket("127.0.0.1", false, 9000));
         exchange(&mut a, &mut b);

@@ -43,6 +43,21 @@ fn twice_the_capacity_is_pushed_back_and_half_of_it_recovers() {
     }
 }
 
+#[test]
+fn a_host_that_knows_of_a_longer_batching_wait_does_not_take_it_for_loss() {
+    let is_resent = |extra_wait| {
+        let mut world = diamond();
+        world.host(ALICE).set_extra_wait(extra_wait);
+        let slow = Fault { delay: ms(40), ..Fault::default() };
+        (1..=4).for_each(|link| world.link(link).faults = [slow; 2]);
+        let message = world.send(ALICE, BOB, 256);
+        world.run(SECOND);
+        assert_all_delivered(&world, ms(200));
+        world.messages[message].resent_at.is_some()
+    };
+    assert_eq!([ms(0), ms(44)].map(is_resent), [true, false]);
+}
+
 /// Ten senders with two ways each to a link that carries 4,000 messages and their receipts a second.
 struct Crowd {
     world: World,

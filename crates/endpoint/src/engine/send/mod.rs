@@ -40,6 +40,8 @@ new_key_type! {
 const MAX_HOST_BYTES: usize = 256 << 20;
 /// The most outgoing sessions of one host, at about 2 KB each. Past it, likewise.
 const MAX_SESSIONS: usize = 100_000;
+/// Lanes and patience keep up with so much extra batching wait by themselves.
+const LEARNED_WAIT: Duration = Duration::from_millis(4);
 
 pub(super) struct Sender {
     pub cx: Shared,
@@ -102,7 +104,8 @@ impl Shared {
             allowed = allowed.min(self.paths.quickest(lane) + most);
         }
         // A packet and its receipt wait at about two nodes for each part.
-        let gathering = (self.extra_wait * 2 * lane.parts.len() as u32).min(most);
+        let unlearned = self.extra_wait.saturating_sub(LEARNED_WAIT);
+        let gathering = (unlearned * 2 * lane.parts.len() as u32).min(most);
         allowed.max(usual + least).max(lane.announced + gathering)
     }
 
