@@ -53,6 +53,9 @@ const SIGNATURES_PER_POLL: u64 = 48;
 /// that its senders need anyway. Each other one would cost checks that keep those senders waiting.
 const REPLACING_FOR: Duration = Duration::from_secs(4);
 
+/// The same for the core segments between all cores of two domains, which are by far the most.
+const REPLACING_CORES_FOR: Duration = Duration::from_secs(8);
+
 /// The pause before a source that failed is asked again, unless it named one.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
@@ -346,10 +349,12 @@ fn readiness(cx: &Cx) -> Freshness {
 
 /// Whether the set's segments begin or end in a domain that has just changed keys.
 fn is_being_replaced(cx: &Cx, name: SetName) -> bool {
+    let is_gathered = matches!(name.kind, SetKind::Core(_)) && !name.local;
+    let lasts = if is_gathered { REPLACING_CORES_FOR } else { REPLACING_FOR };
     let has_changed = |isd| {
-        cx.trust.last_superseded(isd).is_some_and(|at| {
-            (at..at + pause_by_size(&cx.trust, REPLACING_FOR)).contains(&cx.now.wall)
-        })
+        cx.trust
+            .last_superseded(isd)
+            .is_some_and(|at| (at..at + pause_by_size(&cx.trust, lasts)).contains(&cx.now.wall))
     };
     match name.kind {
         SetKind::Up => false,

@@ -9,15 +9,13 @@ use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, Owner};
+use super::recovery::is_new;
 use super::route::{FEW_PATHS, Host, Lane};
 use super::verdicts::{Verdict, Verdicts};
 use super::{Directory, Event, Outcome};
 
 /// Uncached lookups that one poll starts, so that messages are not kept waiting.
 const UNCACHED_PER_POLL: usize = 1_024;
-
-/// A set with a segment younger than this may be in the middle of being replaced.
-const UNSETTLED_FOR: Duration = Duration::from_secs(10);
 
 impl Directory {
     pub(super) fn on_ended(&mut self, fetch: Fetch, mut ending: Ending, now: Now) {
@@ -75,6 +73,11 @@ impl Directory {
             let (mut names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
             if route.all_downs && route.breadth > Breadth::Few {
                 names[2].breadth = Breadth::All;
+            }
+            if route.recovery.as_ref().is_some_and(|recovery| recovery.is_second_step) {
+                for name in &mut names[if self.host.core { 1 } else { 2 }..] {
+                    name.breadth = name.breadth.max(Breadth::Usual);
+                }
             }
             let (owner, replica) = (Owner::Route(id, lane), self.fetcher.replicas.primary());
             let intact = match route.breadth {
@@ -136,8 +139,7 @@ impl Directory {
         self.names(dst, self.host.options.breadth).map(|name| {
             let Host { verdicts, trust, .. } = &mut self.host;
             let is_intact = |segment: &Verified<Segment>| {
-                segment.version().signed_at + UNSETTLED_FOR < now.wall
-                    && verdicts.of(segment, trust, now.wall) == Verdict::Good
+                !is_new(segment, now.wall) && verdicts.of(segment, trust, now.wall) == Verdict::Good
             };
             let set = self.fetcher.whole(name)?;
             set.segments().iter().all(is_intact).then(|| set.clone())

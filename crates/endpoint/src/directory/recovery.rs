@@ -1,15 +1,18 @@
 //! How a route gets new paths when its own lose their trust, as when a domain replaces its keys.
 //!
-//! Then a quarter of all routes on all hosts need new segments within seconds. So each first asks
-//! for just enough to send and to fail over, in batches with its host's other routes, and fetches
-//! its full set in the seconds for which its old paths may still serve as spares.
+//! Then half of all routes on all hosts need new segments within seconds, so they get them in
+//! three steps, of which the first two go in batches with the host's other routes:
+//!
+//! 1. just enough to send, and as a rule to outlast one link, while the old paths serve as spares;
+//! 2. before those end, the usual choice of ways into the destination and, at a core, out of it;
+//! 3. the full set, whose core segments cost more than all the rest.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use tessa_clock::Mono;
-use tessa_path::Path;
+use tessa_clock::{Mono, Wall};
 use tessa_path::set::pause_by_size;
+use tessa_path::{Path, Segment};
 
 use super::route::{FEW_PATHS, Host};
 use super::verdicts::{DISTRUST_GRACE, Verdict};
@@ -23,12 +26,23 @@ pub(super) const FIRST_AFTER: Duration = Duration::from_millis(300);
 /// How old a cached answer may be at the first try. Caches leave out superseded segments anyway.
 pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 
-/// When the full set is fetched in a large network, counted from the first sign of new keys: after
-/// all routes have their first paths, and before the old ones end.
-const REFILL: Range<Duration> = Duration::from_millis(4_500)..Duration::from_millis(8_000);
+/// How many it makes in the second step.
+const SECOND_PATHS: usize = 16;
 
-/// And at the earliest, when beaconing has settled.
-const REFILL_NOT_BEFORE: Duration = Duration::from_millis(1_500);
+/// That follows the first step by this long. So it is as evenly spread, and where servers are slow
+/// it gives way to the routes that have no new path yet.
+const SECOND_STEP_AFTER: Duration = Duration::from_secs(4);
+
+/// When a host in a large network begins to fetch full sets, counted likewise, and for how long.
+/// Its first ones bring the core segments, so hosts begin at different times.
+const REFILL_FROM: Range<Duration> = Duration::from_secs(9)..Duration::from_secs(21);
+const REFILL_FOR: Duration = Duration::from_secs(15);
+
+/// The least of either in a small network: beaconing has settled, and the old paths last longer.
+const REFILL_LEAST: Duration = Duration::from_secs(3);
+
+/// A set with a segment younger than this may be in the middle of being replaced.
+const UNSETTLED_FOR: Duration = Duration::from_secs(10);
 
 /// Tries for replacements before the lookup is widened. Until then they are just not beaconed yet.
 const NARROW_TRIES: u32 = 5;
@@ -48,6 +62,7 @@ const REVIEW_GAP: Duration = Duration::from_millis(500);
 /// A route's search for paths in place of those that are losing trust.
 pub(super) struct Recovery {
     pub began: Mono,
+    pub is_second_step: bool,
     /// How many links all of its old paths crossed, so that no new ones can avoid them either.
     unavoidable: usize,
     tries: u32,
@@ -58,8 +73,8 @@ pub(super) enum Next {
     Again,
     /// Again, and for more segments if there are more.
     Wider,
-    /// The recovery is over. The full set is fetched next.
-    Refill,
+    /// The step is done.
+    Done,
 }
 
 /// The moments at which a host asks for replacements. Its routes keep to them, and so share their
@@ -83,7 +98,12 @@ impl Recovery {
         good: impl Iterator<Item = &'a Path> + Clone,
         now: Mono,
     ) -> Option<Recovery> {
-        let recovery = Recovery { began: now, unavoidable: common_links(all), tries: 0 };
+        let recovery = Recovery {
+            began: now,
+            is_second_step: false,
+            unavoidable: common_links(all),
+            tries: 0,
+        };
         (good.clone().count() < FEW_PATHS || !recovery.is_robust(good)).then_some(recovery)
     }
 
@@ -96,12 +116,26 @@ impl Recovery {
     pub fn on_answer(&mut self, paths: Option<&[Path]>, is_forbidden: bool) -> Next {
         self.tries = self.tries.saturating_add(1);
         match paths {
-            Some(paths) if self.is_robust(paths.iter()) || self.tries >= NARROW_TRIES => {
-                Next::Refill
-            }
+            // With spares beside them, any first paths will do until the second step.
+            Some(_) if !self.is_second_step || self.tries >= NARROW_TRIES => Next::Done,
+            Some(paths) if self.is_robust(paths.iter()) => Next::Done,
             None if is_forbidden || self.tries >= NARROW_TRIES => Next::Wider,
             _ => Next::Again,
         }
+    }
+
+    /// How many paths the route makes of an answer.
+    pub fn paths(&self) -> usize {
+        if self.is_second_step { SECOND_PATHS } else { PATHS }
+    }
+
+    /// Goes on to the second step and returns when, unless that is done or the `refill` comes in time.
+    pub fn second_step(&mut self, refill: Mono, beat: &Beat, now: Mono) -> Option<Mono> {
+        if self.is_second_step || refill <= self.began + DISTRUST_GRACE {
+            return None;
+        }
+        (self.is_second_step, self.tries) = (true, 0);
+        Some(beat.after(SECOND_STEP_AFTER - BEAT / 2, now).min(refill))
     }
 
     /// The least time until the next try.
@@ -113,7 +147,7 @@ impl Recovery {
     }
 
     /// Whether `paths` outlast each failure of one link that the old paths would have.
-    fn is_robust<'a>(&self, paths: impl Iterator<Item = &'a Path> + Clone) -> bool {
+    pub fn is_robust<'a>(&self, paths: impl Iterator<Item = &'a Path> + Clone) -> bool {
         common_links(paths) <= self.unavoidable
     }
 }
@@ -160,11 +194,17 @@ impl Batches {
     }
 }
 
+/// Whether the segment may be one of the first replacements in its set.
+pub(super) fn is_new(segment: &Segment, now: Wall) -> bool {
+    now <= segment.version().signed_at + UNSETTLED_FOR
+}
+
 /// When a route whose paths began to lose trust at `began` fetches its full set.
 pub(super) fn refill_at(began: Mono, host: &mut Host, now: Mono) -> Mono {
-    let from = (began + pause_by_size(&host.trust, REFILL.start).max(REFILL_NOT_BEFORE)).max(now);
-    let spread = pause_by_size(&host.trust, REFILL.end - REFILL.start);
-    host.beat.after(from - now + spread.mul_f32(host.rng.f32()), now)
+    let turn = (REFILL_FROM.end - REFILL_FROM.start).mul_f32(host.beat.0.div_duration_f32(BEAT));
+    let from = pause_by_size(&host.trust, REFILL_FROM.start + turn).max(REFILL_LEAST);
+    (began + from).max(now)
+        + pause_by_size(&host.trust, REFILL_FOR).max(REFILL_LEAST).mul_f32(host.rng.f32())
 }
 
 /// When paths with these verdicts are next judged, if some are losing trust and still allowed.

@@ -17,7 +17,7 @@ use tessa_trust::TrustStore;
 use tessa_wire::{IfId, Isd, IsdAs};
 
 use super::patch::Patches;
-use super::recovery::{self, Next, Recovery};
+use super::recovery::{self, Next, Recovery, is_new};
 use super::verdicts::{Verdict, Verdicts};
 use super::{NoPaths, Options, Outcome};
 
@@ -142,7 +142,7 @@ impl Route {
         let sets = &sets;
         let mut gaps = Gaps::default();
         sets.iter().for_each(|fetched| gaps |= fetched.gaps);
-        let limit = if self.recovery.is_some() { recovery::PATHS } else { self.limit };
+        let limit = self.recovery.as_ref().map_or(self.limit, Recovery::paths);
         let mut paths = self.combine(segments(sets), &self.policy, &[], limit, host, now.wall);
         let (found, renew_in) = (paths.len(), renew_in(&paths, &mut host.rng, now.wall));
         let first = !self.settled;
@@ -178,7 +178,7 @@ impl Route {
             let is_forbidden = forbidden.is_some();
             (self.settled, self.max_age) = (true, RECENT);
             let next = recovery.on_answer((found > 0).then_some(&self.paths[..]), is_forbidden);
-            let (pause, began) = (recovery.pause(), recovery.began);
+            let (pause, is_robust) = (recovery.pause(), recovery.is_robust(self.paths.iter()));
             self.add_spares(&earlier, now.mono);
             match next {
                 Next::Again => self.due = host.beat.after(pause, now.mono),
@@ -188,9 +188,15 @@ impl Route {
                         self.breadth = self.breadth.wider();
                     }
                 }
-                Next::Refill => {
-                    (self.recovery, self.breadth) = (None, host.options.breadth);
-                    self.refill(began, renew_in, host, now.mono);
+                Next::Done => {
+                    // Down segments that the change of keys left alone are the usual ones already.
+                    let has_few_downs = sets[2].set.segments().iter().any(|s| is_new(s, now.wall));
+                    self.end_step(
+                        host.core || has_few_downs || !is_robust,
+                        renew_in,
+                        host,
+                        now.mono,
+                    );
                 }
             }
             return;
@@ -330,6 +336,16 @@ impl Route {
                 self.thin = true;
                 self.refill(now, self.due - now, host, now);
             }
+        }
+    }
+
+    /// Goes on to the recovery's second step if that `helps`, and else ends it.
+    fn end_step(&mut self, helps: bool, latest: Duration, host: &mut Host, now: Mono) {
+        let Some(mut recovery) = self.recovery.take() else { return };
+        self.refill(recovery.began, latest, host, now);
+        match recovery.second_step(self.due, &host.beat, now).filter(|_| helps) {
+            Some(due) => (self.recovery, self.due) = (Some(recovery), due),
+            None => self.breadth = host.options.breadth,
         }
     }
 
