@@ -5,7 +5,7 @@ mod memory;
 mod snapshot;
 
 pub use http::{get, serve};
-pub use memory::Trimmer;
+pub use memory::{Trimmer, map_large_blocks};
 pub use snapshot::{Snapshot, metric_sum};
 
 use tracing::level_filters::LevelFilter;

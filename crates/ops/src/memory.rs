@@ -35,6 +35,18 @@ impl Trimmer {
     }
 }
 
+/// Has blocks of a MiB or more mapped on their own. For a process with many short-lived threads:
+/// once such a block has been freed, the C library would put the next into the thread's own heap,
+/// and keep that much in each of those heaps for good.
+pub fn map_large_blocks() {
+    #[cfg(target_env = "gnu")]
+    #[allow(unsafe_code)]
+    // SAFETY: it only sets a parameter, under the allocator's own lock.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20)
+    };
+}
+
 #[cfg(all(test, target_env = "gnu"))]
 mod tests {
     use super::*;

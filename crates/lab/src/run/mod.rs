@@ -44,6 +44,7 @@ pub struct Options {
 
 /// Plays this machine's share of a scenario, and stops what it started.
 pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
+    tessa_ops::map_large_blocks();
     let time_0 = options.share.as_ref().map(|(_, at)| instant_of(*at)).transpose()?;
     let (lab, mut scenario) = open(&mut options, progress)?;
     scenario.replace(options.messages_per_s, options.seed);
