@@ -117,7 +117,7 @@ fn links_are_added_drained_and_removed() {
 
 #[test]
 fn the_forwarding_key_is_rotated_and_old_paths_work_until_they_expire() {
-    let lab = Lab::up_with(SMALL, Some("duration_s: 1\nsegment_lifetime_s: 10"), &[]);
+    let lab = Lab::up_with(SMALL, "duration_s: 1\nsegment_lifetime_s: 10");
     let keys = lab.net(ALICE).join("keys");
     let (current, other) = (keys.join("master0.key"), keys.join("master1.key"));
     let refused = || {

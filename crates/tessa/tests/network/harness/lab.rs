@@ -10,7 +10,7 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::turn::{Turn, turn};
+use super::turn::{Turn, turn, turn_alone};
 use super::{Background, Run, tessa};
 
 /// Routers and replicas with their paths ready. They stop when this is dropped, or the test dies.
@@ -34,13 +34,21 @@ pub struct Receiver {
 impl Lab {
     /// Starts the network in the text of a `.topo` file.
     pub fn up(topology: &str) -> Lab {
-        Lab::up_with(topology, None, &[])
+        Lab::start_in(turn(), topology, None)
     }
 
-    /// As [`Lab::up`], with more arguments, and with a scenario (less its `topology` key) for the
-    /// settings in it.
-    pub fn up_with(topology: &str, scenario: Option<&str>, args: &[&str]) -> Lab {
-        let _turn = turn();
+    /// As [`Lab::up`], for a test that keeps several cores busy. Replicas have the lowest priority,
+    /// so it would starve those of any other lab.
+    pub fn up_alone(topology: &str) -> Lab {
+        Lab::start_in(turn_alone(), topology, None)
+    }
+
+    /// As [`Lab::up`], with the settings in a scenario (less its `topology` key).
+    pub fn up_with(topology: &str, scenario: &str) -> Lab {
+        Lab::start_in(turn(), topology, Some(scenario))
+    }
+
+    fn start_in(_turn: Turn, topology: &str, scenario: Option<&str>) -> Lab {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("lab.topo"), topology).unwrap();
         let input = scenario
@@ -48,7 +56,7 @@ impl Lab {
         let dir = folder.path().join("lab");
         let mut up = tessa(&["lab", "up", "--hold"]);
         let log = fs::File::create(folder.path().join("up.log")).unwrap();
-        let mut holder = up.arg(input).arg("--dir").arg(&dir).args(args).stderr(log).background();
+        let mut holder = up.arg(input).arg("--dir").arg(&dir).stderr(log).background();
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| holder.line())).is_err() {
             panic!("{}", fs::read_to_string(folder.path().join("up.log")).unwrap());
         }
