@@ -104,6 +104,9 @@ pub struct NodeSpec {
     pub node: Node,
     /// Whether its network is a core.
     pub core: bool,
+    /// See [`Layout::is_small`].
+    #[serde(default)]
+    pub is_among_few: bool,
     /// A router's link ends.
     pub ends: Vec<EndSpec>,
 }
@@ -167,12 +170,17 @@ impl Layout {
         self.machines.iter().any(|machine| machine.name != LOCAL)
     }
 
+    /// Whether it has so few nodes that they hardly queue for a core.
+    pub fn is_small(&self) -> bool {
+        self.nodes.len() < 64
+    }
+
     /// How long busy nodes let packets gather. Processes that share a machine can afford fewer
     /// wake-ups, and under load they wait longer still.
     pub(crate) fn batch_wait_ms(&self) -> f64 {
-        match (self.underlay.batch_wait_ms, self.machines.len(), self.nodes.len()) {
+        match (self.underlay.batch_wait_ms, self.machines.len(), self.is_small()) {
             (Some(ms), ..) => ms.into(),
-            (None, 1, ..64) => tessa_config::Settings::default().batch_wait_ms,
+            (None, 1, true) => tessa_config::Settings::default().batch_wait_ms,
             _ => 4.0,
         }
     }
@@ -194,6 +202,7 @@ impl Layout {
             .map(|(index, node)| NodeSpec {
                 index,
                 core: is_core(node.network),
+                is_among_few: self.is_small(),
                 node,
                 ends: Vec::new(),
             })

@@ -109,7 +109,7 @@ fn uses(lab: &Lab, from: &str, to: &str, end: &str) -> bool {
 
 /// Returns the lab, with every cache warm.
 fn check_all_pairs(text: &str) -> Lab {
-    let lab = Lab::up_alone(text);
+    let lab = Lab::up(text);
     let topology = Topology::parse("the topology", text).unwrap();
     let names: Vec<IsdAs> = topology.networks.iter().map(|network| network.isd_as).collect();
     let world = World::new(&load::setup(&Scenario::idle(topology))).unwrap();

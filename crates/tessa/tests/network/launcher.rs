@@ -5,7 +5,7 @@ use std::path::Path;
 
 use nix::sys::signal::Signal;
 
-use crate::harness::{PAIR, Run, SMALL, eventually, tessa, turn};
+use crate::harness::{Lab, PAIR, Run, SMALL, eventually, tessa, turn};
 
 /// How many processes name `dir` on their command lines.
 fn processes_in(dir: &Path) -> usize {
@@ -55,6 +55,17 @@ fn two_labs_run_side_by_side_until_they_are_stopped() {
     assert_eq!(processes_in(&folder.path().join("one")), 5);
     held.finish();
     assert_eq!(processes_in(folder.path()), 0);
+}
+
+#[test]
+fn in_a_small_lab_replicas_get_as_much_of_a_busy_machine_as_routers() {
+    let lab = Lab::up(PAIR);
+    let niceness = |node| {
+        let pid = fs::read_to_string(lab.node(node, "pid_file")).unwrap();
+        let stat = fs::read_to_string(format!("/proc/{}/stat", pid.trim())).unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().to_owned()
+    };
+    assert_eq!(niceness("1-2/control-1"), niceness("1-1/router-1"));
 }
 
 #[test]

@@ -46,7 +46,9 @@ pub fn run(dir: &LabDir, spec: &NodeSpec, clock: Clock) -> Result<()> {
     let (duty, board) = (Duty::load(dir, spec.index)?, Board::open(dir)?);
     // Each step of niceness is a fifth less CPU on a full machine. With equal shares, the busiest
     // hosts alone would fall behind, and by seconds.
-    rustix::process::nice(9 - duty.busyness.log(1.25).clamp(0.0, 9.0).round() as i32)?;
+    if !spec.is_among_few {
+        rustix::process::nice(9 - duty.busyness.log(1.25).clamp(0.0, 9.0).round() as i32)?;
+    }
     let options = HostOptions { bind: Some(spec.node.addr), clock: clock.clone() };
     let mut driver = Driver::open(dir.network(spec.node.network), options)?;
     driver.trace(true);

@@ -10,7 +10,7 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::turn::{Turn, turn, turn_alone};
+use super::turn::{Turn, turn};
 use super::{Background, Run, tessa};
 
 /// Routers and replicas with their paths ready. They stop when this is dropped, or the test dies.
@@ -34,21 +34,16 @@ pub struct Receiver {
 impl Lab {
     /// Starts the network in the text of a `.topo` file.
     pub fn up(topology: &str) -> Lab {
-        Lab::start_in(turn(), topology, None)
-    }
-
-    /// As [`Lab::up`], for a test that keeps several cores busy. Replicas have the lowest priority,
-    /// so it would starve those of any other lab.
-    pub fn up_alone(topology: &str) -> Lab {
-        Lab::start_in(turn_alone(), topology, None)
+        Lab::launch(topology, None)
     }
 
     /// As [`Lab::up`], with the settings in a scenario (less its `topology` key).
     pub fn up_with(topology: &str, scenario: &str) -> Lab {
-        Lab::start_in(turn(), topology, Some(scenario))
+        Lab::launch(topology, Some(scenario))
     }
 
-    fn start_in(_turn: Turn, topology: &str, scenario: Option<&str>) -> Lab {
+    fn launch(topology: &str, scenario: Option<&str>) -> Lab {
+        let _turn = turn();
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("lab.topo"), topology).unwrap();
         let input = scenario
