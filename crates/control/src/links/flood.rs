@@ -117,7 +117,6 @@ impl Flood {
                 }
             }
             Err(why) if why.is_unknown_key() => {
-                cx.needed_chains.insert(signer);
                 if self.parked.len() == MAX_PARKED {
                     self.parked.pop_front();
                 }

@@ -147,8 +147,8 @@ impl LinkView {
     ) -> bool {
         let place = match self.place(member) {
             Ok(place) => place,
-            // A core could name any number of members. One without a TRC has no segment.
-            Err(_) if trust.trcs(member.isd()).is_empty() => return true,
+            // A core could name any number of members. One without a certificate has no segment.
+            Err(_) if trust.chains(member).is_empty() => return true,
             Err(place) => {
                 self.as_of.insert(place, (member, Mono(0)));
                 place

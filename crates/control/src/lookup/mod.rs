@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_path::Segment;
 use tessa_path::set::{Breadth, Intake, SetKind, SetName, each_answer, pause_by_size};
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, Question};
@@ -31,7 +30,6 @@ use self::admission::{Admission, Request};
 use self::cache::Cache;
 use self::entry::Conditions;
 use self::replies::{Replies, busy};
-pub(crate) use self::sources::nearest_cores;
 use self::upstream::{Ask, Upstreams};
 use crate::links::Freshness;
 use crate::replica::{Cx, Event, Module, Sender};
@@ -58,9 +56,6 @@ const REPLACING_FOR: Duration = Duration::from_secs(4);
 /// The same for the core segments between all cores of two domains, which are by far the most.
 const REPLACING_CORES_FOR: Duration = Duration::from_secs(8);
 
-/// How long an answer waits for its signers' chains.
-const KEYS_WAIT: Duration = Duration::from_millis(700);
-
 /// The pause before a source that failed is asked again, unless it named one.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
@@ -76,8 +71,6 @@ pub(crate) struct Lookup {
     stirred: BTreeSet<SetName>,
     /// Answers being verified. Each stands for an open question of a cached set.
     intakes: VecDeque<(IsdAs, Ask, Intake)>,
-    /// Answers that wait for their signers' chains, and until when.
-    keyless: Vec<(Mono, Vec<Segment>, (IsdAs, Ask, Intake))>,
     /// Rounds with a majority, and when each began.
     syncs: VecDeque<(Ticket, Mono)>,
     wants_sync: bool,
@@ -142,12 +135,7 @@ impl Lookup {
                 if segments.unchanged && held.digest() != ask.held {
                     return entry.on_failed(ask.source, now);
                 }
-                let decoded = segments.segments.iter().filter_map(|s| Segment::decode(s).ok());
-                let keyless = Vec::from_iter(decoded.filter(|s| lacking(cx, s).next().is_some()));
-                let needed = Vec::from_iter(keyless.iter().flat_map(|s| lacking(cx, s)));
-                cx.needed_chains.extend(needed);
-                let intake = (member, ask, Intake::new(ask.name, cx.me, held, segments));
-                self.keyless.push((now + KEYS_WAIT, keyless, intake));
+                self.intakes.push_back((member, ask, Intake::new(ask.name, cx.me, held, segments)));
             }
             Some(Outcome::Busy(busy)) if busy.cause() != Cause::Stale => {
                 let pause = Duration::from_millis(busy.retry_ms.into()).min(DEADLINE);
@@ -161,11 +149,6 @@ impl Lookup {
     }
 
     fn verify_answers(&mut self, cx: &mut Cx) {
-        let ready = self.keyless.extract_if(.., |(until, segments, _)| {
-            segments.retain(|segment| lacking(cx, segment).next().is_some());
-            segments.is_empty() || *until <= cx.now.mono
-        });
-        self.intakes.extend(ready.map(|(.., intake)| intake));
         let mut budget = SIGNATURES_PER_POLL;
         while let Some((member, ask, intake)) = self.intakes.front_mut() {
             if let Some(entry) = self.cache.get(ask.name).filter(|e| !e.has_use_for(ask.source)) {
@@ -296,10 +279,7 @@ impl Lookup {
     }
 
     fn is_idle(&self) -> bool {
-        self.admission.open() == 0
-            && self.intakes.is_empty()
-            && self.keyless.is_empty()
-            && self.upstreams.is_idle()
+        self.admission.open() == 0 && self.intakes.is_empty() && self.upstreams.is_idle()
     }
 }
 
@@ -356,14 +336,6 @@ impl Module for Lookup {
         snapshot.gauge("tessa_lookup_cached_sets", &[], self.cache.sets() as f64);
         snapshot.gauge("tessa_lookup_cached_bytes", &[], self.cache.bytes() as f64);
     }
-}
-
-/// The signers of `segment` for whose keys no chain is held.
-fn lacking(cx: &Cx, segment: &Segment) -> impl Iterator<Item = IsdAs> {
-    let signers = segment.hops().iter().map(|hop| hop.isd_as).enumerate();
-    let is_held =
-        |at, signer| cx.trust.chains(signer).iter().any(|c| c.key_id() == segment.key_id(at));
-    signers.filter(move |&(at, signer)| !is_held(at, signer)).map(|(_, signer)| signer)
 }
 
 /// Whether this replica can vouch for its answers now, in a moment, or not at all.

@@ -76,7 +76,7 @@ pub(super) fn on_shelf(cx: &Cx, name: SetName) -> Vec<&Verified<Segment>> {
 
 /// The cores of a domain that this member has a segment to, nearest first. Those whose segments
 /// are all cut come last: a link state may be out of date.
-pub(crate) fn nearest_cores(cx: &Cx, isd: Isd) -> Vec<IsdAs> {
+pub(super) fn nearest_cores(cx: &Cx, isd: Isd) -> Vec<IsdAs> {
     let shelf = if cx.member.topology.core { Shelf::Core } else { Shelf::Up };
     let distance = |core: IsdAs| {
         let mut best = None;

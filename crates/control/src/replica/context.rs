@@ -1,6 +1,6 @@
 //! What a replica's modules share, and how they act.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
@@ -42,8 +42,6 @@ pub(crate) struct Cx {
     pub internal_key: Secret,
     pub trust: TrustStore,
     pub verifier: Verifier,
-    /// Members whose chains the trust module is to fetch.
-    pub needed_chains: BTreeSet<IsdAs>,
     /// The member's key and newest chain. The chain may have expired or lost its root.
     pub signer: Signer,
     pub store: Store,

@@ -113,7 +113,6 @@ impl Replica {
             internal_key,
             trust,
             verifier,
-            needed_chains: BTreeSet::new(),
             signer: credentials.signer(),
             store,
             links: LinkView::default(),
@@ -245,7 +244,7 @@ impl Replica {
             }
             let (store, mut checks) = self.cx.store_and_checks();
             deadline = deadline.min(store.poll(&mut checks, now));
-            if !self.settle() && !self.cx.links.is_wanted() && self.cx.needed_chains.is_empty() {
+            if !self.settle() && !self.cx.links.is_wanted() {
                 return deadline;
             }
         }

@@ -47,7 +47,7 @@ pub struct Flood {
     kept_back: (Vec<MaterialId>, Mono),
     next_compare: Mono,
     /// With the generation that it was made at.
-    digests: [(u64, [u8; 16]); 2],
+    digest: (u64, [u8; 16]),
     /// By link. Hosts share the entry `None`.
     budgets: BTreeMap<Option<IfId>, Budget>,
     pub over_budget: u64,
@@ -71,7 +71,7 @@ impl Flood {
             next_offer: cx.now.mono,
             kept_back: (Vec::new(), Mono::NEVER),
             next_compare: Mono::NEVER,
-            digests: [(0, [0; 16]); 2],
+            digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
             over_budget: 0,
         }
@@ -81,16 +81,15 @@ impl Flood {
         let Some(link) = sender.interface.and_then(|id| cx.member.topology.interface(id)) else {
             return;
         };
-        let link_to = link.link_to;
         let neighbour = Neighbour {
             isd_as: sender.isd_as,
-            link_to,
+            link_to: link.link_to,
             holds: BTreeSet::new(),
             compare_at: Mono::NEVER,
         };
         self.neighbours.insert(sender.peer, neighbour);
         if is_dialled(sender.peer) {
-            offer_all(cx, sender.peer, link_to);
+            offer_all(cx, sender.peer);
             // In case an offer comes to nothing.
             self.compare_by(sender.peer, cx.next_round());
         }
@@ -140,20 +139,18 @@ impl Flood {
 
     pub fn on_digest(&mut self, cx: &mut Cx, from: Sender, theirs: &[u8]) {
         let cost = || cx.trust.since(0).count() * size_of::<MaterialId>();
-        let Some(link_to) = self.neighbours.get(&from.peer).map(|n| n.link_to) else { return };
-        if self.digest(cx, link_to) != theirs && self.charge(cx, from, cost()) {
-            offer_all(cx, from.peer, link_to);
+        if self.digest(cx) != theirs && self.charge(cx, from, cost()) {
+            offer_all(cx, from.peer);
         }
     }
 
     /// Equal on both sides if they hold the same.
-    pub fn digest(&mut self, cx: &Cx, link_to: LinkTo) -> [u8; 16] {
-        let digest = &mut self.digests[usize::from(link_to == LinkTo::Core)];
-        if digest.0 != cx.trust.generation() {
-            let sum = shared(cx, 0, link_to).fold(0, |sum, id| sum ^ u128::from_be_bytes(id.0));
-            *digest = (cx.trust.generation(), sum.to_be_bytes());
+    pub fn digest(&mut self, cx: &Cx) -> [u8; 16] {
+        if self.digest.0 != cx.trust.generation() {
+            let sum = live(cx, 0).fold(0, |sum, (id, _)| sum ^ u128::from_be_bytes(id.0));
+            self.digest = (cx.trust.generation(), sum.to_be_bytes());
         }
-        digest.1
+        self.digest.1
     }
 
     /// Notes that a neighbour has sent this piece, and so needs no offer of it.
@@ -223,8 +220,7 @@ impl Flood {
     fn offer_news(&mut self, cx: &mut Cx) {
         let since = std::mem::replace(&mut self.offered_up_to, cx.trust.generation());
         self.next_offer = cx.now.mono + OFFER_GAP;
-        let [news, for_cores] =
-            [LinkTo::Child, LinkTo::Core].map(|to| Vec::from_iter(shared(cx, since, to)));
+        let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
         let waits = cx.member.topology.core
             && live(cx, since)
                 .all(|(_, piece)| piece.isd() != cx.me.isd() && !matches!(piece, Material::Ban(_)));
@@ -242,7 +238,6 @@ impl Flood {
             };
             let alike: Vec<&Neighbour> = self.neighbours.values().filter(alike).collect();
             let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
-            let news = if to.link_to == LinkTo::Core { &for_cores } else { &news };
             let ids = MaterialId::join(news.iter().copied().filter(unknown));
             if !ids.is_empty() {
                 send(cx, peer, Kind::Have(ids));
@@ -285,10 +280,8 @@ impl Flood {
     }
 
     fn compare(&mut self, cx: &mut Cx) {
-        let (now, digests) =
-            (cx.now.mono, [LinkTo::Child, LinkTo::Core].map(|to| self.digest(cx, to)));
+        let (now, digest) = (cx.now.mono, self.digest(cx));
         for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, n)| n.compare_at <= now) {
-            let digest = digests[usize::from(neighbour.link_to == LinkTo::Core)];
             send(cx, peer, Kind::Digest(digest.to_vec().into()));
             neighbour.compare_at = if is_dialled(peer) { cx.next_round() } else { Mono::NEVER };
         }
@@ -301,18 +294,7 @@ fn is_dialled(peer: Peer) -> bool {
     matches!(peer, Peer::Neighbour(_))
 }
 
-/// What was added after `generation`, and crosses this kind of link. Other domains' chains and
-/// rosters are flooded only among the cores.
-fn shared(cx: &Cx, generation: u64, link_to: LinkTo) -> impl Iterator<Item = MaterialId> {
-    let crosses = move |piece: &Material| {
-        link_to == LinkTo::Core
-            || piece.isd() == cx.me.isd()
-            || matches!(piece, Material::Trc(_) | Material::Ban(_))
-    };
-    live(cx, generation).filter(move |(_, piece)| crosses(piece)).map(|(id, _)| id)
-}
-
-fn offer_all(cx: &mut Cx, to: Peer, link_to: LinkTo) {
-    let ids = MaterialId::join(shared(cx, 0, link_to));
+fn offer_all(cx: &mut Cx, to: Peer) {
+    let ids = MaterialId::join(live(cx, 0).map(|(id, _)| id));
     send(cx, to, Kind::Have(ids));
 }

@@ -8,7 +8,6 @@
 mod flood;
 mod health;
 mod issuer;
-mod needs;
 #[cfg(test)]
 mod tests;
 
@@ -69,7 +68,6 @@ pub(crate) struct Trust {
     own: tessa_trust::Credentials,
     issuer: Option<Issuer>,
     flood: Flood,
-    needs: needs::Needs,
     hosts: BTreeSet<Peer>,
     waiting: BTreeMap<Peer, Waiting>,
     /// The generation that the hosts and the signer are up to date with.
@@ -94,7 +92,6 @@ impl Trust {
             issuer: authority.map(|authority| Issuer::new(authority, own.bans.clone())),
             own,
             flood: Flood::new(cx),
-            needs: needs::Needs::default(),
             hosts: BTreeSet::new(),
             waiting: BTreeMap::new(),
             passed_on: 0,
@@ -117,13 +114,6 @@ impl Trust {
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: TrustMessage) {
-        match (&message.kind, from.peer) {
-            (Some(Kind::Need(need)), peer) if cx.is_connected(peer) && cx.member.topology.core => {
-                return needs::on_need(cx, peer, need);
-            }
-            (Some(Kind::Batch(batch)), Peer::Member(_)) => return self.receive(cx, from, batch),
-            _ => {}
-        }
         let from_host = matches!(from.peer, Peer::Host(_));
         if !(from_host || from.interface.is_some()) || !self.flood.affords(cx, from, &message) {
             return;
@@ -145,7 +135,7 @@ impl Trust {
             let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
             let batches = Material::pack(lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
-            send(cx, host, Kind::Digest(self.flood.digest(cx, LinkTo::Core).to_vec().into()));
+            send(cx, host, Kind::Digest(self.flood.digest(cx).to_vec().into()));
         }
     }
 
@@ -219,7 +209,6 @@ impl Trust {
         let lines = updated.collect::<BTreeSet<Isd>>().into_iter().map(|isd| cx.trust.trcs(isd));
         let trcs: Vec<_> = lines.flatten().cloned().collect();
         if !trcs.is_empty() {
-            self.needs.on_new_trc();
             cx.act(Action::SaveTrcs(trcs));
         }
         self.choose_signer(cx);
@@ -273,8 +262,7 @@ impl Module for Trust {
         }
         self.pass_on(cx);
         let waits = self.waiting.values().map(|waiting| waiting.until);
-        let due = self.flood.poll(cx).min(self.needs.poll(cx));
-        waits.fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
+        waits.fold(self.flood.poll(cx), Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
