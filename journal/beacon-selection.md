@@ -63,9 +63,8 @@ Beaconing's growth is all in the cores, which must keep segments from every orig
 
 Checks of trust material grew with the members, and now grow with the cores, at 5 to 6.5 each: their
 votes, CA certificates and [rosters](rekeying.md). **Its bytes and memory still grow with the members**,
-by 0.8 KiB sent for each, since everybody holds every chain. Fetching chains on need was weighed and
-not built. A link state or a session's first packet can come from any member, so each would then wait
-for a fetch, the first at the moment of a cut; and a rollover would have to find out who holds what.
+by 0.8 KiB sent for each, since everybody holds every chain. Fetching chains on need was
+built later, measured and left out: see [chains-on-need.md](chains-on-need.md).
 
 ## Verifying 50,000 a second: a miss
 
@@ -105,3 +104,20 @@ What is left is the library. Two checks are 72% of a profile, and take 86 µs at
 
 A table of multiples for each busy signer, or eight checks at once in AVX-512, should be several
 times faster. None of these libraries offers either, and we write no curve arithmetic of our own.
+
+### On a calm host
+
+All of the above was measured beside other work. We then took the last serial step out of a batch:
+each thread notes its good signatures itself, and keys are borrowed, not cloned (95533f5).
+
+| A machine of its own (EPYC, family 25), 6 cores, alternating; 15 runs each | Segments a second | Median | Cores busy |
+| --- | --- | --- | --- |
+| Before (90dda6e) | 29,755 to 38,230 | 32,605 | 4.9 to 5.5 |
+| After (95533f5) | 30,299 to 36,838 | 34,082 | 5.3 to 5.6 |
+
+The difference is within the noise. A calm host was not what was missing: a segment takes about 160 µs
+of CPU there, so even six cores that never idle would give 37,500. The benchmark now prints what the
+library alone does on the same threads, which is the ceiling for any design that checks these signatures.
+We tried two more libraries, on a busy family 26 machine: OpenSSL 3 took 55 µs and RustCrypto's `p256` 247,
+against 45 for aws-lc-rs, 50 for ring and 61 for graviola. The input was not changed. Trusting a sibling's
+word would reach any rate, but then one replica's fault would be all three's.
