@@ -84,12 +84,13 @@ At 1,000,000 a second from time 0 it is too slow: the backlog of the first momen
 152,531 messages refused, though the rest of that run was calm. We guessed that starting at 12 ms would
 cure it. That run was far worse, with 23% refused, and we do not know why. An earlier run that other
 work had held at 32 ms from the start kept every promise, with a worst delay of 480 ms on 25 cores.
+[sudden-peak.md](sudden-peak.md) takes it from there.
 
 ## The choice
 
 - The wait is a setting, 1 ms by default, because a router on its own machine gains nothing from
   more. The lab sets 4 ms where many nodes share a machine.
-- It grows by idle time, up to 32 ms, but only in a node that has had to queue for a core. On a roomy
+- It grows by idle time, up to 32 ms (48 for a surge), but only in a node that has had to queue for a core. On a roomy
   machine a round over 3 ms late also raises it, for nodes that are held to a few of its cores.
 - Nothing waits while rounds are rarer than waiting would make them, and full batches shorten it.
 - If waiting cuts the packet rate to a quarter, the senders are waiting for answers, and it stops.

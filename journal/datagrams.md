@@ -53,7 +53,7 @@ Bundles pay more as the load grows;
 ## The choice
 
 Bundles where both ends agree, and offload otherwise. The agreement is a 3 s lease that every
-bundle renews, so replacing a router by a stock one needs no configuration, and idle peers exchange
+bundle renews (a keepalive goes in one if need be), so replacing a router by a stock one needs no configuration, and idle peers exchange
 nothing. Routers never ask hosts, because a stock application would read the question as an error.
 
 ## Mixed sizes against the stock router
@@ -76,6 +76,9 @@ three alternating runs):
 | From three on | 214,000 to 238,000 |
 | `sendmmsg` alone | 185,000 to 207,000 |
 | The stock router | 132,000 to 164,000 |
+
+A second look, against a fresh build of the stock router, gave 1.4 to 1.7 times, with 87% of our time in the
+kernel. What is left is to let a packet overtake two of its own flow, which TCP and QUIC would bear. We keep the order.
 
 ## Not built
 
