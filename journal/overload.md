@@ -34,3 +34,18 @@ Refusals begin only after 2 s, so the first messages of an overload wait up to 5
 hear of it. And delivery under overload is below capacity on the worst seed: about 87,000 a second,
 counting the backlog. Every one of the 114,000 to 143,000 timeouts in a run was a false alarm.
 [slowness.md](slowness.md) has what was done about it.
+
+## Again, after the [sudden peak](sudden-peak.md)
+The same scenario at `c2d5900`, eight labs at once on two cores each of a quiet machine, seeds 1, 2, 3 and 1.
+In half of the labs a local patch pointed the idle gauge at the lab's own cores. Each row is eight runs.
+
+| Scheduling | Refused | Outcome unknown (median) | No failure, and delays under 400 ms, from |
+| --- | --- | --- | --- |
+| Routers well ahead of hosts, as now | 24,000 to 530,000 | 5,400 to 117,000 (23,000) | 12.2 to 13.4 s |
+| As before | 112,000 to 591,000 | 0 to 24,000 (2,100) | 10.0 to 12.4 s |
+| As before, and senders not told of the wait | 122,000 to 717,000 | 150 to 68,000 (15,000) | 10.4 to 13.2 s |
+
+Every promise held and nothing was lost. But the new order recovers about a second later, and all three leave
+outcomes unknown, which the first runs did not. The release before did so too, in two of three runs on a busy
+machine. Our reading, not confirmed: a host that lacks CPU falls behind its own schedule, where the endpoint cannot
+see the queue, and then submits messages with almost none of their 5 s left.
