@@ -1,8 +1,8 @@
 # The peak on many small machines
 
 The target is 2,000,000 messages a second on at most 256 cores, with a worst delay of 300 ms across
-a cut. **That is missed.** The network now delivers 99.2 to 100% of that rate, but no such run kept
-`failover_1s`. Every promise held in all four runs at 1,200,000, with worst delays of 239 to 732 ms.
+a cut. **That is missed.** On 51 machines of 5 cores the network has delivered that rate, and once kept every
+promise with it, but no run's worst delay was under 750 ms, and [the last four runs collapsed](#the-last-runs-collapsed).
 
 All machines here are virtual. Their traffic goes through a tunnel, one thread on each machine's own
 cores. They differ twofold in speed, and other tenants take up to two cores from one or another of
@@ -102,7 +102,7 @@ cannot see a full tunnel, so a lab takes `--batch-wait-ms`. On the same small ne
 8 ms refused nothing and resent 51,000 and 88,000; two at 4 ms refused 0 and 35,539, and resent
 253,000 and 257,000. The calm network's longest delay went from about 90 to 110 ms.
 
-## Results
+## Results on 33 machines
 33 machines with 252 cores, left after we put aside the slowest 11 of 44; the peak workload, seed 1.
 
 ```sh
@@ -148,10 +148,101 @@ The machines' clocks were up to 280 ms apart; corrected, delays are right to abo
 the last of these ramps ended in so heavy an overload that the closing measurement of the clocks was
 itself delayed, and their reports claim only 1 s and 4 s.
 
-## A thousand machines
-Not run. A request for 1,000 was refused for lack of capacity, and so were later ones for 64 and for
-36 small machines. The peak could not hold there in any case: the busiest router alone needs
-1.3 Gbit/s, and a machine of one core carries about 0.4.
+## How large a machine
+A line carries the same whatever the cores behind it, so we expected 128 machines of 2 cores to do
+best. A quarter of the network (105 members) at 700,000 a second said otherwise. Both groups had
+64 cores and ran at the same time, on 90dda6e, placed without regard to their cores:
+
+| Machines | Wait | Refused, of 11.2 million | Longest delay | Busy and stolen cores, mean |
+| --- | --- | --- | --- | --- |
+| 32 of 2 cores | 8 ms; 4 ms | 1,628,197; 1,703,816 | 5.5 s; 5.3 s | 1.3 and 0.23; 1.4 and 0.26 |
+| 16 of 4 cores | 8 ms; 4 ms | 0; 19,158 | 334 ms; 3.0 s | 1.7 and 0.02; 2.4 and 0.07 |
+
+The tunnel takes 0.6 of a core at these rates. And a machine that nears its size shows about 0.4 of a
+core as stolen, which we take for its hypervisor's share of the traffic. So two cores leave one, and
+a slow machine has nothing to pool. At 8 cores the lines bind, and at 4 a slow machine's CPU. We took
+5, where both have about a third to spare by [the model](placement.md), and tried neither 4 nor 6 at
+full size.
+
+## Results on 51 machines of 5 cores
+No machine was put aside. All runs are at 2,000,000 a second, seed 1. The first two lasted 16 s, on
+another set of machines and with the older placement.
+
+| Commit | Wait | Refused | `worst_delay_ms` | Longest | Resent | Promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| 90dda6e | 8 ms | 0 | 925 | 2.5 s | 1.5% | `failover_1s` broken by 2 flows |
+| 90dda6e | 12 ms | 0 | 755 | 1.2 s | 0.9% | `failover_1s` broken by 2 flows |
+| 51e7751 | 12 ms | 15,538 | rest of the run | 3.1 s | 0.8% | `failover_1s` broken 1,738 times, `busy_when_overloaded` once |
+| 51e7751, speeds from the run above | 12 ms | 0 | 957 | 957 ms | 0.6% | held |
+| 51e7751, the same plan | 12 ms | 0 | 2,144 | 2.2 s | 0.8% | `failover_1s` broken 12 times |
+
+The four flows of the first two rows used a cut link again 1.4 to 2.3 s after their first loss. The
+event cuts two links, and amid scattered loss hosts did not keep to proven paths, so we suspect that
+they left one for the other. 51e7751 changes that; one flow in the last row still did so after 1.2 s.
+In the third row, the flows that the report names start on the machine with the least idle time,
+which a bare test a minute before had rated as average.
+
+**A real partition.** The busiest machine (1.5 Gbit/s, two routers and 30 replicas) was cut off from
+all others 5.7 s into a run, with its nodes running and the lab not told. All 32 million messages
+arrived. Delays rose to 1,090 ms for those due in the next second, where the limit is 1,000.
+
+### What binds now
+Each router counts packets in and out by link, so their differences say where packets vanish. It is
+0.015 to 0.02% of them, nearly all on a few heavy ways. The last two runs:
+
+| Packets one way in 30 s | Ways | Of which lost packets |
+| --- | --- | --- |
+| Under 300,000 | 1,963; 1,954 | 3; 0 |
+| 300,000 to 500,000 | 162; 166 | 3; 2 |
+| Over 500,000, or about 60 Mbit/s | 81; 86 | 15; 19 |
+
+That is far below the 200 to 400 Mbit/s that we had taken for a way's limit. These links mostly raised no
+alarm, so we read it as short stalls of a tunnel, which overflow the queues of the heaviest ways
+first. About 25 ways carry over 100 Mbit/s in every placement that we have seen, and those between the
+routers of one core cannot be avoided.
+
+Such a burst shows as a plateau in the longest delay, at 550 to 700 ms, and most seconds have one. So
+300 ms needs either six seconds with no loss anywhere, or a resend within it, on paths whose round
+trip alone is up to 300 ms. Repairing losses between two routers would do it here, where the real
+round trip is 2 ms, but not on a real link of 30 ms. We did not build it.
+
+### The last runs collapsed
+On a third set of 51 machines, c2d5900 was overloaded from its first second in all four runs. Three with
+the cut refused 2,938,168, 3,279,896 and 3,328,416 of 60 million, and one of 16 s with a partition 3,324,320.
+It is the old pattern, in which flows leave their paths and the longer paths fill the lines:
+
+| Half seconds from time 0 | 1 | 2 | 3 | 4 | 5 | Timeouts in the run; false ones |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mean line in the run that held, Mbit/s | 814 | 854 | 930 | 1,044 | 997 | 174,637; 37,327 |
+| In the first of these | 795 | 975 | 1,138 | 1,307 | 1,379 | 5,377,392; 2,565,961 |
+
+Three things had changed at once, which was our mistake: the machines (14% more CPU in a bare test), the
+speeds given to the plan, and the code. The code has more probes after a loss amid noise (82a687b) and a
+batching wait that grows sooner and further (fdbc9ee, 30dc355).
+
+We then ran c2d5900 and a build from about cd1b48a on two groups of 13 machines, and swapped them: 105
+members, 750,000 a second for 8 s. All four runs were calm and refused nothing. The newer resent 1,064 and
+10,058 messages where the older resent 145 and 4,629, and its hosts took 3 and 6% more CPU. That neither
+clears the code nor convicts it. **Open:** alternate 51e7751 and c2d5900 at full size on one set of machines.
+
+## Hundreds of machines
+A run on 1,000 was planned (27 s of CPU, 4 MB packed) and rehearsed, but the machines were refused:
+too little of our machine time was left. One run used 400: 64 of 2 cores for the busiest nodes, the fastest of them for the
+very busiest, and 336 of 1. Idle tunnels close there, so a script kept them open. On 7af7158, at 12 ms:
+
+| Offered | Delivered | Refused | Unknown | Median; longest | Promises |
+| --- | --- | --- | --- | --- | --- |
+| 60,005,827 in 30 s | 57,121,177 | 2,843,648 | 222,871 | 100 ms; 24 s | `failover_1s` and `busy_when_overloaded` broken |
+
+It was overloaded before the cut, and stayed so without collapsing. We had expected the busiest router
+to give way. Its machine carried 1.24 Gbit/s with a quarter of its two cores idle, and no machine of
+two cores was full; 25 of one core were, with 0.3 of it stolen. A thousand machines would halve the load
+of those, so that run may do better than this one. Messages were compared by count only
+(`unreconciled`), and one machine lacked 47 sessions at time 0. The largest part had 41 KB.
+
+The rehearsal, of 16 members at 350,000 a second on 10 machines of 2 cores and 30 of 1, was calm, with
+no delay over 134 ms, until its cut. Then one way lost a fifth of its packets, and 23,875 messages were
+refused. The forecast knows one detour for each flow, and on so few members that is a poor guess.
 
 ## The checker
 `saved_segments_stay` was flagged in several early runs, up to 3,292 times. Those were two gaps in the
@@ -162,5 +253,8 @@ It has not been flagged in any run since.
 - A ramp and two runs were spoiled by a `--start-at` that was too near. The full network needs 30 to 38 s.
 - A way within one site carries four times as much in a bare test, and we weighed it so. In a lab it
   lost packets at 435 Mbit/s, since one stall of the tunnel overflows its queue.
+- We rated machines up to 15% above the mean for their CPU, and the placement filled their lines by as
+  much. Most lost packets then came from four of them. The last runs had such ratings flattened, but
+  collapsed, so they do not say whether that helps.
 - We expected the cut to decide `worst_delay_ms`. In a run at 1,000,000 a second the cut cost 250 ms,
   and the figure was 563, from a machine that stalled in the second before it.

@@ -61,6 +61,37 @@ other tenants in that run, so the two runs do not settle it; the price stayed. T
 from the first in two constants, and were not committed. The floor of 259 is what two routers of one
 core exchange.
 
+### Cores, lines and ways, each against its own limit
+The search above knew one load for a machine, in no real unit, and no machine's size. So it put as much
+on a machine of 2 cores to spare a way as on one of 8, and gave the busiest machine six more routers
+for the same reason. Now each of the three is a share of what fills it, and `--cores` gives the size.
+
+The prices of CPU are fitted to one run on 51 machines. Hosts take 4.5 µs for a message at each end,
+routers 0.8 µs, and either 10 µs a datagram; that is right to about 0.1 of a core for each role. The
+tunnel's 2.5 µs a message and 22 µs a datagram are right only to 0.26 of its 0.9, since machines differ. We
+added 3 µs a message for the hypervisor, which is a guess from stolen time. The limits of lines and ways are
+judged from where packets were lost.
+
+A way now pays for datagrams too. Two ways of 30 and 37 thin links had stalled in both of two runs,
+with half the packets of ways that did not.
+
+The peak with no fault, **by the new model**, which favours the search that uses it:
+
+| Machines | Search | Fullest CPU | Fullest line | Ways over half full | Messages/s on the mean; the busiest line |
+| --- | --- | --- | --- | --- | --- |
+| 51 of 5 cores | One load (90dda6e) | 1.00 | 1.03 | 36 | 222,000; 489,000 |
+| | **Three** | 0.83 | 0.89 | 23 | 233,000; 437,000 |
+| 64 of 4 cores | One load | 1.07 | 0.92 | 23 | 185,000; 448,000 |
+| | **Three** | 1.03 | 0.89 | 21 | 192,000; 437,000 |
+
+**Runs have not shown a gain.** The two never met the same machines or the same endpoint code, and the
+older one's two runs were no worse ([many-machines.md](many-machines.md)). In the new one's three calmer runs no
+way of many links stood out, and most losses had moved from the busiest machine to the next busiest.
+
+Two heavy neighbours never move one by one, so they stayed on whichever machine they first met: one of
+speed 1.01 where 1.10 was to be had. After the hot passes, any two machines may now trade all their
+nodes (cd1b48a).
+
 ### Heat
 Single moves get stuck: two heavy neighbours never join if either move alone does harm. So for 200
 passes each harm is overrated at random, by less and less. Messages a second through the mean line,
