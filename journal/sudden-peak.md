@@ -17,7 +17,7 @@ the losers have no commit.
 | Round | Measured | Kept |
 | --- | --- | --- |
 | 1. Offers of bundles lapsed on idle links, so a peak began with plain packets. Keepalives now renew them (`3b5d3a8`) | No gain that we could show: 1.3 to 3.6 million refused with and without | Yes; it also serves the links that a failover moves to |
-| 2. On an overloaded quarter, 43,000 of the routers' 108,000 datagrams a second were keepalives, filling the gaps of thin links. The bar for the quick pace now rises with the wait (`79d3cf3`) | Routers -3.4%, side by side | Yes |
+| 2. On an overloaded quarter, routers sent 43,000 keepalives a second in 108,000 datagrams, most of them to fill the gaps of thin links. The bar for the quick pace now rises with the wait (`79d3cf3`) | Routers -3.4%, side by side | Yes |
 | 3. Routers prefetch all their tables on waking | Routers -3%, 1.6% in all. Prefetching the queues' tails as well: nothing | No: 70 lines in nine files |
 | 4. Hosts starved while routers did not, so hosts were put ahead of small routers | Far worse: 5.7 million refused, against 20,078 with the old order. Both runs met a noisy host | No |
 | 5. The reverse: routers three steps of niceness further ahead (`7f7fa25`), then three more (`30dc355`) | Quarter: 391 false timeouts against 14,479, which also bore a profiler. Full size: 401 ms across the cut against 556 | Yes |
@@ -49,6 +49,9 @@ of which 60% is the kernel's. Both profiles are flat: no function has over a ten
 
 Thin links pay for round 2. On a crowded machine a link under 280 packets a second may get no quick warning, and its
 senders then find a cut by their own timeouts, which [took 150 to 390 ms longer](keepalives.md).
+
+These rounds were measured on one machine only. On many, `c2d5900` collapsed at 2,000,000 a second where an earlier
+commit had not, on a slower fleet. Whether they are the cause is [open](many-machines.md).
 
 Work that has nothing to do with the nodes still drives the wait to 32 ms. We hoped that the length of the run queue
 would tell the two apart, but it read 240 on a machine with five idle cores, so we did not build on it.
