@@ -13,8 +13,6 @@ use crate::SharedPath;
 /// A lane this much slower than its route's best is treated as one that loses packets, so a link
 /// cannot hold messages up by teaching senders to wait.
 const MAX_QUEUE: Duration = Duration::from_millis(250);
-/// A shorter queue is no sign of congestion.
-const CONGESTED: Duration = Duration::from_millis(150);
 /// No longer queue is expected of a new lane, even if most of a host's traffic meets it.
 const MAX_USUAL_QUEUE: Duration = Duration::from_millis(70);
 
@@ -112,16 +110,16 @@ impl Paths {
         record.is_struck() && record.lost < sent && self.parts.marked(parts).all(|it| it.is_sound())
     }
 
-    /// Whether a lane shows neither loss nor queues.
-    pub fn is_clear(&self, key: LaneKey) -> bool {
-        let Lane { record, parts, .. } = &self.lanes[key];
+    /// Whether a lane shows no loss, and its route no congestion.
+    pub fn is_clear(&self, key: LaneKey, now: Mono) -> bool {
+        let Lane { record, parts, route, .. } = &self.lanes[key];
         let is_doubted = || self.parts.marked(parts).any(|it| it.doubt.is_likely());
         let is_losing = if self.noise.is_high() {
             !record.vouches() || is_doubted()
         } else {
             record.is_struck() && is_doubted()
         };
-        !is_losing && !record.is_queued
+        !is_losing && !self.jams.hold(*route, now)
     }
 
     /// Whether the lane or one of its parts has something to prove.
@@ -182,7 +180,6 @@ impl Paths {
         let queued = excess - least.get();
         self.mean_queue = blend(self.mean_queue, queued.min(2 * MAX_QUEUE), 64);
         lane.record.answer(sent, in_order && queued < MAX_QUEUE);
-        lane.record.is_queued = queued >= CONGESTED;
         if queued < MAX_QUEUE {
             self.toll.add(least.get() / lane.parts.len().max(1) as u32);
             self.speak_for(key, size, sent, in_order, now);

@@ -10,6 +10,7 @@ mod detour;
 mod diagnosis;
 mod doubt;
 mod evidence;
+mod jams;
 mod lane;
 mod noise;
 mod outliers;
@@ -33,6 +34,7 @@ pub(crate) use self::detour::{Daring, Detour, Tried};
 use self::diagnosis::Diagnosis;
 use self::doubt::Doubt;
 use self::evidence::Evidence;
+use self::jams::Jams;
 use self::lane::Toll;
 pub(crate) use self::lane::{Lane, Timing};
 use self::noise::Noise;
@@ -91,6 +93,7 @@ pub(crate) struct Paths {
     pub lanes: SlotMap<LaneKey, Lane>,
     pub parts: Parts,
     pub noise: Noise,
+    pub jams: Jams,
     pub requests: VecDeque<Request>,
     evidence: Evidence,
     routers: Routers,

@@ -19,8 +19,6 @@ pub(crate) struct Record {
     /// When the latest packets that were answered, and that were lost, had been sent.
     pub answered: Mono,
     pub lost: Mono,
-    /// The last answer had waited in a queue.
-    pub is_queued: bool,
     /// Losses since the last answer, and answers since the last loss.
     pub losses: u8,
     streak: u8,

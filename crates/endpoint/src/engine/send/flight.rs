@@ -126,6 +126,10 @@ impl Session {
         {
             let is_first = self.needs(sent.piece.cargo);
             if is_first {
+                // A queue on a lane that the session has left holds up nothing more.
+                if self.favourite.is_some_and(|it| it.key == sent.lane) {
+                    cx.paths.jams.note(self.route, timing.queued, now);
+                }
                 self.judge_lag(&sent, timing.queued, cx);
                 cx.patience.observe(&timing, now);
                 if timing.queued > LONG_QUEUE {

@@ -109,7 +109,8 @@ impl Session {
     /// Whether its lane shows no sign of the overload that the host meets. The throttle then spares
     /// it, so that a peer behind a bad link does not hold up payments to all the others.
     pub fn has_clear_way(&mut self, cx: &mut Shared) -> bool {
-        !self.is_silent && self.choose(cx).is_some_and(|it| cx.paths.is_clear(it.favourite.key))
+        !self.is_silent
+            && self.choose(cx).is_some_and(|it| cx.paths.is_clear(it.favourite.key, cx.now.mono))
     }
 
     /// Whether congestion has kept the next new message waiting for too long.
