@@ -53,6 +53,22 @@ the same paths. A search over sets of faulty links is exact, but a dead machine 
 - **The throttle spares clear paths.** A peer behind an unavoidable bad link looks like overload, and its host then
   refused payments to everybody else. Nobody had reported that; the new trial found it.
 
+## The throttle leaked
+
+Sparing clear paths passed every simulated overload, and broke the real one. 24 members on two cores, with 20,000
+messages a second raised to 320,000 for 7 s; the variants ran side by side, on a machine with other work:
+
+| A path is spared | Commit | Median delay, ms | Outcome unknown |
+| --- | --- | --- | --- |
+| Never | 90dda6e | 256, 287 | 0 |
+| If its last answer was prompt | 2d0df57 | 2,228, 2,523 | 119,563; 130,177 |
+| If its route's last answer was | | 1,737, 1,868 | 70,122; 120,661 |
+| If its route had no late answer for 2 s | | 1,000, 1,196 | 0; 3,757 |
+| **And at most three routes had one** | d708109 | 291, 315, 393 | 0 |
+
+A flow has 50 paths, so it always found one with no late answer yet. And a starved machine still gives some prompt
+answers. The simulator has slow links but no slow hosts, so it could show neither.
+
 ## Amid scattered loss
 
 One loss then says nothing, and cases are the wrong tool. We first gave them a weight and a share for chance. Flows
