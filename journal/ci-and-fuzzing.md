@@ -21,17 +21,61 @@ on a busy machine. None failed.
 
 ## A cold CI
 
-CI must take under 20 minutes on 2 cores. We timed its parts on a busy machine, at 2ddf162 and
-2c2203f, and not the whole on 2 cores.
+CI must take under 20 minutes on 2 cores. Run whole, from a new clone with the crates downloaded, it
+came too close. Each column is one run, held to 2 cores of a machine that was full of other work.
 
-| Part | Cost |
+| Seconds | 90dda6e | 23f28d8 |
+| --- | --- | --- |
+| `clippy`, with the C libraries | 186 | 203 |
+| Building the tests | 427 | 448 |
+| The tests with real networks | 407 | 219 |
+| All other tests | 53 | 79 |
+| The audit's own checks | 24 | 23 |
+| **In all** | **1,110** | **974** |
+
+- **One lab per core, four at most.** We had feared that labs side by side would fail on their time
+  limits. A loaded test lab takes 0.5 to 0.7 cores, and four on 2 cores passed four runs of four.
+- **Less to build.** The examples are linted but not built. Without optimisation across code units,
+  `control` compiles in 49 CPU-seconds in place of 65, and the simulator's tests took 39 s for 37. The
+  table does not show that gain: the tree had grown, and the machine's load differed.
+- One codegen unit for `lab` saved 19 of its 146 CPU-seconds, but made the simulator's tests a quarter
+  slower, so we left it.
+- Every step now runs whichever fails. One failed test used to hide the doc tests and the audit's checks.
+
+## What made tests fail by chance
+
+We ran four labs on one core to provoke failures, and found two causes.
+
+**Starved replicas.** The lab ran replicas at niceness 12 and 17, which suits a machine that the lab
+itself fills. Beside any other busy program they got 2% of a core, gave no reply in 2 s, and broke
+promise 5. Our first cure (in the history of `tests/network/harness/turn.rs`) ran the greedy tests
+alone. That took 234 s on 3 cores in place of 142, and does nothing against other programs. Now a lab
+of under 64 nodes ranks nobody.
+
+| Four labs on one core | Tests that failed, of 56 to 58 |
 | --- | --- |
-| `clippy`, with the C libraries | 3.7 CPU-minutes |
-| Building the tests | 9.9 CPU-minutes, a quarter of it for `lab` and its unit tests |
-| The tests with real networks | 8.4 minutes while starved, of which 2.5 were CPU |
+| Ranked, three runs | 7, 5, 7 |
+| Not ranked, one run | 2, in the two labs that were still ranked |
 
-On 2 cores that is about 15 minutes, and the unit tests come on top. These builds were not
-incremental, and CI's now are not either. One codegen unit for `lab` saved 19 of its 146 CPU-seconds,
-but made the simulator's tests a quarter slower, so we left it. The network tests mostly wait, and two
-at a time would save about four minutes. We did not try it: they have time limits, and a flaky CI
-costs more.
+One of those two, the plan for three machines, has been unranked since. The other is SCION's default
+topology, which has over 64 nodes. On a starved machine `lab up` can take its silent replicas for
+settled ones, and return before all paths exist.
+
+**A restart that no neighbour noticed.** The doctor's test turned a parent link into a peering link and
+restarted the member within 10 ms. Nobody dials over a peering link, so the parent heard of it only when
+it next used its dead connection: after 0 to 32 s in 20 tries, against a limit of 15. We first blamed the
+easing after a restart, but waiting for that to lengthen did not reproduce it. Greeting over every
+peering link would cost a handshake for each at every start. So the test's restart now takes 2 s, which
+BFD notices, and the manual states the delay.
+
+## The core mesh beyond CI
+
+`a_core_mesh_stays_within_bounds_and_diverse` has 11 cores, because larger meshes take minutes. We ran
+them once, with 24 neighbours each, on ada92ce.
+
+| Cores | Segments kept, and the cap | Signatures made, and checked, for each | Pairs that two links can part | Seconds |
+| --- | --- | --- | --- | --- |
+| 30 | 39,420 of 43,500 | 2.6, 4.0 | 0 | 36 |
+| 60 | 168,840 of 177,000 | 2.6, 4.3 | 0 | 224 |
+
+Both are just over the 4.0 checks that the test allows its 11 cores.
