@@ -111,6 +111,12 @@ Full size at 60,000 messages a second, with the cut and the stampede of `stamped
 all their answers after 284 ms. The worst message took 387 ms; the baseline's, with three links cut
 at 50,000 a second and no stampede, took 232 ms, so this does not show that a stampede is free.
 
+Like for like, at a quarter of the size (c0271ae): 105 members on 12 cores of an idle machine, 25,000
+messages a second, a cut that hits 3,000 endpoints, and the same seed with and without a stampede of
+2,000. Alternated, the worst message took 148, 168 and 160 ms with it, and 160, 163 and 158 ms without.
+So failover is no slower while there is CPU to spare; the lab used 8.5 cores. On 6 or 7 cores of a
+busy machine, runs took 0.5 to 0.9 s with it and 1.2 to 8.6 s without, which shows only the noise.
+
 ## When a domain replaces all its keys
 
 Then 32,760 routes really need new segments within seconds. Asking for smaller sets in a lane with
