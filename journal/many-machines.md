@@ -2,7 +2,7 @@
 
 The target is 2,000,000 messages a second on at most 256 cores, with a worst delay of 300 ms across
 a cut. **That is missed.** On 51 machines of 5 cores the network has delivered that rate, and once kept every
-promise with it, but no run's worst delay was under 750 ms, and [the last four runs collapsed](#the-last-runs-collapsed).
+promise with it, but no run's worst delay was under 750 ms, and [on slower machines it collapses](#the-last-runs-collapsed).
 
 All machines here are virtual. Their traffic goes through a tunnel, one thread on each machine's own
 cores. They differ twofold in speed, and other tenants take up to two cores from one or another of
@@ -222,8 +222,23 @@ batching wait that grows sooner and further (fdbc9ee, 30dc355).
 
 We then ran c2d5900 and a build from about cd1b48a on two groups of 13 machines, and swapped them: 105
 members, 750,000 a second for 8 s. All four runs were calm and refused nothing. The newer resent 1,064 and
-10,058 messages where the older resent 145 and 4,629, and its hosts took 3 and 6% more CPU. That neither
-clears the code nor convicts it. **Open:** alternate 51e7751 and c2d5900 at full size on one set of machines.
+10,058 messages where the older resent 145 and 4,629, and its hosts took 3 and 6% more CPU. That settled
+nothing, so we alternated three builds at full size on a fourth set, with one plan. It was as slow as the
+third in the bare test. Runs of 14 s and 28 million messages, with the cut at 8 s:
+
+| Build | Refused | Unknown | Resent | False timeouts |
+| --- | --- | --- | --- | --- |
+| 51e7751 | 1,846,361; 1,413,388 | 2,164; 1,028 | 2.1; 1.8 million | 1.3; 1.0 million |
+| d708109 | 1,053,845; 2,853,785 | 876; 15,733 | 1.6; 2.4 million | 0.6; 1.1 million |
+| The same, with false notices counting as noise (a local patch, dropped) | 1,860,857; 2,498,180 | 5,297; 12,091 | 1.7; 2.3 million | 0.8; 1.1 million |
+
+The build that had held every promise collapsed too, so our suspicion of the code was wrong; two runs each
+cannot show a smaller difference. What remains is the machines and the flattened speeds, which both
+collapsing sets had and which we did not separate. Either way the margin is thin, and a small shortfall
+costs far more than its size, because flows still scatter.
+
+In both runs of d708109, and in the run on 400 machines, one machine lacked up to 81 sessions at time 0. Where
+the report gave a reason, it was that no path was known yet. We did not find why.
 
 ## Hundreds of machines
 A run on 1,000 was planned (27 s of CPU, 4 MB packed) and rehearsed, but the machines were refused:
