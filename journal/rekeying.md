@@ -90,7 +90,7 @@ announcement alone would not do: whoever had stolen the old key could replay it 
 **Two paths first, not one.** One down and one core segment would halve the checks in the first
 seconds. But old paths lapse after 9 s, so a second round would have to follow at once, or a cut would
 find flows without a spare. For the same reason core segments come from two near cores, though one would
-save half of their checks. Neither variant was built. The full sets follow over a minute: a usual
+save half of their checks. Neither variant was built. The full sets then followed over a minute: a usual
 lookup costs about 7 ms at host and replica, and there are 32,760.
 
 **Superseded offers are not withdrawn.** Withdrawing them made every pool choose anew among whatever
@@ -109,8 +109,55 @@ had arrived, and again later. Leaving them makes a change of keys look like a ro
 - **"Partial means ask again."** A core with only old segments of a member called its part partial, so
   its peers gathered the whole set again every 300 ms. Ending that cut their questions from 52,000 to 17,000.
 
+## Six paths for 80 s
+
+Routes then held about 6 paths from 6 s after the change until their full set came, 20 to 80 s after it.
+We first measured what that was worth. A route is *weakened* if two links, or one router anywhere, can
+take all its paths although one of its old paths avoided them:
+`cargo run --release -p tessa-lab --example rollover -- tessaline.topo 20 1 refill`. It has 8,400 routes,
+of which 3,900 are touched. One run each, with no CPU time.
+
+| Weakened by two links; by a router | At 8 s | 12 s | 20 s | 30 s | 50 s | Checks in 9 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before (eb4cdb1) | 2,089; 1,210 | 2,089; 1,210 | 2,089; 1,210 | 1,771; 1,024 | 1,062; 594 | 234,000 |
+| Full sets at 4.5 to 8 s (6a17534) | 3; 0 | 3; 0 | 3; 0 | 3; 0 | 3; 0 | 625,000 |
+| Three steps (b9baa2d), kept | 4; 0 | 469; 176 | 328; 102 | 71; 12 | 3; 0 | 301,000 |
+
+In both new rows the old paths stay as spares until 9 s, which was always allowed.
+
+The middle row is the best in the simulator and did not fit the machine. With real processes the
+servers were still answering 2,300 lookups a second 12 to 17 s after the change, and seven replies took
+over 2 s. About two thirds of its checks were core segments between all pairs of cores, which remove
+only a quarter of the weakness. So the second step now fetches just the down segments, and at a core its
+own core segments. The rest follows at 9 to 36 s, and at once for a sender that is stranded.
+
+Wrong guesses:
+
+- **"Make more paths of the same few segments; that costs no signature."** On 210 networks, 6, 12 and 32
+  paths left 948, 948 and 949 routes weakened by two links. The segments were the limit, and 32 paths
+  pushed the spares out besides.
+- **"The first step is slow because hosts ask too early."** It takes 40,000 lookups where 15,000 would
+  do. Asking only once a beat while answers were empty, in a working copy, still took 37,000 and 42,000, and
+  8.4 and 7.0 s. About half of those lookups or more had no answer in the 5 s, empty or not.
+
+Two runs that got only 14 to 17 cores collapsed, one of them on 90dda6e. They also broke promise 3: hosts handed over
+segments whose keys had lapsed. One way to that was a set that waited for the other two of its lookup
+(b41154f, with a test). We did not show that it was the only one.
+
 ## What is left
 
-There is no margin to speak of, and on a machine with less to spare recovery takes longer: hosts slow
-down with their servers, and have 9 s. For up to 80 s a route has about 6 paths, not 32. They survive
-the loss of any one link that the old ones would have, but are not chosen to survive two.
+**The margin on the 5 s is no wider.** These runs of `rollover.yaml` shared the machine with other work:
+
+| | Ready, s | Median delay, ms | Recovered, s | Replies later than 2 s |
+| --- | --- | --- | --- | --- |
+| 90dda6e | 41 | 49 | 5.8 | 1 |
+| Full sets early | 43 | 61 | 5.6 | 7 |
+| Three steps, two working copies | 47; 45 | 61; 67 | 7.0; 6.8 | 0; 6 |
+
+No message took over 451 ms in any of them. Other changes and the machine's speed differ between the
+rows, so they neither show nor rule out that the second step slows the last routes of the first. With
+the workload's 78 destinations a member, the simulator alone needs 3.0 s, all of it pacing and round trips.
+
+A cut 3 s after the change and a dead router at 11 s, on the copy that asked once a beat, delayed one
+flow by 1.3 s, whose paths may not touch that domain; before, 17 flows took up to 2.8 s. That is one run of
+each, and failover changed in between. From 9 s to about 30 s, 6% of routes are still weakened.
