@@ -148,6 +148,9 @@ impl Route {
         let first = !self.settled;
         let rejected = sets.iter().any(|fetched| fetched.forged + fetched.lapsed > 0);
         let forbidden = (found == 0).then(|| self.rejection(sets, host, now.wall)).flatten();
+        // A server that has yet to hear of a dead link may have chosen its few segments over it.
+        let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
+        gaps.partial |= found == 0 && segments(sets).into_iter().flatten().any(is_blocked);
         let earlier = take(&mut self.paths);
         let mut clear = paths.iter().filter(|p| self.is_clear(p, host)).take(FEW_PATHS).count();
         for old in self.clear_first(&earlier, host) {

@@ -91,3 +91,12 @@ fn a_peer_whose_own_links_are_down_causes_no_wide_lookup_and_no_hurry_at_further
     assert!(bench.lookups() - lookups <= 1, "{}", bench.lookups() - lookups);
     assert_eq!(bench.segments_sent, sent);
 }
+
+#[test]
+fn no_path_is_not_final_while_the_host_knows_of_more_dead_links_than_its_server() {
+    let mut bench = Bench::new(1);
+    bench.link_state(BOB, 1, &[1, 2]);
+    bench.want();
+    bench.run(SECOND);
+    assert_eq!(bench.last_refusal(), Some(&NoPaths::Partial(ia(BOB))));
+}
