@@ -4,7 +4,7 @@
 //! three steps, of which the first two go in batches with the host's other routes:
 //!
 //! 1. just enough to send, and as a rule to outlast one link, while the old paths serve as spares;
-//! 2. before those end, the usual choice of ways into the destination and, at a core, out of it;
+//! 2. once all routes have that, the usual choice of ways into the destination and, at a core, out of it;
 //! 3. the full set, whose core segments cost more than all the rest.
 
 use std::ops::{Range, RangeInclusive};
@@ -29,14 +29,14 @@ pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 /// How many it makes in the second step.
 const SECOND_PATHS: usize = 16;
 
-/// That follows the first step by this long. So it is as evenly spread, and where servers are slow
-/// it gives way to the routes that have no new path yet.
-const SECOND_STEP_AFTER: Duration = Duration::from_secs(4);
+/// That follows the first step by this long. So it is as evenly spread, and even where servers are
+/// slow, all routes have had their first step by then.
+const SECOND_STEP_AFTER: Duration = Duration::from_secs(12);
 
 /// When a host in a large network begins to fetch full sets, counted likewise, and for how long.
 /// Its first ones bring the core segments, so hosts begin at different times.
-const REFILL_FROM: Range<Duration> = Duration::from_secs(9)..Duration::from_secs(21);
-const REFILL_FOR: Duration = Duration::from_secs(15);
+const REFILL_FROM: Range<Duration> = Duration::from_secs(24)..Duration::from_secs(40);
+const REFILL_FOR: Duration = Duration::from_secs(24);
 
 /// The least of either in a small network: beaconing has settled, and the old paths last longer.
 const REFILL_LEAST: Duration = Duration::from_secs(3);
@@ -116,9 +116,7 @@ impl Recovery {
     pub fn on_answer(&mut self, paths: Option<&[Path]>, is_forbidden: bool) -> Next {
         self.tries = self.tries.saturating_add(1);
         match paths {
-            // With spares beside them, any first paths will do until the second step.
-            Some(_) if !self.is_second_step || self.tries >= NARROW_TRIES => Next::Done,
-            Some(paths) if self.is_robust(paths.iter()) => Next::Done,
+            Some(paths) if self.is_robust(paths.iter()) || self.tries >= NARROW_TRIES => Next::Done,
             None if is_forbidden || self.tries >= NARROW_TRIES => Next::Wider,
             _ => Next::Again,
         }
