@@ -29,9 +29,9 @@ pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 /// How many it makes in the second step.
 const SECOND_PATHS: usize = 16;
 
-/// That follows the first step by this long. So it is as evenly spread, and even where servers are
-/// slow, all routes have had their first step by then.
-const SECOND_STEP_AFTER: Duration = Duration::from_secs(12);
+/// That follows the first step by this long, in a small and in a large network. So it is as evenly
+/// spread, and even where servers are slow, all routes have had their first step by then.
+const SECOND_STEP_AFTER: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
 
 /// When a host in a large network begins to fetch full sets, counted likewise, and for how long.
 /// Its first ones bring the core segments, so hosts begin at different times.
@@ -128,12 +128,13 @@ impl Recovery {
     }
 
     /// Goes on to the second step and returns when, unless that is done or the `refill` comes in time.
-    pub fn second_step(&mut self, refill: Mono, beat: &Beat, now: Mono) -> Option<Mono> {
+    pub fn second_step(&mut self, refill: Mono, host: &Host, now: Mono) -> Option<Mono> {
         if self.is_second_step || refill <= self.began + DISTRUST_GRACE {
             return None;
         }
         (self.is_second_step, self.tries) = (true, 0);
-        Some(beat.after(SECOND_STEP_AFTER - BEAT / 2, now).min(refill))
+        let after = pause_by_size(&host.trust, SECOND_STEP_AFTER.end).max(SECOND_STEP_AFTER.start);
+        Some(host.beat.after(after - BEAT / 2, now).min(refill))
     }
 
     /// The least time until the next try.
@@ -200,9 +201,10 @@ pub(super) fn is_new(segment: &Segment, now: Wall) -> bool {
 /// When a route whose paths began to lose trust at `began` fetches its full set.
 pub(super) fn refill_at(began: Mono, host: &mut Host, now: Mono) -> Mono {
     let turn = (REFILL_FROM.end - REFILL_FROM.start).mul_f32(host.beat.0.div_duration_f32(BEAT));
-    let from = pause_by_size(&host.trust, REFILL_FROM.start + turn).max(REFILL_LEAST);
-    (began + from).max(now)
-        + pause_by_size(&host.trust, REFILL_FOR).max(REFILL_LEAST).mul_f32(host.rng.f32())
+    // The work grows with the hosts that ask, and with the segments that each must check.
+    let scaled =
+        |pause| pause_by_size(&host.trust, pause_by_size(&host.trust, pause)).max(REFILL_LEAST);
+    (began + scaled(REFILL_FROM.start + turn)).max(now) + scaled(REFILL_FOR).mul_f32(host.rng.f32())
 }
 
 /// When paths with these verdicts are next judged, if some are losing trust and still allowed.

@@ -346,7 +346,7 @@ impl Route {
     fn end_step(&mut self, helps: bool, latest: Duration, host: &mut Host, now: Mono) {
         let Some(mut recovery) = self.recovery.take() else { return };
         self.refill(recovery.began, latest, host, now);
-        match recovery.second_step(self.due, &host.beat, now).filter(|_| helps) {
+        match recovery.second_step(self.due, host, now).filter(|_| helps) {
             Some(due) => (self.recovery, self.due) = (Some(recovery), due),
             None => self.breadth = host.options.breadth,
         }
