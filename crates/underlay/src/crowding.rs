@@ -17,7 +17,7 @@ use tessa_clock::Mono;
 const LONGEST_WAIT: Duration = Duration::from_millis(32);
 /// With this share of the machine idle, the usual wait will do. As the share falls to [`FULL`],
 /// the wait grows by a constant factor for each percent, up to the longest.
-const ROOMY: f64 = 0.46;
+const ROOMY: f64 = 0.36;
 const FULL: f64 = 0.03;
 /// The time constant with which the wait follows that, and the same on a full and a roomy machine.
 const SETTLES_IN: Duration = Duration::from_millis(700);

@@ -69,8 +69,8 @@ fn niceness(spec: &NodeSpec) -> i32 {
         (Role::Router, false) => 5,
         // A host adds up to 9 to this, once it knows its load.
         (Role::Host, _) => 5,
-        (Role::Control, true) => 12,
-        (Role::Control, false) => 17,
+        (Role::Control, true) => 10,
+        (Role::Control, false) => 14,
     }
 }
 
