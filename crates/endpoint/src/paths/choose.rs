@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 
-use super::price::{FAULT, LONG_QUEUE, Priced};
+use super::price::{FAULT, LONG_QUEUE, Priced, cheapest};
 use super::{Lane, LaneKey, PartId, Paths, RouteKey};
 use crate::engine::SessionKey;
 
@@ -58,9 +58,9 @@ impl Paths {
         });
         let route = &self.routes[by.route];
         let faults = |it: &Priced| {
-            prices.diagnosis.faults_besides(route.exposure(&route.candidates[it.place]))
+            FAULT * prices.diagnosis.faults_besides(route.exposure(&route.candidates[it.place]))
         };
-        let best = *prices.list.iter().min_by_key(|it| it.total + FAULT * faults(it))?;
+        let best = *cheapest(prices.list.iter(), FAULT * prices.diagnosis.fewest_faults(), faults)?;
         let missed = || all.iter().filter(|it| it.base < best.total);
         let is_hindered = missed().next().is_some() || prices.down < best.total;
         for priced in missed().filter(|it| it.doubted > 0) {

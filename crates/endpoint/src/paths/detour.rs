@@ -10,7 +10,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessa_clock::Now;
 
-use super::price::{FATHOMED, FAULT, Priced};
+use super::price::{FATHOMED, FAULT, Priced, cheapest};
 use super::{Chooser, Lane, LaneKey, PartId, Paths};
 
 /// What a copy gives up to avoid one more part of another copy, or of a lost one. It grows with
@@ -89,16 +89,17 @@ impl Paths {
                         && common.iter().any(|part| !exposure(it).contains(part))
                     || places.len() < need.spread && it.doubted == 0 && !places.contains(&it.place)
             };
-            let cost = |it: &&Priced| {
+            let surcharge = |it: &Priced| {
                 let times = |part| shunned.iter().filter(|it| *it == part).count().pow(2);
                 let shared: usize = exposure(it).iter().map(times).sum();
                 let is_same = need.copies == 1 && need.tried.places().next() == Some(it.place);
-                it.total
-                    + SHARED_PART * shared as u32
+                SHARED_PART * shared as u32
                     + SAME_LANE * u32::from(is_same)
                     + FAULT * diagnosis.faults_besides(exposure(it))
             };
-            let Some(next) = prices.list.iter().filter(helps).min_by_key(cost) else { break };
+            let (paths, floor) =
+                (prices.list.iter().filter(helps), FAULT * diagnosis.fewest_faults());
+            let Some(next) = cheapest(paths, floor, surcharge) else { break };
             if places.is_empty() {
                 common.extend_from_slice(exposure(next));
             }

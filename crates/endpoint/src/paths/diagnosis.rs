@@ -43,20 +43,30 @@ impl Diagnosis {
     /// The faults, beyond those already convicted, that the losses need if `sound` are all sound.
     /// A lane with no other part counts as one.
     pub fn faults_besides(&self, sound: &[PartId]) -> u32 {
-        let causes: SmallVec<[&Cause; 32]> =
-            self.causes.iter().filter(|it| !sound.contains(&it.part)).collect();
-        let convicted = causes.iter().filter(|it| it.is_convicted);
-        let mut open = convicted.fold(self.lanes, |open, it| open & !it.lanes);
+        let causes = self.causes.iter().filter(|it| !sound.contains(&it.part));
+        let mut open = self.unexplained(sound);
         let mut faults = 0;
-        while let Some(most) = causes
-            .iter()
-            .map(|it| it.lanes & open)
-            .max_by_key(|it| it.count_ones())
-            .filter(|&it| it != 0)
+        while open.count_ones() > 1
+            && let Some(most) = causes
+                .clone()
+                .map(|it| it.lanes & open)
+                .max_by_key(|it| it.count_ones())
+                .filter(|it| it.count_ones() > 1)
         {
             (open, faults) = (open & !most, faults + 1);
         }
         faults + open.count_ones()
+    }
+
+    /// So many faults are needed whichever parts are sound.
+    pub fn fewest_faults(&self) -> u32 {
+        u32::from(self.unexplained(&[]) != 0)
+    }
+
+    /// The lanes that no convicted part accounts for, if `sound` are all sound.
+    fn unexplained(&self, sound: &[PartId]) -> u64 {
+        let causes = self.causes.iter().filter(|it| it.is_convicted && !sound.contains(&it.part));
+        causes.fold(self.lanes, |open, it| open & !it.lanes)
     }
 }
 

@@ -81,6 +81,25 @@ impl Prices {
     }
 }
 
+/// The first of `paths` whose total and `surcharge` are the least. No surcharge is below `floor`, so
+/// most need not be worked out.
+pub(super) fn cheapest<'a>(
+    paths: impl Iterator<Item = &'a Priced>,
+    floor: Duration,
+    surcharge: impl Fn(&Priced) -> Duration,
+) -> Option<&'a Priced> {
+    let mut best = (None, Duration::MAX);
+    for path in paths {
+        if path.total + floor < best.1 {
+            let cost = path.total + surcharge(path);
+            if cost < best.1 {
+                best = (Some(path), cost);
+            }
+        }
+    }
+    best.0
+}
+
 impl Paths {
     pub(super) fn prices(&self, by: Chooser, now: Now) -> Prices {
         let route = &self.routes[by.route];

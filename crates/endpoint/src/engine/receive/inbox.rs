@@ -52,6 +52,11 @@ pub(super) enum Taken {
 }
 
 impl Inbox {
+    /// Starts loading the state of the next message.
+    pub fn prefetch(&self) {
+        tessa_underlay::prefetch_at(self.states.as_slices().0.as_ptr());
+    }
+
     /// Takes an authenticated chunk. `held` counts the bytes in its endpoint's inbox.
     pub fn take(&mut self, chunk: Chunk<'_>, held: &mut usize) -> Taken {
         if chunk.floor > self.floor {

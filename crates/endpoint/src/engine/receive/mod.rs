@@ -97,6 +97,7 @@ impl Receiver {
         let sessions = ids.filter_map(|id| self.sessions.get(&id)).map(Box::as_ref);
         sessions.clone().for_each(prefetch);
         for session in sessions {
+            session.inbox.prefetch();
             prefetch(&session.came_by[..]);
             prefetch(session.back.0.as_bytes());
         }

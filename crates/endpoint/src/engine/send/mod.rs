@@ -127,7 +127,7 @@ impl Sender {
             trace: false,
             extra_wait: Duration::ZERO,
             by_id: HashMap::default(),
-            timers: Timers::default(),
+            timers: Timers::new(),
             chores: BTreeSet::new(),
             probe_at: Mono::NEVER,
             failed: Vec::new(),
@@ -281,10 +281,12 @@ impl Sender {
     /// Acts on the deadlines that have passed.
     pub fn advance(&mut self) {
         let now = self.cx.now.mono;
-        while let Some((key, number)) = self.cx.timers.pop(now) {
-            if let Some(session) = self.sessions.get_mut(key) {
-                session.on_timer(number, &mut self.cx);
-                self.cx.to_pump.push(key);
+        while self.cx.timers.deadline() <= now {
+            for (key, number) in self.cx.timers.take_due(now) {
+                if let Some(session) = self.sessions.get_mut(key) {
+                    session.on_timer(number, &mut self.cx);
+                    self.cx.to_pump.push(key);
+                }
             }
         }
         while let Some(&(_, key)) = self.cx.chores.first().filter(|&&(at, _)| at <= now) {

@@ -1,9 +1,6 @@
 //! When each packet's receipt is due.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
-use slotmap::{SlotMap, new_key_type};
+use slotmap::{DenseSlotMap, new_key_type};
 use tessa_clock::Mono;
 
 use super::SessionKey;
@@ -12,47 +9,62 @@ new_key_type! {
     pub(super) struct TimerKey;
 }
 
-/// Nearly all are cancelled, and dropping those reads no session.
-#[derive(Default)]
+/// A packet, by its session and its number.
+type Packet = (SessionKey, u32);
+
+/// Nearly all are cancelled long before they are due. So they are kept in no order, and all are
+/// looked at only once the earliest might be.
 pub(super) struct Timers {
-    heap: BinaryHeap<Reverse<(Mono, SessionKey, u32, TimerKey)>>,
-    armed: SlotMap<TimerKey, ()>,
+    armed: DenseSlotMap<TimerKey, (Mono, Packet)>,
+    /// None is due before this.
+    earliest: Mono,
 }
 
 impl Timers {
+    pub fn new() -> Timers {
+        Timers { armed: DenseSlotMap::default(), earliest: Mono::NEVER }
+    }
+
     pub fn set(&mut self, due: Mono, session: SessionKey, packet: u32) -> TimerKey {
-        let key = self.armed.insert(());
-        self.heap.push(Reverse((due, session, packet, key)));
-        key
+        self.earliest = self.earliest.min(due);
+        self.armed.insert((due, (session, packet)))
     }
 
     pub fn cancel(&mut self, key: TimerKey) {
         self.armed.remove(key);
+        if self.armed.is_empty() {
+            self.earliest = Mono::NEVER;
+        }
     }
 
-    /// The next packet whose time has come.
-    pub fn pop(&mut self, now: Mono) -> Option<(SessionKey, u32)> {
-        while let Some(&Reverse((due, session, packet, key))) = self.heap.peek() {
-            if due > now && self.armed.contains_key(key) {
-                break;
-            }
-            self.heap.pop();
-            if self.armed.remove(key).is_some() {
-                return Some((session, packet));
-            }
+    /// Takes out the packets whose time has come, the most overdue first.
+    pub fn take_due(&mut self, now: Mono) -> Vec<Packet> {
+        let mut taken = Vec::new();
+        if self.earliest <= now {
+            self.earliest = Mono::NEVER;
+            self.armed.retain(|_, &mut (due, packet)| {
+                if due <= now {
+                    taken.push((due, packet));
+                } else {
+                    self.earliest = self.earliest.min(due);
+                }
+                due > now
+            });
         }
-        None
+        in_order(taken)
     }
 
     pub fn deadline(&self) -> Mono {
-        self.heap.peek().map_or(Mono::NEVER, |timer| timer.0.0)
+        self.earliest
     }
 
     /// The packets that are still awaited, the most urgent first.
-    pub fn awaited(&self) -> Vec<(SessionKey, u32)> {
-        let mut timers: Vec<_> =
-            self.heap.iter().map(|it| it.0).filter(|it| self.armed.contains_key(it.3)).collect();
-        timers.sort_unstable();
-        timers.into_iter().map(|(_, session, packet, _)| (session, packet)).collect()
+    pub fn awaited(&self) -> Vec<Packet> {
+        in_order(self.armed.values().copied().collect())
     }
+}
+
+fn in_order(mut timers: Vec<(Mono, Packet)>) -> Vec<Packet> {
+    timers.sort_unstable();
+    timers.into_iter().map(|(_, packet)| packet).collect()
 }

@@ -4,7 +4,7 @@
 //! Followed one message after another, every pointer is a wait; side by side, the waits overlap.
 
 use smallvec::SmallVec;
-use tessa_underlay::prefetch;
+use tessa_underlay::{prefetch, prefetch_at};
 
 use super::session::Session;
 use super::{Sender, SessionKey};
@@ -21,6 +21,12 @@ impl Sender {
         for lane in self.warm_lanes(&sessions) {
             self.cx.paths.prefetch_route(lane);
             lane.path.prefetch();
+        }
+        // Freeing a body reads the allocator's words on either side of it.
+        for message in sessions.iter().filter_map(|it| it.messages.get(it.messages.floor())) {
+            let body = message.body.as_ptr_range();
+            prefetch_at(body.start.wrapping_sub(1));
+            prefetch_at(body.end);
         }
     }
 

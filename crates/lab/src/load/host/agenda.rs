@@ -41,6 +41,11 @@ impl<'a> Agenda<'a> {
         Some(next)
     }
 
+    /// The flow of the message that comes after `skipped` others, if that is worked out yet.
+    pub fn upcoming(&self, skipped: usize) -> Option<usize> {
+        self.soon.iter().nth_back(skipped).map(|(_, place)| *place)
+    }
+
     fn refill(&mut self) {
         let firsts = self.flows.iter().filter_map(|(next, _)| next.map(|due| due.after));
         let Some(until) = firsts.min().map(|first| first + STRETCH) else { return };

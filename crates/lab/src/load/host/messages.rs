@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::BytesMut;
 use foldhash::HashMap;
 use tessa_check::history::{Attempt, Fact, Nanos, SECOND};
-use tessa_endpoint::{Address, Delivery, Driver, Outcome, Settled, SharedPath, Submission};
+use tessa_endpoint::{Address, Delivery, Driver, Event, Outcome, Settled, SharedPath, Submission};
+use tessa_underlay::prefetch;
 
 use super::agenda::Agenda;
 use super::pen::Pen;
@@ -61,6 +62,8 @@ struct Flight {
 const DEADLINE: Nanos = 5 * SECOND;
 /// The most messages submitted between two looks at the socket.
 const BATCH: usize = 2048;
+/// A flow is fetched from memory so many messages before its turn.
+const LOOK_AHEAD: usize = 2;
 const MAX_EARLIER: usize = 3;
 /// How many failed messages a host tells the story of.
 const MAX_FAILURE_TRAILS: u32 = 4;
@@ -112,6 +115,9 @@ impl<'a> Messages<'a> {
             let Some((message, place)) = after.and_then(|after| self.agenda.take_due(after)) else {
                 break;
             };
+            if let Some(place) = self.agenda.upcoming(LOOK_AHEAD) {
+                prefetch(&self.outgoing[place]);
+            }
             let route = self.outgoing[place].route;
             let (flow, seq, due) = (route.flow, message.seq, self.start + message.after);
             let size = schedule.size(flow, seq);
@@ -135,6 +141,18 @@ impl<'a> Messages<'a> {
             });
         }
         self.agenda.next_after().map_or(Nanos::MAX, |after| self.start + after)
+    }
+
+    /// Starts loading what an event will need.
+    #[inline]
+    pub fn prefetch(&self, event: &Event) {
+        match event {
+            Event::Settled(settled) => prefetch(&self.flights[settled.tag as usize]),
+            Event::Delivered(Delivery { to, from, .. }) => {
+                self.incoming.get(&(*to, *from)).into_iter().for_each(prefetch)
+            }
+            _ => {}
+        }
     }
 
     #[inline]

@@ -72,6 +72,7 @@ pub fn run(dir: &LabDir, spec: &NodeSpec, clock: Clock) -> Result<()> {
         board,
         driver,
         clock,
+        events: Vec::new(),
         orders: 0,
         counted: (0, Counted::default()),
     };
@@ -88,6 +89,8 @@ struct Host<'a> {
     messages: Messages<'a>,
     lookups: Lookups<'a>,
     renewal: Renewal,
+    /// Empty between turns.
+    events: Vec<Event>,
     /// How many of the board's orders it has seen.
     orders: usize,
     /// When the counters were last passed on, and what they were.
@@ -154,9 +157,11 @@ impl Host<'_> {
     }
 
     fn take_events(&mut self) {
-        let Host { driver, pen, messages, .. } = self;
+        let Host { driver, pen, messages, events, .. } = self;
         let t = now();
-        while let Some(event) = driver.next_event() {
+        events.extend(std::iter::from_fn(|| driver.next_event()));
+        events.iter().for_each(|event| messages.prefetch(event));
+        for event in events.drain(..) {
             match event {
                 Event::Transmitted { tag, path, resend } => {
                     messages.transmitted(t, tag, path, resend, pen)
