@@ -16,9 +16,12 @@ pub struct Budget {
 impl Budget {
     /// One that is full.
     pub const fn new(per_second: u64, burst: u64) -> Budget {
-        let each = 1_000_000_000 / per_second;
-        let (each, burst) = (Duration::from_nanos(each), Duration::from_nanos(each * burst));
-        Budget { each, burst, paid_at: Mono(0) }
+        Budget::one_in(Duration::from_nanos(1_000_000_000 / per_second), burst)
+    }
+
+    /// One that is full, and gains a unit in `each`.
+    pub const fn one_in(each: Duration, burst: u64) -> Budget {
+        Budget { each, burst: each.saturating_mul(burst as u32), paid_at: Mono(0) }
     }
 
     /// How many units may be spent now.
@@ -33,6 +36,17 @@ impl Budget {
             self.spend(1, now);
         }
         is_available
+    }
+
+    /// As [`Budget::take`], but leaves half of the burst for more urgent needs.
+    pub fn take_spare(&mut self, now: Mono) -> bool {
+        self.paid_at + self.each - self.burst / 2 <= now && self.take(now)
+    }
+
+    /// Gains one unit for every `calls` calls, on top of the steady rate.
+    #[inline]
+    pub fn earn_one_in(&mut self, calls: u32) {
+        self.paid_at = self.paid_at - self.each / calls;
     }
 
     /// Spends `units`, available or not.
@@ -61,5 +75,15 @@ mod tests {
         assert_eq!(budget.available(start + Duration::from_secs(60)), 10);
         let later = start + Duration::from_millis(35);
         assert_eq!([(); 4].map(|()| budget.take(later)), [true, true, true, false]);
+    }
+
+    #[test]
+    fn spare_units_stop_at_half_and_earned_ones_at_the_burst() {
+        let (mut budget, now) = (Budget::one_in(Duration::from_secs(2), 10), Mono(5_000_000_000));
+        assert_eq!((0..10).filter(|_| budget.take_spare(now)).count(), 5);
+        (0..11).for_each(|_| budget.earn_one_in(4));
+        assert_eq!(budget.available(now), 7);
+        (0..100).for_each(|_| budget.earn_one_in(4));
+        assert_eq!((0..20).filter(|_| budget.take(now)).count(), 10);
     }
 }

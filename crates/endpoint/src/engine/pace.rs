@@ -1,4 +1,4 @@
-//! What keeps a host from sending too much: patience, budgets and each session's window.
+//! What keeps a host from sending too much: patience, and each session's window.
 
 use std::time::Duration;
 
@@ -6,8 +6,8 @@ use tessa_clock::Mono;
 
 use crate::paths::Timing;
 
-/// Congestion may hold a message up for this long, or half as long if it lasts. Then it makes way for fresh ones, and its
-/// sender is told "busy".
+/// Congestion may hold a message up for this long, or half as long if it lasts. Then it makes way
+/// for fresh ones, and its sender is told "busy".
 pub(super) const JAM: Duration = Duration::from_secs(1);
 
 /// How much longer than its path's usual round trip a receipt may take.
@@ -68,42 +68,6 @@ impl Patience {
         let share = if wanted > self.seconds { Self::RISE } else { fall };
         self.seconds = (self.seconds + (wanted - self.seconds) * share).max(Self::LEAST);
         self.at = now;
-    }
-}
-
-/// A token bucket.
-pub(super) struct Budget {
-    tokens: f32,
-    most: f32,
-    per_second: f32,
-    at: Mono,
-}
-
-impl Budget {
-    pub fn new(most: f32, per_second: f32) -> Budget {
-        Budget { tokens: most, most, per_second, at: Mono(0) }
-    }
-
-    pub fn earn(&mut self, tokens: f32) {
-        self.tokens = (self.tokens + tokens).min(self.most);
-    }
-
-    pub fn take(&mut self, now: Mono) -> bool {
-        self.take_above(0.0, now)
-    }
-
-    /// Takes a token only if the share `reserve` of a full bucket stays for more urgent needs.
-    pub fn take_above(&mut self, reserve: f32, now: Mono) -> bool {
-        let enough = self.has(reserve, now);
-        self.tokens -= f32::from(u8::from(enough));
-        enough
-    }
-
-    /// Whether [`Budget::take_above`] would succeed.
-    pub fn has(&mut self, reserve: f32, now: Mono) -> bool {
-        self.earn((now - self.at).as_secs_f32() * self.per_second);
-        self.at = self.at.max(now);
-        self.tokens >= 1.0 + reserve * self.most
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Budget, Mono, Now};
 use tessa_trust::TrustStore;
 use tessa_underlay::prefetch;
 use tessa_wire::{Packet, RawPath, ScionAddr};
@@ -17,7 +17,6 @@ use tessa_wire::{Packet, RawPath, ScionAddr};
 pub(super) use self::inbox::charge;
 use self::inbox::{Inbox, Taken};
 use super::outbox::{Outbox, Way};
-use super::pace::Budget;
 use super::{Endpoint, SENDER_IDLE};
 use crate::packet::{Frame, Kind, Note, Prefix, Verdict};
 use crate::session::{HandshakeError, Hello, Keys};
@@ -82,8 +81,8 @@ impl Receiver {
             unproven: VecDeque::new(),
             to_answer: Vec::new(),
             // About a quarter of a core at most goes to handshakes.
-            handshakes: Budget::new(2000.0, 2000.0),
-            refusals: Budget::new(1000.0, 5000.0),
+            handshakes: Budget::new(2000, 2000),
+            refusals: Budget::new(5000, 1000),
             sweep_at: Mono::NEVER,
         }
     }

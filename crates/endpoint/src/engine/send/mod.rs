@@ -16,13 +16,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Budget, Mono, Now};
 use tessa_path::Path;
 
 use self::session::{Message, Session, Stage};
 use self::timers::Timers;
 use super::outbox::Outbox;
-use super::pace::{Budget, Patience};
+use super::pace::Patience;
 use super::throttle::Throttle;
 use super::{Endpoint, FETCHED_TOGETHER};
 use crate::directory::NoPaths;
@@ -91,8 +91,8 @@ impl Shared {
         }
     }
 
-    fn may_probe(&mut self) -> bool {
-        !self.throttle.is_stressed(self.now.mono) && self.probes.has(0.0, self.now.mono)
+    fn may_probe(&self) -> bool {
+        !self.throttle.is_stressed(self.now.mono) && self.probes.ready_at(1) <= self.now.mono
     }
 
     /// How long to wait for a receipt on `lane`, with a patience of `least` or more. What a lane has
@@ -133,12 +133,12 @@ impl Sender {
             failed: Vec::new(),
             to_pump: Vec::new(),
             patience: Patience::new(),
-            resends: Budget::new(8192.0, 1000.0),
-            probes: Budget::new(160.0, 50.0),
-            scouts: Budget::new(4.0, 1.0),
-            spot_checks: Budget::new(8.0, 3.0),
-            lookups: Budget::new(3.0, 0.5),
-            wide_lookups: Budget::new(2.0, 0.1),
+            resends: Budget::new(1000, 8192),
+            probes: Budget::new(50, 160),
+            scouts: Budget::new(1, 4),
+            spot_checks: Budget::new(3, 8),
+            lookups: Budget::one_in(Duration::from_secs(2), 3),
+            wide_lookups: Budget::one_in(Duration::from_secs(10), 2),
             throttle: Throttle::new(),
             throttled: VecDeque::new(),
             held: 0,

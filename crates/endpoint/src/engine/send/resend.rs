@@ -64,7 +64,7 @@ impl Session {
         let spread = if piece.is_rescued || piece.round > 1 { RESCUE_COPIES } else { 1 };
         let need = Detour { tried: piece.tried, copies: self.copies(piece, cx), spread, daring };
         let mut lanes = cx.paths.detour(self.chooser(), need, cx.now);
-        let affordable = (1..lanes.len()).take_while(|_| cx.resends.take_above(0.5, now)).count();
+        let affordable = (1..lanes.len()).take_while(|_| cx.resends.take_spare(now)).count();
         lanes.truncate(1 + affordable);
         lanes
     }

@@ -18,9 +18,9 @@ use crate::{Event, NotSent, Outcome};
 const REVIEW_DOUBTS: Duration = Duration::from_millis(250);
 /// How long resends wait when their budget is spent.
 const BUDGET_PAUSE: Duration = Duration::from_millis(10);
-/// The resends and the probes that each new packet pays for.
-const RESENDS_PER_PACKET: f32 = 0.25;
-const PROBES_PER_PACKET: f32 = 0.04;
+/// So many new packets pay for a resend, and for a probe.
+const PACKETS_PER_RESEND: u32 = 4;
+const PACKETS_PER_PROBE: u32 = 25;
 /// Bytes of a data packet's payload that are not the message's.
 const FRAMING: usize = Prefix::LEN + Frame::OVERHEAD + TAG_LEN;
 
@@ -94,8 +94,8 @@ impl Session {
                 return self.ask_for_more(cx);
             };
             if piece.round == 0 {
-                cx.resends.earn(RESENDS_PER_PACKET);
-                cx.probes.earn(PROBES_PER_PACKET);
+                cx.resends.earn_one_in(PACKETS_PER_RESEND);
+                cx.probes.earn_one_in(PACKETS_PER_PROBE);
             } else if !cx.resends.take(cx.now.mono) {
                 return self.wake_by(cx.now.mono + BUDGET_PAUSE, cx);
             }
