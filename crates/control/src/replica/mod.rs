@@ -105,6 +105,7 @@ impl Replica {
         let store = Store::new(config, log, checks, now);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
         let tempo = Tempo::new(store.segments(shelf), &trust, &mut rng, now);
+        let neighbours = Neighbours::new(store.segments(shelf).map(|it| it.last_hop().ingress));
         let mut cx = Cx {
             now,
             me: member.topology.isd_as,
@@ -139,7 +140,7 @@ impl Replica {
             cx,
             modules,
             speaker: Speaker::new(index, replicas),
-            neighbours: Neighbours::default(),
+            neighbours,
             routes_generation: 0,
             next_sweep: now.mono + SWEEP_GAP,
         }

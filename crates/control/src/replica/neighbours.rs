@@ -12,21 +12,33 @@ use super::{Action, Cx};
 /// that all of a member's replicas have wrong.
 const AT_ONCE: usize = 2;
 
-#[derive(Default)]
 pub(super) struct Neighbours {
+    /// The links that had brought beacons before this start.
+    upstream: BTreeSet<IfId>,
     dialled: BTreeSet<IfId>,
     /// Those whose turn has yet to come.
     waiting: BTreeMap<IfId, Mono>,
 }
 
 impl Neighbours {
+    /// For a replica whose stored segments came in by these links.
+    pub fn new(upstream: impl Iterator<Item = IfId>) -> Neighbours {
+        Neighbours {
+            upstream: upstream.collect(),
+            dialled: BTreeSet::new(),
+            waiting: BTreeMap::new(),
+        }
+    }
+
     /// The speaker wants a connection over every link that is up, except peering links, and over
-    /// every link that only a connection can show to be up.
+    /// every link that only a connection can show to be up. A link that has just become a peering
+    /// link is dialled too, and at once: after a quick restart nothing else would tell its far end.
     pub fn choose(&mut self, cx: &mut Cx) {
         let mut wanted: Vec<(IfId, IsdAs, LinkTo)> = (cx.member.topology.interfaces())
             .filter(|link| {
                 cx.watches_links
-                    && (link.link_to != LinkTo::Peer && cx.links.is_up(link.id)
+                    && ((link.link_to != LinkTo::Peer || self.upstream.contains(&link.id))
+                        && cx.links.is_up(link.id)
                         || cx.links.is_probed(link.id))
             })
             .map(|link| (link.id, link.isd_as, link.link_to))
@@ -41,9 +53,14 @@ impl Neighbours {
         let mut reached: BTreeSet<IsdAs> = wanted.iter().filter(is_dialled).map(|w| w.1).collect();
         // Upwards first, which is where link states and beacons come from.
         wanted.sort_by_key(|&(.., link_to)| link_to == LinkTo::Child);
-        for (id, neighbour, _) in wanted.into_iter().filter(|(id, ..)| !self.dialled.contains(id)) {
+        for (id, neighbour, link_to) in
+            wanted.into_iter().filter(|(id, ..)| !self.dialled.contains(id))
+        {
             let now = cx.now.mono;
-            if cx.links.is_probed(id) || reached.len() < AT_ONCE && reached.insert(neighbour) {
+            if cx.links.is_probed(id)
+                || link_to == LinkTo::Peer
+                || reached.len() < AT_ONCE && reached.insert(neighbour)
+            {
                 self.waiting.insert(id, now);
             } else {
                 self.waiting.entry(id).or_insert_with(|| cx.tempo.turn(&mut cx.rng, now));

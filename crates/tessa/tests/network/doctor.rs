@@ -22,13 +22,12 @@ fn diagnoses(lab: &Lab, network: &str, cause: &str, words: &str) {
     assert!(found.is_ok(), "{seen:#}");
 }
 
-/// Changes interface 1 of router-A in a member's `topology.json`, and restarts the member. It stays
-/// away until its neighbours have noticed: otherwise they learn of the change in their next round.
+/// Changes interface 1 of router-A in a member's `topology.json`, and restarts the member.
 fn misconfigure(lab: &Lab, network: &str, change: impl FnOnce(&mut Value)) {
     lab.edit(network, "topology.json", |json| {
         change(&mut json["border_routers"]["router-A"]["interfaces"]["1"])
     });
-    lab.fault(&format!("{{do: kill, nodes: ['{network}/*'], for_s: 2}}"));
+    lab.fault(&format!("{{do: kill, nodes: ['{network}/*'], for_s: 0.01}}"));
 }
 
 #[test]
