@@ -76,3 +76,32 @@ fn reloading_under_load_leaves_no_gap_and_loses_nothing() {
     world.run(2 * SECOND);
     assert_all_delivered(&world, SECOND);
 }
+
+#[test]
+fn reloading_while_the_peer_keeps_restarting_leaves_no_gap_and_settles_every_message() {
+    let mut world = diamond();
+    let mut settled_down = Vec::new();
+    for round in 0..20 {
+        let (forbidden, link) = [(NEAR, 1), (FAR, 3)][round % 2];
+        let (now, packets) = (world.now, world.link(link).packets);
+        world.host(ALICE).set_policy(0, without(forbidden), now);
+        world.start(BOB, Default::default());
+        stream(&mut world, 3000, ms(5), ms(400));
+        let first = world.messages.len();
+        stream(&mut world, 3000, ms(5), ms(200));
+        settled_down.extend(first..world.messages.len());
+        world.run(ms(200));
+        assert_eq!(world.link(link).packets, packets, "round {round}");
+    }
+    assert_eq!(world.strays, 0);
+    for (place, message) in world.messages.iter().enumerate() {
+        match outcome(&world, place) {
+            Outcome::Acknowledged => assert_eq!(message.delivered.len(), 1),
+            other => assert!(
+                !settled_down.contains(&place) && message.delivered.is_empty(),
+                "message {place}: {other:?}"
+            ),
+        }
+    }
+    assert_eq!(world.host(ALICE).stats().sessions_opened, 21);
+}
