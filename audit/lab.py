@@ -21,11 +21,12 @@ class Node:
     log: Path
     data_dir: Path
     grpc: str | None
+    metrics: str | None
 
     @staticmethod
     def listed(node: dict[str, str]) -> "Node":
         pid_file, log, data = (Path(node[key] or "") for key in ("pid_file", "log", "data_dir"))
-        return Node(node["name"], node["role"], pid_file, log, data, node["grpc"])
+        return Node(node["name"], node["role"], pid_file, log, data, node["grpc"], node["metrics"])
 
     def pid(self) -> int | None:
         try:

@@ -160,6 +160,17 @@ class Checkup:
 
 
 @dataclass(slots=True)
+class Health:
+    """A node's `/health` page: its HTTP status, or 0 if it gave none, and its text."""
+
+    node: str
+    start: float
+    end: float
+    status: int
+    text: str
+
+
+@dataclass(slots=True)
 class Stall:
     """The machine kept a node waiting for a core, or a canary for the disk."""
 
@@ -200,6 +211,7 @@ Entry = (
     | Crossing
     | Transfer
     | Checkup
+    | Health
     | Stall
     | Sample
     | Trouble

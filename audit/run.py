@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from audit import machine
-from audit.clients import checkup, grants, messages, paths, tunnel
+from audit.clients import alarms, checkup, grants, messages, paths, tunnel
 from audit.clients.base import Bench
 from audit.clients.lookups import Prober
 from audit.lab import Lab
@@ -70,6 +70,8 @@ class _Play:
             time.sleep(max(0, start + event.at_s - time.time()))
             self._prober.watch(event)
             self._background(partial(self._inject, event))
+            for node in event.nodes if event.do == "skew_clock" else []:
+                self._background(partial(alarms.watch, self._bench, node, event.for_s))
         time.sleep(max(0, start + duration_s + checkup.SETTLE_S - time.time()))
         checkup.examine(self._bench, self._prober, self._rng)
         self._bench.stop.set()

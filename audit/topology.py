@@ -22,6 +22,11 @@ def domain_of(name: str) -> str:
     return name.partition("-")[0]
 
 
+def returns_to_a_domain(networks: list[str]) -> bool:
+    domains = [domain for domain, _ in itertools.groupby(map(domain_of, networks))]
+    return len(set(domains)) != len(domains)
+
+
 @dataclass(frozen=True)
 class Link:
     """On a `CHILD` link, `a` is the parent's end."""

@@ -1,5 +1,6 @@
 """Holds a case against every rule, and says what came of it."""
 
+import math
 import textwrap
 from collections import Counter
 from dataclasses import dataclass
@@ -7,6 +8,7 @@ from dataclasses import dataclass
 from audit import rules
 from audit.record import Fault, Lookup, Message, Stall
 from audit.rules.case import Break, Case
+from audit.rules.failover import delays
 from audit.rules.health import memory_by_role
 
 _AFTERMATH_S = 2
@@ -46,21 +48,24 @@ def exit_code(results: list[Result]) -> int:
 def summary(case: Case, results: list[Result]) -> str:
     record, topology = case.record, case.topology
     stalls = [stall.end - stall.start for stall in record.all(Stall)]
+    took = [delay for _, delay in delays(case)]
+    longest, never = max(filter(math.isfinite, took), default=0), took.count(math.inf)
     lines = [
         f"Network   {len(topology.networks)} members, {len(topology.links)} links",
         f"Faults    {_tally([fault.do for fault in record.all(Fault)])}",
         f"Messages  {_tally([message.outcome for message in record.all(Message)])}",
+        f"Delay     {longest:.2f} s at most; {never} of {len(took)} with a way never arrived",
         f"Lookups   {_tally([lookup.outcome for lookup in record.all(Lookup)])}",
         f"Stalls    {len(stalls)}, the longest {max(stalls, default=0):.1f} s",
     ]
     for title, private in (("MiB", False), ("Private", True)):
         for role, sizes in memory_by_role(case, private).items():
             lines.append(f"{title:10}{role:8}" + "".join(f"{size:7.2f}" for size in sizes))
-    lines.append(f"\n{'':9}{'rule':32}{'checked':>9}{'broken':>8}{'in a stall':>12}")
+    lines.append(f"\n{'':9}{'rule':36}{'checked':>9}{'broken':>8}{'in a stall':>12}")
     for r in results:
         word = "BROKEN" if r.broken else "stalled" if r.stalled else "held"
         word = word if r.checked else "untested"
-        lines.append(f"{word:9}{r.rule:32}{r.checked:9}{len(r.broken):8}{len(r.stalled):12}")
+        lines.append(f"{word:9}{r.rule:36}{r.checked:9}{len(r.broken):8}{len(r.stalled):12}")
     return "\n".join([*lines, "", evidence(case, results, _EXAMPLES)])
 
 

@@ -19,15 +19,19 @@ SAFETY = [
 
 TIMING = [
     store.stale_replicas_do_not_serve,
+    store.wrong_clocks_raise_an_alarm,
     validity.replaced_keys_are_dropped,
+    validity.senders_drop_replaced_keys,
     failover.messages_arrive_in_a_second,
     failover.traffic_leaves_failed_links,
     failover.senders_resume_with_servers,
+    failover.restarted_hosts_resume_with_servers,
     failover.new_senders_get_through,
     failover.dead_links_leave_lookups,
     replies.running_replicas_reply,
     replies.busy_ends,
     replies.everything_recovers,
+    delivery.senders_learn_in_time,
     delivery.tunnels_outlast_faults,
 ]
 """These assume a machine with time to spare, so a break during a stall is listed apart."""

@@ -12,6 +12,8 @@ from audit.topology import Topology, network_of
 
 RECOVERY_S = 10
 """How long after a fault a link may still be out: a restart, BFD, damping, probes."""
+REPLICA_START_S = 2
+"""How long after its restart a replica counts as running."""
 
 
 @dataclass

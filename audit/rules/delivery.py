@@ -4,7 +4,7 @@ from collections import Counter
 
 from audit.record import Delivery, Message, Transfer
 from audit.rules.case import Case, Findings
-from audit.topology import network_of
+from audit.topology import network_of, returns_to_a_domain
 
 _DEADLINE_S = 6
 
@@ -37,15 +37,28 @@ def _sender_killed(case: Case, message: Message) -> bool:
     return any(fault.do == "kill" for fault in faults)
 
 
+def senders_learn_in_time(case: Case) -> Findings:
+    """A running host of the lab has each outcome within 1 s of the message's 5 s timeout."""
+    findings = Findings()
+    for message in case.record.all(Message):
+        if message.warm and not case.hit(message.sender, message.start - 1, message.end):
+            took = message.end - message.start
+            flaw = f"told after {took:.2f} s" if took > _DEADLINE_S else None
+            findings.check(flaw, message.start, message.end, message)
+    return findings
+
+
 def messages_obey_the_policy(case: Case) -> Findings:
-    """No path that a message or a resend took enters a forbidden network."""
+    """No path that a message or a resend took enters a forbidden network, or a domain twice."""
     findings = Findings()
     for message in case.record.all(Message):
         sender = network_of(message.sender)
-        for path in message.paths if sender in case.topology.denied else []:
+        for path in message.paths:
             entered = [network_of(case.topology.far_end[end]) for end in path]
             denied = [network for network in entered if case.topology.forbids(sender, network)]
             flaw = f"it entered {denied}" if denied else None
+            if returns_to_a_domain([*map(network_of, path[:1]), *entered]):
+                flaw = "it left a domain and entered it again"
             findings.check(flaw, message.start, message.end, message)
     return findings
 

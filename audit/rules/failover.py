@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit.record import Delivery, Fault, Listing, Message
-from audit.rules.case import Case, Findings, grace_end
+from audit.rules.case import REPLICA_START_S, Case, Findings, grace_end
 from audit.topology import domain_of, network_of
 
 _FAILOVER_S = 1
@@ -23,13 +23,17 @@ _DEADLY = ("cut", "kill", "pause", "drain", "ban")
 def messages_arrive_in_a_second(case: Case) -> Findings:
     """On an open session with two running ends and a permitted path that no fault touches."""
     findings = Findings()
-    for message, arrived in _warm_messages(case):
-        if not _left_without_trust(case, message):
-            delay = arrived - message.start
-            late = delay > _FAILOVER_S
-            flaw = f"took {delay:.2f} s ({_spares(case, message)})" if late else None
-            findings.check(flaw, message.start, message.start + _FAILOVER_S, message)
+    for message, delay in delays(case):
+        flaw = f"took {delay:.2f} s ({_spares(case, message)})" if delay > _FAILOVER_S else None
+        findings.check(flaw, message.start, message.start + _FAILOVER_S, message)
     return findings
+
+
+def delays(case: Case) -> Iterator[tuple[Message, float]]:
+    """The messages that the limit of 1 s binds. One that never arrived took forever."""
+    for message, arrived in _warm_messages(case):
+        if not _left_without_trust(case, message) and not _servers_awaited(case, message):
+            yield message, arrived - message.start
 
 
 def traffic_leaves_failed_links(case: Case) -> Findings:
@@ -84,6 +88,31 @@ def senders_resume_with_servers(case: Case) -> Findings:
             flaw = f"took {arrived - back:.2f} s from the servers' return" if late else None
             findings.check(flaw, message.start, limit, message)
     return findings
+
+
+def restarted_hosts_resume_with_servers(case: Case) -> Findings:
+    """A host that starts while its servers are gone has nothing cached, and must wait for them.
+
+    They count as running 2 s after their return. From then on the limit of 1 s applies.
+    """
+    findings = Findings()
+    for message, arrived in _warm_messages(case):
+        if ready := _servers_awaited(case, message):
+            late = arrived > ready + _FAILOVER_S
+            flaw = f"took {arrived - ready:.2f} s with its servers running" if late else None
+            findings.check(flaw, message.start, ready + _FAILOVER_S, message)
+    return findings
+
+
+def _servers_awaited(case: Case, message: Message) -> float | None:
+    """When the servers run again, if one end has restarted without them and they do not yet."""
+    ready = [
+        _majority_back(case, network_of(host), fault.end) + REPLICA_START_S
+        for host in (message.sender, message.receiver)
+        for fault in case.hit(host, message.start - _LONGEST_WAIT_S, message.start)
+        if fault.do == "kill" and network_of(host) in case.without_majority(fault.end, fault.end)
+    ]
+    return max((at for at in ready if at > message.start), default=None)
 
 
 def _warm_messages(case: Case) -> Iterator[tuple[Message, float]]:

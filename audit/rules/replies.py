@@ -3,11 +3,10 @@
 import re
 
 from audit.record import Checkup, Listing, Lookup, Message
-from audit.rules.case import Case, Findings
+from audit.rules.case import REPLICA_START_S, Case, Findings
 from audit.topology import domain_of, network_of
 
 _REPLY_S = 2
-_RESTART_S = 2
 _RECOVERY_S = 5
 _FINAL = re.compile("no path (?!server|.* is known yet)|policy forbids")
 
@@ -15,7 +14,7 @@ _FINAL = re.compile("no path (?!server|.* is known yet)|policy forbids")
 def running_replicas_reply(case: Case) -> Findings:
     findings = Findings()
     for lookup in case.record.all(Lookup):
-        faults = case.hit(lookup.replica, lookup.start - _RESTART_S, lookup.end)
+        faults = case.hit(lookup.replica, lookup.start - REPLICA_START_S, lookup.end)
         if any(fault.do in ("kill", "pause") for fault in faults):
             continue
         flaw = None

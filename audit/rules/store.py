@@ -1,8 +1,9 @@
 """Promise 2: saved segments stay, and a replica that cannot know does not answer."""
 
 from collections import defaultdict
+from http import HTTPStatus
 
-from audit.record import Fault, Lookup, Saved
+from audit.record import Fault, Health, Lookup, Saved
 from audit.rules.case import RECOVERY_S, Case, Findings, grace_end
 from audit.topology import REPLICAS, domain_of, network_of
 
@@ -72,4 +73,18 @@ def stale_replicas_do_not_serve(case: Case) -> Findings:
             if inside and fault.do in ("isolate", "skew_clock"):
                 flaw = f"served during {fault.do}" if lookup.outcome == "answered" else None
                 findings.check(flaw, fault.start, lookup.end, lookup)
+    return findings
+
+
+def wrong_clocks_raise_an_alarm(case: Case) -> Findings:
+    """5 s after its clock jumps, a replica's `/health` says so, while it can hear the others."""
+    findings = Findings()
+    for page in case.record.all(Health):
+        faults = case.hit(page.node, page.start - _NOTICE_S, page.end)
+        alone = network_of(page.node) in case.without_majority(page.start - _NOTICE_S, page.end)
+        if alone or [fault.do for fault in faults] != ["skew_clock"]:
+            continue
+        if faults[0].certain + _NOTICE_S < page.start and page.end < faults[0].end:
+            raised = page.status == HTTPStatus.SERVICE_UNAVAILABLE and "clock" in page.text
+            findings.check(None if raised else "no alarm", faults[0].start, page.end, page)
     return findings

@@ -1,15 +1,23 @@
 """Promise 3: only genuine, current segments, and only paths made of them."""
 
-import itertools
 import math
+from typing import NamedTuple
 
 from audit.record import Fault, Listing, OfferedPath, Segment, Trust
 from audit.rules.case import Case, Findings, grace_end
 from audit.scion.header import hops
 from audit.scion.segment import Signer, Verifier
-from audit.topology import domain_of, network_of
+from audit.topology import domain_of, network_of, returns_to_a_domain
 
 _ROLLOVER_S = 5
+_LAST_USE_S = 10
+
+
+class _Sighting(NamedTuple):
+    start: float
+    end: float
+    signers: set[Signer]
+    subject: object
 
 
 def segments_are_genuine(case: Case) -> Findings:
@@ -38,21 +46,49 @@ def segments_are_genuine(case: Case) -> Findings:
 
 def replaced_keys_are_dropped(case: Case) -> Findings:
     """Nothing signed by a key that a rollover replaced is served 5 s after its grace period."""
+    return _old_keys(case, _served(case), _ROLLOVER_S)
+
+
+def senders_drop_replaced_keys(case: Case) -> Findings:
+    """Nor does a message use it 10 s after the grace period."""
+    return _old_keys(case, _used(case), _LAST_USE_S)
+
+
+def _served(case: Case) -> list[_Sighting]:
+    return [
+        _Sighting(lookup.start, lookup.end, _signers(case, lookup.segments), lookup)
+        for lookup in case.honest_lookups
+    ]
+
+
+def _used(case: Case) -> list[_Sighting]:
+    return [
+        _Sighting(used.used_at, used.used_at, _signers(case, [used.name]), used.name)
+        for used in case.record.all(Segment)
+        if used.used_at is not None
+    ]
+
+
+def _signers(case: Case, names: list[str]) -> set[Signer]:
+    segments = filter(None, (case.segments[name] for name in names))
+    return {entry.signer for segment in segments for entry in segment.entries}
+
+
+def _old_keys(case: Case, sightings: list[_Sighting], limit_s: float) -> Findings:
+    """A key is old if it was seen before the rollover."""
     findings = Findings()
     rollovers = [fault for fault in case.record.all(Fault) if fault.options.get("new_keys")]
     first_seen: dict[Signer, float] = {}
-    for lookup in sorted(case.honest_lookups, key=lambda lookup: lookup.end):
-        segments = filter(None, (case.segments[name] for name in lookup.segments))
-        signers = {entry.signer for segment in segments for entry in segment.entries}
+    for start, end, signers, subject in sorted(sightings, key=lambda sighting: sighting.end):
         for signer in signers:
-            first_seen.setdefault(signer, lookup.end)
+            first_seen.setdefault(signer, end)
         for rollover in rollovers:
-            if grace_end(rollover) + _ROLLOVER_S < lookup.start:
+            if grace_end(rollover) + limit_s < start:
                 ours = [s for s in signers if domain_of(s[0]) == str(rollover.options["isd"])]
                 oldest = min((first_seen[signer] for signer in ours), default=math.inf)
-                flaw = f"an old key, {lookup.start - rollover.certain:.1f} s after its rollover"
+                flaw = f"an old key, {start - rollover.certain:.1f} s after its rollover"
                 old = oldest < rollover.start
-                findings.check(flaw if old else None, lookup.start - 5, lookup.end, lookup)
+                findings.check(flaw if old else None, start - limit_s, end, subject)
     return findings
 
 
@@ -68,14 +104,13 @@ def listed_paths_are_sound(case: Case) -> Findings:
 
 def _route_flaw(case: Case, listing: Listing, path: OfferedPath) -> str | None:
     entered = [network_of(case.topology.far_end.get(end, "")) for end in path.exits]
-    domains = [domain for domain, _ in itertools.groupby(map(domain_of, path.networks))]
     if [listing.source, *entered] != path.networks or entered[-1] != listing.destination:
         return "its links do not lead from the source to the destination"
     if any(case.topology.forbids(listing.source, network) for network in entered):
         return "the policy forbids it"
     if listing.via and listing.via not in path.networks:
         return f"it misses {listing.via}, which the sequence demands"
-    if len(set(domains)) != len(domains):
+    if returns_to_a_domain(path.networks):
         return "it leaves a domain and enters it again"
     return "it has expired" if path.expiry <= listing.start else None
 

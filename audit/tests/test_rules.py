@@ -9,6 +9,7 @@ from audit.record import (
     Delivery,
     Entry,
     Fault,
+    Health,
     Listing,
     Message,
     OfferedPath,
@@ -85,6 +86,14 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "isolate", fault("isolate", REPLICA), lookup(110))
         self.breaks(rule, "skew_clock", fault("skew_clock", REPLICA), lookup(110))
 
+    def test_wrong_clocks_raise_an_alarm(self) -> None:
+        rule, skew = store.wrong_clocks_raise_an_alarm, fault("skew_clock", REPLICA)
+        fine = Health(REPLICA, 106, 107, 200, "ok")
+        self.holds(rule, skew, replace(fine, start=104), replace(fine, status=503, text="clock"))
+        self.holds(rule, skew, fault("pause", REPLICA), replace(fine, status=0))
+        self.breaks(rule, "no alarm", skew, fine)
+        self.breaks(rule, "no alarm", skew, replace(fine, status=503, text="a full disk"))
+
     def test_segments_are_genuine(self) -> None:
         rule, trust = validity.segments_are_genuine, (SIGNER.trc, SIGNER.chain)
         tampered = replace(SEGMENT, data=SEGMENT.data.replace(b"macmac".hex(), b"camcam".hex()))
@@ -104,6 +113,14 @@ class Rules(unittest.TestCase):
         rollover.options["grace_s"] = 10
         self.holds(validity.replaced_keys_are_dropped, *before, lookup(114, "s"))
         self.breaks(validity.replaced_keys_are_dropped, "old key", *before, lookup(116, "s"))
+
+    def test_senders_drop_replaced_keys(self) -> None:
+        rule = validity.senders_drop_replaced_keys
+        rollover = Fault("rollover", 100, 100, 100, options={"isd": 1, "new_keys": True})
+        before = (replace(SEGMENT, used_at=50), rollover)
+        new = replace(Signer().segment("new"), used_at=111)
+        self.holds(rule, *before, replace(SEGMENT, used_at=109), new)
+        self.breaks(rule, "old key", *before, replace(SEGMENT, used_at=111))
 
     def test_listed_paths_are_sound(self) -> None:
         rule = validity.listed_paths_are_sound
@@ -172,6 +189,20 @@ class Rules(unittest.TestCase):
         self.holds(rule, replace(late, outcome="refuse"), rollover, *gone)
         self.breaks(rule, "6.10", late, rollover, *gone, replace(DELIVERY, at=126.1))
         self.breaks(rule, "inf", replace(late, outcome="unknown"), rollover, *gone)
+
+    def test_messages_may_wait_for_a_host_that_restarted_without_servers(self) -> None:
+        rule, late = failover.messages_arrive_in_a_second, replace(MESSAGE, start=112)
+        gone = [fault("kill", REPLICA), fault("kill", f"{LEAF}/control-2")]
+        restart = Fault("kill", 95, 95, 105, nodes=[MESSAGE.sender])
+        self.holds(rule, late, restart, *gone)
+        self.breaks(rule, "inf", late, restart, gone[0])
+        self.breaks(rule, "inf", late, replace(restart, end=99), *gone)
+        self.breaks(rule, "inf", late, replace(restart, do="pause"), *gone)
+        self.breaks(rule, "inf", replace(late, start=122.1), restart, *gone)
+        rule = failover.restarted_hosts_resume_with_servers
+        self.holds(rule, late, restart, *gone, replace(DELIVERY, at=122.9))
+        self.breaks(rule, "1.10", late, restart, *gone, replace(DELIVERY, at=123.1))
+        self.breaks(rule, "inf", replace(late, outcome="refuse"), restart, *gone)
 
     def test_new_senders_get_through(self) -> None:
         rule, one = failover.new_senders_get_through, fault("kill", REPLICA)
@@ -249,10 +280,18 @@ class Rules(unittest.TestCase):
         self.breaks(rule, "nobody sent", MESSAGE, replace(DELIVERY, name="other bytes"))
         self.breaks(rule, "nobody sent", MESSAGE, replace(DELIVERY, receiver=f"{FAR}/host-1"))
 
+    def test_senders_learn_in_time(self) -> None:
+        rule, late = delivery.senders_learn_in_time, replace(MESSAGE, end=107.1, outcome="unknown")
+        self.holds(rule, replace(late, end=106.9))
+        self.holds(rule, late, fault("pause", MESSAGE.sender))
+        self.breaks(rule, "6.10", late, fault("pause", MESSAGE.receiver))
+
     def test_messages_obey_the_policy(self) -> None:
         rule, home = delivery.messages_obey_the_policy, [f"{LEAF}#1"]
         self.holds(rule, replace(MESSAGE, paths=[home]))
         self.breaks(rule, FAR, replace(MESSAGE, paths=[home, [*home, f"{CORE}#3"]]))
+        detour = [f"{CORE}#3", f"{FAR}#1", f"{CORE}#1"]
+        self.breaks(rule, "again", replace(MESSAGE, sender=f"{CORE}/host-1", paths=[detour]))
 
     def test_tunnels(self) -> None:
         reset = replace(TRANSFER, echoed=5, error="reset")
