@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use tessa_endpoint::Prefix;
 use tessa_wire::{CONTROL_CLASS, Packet, PathType, ScionPath, protocol};
 
 use crate::scenario::Degradation;
@@ -31,6 +32,11 @@ pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
         && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP)
 }
 
+/// Whether an endpoint's UDP payload says that its receiver chose the path.
+pub fn is_returning(payload: &[u8]) -> bool {
+    Prefix::parse(payload).is_some_and(|(prefix, _)| prefix.kind.is_returning())
+}
+
 /// Draws a packet's fate, and alters a hop field if that is part of it. `None` means lost.
 pub fn draw(how: &Degradation, bytes: &mut [u8], rng: &mut Rng) -> Option<Fate> {
     let packet = Packet::parse(&*bytes).ok();
@@ -55,12 +61,22 @@ pub fn draw(how: &Degradation, bytes: &mut [u8], rng: &mut Rng) -> Option<Fate> 
     })
 }
 
-/// Flips one bit of what a UDP packet carries. Addresses stay, so that it goes nowhere new.
+/// Flips one bit of what a UDP packet carries. Addresses stay, so that it goes nowhere new. So does
+/// [`is_returning`], by which later links tell whose policy binds it.
 pub fn corrupt(bytes: &mut [u8], rng: &mut Rng) {
     let payload_len = Packet::parse(&*bytes).map_or(0, |packet| packet.payload().len());
     if payload_len > UDP_HEADER_LEN {
-        let at = bytes.len() - 1 - rng.usize(..payload_len - UDP_HEADER_LEN);
-        bytes[at] ^= 1 << rng.u8(..8);
+        let start = bytes.len() - (payload_len - UDP_HEADER_LEN);
+        let payload = &mut bytes[start..];
+        let was_returning = is_returning(payload);
+        loop {
+            let (at, bit) = (rng.usize(..payload.len()), 1 << rng.u8(..8));
+            payload[at] ^= bit;
+            if is_returning(payload) == was_returning {
+                return;
+            }
+            payload[at] ^= bit;
+        }
     }
 }
 

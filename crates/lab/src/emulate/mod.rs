@@ -9,6 +9,7 @@ mod table;
 #[allow(unsafe_code)]
 mod words;
 
+pub use damage::is_returning;
 pub use link::{Links, Witness, digest};
 pub use table::FaultTable;
 pub use words::SharedWords;

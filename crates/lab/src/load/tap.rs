@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessa_check::history::{self, Crossing, Fact, Saved};
 use tessa_check::{End, Name};
-use tessa_endpoint::Prefix;
 use tessa_path::{LinkState, Segment, SegmentId, Version, Withdrawal};
 use tessa_store::Shelf;
 use tessa_wire::{IfId, IsdAs, Packet};
@@ -15,7 +14,7 @@ use super::note::Note;
 use super::now;
 use super::ring::Ring;
 use crate::LabDir;
-use crate::emulate::Witness;
+use crate::emulate::{Witness, is_returning};
 use crate::layout::Node;
 
 /// One router's or replica's line to the collector. What finds no room is dropped.
@@ -94,8 +93,7 @@ impl Witness for Tap {
             from: End(Name(from.0.0), from.1),
             digest,
             header: bytes[..bytes.len() - packet.payload().len()].to_vec(),
-            returning: Prefix::parse(udp.payload)
-                .is_some_and(|(prefix, _)| prefix.kind.is_returning()),
+            returning: is_returning(udp.payload),
             bad_hop,
         })));
     }

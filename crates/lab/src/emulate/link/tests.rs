@@ -113,3 +113,19 @@ fn an_isolated_router_reaches_only_hosts() {
     assert!(!links.passes(addr(1), addr(2)) && !links.passes(addr(8), addr(9)));
     assert!(links.passes(addr(8), addr(31_000)));
 }
+
+#[test]
+fn a_corrupted_packet_still_tells_which_end_chose_its_path() {
+    const LEN: usize = 13;
+    // A message, and a receipt.
+    for (first, returning) in [(0x12, false), (0x1a, true)] {
+        let mut sent = packet(0, 1, LEN);
+        let start = sent.len() - LEN;
+        sent[start] = first;
+        assert_eq!(damage::is_returning(&sent[start..]), returning);
+        let how = Degradation { corrupt: 1.0, ..Degradation::default() };
+        let arrived = degraded(how, &vec![sent.clone(); 400], LATER);
+        assert!(arrived.len() == 400 && !arrived.contains(&sent));
+        assert!(arrived.iter().all(|packet| damage::is_returning(&packet[start..]) == returning));
+    }
+}
