@@ -84,6 +84,8 @@ pub enum Fact {
         number: Option<u64>,
         down: Vec<u16>,
     },
+    /// A domain has shut a member out, or `lifted` that. The latest decision holds.
+    Ban { network: Name, decided_at: Nanos, lifted: bool },
     /// An event of the scenario began.
     Event(Box<Event>),
     /// The event at this position of the scenario was undone.

@@ -197,6 +197,9 @@ impl Judge {
             Fact::LinkState { network, number, down } => {
                 self.shelves.revocations.link_state(t, *network, *number, down)
             }
+            Fact::Ban { network, decided_at, lifted } => {
+                self.shelves.revocations.ban(*network, *decided_at, *lifted)
+            }
             Fact::Event(event) => self.begin(t, event)?,
             Fact::Outside(event) => {
                 self.check_links(event)?;

@@ -1,4 +1,4 @@
-//! The withdrawals and link states that replicas have stored, and when.
+//! The withdrawals, link states and bans that replicas have stored, and when.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -15,6 +15,8 @@ pub(crate) struct Revocations {
     down: BTreeMap<End, Vec<Range<Nanos>>>,
     /// The number of each network's newest link state.
     newest: HashMap<Name, u64>,
+    /// By member and time, each decision: whether it lifted a ban.
+    bans: BTreeMap<(Name, Nanos), bool>,
 }
 
 /// The first that was heard of one withdrawal.
@@ -56,6 +58,20 @@ impl Revocations {
                 _ => periods.push(t..if number < before { t } else { Nanos::MAX }),
             }
         }
+    }
+
+    pub fn ban(&mut self, network: Name, decided_at: Nanos, lifted: bool) {
+        self.bans.insert((network, decided_at), lifted);
+    }
+
+    /// Whether the member was banned at some time in `period`.
+    pub fn was_banned(&self, network: Name, period: Range<Nanos>) -> bool {
+        for (&(_, at), &lifted) in self.bans.range((network, 0)..=(network, period.end)).rev() {
+            if !lifted || at < period.start {
+                return !lifted;
+            }
+        }
+        false
     }
 
     pub fn withdrawals_of(&self, segment: &str) -> &[Withdrawal] {

@@ -120,7 +120,10 @@ impl Shelves {
             None => kept.since <= withdrawal.t + NEWS,
         };
         let withdrawn = self.revocations.withdrawals_of(id).iter().any(covers);
-        withdrawn || declared_down || distrusted || kept.path.iter().any(cut)
+        // A ban ends a segment for good. What is saved after its lifting counts again.
+        let held_for = kept.since.saturating_sub(NEWS)..*end;
+        let banned = kept.ends().any(|end| self.revocations.was_banned(end.0, held_for.clone()));
+        withdrawn || banned || declared_down || distrusted || kept.path.iter().any(cut)
     }
 
     /// All that is known of a missing segment, with times from the start of the lookup.

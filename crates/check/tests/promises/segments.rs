@@ -63,6 +63,17 @@ fn only_a_withdrawal_of_that_version_and_in_time_excuses_a_missing_segment() {
 }
 
 #[test]
+fn a_ban_excuses_only_what_its_member_signed_and_was_saved_before_the_lifting() {
+    let ban = |network: &str, decided_at: u64, lifted: bool| json!({"type": "ban", "network": network, "decided_at": decided_at, "lifted": lifted});
+    let banned = |network, decided_at| left_out().with(12_100, ban(network, decided_at, false));
+    banned("2-1", at(11_000)).keeps("saved_segments_stay");
+    banned("2-1", at(5_000)).with(12_100, ban("2-1", at(6_000), true)).keeps("saved_segments_stay");
+    banned("2-1", 1).with(12_100, ban("2-1", 2, true)).breaks("saved_segments_stay");
+    banned("2-1", at(12_050)).breaks("saved_segments_stay");
+    banned("2-2", at(11_000)).breaks("saved_segments_stay");
+}
+
+#[test]
 fn a_link_state_that_only_one_replica_held_excuses_for_a_moment() {
     let state = |number: u64, down: &[u16]| json!({"type": "link_state", "network": "2-1", "number": number, "down": down});
     let overtaken = |ms| left_out().with(500, state(2, &[])).with(ms, state(1, &[1]));

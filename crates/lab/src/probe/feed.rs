@@ -1,14 +1,16 @@
-//! Copies TRCs and certificates from a few replicas into the history.
+//! Copies TRCs, certificates and bans from a few replicas into the history.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use tessa_check::Name;
 use tessa_check::history::{Fact, Nanos, SECOND};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_rpc::HostLink;
+use tessa_trust::Ban;
 
 use crate::Layout;
 use crate::layout::Role;
@@ -78,6 +80,10 @@ impl News {
                     .filter(&mut is_new)
                     .map(|der| (now(), Fact::Trc { der: der.to_vec() })),
             );
+            let bans = batch.bans.iter().filter(&mut is_new).filter_map(|raw| Ban::parse(raw).ok());
+            facts.extend(bans.map(|Ban { isd_as, decided_at, lifted, .. }| {
+                (now(), Fact::Ban { network: Name(isd_as.0), decided_at: decided_at.0, lifted })
+            }));
             for issued in &batch.issued {
                 let chain = |member: &Bytes| {
                     (now(), Fact::Chain { der: [&member[..], &issued.ca].concat() })
