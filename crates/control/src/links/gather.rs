@@ -18,6 +18,7 @@ use super::exchange::{CORES, Exchange};
 use super::round::{Pace, Round, ms};
 use super::{reports, send, siblings};
 use crate::replica::{Cx, Sender};
+use crate::trust::missed;
 
 const SIBLINGS: Pace = Pace {
     scope: Scope::Replica,
@@ -45,7 +46,7 @@ pub(super) struct Gather {
     cores: Exchange,
     upstream: Round,
     /// The questions that we have yet to answer: the newest of each asker and scope.
-    open: BTreeMap<(Peer, Scope), (u64, Mono)>,
+    open: BTreeMap<(Peer, Scope), (Question, Mono)>,
     /// Local lookups wait for the reports.
     lookups_wait: bool,
 }
@@ -68,7 +69,7 @@ impl Gather {
             || question.scope() != Scope::All
             || !matches!(from.peer, Peer::Sibling(_));
         if cx.member.topology.core && ours {
-            self.open.insert((from.peer, question.scope()), (question.token, cx.now.mono));
+            self.open.insert((from.peer, question.scope()), (question, cx.now.mono));
         }
     }
 
@@ -81,6 +82,7 @@ impl Gather {
         if !round.knows(from.peer) {
             return;
         }
+        missed::take(cx, from, &answer.missed);
         let answered_at = (Mono(answer.token) + ms(answer.held_ms.into())).min(cx.now.mono);
         let members = answer.members.iter().scan(0, |member: &mut u64, step| {
             *member = member.wrapping_add(*step);
@@ -134,10 +136,11 @@ impl Gather {
             Scope::Member => now < member_until,
             Scope::All => now < all_until,
         });
-        for ((peer, scope), (token, asked_at)) in ready {
+        for ((peer, scope), (Question { token, trcs, .. }, asked_at)) in ready {
             let answer = Answer {
                 token,
                 held_ms: (now - asked_at).as_millis() as u32,
+                missed: missed::since(cx, &trcs),
                 ..known_reports(cx, scope)
             };
             send(cx, peer, Kind::Answer(answer));

@@ -10,6 +10,7 @@ use tessa_rpc::Peer;
 
 use super::send;
 use crate::replica::Cx;
+use crate::trust::missed;
 
 /// Questions would only pile up at a silent source, so it is asked this rarely.
 const ASK_SILENT_EVERY: Duration = ms(1_000);
@@ -83,7 +84,8 @@ impl Source {
                     None => now + pace.ask_every,
                 };
                 self.may_repeat = !mem::take(&mut self.repeats);
-                send(cx, peer, Kind::Question(Question { token: now.0, scope: pace.scope.into() }));
+                let (scope, trcs) = (pace.scope.into(), missed::serials(&cx.trust));
+                send(cx, peer, Kind::Question(Question { token: now.0, scope, trcs }));
             }
         }
         let gives_up = self.awaited_since.map(|since| since + pace.patience);

@@ -8,6 +8,7 @@
 mod flood;
 mod health;
 mod issuer;
+pub(crate) mod missed;
 #[cfg(test)]
 mod tests;
 

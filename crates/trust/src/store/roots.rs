@@ -71,7 +71,7 @@ impl Roots {
         self.trcs.iter().enumerate().map(|(at, trc)| {
             let Validity { from, mut until } = trc.payload().validity;
             if let Some(next) = self.trcs.get(at + 1).map(Trc::payload) {
-                until = until.min(next.validity.from + next.grace.max(CHANGEOVER));
+                until = until.min(next.replaces_at());
             }
             if let Some(third) = self.trcs.get(at + 2).map(Trc::payload) {
                 until = until.min(third.validity.from + CHANGEOVER);

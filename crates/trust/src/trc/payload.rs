@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
+use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
 use crate::asn1::{self, Cursor, PRINTABLE_STRING, SEQUENCE, UTF8_STRING, field};
 use crate::error::{FormatError, require};
-use crate::{Certificate, Kind, Validity};
+use crate::{CHANGEOVER, Certificate, Kind, Validity};
 
 /// Names a TRC, as in `ISD1-B1-S2`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,6 +61,11 @@ pub struct Payload {
 }
 
 impl Payload {
+    /// When its predecessor stops counting.
+    pub fn replaces_at(&self) -> Wall {
+        self.validity.from + self.grace.max(CHANGEOVER)
+    }
+
     /// Reads DER and checks the rules that need no other TRC.
     pub fn parse(der: &[u8]) -> Result<Payload, FormatError> {
         let mut fields = Cursor::sequence(der)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessa_endpoint::directory::{Event, Lookup, NoPaths, RouteId};
-use tessa_path::Policy;
+use tessa_path::{Policy, Segment, Verified};
 
 use super::*;
 use crate::sim::{DiskAfter, Fault, Observation};
@@ -205,5 +205,29 @@ fn a_root_that_is_removed_where_nobody_sends_is_known_everywhere_within_two_seco
     for node in script.world.replicas() {
         let trust = script.world.replica(node).unwrap().trust();
         assert!(trust.trc(trc).is_some(), "{}", script.world.name(node));
+    }
+}
+
+#[test]
+fn a_server_that_the_flood_cannot_reach_follows_new_roots_in_time() {
+    for new_keys in [true, false] {
+        let mut script = Script::new();
+        let route = script.want(D, Y);
+        script.run_ms(2_000);
+        // D's only neighbour sleeps, and its routers go on forwarding.
+        script.world.replicas_of(ia(C)).for_each(|node| script.world.begin(Fault::Pause(node)));
+        script.world.roll_over(2, new_keys);
+        script.run_ms(5_000);
+        let host = script.host(D);
+        script.checker.look_up_cached(&mut script.world, host, ia(Y));
+        script.run_ms(2_000);
+        let answer = script.answers().pop().unwrap();
+        let trust = script.world.replica(script.replica(X, 0)).unwrap().trust();
+        let is_trusted =
+            |s: &Verified<Segment>| s.still_trusted(trust, script.world.wall()).is_ok();
+        assert!(answer.segments().any(|segment| segment.last() == ia(Y)), "{new_keys}");
+        assert!(answer.segments().all(is_trusted), "{new_keys}");
+        script.run_ms(10_000);
+        assert!(script.paths(D, route) > 0, "{new_keys}");
     }
 }

@@ -1,0 +1,53 @@
+//! Brings a server the TRCs that the flood has not, along with the reports that let it answer.
+//!
+//! A server that was paused, starved or left without a working neighbour does not know that roots
+//! were replaced. It answers lookups only on fresh reports, so those never come without that news.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_proto::tessa::trust::Batch;
+use tessa_trust::{Material, TrustStore};
+use tessa_wire::Isd;
+
+use super::{admit, live};
+use crate::replica::{Cx, Sender};
+
+/// The flood has until this long before a replaced TRC stops counting. With the changeover and
+/// the 3.3 s for which earlier reports vouch, no server counts it 5 s after its grace period.
+const NOTICE: Duration = Duration::from_millis(1_500);
+
+/// An answer carries so many batches at most, about 1,000 chains. The flood brings the rest.
+const MAX_BATCHES: usize = 16;
+
+/// By domain, the serial number of the newest TRC.
+pub(crate) type Serials = BTreeMap<u32, u64>;
+
+/// What an asker says that it holds.
+pub(crate) fn serials(trust: &TrustStore) -> Serials {
+    let newest = trust.domains().filter_map(|isd| trust.trcs(isd).last());
+    newest.map(|trc| (trc.id().isd.into(), trc.id().serial)).collect()
+}
+
+/// What has come after the asker's TRCs, of those domains where it cannot wait for the flood.
+pub(crate) fn since(cx: &Cx, theirs: &Serials) -> Vec<Batch> {
+    let overdue = |isd: Isd| {
+        let serial = *theirs.get(&isd.into())?;
+        let next = cx.trust.trcs(isd).iter().find(|trc| trc.id().serial > serial)?;
+        (next.payload().replaces_at() <= cx.now.wall + NOTICE).then(|| (isd, next.material_id()))
+    };
+    let pieces = cx.trust.domains().filter_map(overdue).flat_map(|(isd, first)| {
+        let later = live(cx, 0).skip_while(move |(id, _)| *id != first);
+        later.map(|(_, piece)| piece).filter(move |piece| piece.isd() == isd)
+    });
+    Material::pack(pieces).into_iter().take(MAX_BATCHES).collect()
+}
+
+/// Verifies and adds what [`since`] gave.
+pub(crate) fn take(cx: &mut Cx, from: Sender, batches: &[Batch]) {
+    for piece in batches.iter().flat_map(Material::unpack) {
+        if let Err(error) = piece.map_err(Into::into).and_then(|piece| admit(cx, from, &piece)) {
+            return tracing::debug!(from = ?from.peer, %error, "trust material refused");
+        }
+    }
+}
