@@ -20,6 +20,11 @@ use super::{Directory, Event, NoPaths, Options, Output};
 /// Messages read from one replica in one call of [`Client::drive`].
 const MESSAGES_PER_DRIVE: usize = 16;
 
+/// The same once they may have waited this long. New roots may wait behind much else, and must be known before
+/// the next message is sent.
+const MESSAGES_AFTER_PAUSE: usize = 16_384;
+const PAUSE: Duration = Duration::from_secs(1);
+
 /// It never blocks. Call [`Client::drive`] after using the directory, whenever the descriptor is
 /// readable, and at the deadline that the last call returned.
 pub struct Client {
@@ -27,6 +32,8 @@ pub struct Client {
     connections: Vec<Connection>,
     /// Gathers the connections into one descriptor. Edge-triggered.
     epoll: Epoll,
+    /// When it last had nothing left to read.
+    drained: Mono,
 }
 
 struct Connection {
@@ -49,6 +56,7 @@ impl Client {
             directory: Directory::new(topology, trust, options, fastrand::u64(..), now),
             connections: topology.replicas.iter().map(|replica| closed(replica.addr)).collect(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+            drained: now.mono,
         })
     }
 
@@ -61,6 +69,9 @@ impl Client {
                 self.fail(replica, &error, now);
             }
             again |= self.connections[replica].readable;
+        }
+        if !again {
+            self.drained = now.mono;
         }
         let deadline = self.directory.poll(now);
         let mut failed = Vec::new();
@@ -104,8 +115,12 @@ impl Client {
     pub fn wait_for_event(&mut self, clock: &Clock, until: Mono) -> Option<Event> {
         let mut deadline = Mono(0);
         loop {
-            if let Some(event) = self.directory.next_event() {
-                return Some(event);
+            match self.directory.next_event() {
+                Some(Event::Lookup(attempt)) => {
+                    return Some(Event::Lookup(self.hand_over(attempt, clock.now())));
+                }
+                Some(event) => return Some(event),
+                None => {}
             }
             let now = clock.mono();
             if now >= until {
@@ -128,7 +143,8 @@ impl Client {
 
     fn read(&mut self, replica: usize, now: Now) -> io::Result<()> {
         let Connection { link, readable, .. } = &mut self.connections[replica];
-        for _ in 0..MESSAGES_PER_DRIVE {
+        let is_behind = now.mono - self.drained >= PAUSE;
+        for _ in 0..if is_behind { MESSAGES_AFTER_PAUSE } else { MESSAGES_PER_DRIVE } {
             let body = link.as_mut().filter(|_| *readable).map_or(Ok(None), HostLink::receive)?;
             let Some(body) = body else {
                 *readable = false;

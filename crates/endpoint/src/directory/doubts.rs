@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Now};
 use tessa_trust::TrustStore;
 use tessa_wire::Isd;
 
-use super::RouteId;
 use super::routes::Routes;
+use super::verdicts::DISTRUST_GRACE;
+use super::{OVERDUE, RouteId};
 
 /// A domain's new certificates come in several batches. Paths are judged once none has come for
 /// this long, and no later than that after the first.
@@ -30,7 +31,7 @@ impl Doubts {
     }
 
     /// The trust store has changed.
-    pub fn on_trust(&mut self, trust: &TrustStore, routes: &Routes, now: Mono) {
+    pub fn on_trust(&mut self, trust: &TrustStore, routes: &Routes, Now { mono: now, wall }: Now) {
         let before = std::mem::replace(&mut self.warnings, trust.warnings());
         if before == self.warnings {
             return;
@@ -42,7 +43,15 @@ impl Doubts {
         self.domains.sort_unstable();
         self.domains.dedup();
         self.routes = routes.iter().map(|(id, _)| id).collect();
-        self.due = (now + DELAY).min(self.since + LONGEST_DELAY);
+        // A host that hears of new roots late has no time left for the old paths.
+        let mut trcs = self.domains.iter().filter_map(|&isd| trust.latest(isd, wall));
+        self.due = if trcs
+            .any(|trc| trc.payload().replaces_at() + DISTRUST_GRACE < wall + LONGEST_DELAY)
+        {
+            now - OVERDUE
+        } else {
+            (now + DELAY).min(self.since + LONGEST_DELAY)
+        };
     }
 
     pub fn next_due(&self) -> Mono {

@@ -20,7 +20,7 @@ use super::route::Lane;
 use super::{LookupId, Outcome, Output, RouteId};
 
 /// A replica that owes a reply and sends none for this long is left.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
 /// So is one that keeps a single reply back for this long.
 const LOST_AFTER: Duration = Duration::from_secs(10);
@@ -239,9 +239,7 @@ impl Fetcher {
             }
             // "Unchanged" is only the server's word that the held segments are still good.
             let judged = question.held.losses == trust.losses();
-            fetched.set = fetched.set.retain(|segment| {
-                now < segment.expiry() && (judged || segment.still_trusted(trust, now).is_ok())
-            });
+            fetched.set = still_good(fetched.set, judged, trust, now);
             let held = self.held.entry(question.name).or_default();
             self.arrivals += u64::from(held.set.digest() != fetched.set.digest());
             held.replace(&fetched, now);
@@ -343,4 +341,16 @@ impl Fetcher {
         self.next_number += 1;
         self.next_number - 1
     }
+}
+
+/// The set without what has expired or, unless its signers are `judged` already, lost its trust.
+pub(super) fn still_good(
+    set: SegmentSet,
+    judged: bool,
+    trust: &TrustStore,
+    now: Wall,
+) -> SegmentSet {
+    set.retain(|segment| {
+        now < segment.expiry() && (judged || segment.still_trusted(trust, now).is_ok())
+    })
 }

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, Wall};
-use tessa_path::set::{Breadth, Fetched, SegmentSet, SetKind, SetName};
+use tessa_clock::{Mono, Now};
+use tessa_path::set::{Breadth, SegmentSet, SetKind, SetName};
 use tessa_path::{Segment, Verified};
-use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, Owner};
@@ -18,17 +17,12 @@ use super::{Directory, Event, Outcome};
 const UNCACHED_PER_POLL: usize = 1_024;
 
 impl Directory {
-    pub(super) fn on_ended(&mut self, fetch: Fetch, mut ending: Ending, now: Now) {
+    pub(super) fn on_ended(&mut self, fetch: Fetch, ending: Ending, now: Now) {
         let (id, lane) = match fetch.owner {
             Owner::Route(id, lane) => (id, lane),
             Owner::Uncached(id) => {
-                // A set may have lost trust while it waited for the others.
-                if fetch.losses != self.host.trust.losses() {
-                    for fetched in ending.iter_mut().flatten() {
-                        drop_lapsed(fetched, &self.host.trust, now.wall);
-                    }
-                }
                 let attempt = self.uncached.on_ended(id, &fetch, ending, now.mono);
+                let attempt = self.hand_over(attempt, now);
                 return self.events.push_back(Event::Lookup(attempt));
             }
         };
@@ -145,10 +139,4 @@ impl Directory {
             set.segments().iter().all(is_intact).then(|| set.clone())
         })
     }
-}
-
-fn drop_lapsed(Fetched { set, gaps, .. }: &mut Fetched, trust: &TrustStore, now: Wall) {
-    let whole = set.digest();
-    *set = std::mem::take(set).retain(|segment| segment.still_trusted(trust, now).is_ok());
-    gaps.partial |= set.digest() != whole;
 }

@@ -52,6 +52,10 @@ use self::verdicts::Verdicts;
 const SIGNATURES_PER_POLL: u64 = 24;
 const ROUTES_PER_POLL: usize = 4;
 
+/// Past this, paths are judged whatever that takes: a starved host gets too few polls to keep the
+/// 10 s for which it may use them otherwise.
+const OVERDUE: Duration = Duration::from_millis(250);
+
 /// Routes hear of link states after this long, when the failover that they started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
 
@@ -200,7 +204,9 @@ impl Directory {
         self.uncached.add(lookup, now.mono).unwrap_or_else(|id| {
             let (replica, sets) = (self.fetcher.replicas.primary(), Default::default());
             let outcome = Outcome::Busy { retry: Duration::from_secs(1) };
-            let attempt = Attempt { id, replica, started: now, outcome, last: true, sets };
+            let (losses, wish) = (self.host.trust.losses(), (lookup, now.mono));
+            let attempt =
+                Attempt { id, replica, started: now, outcome, last: true, sets, losses, wish };
             self.events.push_back(Event::Lookup(attempt));
             id
         })
@@ -271,12 +277,15 @@ impl Directory {
             self.on_ended(fetch, ending, now);
         }
         deadline = deadline.min(self.patch_stranded(now));
-        if let Some((due, id)) = self.routes.next_review() {
+        while let Some((due, id)) = self.routes.next_review() {
             if due <= now.mono {
                 let host = &mut self.host;
                 self.routes.update(id, &mut self.events, now, |r| r.review(&[], host, now));
             }
-            deadline = deadline.min(due);
+            if now.mono - due < OVERDUE {
+                deadline = deadline.min(due);
+                break;
+            }
         }
         for lane in [Lane::Recovery, Lane::First, Lane::Retry] {
             deadline = deadline.min(self.start_routes(lane, now));
@@ -349,9 +358,10 @@ impl Directory {
         let next_change = now.mono + (trust.next_change() - now.wall);
         if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
             self.events.push_back(Event::Trust);
-            self.doubts.on_trust(trust, &self.routes, now.mono);
+            self.doubts.on_trust(trust, &self.routes, now);
         }
-        for _ in 0..4 * ROUTES_PER_POLL {
+        let is_overdue = now.mono - self.doubts.next_due() >= OVERDUE;
+        for _ in 0..if is_overdue { usize::MAX } else { 4 * ROUTES_PER_POLL } {
             let Some((id, domains)) = self.doubts.take_due(now.mono) else { break };
             let host = &mut self.host;
             self.routes.update(id, &mut self.events, now, |route| route.review(domains, host, now));

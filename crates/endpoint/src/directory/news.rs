@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessa_clock::Now;
+use tessa_clock::{Mono, Now};
 use tessa_path::set::SegmentSet;
 use tessa_path::{Path, Rejection, Segment, Verified};
 use tessa_proto::tessa::envelope::Body;
@@ -60,6 +60,9 @@ pub enum NoPaths {
     /// There may be paths, but the policy allows none.
     #[error("the policy forbids every path: {0}")]
     Policy(Rejection),
+    /// The same, but links or keys have just changed, and a path that it allows may yet come.
+    #[error("the policy forbids every path for now, but others may yet come: {0}")]
+    PolicyForNow(Rejection),
     /// No path follows from an answer that may lack segments.
     #[error(
         "no path to {0} is known yet, but the path servers may lack some; check the ISD-AS, or try again"
@@ -113,6 +116,10 @@ pub struct Attempt {
     /// False if the directory will try again.
     pub last: bool,
     pub(super) sets: [SegmentSet; 3],
+    /// The trust store's count of losses, when all of those were last known to be trusted.
+    pub(super) losses: u64,
+    /// What was asked for, and when first.
+    pub(super) wish: (Lookup, Mono),
 }
 
 impl Attempt {
@@ -137,7 +144,7 @@ pub enum Outcome {
     },
     /// Never, for this reason.
     Refused(String),
-    /// The connection ended, or was silent for 2 s.
+    /// The connection ended, or no answer could be handed over within 2 s.
     NoReply,
 }
 

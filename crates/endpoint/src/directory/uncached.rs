@@ -1,12 +1,13 @@
 //! Lookups that an application asks for itself, each tried again as its replica tells.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Now};
 
-use super::fetch::{Ending, Fetch};
-use super::{Attempt, Lookup, LookupId, Outcome};
+use super::fetch::{Ending, Fetch, PATIENCE, still_good};
+use super::{Attempt, Directory, Lookup, LookupId, Outcome};
 
 /// Lookups that may be open at once. A further one ends at once, as busy.
 const MAX_OPEN: usize = 65_536;
@@ -47,6 +48,7 @@ impl Uncached {
         Some((id, self.open.get(&id)?.0))
     }
 
+    /// The try that `fetch` was. It has yet to pass [`Directory::hand_over`].
     pub fn on_ended(&mut self, id: LookupId, fetch: &Fetch, ending: Ending, now: Mono) -> Attempt {
         let (outcome, sets) = match ending {
             Ok(sets) => {
@@ -55,18 +57,50 @@ impl Uncached {
             }
             Err(outcome) => (outcome, Default::default()),
         };
-        let pause = match outcome {
-            Outcome::Busy { retry } => Some(retry.max(LEAST_PAUSE)),
-            Outcome::NoReply => Some(NO_REPLY_PAUSE),
-            Outcome::Answered { .. } | Outcome::Refused(_) => None,
+        let wish = self.open.remove(&id).unwrap_or_default();
+        let Fetch { replica, started, losses, .. } = *fetch;
+        self.follow_up(
+            Attempt { id, replica, started, outcome, last: true, sets, losses, wish },
+            now,
+        )
+    }
+
+    /// Plans the next try, if the outcome calls for one.
+    fn follow_up(&mut self, mut attempt: Attempt, now: Mono) -> Attempt {
+        let pause = match attempt.outcome {
+            Outcome::Busy { retry } => retry.max(LEAST_PAUSE),
+            Outcome::NoReply => NO_REPLY_PAUSE,
+            Outcome::Answered { .. } | Outcome::Refused(_) => return attempt,
         };
-        let young = self.open.get(&id).is_some_and(|(_, began)| now - *began < GIVE_UP_AFTER);
-        let pause = pause.filter(|_| young);
-        match pause {
-            Some(pause) => drop(self.due.insert((now + pause, id))),
-            None => drop(self.open.remove(&id)),
+        attempt.last = now - attempt.wish.1 >= GIVE_UP_AFTER;
+        if !attempt.last {
+            self.open.insert(attempt.id, attempt.wish);
+            self.due.insert((now + pause, attempt.id));
         }
-        let (replica, started, last) = (fetch.replica, fetch.started, pause.is_none());
-        Attempt { id, replica, started, outcome, last, sets }
+        attempt
+    }
+}
+
+impl Directory {
+    /// Judges an answer at the moment at which the application gets it. If that is no longer the
+    /// last try, poll again.
+    ///
+    /// A replica sends its TRCs ahead of its answers. So this host knows all that its replica did
+    /// when the question left, and perhaps nothing later: that may wait behind other answers.
+    pub(crate) fn hand_over(&mut self, mut attempt: Attempt, now: Now) -> Attempt {
+        let Outcome::Answered { partial } = &mut attempt.outcome else { return attempt };
+        if now.mono - attempt.started.mono > PATIENCE {
+            (attempt.outcome, attempt.sets) = (Outcome::NoReply, Default::default());
+            return self.uncached.follow_up(attempt, now.mono);
+        }
+        let trust = &self.host.trust;
+        let judged = replace(&mut attempt.losses, trust.losses()) == trust.losses()
+            && now.wall < trust.next_change();
+        for set in &mut attempt.sets {
+            let whole = set.digest();
+            *set = still_good(take(set), judged, trust, now.wall);
+            *partial |= set.digest() != whole;
+        }
+        attempt
     }
 }

@@ -203,7 +203,7 @@ impl Driver {
 
     /// The next thing for the application to know.
     pub fn next_event(&mut self) -> Option<Event> {
-        self.engine.next_event().or_else(|| self.lookups.pop_front().map(Event::Directory))
+        self.engine.next_event().or_else(|| self.next_lookup().map(Event::Directory))
     }
 
     /// Sends what is queued, sleeps until there is work or `until` has come, and does that work.
@@ -263,6 +263,21 @@ impl Driver {
         while let Some(request) = self.engine.next_request() {
             self.ask(request, now);
             self.directory_due = now.mono;
+        }
+    }
+
+    /// The process, or the application, may have stalled since the directory was driven.
+    fn next_lookup(&mut self) -> Option<directory::Event> {
+        match self.lookups.pop_front()? {
+            directory::Event::Lookup(attempt) => {
+                let (now, was_last) = (self.clock.now(), attempt.last);
+                let attempt = self.directory.hand_over(attempt, now);
+                if was_last && !attempt.last {
+                    self.directory_due = now.mono;
+                }
+                Some(directory::Event::Lookup(attempt))
+            }
+            other => Some(other),
         }
     }
 

@@ -1,12 +1,19 @@
 //! The destination's domain replaces its roots.
 
+use tessa_clock::Wall;
+
 use super::*;
 
 impl Bench {
     fn roll_over(&mut self, new_keys: bool) {
-        self.net.now = self.now.wall;
+        self.roll_over_at(self.now.wall, new_keys);
+    }
+
+    /// The host hears now of what happened `then`.
+    fn roll_over_at(&mut self, then: Wall, new_keys: bool) {
+        self.net.now = then;
         let domain = self.net.domains.get_mut(&2).unwrap();
-        domain.roll_over(Duration::ZERO, new_keys, self.now.wall).unwrap();
+        domain.roll_over(Duration::ZERO, new_keys, then).unwrap();
         domain.add_to(&mut self.directory.host.trust, self.now.wall).unwrap();
     }
 
@@ -22,6 +29,25 @@ impl Bench {
         bench.run(SECOND);
         assert_eq!(bench.old_and_new(route), (before - recovery::PATHS, recovery::PATHS));
         (bench, route, before)
+    }
+
+    /// Starts an uncached lookup, and keeps its questions from the replica that they are for.
+    fn ask(&mut self) -> (usize, Vec<pb::Question>) {
+        self.directory.lookup(Lookup { dst: ia(BOB), ..Lookup::default() }, self.now);
+        self.directory.poll(self.now);
+        let asked = std::iter::from_fn(|| self.directory.next_output()).find_map(|out| match out {
+            Output::Send(replica, Body::Lookup(message)) => Some((replica, message.questions)),
+            _ => None,
+        });
+        asked.unwrap()
+    }
+
+    fn attempts(&self) -> Vec<Attempt> {
+        let attempts = self.events.iter().filter_map(|event| match event {
+            Event::Lookup(attempt) => Some(attempt.clone()),
+            _ => None,
+        });
+        attempts.collect()
     }
 
     fn old_and_new(&mut self, route: RouteId) -> (usize, usize) {
@@ -72,17 +98,94 @@ fn a_stranded_sender_does_not_wait_for_its_turn_and_asks_for_no_more_than_usual(
 }
 
 #[test]
-fn a_set_that_lapses_while_it_waits_for_the_others_is_not_passed_on() {
+fn an_answer_that_waited_in_the_socket_through_a_rollover_is_asked_for_again() {
+    let mut bench = Bench::new(1);
+    let (replica, questions) = bench.ask();
+    let answers = questions.iter().map(|q| bench.answer(q, Manner::Honest)).collect();
+    // The host is paused, and reads the answer before the new TRC.
+    bench.now = bench.now + SECOND * 6;
+    let message = pb::LookupMessage { answers, ..Default::default() };
+    bench.directory.on_message(replica, Body::Lookup(message), bench.now);
+    bench.run(SECOND / 20);
+    bench.roll_over_at(bench.now.wall - SECOND * 5, true);
+    bench.run(SECOND);
+    let [late, again] = &bench.attempts()[..] else { panic!("{:?}", bench.events) };
+    assert_eq!((&late.outcome, late.last, late.segments().count()), (&Outcome::NoReply, false, 0));
+    assert!(again.last && again.segments().all(|segment| segment.last() == ia(ALICE)));
+}
+
+#[test]
+fn an_answer_is_judged_when_the_application_takes_it() {
     let mut bench = Bench::new(1);
     bench.roll_over(true);
     bench.run(SECOND * 5 / 2);
     bench.directory.lookup(Lookup { dst: ia(BOB), ..Lookup::default() }, bench.now);
-    bench.directory.poll(bench.now);
-    let asked = std::iter::from_fn(|| bench.directory.next_output()).find_map(|out| match out {
-        Output::Send(replica, Body::Lookup(message)) => Some((replica, message.questions)),
-        _ => None,
-    });
-    let (replica, questions) = asked.unwrap();
+    bench.run(SECOND / 10);
+    let attempt = bench.attempts().remove(0);
+    assert!(attempt.segments().any(|segment| segment.last() == ia(BOB)));
+    let attempt = bench.directory.hand_over(attempt, bench.now + SECOND);
+    assert_eq!(attempt.outcome, Outcome::Answered { partial: true });
+    assert!(attempt.segments().all(|segment| segment.last() == ia(ALICE)));
+}
+
+#[test]
+fn one_poll_after_a_stall_ends_every_path_whose_time_is_up() {
+    for heard_before in [true, false] {
+        let mut bench = Bench::among(1, 40);
+        let policy = |n| Policy::new(&[&format!("- 2-{}", 100 + n), "+"], None).unwrap();
+        let want = |n| bench.directory.want(ia(BOB), &policy(n), bench.now);
+        let routes = Vec::from_iter((0..40).map(want));
+        bench.run(SECOND * 5);
+        assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+        let rolled = bench.now;
+        if heard_before {
+            bench.roll_over(true);
+            bench.run(SECOND);
+        }
+        bench.now = rolled + SECOND * 10;
+        if !heard_before {
+            bench.roll_over_at(rolled.wall, true);
+        }
+        bench.directory.poll(bench.now);
+        assert!(
+            routes.iter().all(|&route| bench.directory.paths(route).is_empty()),
+            "{heard_before}"
+        );
+    }
+}
+
+#[test]
+fn the_first_few_new_segments_are_no_ground_for_a_final_refusal() {
+    let mut bench = Bench::new(6);
+    let all = bench.want();
+    bench.run(SECOND);
+    let first_way = |path: &Path| (path.hops()[1].isd_as, path.hops()[1].egress);
+    let ways = BTreeSet::from_iter(bench.directory.paths(all).iter().map(first_way));
+    bench.directory.release(all);
+    let routes = Vec::from_iter(ways.iter().map(|(core, id)| {
+        let policy = Policy::new(&["+"], Some(&format!("0 {core}#0,{id} 0*"))).unwrap();
+        bench.directory.want(ia(BOB), &policy, bench.now)
+    }));
+    bench.run(SECOND * 5);
+    bench.manners = [Manner::Busy; 3];
+    bench.roll_over(true);
+    bench.run(SECOND * 12);
+    bench.net.renew_signers();
+    bench.beacon();
+    bench.manners = [Manner::Honest; 3];
+    bench.run(SECOND * 20);
+    assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+    let is_final =
+        |event: &&Event| matches!(event, Event::NoPaths { why, .. } if !why.is_transient());
+    assert_eq!(bench.events.iter().filter(is_final).count(), 0);
+}
+
+#[test]
+fn a_set_that_lapses_while_it_waits_for_the_others_is_not_passed_on() {
+    let mut bench = Bench::new(1);
+    bench.roll_over(true);
+    bench.run(SECOND * 5 / 2);
+    let (replica, questions) = bench.ask();
     for (questions, then) in [(&questions[1..], SECOND * 3 / 2), (&questions[..1], SECOND / 10)] {
         let answers = questions.iter().map(|q| bench.answer(q, Manner::Honest)).collect();
         let message = pb::LookupMessage { answers, ..Default::default() };
