@@ -39,6 +39,7 @@ use self::hello::Greetings;
 use self::local::Local;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
+pub(crate) use self::rekey::rekeying_lasts;
 use self::supply::Supply;
 use crate::replica::{Cx, Event, Module, Sender};
 

@@ -24,6 +24,11 @@ const FIRST_UP: usize = 10;
 const REST_AFTER: Duration = Duration::from_secs(14);
 const REST_SPREAD: Duration = Duration::from_secs(12);
 
+/// How long after new keys the last pool begins to replace the rest.
+pub(crate) fn rekeying_lasts(cx: &Cx) -> Duration {
+    pause_by_size(&cx.trust, REST_AFTER + REST_SPREAD)
+}
+
 /// A pool's progress.
 #[derive(Default)]
 pub(super) struct Rekeying {

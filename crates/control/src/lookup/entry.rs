@@ -10,6 +10,7 @@ use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
 use super::admission::Request;
+use super::owed;
 use super::sources::{self, Source};
 use super::upstream::{Ask, Upstreams};
 use super::view::{Versions, View, is_few_downs};
@@ -75,6 +76,8 @@ pub(super) struct Conditions {
     pub starting_until: Mono,
     /// When a link state last changed.
     pub links_changed: Mono,
+    /// Until then, segments are being replaced because keys were.
+    pub rekeyed_by: Mono,
     /// When the last completed round with a majority began, and whether a replica was missing.
     pub synced: Option<(Mono, bool)>,
 }
@@ -235,7 +238,15 @@ impl Entry {
         // What is left out then is left out by choice.
         gaps.partial &= !self.view.suffices;
         gaps.truncated |= self.view.suffices;
-        gaps.partial |= self.view.owed && !(gaps.reduced && self.view.set.segments().is_empty());
+        let read_at = request.arrived - self.age_at(request.arrived);
+        gaps.detouring |= read_at < conditions.rekeyed_by
+            || gaps.reduced
+                && (self.view.lapsed || read_at < conditions.links_changed + owed::DETOURS_WITHIN);
+        gaps.partial |= match gaps.reduced && self.view.set.segments().is_empty() {
+            // A server that asks may have other parts, and judges the whole.
+            true => gaps.detouring && matches!(request.client, Peer::Host(_)),
+            false => self.view.owed,
+        };
         Some(gaps)
     }
 
@@ -260,9 +271,13 @@ impl Entry {
             && !(doubtful && request.arrived - asked > DOUBTFUL_FOR)
     }
 
-    fn answer(&self, request: &Request, gaps: Gaps) -> Segments {
+    /// That of the oldest part which an answer rests on.
+    fn age_at(&self, then: Mono) -> Duration {
         let counts = |part: &&Part| !(self.view.suffices && part.fetched.set.segments().is_empty());
-        let age = self.parts.values().filter(counts).map(|part| part.age_at(request.arrived)).max();
+        self.parts.values().filter(counts).map(|part| part.age_at(then)).max().unwrap_or_default()
+    }
+
+    fn answer(&self, request: &Request, gaps: Gaps) -> Segments {
         let set = self.view.for_hosts.as_ref().filter(|_| matches!(request.client, Peer::Host(_)));
         let set = set.unwrap_or(&self.view.set);
         let unchanged = request.held == set.digest();
@@ -273,7 +288,8 @@ impl Entry {
             partial: gaps.partial || request.narrowed,
             truncated: gaps.truncated || request.narrowed,
             reduced: gaps.reduced,
-            age_ms: u32::try_from(age.unwrap_or_default().as_millis()).unwrap_or(u32::MAX),
+            detouring: gaps.detouring,
+            age_ms: u32::try_from(self.age_at(request.arrived).as_millis()).unwrap_or(u32::MAX),
         }
     }
 }

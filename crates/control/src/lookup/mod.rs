@@ -31,6 +31,7 @@ use self::cache::Cache;
 use self::entry::Conditions;
 use self::replies::{Replies, busy};
 use self::upstream::{Ask, Upstreams};
+use crate::beacon::rekeying_lasts;
 use crate::links::Freshness;
 use crate::replica::{Cx, Event, Module, Sender};
 
@@ -75,14 +76,16 @@ pub(crate) struct Lookup {
     syncs: VecDeque<(Ticket, Mono)>,
     wants_sync: bool,
     next_tick: Mono,
+    /// The trust store's count, when it was last acted on.
+    warnings: u64,
     rejected_segments: u64,
 }
 
 impl Lookup {
     pub fn new(cx: &mut Cx) -> Lookup {
-        let starting_until = cx.now.mono + owed::START_UP;
+        let (starting_until, links_changed) = (cx.now.mono + owed::START_UP, cx.now.mono);
         Lookup {
-            conditions: Conditions { starting_until, ..Conditions::default() },
+            conditions: Conditions { starting_until, links_changed, ..Conditions::default() },
             ..Lookup::default()
         }
     }
@@ -295,6 +298,14 @@ impl Module for Lookup {
                 StoreEvent::Changed(Record::Segment(shelf, _))
                 | StoreEvent::Removed(Record::Segment(shelf, _)),
             ) => self.conditions.shelf_changes += u64::from(*shelf != Shelf::Beacon),
+            Event::Store(StoreEvent::Changed(Record::LinkState(_))) => {
+                self.conditions.links_changed = cx.now.mono;
+            }
+            Event::TrustChanged if self.warnings != cx.trust.warnings() => {
+                self.warnings = cx.trust.warnings();
+                self.conditions.rekeyed_by =
+                    cx.now.mono + rekeying_lasts(cx) + owed::DETOURS_WITHIN;
+            }
             Event::LinksChanged => {
                 self.conditions.link_changes += 1;
                 self.conditions.links_changed = cx.now.mono;

@@ -16,6 +16,10 @@ use crate::replica::Cx;
 /// How long after a replica's start news of the whole network may still be on its way.
 pub(super) const START_UP: Duration = Duration::from_secs(60);
 
+/// How long after a link state the segments that lead around it may still be on their way. Members
+/// look at it within 3 s; then each on the way chooses and signs, and the last registers.
+pub(super) const DETOURS_WITHIN: Duration = Duration::from_secs(6);
+
 /// The first and the last network of a segment.
 pub(super) type Ends = (IsdAs, IsdAs);
 

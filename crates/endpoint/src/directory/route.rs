@@ -11,7 +11,7 @@ use std::time::Duration;
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::set::{Breadth, Fetched, Gaps};
 use tessa_path::{
-    LinkStates, Path, PathHop, Policy, Query, Segment, Verified, all_fall_to, combine,
+    LinkStates, Path, PathHop, Policy, Query, Rejection, Segment, Verified, all_fall_to, combine,
 };
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, Isd, IsdAs};
@@ -151,6 +151,8 @@ impl Route {
         // A server that has yet to hear of a dead link may have chosen its few segments over it.
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
         gaps.partial |= found == 0 && segments(sets).into_iter().flatten().any(is_blocked);
+        // The first few segments after a change of keys say nothing of the others.
+        gaps.partial |= found == 0 && self.recovery.is_some() && gaps.truncated;
         let earlier = take(&mut self.paths);
         let mut clear = paths.iter().filter(|p| self.is_clear(p, host)).take(FEW_PATHS).count();
         for old in self.clear_first(&earlier, host) {
@@ -169,7 +171,9 @@ impl Route {
         self.why = self.paths.is_empty().then_some(match forbidden.clone() {
             _ if rejected => NoPaths::Unverified(self.dst),
             _ if gaps.partial => NoPaths::Partial(self.dst),
-            Some(why) => why,
+            Some(why) if gaps.detouring => NoPaths::PolicyForNow(why),
+            Some(why) => NoPaths::Policy(why),
+            None if gaps.detouring => NoPaths::Partial(self.dst),
             None => NoPaths::NoneExists(self.dst),
         });
         (self.failures, self.reduced, self.found_none) = (0, gaps.reduced, found == 0);
@@ -228,7 +232,8 @@ impl Route {
         let settling = sets.iter().any(|fetched| fetched.set.is_settling(now.wall));
         let amiss = gaps.partial || found < enough || settling && (first || self.shortfalls > 0);
         let pause = if found == 0 && !matches!(self.why, Some(NoPaths::Policy(_))) || rejected {
-            let most = if gaps.partial && !rejected { SECOND * 2 } else { SECOND * 8 };
+            let may_fill = (gaps.partial || gaps.detouring) && !rejected;
+            let most = if may_fill { SECOND * 2 } else { SECOND * 8 };
             backoff(SECOND / 4, 2, self.shortfalls, most)
         } else if amiss {
             backoff(SECOND, if gaps.partial { 2 } else { 4 }, self.shortfalls, SECOND * 300)
@@ -369,9 +374,9 @@ impl Route {
     }
 
     /// Why the policy rejects the fastest path, if there is one.
-    fn rejection(&self, sets: &[Fetched; 3], host: &Host, now: Wall) -> Option<NoPaths> {
+    fn rejection(&self, sets: &[Fetched; 3], host: &Host, now: Wall) -> Option<Rejection> {
         let fastest = self.combine(segments(sets), &Policy::default(), &[], 1, host, now).pop()?;
-        self.policy.check(fastest.hops()).err().map(NoPaths::Policy)
+        self.policy.check(fastest.hops()).err()
     }
 
     pub fn combine(

@@ -200,12 +200,9 @@ impl Chaos {
     fn look_up(&mut self, host: NodeId, replica: usize) {
         let others = self.world.blueprint.members.iter().map(|member| member.topology.isd_as);
         let others: Vec<_> = others.filter(|&other| other != self.world.isd_as(host)).collect();
-        self.checker.look_up(
-            &mut self.world,
-            host,
-            others[self.rng.usize(..others.len())],
-            Some(replica),
-        );
+        let dst = others[self.rng.usize(..others.len())];
+        self.checker.look_up(&mut self.world, host, dst, Some(replica));
+        self.checker.find(&mut self.world, host, dst);
     }
 
     fn draw_faults(&mut self) -> Vec<Fault> {

@@ -6,10 +6,10 @@ use std::fmt;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono};
-use tessa_endpoint::directory::{Attempt, Event, Lookup, LookupId, Outcome};
-use tessa_path::{Segment, SegmentId, Version};
+use tessa_endpoint::directory::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, RouteId};
+use tessa_path::{Policy, Segment, SegmentId, Version};
 use tessa_store::Shelf;
-use tessa_wire::IsdAs;
+use tessa_wire::{IsdAs, LinkTo};
 
 use super::world::{NodeId, Observation, World};
 
@@ -26,7 +26,7 @@ pub enum Promise {
     OnlyValidSegments,
     /// No answer holds a link that has been dead for 5 s.
     RevokedExcluded5s,
-    /// A running replica always replies, never says "no path" while every link works, and answers
+    /// A running replica always replies, never says "no path" while a way is left, and answers
     /// in full once the faults are over.
     BusyWhenOverloaded,
     /// Across a hostile link, each message arrives once, within 1 s and within its policy.
@@ -66,6 +66,8 @@ pub struct Checker {
     /// No promise is made for these any more, up to these versions.
     withdrawn: BTreeMap<SegmentId, Version>,
     asked: BTreeMap<(NodeId, LookupId), (Lookup, Duration)>,
+    /// The routes that wait for paths or for a final refusal: where to, and since when.
+    sought: BTreeMap<(NodeId, RouteId), (IsdAs, Duration)>,
     /// When each replica was last known to be dead or paused.
     last_away: BTreeMap<NodeId, Duration>,
     /// When each host's first try after that began and ended.
@@ -87,6 +89,15 @@ impl Checker {
     /// Has `host` ask as endpoints do: any replica, for a diverse few segments from its caches.
     pub fn look_up_cached(&mut self, world: &mut World, host: NodeId, dst: IsdAs) {
         self.ask(world, host, Lookup { dst, ..Lookup::default() });
+    }
+
+    /// Has `host` look for paths to `dst` as a new sender does, unless it is at that already.
+    pub fn find(&mut self, world: &mut World, host: NodeId, dst: IsdAs) {
+        let (directory, now) = world.directory(host);
+        let route = directory.want(dst, &Policy::default(), now);
+        if self.sought.insert((host, route), (dst, world.elapsed())).is_some() {
+            world.directory(host).0.release(route);
+        }
     }
 
     fn ask(&mut self, world: &mut World, host: NodeId, lookup: Lookup) {
@@ -117,6 +128,14 @@ impl Checker {
                 }
                 Observation::Directory(host, Event::Lookup(attempt)) => {
                     self.on_attempt(world, host, attempt)
+                }
+                Observation::Directory(host, Event::Paths { route, .. }) => {
+                    self.on_found(world, host, route, None)
+                }
+                Observation::Directory(host, Event::NoPaths { route, why })
+                    if !why.is_transient() =>
+                {
+                    self.on_found(world, host, route, Some(why))
                 }
                 Observation::Directory(..) => {}
             }
@@ -186,6 +205,23 @@ impl Checker {
         self.withdrawn.get(&segment.id()) >= Some(&segment.version())
     }
 
+    fn on_found(
+        &mut self,
+        world: &mut World,
+        host: NodeId,
+        route: RouteId,
+        refusal: Option<NoPaths>,
+    ) {
+        let Some((dst, began)) = self.sought.remove(&(host, route)) else { return };
+        world.directory(host).0.release(route);
+        let src = world.isd_as(host);
+        if has_way(world, [src, dst], began) {
+            self.expect(world, Promise::BusyWhenOverloaded, refusal.is_none(), || {
+                format!("a sender in {src} was told {refusal:?}, although a way is left")
+            });
+        }
+    }
+
     fn on_attempt(&mut self, world: &World, host: NodeId, attempt: Attempt) {
         let Some(&(Lookup { dst, fresh, wide, .. }, first_try)) =
             self.asked.get(&(host, attempt.id))
@@ -229,8 +265,7 @@ impl Checker {
                     format!("{}, and gave {revoked:?}", asked())
                 });
             }
-            if !partial && !(0..world.links.ends.len()).any(|slot| is_disturbed(world, slot, began))
-            {
+            if !partial && has_way(world, [src, dst], began) {
                 self.expect(
                     world,
                     Promise::BusyWhenOverloaded,
@@ -302,6 +337,37 @@ fn is_disturbed(world: &World, slot: usize, began: Duration) -> bool {
         || world.links.was_mute(slot)
         || end.broken_since.is_some()
         || end.last_broken.is_some_and(|at| began < at + RESTORED_WITHIN)
+}
+
+/// Whether links that nothing has disturbed lead up from `src`, between cores and down to `dst`.
+fn has_way(world: &World, [src, dst]: [IsdAs; 2], began: Duration) -> bool {
+    let topology = &world.blueprint.topology;
+    let is_sound = |at: usize| !(2 * at..2 * at + 2).any(|slot| is_disturbed(world, slot, began));
+    let sound = Vec::from_iter((0..).zip(&topology.links).filter(|&(at, _)| is_sound(at)));
+    // Each with the domains on the way there, since no path enters one twice.
+    let reach = |from: IsdAs, across: bool| {
+        let mut open = vec![(from, vec![from.isd()])];
+        let mut seen = BTreeSet::new();
+        while let Some((here, domains)) = open.pop() {
+            for (_, link) in &sound {
+                let next = match link.kind {
+                    LinkTo::Child if link.b.isd_as == here => link.a.isd_as,
+                    LinkTo::Core if across && link.b.isd_as == here => link.a.isd_as,
+                    LinkTo::Core if across && link.a.isd_as == here => link.b.isd_as,
+                    _ => continue,
+                };
+                let mut domains = domains.clone();
+                domains.extend((next.isd() != here.isd()).then_some(next.isd()));
+                let returns = domains[..domains.len() - 1].contains(&next.isd());
+                if !returns && seen.insert((next, domains.clone())) {
+                    open.push((next, domains));
+                }
+            }
+        }
+        let reached = seen.into_iter().map(|(member, _)| member).chain([from]);
+        BTreeSet::from_iter(reached.filter(|&it| topology.network(it).is_some_and(|it| it.core)))
+    };
+    !reach(src, true).is_disjoint(&reach(dst, false))
 }
 
 /// Whether an answer's segments lead from `src` to `dst`.

@@ -50,6 +50,8 @@ pub struct Gaps {
     pub truncated: bool,
     /// Segments were left out because a link is down.
     pub reduced: bool,
+    /// It was read so soon after links failed, or keys were replaced, that other ways may yet come.
+    pub detouring: bool,
 }
 
 impl std::ops::BitOrAssign for Gaps {
@@ -57,6 +59,7 @@ impl std::ops::BitOrAssign for Gaps {
         self.partial |= other.partial;
         self.truncated |= other.truncated;
         self.reduced |= other.reduced;
+        self.detouring |= other.detouring;
     }
 }
 
@@ -75,9 +78,10 @@ pub fn each_answer(answers: Vec<Answer>) -> impl Iterator<Item = Answer> {
 impl Intake {
     /// Starts on the answer to a question for `name`, which `asker` sent while holding `held`.
     pub fn new(name: SetName, asker: IsdAs, held: SegmentSet, answer: Segments) -> Intake {
-        let Segments { segments, unchanged, partial, truncated, reduced, age_ms } = answer;
-        let (gaps, age) =
-            (Gaps { partial, truncated, reduced }, Duration::from_millis(age_ms.into()));
+        let Segments { segments, unchanged, partial, truncated, reduced, detouring, age_ms } =
+            answer;
+        let gaps = Gaps { partial, truncated, reduced, detouring };
+        let age = Duration::from_millis(age_ms.into());
         Intake {
             name,
             asker,

@@ -1,6 +1,7 @@
 //! Random runs, and one small network for the scripted ones.
 
 mod clocks;
+mod detours;
 mod expiry;
 mod lookups;
 mod replicas;
@@ -8,6 +9,7 @@ mod revocation;
 mod spreading;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_endpoint::directory::{Attempt, Outcome};
@@ -94,11 +96,17 @@ impl Script {
 
     /// The moment at which it starts, with segments that live so long.
     fn cold(lifetime_s: u64) -> Script {
+        Script::of(TOPOLOGY, lifetime_s)
+    }
+
+    /// The same for another network.
+    fn of(topology: &str, lifetime_s: u64) -> Script {
         let _keys = SeededKeys::install("script");
-        let topology = Topology::parse("test", TOPOLOGY).unwrap();
+        let topology = Topology::parse("test", topology).unwrap();
         let mut world =
             World::new(&Blueprint::new(topology, Duration::from_secs(lifetime_s)).unwrap(), 1);
-        let hosts = [A, B, C, D, E, X, Y].map(|member| world.add_host(ia(member))).to_vec();
+        let blueprint = Arc::clone(&world.blueprint);
+        let hosts = blueprint.members.iter().map(|it| world.add_host(it.topology.isd_as)).collect();
         Script { world, checker: Checker::default(), hosts, _keys }
     }
 
