@@ -104,3 +104,13 @@ Each excuse is a place where a fault could hide, so there are few.
 | A saved segment over a link that was faulted or declared down in the last 10 s | It is revoked, and damping may hold it back |
 | A replica in the first 2 s after its restart | A thousand processes do not start at once |
 | A lookup from a network whose host was paused | The reply may have come in time and been read late |
+
+## Two false alarms beside the audit
+
+The lab reported 14 breaks of `policy_respected`, and we blamed the audit's own clients. Wrong: 18 members with nine
+corrupting links and no other client gave 14 in 99,601 checks. A flipped bit in a receipt's first byte made later links take it
+for a message, under the other end's policy. Marking damaged packets would not do, since a host answers such a "message"
+with a refusal that is misread in turn. So a link now draws another bit if the direction would change: 0 in 99,616, with
+the checker as it was.
+
+It also took a banned member's segments for lost. Bans are now in the history, and excuse what was saved before their lifting.

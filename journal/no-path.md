@@ -28,8 +28,29 @@ timeout and says "not known yet". A member that is certified but switched off ge
 its certificate ends. And a complete answer still promises only what is saved: at a cold start a
 policy may forbid the first path to arrive, and a permitted one come a moment later.
 
+## After a cut
+
+"Links that are down explain it" was wrong twice over. Both cases fail in the simulator without the fix:
+
+- A member keeps 32 of its ways up. Cut all but one of the others, and a segment for it takes a few seconds.
+- A cache holds three core segments for a pair of cores. Cut those, and the first host to ask got what
+  was left, however long after the cut, although the core had four more. We had suspected only the first case.
+
+One rule covers both: a reduced set must have been *read at its source* 6 s after the server's last link state.
+
+| Option | Why not |
+| --- | --- |
+| Mark such sets partial | Every cache and host asks again for a partial set, so each cut would start a stampede. A flag of its own matters only to a host that finds no path |
+| Mark only the empty ones partial | One core's empty part made the whole gathered set partial, with healthy segments in it. Now only hosts are told so |
+| Judge at the host, by its link states | Its server, or a core beyond, may know of a link first |
+| Count only the links that block the set | A link that comes up elsewhere can bring the detour |
+
+The 6 s are an estimate: 3 s until a member looks at a link state, then a choice and a round trip at each
+member on the way. The price: where some link changes every few seconds, a sender whose peer is cut off waits out its
+deadline and hears "not known yet". A policy's refusal keeps its reason meanwhile.
+
 ## The check
 
-The simulator's excuse is gone, and it now demands that every complete answer joins its two ends
-while all links work. With the rule switched off, 17 of 1,000 seeds fail; with it, none. It then found
+The simulator's excuse is gone, and it now demands that every complete answer joins its two ends, and
+that no sender is refused for good, while undisturbed links leave a way. With the first rule switched off, 17 of 1,000 seeds fail; with it, none. It then found
 what the first rule had missed, in 1 seed of 3,000: a pair of cores whose last segment had just expired.

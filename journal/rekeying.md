@@ -142,7 +142,26 @@ Wrong guesses:
 
 Two runs that got only 14 to 17 cores collapsed, one of them on 90dda6e. They also broke promise 3: hosts handed over
 segments whose keys had lapsed. One way to that was a set that waited for the other two of its lookup
-(b41154f, with a test). We did not show that it was the only one.
+(b41154f, with a test). It was not the only one.
+
+## Lapsed keys under starvation
+
+90 members in three domains on 3 cores, 7,000 messages and 400 lookups a second, new keys at 5 s. We had suspected
+lookups. Every late sample was a path *in use*: a host reviewed one route a poll, and a starved one gets few polls.
+
+| One run each | Promise 3 broken | Last use of an old key | Refused |
+| --- | --- | --- | --- |
+| 022150e | 6 of 1,629 | 15.8 s | 52,796 |
+| Reviews that are 250 ms late are all done at once | 0 of 1,715 | Under 10 s | 46,993 |
+
+Hosts paused for 20 s across the change broke it too (18 members; 4 of 2,390, then 0 of 2,367): they read 16 messages a turn,
+and waited 250 ms for more chains. Three more ways came from reading the code, and each has a test:
+
+- An answer could be read long before the TRC behind it. Now one that is 2 s old is asked for again. Promise 5
+  calls that too late anyway. Routes take old answers still, since a starved host would otherwise get no paths.
+- An answer was judged when it was queued, not when the application took it.
+- A replica whose neighbours slept got fresh reports from its core, and no TRC. Naming the TRC's number in the reports
+  would have been less code, but unsigned: one core could have taken its domain out of all lookups. So the TRC itself comes along.
 
 ## What is left
 

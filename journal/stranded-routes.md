@@ -49,9 +49,9 @@ The real lab gains less. Seed 2012's topology, 15 such episodes 12 s apart, one 
 
 We did not trace those three, nor why more messages failed.
 
-Open: on `654b641` the audit once heard a final "no path" just as three routers' links were signed down, although a way
-was left. Either the detour had not been beaconed, or the host knew of more dead links than its server. In the second case
-the narrower widening below made this likelier.
+On `654b641` the audit once heard a final "no path" just as three routers' links were signed down, although a way
+was left. We found [three ways to that](no-path.md#after-a-cut), a host that knows of more dead links than its server among them, and
+cannot tell which it was.
 
 ## A dead router in every member of a domain
 

@@ -1,6 +1,14 @@
 //! The destination's domain replaces its roots.
 
+use std::io::Write;
+use std::net::TcpListener;
+use std::os::fd::AsFd;
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use tessa_clock::Wall;
+use tessa_proto::tessa::trust::{TrustMessage, trust_message};
+use tessa_rpc::frame;
+use tessa_trust::Material;
 
 use super::*;
 
@@ -195,4 +203,27 @@ fn a_set_that_lapses_while_it_waits_for_the_others_is_not_passed_on() {
     let Some(Event::Lookup(attempt)) = bench.events.last() else { panic!("{:?}", bench.events) };
     assert_eq!(attempt.outcome, Outcome::Answered { partial: true });
     assert!(attempt.segments().all(|segment| segment.last() == ia(ALICE)));
+}
+
+#[test]
+fn a_host_that_was_paused_reads_as_far_as_the_new_trc_at_once() {
+    let mut bench = Bench::new(1);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut topology = topology(&bench.net);
+    topology.replicas.truncate(1);
+    topology.replicas[0].addr = listener.local_addr().unwrap();
+    let mut client =
+        Client::open(&topology, trust(&bench.net), Options::default(), bench.now).unwrap();
+    client.drive(bench.now);
+    let (mut replica, _) = listener.accept().unwrap();
+
+    bench.roll_over(true);
+    let trc = bench.net.domains[&2].trc();
+    let batch = Material::pack([&Material::Trc(trc.clone())]).pop().map(trust_message::Kind::Batch);
+    let mut backlog = frame::encode(Body::Lookup(Default::default())).repeat(100);
+    backlog.extend(frame::encode(Body::Trust(TrustMessage { kind: batch })));
+    replica.write_all(&backlog).unwrap();
+    poll(&mut [PollFd::new(client.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE).unwrap();
+    client.drive(bench.now + SECOND * 10);
+    assert!(client.trust().trc(trc.id()).is_some());
 }
