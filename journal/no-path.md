@@ -41,13 +41,14 @@ One rule covers both: a reduced set must have been *read at its source* 6 s afte
 | Option | Why not |
 | --- | --- |
 | Mark such sets partial | Every cache and host asks again for a partial set, so each cut would start a stampede. A flag of its own matters only to a host that finds no path |
-| Mark only the empty ones partial | One core's empty part made the whole gathered set partial, with healthy segments in it. Now only hosts are told so |
+| Mark only the empty ones partial | One core's empty part made the whole gathered set partial, with healthy segments in it. Now only the application is told so |
 | Judge at the host, by its link states | Its server, or a core beyond, may know of a link first |
 | Count only the links that block the set | A link that comes up elsewhere can bring the detour |
 
 The 6 s are an estimate: 3 s until a member looks at a link state, then a choice and a round trip at each
 member on the way. The price: where some link changes every few seconds, a sender whose peer is cut off waits out its
-deadline and hears "not known yet". A policy's refusal keeps its reason meanwhile.
+deadline and hears "a detour may still come". A policy's refusal keeps its reason meanwhile. At first `tessa paths` waited too, up to 8 s
+after every cut; a test that expects its refusal within 5 s caught that.
 
 ## The check
 

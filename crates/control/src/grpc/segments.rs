@@ -13,7 +13,7 @@ use tessa_path::set::{Breadth, SetKind, SetName, digest_of, each_answer};
 use tessa_proto::proto::control_plane::v1 as api;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
-use tessa_proto::tessa::lookup::{Answer, LookupMessage};
+use tessa_proto::tessa::lookup::{Answer, LookupMessage, Segments};
 use tessa_wire::IsdAs;
 use tokio::sync::mpsc;
 
@@ -156,10 +156,7 @@ impl Lookups {
             Some(Outcome::Segments(answer)) => {
                 let set = if answer.unchanged { held } else { Set::decode(&answer.segments) };
                 for (ends, call) in calls {
-                    call.succeed(
-                        self.response(name, &set, ends),
-                        answer.partial || answer.truncated,
-                    );
+                    call.succeed(self.response(name, &set, ends), set.may_lack(&answer, ends));
                 }
                 return;
             }
@@ -200,10 +197,20 @@ impl Set {
     }
 
     /// A segment of one entry only lists a core's peers, and stock SCION does not know of such.
-    fn encode(&self, kind: SetKind, (first, last): Ends) -> Bytes {
-        let segments = (self.segments.iter())
-            .filter(|s| first.matches(s.first()) && last.matches(s.last()) && s.hops().len() > 1)
-            .map(|segment| segment.bytes().clone());
+    fn between(&self, (first, last): Ends) -> impl Iterator<Item = &Segment> {
+        let fits = move |s: &&Segment| first.matches(s.first()) && last.matches(s.last());
+        self.segments.iter().filter(fits).filter(|segment| segment.hops().len() > 1)
+    }
+
+    /// Whether the response for these ends is marked partial, given the replica's `answer`.
+    fn may_lack(&self, answer: &Segments, ends: Ends) -> bool {
+        answer.partial
+            || answer.truncated
+            || answer.detouring && self.between(ends).next().is_none()
+    }
+
+    fn encode(&self, kind: SetKind, ends: Ends) -> Bytes {
+        let segments = self.between(ends).map(|segment| segment.bytes().clone());
         let segments = api::segments_response::Segments { segments: segments.collect() };
         let kind = match kind {
             SetKind::Up => api::SegmentType::Up,
@@ -212,5 +219,23 @@ impl Set {
         };
         let by_kind = (!segments.segments.is_empty()).then_some((kind.into(), segments));
         frame(&api::SegmentsResponse { segments: by_kind.into_iter().collect() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessa_path::testing::{Link, Net, ia};
+
+    use super::*;
+
+    #[test]
+    fn only_an_empty_response_is_partial_while_a_detour_may_come() {
+        let mut net = Net::new(&[Link::child(ia("1-1"), ia("1-9"))]);
+        let set = Set::decode(&[net.segments(ia("1-9"))[0].bytes().clone()]);
+        let marks = |detouring| {
+            let answer = Segments { reduced: true, detouring, ..Segments::default() };
+            ["1-1", "1-2"].map(|core| set.may_lack(&answer, (ia(core), ia("1-9"))))
+        };
+        assert_eq!([false, true].map(marks), [[false, false], [false, true]]);
     }
 }

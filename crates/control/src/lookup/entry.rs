@@ -242,11 +242,7 @@ impl Entry {
         gaps.detouring |= read_at < conditions.rekeyed_by
             || gaps.reduced
                 && (self.view.lapsed || read_at < conditions.links_changed + owed::DETOURS_WITHIN);
-        gaps.partial |= match gaps.reduced && self.view.set.segments().is_empty() {
-            // A server that asks may have other parts, and judges the whole.
-            true => gaps.detouring && matches!(request.client, Peer::Host(_)),
-            false => self.view.owed,
-        };
+        gaps.partial |= self.view.owed && !(gaps.reduced && self.view.set.segments().is_empty());
         Some(gaps)
     }
 

@@ -25,6 +25,9 @@ const MESSAGES_PER_DRIVE: usize = 16;
 const MESSAGES_AFTER_PAUSE: usize = 16_384;
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// How long [`Client::find`] waits for a detour: enough to look past the servers' caches.
+const DETOUR_WAIT: Duration = Duration::from_secs(1);
+
 /// It never blocks. Call [`Client::drive`] after using the directory, whenever the descriptor is
 /// readable, and at the deadline that the last call returned.
 pub struct Client {
@@ -89,7 +92,8 @@ impl Client {
     }
 
     /// Blocks until the paths to `dst` are known, for programs that need them once. Other events
-    /// are dropped. Servers that are busy or silent are tried until `timeout`.
+    /// are dropped. Servers that are busy or silent are tried until `timeout`, but a detour is
+    /// waited for only briefly.
     pub fn find(
         &mut self,
         dst: IsdAs,
@@ -97,7 +101,7 @@ impl Client {
         clock: &Clock,
         timeout: Duration,
     ) -> Result<Arc<[Path]>, NoPaths> {
-        let (wanted, until) = (self.want(dst, policy, clock.now()), clock.mono() + timeout);
+        let (wanted, mut until) = (self.want(dst, policy, clock.now()), clock.mono() + timeout);
         let (mut best, mut done) = (Err(NoPaths::NoReply), false);
         while !done && let Some(event) = self.wait_for_event(clock, until) {
             (done, best) = match event {
@@ -105,6 +109,9 @@ impl Client {
                 Event::NoPaths { route, why } if route == wanted => (!why.is_transient(), Err(why)),
                 _ => continue,
             };
+            if best.as_ref().is_err_and(NoPaths::awaits_detour) {
+                until = until.min(clock.mono() + DETOUR_WAIT);
+            }
         }
         self.release(wanted);
         best

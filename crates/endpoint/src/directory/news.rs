@@ -57,11 +57,14 @@ pub enum NoPaths {
     /// The path servers answered in full, and no path follows from their answer.
     #[error("no path to {0} exists; check the ISD-AS, and that its links are up")]
     NoneExists(IsdAs),
+    /// The same, but links or keys have just changed, and a detour may yet come.
+    #[error("no path to {0} is known yet, but a detour may still come; try again")]
+    NoneForNow(IsdAs),
     /// There may be paths, but the policy allows none.
     #[error("the policy forbids every path: {0}")]
     Policy(Rejection),
     /// The same, but links or keys have just changed, and a path that it allows may yet come.
-    #[error("the policy forbids every path for now, but others may yet come: {0}")]
+    #[error("for now the policy forbids all paths that are left, but a detour may still come: {0}")]
     PolicyForNow(Rejection),
     /// No path follows from an answer that may lack segments.
     #[error(
@@ -83,6 +86,11 @@ pub enum NoPaths {
 }
 
 impl NoPaths {
+    /// Whether the servers gave all that they have, and only beaconing could still add to it.
+    pub fn awaits_detour(&self) -> bool {
+        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_))
+    }
+
     /// Whether the next try may well end differently, so that a sender should wait for it.
     pub fn is_transient(&self) -> bool {
         !matches!(self, NoPaths::NoneExists(_) | NoPaths::Policy(_) | NoPaths::Refused(_))

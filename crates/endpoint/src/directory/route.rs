@@ -173,7 +173,7 @@ impl Route {
             _ if gaps.partial => NoPaths::Partial(self.dst),
             Some(why) if gaps.detouring => NoPaths::PolicyForNow(why),
             Some(why) => NoPaths::Policy(why),
-            None if gaps.detouring => NoPaths::Partial(self.dst),
+            None if gaps.detouring => NoPaths::NoneForNow(self.dst),
             None => NoPaths::NoneExists(self.dst),
         });
         (self.failures, self.reduced, self.found_none) = (0, gaps.reduced, found == 0);

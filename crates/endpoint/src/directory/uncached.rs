@@ -5,6 +5,7 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
+use tessa_path::set::Fetched;
 
 use super::fetch::{Ending, Fetch, PATIENCE, still_good};
 use super::{Attempt, Directory, Lookup, LookupId, Outcome};
@@ -52,7 +53,9 @@ impl Uncached {
     pub fn on_ended(&mut self, id: LookupId, fetch: &Fetch, ending: Ending, now: Mono) -> Attempt {
         let (outcome, sets) = match ending {
             Ok(sets) => {
-                let partial = sets.iter().any(|fetched| fetched.gaps.partial);
+                let partial = sets.iter().any(|Fetched { set, gaps, .. }| {
+                    gaps.partial || gaps.detouring && gaps.reduced && set.segments().is_empty()
+                });
                 (Outcome::Answered { partial }, sets.map(|fetched| fetched.set))
             }
             Err(outcome) => (outcome, Default::default()),

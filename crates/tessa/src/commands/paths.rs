@@ -46,8 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let timeout = Duration::from_secs(args.timeout.into());
 
     let found = client.find(args.dst, &policy, &clock, timeout);
-    let worth_asking =
-        policy != Policy::default() && !found.as_ref().is_err_and(|e| e.is_transient());
+    let worth_asking = policy != Policy::default()
+        && !found.as_ref().is_err_and(|e| e.is_transient() && !e.awaits_detour());
     let unfiltered =
         worth_asking.then(|| client.find(args.dst, &Policy::default(), &clock, timeout));
     let unfiltered = unfiltered.and_then(Result::ok).unwrap_or_default();

@@ -115,6 +115,6 @@ fn a_refusal_becomes_final_once_no_detour_has_come() {
             told[usize::from(route == routes[1])].push(why);
         }
     }
-    assert_eq!(told[0], [NoPaths::Partial(ia(D)), NoPaths::NoneExists(ia(D))]);
+    assert_eq!(told[0], [NoPaths::NoneForNow(ia(D)), NoPaths::NoneExists(ia(D))]);
     assert!(matches!(told[1][..], [NoPaths::PolicyForNow(_), NoPaths::Policy(_)]), "{told:?}");
 }
