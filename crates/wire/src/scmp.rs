@@ -209,6 +209,14 @@ impl ScmpError {
     }
 }
 
+impl ScmpError {
+    /// Whether it may be a mere warning. A router sends these for a link that is only in doubt, too,
+    /// and still forwards the packet.
+    pub fn may_be_warning(self) -> bool {
+        matches!(self, ScmpError::InterfaceDown { .. } | ScmpError::ConnectivityDown { .. })
+    }
+}
+
 impl fmt::Display for ScmpError {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -38,6 +38,16 @@ pub enum Answer {
     Silence,
 }
 
+impl Answer {
+    fn is_final(self) -> bool {
+        match self {
+            Answer::Echo(_) | Answer::Interface(..) => true,
+            Answer::Error(_, error) => !error.may_be_warning(),
+            Answer::Silence => false,
+        }
+    }
+}
+
 impl Pinger {
     /// A socket for requests to `dst` over `path`, which leaves the member's network.
     pub fn open(member: &Member, dst: ScionAddr, path: &Path) -> Result<Pinger, OpenError> {
@@ -80,8 +90,8 @@ impl Pinger {
         self.socket.queue(self.next_hop, |out| header.write_scmp(out, &request(probe)));
         let sent = Instant::now();
         self.socket.flush();
-        let mut answer = None;
-        while answer.is_none()
+        let mut answer = Answer::Silence;
+        while !answer.is_final()
             && let Some(left) = timeout.checked_sub(sent.elapsed())
         {
             let mut readable = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
@@ -89,10 +99,13 @@ impl Pinger {
                 Ok(_) | Err(Errno::EINTR) => {}
                 Err(errno) => return Err(errno.into()),
             }
-            self.socket
-                .receive(|_, bytes| answer = answer.or(read(bytes, probe, sent.elapsed())))?;
+            self.socket.receive(|_, bytes| {
+                if !answer.is_final() {
+                    answer = read(bytes, probe, sent.elapsed()).unwrap_or(answer);
+                }
+            })?;
         }
-        Ok(answer.unwrap_or(Answer::Silence))
+        Ok(answer)
     }
 }
 
@@ -115,4 +128,44 @@ fn read(bytes: &[u8], probe: Probe, round_trip: Duration) -> Option<Answer> {
         _ => return None,
     };
     (about == probe).then_some(answer)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use tessa_underlay::Bundling;
+
+    use super::*;
+
+    const NEAR: IsdAs = IsdAs::new(1, 1);
+    const DOWN: ScmpError = ScmpError::InterfaceDown { isd_as: NEAR, interface: 1 };
+
+    /// Pings through a router that reports a link as down, and then perhaps hands over the echo.
+    fn ping_past_a_notice(is_echoed: bool) -> Answer {
+        let router = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let plain = Bundling { enabled: false, mtu: 1500 };
+        let socket = HostSocket::bind("127.0.0.1:0".parse().unwrap(), plain).unwrap();
+        let (host, next_hop) = (socket.local_addr(), router.local_addr().unwrap());
+        let [src, dst] = [host, next_hop].map(|addr| ScionAddr::new(NEAR, addr));
+        let (path, probe) = (RawPath::empty(), Probe { id: src.port, sequence: 1 });
+        let packet = |src, dst, message| {
+            let mut bytes = Vec::new();
+            Header::new(src, dst, &path).write_scmp(&mut bytes, &message);
+            bytes
+        };
+        let quote = &packet(src, dst, Scmp::EchoRequest(probe, &[]));
+        router.send_to(&packet(dst, src, Scmp::Error { error: DOWN, quote }), host).unwrap();
+        if is_echoed {
+            router.send_to(&packet(dst, src, Scmp::EchoReply(probe, &[])), host).unwrap();
+        }
+        let mut pinger = Pinger { socket, src, dst, path, next_hop, sequence: 0 };
+        pinger.ping(0, Duration::from_secs(1)).unwrap()
+    }
+
+    #[test]
+    fn a_link_is_reported_as_down_only_if_no_echo_follows() {
+        assert!(matches!(ping_past_a_notice(true), Answer::Echo(_)));
+        assert_eq!(ping_past_a_notice(false), Answer::Error(NEAR, DOWN));
+    }
 }
