@@ -10,7 +10,7 @@ use tessa_check::{Exit, Policy, Towards, World};
 use tessa_config::Member;
 use tessa_lab::load;
 use tessa_lab::{Scenario, Topology};
-use tessa_wire::{Header, IsdAs, Packet, PathType, RawPath, ScionAddr};
+use tessa_wire::{Header, IsdAs, Packet, PathType, RawPath, ScionAddr, Scmp};
 
 use crate::harness::{Lab, Run, eventually, exits, folder_from, tessa};
 
@@ -181,12 +181,19 @@ fn there_and_back(path: &Value, src: (IsdAs, &UdpSocket), dst: (IsdAs, &UdpSocke
         Header::new(src, dst, raw).write_udp(&mut bytes, label.as_bytes());
         from.1.send_to::<SocketAddr>(&bytes, next_hop).unwrap();
         let mut buffer = [0; 2048];
-        let (length, router) =
-            to.1.recv_from(&mut buffer)
-                .unwrap_or_else(|error| panic!("lost from {src} on {label}: {error}"));
-        let packet = Packet::parse(&buffer[..length]).unwrap();
-        assert_eq!(packet.udp().unwrap().payload, label.as_bytes());
-        (packet.reply_path().unwrap(), router)
+        loop {
+            let (length, router) =
+                to.1.recv_from(&mut buffer)
+                    .unwrap_or_else(|error| panic!("lost from {src} on {label}: {error}"));
+            let packet = Packet::parse(&buffer[..length]).unwrap();
+            match packet.scmp() {
+                // About an earlier packet, on a link whose far end was slow. This one must still come.
+                Ok(Scmp::Error { error, .. }) if error.may_be_warning() => continue,
+                Ok(other) => panic!("{other:?} on {label}"),
+                Err(_) => assert_eq!(packet.udp().unwrap().payload, label.as_bytes()),
+            }
+            return (packet.reply_path().unwrap(), router);
+        }
     };
     let raw = hex::decode(path["raw"].as_str().unwrap()).unwrap();
     let raw = RawPath::from_bytes(PathType::Scion, &raw).unwrap();
