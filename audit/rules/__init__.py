@@ -33,5 +33,6 @@ TIMING = [
     replies.everything_recovers,
     delivery.senders_learn_in_time,
     delivery.tunnels_outlast_faults,
+    delivery.banned_members_are_shut_out,
 ]
 """These assume a machine with time to spare, so a break during a stall is listed apart."""

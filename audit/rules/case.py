@@ -12,6 +12,8 @@ from audit.topology import Topology, network_of
 
 RECOVERY_S = 10
 """How long after a fault a link may still be out: a restart, BFD, damping, probes."""
+BAN_S = 5
+"""How long a ban, or its end, may take to reach everybody."""
 REPLICA_START_S = 2
 """How long after its restart a replica counts as running."""
 
@@ -111,6 +113,10 @@ class Case:
         for node in fault.nodes:
             ends.update(self.topology.router_ends.get(node, []))
         return ends | {self.topology.far_end[end] for end in ends}
+
+    def bans(self, networks: Iterable[str], start: float, end: float) -> list[Fault]:
+        members = set(networks)
+        return [f for f in self.faults.during(start, end) if f.options.get("member") in members]
 
     def failed_ends(self, start: float, end: float) -> frozenset[str]:
         return frozenset().union(*map(self.ends_hit, self.faults.during(start - RECOVERY_S, end)))

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from audit.record import Delivery, Message, Transfer
-from audit.rules.case import Case, Findings
+from audit.rules.case import BAN_S, Case, Findings
 from audit.topology import network_of, returns_to_a_domain
 
 _DEADLINE_S = 6
@@ -74,8 +74,28 @@ def tunnels_keep_bytes(case: Case) -> Findings:
 
 
 def tunnels_outlast_faults(case: Case) -> Findings:
-    """No fault lasts the 30 s that a tunnel waits, so no connection may fail."""
+    """No fault lasts the 30 s that a tunnel waits, so only a ban of one end may fail it."""
     findings = Findings()
     for transfer in case.record.all(Transfer):
-        findings.check(transfer.error, transfer.start, transfer.end, transfer)
+        ends = transfer.source, transfer.destination
+        if not case.bans(ends, transfer.end - BAN_S, transfer.end):
+            findings.check(transfer.error, transfer.start, transfer.end, transfer)
+    return findings
+
+
+def banned_members_are_shut_out(case: Case) -> Findings:
+    """From 5 s into a member's ban, no new sender or tunnel connection gets through, either way."""
+    findings = Findings()
+
+    def judge(ends: tuple[str, str], passed: bool, attempt: Message | Transfer) -> None:
+        for ban in case.bans(ends, attempt.start, attempt.end):
+            if ban.certain + BAN_S < attempt.start and attempt.end < ban.end:
+                findings.check("it passed" if passed else None, ban.start, attempt.end, attempt)
+
+    for message in case.record.all(Message):
+        if not message.warm:
+            ends = network_of(message.sender), network_of(message.receiver)
+            judge(ends, message.outcome == "ack", message)
+    for transfer in case.record.all(Transfer):
+        judge((transfer.source, transfer.destination), transfer.echoed > 0, transfer)
     return findings

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit.record import Delivery, Fault, Listing, Message
-from audit.rules.case import REPLICA_START_S, Case, Findings, grace_end
+from audit.rules.case import BAN_S, REPLICA_START_S, Case, Findings, grace_end
 from audit.topology import domain_of, network_of
 
 _FAILOVER_S = 1
@@ -200,6 +200,8 @@ def new_senders_get_through(case: Case) -> Findings:
 def _deliverable(case: Case, message: Message, end: float) -> bool:
     ends = (message.sender, message.receiver)
     if any(case.hit(node, message.start - _HOST_RECOVERY_S, end) for node in ends):
+        return False
+    if case.bans(map(network_of, ends), message.start - BAN_S, end):
         return False
     return case.connected(network_of(ends[0]), network_of(ends[1]), message.start, end)
 

@@ -8,7 +8,7 @@ from audit.topology import domain_of, network_of
 
 _REPLY_S = 2
 _RECOVERY_S = 5
-_FINAL = re.compile("no path (?!server|.* is known yet)|policy forbids")
+_FINAL = re.compile("no path (?!server|.* is known yet)|policy forbids(?!.* may still come)")
 
 
 def running_replicas_reply(case: Case) -> Findings:

@@ -263,6 +263,8 @@ class Rules(unittest.TestCase):
         self.holds(rule, replace(refused, receiver=f"{FAR}/recv"))
         self.holds(rule, replace(refused, remark=": no path server answered in time"))
         self.holds(rule, replace(refused, remark=f": no path to {CORE} is known yet"))
+        for_now = ": for now the policy forbids all that are left, but a detour may still come"
+        self.holds(rule, replace(refused, remark=for_now))
 
     def test_everything_recovers(self) -> None:
         self.holds(replies.everything_recovers, Checkup(REPLICA, 0, ""))
@@ -300,6 +302,20 @@ class Rules(unittest.TestCase):
         self.breaks(delivery.tunnels_keep_bytes, "cut short", replace(TRANSFER, echoed=5))
         self.holds(delivery.tunnels_outlast_faults, TRANSFER)
         self.breaks(delivery.tunnels_outlast_faults, "reset", reset)
+
+    def test_a_ban_excuses_only_its_member_and_must_shut_it_out(self) -> None:
+        ban = Fault("ban", 100, 100, 120, options={"member": LEAF})
+        rule, reset = delivery.tunnels_outlast_faults, replace(TRANSFER, end=124, error="reset")
+        self.holds(rule, ban, reset)
+        self.breaks(rule, "reset", ban, replace(reset, end=125.1))
+        self.breaks(rule, "reset", ban, replace(reset, source=FAR))
+        local = Message("m", f"{LEAF}/send", f"{LEAF}/recv", 106, 107, "refuse")
+        self.holds(failover.new_senders_get_through, ban, local)
+        self.breaks(failover.new_senders_get_through, "not ack", local)
+        rule = delivery.banned_members_are_shut_out
+        self.holds(rule, ban, local, replace(local, start=104, outcome="ack"))
+        self.breaks(rule, "passed", ban, replace(local, outcome="ack"))
+        self.breaks(rule, "passed", ban, replace(TRANSFER, start=106, end=107))
 
     def test_nothing_crashes(self) -> None:
         gone = Sample(REPLICA, 7, 110, None)
