@@ -177,6 +177,7 @@ impl ClockGuard {
         }
         if std::mem::take(&mut self.judge_again) {
             let is_off = self.is_off();
+            cx.links.clock_was_off |= is_off || jumped;
             if is_off != std::mem::replace(&mut cx.links.clock_is_off, is_off) {
                 tracing::warn!(is_off, "the clock's agreement with our peers' has changed");
                 // What we offered them was judged by the wrong time. They come again, or to a sibling.

@@ -21,6 +21,8 @@ pub(crate) struct LinkView {
     pub(super) up: BTreeSet<IfId>,
     pub(super) probed: BTreeSet<IfId>,
     pub(super) clock_is_off: bool,
+    /// It was off, or has jumped, since trust was last judged by a clock that is right.
+    pub(super) clock_was_off: bool,
     /// Others may hold a link state of ours that we cannot take back, as one under a replaced key.
     pub(super) has_stray_state: bool,
     /// When the link state that we hold was last known to match the member's routers. Sorted,
@@ -73,6 +75,11 @@ impl LinkView {
     /// False while our wall clock is known to be too far from our peers'.
     pub fn clock_ok(&self) -> bool {
         !self.clock_is_off
+    }
+
+    /// Whether the clock is right again, and this is the first call since.
+    pub fn take_clock_return(&mut self) -> bool {
+        self.clock_ok() && std::mem::take(&mut self.clock_was_off)
     }
 
     /// Says that lookups are waiting. Call it until they are answered.

@@ -247,6 +247,10 @@ impl Module for Trust {
         let before = cx.trust.generation();
         let mut next = self.issue(cx);
         self.flood.push(cx, before);
+        // What was judged and planned meanwhile, our own key above all, went by the wrong time.
+        if cx.links.take_clock_return() {
+            cx.trust.on_clock_set();
+        }
         // A wrong clock must not make us drop good chains.
         if cx.links.clock_ok() {
             cx.trust.tick(cx.now.wall);

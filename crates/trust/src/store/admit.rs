@@ -260,6 +260,11 @@ impl TrustStore {
         true
     }
 
+    /// The clock has been set, so the next [`TrustStore::tick`] looks at everything again.
+    pub fn on_clock_set(&mut self) {
+        self.next_change = Some(Wall(0));
+    }
+
     /// Finds the next change that time will bring.
     fn schedule(&mut self, now: Wall) {
         let trcs = self.domains.values().flat_map(Roots::periods).map(|(_, active)| active);

@@ -1,5 +1,6 @@
 //! A replica whose clock is wrong neither serves nor deletes, and says so.
 
+use tessa_path::testing::ia;
 use tessa_store::Shelf;
 
 use super::{A, C, E, Script, Y, is_complete};
@@ -63,4 +64,20 @@ fn neighbours_outvote_replicas_that_share_a_wrong_clock() {
         let parent = script.replica(A, 0);
         assert_eq!(script.alarms(parent), "");
     }
+}
+
+#[test]
+fn a_clock_that_was_set_back_past_a_change_of_keys_leaves_no_old_key_in_use() {
+    let mut script = Script::new();
+    script.world.roll_over(1, true);
+    script.run_ms(10_000);
+    let skew = Fault::Skew(script.replica(E, 1), -900_000);
+    script.world.begin(skew);
+    script.run_ms(2_000);
+    // A reload, like any news of trust, has the replica choose its key anew.
+    script.world.reload(ia(E), |_| {});
+    script.run_ms(10_000);
+    script.world.end(skew);
+    script.run_ms(3_000);
+    assert!(script.look_up(E, Some(1), Y).as_ref().is_some_and(is_complete));
 }
