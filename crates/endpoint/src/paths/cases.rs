@@ -49,23 +49,23 @@ struct Case {
 struct Accused {
     part: PartId,
     credits: u8,
+    /// The chance that a faulty part would have earned them.
+    luck: f32,
     /// When the last of them came.
     credited: Mono,
     is_named: bool,
 }
 
-impl Accused {
-    /// The chance that a faulty part would have earned its credits.
-    fn luck(&self) -> f32 {
-        PASS_RATE.powi(self.credits.into())
-    }
-}
-
 impl Cases {
     /// A packet of `size` bytes, sent on `lane` at `sent`, was lost by one of `parts`.
     pub fn accuse(&mut self, lane: LaneKey, parts: &[PartId], size: u16, sent: Mono) {
-        let accused =
-            |&part: &PartId| Accused { part, credits: 0, credited: Mono(0), is_named: false };
+        let accused = |&part: &PartId| Accused {
+            part,
+            credits: 0,
+            luck: 1.0,
+            credited: Mono(0),
+            is_named: false,
+        };
         self.open.retain(|it| it.lane != lane || sent - it.last <= COLD);
         if let Some(case) = self.open.iter_mut().find(|it| it.lane == lane) {
             (case.size, case.last) = (case.size.min(size), case.last.max(sent));
@@ -101,6 +101,7 @@ impl Cases {
             for accused in case.accused.iter_mut().filter(|it| parts.contains(&it.part)) {
                 if now - accused.credited >= TOGETHER {
                     (accused.credits, accused.credited) = (accused.credits + 1, now);
+                    accused.luck *= PASS_RATE;
                 }
             }
             case.accused.retain(|it| it.credits < ACQUITS);
@@ -135,9 +136,9 @@ impl Cases {
         let mut fits = BTreeMap::<PartId, f32>::new();
         for accused in self.open.iter().flat_map(|case| &case.accused) {
             let notice = if is_noticed(accused.part) { MOST as f32 } else { 0.0 };
-            *fits.entry(accused.part).or_insert(notice) += accused.luck();
+            *fits.entry(accused.part).or_insert(notice) += accused.luck;
         }
-        let odds = |it: &Accused| f64::from(it.luck()) * f64::from(fits[&it.part]).powi(4);
+        let odds = |it: &Accused| f64::from(it.luck) * f64::from(fits[&it.part]).powi(4);
         let mut findings = BTreeMap::<PartId, Finding>::new();
         for case in &mut self.open {
             let all: f64 = case.accused.iter().map(odds).sum();

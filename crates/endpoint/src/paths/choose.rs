@@ -50,6 +50,7 @@ impl Paths {
         let mut prices = self.prices(by, now);
         let all = prices.list.clone();
         let since = prices.unfathomed;
+        prices.keep_found();
         prices.stay_away();
         prices.keep_proven(|it| {
             !it.is_convicted

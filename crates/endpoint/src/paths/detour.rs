@@ -44,17 +44,9 @@ pub(crate) struct Detour {
     pub copies: usize,
     /// So many go even if fewer leave no part in common, since several may have failed.
     pub spread: usize,
-    pub daring: Daring,
-}
-
-/// Which paths a resend may take.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Daring {
-    /// In the wake of a failure, only those that have worked since.
-    Proven,
-    /// Any, but no spare copy takes one that has been in doubt for some time.
-    Unknown,
-    Any,
+    /// There is time for another try, so it keeps off the links that flows have left, and in the
+    /// wake of a failure to paths that have worked since.
+    pub is_wary: bool,
 }
 
 impl Paths {
@@ -62,10 +54,11 @@ impl Paths {
     /// or is signed down.
     pub fn detour(&mut self, by: Chooser, need: Detour, now: Now) -> SmallVec<[LaneKey; 4]> {
         let mut prices = self.prices(by, now);
-        if need.daring == Daring::Proven {
+        prices.keep_found();
+        if need.is_wary {
             prices.stay_away();
         }
-        if need.daring == Daring::Proven && now.mono - prices.unfathomed < FATHOMED {
+        if need.is_wary && now.mono - prices.unfathomed < FATHOMED {
             prices.keep_proven(|it| !it.is_convicted);
         }
         let route = &self.routes[by.route];
@@ -85,8 +78,7 @@ impl Paths {
         while places.len() < need.copies {
             let helps = |it: &&Priced| {
                 places.is_empty()
-                    || (!it.is_shunned || need.daring == Daring::Any)
-                        && common.iter().any(|part| !exposure(it).contains(part))
+                    || !it.is_shunned && common.iter().any(|part| !exposure(it).contains(part))
                     || places.len() < need.spread && it.doubted == 0 && !places.contains(&it.place)
             };
             let surcharge = |it: &Priced| {

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tessa_clock::{Mono, Wall};
 use tessa_underlay::prefetch;
 
-use super::{LaneKey, PartId, Paths, Record, RouteKey, SAFE_MTU};
+use super::{LaneKey, PartId, Paths, Record, RouteKey, SAFE_MTU, jams};
 use crate::SharedPath;
 
 /// A lane this much slower than its route's best is treated as one that loses packets, so a link
@@ -69,6 +69,10 @@ impl Lane {
     pub fn worked_since(&self, sent: Mono) -> bool {
         self.record.answered >= sent
     }
+
+    fn links(&self) -> &[PartId] {
+        &self.parts[usize::from(self.router.is_some())..]
+    }
 }
 
 impl Paths {
@@ -112,14 +116,26 @@ impl Paths {
 
     /// Whether a lane shows no loss, and its route no congestion.
     pub fn is_clear(&self, key: LaneKey, now: Mono) -> bool {
-        let Lane { record, parts, route, .. } = &self.lanes[key];
+        let lane @ Lane { record, parts, route, .. } = &self.lanes[key];
         let is_doubted = || self.parts.marked(parts).any(|it| it.doubt.is_likely());
         let is_losing = if self.noise.is_high() {
             !record.vouches() || is_doubted()
         } else {
             record.is_struck() && is_doubted()
         };
-        !is_losing && !self.jams.hold(*route, now)
+        !is_losing && !self.jams.hold(*route, lane.links(), now)
+    }
+
+    /// A piece has got through on a lane, after waiting so long in queues.
+    pub fn note_queue(&mut self, key: LaneKey, queued: Duration, now: Mono) {
+        if queued >= jams::QUEUE {
+            self.jams.note(self.lanes[key].route, self.lanes[key].links(), now);
+        }
+    }
+
+    /// Whether the host meets long queues only elsewhere, as behind a link that delays.
+    pub fn is_bystander(&self, lane: &Lane, now: Mono) -> bool {
+        self.jams.are_elsewhere(lane.route, lane.links(), now)
     }
 
     /// Whether the lane or one of its parts has something to prove.
@@ -137,14 +153,17 @@ impl Paths {
         self.parts.marked(&self.lanes[key].parts).any(|part| part.doubt.is_noticed())
     }
 
-    /// Whether a move from one lane to another leaves a likely cause of loss behind.
+    /// Whether a move from one lane to another leaves losses, or their likely cause, behind.
     pub fn has_escaped(&self, from: LaneKey, to: LaneKey) -> bool {
         let is_left = |id: &PartId| {
             self.parts.is_marked(*id)
                 && self.parts[*id].doubt.is_likely()
                 && !self.lanes[to].parts.contains(id)
         };
-        self.lanes.get(from).is_some_and(|from| from.parts.iter().any(is_left))
+        self.lanes.get(from).is_some_and(|from| {
+            from.parts.iter().any(is_left)
+                || self.is_struck(from) && !self.is_struck(&self.lanes[to])
+        })
     }
 
     /// Starts loading what a receipt on `lane` needs of its route.

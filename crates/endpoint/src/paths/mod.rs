@@ -18,6 +18,7 @@ mod parts;
 mod price;
 mod record;
 mod route;
+mod search;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -30,7 +31,7 @@ use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
 pub(crate) use self::choose::{Choice, Chooser, Favourite};
-pub(crate) use self::detour::{Daring, Detour, Tried};
+pub(crate) use self::detour::{Detour, Tried};
 use self::diagnosis::Diagnosis;
 use self::doubt::Doubt;
 use self::evidence::Evidence;
@@ -93,8 +94,8 @@ pub(crate) struct Paths {
     pub lanes: SlotMap<LaneKey, Lane>,
     pub parts: Parts,
     pub noise: Noise,
-    pub jams: Jams,
     pub requests: VecDeque<Request>,
+    jams: Jams,
     evidence: Evidence,
     routers: Routers,
     by_purpose: BTreeMap<(IsdAs, Policy), RouteKey>,
@@ -198,7 +199,7 @@ impl Paths {
     }
 
     /// The lane of a route's candidate.
-    fn lane(&mut self, route: RouteKey, place: usize) -> LaneKey {
+    pub fn lane(&mut self, route: RouteKey, place: usize) -> LaneKey {
         self.routes[route].candidates[place].lane.unwrap_or_else(|| {
             let lane = self.lanes.insert(self.new_lane(route, place));
             *self.routes[route].candidates[place].lane.insert(lane)

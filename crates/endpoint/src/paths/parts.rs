@@ -103,7 +103,13 @@ impl Parts {
         }
         let id = self.find(end)?;
         let is_down = self[id].ends.iter().any(|end| self.down.contains(end));
-        self.relieve(id, |part| part.down = is_down);
+        self.relieve(id, |part| {
+            if part.down && !is_down {
+                // Otherwise a link that no flow misses would stand condemned until its next failure.
+                part.doubt = Doubt::default();
+            }
+            part.down = is_down;
+        });
         self.mark(id);
         Some(id)
     }

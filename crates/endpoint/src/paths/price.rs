@@ -17,7 +17,7 @@ const STRUCK: Duration = Duration::from_secs(1);
 /// The cost of one more fault that would have to exist for a path to be sound.
 pub(super) const FAULT: Duration = Duration::from_secs(2);
 /// For this long, a lane's losses say something of the others in its route.
-const TELLING: Duration = Duration::from_secs(5);
+pub(super) const TELLING: Duration = Duration::from_secs(5);
 /// A lane counts as slow once it takes this much longer than is usual on this host.
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
 /// By this long after a failure, link states have told of all that was cut with it.
@@ -25,6 +25,8 @@ pub(super) const FATHOMED: Duration = Duration::from_millis(4500);
 /// A queue this long is worth going round, by a lane that has just been seen to have none.
 pub(super) const LONG_QUEUE: Duration = Duration::from_millis(100);
 const JUST_SEEN: Duration = Duration::from_secs(2);
+/// A stall of up to this long makes several receipts in a row overdue, with none lost.
+const STALL: Duration = Duration::from_millis(450);
 
 /// A path that is unexpired and not signed down, and what it costs.
 #[derive(Clone, Copy)]
@@ -41,6 +43,10 @@ pub(super) struct Priced {
     pub is_convicted: bool,
     /// One of its parts has been a likely cause of loss for some time.
     is_left: bool,
+    /// It has been silent for no longer than a stall lasts.
+    is_lively: bool,
+    /// It has answered a search.
+    pub is_found: bool,
     pub record: Record,
 }
 
@@ -56,14 +62,20 @@ pub(super) struct Prices {
 }
 
 impl Prices {
+    /// Drops the paths that a search has not found, if it has found any.
+    pub fn keep_found(&mut self) {
+        if self.list.iter().any(|it| it.is_found) {
+            self.list.retain(|it| it.is_found);
+        }
+    }
+
     /// Drops the paths that flows have left for good reason, as long as another has had no worse
-    /// than one overdue receipt. That may be a mere delay, and is no cause to go back.
+    /// than one overdue receipt, or a short silence. That may be a mere delay, and is no cause to go back.
     pub fn stay_away(&mut self) {
         let is_refuge = |it: &Priced| {
-            !it.is_left
-                && !it.record.is_struck()
-                && it.record.losses <= 1
-                && it.own < FAILING + LONG_QUEUE
+            let is_fair =
+                !it.record.is_struck() && it.record.losses <= 1 && it.own < FAILING + LONG_QUEUE;
+            !it.is_left && (is_fair || it.is_lively)
         };
         if self.list.iter().any(is_refuge) {
             self.list.retain(|it| !it.is_left);
@@ -132,6 +144,8 @@ impl Paths {
                 is_shunned: false,
                 is_convicted: false,
                 is_left: false,
+                is_found: route.search.has_found(&record, route.least_excess.get(), now.mono),
+                is_lively: now.mono - record.answered < announced + STALL,
                 record,
             };
             let mut is_down = false;
@@ -176,7 +190,7 @@ impl Paths {
         slowness + FAILING * losses.pow(2) + STRUCK * u32::from(self.is_struck(lane))
     }
 
-    fn is_struck(&self, lane: &Lane) -> bool {
+    pub(super) fn is_struck(&self, lane: &Lane) -> bool {
         lane.record.is_struck() && !self.noise.is_high()
     }
 

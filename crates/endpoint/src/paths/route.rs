@@ -7,6 +7,7 @@ use tessa_clock::{Mono, Wall};
 use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
 
+use super::search::Search;
 use super::{LaneKey, PartId, Parts, Routers, SAFE_MTU};
 use crate::directory::NoPaths;
 use crate::engine::SessionKey;
@@ -30,6 +31,7 @@ pub(crate) struct Route {
     pub(super) ask_more_at: Mono,
     pub(super) ask_more_gap: Duration,
     pub(super) retest_at: Mono,
+    pub(super) search: Search,
     stray_at: Mono,
 }
 

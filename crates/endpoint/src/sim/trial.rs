@@ -7,7 +7,7 @@ use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Fault, Link, Record, World};
+use super::{Fault, Link, Record, World, tangle};
 use crate::{EndpointOptions, Outcome};
 
 /// The promised bound on a message's delay, and on a flow's use of a link that loses its packets.
@@ -27,11 +27,14 @@ pub enum Trouble {
     /// Two or three links in use turn hostile within a second, in a small tangle of busy routers
     /// where every member sends.
     Tangle,
+    /// Three routers of a denser tangle fall silent at once, twice over, under quiet flows.
+    Routers,
 }
 
 impl Trouble {
     /// Every kind.
-    pub const ALL: [Trouble; 4] = [Self::OneLink, Self::TwoLinks, Self::Machine, Self::Tangle];
+    pub const ALL: [Trouble; 5] =
+        [Self::OneLink, Self::TwoLinks, Self::Machine, Self::Tangle, Self::Routers];
 }
 
 /// What a run that kept the promises measured.
@@ -65,11 +68,17 @@ pub fn trial(seed: u64) -> Result<Trial, String> {
 
 /// Plays the run of `seed`. The error says which promise broke.
 pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
-    let mut random = Rng::with_seed(seed);
-    if trouble == Trouble::Tangle {
-        return super::tangle::play(&mut random).map_err(|broken| format!("seed {seed}: {broken}"));
-    }
-    let (mut world, sources, sinks, shunned) = mesh(&mut random);
+    let random = &mut Rng::with_seed(seed);
+    let played = match trouble {
+        Trouble::Tangle => tangle::hostile_links(random),
+        Trouble::Routers => tangle::dead_routers(random),
+        _ => play(trouble, random),
+    };
+    played.map_err(|broken| format!("seed {seed}: {broken}"))
+}
+
+fn play(trouble: Trouble, random: &mut Rng) -> Result<Trial, String> {
+    let (mut world, sources, sinks, shunned) = mesh(random);
     let policy =
         Policy::new(&[format!("- {shunned}"), "+".into()], None).map_err(|e| e.to_string())?;
     for &network in sources.iter().chain(&sinks) {
@@ -83,11 +92,11 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
         world.send(from, to, 16);
     }
     world.run(LIMIT);
-    load(&mut world, &flows, LIMIT, &mut random);
+    load(&mut world, &flows, LIMIT, random);
 
-    let (faults, began) = (draw(trouble, &world, &policy, &mut random), world.now.mono);
+    let (faults, began) = (draw(trouble, &world, &policy, random), world.now.mono);
     faults.iter().for_each(|&(link, faults)| world.link(link).faults = faults);
-    load(&mut world, &flows, 4 * LIMIT, &mut random);
+    load(&mut world, &flows, 4 * LIMIT, random);
     world.run(6 * LIMIT);
 
     let can_avoid = |[from, to]: [IsdAs; 2]| {
@@ -110,7 +119,7 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
         let (cut, hostile): (Vec<_>, Vec<_>) =
             faults.iter().partition(|it| it.1 == [Fault::CUT; 2]);
         let cut: Vec<_> = cut.iter().map(|it: &&(IfId, _)| it.0).collect();
-        format!("seed {seed}: {broken}, with links {cut:?} cut and {hostile:?} hostile")
+        format!("{broken}, with links {cut:?} cut and {hostile:?} hostile")
     })
 }
 
@@ -127,7 +136,6 @@ fn draw(
         (path.hops()[random.usize(..path.hops().len() - 1)].egress, draw_faults(random))
     };
     match trouble {
-        Trouble::OneLink | Trouble::Tangle => vec![any_link(&used, random)],
         Trouble::TwoLinks => {
             let first = any_link(&used, random);
             let spare = world.paths(from, to, policy).into_iter().find(|it| !crosses(it, first.0));
@@ -143,6 +151,7 @@ fn draw(
             let cut = (1..).zip(&world.network.links).filter(|(_, link)| is_cut(link, random));
             cut.map(|(id, _)| (id, [Fault::CUT; 2])).collect()
         }
+        _ => vec![any_link(&used, random)],
     }
 }
 

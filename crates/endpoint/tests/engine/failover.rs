@@ -91,6 +91,28 @@ fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
     assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
 }
 
+#[test]
+fn three_routers_that_fall_silent_at_once_keep_the_promises() {
+    let trials: Vec<_> = (10..18).map(|seed| trial_of(Trouble::Routers, seed).unwrap()).collect();
+    assert!(trials.iter().all(|trial| trial.resent > 0));
+}
+
+/// In each of these, the losses on the way to a sound path once left the flow with the least window.
+#[test]
+fn losses_on_other_paths_do_not_slow_a_flow_down_on_its_new_one() {
+    for seed in [100_038, 100_513, 101_063, 101_383, 101_778] {
+        trial_of(Trouble::Tangle, seed).unwrap();
+    }
+}
+
+/// In each of these, several late receipts in a row once sent a flow back to a hostile link.
+#[test]
+fn a_short_stall_sends_no_flow_back() {
+    for seed in [100_437, 101_313, 101_603, 101_722] {
+        trial_of(Trouble::Tangle, seed).unwrap();
+    }
+}
+
 /// In each of these, probes that shared a bundle once cleared a link that loses whole bundles.
 #[test]
 fn a_few_lucky_bundles_clear_no_link() {
@@ -129,6 +151,59 @@ fn the_one_slow_way_round_two_cuts_is_found_within_a_second() {
     world.send(ALICE, BOB, 256);
     world.run(2 * SECOND);
     assert_all_delivered(&world, SECOND);
+}
+
+/// Forty paths that share no link, each slower than the one before. The first `cut` of them are cut.
+fn forty_ways(cut: u16) -> World {
+    let way = |asn| [(ALICE, IsdAs::new(2, asn), 20), (IsdAs::new(2, asn), BOB, asn)];
+    let mut world = warmed(&(1..=40).flat_map(way).collect::<Vec<_>>());
+    (1..=cut).for_each(|way| world.link(2 * way).faults = [Fault::CUT; 2]);
+    world
+}
+
+#[test]
+fn the_one_path_of_forty_that_is_left_is_found_with_one_probe_each_and_kept() {
+    let mut world = forty_ways(39);
+    let before = world.host(ALICE).stats().probes;
+    stream(&mut world, 256, ms(50), ms(300));
+    assert!(world.host(ALICE).stats().probes - before <= 42);
+    stream(&mut world, 256, ms(50), 4 * SECOND);
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(500));
+    assert!(
+        world.messages[10..].iter().all(|it| it.last_use(80).is_some() && it.resent_at.is_none())
+    );
+}
+
+#[test]
+fn paths_that_arrive_while_none_works_are_tried_at_once() {
+    let mut world = forty_ways(39);
+    let (paths, route) = (world.paths(ALICE, BOB, &Default::default()), world.routes[0].1);
+    let now = world.now;
+    world.host(ALICE).set_paths(route, Ok(paths[..20].into()), now);
+    world.send(ALICE, BOB, 256);
+    world.run(ms(1100));
+    let now = world.now;
+    world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    world.run(SECOND);
+    // The probe's round trip, and the message's way.
+    assert_all_delivered(&world, ms(1100 + 120 + 60));
+}
+
+/// No flow misses link 1, so nothing probes it after its outage.
+#[test]
+fn a_spare_link_that_is_signed_up_again_is_as_good_as_new() {
+    let mut world = warmed(&[(ALICE, FAR, 30), (FAR, BOB, 30), (ALICE, NEAR, 10), (NEAR, BOB, 10)]);
+    world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+    for down in [true, false] {
+        let now = world.now;
+        world.host(ALICE).set_link(ALICE, 1, down, now);
+        world.run(2 * SECOND);
+    }
+    world.link(3).faults = [Fault::CUT; 2];
+    world.send(ALICE, BOB, 256);
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(200));
 }
 
 /// Links 1 and 3 are cut together. The flow loses a message on the first, and knows nothing of the

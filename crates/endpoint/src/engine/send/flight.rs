@@ -124,11 +124,15 @@ impl Session {
         if let Some(timing) = cx.paths.credit(sent.lane, sent.size, sent.at, in_order, now)
             && !matches!(sent.piece.cargo, Cargo::Hello)
         {
+            if self.search.take_if(|_| timing.queued < LONG_QUEUE).is_some() {
+                self.set_lag(Duration::ZERO, now);
+                cx.found.push(self.route);
+            }
             let is_first = self.needs(sent.piece.cargo);
             if is_first {
                 // A queue on a lane that the session has left holds up nothing more.
                 if self.favourite.is_some_and(|it| it.key == sent.lane) {
-                    cx.paths.jams.note(self.route, timing.queued, now);
+                    cx.paths.note_queue(sent.lane, timing.queued, now);
                 }
                 self.judge_lag(&sent, timing.queued, cx);
                 cx.patience.observe(&timing, now);
@@ -252,11 +256,18 @@ impl Session {
             let is_explained = cx.paths.parts.marked(&lane.parts).any(|it| it.doubt.explains(at));
             if fate == Fate::Leading && !is_explained && (lane.worked_since(at) || piece.round > 1)
             {
-                let is_persistent = piece.round > 1 && self.heard > piece.since;
+                // A search for a way round failures loses a piece again and again, with no congestion.
+                let is_home =
+                    lane.record.is_struck() && self.favourite.is_some_and(|it| it.key == key);
+                let is_persistent =
+                    piece.round > 1 && self.heard > piece.since && (is_home || cx.is_slow());
                 self.window.shrink(at, is_persistent, cx.now.mono);
             }
         }
         if fate == Fate::Leading && !matches!(piece.cargo, Cargo::Ask(_)) {
+            if piece.round > 0 && self.needs(piece.cargo) {
+                self.start_search(piece.since, size, cx);
+            }
             if piece.round >= SILENT_ROUNDS && self.heard < piece.since {
                 self.set_lag(self.lag(cx.now.mono).max(SILENT_LAG), cx.now.mono);
                 self.is_silent |= cx.now.mono - piece.since >= GONE_AFTER;
@@ -273,17 +284,19 @@ impl Session {
     /// Queues packet `number`'s piece again without waiting for its timer, if it crosses one of
     /// the `failed` parts and some lane has not failed. The caller pumps afterwards.
     pub fn rescue(&mut self, number: u32, failed: &[PartId], cx: &mut Shared) -> bool {
-        let crosses = |lane, cx: &Shared| {
-            let lane = cx.paths.lanes.get(lane);
-            lane.is_some_and(|lane| lane.parts.iter().any(|part| failed.contains(part)))
-        };
-        let Some(&Sent { piece, lane, size, mut fate, .. }) = self.sent.get(number) else {
+        let Some(sent) = self.sent.get(number).filter(|it| it.fate == Fate::Leading) else {
             return false;
         };
-        if fate != Fate::Leading || !crosses(lane, cx) || !self.needs(piece.cargo) {
-            return false;
-        }
-        if self.choose(cx).is_none_or(|choice| cx.paths.has_failed(choice.favourite.key)) {
+        let lane = cx.paths.lanes.get(sent.lane);
+        lane.is_some_and(|lane| lane.parts.iter().any(|part| failed.contains(part)))
+            && self.choose(cx).is_some_and(|choice| !cx.paths.has_failed(choice.favourite.key))
+            && self.send_again(number, cx)
+    }
+
+    /// Queues packet `number`'s piece again, if that packet leads and the piece has yet to arrive.
+    pub fn send_again(&mut self, number: u32, cx: &mut Shared) -> bool {
+        let Some(&Sent { piece, size, mut fate, .. }) = self.sent.get(number) else { return false };
+        if fate != Fate::Leading || !self.needs(piece.cargo) {
             return false;
         }
         self.release(&mut fate, size, cx);

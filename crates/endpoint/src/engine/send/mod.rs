@@ -5,6 +5,7 @@ mod failover;
 mod flight;
 mod open;
 mod resend;
+mod search;
 mod session;
 mod timers;
 mod transmit;
@@ -42,6 +43,8 @@ const MAX_HOST_BYTES: usize = 256 << 20;
 const MAX_SESSIONS: usize = 100_000;
 /// Lanes and patience keep up with so much extra batching wait by themselves.
 const LEARNED_WAIT: Duration = Duration::from_millis(4);
+/// The most patience on a route with no long queue, when a few others have taught the host more.
+const BYSTANDER_PATIENCE: Duration = Duration::from_millis(150);
 
 pub(super) struct Sender {
     pub cx: Shared,
@@ -67,10 +70,13 @@ pub(super) struct Shared {
     /// Parts that have failed since the last poll, and sessions with something new to send.
     failed: Vec<PartId>,
     to_pump: Vec<SessionKey>,
+    /// Routes whose search has been answered since then.
+    found: Vec<RouteKey>,
     patience: Patience,
     resends: Budget,
     probes: Budget,
     scouts: Budget,
+    searches: Budget,
     spot_checks: Budget,
     lookups: Budget,
     wide_lookups: Budget,
@@ -99,7 +105,11 @@ impl Shared {
     /// taught the host to expect and its patience do not add up without end.
     fn allowance(&self, lane: &Lane, least: Duration) -> Duration {
         let (usual, most) = (self.paths.round_trip(lane), self.patience.most());
-        let mut allowed = usual + self.patience.get();
+        let mut patience = self.patience.get();
+        if patience > BYSTANDER_PATIENCE && self.paths.is_bystander(lane, self.now.mono) {
+            patience = BYSTANDER_PATIENCE;
+        }
+        let mut allowed = usual + patience;
         if allowed > lane.announced + most {
             allowed = allowed.min(self.paths.quickest(lane) + most);
         }
@@ -132,10 +142,12 @@ impl Sender {
             probe_at: Mono::NEVER,
             failed: Vec::new(),
             to_pump: Vec::new(),
+            found: Vec::new(),
             patience: Patience::new(),
             resends: Budget::new(1000, 8192),
             probes: Budget::new(50, 160),
             scouts: Budget::new(1, 4),
+            searches: Budget::new(32, 512),
             spot_checks: Budget::new(3, 8),
             lookups: Budget::one_in(Duration::from_secs(2), 3),
             wide_lookups: Budget::one_in(Duration::from_secs(10), 2),
@@ -239,6 +251,7 @@ impl Sender {
         let (sessions, lack) = (route.sessions.clone(), route.lack.clone());
         cx.paths.replace(key, found.unwrap_or_default(), cx.now.mono);
         let Some(why) = lack.filter(is_final).map(NotSent::NoPaths) else {
+            sessions.iter().for_each(|&key| self.sessions[key].probe_paths(false, cx));
             return cx.to_pump.extend(sessions);
         };
         for key in sessions {
@@ -303,6 +316,9 @@ impl Sender {
         self.cx.judge();
         if !self.cx.failed.is_empty() {
             self.rescue();
+        }
+        while let Some(route) = self.cx.found.pop() {
+            self.end_search(route);
         }
         for key in std::mem::take(&mut self.cx.to_pump) {
             if let Some(session) = self.sessions.get_mut(key) {

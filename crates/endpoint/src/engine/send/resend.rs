@@ -1,8 +1,8 @@
 //! How hard a session tries to get a lost piece through.
 //!
 //! A piece goes out on one lane at first. If it is lost, it goes again on a few that share no part.
-//! If several such resends fail, the peer or the whole network is the likelier cause, more packets
-//! would harm it, and the session backs off.
+//! If they fail too, a [search](super::search) begins. If that fails, the peer or the whole
+//! network is the likelier cause, more packets would harm it, and the session backs off.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use tessa_clock::Mono;
 use super::Shared;
 use super::session::Session;
 use super::transmit::{Cargo, Piece};
-use crate::paths::{Daring, Detour, LaneKey, Tried};
+use crate::paths::{Detour, LaneKey, Tried};
 
 /// The resends that come with spare copies.
 const COVERED_ROUNDS: u8 = 3;
@@ -44,8 +44,11 @@ impl Session {
         }
         let is_silent = now - piece.since.max(self.heard) >= ASK_FOR_MORE;
         let has_failed_twice = piece.round > 1 && self.heard < piece.since;
-        let is_lost =
-            is_silent || cx.paths.is_cut(best) || has_failed_twice && self.is_stranded(cx);
+        let has_searched = piece.round > 2 && self.search.is_some();
+        let is_lost = is_silent
+            || has_searched
+            || cx.paths.is_cut(best)
+            || has_failed_twice && self.is_stranded(cx);
         if is_lost && !self.is_at_leisure() {
             self.ask_for_more(cx);
         }
@@ -54,15 +57,9 @@ impl Session {
         if has_time && cx.paths.noise.is_restless() {
             return smallvec![best];
         }
-        let daring = if has_time {
-            Daring::Proven
-        } else if piece.round == 1 || now - piece.since < LEISURE {
-            Daring::Unknown
-        } else {
-            Daring::Any
-        };
         let spread = if piece.is_rescued || piece.round > 1 { RESCUE_COPIES } else { 1 };
-        let need = Detour { tried: piece.tried, copies: self.copies(piece, cx), spread, daring };
+        let copies = self.copies(piece, cx);
+        let need = Detour { tried: piece.tried, copies, spread, is_wary: has_time };
         let mut lanes = cx.paths.detour(self.chooser(), need, cx.now);
         let affordable = (1..lanes.len()).take_while(|_| cx.resends.take_spare(now)).count();
         lanes.truncate(1 + affordable);
@@ -76,6 +73,7 @@ impl Session {
         let is_bulk = self.next_unsent < self.messages.next_number() && self.is_open();
         match piece.round {
             _ if self.is_at_leisure() => 1,
+            ..=COVERED_ROUNDS if self.is_bystander(cx) && now - piece.since >= URGENT => COPIES,
             _ if piece.is_rescued && !is_bulk && !cx.throttle.is_stressed(now) => RESCUE_COPIES,
             // A silent peer gets one piece at a time, so that one had better search.
             _ if self.is_silent => RESCUE_COPIES,
@@ -86,6 +84,12 @@ impl Session {
             ..=COVERED_ROUNDS => COPIES,
             _ => 1,
         }
+    }
+
+    /// Whether the host seems slow only because of a few other routes, such as those behind a link that delays.
+    pub fn is_bystander(&self, cx: &Shared) -> bool {
+        let lane = self.favourite.and_then(|it| cx.paths.lanes.get(it.key));
+        lane.is_some_and(|lane| cx.paths.is_bystander(lane, cx.now.mono))
     }
 
     /// Whether it is being opened ahead of need.
@@ -109,8 +113,8 @@ impl Session {
     /// they are slow too, so a few probes go first.
     pub fn scout(&mut self, tried: Tried, cx: &mut Shared) {
         if cx.scouts.take(cx.now.mono) {
-            let (copies, daring) = (RESCUE_COPIES, Daring::Unknown);
-            let need = Detour { tried, copies, spread: copies, daring };
+            let copies = RESCUE_COPIES;
+            let need = Detour { tried, copies, spread: copies, is_wary: false };
             for lane in cx.paths.detour(self.chooser(), need, cx.now) {
                 cx.out.stats.probes += 1;
                 self.transmit(Piece::new(Cargo::Probe(0)), lane, false, cx);

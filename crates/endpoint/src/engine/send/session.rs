@@ -66,6 +66,8 @@ pub(super) struct Session {
     pub is_silent: bool,
     /// Some lost packet waits for a sign that the peer is alive.
     pub has_unexplained: bool,
+    /// While it searches all its paths for one that works, the size of the probes.
+    pub search: Option<u16>,
     pub wake: Mono,
     /// It is in the queue for the host's throttle.
     pub throttled: bool,
@@ -149,6 +151,7 @@ impl Session {
             reached: Mono(0),
             is_silent: false,
             has_unexplained: false,
+            search: None,
             wake: Mono::NEVER,
             throttled: false,
             born: cx.now.mono,
