@@ -190,6 +190,23 @@ fn paths_that_arrive_while_none_works_are_tried_at_once() {
     assert_all_delivered(&world, ms(1100 + 120 + 60));
 }
 
+#[test]
+fn a_notice_moves_a_flow_at_once_off_a_path_that_a_search_has_just_found() {
+    let mut world = forty_ways(38);
+    let paths = world.paths(ALICE, BOB, &Default::default());
+    let (route, now) = (world.routes[0].1, world.now);
+    world.host(ALICE).set_paths(route, Ok(paths[..39].into()), now);
+    stream(&mut world, 256, ms(10), ms(1200));
+    let now = world.now;
+    world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    world.link(77).faults = [Fault::CUT; 2];
+    let message = world.send(ALICE, BOB, 256);
+    world.run(ms(1));
+    world.inject(ALICE, &notice_of(77, &world.last_packets[&ALICE]));
+    world.run(SECOND);
+    assert_eq!(world.messages[message].delay(), Some(ms(61)));
+}
+
 /// No flow misses link 1, so nothing probes it after its outage.
 #[test]
 fn a_spare_link_that_is_signed_up_again_is_as_good_as_new() {
@@ -305,8 +322,12 @@ fn a_message_survives_failover_to_a_path_that_passes_less_than_it_announces() {
 
 /// A router's notice that link 1 is down, quoting `packet`.
 fn link_down_notice(packet: &[u8]) -> Vec<u8> {
+    notice_of(1, packet)
+}
+
+fn notice_of(interface: u16, packet: &[u8]) -> Vec<u8> {
     let (src, dst) = Packet::parse(packet).unwrap().addresses().unwrap();
-    let error = ScmpError::InterfaceDown { isd_as: ALICE, interface: 1 };
+    let error = ScmpError::InterfaceDown { isd_as: ALICE, interface };
     let mut notice = Vec::new();
     Header::new(dst, src, &RawPath::empty())
         .write_scmp(&mut notice, &Scmp::Error { error, quote: packet });
