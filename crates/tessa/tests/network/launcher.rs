@@ -118,10 +118,11 @@ fn a_node_that_cannot_start_is_named_and_the_rest_are_stopped() {
         command
     };
     lab("plan s.yaml --machines 127.0.0.1").succeeds();
-    fs::write(folder.path().join("plan/networks/1-2/keys/master0.key"), "short").unwrap();
+    // Only routers read this one.
+    fs::write(folder.path().join("plan/networks/1-2/keys/master1.key"), "short").unwrap();
     let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 60;
     let message =
         lab(&format!("run --machine 127.0.0.1 --start-at {start} --report part")).fails(2);
-    assert!(message.contains("1-2/router-1 ended") && message.contains("master0.key"), "{message}");
+    assert!(message.contains("1-2/router-1 ended") && message.contains("master1.key"), "{message}");
     assert_eq!(processes_in(folder.path()), 0);
 }
