@@ -45,6 +45,8 @@ fn a_link_is_drained_removed_and_added_and_a_key_rotated_under_load() {
     let raw_paths = || -> BTreeSet<String> {
         newest_paths(&lab).iter().map(|path| path["raw"].to_string()).collect()
     };
+    // Two ways out of one bank, two into the other, and two between each pair of their parents.
+    const ALL: usize = 8;
     let report = lab.play_while(&format!("duration_s: 7\n{LOAD}"), || {
         change(&lab, ALICE, |member| member.settings.drained = [1].into());
         eventually(5, "the drained link is left out", || {
@@ -70,12 +72,13 @@ fn a_link_is_drained_removed_and_added_and_a_key_rotated_under_load() {
         for ((network, _), topology) in ends.into_iter().zip(before) {
             change(&lab, network, |member| member.topology = topology);
         }
-        eventually(10, "the added link carries paths", || {
-            ways_in(&newest_paths(&lab)) == [1, 2].into()
+        let mut old_paths = BTreeSet::new();
+        eventually(10, "the added link carries all its paths", || {
+            old_paths = raw_paths();
+            old_paths.len() == ALL
         });
 
         // The routers learn the new key first, and accept the old one for as long as it is kept.
-        let old_paths = raw_paths();
         let dir = Member::load(lab.net(ALICE)).unwrap().dir;
         let (old, new) = (dir.master0().unwrap(), Secret::generate());
         for (current, other) in [(&old, &new), (&new, &old)] {
@@ -85,7 +88,7 @@ fn a_link_is_drained_removed_and_added_and_a_key_rotated_under_load() {
         }
         eventually(10, "all paths use the new key", || {
             let paths = raw_paths();
-            paths.len() == old_paths.len() && paths.is_disjoint(&old_paths)
+            paths.len() == ALL && paths.is_disjoint(&old_paths)
         });
     });
     assert_all_delivered(&report);
