@@ -9,7 +9,7 @@ use std::process::{Child, Command};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 
-use crate::harness::{eventually, turn};
+use crate::harness::{eventually, own_address, turn};
 
 const PAGE: &str = include_str!("../../../../docs/joining.md");
 
@@ -37,8 +37,7 @@ fn the_page_leads_from_nothing_to_a_payment() {
     let (dir, log) = (folder.path(), folder.path().join("shell.log"));
     let blocks = PAGE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     // The page's ports are fixed, so each run takes a loopback address of its own.
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let script = blocks.collect::<String>().replace("127.0.0.1", &format!("127.254.{high}.{low}"));
+    let script = blocks.collect::<String>().replace("127.0.0.1", &own_address(5));
     let programs = Path::new(env!("CARGO_BIN_EXE_tessa")).parent().unwrap().display();
     let output = File::create(&log).unwrap();
     let mut bash = Command::new("bash");

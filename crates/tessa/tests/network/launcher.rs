@@ -5,7 +5,7 @@ use std::path::Path;
 
 use nix::sys::signal::Signal;
 
-use crate::harness::{Lab, PAIR, Run, SMALL, eventually, tessa, turn};
+use crate::harness::{Lab, PAIR, Run, SMALL, eventually, own_address, tessa, turn};
 
 /// How many processes name `dir` on their command lines.
 fn processes_in(dir: &Path) -> usize {
@@ -117,12 +117,13 @@ fn a_node_that_cannot_start_is_named_and_the_rest_are_stopped() {
         command.args(args.split(' ')).args(["--dir", "plan"]).current_dir(folder.path());
         command
     };
-    lab("plan s.yaml --machines 127.0.0.1").succeeds();
+    let machine = own_address(4);
+    lab(&format!("plan s.yaml --machines {machine}")).succeeds();
     // Only routers read this one.
     fs::write(folder.path().join("plan/networks/1-2/keys/master1.key"), "short").unwrap();
     let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 60;
     let message =
-        lab(&format!("run --machine 127.0.0.1 --start-at {start} --report part")).fails(2);
+        lab(&format!("run --machine {machine} --start-at {start} --report part")).fails(2);
     assert!(message.contains("1-2/router-1 ended") && message.contains("master1.key"), "{message}");
     assert_eq!(processes_in(folder.path()), 0);
 }

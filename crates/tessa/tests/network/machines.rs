@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 
-use crate::harness::{Run, SMALL, assert_all_delivered, tessa, turn};
+use crate::harness::{Run, SMALL, assert_all_delivered, own_address, tessa, turn};
 
 const SCENARIO: &str = "topology: small.topo
 duration_s: 3
@@ -30,8 +30,7 @@ fn three_machines_play_their_shares_and_the_parts_merge() {
         |name: &str| -> Value { tessa_config::read_json(&folder.path().join(name)).unwrap() };
     fs::write(folder.path().join("small.topo"), SMALL).unwrap();
     fs::write(folder.path().join("s.yaml"), SCENARIO).unwrap();
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let machines = [1, 2, 3].map(|last| format!("127.{}.{low}.{last}", high.max(1)));
+    let machines = [1, 2, 3].map(own_address);
     lab(&["plan", "s.yaml", "--machines", &machines.join(","), "--dir", "plan"]).succeeds();
 
     let start = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 9).to_string();

@@ -66,6 +66,13 @@ pub fn assert_all_delivered(report: &Value) {
     }
 }
 
+/// A loopback address for fixed ports, which no other run of the tests has. Each test picks
+/// numbers of its own.
+pub fn own_address(number: u8) -> String {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    format!("127.{}.{low}.{number}", high.max(1))
+}
+
 /// A path of `tessa paths --json` as the interfaces that it leaves by.
 pub fn exits(path: &Value) -> Vec<String> {
     let hops = path["hops"].as_array().unwrap().iter().filter(|hop| hop["egress"] != 0);
