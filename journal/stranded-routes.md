@@ -36,6 +36,11 @@ We had read the traces as cores that were parted, each answering for its own sid
 changed nothing, and was dropped; it was a local patch. A second look showed most answers coming just after 2 s: the same
 failures had cut the replica off from its nearest core, and its patience is 1.8 s.
 
+Parted cores were real too: the audit later had a new sender wait its whole 5 s, because the nearest core of the far domain
+could not reach the only one above the destination. Now a set that comes back empty and partial goes to another core. The turn is
+for that set alone, and not at a start or after new keys, so other caches stay warm. The simulated sender gets its path after 3.5 s, where
+we had hoped for under 3: each core first waits for the other.
+
 The wide sets gain no time here, because the model knows at once which links are dead. A real sender on idle
 links does not, and the audit's seed 5003 showed it: 18 late messages before, 3 with recombining, and none
 in that episode on `654b641`. They are fetched only up to 64 members; we did not measure their cost at full size.

@@ -64,6 +64,8 @@ struct Part {
     retry_at: Option<Mono>,
     /// There was nobody to ask.
     unreachable: bool,
+    /// The core that last had nothing, and could not tell why. It may be parted from the others.
+    not_at: Option<IsdAs>,
 }
 
 /// What an entry needs to know of the replica's other affairs.
@@ -129,13 +131,23 @@ impl Entry {
         self.parts.get(&source).map(|part| part.fetched.set.clone()).unwrap_or_default()
     }
 
-    pub fn on_fetched(&mut self, cx: &Cx, ask: Ask, mut fetched: Fetched) {
+    pub fn on_fetched(
+        &mut self,
+        cx: &Cx,
+        (member, ask): (IsdAs, Ask),
+        mut fetched: Fetched,
+        conditions: Conditions,
+    ) {
         let Some(part) = self.parts.get_mut(&ask.source) else { return };
         // An older set comes marked partial, and asking again at once would not make it newer.
         fetched.age = fetched.age.min(ask.max_age);
         // Those who ask for few come in a crowd, and any replacement will do for them.
         let settling = ask.name.breadth != Breadth::Few && fetched.set.is_settling(cx.now.wall);
-        *part = Part { fetched, asked: Some(ask.made), settling, ..Part::default() };
+        // While beaconing is at work, every core has nothing, and each would gather that anew.
+        let is_calm = cx.now.mono >= conditions.starting_until.max(conditions.rekeyed_by);
+        let has_nothing = fetched.set.segments().is_empty() && (fetched.gaps.reduced || is_calm);
+        let not_at = has_nothing.then_some(member).or(part.not_at).filter(|_| fetched.gaps.partial);
+        *part = Part { fetched, asked: Some(ask.made), settling, not_at, ..Part::default() };
         self.view.invalidate();
     }
 
@@ -194,6 +206,7 @@ impl Entry {
                     max_age,
                     made: now,
                     hedges: if is_urgent { HEDGES } else { 0 },
+                    not_at: part.not_at,
                 });
             }
         }

@@ -169,7 +169,9 @@ impl Lookup {
                 tracing::warn!(%member, count = fetched.forged, "a core sent forged segments");
                 self.upstreams.avoid(*member, cx.now.mono);
             }
-            self.cache.update(ask.name, |entry| entry.on_fetched(cx, *ask, fetched));
+            self.cache.update(ask.name, |entry| {
+                entry.on_fetched(cx, (*member, *ask), fetched, self.conditions)
+            });
             self.stirred.insert(ask.name);
             self.intakes.pop_front();
         }

@@ -47,6 +47,8 @@ pub(super) struct Ask {
     pub made: Mono,
     /// How many more cores may be asked beside a silent one.
     pub hedges: u8,
+    /// A core that is asked only if no other can be.
+    pub not_at: Option<IsdAs>,
 }
 
 #[derive(Default)]
@@ -80,7 +82,7 @@ struct Upstream {
 impl Upstreams {
     /// Queues a question, and says whether there is anybody to ask.
     pub fn ask(&mut self, cx: &Cx, ask: Ask) -> bool {
-        let Some(member) = self.choose(cx, ask.source) else { return false };
+        let Some(member) = self.choose(cx, ask) else { return false };
         let upstream = self.members.entry(member).or_default();
         if upstream.is_idle() {
             upstream.heard = cx.now.mono;
@@ -135,7 +137,7 @@ impl Upstreams {
             }
         }
         for (silent, copy) in copies {
-            if self.choose(cx, copy.source) != Some(silent) {
+            if self.choose(cx, copy) != Some(silent) {
                 self.ask(cx, copy);
             }
         }
@@ -177,8 +179,8 @@ impl Upstreams {
         self.members.values().all(Upstream::is_idle)
     }
 
-    fn choose(&mut self, cx: &Cx, source: Source) -> Option<IsdAs> {
-        let isd = match source {
+    fn choose(&mut self, cx: &Cx, ask: Ask) -> Option<IsdAs> {
+        let isd = match ask.source {
             Source::Core(core) => return Some(core),
             Source::AnyCore(isd) => isd,
         };
@@ -187,9 +189,10 @@ impl Upstreams {
             (*until, *cores) = (cx.now.mono + RANKING_LIFE, sources::nearest_cores(cx, isd));
         }
         // A core that fell silent comes after those that did not, however long ago that was.
-        let standing = |core: &IsdAs| match self.members.get(core) {
-            Some(upstream) => (upstream.avoid_until - cx.now.mono, upstream.silent),
-            None => (Duration::ZERO, false),
+        let standing = |core: &IsdAs| {
+            let known = self.members.get(core).map(|it| (it.avoid_until - cx.now.mono, it.silent));
+            let (avoid_for, silent) = known.unwrap_or_default();
+            (avoid_for, ask.not_at == Some(*core), silent)
         };
         cores.iter().copied().min_by_key(standing)
     }

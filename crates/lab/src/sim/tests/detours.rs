@@ -118,3 +118,19 @@ fn a_refusal_becomes_final_once_no_detour_has_come() {
     assert_eq!(told[0], [NoPaths::NoneForNow(ia(D)), NoPaths::NoneExists(ia(D))]);
     assert!(matches!(told[1][..], [NoPaths::PolicyForNow(_), NoPaths::Policy(_)]), "{told:?}");
 }
+
+#[test]
+fn a_member_is_found_through_the_further_core_when_its_domains_cores_are_parted() {
+    for from in [X, Y] {
+        let mut script = Script::new();
+        script.run_ms(60_000);
+        // X asks A, which is nearer. Only B still has a way to E, and A has none to B.
+        script.cut(A, [1]);
+        script.cut(C, [3]);
+        script.cut(E, [3]);
+        script.run_ms(4_000);
+        let route = script.want(from, E);
+        script.checker.run_for(&mut script.world, tessa_endpoint::DEFAULT_TIMEOUT);
+        assert!(script.paths(from, route) > 0, "{from}");
+    }
+}
