@@ -55,3 +55,4 @@ after every cut; a test that expects its refusal within 5 s caught that.
 The simulator's excuse is gone, and it now demands that every complete answer joins its two ends, and
 that no sender is refused for good, while undisturbed links leave a way. With the first rule switched off, 17 of 1,000 seeds fail; with it, none. It then found
 what the first rule had missed, in 1 seed of 3,000: a pair of cores whose last segment had just expired.
+And in 1 of 22,000, once it judged senders too: a last segment that the server's clock, half a second behind, still served.

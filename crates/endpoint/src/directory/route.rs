@@ -149,8 +149,10 @@ impl Route {
         let rejected = sets.iter().any(|fetched| fetched.forged + fetched.lapsed > 0);
         let forbidden = (found == 0).then(|| self.rejection(sets, host, now.wall)).flatten();
         // A server that has yet to hear of a dead link may have chosen its few segments over it.
-        let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
-        gaps.partial |= found == 0 && segments(sets).into_iter().flatten().any(is_blocked);
+        // One whose clock is behind takes segments for current whose successors are owed.
+        let is_unusable =
+            |s: &Verified<Segment>| host.link_states.blocks(s) || !s.servable(now.wall);
+        gaps.partial |= found == 0 && segments(sets).into_iter().flatten().any(is_unusable);
         // The first few segments after a change of keys say nothing of the others.
         gaps.partial |= found == 0 && self.recovery.is_some() && gaps.truncated;
         let earlier = take(&mut self.paths);

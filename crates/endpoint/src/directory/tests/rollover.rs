@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::os::fd::AsFd;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use tessa_clock::Wall;
+use tessa_clock::{MAX_SKEW, Wall};
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_rpc::frame;
 use tessa_trust::Material;
@@ -42,6 +42,11 @@ impl Bench {
     /// Starts an uncached lookup, and keeps its questions from the replica that they are for.
     fn ask(&mut self) -> (usize, Vec<pb::Question>) {
         self.directory.lookup(Lookup { dst: ia(BOB), ..Lookup::default() }, self.now);
+        self.questions()
+    }
+
+    /// Takes the questions that are due.
+    fn questions(&mut self) -> (usize, Vec<pb::Question>) {
         self.directory.poll(self.now);
         let asked = std::iter::from_fn(|| self.directory.next_output()).find_map(|out| match out {
             Output::Send(replica, Body::Lookup(message)) => Some((replica, message.questions)),
@@ -186,6 +191,23 @@ fn the_first_few_new_segments_are_no_ground_for_a_final_refusal() {
     let is_final =
         |event: &&Event| matches!(event, Event::NoPaths { why, .. } if !why.is_transient());
     assert_eq!(bench.events.iter().filter(is_final).count(), 0);
+}
+
+#[test]
+fn segments_that_the_server_still_serves_and_the_host_no_longer_uses_are_no_final_refusal() {
+    let mut bench = Bench::new(1);
+    bench.net.lifetime = SECOND * 60;
+    bench.beacon();
+    let last_use = bench.shelf[0].expiry() - MAX_SKEW;
+    bench.now = bench.now + (last_use - SECOND / 10 - bench.now.wall);
+    bench.want();
+    let (replica, questions) = bench.questions();
+    let answers = questions.iter().map(|q| bench.answer(q, Manner::Honest)).collect();
+    bench.now = bench.now + SECOND / 2;
+    let message = pb::LookupMessage { answers, ..Default::default() };
+    bench.directory.on_message(replica, Body::Lookup(message), bench.now);
+    bench.run(SECOND / 20);
+    assert_eq!(bench.last_refusal(), Some(&NoPaths::Partial(ia(BOB))));
 }
 
 #[test]
