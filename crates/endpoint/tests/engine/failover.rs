@@ -255,6 +255,30 @@ fn a_flow_that_has_escaped_one_cut_does_not_run_into_another_a_second_later() {
     }
 }
 
+/// Link 1 is cut. A second later, the peer stalls for so long that messages go several times.
+#[test]
+fn a_stalled_peer_sends_no_copy_back_over_a_cut_link() {
+    let (middle, near_bob) = (IsdAs::new(2, 2), IsdAs::new(2, 3));
+    let mut world = warmed(&[
+        (ALICE, BOB, 10),
+        (near_bob, BOB, 10),
+        (ALICE, FAR, 20),
+        (FAR, near_bob, 20),
+        (ALICE, middle, 25),
+        (middle, near_bob, 25),
+    ]);
+    world.link(1).faults = [Fault::CUT; 2];
+    let cut = world.now.mono;
+    stream(&mut world, 100, ms(1), ms(5));
+    world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+    stream(&mut world, 100, ms(200), SECOND);
+    world.link(2).faults[0].delay = ms(900);
+    stream(&mut world, 100, ms(200), ms(200));
+    world.run(2 * SECOND);
+    assert!(world.messages.last().unwrap().packets.len() > 4);
+    assert!(world.messages.iter().filter_map(|it| it.last_use(1)).all(|at| at - cut < SECOND));
+}
+
 /// In each of these a link that only delayed packets was once taken for overload.
 #[test]
 fn a_delaying_link_does_not_throttle_the_host() {
