@@ -103,11 +103,6 @@ impl Doubt {
         !self.is_likely() && answered >= self.since - LATELY && lost < self.since - LATELY
     }
 
-    /// Whether it has likely failed, and only after a packet sent at `answered` crossed it.
-    pub fn is_later_than(&self, answered: Mono) -> bool {
-        self.is_noticed() || self.is_likely() && answered < self.since
-    }
-
     /// Whether it is convicted and still loses packets, so that many probes would tell no more than a few.
     pub fn is_still_losing(&self, now: Mono) -> bool {
         self.is_convicted() && now - self.finding.unwrap_or_default().lost < STILL

@@ -45,7 +45,8 @@ pub(super) struct Priced {
     is_left: bool,
     /// It has been silent for no longer than a stall lasts.
     is_lively: bool,
-    /// It has answered a search, and nothing has failed under it since.
+    /// It has answered a search, and no notice has come since. Doubts do not count: the search's own
+    /// losses cast them on the parts that it shares with dead paths.
     pub is_found: bool,
     pub record: Record,
 }
@@ -154,7 +155,7 @@ impl Paths {
                 if !part.doubt.is_outweighed(record.answered, lost) {
                     priced.total += part.doubt.penalty(now.mono);
                 }
-                priced.is_found &= !part.doubt.is_later_than(record.answered);
+                priced.is_found &= !part.doubt.is_noticed();
                 priced.doubted += u8::from(part.doubt.is_suspect());
                 priced.is_shunned |= part.doubt.is_settled(now.mono) || part.doubt.is_convicted();
                 priced.is_left |= part.doubt.is_settled(now.mono) && part.doubt.is_likely();

@@ -97,6 +97,14 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert!(trials.iter().all(|trial| trial.resent > 0));
 }
 
+/// These broke while the doubts that a search's own losses raise could void its answer.
+#[test]
+fn a_search_is_believed_despite_doubts() {
+    for seed in [122, 371, 421] {
+        trial_of(Trouble::Routers, seed).unwrap();
+    }
+}
+
 /// In each of these, the losses on the way to a sound path once left the flow with the least window.
 #[test]
 fn losses_on_other_paths_do_not_slow_a_flow_down_on_its_new_one() {
