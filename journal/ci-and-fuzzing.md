@@ -65,8 +65,29 @@ settled ones, and return before all paths exist.
 restarted the member within 10 ms. Nobody dials over a peering link, so the parent heard of it only when
 it next used its dead connection: after 0 to 32 s in 20 tries, against a limit of 15. We first blamed the
 easing after a restart, but waiting for that to lengthen did not reproduce it. Greeting over every
-peering link would cost a handshake for each at every start. So the test's restart now takes 2 s, which
-BFD notices, and the manual states the delay.
+peering link would cost a handshake for each at every start. For a while the test's restart took 2 s,
+which only hid the case. Now a replica also dials the links that its stored segments came in by, whatever
+their type, and the restart takes 10 ms again.
+
+## Four more, found at twice CI's load
+
+CI runs two labs on 2 cores. We ran the suite that way again and again, and beside it with four.
+
+| Test | Cause | Cure |
+| --- | --- | --- |
+| All pairs | It took a router's SCMP message for its packet; by all signs a warning of a link in doubt | It skips those warnings only. `tessa ping` had the same fault |
+| A node that cannot start | Router and replica raced to fail on one broken key | It breaks a key that only routers read |
+| A rotated key | It counted the paths just after a link came back, got 4, and waited in vain for 4 among the 8 | It demands all 8, before and after |
+| Killed and paused hosts | **A weakness of the product, not cured** | |
+
+In the last, the machine fills, and the batching wait grows from 1 to 32 ms on some 14 hops. A host
+reads that as a queue of 270 ms, limits its bytes in flight, and refuses messages at 400 a second. It
+failed 6 of 84 runs with four labs on 2 cores, and none of 60 with two or three. We first blamed the
+stopped peers' packets for taking up the limit. But letting it grow whenever nothing was late or lost
+still failed 4 of 96. The throttle would have to know how much of a delay is batching.
+
+Pinning to two cores of a large machine hides this, because nodes read the idle time of the whole
+machine. We gave the tests a `/proc/uptime` that counted only their two cores.
 
 ## The core mesh beyond CI
 
