@@ -93,9 +93,13 @@ impl Stage<'_> {
     }
 
     /// Among many machines, the others may still need this one's routers, so it stays to the last.
+    fn is_over(&self, end: Instant) -> bool {
+        let (now, alone) = (Instant::now(), self.lab.layout.machines.len() == 1);
+        now >= end + GRACE || now >= end && alone && self.load.settled()
+    }
+
     fn await_end(&self, end: Instant) -> Result<()> {
-        let alone = self.lab.layout.machines.len() == 1;
-        while Instant::now() < end + GRACE && !(alone && self.load.settled()) {
+        while !self.is_over(end) {
             sleep(Duration::from_millis(50));
             self.lab.keeper.status()?;
         }
@@ -140,7 +144,7 @@ impl Stage<'_> {
         let achieved = events::perform(self.lab, &event.action, wall_0 + (at - time_0), lasts)?;
         if let Some(until) = until {
             while Instant::now() < until {
-                if Instant::now() > end && (self.load.settled() || Instant::now() > end + GRACE) {
+                if self.is_over(end) {
                     return Ok(achieved);
                 }
                 sleep_until(until.min(Instant::now() + Duration::from_millis(100)));

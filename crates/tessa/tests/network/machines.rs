@@ -19,6 +19,16 @@ events:
 
 #[test]
 fn three_machines_play_their_shares_and_the_parts_merge() {
+    play_on(SCENARIO, [1, 2, 3]);
+}
+
+/// Machines stay up for 10 s after the load, and go on checking lookups.
+#[test]
+fn a_cut_that_ends_after_the_load_is_not_held_against_later_lookups() {
+    play_on(&SCENARIO.replace("busiest-core", "busiest-core, for_s: 6"), [11, 12, 13]);
+}
+
+fn play_on(scenario: &str, addresses: [u8; 3]) {
     let _turn = turn();
     let folder = tempfile::tempdir().unwrap();
     let lab = |args: &[&str]| {
@@ -29,8 +39,8 @@ fn three_machines_play_their_shares_and_the_parts_merge() {
     let json =
         |name: &str| -> Value { tessa_config::read_json(&folder.path().join(name)).unwrap() };
     fs::write(folder.path().join("small.topo"), SMALL).unwrap();
-    fs::write(folder.path().join("s.yaml"), SCENARIO).unwrap();
-    let machines = [1, 2, 3].map(own_address);
+    fs::write(folder.path().join("s.yaml"), scenario).unwrap();
+    let machines = addresses.map(own_address);
     lab(&["plan", "s.yaml", "--machines", &machines.join(","), "--dir", "plan"]).succeeds();
 
     let start = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 9).to_string();
