@@ -236,7 +236,7 @@ impl Engine {
     /// prompt acknowledgement then share one packet.
     pub fn flush(&mut self, now: Now, send: impl FnMut(SocketAddr, &[u8])) {
         self.sender(now).flush();
-        self.receiver.flush_when_due(now.mono, &mut self.sender.cx.out);
+        self.receiver.flush(&mut self.sender.cx.out);
         self.sender.cx.out.drain(send);
     }
 

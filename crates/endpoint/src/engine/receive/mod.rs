@@ -31,15 +31,12 @@ const MAX_UNPROVEN: usize = 16_384;
 const UNFINISHED_IDLE: Duration = Duration::from_secs(30);
 const SESSION_IDLE: Duration = SENDER_IDLE.saturating_add(Duration::from_secs(120));
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
-/// Receipts gather for so long, so that one answers several of a session's messages.
-const ANSWER_EVERY: Duration = Duration::from_millis(30);
 
 pub(super) struct Receiver {
     sessions: HashMap<u64, Box<Incoming>>,
     unproven: VecDeque<u64>,
     /// Sessions with notes to send.
     to_answer: Vec<u64>,
-    answer_at: Mono,
     handshakes: Budget,
     refusals: Budget,
     sweep_at: Mono,
@@ -83,7 +80,6 @@ impl Receiver {
             sessions: HashMap::default(),
             unproven: VecDeque::new(),
             to_answer: Vec::new(),
-            answer_at: Mono(0),
             // About a quarter of a core at most goes to handshakes.
             handshakes: Budget::new(2000, 2000),
             refusals: Budget::new(5000, 1000),
@@ -249,14 +245,6 @@ impl Receiver {
         }
     }
 
-    /// The same, unless the last went a moment ago.
-    pub fn flush_when_due(&mut self, now: Mono, out: &mut Outbox) {
-        if now >= self.answer_at && !self.to_answer.is_empty() {
-            self.answer_at = now + ANSWER_EVERY;
-            self.flush(out);
-        }
-    }
-
     /// Forgets senders that have fallen silent.
     pub fn advance(&mut self, cx: &mut Context) {
         let now = cx.now.mono;
@@ -272,7 +260,7 @@ impl Receiver {
     }
 
     pub fn deadline(&self) -> Mono {
-        self.sweep_at.min(if self.to_answer.is_empty() { Mono::NEVER } else { self.answer_at })
+        self.sweep_at
     }
 }
 
