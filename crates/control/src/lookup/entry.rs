@@ -27,7 +27,7 @@ const MAX_AGE_OF_ALL: Duration = Duration::from_secs(60);
 /// as far as the budget for that goes.
 const RECHECK_AFTER: Duration = Duration::from_secs(30);
 
-/// The same, while a link that is down keeps segments out of the set.
+/// The same, while a link that is down keeps segments out of the set, or a lifted ban may have.
 const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 
 /// A part that is in doubt serves only the requests that arrive within this time of asking for it.
@@ -192,7 +192,10 @@ impl Entry {
             let unserved = self.waiting.iter().filter(|r| !self.serves(cx, part, r, conditions));
             let needed = unserved.map(|r| max_age(r) + (now - r.arrived)).min();
             let reduced = self.view.gaps.reduced || part.fetched.gaps.reduced;
-            let after = if reduced { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
+            let read_at = cx.now.wall - part.age_at(now);
+            let is_outdated =
+                cx.trust.last_lifting().is_some_and(|at| read_at < at + owed::DETOURS_WITHIN);
+            let after = if reduced || is_outdated { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
             let due = part.asked.is_some_and(|at| now - at >= after);
             let recheck = || (due && upstreams.may_recheck(now)).then_some(after);
             if let Some(max_age) = needed.or_else(recheck) {

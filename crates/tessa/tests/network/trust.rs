@@ -122,6 +122,11 @@ fn a_ban_takes_a_member_out_of_every_lookup_until_it_is_lifted() {
     eventually(5, "every replica knows", || everywhere(&lab, |s| lists(s, "banned", SECOND_CA)));
     assert!(start.elapsed() < Duration::from_secs(5));
 
+    // Every replica's cache now gets sets that lack the banned member.
+    for _ in 0..12 {
+        lab.at(BOB, &["paths", ALICE, "--fresh"]).succeeds();
+    }
     lab.at(FIRST_CA, &["pki", "ban", SECOND_CA, "--lift"]).succeeds();
-    eventually(10, "paths cross it again", || both_ways(true));
+    let has_all = || lab.paths(BOB, ALICE).len() == 8;
+    eventually(10, "paths cross it again", || both_ways(true) && has_all());
 }

@@ -225,6 +225,7 @@ impl TrustStore {
             self.log.remove(overridden.id());
         }
         self.count_loss(isd_as.isd());
+        self.lifted_at = ban.lifted.then_some(now).or(self.lifted_at);
         self.record(Material::Ban(ban));
         Ok(true)
     }

@@ -39,6 +39,7 @@ pub struct TrustStore {
     warned_of: BTreeMap<Isd, u64>,
     /// When a key of each domain was last found superseded.
     superseded_at: BTreeMap<Isd, Wall>,
+    lifted_at: Option<Wall>,
     signatures_checked: u64,
     next_change: Option<Wall>,
 }
@@ -141,6 +142,11 @@ impl TrustStore {
     /// When a member of the domain last moved on from a key, as far as this store has seen.
     pub fn last_superseded(&self, isd: Isd) -> Option<Wall> {
         self.superseded_at.get(&isd).copied()
+    }
+
+    /// When this store last took in the lifting of a ban.
+    pub fn last_lifting(&self) -> Option<Wall> {
+        self.lifted_at
     }
 
     /// The latest roster of the CA with this certificate.
