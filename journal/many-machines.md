@@ -240,6 +240,26 @@ costs far more than its size, because flows still scatter.
 In both runs of d708109, and in the run on 400 machines, one machine lacked up to 81 sessions at time 0. Where
 the report gave a reason, it was that no path was known yet. We did not find why.
 
+### Newer machines, and a lower rate
+A fifth set of 51 had newer processors throughout, between 0.77 and 1.3 of their median in a bare test. On 5eb6fee:
+
+| Offered /s | Wait | Seed, length | Refused | `worst_delay_ms` | Longest | Resent | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,000,000 | 12 ms | 1, 30 s | 1,405 | Some were refused | 1.8 s | 0.7% | `failover_1s` broken 4 times |
+| 2,000,000 | 9 ms | 2, 30 s | 0 | 958 | 1.3 s | 0.4% | Held |
+| 2,000,000 | 6 ms | 1, 16 s | 7,016 | 784 | 1.6 s | 0.7% | See [below](#the-checker) |
+| 1,400,000 | 6 ms | 1, 30 s | 0 | 1,971 | 2.5 s | 0.3% | `failover_1s` broken 28 times |
+
+None collapsed, and no machine had less than one idle core over the 6 s that we sampled. We expected the lower rate to
+show where 300 ms begins. It was the worst run: its slowest messages all went to the hosts of one member, in spells
+of one to three seconds, with calm stretches of 130 to 180 ms between them. So neither the rate nor the wait sets the tail here.
+We put it down to machines or tunnels that stall, since the kernels had dropped next to nothing when we looked after the first run.
+
+Probes were 2 to 2.7% of the packets, and bytes per message 5% above those on one machine. We did not try fewer.
+
+A partition of the busiest machine, 13 s into a run of 20 s at 10 ms, did tip this set over: 348,275 messages were refused, 140 ended
+as unknown, and the longest delay was 5.3 s. It had fallen to 1.3 s when the load ended.
+
 ## Hundreds of machines
 A run on 1,000 was planned (27 s of CPU, 4 MB packed) and rehearsed, but the machines were refused:
 too little of our machine time was left. One run used 400: 64 of 2 cores for the busiest nodes, the fastest of them for the
@@ -263,6 +283,9 @@ refused. The forecast knows one detour for each flow, and on so few members that
 `saved_segments_stay` was flagged in several early runs, up to 3,292 times. Those were two gaps in the
 checker (66bdde7): link states that lasted under a second, and a withdrawal signed on another machine.
 It has not been flagged in any run since.
+
+`revoked_excluded_5s` was flagged 1,289 times in one run, whose cut ended 4 s after its load. A machine whose own messages
+had settled no longer recorded the end of a fault, but went on checking lookups (f281d19, with a test). Every other promise held in that run.
 
 ## Wrong turns
 - A ramp and two runs were spoiled by a `--start-at` that was too near. The full network needs 30 to 38 s.

@@ -129,7 +129,7 @@ The middle row is the best in the simulator and did not fit the machine. With re
 servers were still answering 2,300 lookups a second 12 to 17 s after the change, and seven replies took
 over 2 s. About two thirds of its checks were core segments between all pairs of cores, which remove
 only a quarter of the weakness. So the second step now fetches just the down segments, and at a core its
-own core segments. The rest follows at 9 to 36 s, and at once for a sender that is stranded.
+own core segments. The rest then followed at 9 to 36 s, and at once for a sender that is stranded.
 
 Wrong guesses:
 
@@ -165,7 +165,18 @@ and waited 250 ms for more chains. Three more ways came from reading the code, a
 
 ## What is left
 
-**The margin on the 5 s is no wider.** These runs of `rollover.yaml` shared the machine with other work:
+**The later steps were put off** (4e88bb2, 022150e). On a slow machine c465d4b needed 13 s for the first step and refused
+messages, and we blamed the second for starting while the first still ran. It now follows 12 s after a route's first new paths,
+and the full sets at 24 to 64 s. Alternated three times with 90dda6e on a machine of their own, 4e88bb2 recovered in 5.2, 5.1
+and 4.7 s against 5.4, 5.4 and 5.0. The price, in the same simulation as above:
+
+| Weakened by two links; by a router | At 8 s | 12 s | 20 s | 30 s | 50 s | 90 s | Checks in 9 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Steps put off (b68b056) | 3; 0 | 2,089; 1,210 | 474; 178 | 460; 167 | 127; 27 | 3; 0 | 205,000 |
+
+We chose a few weak seconds over a first step that may outlast the old paths, since that refuses messages with no failure at all.
+
+**Before that, the margin on the 5 s was no wider.** These runs of `rollover.yaml` shared the machine with other work:
 
 | | Ready, s | Median delay, ms | Recovered, s | Replies later than 2 s |
 | --- | --- | --- | --- | --- |
@@ -179,4 +190,4 @@ the workload's 78 destinations a member, the simulator alone needs 3.0 s, all of
 
 A cut 3 s after the change and a dead router at 11 s, on the copy that asked once a beat, delayed one
 flow by 1.3 s, whose paths may not touch that domain; before, 17 flows took up to 2.8 s. That is one run of
-each, and failover changed in between. From 9 s to about 30 s, 6% of routes are still weakened.
+each, and failover changed in between.

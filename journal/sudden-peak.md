@@ -24,7 +24,7 @@ the losers have no commit.
 | 6. The wait leaps to 48 ms when a node's traffic surges as the machine fills (`fdbc9ee`) | Quarter, overloaded: 28,000 to 73,000 refused with 48 ms as the limit, 100,000 to 113,000 with 32. With the leap, the start's longest delay was 330 ms against 531 | Yes |
 | 7. Senders allow for the extra wait in their timeouts (`30dc355`) | Quarter: 16 to 29% fewer false timeouts. Full size: 2,507 against 9,890, and 556 ms against 1,120 | Yes, less 4 ms (`c2d5900`): in full it seemed to add 20 ms to a cut at half the load |
 | 8. The lab touches memory and frees it just before time 0 (`7f7fa25`) | See below | Yes |
-| 9. The wait starts to grow at 46% idle, not 36% (`30dc355`) | 500,000 a second: 263 ms on 24.5 cores, against 315 on 25.6 (a noisier run) | Yes |
+| 9. The wait starts to grow at 46% idle, not 36% (`30dc355`) | 500,000 a second: 263 ms on 24.5 cores, against 315 on 25.6 (a noisier run). With a rollover, alternated three times, it and the replicas' lower rank gave a median of 45 to 48 ms against 35 to 37, and late replies in two runs | No (`022150e`) |
 
 Most rows rest on one or two runs. [performance.md](../docs/performance.md) has the result of all together.
 
@@ -50,8 +50,8 @@ of which 60% is the kernel's. Both profiles are flat: no function has over a ten
 Thin links pay for round 2. On a crowded machine a link under 280 packets a second may get no quick warning, and its
 senders then find a cut by their own timeouts, which [took 150 to 390 ms longer](keepalives.md).
 
-These rounds were measured on one machine only. On many, `c2d5900` collapsed at 2,000,000 a second where an earlier
-commit had not, on a slower fleet. Whether they are the cause is [open](many-machines.md).
+These rounds were measured on one machine only. On many, `c2d5900` collapsed at 2,000,000 a second, but
+[so did an earlier commit](many-machines.md) on the same machines. [peak-ceiling.md](peak-ceiling.md) has the later rounds.
 
 Work that has nothing to do with the nodes still drives the wait to 32 ms. We hoped that the length of the run queue
 would tell the two apart, but it read 240 on a machine with five idle cores, so we did not build on it.
