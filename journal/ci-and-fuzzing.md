@@ -69,15 +69,17 @@ peering link would cost a handshake for each at every start. For a while the tes
 which only hid the case. Now a replica also dials the links that its stored segments came in by, whatever
 their type, and the restart takes 10 ms again.
 
-## Four more, found at twice CI's load
+## Five more, found by repeating the suite
 
 CI runs two labs on 2 cores. We ran the suite that way again and again, and beside it with four.
+Only the ban failed at CI's own load.
 
 | Test | Cause | Cure |
 | --- | --- | --- |
 | All pairs | It took a router's SCMP message for its packet; by all signs a warning of a link in doubt | It skips those warnings only. `tessa ping` had the same fault |
 | A node that cannot start | Router and replica raced to fail on one broken key | It breaks a key that only routers read |
 | A rotated key | It counted the paths just after a link came back, got 4, and waited in vain for 4 among the 8 | It demands all 8, before and after |
+| A lifted ban | A replica that had cached a set during the ban served it for 30 s more | Such sets are compared with their source after 2 s, and the test now fills every cache during the ban |
 | Killed and paused hosts | **A weakness of the product, not cured** | |
 
 In the last, the machine fills, and the batching wait grows from 1 to 32 ms on some 14 hops. A host
