@@ -163,6 +163,10 @@ and waited 250 ms for more chains. Three more ways came from reading the code, a
 - A replica whose neighbours slept got fresh reports from its core, and no TRC. Naming the TRC's number in the reports
   would have been less code, but unsigned: one core could have taken its domain out of all lookups. So the TRC itself comes along.
 
+That last step costs nothing while there is CPU to spare: 90 members on 8 cores recovered in 3.3 and 3.6 s with it, and in 3.3 and
+3.7 s without. On 5 saturated cores they took 17 and 20 s with it, and 13 and 18 s without. Such runs vary by as much, but a late asker is
+sent the TRC and its chains with every answer until the first has arrived, which may be the cause.
+
 ## What is left
 
 **The later steps were put off** (4e88bb2, 022150e). On a slow machine c465d4b needed 13 s for the first step and refused
