@@ -93,7 +93,7 @@ These three were local patches.
 
 ## What is left
 
-About one run in 150 still breaks, three quarters of them with 30 ms waits in every router, where a round of resends takes
+[several-failures.md](several-failures.md#searching-every-path) takes this further. At 82a687b about one run in 150 broke, three quarters of them with 30 ms waits in every router, where a round of resends takes
 a third of the second. In those that we read:
 
 - A receipt was merely late, on a link that is hostile but had lost none of this host's packets. The lab counts the resend

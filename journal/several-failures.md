@@ -112,3 +112,62 @@ In the small bad day of the tests, flows went back to a link with 30% one-way lo
 loss, while a second link swallowed large packets. It happened in 3 or 4 of 6 runs on each of three commits up to
 `55c0282`. We guessed that an answered probe made a suspect path count as proven. Requiring no doubted part there did
 not help: 11 of 14 runs broke. The cause lay in the running chances themselves, and [blame.md](blame.md) replaces them.
+
+## Searching every path
+
+The audit kept finding messages 1 to 4 s late under three paused routers, and could not see whether a cached path was left.
+So we logged every packet and every route's paths in real labs: the audit's topologies, 400 messages a second, and every
+12 s three core routers paused or four core links cut. On 022150e, in 84 episodes, 44 flows took over 1 s. **18 had a sound
+cached path**, which breaks promise 4; 26 had none.
+
+| Cause | What changed (abd7d9f) |
+| --- | --- |
+| An idle link sends no notice for 1.3 s. Three rounds of three or four copies missed the one or two sound paths of 32, and then the session took the peer for slow | Once a resend is lost, every path gets one probe, and what waits goes on the first to answer. New paths are probed as they come |
+| A notice was refuted only by a probe, and only links that flows miss are probed. So a repaired spare stood condemned for good, and cost more than a link cut just now | A signed "up" ends the doubt |
+| Late resends put spare copies on links known to be cut. This may be the flow that returned after 1,241 ms on many machines; a test shows the symptom, but we had no trace of that run | Removed: the probes test those links |
+| A piece lost three times on the way to a sound path shrank the window to 16 KiB. All 6 late messages in 2,000 `Tangle` trials had this | Only losses on the flow's own path count, unless the host is slow |
+| One stall made five receipts overdue, which cost a sound path more than a hostile one: 7 of the 12 returns in those trials | A path that answered within 450 ms stays a refuge |
+| A link that delays made a host wait as long on all routes, and four routes behind it counted as a full network | Prompt routes wait 150 ms at most; queues behind one link hold up no path round it |
+
+We had blamed patience and batching waits for most of `Tangle`'s breaks. The window and the stall mattered more.
+
+`Routers` is a new trial: three routers of a denser tangle die, twice over. Seeds that we had not tuned on, at 5eb6fee's
+endpoint and at 72ad773:
+
+| Trial | Seeds | Stayed on a link | Late | Refused or unknown | Worst delay of the rest, p99 |
+| --- | --- | --- | --- | --- | --- |
+| `Routers` | 600 | 10, then 9 | 168, then 0 | 6, then 0 | 923, then 628 ms |
+| `Tangle` | 8,000 | 51, then 29 | 15, then 8 | 4, then 2 | 577, then 555 ms |
+| `OneLink`, `TwoLinks`, `Machine` | 1,200 each | 0 | 0 | 0 | 260, 289, 289 ms; then 260, 286, 289 |
+
+A trial counts under its first break, so the old `Routers` hides returns behind late messages.
+
+Real labs, on a machine with other work. Flows over 1 s:
+
+| Runs | Episodes | Before | After |
+| --- | --- | --- | --- |
+| The traced seeds, with the first version of the search; flows with a cached path, and with none | 84, then 56 | 18 and 26 | 0 and 11 |
+| Four new seeds, traced, one after the other | 48 | 65 and 42 | 20 and 34 (0ad11b2); 46 and 45 (72ad773) |
+| Four more, untraced, old and new side by side; both kinds together | 48 | 23, in 11 episodes | 8, in 3 |
+
+The second row is mostly starvation: flows that no fault touched left their hosts a second late, in several labs at once.
+
+A single cut at a quarter of full size, 60,000 or 70,000 messages a second on eight full cores of that machine, nine pairs: the
+worst delay was 169 to 493 ms before (median 228) and 175 to 374 after (median 275). **The new code was slower in seven pairs.**
+The runs also differ by other commits, and the slowest messages that we read had arrived by their first resend, which the
+search does not touch. `OneLink` gives the same figures on both. So we suspect noise, but these runs do not show it.
+
+What failed:
+
+- **Voiding a search's answer when its path comes under doubt** (0ad11b2). The search's own losses raise those doubts. Only a notice voids it now.
+- **Never leaving a path that works for an untested one in doubt.** `Routers` went from 4 breaks in 400 to 1, but `Tangle` from
+  15 in 2,500 to 27, since a lossy link works too. Two narrower forms gained little. These were local patches, as was
+  ignoring doubts older than 2 s, which gained nothing.
+
+What is left:
+
+- In 13 of `Tangle`'s 29 returns, the flow had lost nothing there: a receipt was late. In `Routers`, doubts from the earlier
+  failure send a flow from a working path to an untested one.
+- Blame can settle on sound links while a lossy one earns credit on path after path (`TwoLinks`, seed 8001972; before too).
+- A path measured during a stall keeps that round trip until it is used again, and a resend on it waits up to 250 ms longer.
+- A route with no path left names only noticed or convicted links as suspects, so on idle links the paths made at once may cross the same dead ones.

@@ -52,7 +52,8 @@ The real lab gains less. Seed 2012's topology, 15 such episodes 12 s apart, one 
 | `90dda6e` | 5 | 4.9 s | 196 | 218, 719 |
 | `ab73863` with `9b789e9` | 3 | 4.4 s | 157 | 382, 911 |
 
-We did not trace those three, nor why more messages failed.
+We did not trace those three, nor why more messages failed. [Later traces](several-failures.md#searching-every-path)
+of such episodes found a cached path left for two late flows in five.
 
 On `654b641` the audit once heard a final "no path" just as three routers' links were signed down, although a way
 was left. We found [three ways to that](no-path.md#after-a-cut), a host that knows of more dead links than its server among them, and
