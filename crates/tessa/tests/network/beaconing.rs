@@ -75,7 +75,7 @@ fn a_link_is_drained_removed_and_added_and_a_key_rotated_under_load() {
         let mut old_paths = BTreeSet::new();
         eventually(10, "the added link carries all its paths", || {
             old_paths = raw_paths();
-            old_paths.len() == ALL
+            old_paths.len() == ALL && ways_in(&newest_paths(&lab)) == [1, 2].into()
         });
 
         // The routers learn the new key first, and accept the old one for as long as it is kept.
