@@ -32,7 +32,14 @@ def main() -> int:
         parser.error("`judge` needs the folder of a run; `run` and `plan` need a new one")
     if arguments.command == "plan":
         workspace.draw(arguments.seed, arguments.duration, arguments.surge, scripted=True)
-        plan = [arguments.tessa, "lab", "plan", workspace.scenario, "--dir", workspace.lab]
+        plan = [
+            arguments.tessa.resolve(),
+            "lab",
+            "plan",
+            workspace.scenario,
+            "--dir",
+            workspace.lab,
+        ]
         return subprocess.call([*plan, "--machines", arguments.machines])
     if arguments.command == "run":
         binary = arguments.tessa.resolve()

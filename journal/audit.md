@@ -7,15 +7,109 @@ verifies signatures and hop authenticators itself.
 
 ## Result
 
-No run broke a safety rule. The limit of 1 s does not always hold: in the four runs of 30 minutes on
-de53dc7 and 55c0282, 6 of 862,282 judged messages were late, by up to 0.95 s, and three of the four runs
-exit with 1. All 6 fell where faults overlapped. On 0b789ee, two shorter runs had 13 and 23, each
-in one episode of three failures at once. Memory is not quite flat.
+On 08757eb, no run lost or doubled a message, broke a policy, or got a wrong segment or a false "no
+path". In five runs of 30 minutes, none of 1,064,287 judged messages was late; the longest took 0.99 s.
+**Four of those five still exit with 1:** private memory grew too fast in three, and in two a flow used a
+lossy link after its second was up. In 11 runs of 5.5 minutes, 4 messages were late, by up to 0.36 s, each
+under two or three paused routers.
 
-The faults now include up to three links or routers at once, restarts of all replicas, drains and
-grace periods, and half of the members use host keys. Each seed is a new topology of 25 to 30
-members. The machines are virtual, with 6 or 8 cores, shared by up to four runs. "Late" counts
-messages over 1 s, those that never arrived included.
+Each seed is a new topology of 24 to 28 members. Each run had a virtual machine of 4 cores to itself, or
+three for seeds 8004 and 9004. "Late" counts messages over 1 s, and "on a link" flows that used a failed link for longer.
+Seeds from 9001 were new to 08757eb. The others are repeats of runs that had failed.
+
+| Commit | Seed | Minutes | Faults | Messages | Late | Longest | Other breaks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 08757eb | 9001 | 30 | 489 | 254,440 | 0 | 0.86 s | Hosts' memory |
+| | 9002 | 30 | 474 | 256,827 | 0 | 0.44 s | |
+| | 9003 | 30 | 492 | 256,313 | 0 | 0.84 s | Tunnels' memory; 1 on a link |
+| | 8001 | 30 | 487 | 255,928 | 0 | 0.66 s | Hosts' and tunnels' memory |
+| | 8002 | 30 | 505 | 257,116 | 0 | 0.99 s | 1 on a link |
+| | 9004, three machines | 3 | 41 | 21,683 | 0 | 0.19 s | |
+| | 8012 | 5.5 | 88 | 51,736 | 2 | 1.36 s | 1 on a link |
+| | 9012 | 5.5 | 86 | 50,692 | 2 | 1.03 s | |
+| | 9014 | 5.5 | 90 | 52,069 | 0 | 0.31 s | 1 on a link, during a stall |
+| | 9015 | 5.5 | 82 | 52,442 | 0 | 0.35 s | 1 complaint of `tessa doctor` |
+| | 8015, 8021, 8022, 9011, 9013, 9016, 9017 | 5.5 each | 636 | 363,503 | 0 | 0.61 s | |
+| 022150e | 8001 | 30 | 487 | 257,085 | 5 | 2.08 s | Tunnels' memory; 1 on a link; 25 † |
+| | 8002 | 30 | 505 | 258,200 | 2 | 1.45 s | 85 still busy; 4 false "no path"; 4 failed new sends; 1 on a link |
+| | 8003 | 30 | 513 | 258,404 | 0 | 0.49 s | 5 † |
+| | 8004, three machines | 3 | 35 | 21,575 | 6 † | 1.49 s | |
+| | 8012 | 5.5 | 88 | 51,895 | 6 | 1.70 s | 7 false "no path"; 4 on a link |
+| | 8015 | 5.5 | 90 | 52,673 | 1 | 1.01 s | |
+| | 8017 | 5.5 | 84 | 51,389 | 0 | 0.39 s | 24 † |
+| | 8021 | 5.5 | 97 | 51,974 | 0 | 0.29 s | 7 new sends got a false "no path" |
+| | 8022 | 5.5 | 92 | 52,578 | 0 | 0.39 s | The same; 23 † |
+| | 8011, 8013, 8014, 8016, 8018, 8019, 8020 | 5.5 each | 646 | 362,111 | 0 | 0.59 s | |
+
+† Under a rule that was wrong, and has been [replaced](#rules-that-were-replaced).
+
+Between the two, on 0ad11b2 and a busy machine, seed 8012 had 3 late messages (1.77 s) and 1 flow on a link, and seed 8015 no break.
+
+Seed 9005 ran on 08757eb for 2 minutes with `--surge 1000` and 26 faults: 120,000 messages/s for 4 s.
+Of 500,596 messages, 16,359 were "not sent", and the slowest that arrived took 1.56 s. None was lost
+or doubled, and every limit on time held again 5 s later.
+
+## What it found
+
+| Finding | What became of it |
+| --- | --- |
+| A replica stayed busy for 112 s after its clock was set right. At 900 s behind, it had gone back to a key that a rollover had replaced (seed 8002) | Fixed in 5eb6fee; gone in the repeat |
+| New senders and `tessa paths` got a final "no path" 2 to 5 s after two or three failures, although one existed (seeds 8002, 8012, 8021, 8022) | Fixed in 124bd51; gone in all four repeats |
+| With a domain's cores parted, a new sender found no path for its whole 5 s (seed 8002) | Fixed in 24981b2; gone in the repeat |
+| A single cut cost 2.08 s, and a single paused router 1.01 s, 6 to 8 s after other faults had ended. Nearly all copies crossed the failure (seeds 8001, 8015) | abd7d9f probes every path once a resend is lost. The repeats took 0.66 and 0.61 s |
+| Two paused routers, 6 s after new keys, leave one way that the sender tries last (seed 8012). Three leave 4 of 50 listed paths (seed 9012) | **Open:** 1.36 and 1.03 s. The audit cannot see whether the way was cached |
+| A flow used a link that lost half of its packets 10.0 s after its first loss there, amid three failed links (seed 9003). On one that lost 30% it was 1.95 s with no other link failing (seed 8002), and 1.55 s amid three (seed 9014) | **Open.** No message was late for it. The manual admits this only for several failures at once |
+| 35 s after a domain's new keys, `tessa doctor` in another said that a neighbour there showed no trusted certificate. All lookups were complete (seed 9015) | **Open.** The manual allows just 35 s for a neighbour's change to show. Whether it cleared later is not known |
+| After a ban of 12 s on the connecting side, a tunnel's connection stalls for 18 s more, and then goes on intact (seeds 8002, 8011, 8021 on 022150e) | **Open.** It breaks no promise |
+| On 022150e, the lab's own verdict was "broken" in 14 of the 15 runs on one machine | Both causes below are fixed. On 08757eb it was "held" in all 18 runs |
+| It reported up to 12 packets a run on forbidden paths. The guess had been the audit's own clients. Those traced, in three runs, were receipts that a corrupting link had made look like messages | Fixed in 59e52d5 |
+| It reported up to 96 lost segments a run. Those traced, in four runs, were all missed during a ban | Fixed in 3fc0558 |
+
+The lab does not time faults from outside, so its "held" says nothing about the late messages above.
+
+## Memory
+
+Mean private MiB, without the pages of files, of the processes that lived through a run on 08757eb.
+Resident memory is 16 to 18 MiB more. The rule allows 15% from minutes 10-15 to minutes 25-30, and **bold** breaks it.
+
+| Process | Seed 9001, minutes 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 | Growth | 9002 | 9003 | 8001 | 8002 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Replica | 4.3 | 5.0 | 5.6 | 6.2 | 6.1 | 6.4 | 14% | 4% | 10% | 12% | 5% |
+| Router | 2.2 | 2.6 | 2.9 | 3.0 | 3.0 | 3.1 | 8% | 9% | 12% | 9% | 7% |
+| Host | 4.2 | 5.2 | 5.9 | 6.4 | 6.7 | 7.0 | **18%** | 12% | 9% | **23%** | 7% |
+| Tunnel | 1.9 | 2.5 | 2.7 | 2.9 | 3.0 | 3.0 | 10% | 6% | **22%** | **16%** | 10% |
+| `lab run` (not judged) | 9.8 | 11.8 | 12.6 | 13.3 | 13.7 | 14.1 | 12% | 14% | 33% | 35% | 17% |
+
+Memory is not flat within 30 minutes. No role of the product gains over 1.1 MiB in the second half, which
+is under 5% of its resident memory, but hosts still gain 0.1 to 0.3 MiB in the last five minutes. With seed
+8001 they grew by 11% on 022150e and by 23% now; with seed 8002, by 3% and 7%. In the one run of an hour
+(affa503), hosts levelled off after 35 minutes, while routers and replicas gained 0.4 and 0.8 MiB in the
+second half hour. A slow leak is not ruled out.
+
+## Rules that were replaced
+
+- **No trusted path.** When new keys end a host's paths and its own servers are gone, promise 3
+  forbids it to send. This explains 11 of seed 2006's 13. Such a message must now arrive within 6 s of
+  the servers' return, or be "not sent". 18 messages of seeds 3001 and 4001 fell under this, and kept it.
+- **A member with only a peering link left** has no segment that a lookup may return. A new sender
+  there may say "not sent" (seed 2012), and "no path" is true for it.
+- **A core with both routers paused** counted as connected to itself, so its "busy" was flagged
+  (seeds 3001 and 4001, three lookups). The manual demands that answer. It must still reply in 2 s.
+- The new rule on "no path" at first took "no path is known yet" for a final answer.
+- **A host that restarts while its servers are gone** has no cached path. All 6 late messages of seed
+  8004 were to or from such a host, and arrived 0.6 s after the servers' return. They must now arrive
+  within 1 s once the servers have run for 2 s. That moved 38 of the run's 21,017 judged messages.
+- **A banned member.** Two rules demanded that its tunnels last and that its local sends succeed
+  (71 resets and 6 sends; seeds 8001, 8003, 8017, 8022). A new rule demands that it is shut out within 5 s.
+
+A second reader held the last two against the promises. Rules were also added for the alarm at a wrong
+clock, for senders' use of replaced keys, for the time until a sender learns an outcome, and for
+messages that return to a domain.
+
+## Earlier rounds
+
+These had 25 to 30 members, on virtual machines of 6 or 8 cores that up to four runs shared. None broke
+a safety rule.
 
 | Commit | Seed | Kind | Minutes | Faults | Messages | Late | Longest |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -30,15 +124,14 @@ messages over 1 s, those that never arrived included.
 | 55c0282 | 4003 | Three machines | 3 | 44 | 21,625 | 0 | |
 | 0b789ee | 5001 | One machine | 16 | 264 | 139,549 | 13 | 3.12 s |
 | 0b789ee | 5003 | Three machines | 3 | 43 | 21,509 | 23 | 4.14 s |
+| c465d4b | 7004 | Three machines | 3 | 32 | 21,869 | 0 | |
 
-0b789ee differs from 55c0282 in the batching wait alone, and had no run of 30 minutes. Its seeds
-were not run on 55c0282, so its worse figures may come from the draw or from the change.
+The episode of seed 5003 was fixed. A repeat of seed 5001 still had 5 late messages, up to 3.65 s, under
+three paused routers; it was not run again on 08757eb.
 
 Three runs with `--surge 1000`, pinned to 3 cores, offered 120,000 messages/s for 4 s (affa503,
 55c0282, 0b789ee). Of about 496,000 messages each, 148,100, 87,170 and 92,426 were "not sent". None was
 lost or doubled, and every limit on time held again 5 s later. In the first, a refusal took 1.7 s at most.
-
-## What it found
 
 Runs of 5.5 minutes have a rollover every 60 to 90 s, and found most. Late messages, by commit:
 
@@ -56,40 +149,11 @@ Runs of 5.5 minutes have a rollover every 60 to 90 s, and found most. Late messa
 | --- | --- |
 | After one router died, 11 copies of a message all crossed its link, although half of the listed paths avoided it: 1.06 s (seed 2001) | Fixed in ea63824; gone when the seed was repeated. Seed 2002's four late messages, on the same commit, look alike, and it was not repeated |
 | For at least 28 s after a change of keys, senders had a handful of paths and no spare. A failure then cost 1 to 3.5 s, and some messages ended as unknown | ba4a195 keeps old paths as spares and refills sooner. Still open: a cut 5 s after the change, while a core's replicas were all dead (seed 2011) |
-| Two or three links or routers at once take 1.0 to 4.1 s (seeds 2001, 2012, 3001, 3002, 4001, 5001, 5003) | Open. 86fe348 took one case from 2.10 to 1.51 s. For most of the late messages with a listing, some listed paths were whole (such as 8 of 50). The audit cannot see a host's cache, so it cannot say that promise 4 was out of play |
+| Two or three links or routers at once take 1.0 to 4.1 s (seeds 2001, 2012, 3001, 3002, 4001, 5001, 5003) | Rarer now; see above. 86fe348 took one case from 2.10 to 1.51 s. For most of the late messages with a listing, some listed paths were whole (such as 8 of 50). The audit cannot see a host's cache, so it cannot say that promise 4 was out of play |
 | Three paused routers parted a domain's cores, and a flow had no path for all 12 s, although its segments could have been combined into one (seed 2006, 86fe348) | Open. It took 2.9 s and 4.0 s on the other commits |
 | A flow's only permitted link came back just as all of its sender's replicas died. The host could not learn of it, and sent nothing until they were back, 12 s later (seed 3001) | Open, and by design: a signed "down" does not time out |
 | A flood from a member whose replicas were dead made `lab run` end without a report | Fixed in 73df3b2 |
-| `lab run` reports a broken promise for a `lie` that `lab fault` started beside it | Open. The audit does not read that verdict |
-
-## Memory
-
-Mean private MiB, without the pages of files, of the processes that lived through the run. Resident
-memory is 16 to 30 MiB more.
-
-| Process | Seed 2002, minute 9 | 19 | 29 | 39 | 49 | 59 | Seed 4001, minutes 10-15 | 25-30 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Replica | 3.2 | 3.5 | 3.9 | 4.2 | 4.3 | 4.6 | 3.8 | 4.5 |
-| Router | 3.3 | 3.8 | 4.0 | 4.1 | 4.3 | 4.4 | 3.8 | 5.0 |
-| Host | 4.2 | 4.4 | 5.0 | 5.5 | 5.6 | 5.6 | 4.2 | 4.8 |
-| Tunnel | 2.0 | 2.4 | 2.5 | 2.5 | 2.8 | 3.0 | 2.4 | 3.2 |
-| `lab run` (not judged) | 12.6 | 31.8 | 43.3 | 49.5 | 60.8 | 66.5 | 14.3 | 26.1 |
-
-Hosts level off after 35 minutes. Routers and replicas slow down, but still gain 0.4 and 0.8 MiB in the
-second half hour, so a slow leak is not ruled out. `lab run` does not level off: it gains about
-0.8 MiB a minute. The rule, 15% of resident memory over the second half, held with 2 to 7%. On private
-memory, which grew by 10 to 33% in those four runs, the same limit would not hold.
-
-## Rules that were replaced
-
-- **No trusted path.** When new keys end a host's paths and its own servers are gone, promise 3
-  forbids it to send. This explains 11 of seed 2006's 13. Such a message must now arrive within 6 s of
-  the servers' return, or be "not sent". 18 messages of seeds 3001 and 4001 fell under this, and kept it.
-- **A member with only a peering link left** has no segment that a lookup may return. A new sender
-  there may say "not sent" (seed 2012), and "no path" is true for it.
-- **A core with both routers paused** counted as connected to itself, so its "busy" was flagged
-  (seeds 3001 and 4001, three lookups). The manual demands that answer. It must still reply in 2 s.
-- The new rule on "no path" at first took "no path is known yet" for a final answer.
+| `lab run` reports a broken promise for a `lie` that `lab fault` started beside it | Gone: a run now hears of faults beside it |
 
 ## The first runs
 
