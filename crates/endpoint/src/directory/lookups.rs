@@ -21,7 +21,7 @@ impl Directory {
         let (id, lane) = match fetch.owner {
             Owner::Route(id, lane) => (id, lane),
             Owner::Uncached(id) => {
-                let attempt = self.uncached.on_ended(id, &fetch, ending, now.mono);
+                let attempt = self.uncached.on_ended(id, &fetch, ending, self.host.me, now);
                 let attempt = self.hand_over(attempt, now);
                 return self.events.push_back(Event::Lookup(attempt));
             }

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_path::set::Fetched;
+use tessa_path::{Policy, Query, combine};
+use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, PATIENCE, still_good};
 use super::{Attempt, Directory, Lookup, LookupId, Outcome};
@@ -50,21 +52,28 @@ impl Uncached {
     }
 
     /// The try that `fetch` was. It has yet to pass [`Directory::hand_over`].
-    pub fn on_ended(&mut self, id: LookupId, fetch: &Fetch, ending: Ending, now: Mono) -> Attempt {
+    pub fn on_ended(
+        &mut self,
+        id: LookupId,
+        fetch: &Fetch,
+        ending: Ending,
+        me: IsdAs,
+        now: Now,
+    ) -> Attempt {
+        let wish = self.open.remove(&id).unwrap_or_default();
         let (outcome, sets) = match ending {
             Ok(sets) => {
-                let partial = sets.iter().any(|Fetched { set, gaps, .. }| {
-                    gaps.partial || gaps.detouring && gaps.reduced && set.segments().is_empty()
-                });
+                let partial = sets.iter().any(|it| it.gaps.partial)
+                    || sets.iter().any(|it| it.gaps.detouring)
+                        && !make_a_path(&sets, [me, wish.0.dst], now.wall);
                 (Outcome::Answered { partial }, sets.map(|fetched| fetched.set))
             }
             Err(outcome) => (outcome, Default::default()),
         };
-        let wish = self.open.remove(&id).unwrap_or_default();
         let Fetch { replica, started, losses, .. } = *fetch;
         self.follow_up(
             Attempt { id, replica, started, outcome, last: true, sets, losses, wish },
-            now,
+            now.mono,
         )
     }
 
@@ -82,6 +91,14 @@ impl Uncached {
         }
         attempt
     }
+}
+
+/// A set can have segments and still lack the one that these two networks need.
+fn make_a_path(sets: &[Fetched; 3], [src, dst]: [IsdAs; 2], now: Wall) -> bool {
+    let [ups, cores, downs] = sets.each_ref().map(|fetched| fetched.set.segments());
+    let (policy, is_down, router_of) = (&Policy::default(), &|_, _| false, &|_| 0);
+    let query = Query { src, dst, ups, cores, downs, policy, is_down, router_of, now, limit: 1 };
+    src == dst || !combine(&query).is_empty()
 }
 
 impl Directory {

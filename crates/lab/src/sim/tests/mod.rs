@@ -30,6 +30,15 @@ fn a_quick_batch_of_seeds_keeps_every_promise() {
     );
 }
 
+/// In these, a cut leaves a core set with segments from one core of a domain and none from the other.
+#[test]
+fn an_answer_that_lacks_only_the_destinations_core_is_partial() {
+    for seed in [9_010_170, 9_018_775, 9_051_552] {
+        let Run { violations, .. } = run_seed(seed);
+        assert!(violations.is_empty(), "seed {seed}: {violations:#?}");
+    }
+}
+
 #[test]
 fn a_seed_reproduces_its_run() {
     let run = |seed| {
