@@ -13,6 +13,9 @@ by killing all 1,260 replicas for 5 s and, meanwhile, the busiest router. Everyt
 | `86d61dc`, three seeds | 100,000 | all | 465, 680 and 1,248 ms | `busy_when_overloaded` broke 2,117 to 2,927 times. On seed 3 one flow also broke `failover_1s`, during the restart |
 | `29734f3`, three seeds | 100,000 | all | 620, 1,161 and 606 ms | The restart passed on all three. Seed 2 broke `failover_1s` 9 times on the link that spoils half its packets: a message was resent on the same path |
 | `2dca61e`, seed 2 | 100,000 | all | 767 ms | That was cured, but 7 flows still used that link for over 1 s after their first loss. Compilers had stretched the batching wait, in this run and the three before |
+| `0b789ee`, three seeds | 100,000 | all | 503, 640 and 555 ms | One flow used that link for 1,024 ms, which led to the [new blame](blame.md) |
+| `08757eb`, three seeds | 100,000 | all | 610, 592 and 552 ms | Every promise held, as on three seeds of `022150e` |
+| `914a434`, seed 4 | 100,000 | all | 1,244 ms | On a slowed machine, one flow broke `failover_1s` while the busiest router was paused. Not traced |
 
 In no run was a message lost, duplicated or corrupted, a policy broken or a bad segment passed on. What
 failed was always time, for want of CPU; see [overload](overload.md) for the cures. The faults that I

@@ -56,3 +56,7 @@ The simulator's excuse is gone, and it now demands that every complete answer jo
 that no sender is refused for good, while undisturbed links leave a way. With the first rule switched off, 17 of 1,000 seeds fail; with it, none. It then found
 what the first rule had missed, in 1 seed of 3,000: a pair of cores whose last segment had just expired.
 And in 1 of 22,000, once it judged senders too: a last segment that the server's clock, half a second behind, still served.
+
+100,000 seeds of 08757eb then had 9 uncached lookups that were complete and joined nothing; no sender was refused. The application was told
+"partial" only for an empty set, and these core sets had segments from the domain's other core. It now depends on whether the
+answer makes a path (914a434). That cured eight. Seed 9095527 is open: a lone replica, with segments that live 15 s, is paused through a rollover.

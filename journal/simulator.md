@@ -88,3 +88,15 @@ for the model's fault: it kept a handshake going across a change of keys, which 
 
 The last run checked saved segments 11.3 million times, answers for expired segments 7.1 million times,
 answers during a revocation 240,000 times, and replies 9.2 million times.
+
+Later, with a stricter rule on "no path", and fresh seeds each time:
+
+| Commit | Seeds that failed | Which |
+| --- | --- | --- |
+| c465d4b, before that rule | 0 of 100,002 | |
+| 08757eb | 12 of 100,000 | Nine [false "no path"](no-path.md); three flows on a lossy link after their second (9053260, 9077806, 9088502) |
+| 914a434 | 5 of 100,000 | Four flows on a failed link after their second (9117538, 9138511, 9141095, 9155927); one segment not registered in time (9148661) |
+
+Those seven flows and the segment are open. Four of the flows and the segment fail on 022150e too, so the clean run
+was partly luck. Three flows (9077806, 9088502, 9117538) pass there and on 860aa53. Any change to failover reshuffles which
+seeds fail, so that does not show whether the later changes made such returns more common.
