@@ -3,13 +3,16 @@
 ## The problem
 
 A million messages a second held on some 32-core machines and tipped others over. The same binary is ready
-after 28 s on one, 43 s on another, and 56 s on the first when other tenants are busy. So we looked for
+after 28 s on one, 43 s on another, and 58 s on the first when other tenants are busy. So we looked for
 whatever cores could still be had, and for what a cut costs when few are spare.
 
 A profile at 1,500,000 a second (022150e, the fast machine) had hosts at 13 cores and 7 idle. For 0.5 s after
 the cut, hosts took 17 to 21 and none was idle. Core routers then got 0 or 1 ms of CPU in some slots of 50 ms.
 That run had twice the link-down notices of one at a million, and its slowest messages had moved from one cut
 link to the other. Our reading is that starved routers drew false notices onto the good detours.
+
+Two runs of a build with added logging collapsed, at 1,400,000 and 1,200,000 a second, while other work or other tenants
+had slowed the fast machine. So they did not show why those messages got no timely notice, and the reading stays unconfirmed.
 
 ## The rounds
 
