@@ -1,4 +1,4 @@
-//! The bytes of the message protocol, inside UDP over SCION. `docs/protocol.md` has the layout.
+//! The bytes of the message protocol, inside UDP over SCION. `docs/protocol/messages.md` has the layout.
 
 use std::ops::Range;
 
