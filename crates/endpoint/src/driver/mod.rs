@@ -304,18 +304,12 @@ impl Driver {
                 self.routes.insert(route, id);
                 self.route_keys.insert(id, route);
             }
-            Request::Around(route, suspects) => {
+            Request::More { route, avoid } => {
                 if let Some(&id) = self.routes.get(&route) {
-                    self.directory.around(id, suspects, now);
-                }
-            }
-            Request::More(route) => {
-                if let Some(&id) = self.routes.get(&route) {
-                    self.directory.more(id, now);
-                }
-            }
-            Request::Wider(route) => {
-                if let Some(&id) = self.routes.get(&route) {
+                    if !avoid.is_empty() {
+                        self.directory.around(id, avoid, now);
+                        return;
+                    }
                     self.directory.wider(id, now);
                 }
             }

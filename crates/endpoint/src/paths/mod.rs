@@ -64,12 +64,14 @@ pub enum Request {
         /// What they must satisfy.
         policy: Policy,
     },
-    /// None of the route's paths works. Make others of the segments at hand, around these suspects.
-    Around(RouteKey, Vec<(IsdAs, IfId)>),
-    /// None of the route's paths works. Look for others.
-    More(RouteKey),
-    /// Most of its paths are known to be cut, and the rest do not work. Look for others at once.
-    Wider(RouteKey),
+    /// None of the route's paths works. Add others: from the segments at hand if they allow it, and
+    /// else from a lookup. The directory rations those, so repeat this while the trouble lasts.
+    More {
+        /// The route.
+        route: RouteKey,
+        /// One end of each link that the new paths should keep off, the likeliest culprit first.
+        avoid: Vec<(IsdAs, IfId)>,
+    },
     /// No session uses the route any more.
     Release(RouteKey),
 }
@@ -171,7 +173,9 @@ impl Paths {
             let me = route.paths[0].hops()[0].isd_as;
             let lost = self.routers.iter().filter(|(_, addr)| self.parts.is_router_lost(**addr));
             let suspects = self.parts.lost_links().chain(lost.map(|(&id, _)| (me, id)));
-            self.requests.push_back(Request::Around(key, suspects.take(MAX_SUSPECTS).collect()));
+            let avoid: Vec<_> = suspects.take(MAX_SUSPECTS).collect();
+            self.requests
+                .extend((!avoid.is_empty()).then_some(Request::More { route: key, avoid }));
         }
     }
 
@@ -189,13 +193,13 @@ impl Paths {
         cut * 2 >= route.candidates.len()
     }
 
-    pub fn ask_for_more(&mut self, key: RouteKey, is_stranded: bool, now: Mono) {
+    pub fn ask_for_more(&mut self, key: RouteKey, now: Mono) {
         let route = &mut self.routes[key];
         let is_same_trouble = now - route.ask_more_at < ASK_MORE_GAP.1;
         let gap = if is_same_trouble { route.ask_more_gap * 2 } else { Duration::ZERO };
         route.ask_more_gap = gap.clamp(ASK_MORE_GAP.0, ASK_MORE_GAP.1);
         route.ask_more_at = now + route.ask_more_gap;
-        self.requests.push_back(if is_stranded { Request::Wider(key) } else { Request::More(key) });
+        self.requests.push_back(Request::More { route: key, avoid: Vec::new() });
     }
 
     /// The lane of a route's candidate.

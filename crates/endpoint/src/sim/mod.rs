@@ -211,7 +211,8 @@ impl World {
         host.advance(now);
         while let Some(request) = host.next_request() {
             self.pleas.extend(
-                matches!(request, Request::More(_) | Request::Wider(_)).then_some(now.mono),
+                matches!(&request, Request::More { avoid, .. } if avoid.is_empty())
+                    .then_some(now.mono),
             );
             let Request::Want { route, dst, policy } = request else { continue };
             let found = match (policy.check_ends(network, dst), self.paths(network, dst, &policy)) {

@@ -6,6 +6,7 @@
 
 mod intake;
 mod name;
+mod need;
 mod pause;
 mod standing;
 
@@ -17,6 +18,7 @@ use tessa_clock::Wall;
 
 pub use self::intake::{Fetched, Gaps, Intake, each_answer};
 pub use self::name::{BadQuestion, Breadth, SetKind, SetName};
+pub use self::need::Need;
 pub use self::pause::pause_by_size;
 pub use self::standing::Standing;
 use crate::segment::truncated;

@@ -130,7 +130,7 @@ impl Session {
         if cx.paths.may_ask_for_more(self.route, now) {
             let is_stranded = self.is_stranded(cx) && cx.wide_lookups.take(now);
             if is_stranded || !cx.is_slow() && cx.lookups.take(now) {
-                cx.paths.ask_for_more(self.route, is_stranded, now);
+                cx.paths.ask_for_more(self.route, now);
             }
         }
         self.wake_by(now + ASK_FOR_MORE, cx);

@@ -1,0 +1,19 @@
+//! How badly segments are wanted.
+
+/// Orders all control work that can wait: lookups, verification and beaconing. Most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Need {
+    /// Without them there is no path. Such work never waits for a budget.
+    NoPath,
+    /// There are paths, but one failure could take them all.
+    NoSpare,
+    /// There are spares, but fewer paths than are wanted.
+    TooFew,
+    /// Nothing is lacking yet.
+    Refresh,
+}
+
+impl Need {
+    /// Most urgent first.
+    pub const ALL: [Need; 4] = [Need::NoPath, Need::NoSpare, Need::TooFew, Need::Refresh];
+}
