@@ -95,9 +95,7 @@ impl TrustStore {
     ) -> Result<Signed, TrustError> {
         let signed = Signed::parse(message)?;
         let mut key = self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?.clone();
-        if !signed.metadata.is_empty() {
-            let grant = Grant::parse(&signed.metadata)?;
-            grant.covers(ip, now)?;
+        if let Some(grant) = self.grant_in(&signed, ip, now)? {
             grant.signed.verify(&key, &[CONTEXT])?;
             if grant.signed.isd_as != signed.isd_as {
                 return Err(TrustError::BadSignature(signed.isd_as));
@@ -106,5 +104,35 @@ impl TrustStore {
         }
         signed.verify(&key, associated)?;
         Ok(signed)
+    }
+
+    /// Judges again what [`TrustStore::verify_for_host`] returned, and checks no signature. Ask
+    /// again after the time that it returns, and whenever [`TrustStore::losses`] has grown.
+    pub fn host_trusted_until(
+        &self,
+        ip: IpAddr,
+        signed: &Signed,
+        now: Wall,
+    ) -> Result<Wall, TrustError> {
+        self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?;
+        let chains = self.chains(signed.isd_as).iter().filter(|c| c.key_id() == signed.key_id);
+        let in_force = chains.filter(|chain| self.standing(chain, now).is_ok());
+        let until = in_force.map(|chain| self.trusted_until(chain)).max().unwrap_or(now);
+        Ok(self.grant_in(signed, ip, now)?.map_or(until, |grant| grant.until.min(until)))
+    }
+
+    /// The grant that a host's message carries, if it does. Its signature is yet to be checked.
+    fn grant_in(
+        &self,
+        signed: &Signed,
+        ip: IpAddr,
+        now: Wall,
+    ) -> Result<Option<Grant>, TrustError> {
+        if signed.metadata.is_empty() {
+            return Ok(None);
+        }
+        let grant = Grant::parse(&signed.metadata)?;
+        grant.covers(ip, now)?;
+        Ok(Some(grant))
     }
 }
