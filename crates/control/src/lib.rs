@@ -11,6 +11,7 @@ mod lookup;
 mod register;
 mod replica;
 mod trust;
+mod work;
 
 pub use beacon::port;
 pub use daemon::{Error, Hooks, NoHooks, run};

@@ -15,6 +15,7 @@ use tessa_wire::{HopKey, IfId, IsdAs};
 use super::sessions::Sessions;
 use super::tempo::Tempo;
 use crate::links::LinkView;
+use crate::work::{HANDSHAKE, Work};
 
 /// One part of the protocol. After every batch of input, each module is polled.
 pub(crate) trait Module {
@@ -47,6 +48,7 @@ pub(crate) struct Cx {
     pub store: Store,
     pub links: LinkView,
     pub tempo: Tempo,
+    pub work: Work,
     pub rng: fastrand::Rng,
     /// Whether this replica speaks for the member. Two may, briefly.
     pub speaker: bool,
@@ -75,6 +77,7 @@ impl Cx {
     /// neighbours, and those between siblings, need no asking.
     pub fn dial(&mut self, member: IsdAs) -> bool {
         if self.sessions.want(member, self.now.mono) {
+            self.work.spend(HANDSHAKE, self.now.mono);
             self.act(Action::Dial(Peer::Member(member)));
         }
         self.is_connected(Peer::Member(member))

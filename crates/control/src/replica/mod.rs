@@ -36,6 +36,7 @@ use crate::links::{LinkView, Links};
 use crate::lookup::Lookup;
 use crate::register::Registration;
 use crate::trust::{Credentials, Trust};
+use crate::work::Work;
 
 /// How often connections are checked for expired keys and for disuse.
 const SWEEP_GAP: Duration = Duration::from_secs(5);
@@ -66,6 +67,8 @@ pub struct Replica {
     trust_generation: u64,
     routes_generation: u64,
     next_sweep: Mono,
+    /// When it last asked to be polled.
+    due_at: Mono,
 }
 
 struct Modules {
@@ -119,6 +122,7 @@ impl Replica {
             links: LinkView::default(),
             member,
             tempo,
+            work: Work::new(),
             rng,
             speaker: false,
             watches_links: false,
@@ -143,6 +147,7 @@ impl Replica {
             neighbours,
             routes_generation: 0,
             next_sweep: now.mono + SWEEP_GAP,
+            due_at: Mono::NEVER,
         }
     }
 
@@ -230,6 +235,7 @@ impl Replica {
     /// Does what is due, and returns when to be polled again at the latest.
     pub fn poll(&mut self, now: Now) -> Mono {
         self.cx.now = now;
+        self.cx.work.on_late(now.mono - self.due_at, now.mono);
         self.modules.links.check_clock(&mut self.cx);
         if self.next_sweep <= now.mono {
             self.sweep();
@@ -246,6 +252,7 @@ impl Replica {
             let (store, mut checks) = self.cx.store_and_checks();
             deadline = deadline.min(store.poll(&mut checks, now));
             if !self.settle() && !self.cx.links.is_wanted() {
+                self.due_at = deadline.max(now.mono);
                 return deadline;
             }
         }

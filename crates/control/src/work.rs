@@ -1,0 +1,101 @@
+//! The one budget that a replica's beaconing, registration, lookups and handshakes draw on.
+//!
+//! Work is counted in signature checks. What a path is waiting for always goes ahead, and is
+//! charged all the same. Each lesser [`Need`] leaves a larger part of the budget untouched, so it
+//! goes on only once the greater ones have been met.
+
+use std::time::Duration;
+
+use tessa_clock::{Budget, Mono};
+use tessa_path::set::Need;
+
+/// Signature checks a second. At 50 µs each that is a fortieth of a core, and about a tenth with
+/// the signing, storing and siblings' checks that they bring.
+const RATE: u64 = 500;
+
+/// What each need leaves for those above it: about one lookup's answer.
+const STEP: usize = 128;
+
+/// A handshake costs its two ends about as much as so many checks.
+pub(crate) const HANDSHAKE: usize = 8;
+
+/// No need waits longer than this for a turn, so that a flood of urgent work starves nothing.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+
+/// One step for each need. The lowest is a debt, which only urgent work can run up.
+const DEPTH: usize = STEP * Need::ALL.len();
+
+pub(crate) struct Work {
+    budget: Budget,
+    /// Since when each need has been refused, if it is.
+    refused_since: [Option<Mono>; Need::ALL.len()],
+}
+
+impl Work {
+    pub fn new() -> Work {
+        Work { budget: Budget::new(RATE, DEPTH as u64), refused_since: [None; Need::ALL.len()] }
+    }
+
+    /// Whether one batch of work for `need` may start now; if not, when to ask again.
+    #[allow(dead_code)]
+    pub fn allows(&mut self, need: Need, now: Mono) -> Result<(), Mono> {
+        let refused_since = &mut self.refused_since[need as usize];
+        let turn = *refused_since.get_or_insert(now) + LONGEST_WAIT;
+        let at = self.budget.ready_at(STEP * need as usize).min(turn);
+        if need != Need::NoPath && now < at {
+            return Err(at);
+        }
+        *refused_since = None;
+        Ok(())
+    }
+
+    /// Charges for so many signature checks, done or about to be.
+    pub fn spend(&mut self, checks: usize, now: Mono) {
+        self.budget.spend(checks.min(self.budget.available(now)), now);
+    }
+
+    /// The process was run this much later than it asked to be. That time earns nothing, so work
+    /// that can wait slows down on a machine that is short of processors.
+    pub fn on_late(&mut self, late: Duration, now: Mono) {
+        self.spend((late.as_secs_f64() * RATE as f64) as usize, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many batches of 8 checks each need gets in ten seconds, if all ask all the time.
+    fn shares(needs: &[Need], late: Duration) -> Vec<usize> {
+        let (mut work, mut shares) = (Work::new(), vec![0; needs.len()]);
+        for tick in 0..1_000 {
+            let now = Mono::START + Duration::from_millis(10 * tick);
+            work.on_late(late, now);
+            for (&need, share) in needs.iter().zip(&mut shares) {
+                if work.allows(need, now).is_ok() {
+                    work.spend(8, now);
+                    *share += 1;
+                }
+            }
+        }
+        shares
+    }
+
+    #[test]
+    fn the_greatest_need_gets_the_rate_and_none_starves() {
+        let [no_spare, too_few, refresh] = shares(&Need::ALL[1..], Duration::ZERO)[..] else {
+            panic!()
+        };
+        assert!((550..650).contains(&no_spare), "{no_spare}");
+        assert!((35..60).contains(&too_few) && (35..60).contains(&refresh), "{too_few} {refresh}");
+        let flooded = shares(&Need::ALL, Duration::ZERO);
+        assert!(flooded[0] == 1_000 && flooded[1..].iter().all(|&n| n >= 35), "{flooded:?}");
+    }
+
+    #[test]
+    fn a_starved_process_does_less() {
+        let [on_time, late] =
+            [0, 6].map(|ms| shares(&[Need::TooFew], Duration::from_millis(ms))[0]);
+        assert!(on_time > 600 && late < on_time / 2, "{on_time} and {late}");
+    }
+}
