@@ -280,7 +280,7 @@ pub struct Event {
     pub stopped: Vec<String>,
     /// The nodes that run on but cannot do their job: isolated, lying or with a wrong clock.
     pub impaired: Vec<String>,
-    /// It is over as soon as it has begun.
+    /// It is over as soon as it has begun, or is background that excuses nothing.
     pub momentary: bool,
     /// The roots that it replaces.
     pub rollover: Option<Rollover>,

@@ -209,7 +209,10 @@ impl Judge {
                 let which = (*index, matches!(fact, Fact::OutsideEnd { .. }));
                 let fault =
                     world.faults.iter_mut().find(|f| (f.event.index, f.is_outside) == which);
-                fault.ok_or(BadRecord::Unknown("event"))?.during.end = t;
+                let fault = fault.ok_or(BadRecord::Unknown("event"))?;
+                if !fault.event.momentary {
+                    fault.during.end = t;
+                }
             }
             Fact::Crossing(crossing) => self.crossings.observe(world, t, crossing, promises),
             Fact::Trc { der } => {

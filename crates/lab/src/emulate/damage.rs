@@ -38,7 +38,13 @@ pub fn is_returning(payload: &[u8]) -> bool {
 }
 
 /// Draws a packet's fate, and alters a hop field if that is part of it. `None` means lost.
-pub fn draw(how: &Degradation, bytes: &mut [u8], rng: &mut Rng) -> Option<Fate> {
+/// `queued` is how long its datagram took to get onto the line, if it did.
+pub fn draw(
+    how: &Degradation,
+    queued: Option<Duration>,
+    bytes: &mut [u8],
+    rng: &mut Rng,
+) -> Option<Fate> {
     let packet = Packet::parse(&*bytes).ok();
     if how.hostile && !packet.as_ref().is_some_and(is_endpoint_traffic) {
         return Some(Fate::default());
@@ -51,7 +57,7 @@ pub fn draw(how: &Degradation, bytes: &mut [u8], rng: &mut Rng) -> Option<Fate> 
     if lost || (corrupt && !is_udp) || how.mtu.is_some_and(|mtu| bytes.len() > mtu.into()) {
         return None;
     }
-    let delay = Duration::from_secs_f64(how.delay_ms / 1e3);
+    let delay = queued? + Duration::from_secs_f64(how.delay_ms / 1e3);
     let mut lagging = || delay + MAX_LAG.mul_f64(rng.f64());
     Some(Fate {
         delay: if reorder { lagging() } else { delay },

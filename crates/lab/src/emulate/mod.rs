@@ -4,6 +4,7 @@
 //! fault. A datagram is delayed and damaged where it is received.
 
 mod damage;
+mod line;
 mod link;
 mod table;
 #[allow(unsafe_code)]

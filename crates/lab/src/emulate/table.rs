@@ -6,22 +6,26 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
+use tessa_check::history::Nanos;
 use tessa_clock::Clock;
 
 use super::SharedWords;
-use crate::scenario::Degradation;
+use crate::scenario::{Degradation, Noise};
+use crate::topology::Capacity;
 
-const FORMAT: u64 = u64::from_be_bytes(*b"faults\0\x03");
+const FORMAT: u64 = u64::from_be_bytes(*b"faults\0\x04");
 /// The format, the number of link ends, and the next two. A node that finds those unchanged need
 /// not read its own slots, each of which lies on a page that it has not touched.
 const HEADER_WORDS: usize = 4;
 const LINK_CHANGES: usize = 2;
 const CLOCK_CHANGES: usize = 3;
 
-const END_WORDS: usize = 10;
+const END_WORDS: usize = 17;
 const CUT: usize = 0;
 const DEGRADED: usize = 1;
 const DEGRADATION: usize = 2;
+/// When it began, or 0, and then what it is.
+const NOISE: usize = 13;
 
 const NODE_WORDS: usize = 3;
 const ISOLATED: usize = 0;
@@ -60,7 +64,7 @@ impl FaultTable {
         }
     }
 
-    /// How often a cut, a degradation or an isolation has been set.
+    /// How often a cut, a degradation, noise or an isolation has been set.
     #[inline]
     pub fn link_changes(&self) -> u64 {
         self.words[LINK_CHANGES].load(Acquire)
@@ -83,8 +87,11 @@ impl FaultTable {
         let end = self.end(slot);
         if let Some(d) = degradation {
             let numbers = [d.loss, d.corrupt, d.duplicate, d.reorder, d.bad_hop, d.delay_ms];
-            let rest = [d.mtu.map_or(u64::MAX, u64::from), d.hostile.into()];
-            let values = numbers.map(f64::to_bits).into_iter().chain(rest);
+            let sizes = [d.mtu, d.datagram_mtu].map(|mtu| mtu.map_or(u64::MAX, u64::from));
+            let capacity = [d.capacity.bandwidth_mbit, d.capacity.queue_ms];
+            let capacity = capacity.map(|number| number.unwrap_or(f64::NAN).to_bits());
+            let values = numbers.map(f64::to_bits).into_iter().chain(sizes).chain(capacity);
+            let values = values.chain([d.hostile.into()]);
             end[DEGRADATION..]
                 .iter()
                 .zip(values)
@@ -100,6 +107,7 @@ impl FaultTable {
         let end = self.end(slot);
         let word = |index: usize| end[DEGRADATION + index].load(Acquire);
         let number = |index| f64::from_bits(word(index));
+        let stated = |index| Some(number(index)).filter(|number| !number.is_nan());
         (end[DEGRADED].load(Acquire) != 0).then(|| Degradation {
             loss: number(0),
             corrupt: number(1),
@@ -108,8 +116,29 @@ impl FaultTable {
             bad_hop: number(4),
             delay_ms: number(5),
             mtu: word(6).try_into().ok(),
-            hostile: word(7) != 0,
+            datagram_mtu: word(7).try_into().ok(),
+            capacity: Capacity { bandwidth_mbit: stated(8), queue_ms: stated(9) },
+            hostile: word(10) != 0,
         })
+    }
+
+    /// Drops what an end sends in bursts from a time on, or stops doing so.
+    pub fn set_noise(&self, slot: usize, noise: Option<(Noise, Nanos)>) {
+        let words = &self.end(slot)[NOISE..];
+        if let Some((Noise { burst_ms, every_s, seed }, _)) = noise {
+            let values = [burst_ms.to_bits(), every_s.to_bits(), seed];
+            words[1..].iter().zip(values).for_each(|(word, value)| word.store(value, Release));
+        }
+        words[0].store(noise.map_or(0, |(_, since)| since), Release);
+        self.words[LINK_CHANGES].fetch_add(1, Release);
+    }
+
+    /// The noise on what an end sends, and when it began.
+    pub fn noise(&self, slot: usize) -> Option<(Noise, Nanos)> {
+        let [since, burst, every, seed] =
+            [0, 1, 2, 3].map(|n| self.end(slot)[NOISE + n].load(Acquire));
+        let [burst_ms, every_s] = [burst, every].map(f64::from_bits);
+        (since > 0).then_some((Noise { burst_ms, every_s, seed }, since))
     }
 
     /// Cuts a node off from all routers and replicas, or joins it again.

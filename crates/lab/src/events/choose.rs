@@ -40,6 +40,9 @@ impl Choice {
 
     /// The links that flows will leave while `action` lasts.
     pub fn links_out(&self, action: &Action, layout: &Layout) -> Vec<usize> {
+        if matches!(action, Action::Noise { .. }) {
+            return Vec::new();
+        }
         let stops =
             matches!(action, Action::Kill { .. } | Action::Pause { .. } | Action::Isolate { .. });
         let ends = layout.end_routers.iter().enumerate();
@@ -50,7 +53,7 @@ impl Choice {
 
 /// Whether [`choose`] needs to know the traffic for this action.
 pub(crate) fn depends_on_traffic(action: &Action) -> bool {
-    matches!(action, Action::Cut { min_endpoints: Some(_), .. })
+    matches!(action, Action::Cut { min_endpoints: Some(_), .. } | Action::Noise { .. })
         || !matches!(action.link(), None | Some(LinkChoice::End(_)))
         || matches!(action.nodes(), Some(NodeChoice::BusiestRouter | NodeChoice::BusiestMachine))
 }
@@ -71,6 +74,7 @@ pub(crate) fn choose(
             traffic.links(link, one_way, least + least / 50, rng)
         }
         (&Action::Degrade { link, one_way, .. }, _) => traffic.links(link, one_way, 0, rng),
+        (&Action::Noise { links, .. }, _) => Ok(traffic.busiest_links(links as usize)),
         (_, Some(NodeChoice::BusiestRouter)) => traffic.busiest_router(),
         (_, Some(NodeChoice::BusiestMachine)) => traffic.busiest_machine(),
         (_, Some(NodeChoice::Named(patterns))) => {
@@ -153,6 +157,13 @@ impl Traffic<'_> {
         Ok(Choice { label: names.join(", "), slots, nodes: Vec::new() })
     }
 
+    /// Both ends of each. A topology with fewer links gives all.
+    fn busiest_links(&self, count: usize) -> Choice {
+        let ranked = self.ranked(false).into_iter().take(count);
+        let slots: Vec<_> = ranked.flat_map(|(slot, _)| [slot, slot ^ 1]).collect();
+        Choice { label: format!("the {} busiest links", slots.len() / 2), slots, nodes: Vec::new() }
+    }
+
     fn busiest_router(&self) -> Result<Choice> {
         let mut slots = vec![Vec::new(); self.layout.nodes.len()];
         for (slot, router) in self.layout.end_routers.iter().enumerate() {
@@ -207,6 +218,7 @@ mod tests {
         assert_eq!(chosen("{do: cut, link: busiest-core, min_endpoints: 5}").slots, [3, 2, 4, 5]);
         assert_eq!(chosen("{do: cut, link: busiest-core, min_endpoints: 99}").slots.len(), 6);
         assert!([3, 4, 6].contains(&chosen("{do: degrade, link: any-core}").slots[0]));
+        assert_eq!(chosen("{do: noise, links: 2, burst_ms: 1, every_s: 1}").slots, [18, 19, 3, 2]);
         let named = chosen("{do: cut, link: '1-ff00:1:2#1', one_way: true}");
         assert_eq!((named.label.as_str(), named.slots), ("1-ff00:1:2#1", vec![1]));
     }

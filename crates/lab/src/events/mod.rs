@@ -18,7 +18,7 @@ use crate::forecast::Forecast;
 use crate::keeper::{Fault, Harm};
 use crate::launch::Lab;
 use crate::load::{self, Flows};
-use crate::scenario::{Action, Event};
+use crate::scenario::{Action, Event, Noise};
 
 /// Plays one event on a lab that is up, and says what it did. A fault is in force on return, and
 /// the lab undoes it in time. "Busiest" goes by where the last scenario's flows are expected.
@@ -31,7 +31,7 @@ pub fn play_now(lab: &Lab, event: &Event) -> Result<String> {
         senders = Forecast::new(&Flows::draw(&scenario)?, &[])?.senders();
     }
     let choice = choose(&event.action, &lab.layout, &senders, &mut Rng::new())?;
-    if let Some(fault) = fault(&event.action, &choice) {
+    if let Some(fault) = fault(&event.action, &choice, fastrand::u64(..)) {
         lab.keeper.apply(fault, event.for_s)?;
     }
     if let Action::Stampede { endpoints } = event.action {
@@ -61,11 +61,12 @@ pub(crate) fn describe(event: &Event, choice: &Choice) -> String {
     format!("{} {}{lasts}", event.action.name(), choice.label)
 }
 
-/// What an event breaks, if anything.
-pub(crate) fn harm(action: &Action) -> Option<Harm> {
+/// What an event breaks, if anything. The `seed` fixes what is random about it.
+pub(crate) fn harm(action: &Action, seed: u64) -> Option<Harm> {
     Some(match *action {
         Action::Cut { .. } => Harm::Cut,
         Action::Degrade { how, .. } => Harm::Degrade(how),
+        Action::Noise { burst_ms, every_s, .. } => Harm::Noise(Noise { burst_ms, every_s, seed }),
         Action::Kill { disk, .. } => Harm::Kill(disk),
         Action::Pause { .. } => Harm::Pause,
         Action::Isolate { .. } => Harm::Isolate,
@@ -79,8 +80,8 @@ pub(crate) fn harm(action: &Action) -> Option<Harm> {
 }
 
 /// What the keeper is to do, for the events that break something.
-pub(crate) fn fault(action: &Action, choice: &Choice) -> Option<Fault> {
-    let harm = harm(action)?;
+pub(crate) fn fault(action: &Action, choice: &Choice, seed: u64) -> Option<Fault> {
+    let harm = harm(action, seed)?;
     let targets = if harm.is_to_links() { &choice.slots } else { &choice.nodes };
     Some(Fault { harm, targets: targets.clone() })
 }

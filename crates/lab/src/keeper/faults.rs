@@ -13,14 +13,14 @@ use super::server::Caller;
 use crate::LabDir;
 use crate::emulate::FaultTable;
 use crate::load::now;
-use crate::scenario::{Degradation, Disk};
+use crate::scenario::{Degradation, Disk, Noise};
 
 /// An event with its targets settled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     /// What is done to them.
     pub harm: Harm,
-    /// The slots of sending link ends for a cut or a degradation, and node indices for the rest.
+    /// The slots of sending link ends for a harm to links, and node indices for the rest.
     pub targets: Vec<usize>,
 }
 
@@ -31,6 +31,8 @@ pub enum Harm {
     Cut,
     /// Mistreats what a link end sends.
     Degrade(Degradation),
+    /// Drops what a link end sends, in bursts.
+    Noise(Noise),
     /// SIGKILL, and in the end a restart on this disk.
     Kill(Disk),
     /// SIGSTOP.
@@ -57,7 +59,7 @@ pub struct Outside {
 impl Harm {
     /// Whether its targets are link ends.
     pub fn is_to_links(self) -> bool {
-        matches!(self, Harm::Cut | Harm::Degrade(_))
+        matches!(self, Harm::Cut | Harm::Degrade(_) | Harm::Noise(_))
     }
 }
 
@@ -185,6 +187,8 @@ impl Faults {
                 (Harm::Lie, now) => self.table.set_lying(target, now.is_some()),
                 (_, Some(Harm::Degrade(how))) => self.table.set_degradation(target, Some(how)),
                 (Harm::Degrade(_), _) => self.table.set_degradation(target, None),
+                (_, Some(Harm::Noise(noise))) => self.table.set_noise(target, Some((noise, now()))),
+                (Harm::Noise(_), _) => self.table.set_noise(target, None),
                 (_, Some(Harm::Skew(offset))) => self.table.set_clock_offset_ns(target, offset),
                 (Harm::Skew(_), _) => self.table.set_clock_offset_ns(target, 0),
                 (Harm::Kill(_) | Harm::Pause | Harm::Rollover(_), _) => {}

@@ -14,6 +14,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use crate::events::Choice;
 use crate::scenario::Scenario;
+use crate::topology::Capacity;
 use crate::topology::{End, Topology};
 
 /// The most endpoints that share a host process.
@@ -128,6 +129,9 @@ pub struct EndSpec {
     pub remote: SocketAddr,
     /// One way.
     pub latency_ms: f64,
+    /// The link's rate and its queue.
+    #[serde(default)]
+    pub capacity: Capacity,
 }
 
 impl Layout {
@@ -216,6 +220,7 @@ impl Layout {
                 local: self.end_addrs[slot],
                 remote: self.end_addrs[slot ^ 1],
                 latency_ms: self.topology.links[slot / 2].latency_ms,
+                capacity: self.topology.links[slot / 2].capacity,
             });
         }
         specs

@@ -10,6 +10,8 @@ use crate::keeper::{self, Outside};
 const LOSSY: f64 = 0.2;
 /// With this much added delay, a link no longer counts as a path.
 const USELESS_DELAY_MS: f64 = 500.0;
+/// A link that takes IP packets this large, IPv6's minimum, must stay usable: bundles shrink to fit.
+const NARROWEST: u16 = 1280;
 
 /// What the checker must know of `harm` done to `target`. A flood or a stampede does none.
 pub(super) fn event(
@@ -29,10 +31,15 @@ pub(super) fn event(
         Some(Degrade(how)) => {
             if (1.0 - how.loss) * (1.0 - how.corrupt) * (1.0 - how.bad_hop) <= 1.0 - LOSSY {
                 event.harm = Harm::Lossy;
-            } else if how.mtu.is_some() || how.delay_ms >= USELESS_DELAY_MS {
+            } else if how.mtu.is_some()
+                || how.datagram_mtu.is_some_and(|mtu| layout.underlay.plain || mtu < NARROWEST)
+                || how.delay_ms >= USELESS_DELAY_MS
+            {
                 event.harm = Harm::Unusable;
             }
         }
+        // It is background, and excuses nothing.
+        Some(Noise(_)) => (event.links, event.momentary) = (Vec::new(), true),
         Some(Kill(_) | Pause) => event.stopped = names,
         Some(Rollover(rollover)) => (event.rollover, event.momentary) = (Some(rollover), true),
         Some(Isolate | Skew(_) | Lie) | None => event.impaired = names,

@@ -190,7 +190,8 @@ impl Load {
     /// Call this just before the scenario's event at `index` takes effect. It plays a stampede.
     pub fn began(&self, index: usize, target: &Target) -> Result<()> {
         let action = &self.scenario.events[index].action;
-        let mut event = account::event(&self.layout, events::harm(action), target);
+        let mut event =
+            account::event(&self.layout, events::harm(action, self.scenario.seed), target);
         (event.index, event.action) = (index, action.name().to_owned());
         event.momentary |= matches!(action, Action::Stampede { .. });
         self.with(|collector| {

@@ -131,7 +131,8 @@ impl Stage<'_> {
             nodes: choice.nodes.clone(),
         };
         self.load.began(index, &target)?;
-        if let Some(fault) = events::fault(&event.action, &choice) {
+        let seed = events::rng(self.scenario, index).u64(..);
+        if let Some(fault) = events::fault(&event.action, &choice, seed) {
             self.lab.keeper.apply(fault, event.for_s)?;
         }
         self.progress.say(format_args!(

@@ -5,7 +5,7 @@ use tessa_wire::{Isd, IsdAs};
 
 use super::parse_event::RawEvent;
 use crate::input::{InputError, Source};
-use crate::topology::{LinkEnd, Topology};
+use crate::topology::{Capacity, LinkEnd, Topology};
 
 /// Something that happens during a run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub enum Action {
     Cut { link: LinkChoice, one_way: bool, min_endpoints: Option<u32> },
     /// Mistreats a link's packets.
     Degrade { link: LinkChoice, one_way: bool, how: Degradation },
+    /// So many of the busiest links drop everything one way, in bursts.
+    Noise { links: u32, burst_ms: f64, every_s: f64 },
     /// SIGKILL, and after `for_s` a restart on `disk`.
     Kill { nodes: NodeChoice, disk: Disk },
     /// SIGSTOP, then SIGCONT.
@@ -83,8 +85,25 @@ pub struct Degradation {
     pub delay_ms: f64,
     /// Larger packets vanish.
     pub mtu: Option<u16>,
+    /// Larger IP packets vanish, with all that they carry.
+    #[serde(default)]
+    pub datagram_mtu: Option<u16>,
+    /// In place of the link's own rate and queue.
+    #[serde(default)]
+    pub capacity: Capacity,
     /// Spares BFD, SCMP and control traffic.
     pub hostile: bool,
+}
+
+/// Bursts in which a link drops everything one way.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Noise {
+    /// How long each lasts.
+    pub burst_ms: f64,
+    /// The mean time between two on one link.
+    pub every_s: f64,
+    /// Fixes their times.
+    pub seed: u64,
 }
 
 /// What a killed node finds on its disk when it starts again.
@@ -129,6 +148,7 @@ impl Action {
         match self {
             Action::Cut { .. } => "cut",
             Action::Degrade { .. } => "degrade",
+            Action::Noise { .. } => "noise",
             Action::Kill { .. } => "kill",
             Action::Pause { .. } => "pause",
             Action::Isolate { .. } => "isolate",

@@ -6,7 +6,7 @@ mod parse_event;
 
 use std::path::Path;
 
-pub use event::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice};
+pub use event::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice, Noise};
 use serde::{Deserialize, Serialize};
 use tessa_wire::IsdAs;
 

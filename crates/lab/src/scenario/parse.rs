@@ -248,6 +248,8 @@ mod tests {
             ("events: [{at_s: 1, do: cut, link: '1-ff00:1:1#99'}]", "has the interfaces 1, 2"),
             ("events: [{at_s: 1, do: kill, nodes: ['1-*/contrl-1']}]", "matches no node"),
             ("events: [{at_s: 1, do: lie, nodes: ['*/router-A']}]", "only replicas"),
+            ("events: [{at_s: 1, do: noise, links: 2, burst_ms: 30}]", "needs `every_s`"),
+            ("events: [{at_s: 1, do: noise, link: any}]", "which takes links, burst_ms"),
             ("events: [{at_s: 1, do: rollover, isd: 1}]", "needs `grace_s`"),
         ];
         for (text, fix) in cases {

@@ -8,7 +8,7 @@ use super::parse::{self, MAX_RATE, MAX_SECONDS};
 use super::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice};
 use crate::input::{InputError, Source, Spanned, likely};
 use crate::layout::{self, Role};
-use crate::topology::{LinkEnd, Topology};
+use crate::topology::{Capacity, LinkEnd, Topology};
 
 type Key<T> = Option<Spanned<T>>;
 
@@ -30,7 +30,13 @@ pub(super) struct RawEvent {
     bad_hop: Key<f64>,
     delay_ms: Key<f64>,
     mtu: Key<u16>,
+    datagram_mtu: Key<u16>,
+    bandwidth_mbit: Key<f64>,
+    queue_ms: Key<f64>,
     hostile: Key<bool>,
+    links: Key<u32>,
+    burst_ms: Key<f64>,
+    every_s: Key<f64>,
     nodes: Key<Names>,
     disk: Key<Disk>,
     offset_s: Key<f64>,
@@ -48,6 +54,7 @@ pub(super) struct RawEvent {
 enum Verb {
     Cut,
     Degrade,
+    Noise,
     Kill,
     Pause,
     Isolate,
@@ -91,6 +98,17 @@ impl RawEvent {
                 Action::Cut { link: link()?, one_way, min_endpoints }
             }
             Verb::Degrade => Action::Degrade { link: link()?, one_way, how: self.how(source)? },
+            Verb::Noise => {
+                let number = |name, key, min, max| {
+                    source.within(name, self.need(source, name, key)?, min, max)
+                };
+                let links = self.need(source, "links", &self.links)?;
+                Action::Noise {
+                    links: source.within("links", links, 1, u32::MAX)?,
+                    burst_ms: number("burst_ms", &self.burst_ms, 0.001, 60_000.0)?,
+                    every_s: number("every_s", &self.every_s, 0.001, MAX_SECONDS)?,
+                }
+            }
             Verb::Kill => Action::Kill { nodes: nodes()?, disk: or_default(&self.disk) },
             Verb::Pause => Action::Pause { nodes: nodes()? },
             Verb::Isolate => Action::Isolate { nodes: nodes()? },
@@ -137,6 +155,8 @@ impl RawEvent {
             bad_hop: share("bad_hop", &self.bad_hop)?,
             delay_ms: source.optional("delay_ms", &self.delay_ms, 0.0, 60_000.0)?.unwrap_or(0.0),
             mtu: source.optional("mtu", &self.mtu, 1, u16::MAX)?,
+            datagram_mtu: source.optional("datagram_mtu", &self.datagram_mtu, 1, u16::MAX)?,
+            capacity: Capacity::check(source, &self.bandwidth_mbit, &self.queue_ms)?,
             hostile: or_default(&self.hostile),
         })
     }
@@ -155,8 +175,9 @@ impl RawEvent {
             Verb::Cut => "link, one_way, min_endpoints, for_s",
             Verb::Degrade => {
                 "link, one_way, loss, corrupt, duplicate, reorder, bad_hop, delay_ms, mtu, \
-                 hostile, for_s"
+                 datagram_mtu, bandwidth_mbit, queue_ms, hostile, for_s"
             }
+            Verb::Noise => "links, burst_ms, every_s, for_s",
             Verb::Kill => "nodes, disk, for_s",
             Verb::Pause | Verb::Isolate | Verb::Lie => "nodes, for_s",
             Verb::SkewClock => "nodes, offset_s, for_s",
@@ -175,7 +196,8 @@ impl RawEvent {
         }
         refuse_unless_own!(
             for_s link one_way min_endpoints loss corrupt duplicate reorder bad_hop delay_ms mtu
-            hostile nodes disk offset_s endpoints from segments_per_s kind isd grace_s new_keys
+            datagram_mtu bandwidth_mbit queue_ms hostile links burst_ms every_s
+            nodes disk offset_s endpoints from segments_per_s kind isd grace_s new_keys
         );
         Ok(())
     }

@@ -162,7 +162,8 @@ impl Builder {
             let router = char::from(b'A' + ((id - 1) % routers) as u8).to_string();
             End { isd_as: network.isd_as, router, id }
         });
-        self.topology.links.push(Link { a, b, kind, mtu: DEFAULT_MTU, ipv6: false, latency_ms });
+        let (mtu, capacity) = (DEFAULT_MTU, Default::default());
+        self.topology.links.push(Link { a, b, kind, mtu, ipv6: false, latency_ms, capacity });
     }
 
     /// Links `a` and `b` unless they are linked already, or the same.

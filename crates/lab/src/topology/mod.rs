@@ -1,5 +1,6 @@
 //! Which networks there are and how they are linked: SCION's `.topo` file.
 
+mod capacity;
 mod generate;
 mod parse;
 
@@ -7,6 +8,7 @@ use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
 
+pub use capacity::Capacity;
 pub use generate::Shape;
 use serde::{Deserialize, Serialize};
 use tessa_config::PortRange;
@@ -68,6 +70,9 @@ pub struct Link {
     pub ipv6: bool,
     /// One way.
     pub latency_ms: f64,
+    /// Its rate and its queue.
+    #[serde(default)]
+    pub capacity: Capacity,
 }
 
 /// One end of a link, with the router that holds it.
@@ -178,6 +183,10 @@ impl fmt::Display for Topology {
             let kind = format!("{:?}", link.kind).to_uppercase();
             let latency = link.latency_ms;
             write!(f, "  - {{a: \"{a}\", b: \"{b}\", linkAtoB: {kind}, latency_ms: {latency}")?;
+            let Capacity { bandwidth_mbit, queue_ms } = link.capacity;
+            for (key, value) in [("bandwidth_mbit", bandwidth_mbit), ("queue_ms", queue_ms)] {
+                value.map_or(Ok(()), |value| write!(f, ", {key}: {value}"))?;
+            }
             underlay(f, link.mtu, link.ipv6)?;
         }
         Ok(())

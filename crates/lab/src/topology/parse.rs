@@ -7,7 +7,7 @@ use serde::de::IgnoredAny;
 use tessa_config::PortRange;
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
-use super::{DEFAULT_MTU, End, Link, Network, Topology};
+use super::{Capacity, DEFAULT_MTU, End, Link, Network, Topology};
 use crate::input::{Entries, InputError, Source, Spanned, likely};
 
 pub(super) const DEFAULT_REPLICAS: u8 = 3;
@@ -64,6 +64,8 @@ struct RawLink {
     mtu: Option<Spanned<u16>>,
     underlay: Option<Underlay>,
     latency_ms: Option<Spanned<f64>>,
+    bandwidth_mbit: Option<Spanned<f64>>,
+    queue_ms: Option<Spanned<f64>>,
     #[serde(rename = "bw")]
     _bandwidth: Option<IgnoredAny>,
 }
@@ -223,7 +225,8 @@ fn links(
         let mtu = source.optional("mtu", &raw.mtu, MIN_MTU, MAX_MTU)?.unwrap_or(default_mtu);
         let latency_ms = source.optional("latency_ms", &raw.latency_ms, 0.0, MAX_LATENCY_MS)?;
         let ipv6 = raw.underlay == Some(Underlay::Ipv6);
-        links.push(Link { a, b, kind, mtu, ipv6, latency_ms: latency_ms.unwrap_or(0.0) });
+        let capacity = Capacity::check(source, &raw.bandwidth_mbit, &raw.queue_ms)?;
+        links.push(Link { a, b, kind, mtu, ipv6, latency_ms: latency_ms.unwrap_or(0.0), capacity });
     }
     Ok(links)
 }
@@ -299,8 +302,8 @@ mod tests {
 
     #[test]
     fn ends_get_routers_and_numbers() {
-        let links =
-            "- {a: 1-1-A, b: 1-2#7, linkAtoB: CHILD}\n- {a: 1-2, b: 1-1-A#1, linkAtoB: PARENT}";
+        let links = "- {a: 1-1-A, b: 1-2#7, linkAtoB: CHILD}\n- {a: 1-2, b: 1-1-A#1, linkAtoB: PARENT, \
+             bandwidth_mbit: 2.5, queue_ms: 7}";
         let topology = Topology::parse("t", &format!("{TWO}{links}")).unwrap();
         let ends: Vec<_> =
             topology.ends().map(|(_, e)| format!("{} {}", e.name(), e.router)).collect();
@@ -318,6 +321,7 @@ mod tests {
             ("- {a: 1-1, b: 1-2, linkAtoB: CORE}", "line 5", "use CHILD or PEER"),
             ("- {a: 1-2, b: 1-1, linkAtoB: CHILD}", "line 5", "swap the ends"),
             ("- {a: 1-1, b: 1-2, linkAtoB: CHILD, mtu: 9}", "line 5", "from 1280"),
+            ("- {a: 1-1, b: 1-2, linkAtoB: CHILD, bandwidth_mbit: 0}", "line 5", "from 0.001"),
             ("- {a: 1-1#1, b: 1-1#1, linkAtoB: CHILD}", "line 5", "already an end"),
             ("- {a: 1-1-../x, b: 1-2, linkAtoB: CHILD}", "line 5", "router tag"),
             ("- {a: 1-1, b: 1-2, linkAtoB: PEER}", "line 3", "give it a parent"),

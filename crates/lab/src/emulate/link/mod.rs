@@ -15,8 +15,10 @@ use tessa_wire::{IfId, IsdAs, Packet, bfd, protocol};
 
 use super::FaultTable;
 use super::damage::{self, Fate};
+use super::line::{Bursts, Queue};
 use crate::layout::NodeSpec;
 use crate::scenario::Degradation;
+use crate::topology::Capacity;
 
 /// The most that one router's links hold in flight. Beyond it they drop what arrives.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -48,6 +50,8 @@ pub struct Links {
     faults: (u64, bool),
     /// By local address.
     ends: HashMap<SocketAddr, End>,
+    /// By the slot of the end that sends, for the links that are noisy.
+    bursts: HashMap<usize, Bursts>,
     /// The member's routers and replicas.
     infrastructure: HashSet<SocketAddr>,
     witness: Option<Box<dyn Witness>>,
@@ -60,6 +64,9 @@ struct End {
     slot: usize,
     far: (IsdAs, IfId),
     latency: Duration,
+    capacity: Capacity,
+    /// What the far end sends waits here.
+    queue: Queue,
     /// The latest keepalive that came in a datagram of its own.
     keepalive: Option<bfd::Control>,
 }
@@ -96,6 +103,8 @@ impl Links {
                     slot: end.slot,
                     far: (end.neighbour, end.remote_id),
                     latency,
+                    capacity: end.capacity,
+                    queue: Queue::default(),
                     keepalive: None,
                 },
             )
@@ -106,6 +115,7 @@ impl Links {
             node: spec.index,
             faults: (0, false),
             ends: ends.collect(),
+            bursts: HashMap::default(),
             infrastructure: routers.chain(topology.replicas.iter().map(|r| r.addr)).collect(),
             witness,
             rng: Rng::with_seed(spec.index as u64),
@@ -121,7 +131,11 @@ impl Links {
         if faults.0 != changes {
             let mut slots = self.ends.values().flat_map(|end| [end.slot, end.slot ^ 1]);
             let is_faulty = |slot| table.is_cut(slot) || table.degradation(slot).is_some();
-            *faults = (changes, table.is_isolated(self.node) || slots.any(is_faulty));
+            let noisy =
+                |slot| table.noise(slot).map(|(it, since)| (slot, Bursts::new(it, since, slot)));
+            self.bursts = self.ends.values().filter_map(|end| noisy(end.slot ^ 1)).collect();
+            let is_noisy = !self.bursts.is_empty();
+            *faults = (changes, is_noisy || table.is_isolated(self.node) || slots.any(is_faulty));
         }
         faults.1
     }
@@ -131,15 +145,22 @@ impl Links {
             && (self.ends.contains_key(&local) || self.infrastructure.contains(&remote))
     }
 
-    /// Gives each packet of a datagram its own fate.
-    fn degrade(&mut self, end: End, how: &Degradation, arrival: Arrival, datagram: &mut [u8]) {
+    /// Gives each packet of a datagram its own fate. See [`damage::draw`] for `queued`.
+    fn degrade(
+        &mut self,
+        end: End,
+        how: &Degradation,
+        queued: Option<Duration>,
+        arrival: Arrival,
+        datagram: &mut [u8],
+    ) {
         let header = Offer::of(datagram).map(Offer::to_bytes);
         let mut by_delay = BTreeMap::<Duration, Vec<u8>>::new();
         by_delay.extend(header.map(|header| (Duration::ZERO, header.to_vec())));
         let mut sample = Sample::of(&mut self.witness, end);
         _ = bundle::unpack(datagram, |packet| {
             let Some(Fate { delay, duplicate, bad_hop, corrupt }) =
-                damage::draw(how, packet, &mut self.rng)
+                damage::draw(how, queued, packet, &mut self.rng)
             else {
                 return;
             };
@@ -179,24 +200,27 @@ impl Seam for Links {
             return false;
         }
         let Some(end) = self.ends.get_mut(&arrival.local) else { return true };
-        let (is_repeat, end) = (end.repeats_keepalive(datagram), *end);
-        if has_fault && self.table.is_cut(end.slot ^ 1) {
+        let (is_repeat, sender) = (end.repeats_keepalive(datagram), end.slot ^ 1);
+        let mut in_burst = || self.bursts.get_mut(&sender).is_some_and(|it| it.drops(arrival.at));
+        if has_fault && (self.table.is_cut(sender) || in_burst()) {
             return false;
         }
-        if has_fault && let Some(how) = self.table.degradation(end.slot ^ 1) {
-            self.degrade(end, &how, arrival, datagram);
+        let how = has_fault.then(|| self.table.degradation(sender)).flatten();
+        let (queued, end) = (end.enqueue(how.as_ref(), arrival, datagram.len()), *end);
+        if let Some(how) = how.filter(|how| how.hostile || queued.is_some()) {
+            self.degrade(end, &how, queued, arrival, datagram);
             return false;
         }
+        let Some(queued) = queued else { return false };
         if let Some(mut sample) = Sample::of(&mut self.witness, end) {
             _ = bundle::unpack(datagram, |packet| sample.offer(packet, None));
         }
         // Delaying an unchanging series only shifts its phase, and would cost a wake-up for each.
         // One that spent its delay in the socket overtakes none that is held.
-        let passes = is_repeat
-            || end.latency.is_zero()
-            || Some(arrival.at + end.latency) <= self.held.released;
+        let passes = queued.is_zero() && (is_repeat || end.latency.is_zero())
+            || Some(arrival.at + queued + end.latency) <= self.held.released;
         if !passes {
-            self.held.hold(end, Duration::ZERO, arrival, datagram);
+            self.held.hold(end, queued, arrival, datagram);
         }
         passes
     }
@@ -220,6 +244,24 @@ impl Seam for Links {
 }
 
 impl End {
+    /// How long one datagram with `len` bytes of UDP payload takes to get onto the line. `None` if it
+    /// is too large, or the queue is full.
+    #[inline]
+    fn enqueue(
+        &mut self,
+        how: Option<&Degradation>,
+        arrival: Arrival,
+        len: usize,
+    ) -> Option<Duration> {
+        let ip_and_udp_headers = if arrival.local.is_ipv4() { 28 } else { 48 };
+        let len = len + ip_and_udp_headers;
+        if how.and_then(|how| how.datagram_mtu).is_some_and(|mtu| len > mtu.into()) {
+            return None;
+        }
+        let capacity = how.map_or(self.capacity, |how| how.capacity.or(self.capacity));
+        self.queue.pass(capacity, arrival.at, len)
+    }
+
     /// Whether `datagram` is a keepalive of a link that is up, and the same as the last.
     fn repeats_keepalive(&mut self, datagram: &[u8]) -> bool {
         let packet = bundle::lone_packet(datagram).and_then(|packet| Packet::parse(packet).ok());

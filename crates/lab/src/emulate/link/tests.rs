@@ -14,12 +14,15 @@ fn addr(port: u16) -> SocketAddr {
 /// One link at port 1, and a sibling router at port 9.
 fn links() -> Links {
     let folder = tempfile::tempdir().unwrap();
-    let end = End { slot: 0, far: (IsdAs(2), 2), latency: LATENCY, keepalive: None };
+    let (capacity, queue) = Default::default();
+    let end =
+        End { slot: 0, far: (IsdAs(2), 2), latency: LATENCY, capacity, queue, keepalive: None };
     Links {
         table: FaultTable::create(&folder.path().join("faults"), 2, 1).unwrap(),
         node: 0,
         faults: (0, false),
         ends: [(addr(1), end)].into_iter().collect(),
+        bursts: HashMap::default(),
         infrastructure: [addr(9)].into_iter().collect(),
         witness: None,
         rng: Rng::with_seed(1),
@@ -103,6 +106,45 @@ fn a_hostile_black_hole_takes_only_endpoints_large_packets() {
     let how = Degradation { mtu: Some(1280), ..Degradation::default() };
     assert_eq!(degraded(how, &packets, LATER), packets[..1]);
     assert_eq!(degraded(Degradation { hostile: true, ..how }, &packets, LATER), packets[..2]);
+}
+
+#[test]
+fn a_narrow_line_drops_a_datagram_whole_by_its_size_as_an_ip_packet() {
+    let packets = [packet(CONTROL_CLASS, 1, 500), packet(0, 2, 500)];
+    let payload: usize = packets.iter().map(Vec::len).sum();
+    let narrow = |mtu: usize, hostile| {
+        let how = Degradation { datagram_mtu: Some(mtu as u16), hostile, ..Degradation::default() };
+        degraded(how, &packets, LATER).len()
+    };
+    assert_eq!([narrow(payload + 27, false), narrow(payload + 27, true)], [0, 1]);
+    assert_eq!(narrow(payload + 60, false), 2);
+}
+
+#[test]
+fn a_slow_line_delays_by_size_and_drops_what_its_queue_cannot_hold() {
+    // A little over 1,000 bytes, so a little over 100 ms.
+    let (packets, slow) = ([packet(0, 1, 1000)], Some(0.08));
+    let mut own = links();
+    own.ends.values_mut().for_each(|end| end.capacity.bandwidth_mbit = slow);
+    let slowed = links();
+    let capacity = Capacity { bandwidth_mbit: slow, queue_ms: Some(5000.0) };
+    slowed.table.set_degradation(FAR, Some(Degradation { capacity, ..Degradation::default() }));
+    for (mut links, fit) in [(own, 1), (slowed, 2)] {
+        assert!(carry(&mut links, &packets, Duration::from_millis(100)).is_empty());
+        links.ends.values_mut().for_each(|end| end.queue.free_at = Some(Instant::now() + LATER));
+        assert_eq!(carry(&mut links, &packets, LATER * 2).len(), fit);
+    }
+}
+
+#[test]
+fn noise_drops_one_way_until_it_ends() {
+    let (mut links, packets) = (links(), [packet(0, 1, 9)]);
+    let noise = crate::scenario::Noise { burst_ms: 60_000.0, every_s: 0.001, seed: 1 };
+    links.table.set_noise(FAR, Some((noise, crate::load::now() - 1_000_000_000)));
+    assert!(carry(&mut links, &packets, LATER).is_empty() && links.passes(addr(1), addr(2)));
+    links.table.set_noise(FAR, None);
+    links.held.released = None;
+    assert_eq!(carry(&mut links, &packets, LATER), packets);
 }
 
 #[test]
