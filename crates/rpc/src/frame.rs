@@ -11,7 +11,7 @@ use crate::questions;
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 
 /// What a host sends first. The last byte is the protocol's version.
-pub const HOST_PREFACE: &[u8; 6] = b"tessa\x01";
+pub const HOST_PREFACE: &[u8; 6] = b"tessa\x02";
 
 const HEADER_BYTES: usize = 4;
 

@@ -9,8 +9,10 @@ mod host_link;
 mod mesh;
 mod peer;
 mod questions;
+mod share;
 pub mod tls;
 
 pub use host_link::HostLink;
 pub use mesh::{Mesh, MeshCounters, MeshEvent};
 pub use peer::{CallerId, Peer, Route, Routes};
+pub use share::gives_way;

@@ -13,8 +13,8 @@ use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use tessa_trust::Signer;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -23,8 +23,18 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 pub const SERVER_NAME: &str = "tessa";
 
 /// The protocols' names and versions.
-const MEMBER_ALPN: &[u8] = b"tessa/1";
-const SIBLING_ALPN: &[u8] = b"tessa-sibling/1";
+const MEMBER_ALPN: &[u8] = b"tessa/2";
+const SIBLING_ALPN: &[u8] = b"tessa-sibling/2";
+/// How either end says that it speaks none of the other's (RFC 7301, 3.2).
+pub(crate) const OTHER_VERSION: AlertDescription = AlertDescription::NoApplicationProtocol;
+
+/// Whether a handshake failed because the two ends speak different versions.
+pub fn is_other_version(error: &std::io::Error) -> bool {
+    matches!(
+        error.get_ref().and_then(|inner| inner.downcast_ref()),
+        Some(Error::NoApplicationProtocol | Error::AlertReceived(OTHER_VERSION))
+    )
+}
 
 /// TLS between one member's replicas. Each proves that it holds the key that all of them derive
 /// from the member's internal secret, so they stay in touch when the member's chain has expired.
@@ -211,6 +221,17 @@ mod tests {
         let (near, far) =
             tokio::join!(dialler.connector.connect(name, near), acceptor.acceptor.accept(far));
         (near.is_ok(), far.is_ok())
+    }
+
+    #[tokio::test]
+    async fn both_siblings_can_tell_that_their_versions_differ() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let tls = SiblingTls::new(&[1; 16]).unwrap();
+        let mut old = ClientConfig::clone(tls.connector.config());
+        old.alpn_protocols = vec![b"tessa-sibling/1".to_vec()];
+        let dial = TlsConnector::from(Arc::new(old)).connect(SERVER_NAME.try_into().unwrap(), near);
+        let (near, far) = tokio::join!(dial, tls.acceptor.accept(far));
+        assert!(is_other_version(&near.unwrap_err()) && is_other_version(&far.unwrap_err()));
     }
 
     #[tokio::test]

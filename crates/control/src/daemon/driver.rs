@@ -1,7 +1,6 @@
 //! The loop that feeds the replica and carries out its actions.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -16,14 +15,13 @@ use tessa_store::{Disk, Memo};
 use tessa_underlay::{Bundling, HostSocket};
 use tessa_wire::ScionAddr;
 use tessa_wire::status::is_status;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::{spawn_local, yield_now};
+use tokio::task::yield_now;
 
 use super::alarm::Alarm;
 use super::edge::Edge;
 use super::handle::{Handle, Input, Outbox};
-use super::listen::Front;
+use super::listen::{Front, listen};
 use super::silence::Silence;
 use super::{Error, Hooks, load};
 use crate::{Action, Replica, Sender};
@@ -55,7 +53,7 @@ pub(super) async fn run(
     handle.pass_on(signal(SignalKind::hangup())?, || Input::Reload);
     handle.pass_on(signal(SignalKind::terminate())?, || Input::Stop);
     handle.pass_on(signal(SignalKind::interrupt())?, || Input::Stop);
-    let mut driver = Driver::start(netdir, name, clock, handle, hooks).await?;
+    let mut driver = Driver::start(netdir, name, clock, handle, hooks)?;
     let (mut alarm, mut batch) = (Alarm::new()?, Vec::new());
     let mut trimmer = Trimmer::new(driver.clock.mono());
     loop {
@@ -86,7 +84,7 @@ pub(super) async fn run(
 }
 
 impl Driver {
-    async fn start(
+    fn start(
         netdir: &Path,
         name: &str,
         clock: Clock,
@@ -105,7 +103,7 @@ impl Driver {
             Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
         let socket =
             HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
-        let listener = TcpListener::bind(addr).await.map_err(|error| Error::Listen(addr, error))?;
+        let listener = listen(addr).map_err(|error| Error::Listen(addr, error))?;
 
         let (data_dir, for_disk) = (member.data_dir(name), handle.clone());
         let (disk, log) =
@@ -118,18 +116,8 @@ impl Driver {
 
         let secret = setup.internal_key.as_bytes().to_vec();
         let mesh = Mesh::new(ScionAddr::new(member.topology.isd_as, addr), &secret);
-        let tls = RefCell::new(SiblingTls::new(&secret)?);
-        let front = Rc::new(Front {
-            handle,
-            index: index as u8,
-            replicas: replicas.len() as u8,
-            tls,
-            hooks,
-        });
-        spawn_local(front.clone().accept(listener));
-        for (sibling, earlier) in (0..).zip(&replicas[..index]) {
-            spawn_local(front.clone().dial(sibling, earlier.addr));
-        }
+        let front = Rc::new(Front::new(handle, index as u8, replicas, &secret, hooks)?);
+        front.open(listener);
 
         let mut seed = [0; 8];
         aws_lc_rs::rand::fill(&mut seed).map_err(|_| io::Error::other("no random bytes"))?;
@@ -294,6 +282,7 @@ impl Driver {
                 Action::Release(peer) => self.mesh.release(peer, now),
                 Action::HangUp(peer @ (Peer::Sibling(_) | Peer::Host(_))) => self.drop_stream(peer),
                 Action::HangUp(peer) => self.mesh.hang_up(peer, now),
+                Action::Proven(peer, proven) => self.mesh.set_proven(peer, proven, now),
                 Action::ToRouter(router, datagram) => {
                     let router = self.replica.member().topology.routers.get(router);
                     if let Some(router) = router.filter(|_| !hooks.isolated()) {
@@ -321,6 +310,11 @@ impl Driver {
         snapshot.counter("tessa_connections_opened_total", &[], mesh.opened);
         snapshot.counter("tessa_connections_rerouted_total", &[], mesh.silent_routes);
         snapshot.counter("tessa_connections_sent_bytes_total", &[], mesh.sent_bytes);
+        snapshot.counter("tessa_connections_displaced_total", &[], mesh.displaced);
+        for member in self.mesh.other_versions().collect::<BTreeSet<_>>() {
+            snapshot.alarm(format!("{member} speaks another version of the control protocol"));
+        }
+        self.front.complaints.report(&mut snapshot);
         snapshot.counter("tessa_reloads_total", &[], self.reloads);
         if let Some(error) = &self.reload_error {
             snapshot.alarm(format!("the last reload was refused: {error}"));

@@ -7,10 +7,13 @@
 
 mod alarm;
 mod certs;
+mod complaints;
 mod driver;
 mod edge;
 mod handle;
 mod listen;
+mod seats;
+mod siblings;
 mod silence;
 mod stream;
 

@@ -19,6 +19,8 @@ pub(super) struct Terms<'a> {
     pub max_frame_bytes: usize,
     /// While this is true, nothing passes either way.
     pub held: &'a dyn Fn() -> bool,
+    /// Called for each message that arrives.
+    pub heard: &'a dyn Fn(),
 }
 
 /// Runs until either end closes the connection.
@@ -50,6 +52,7 @@ async fn read(
         }
         decoder.push(&chunk);
         while let Some(body) = decoder.pop().map_err(io::Error::other)? {
+            (terms.heard)();
             inlet.send(body).await;
         }
     }

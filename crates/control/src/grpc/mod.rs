@@ -21,8 +21,12 @@ const MAX_CALLS: u32 = 256;
 /// How long a client may take over its handshake, or over sending one request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Serves one HTTP/2 connection until it ends.
-pub(crate) async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, handle: Handle) {
+/// Serves one HTTP/2 connection until it ends, and calls `heard` for each request.
+pub(crate) async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    handle: Handle,
+    heard: impl Fn(),
+) {
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MAX_CALLS)
         .max_header_list_size(8 << 10)
@@ -33,6 +37,7 @@ pub(crate) async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, handle: H
     let (lookups, queue) = mpsc::channel(MAX_CALLS as usize);
     let accept = async {
         while let Some(Ok((request, responder))) = connection.accept().await {
+            heard();
             tokio::spawn(route(Call::new(request, responder), lookups.clone(), handle.clone()));
         }
     };

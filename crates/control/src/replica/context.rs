@@ -166,6 +166,8 @@ pub enum Action {
     Release(Peer),
     /// Close this connection. If it is dialled, try another of that member's replicas.
     HangUp(Peer),
+    /// The far end of this connection has become proven, or has ceased to be.
+    Proven(Peer, bool),
     /// Send a status datagram to the router at this place in the topology's list.
     ToRouter(usize, Vec<u8>),
     /// Carry out a write for the store, then call `on_written`.

@@ -335,7 +335,8 @@ impl Replica {
         }
     }
 
-    fn welcome(&mut self, Proven { sender, first_time, held }: Proven) {
+    fn welcome(&mut self, Proven { sender, proven, first_time, held }: Proven) {
+        self.cx.act(Action::Proven(sender.peer, proven));
         if first_time {
             self.tell_modules(&Event::Connected(sender));
         }

@@ -46,9 +46,10 @@ pub(super) enum Admission {
     TooMuchHeld,
 }
 
-/// A peer whose key has just become trusted.
+/// A peer whose key has just become trusted, or ceased to be.
 pub(super) struct Proven {
     pub sender: Sender,
+    pub proven: bool,
     pub first_time: bool,
     pub held: Vec<Body>,
 }
@@ -131,10 +132,11 @@ impl Session {
         self.proven = self.chain.as_ref().is_none_or(|chain| {
             chain.isd_as() == self.sender.isd_as && trust.vouches_for(chain, now)
         });
-        (self.proven && !was_proven).then(|| {
+        (self.proven != was_proven).then(|| {
             self.held_bytes = 0;
             let first_time = !std::mem::replace(&mut self.announced, true);
-            Proven { sender: self.sender, first_time, held: std::mem::take(&mut self.held) }
+            let held = std::mem::take(&mut self.held);
+            Proven { sender: self.sender, proven: self.proven, first_time, held }
         })
     }
 }

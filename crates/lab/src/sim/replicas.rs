@@ -136,7 +136,7 @@ impl World {
                 Action::HangUp(peer) => self.close(node, peer),
                 Action::ToRouter(router, datagram) => self.ask_router(node, router, &datagram),
                 Action::Disk(write) => self.start_write(node, write),
-                Action::SaveTrcs(_) | Action::LinkState(_) => {}
+                Action::SaveTrcs(_) | Action::Proven(..) | Action::LinkState(_) => {}
                 Action::Identity(signer) => self.set_identity(node, signer.chain()),
                 Action::Saved(shelf, segment, _) => {
                     let holder =

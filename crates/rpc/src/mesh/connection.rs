@@ -10,9 +10,10 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_trust::Chain;
 use tessa_wire::IfId;
 
-use super::MeshEvent;
+use super::callers::PROOF_LIMIT;
 use super::carrier::Carrier;
 use super::slowness::Slowness;
+use super::{HANDSHAKE_LIMIT, MeshEvent};
 use crate::Peer;
 use crate::frame::{self, Decoder};
 
@@ -27,6 +28,8 @@ pub struct Connection {
     pub interface: Option<IfId>,
     pub stage: Stage,
     pub began: Instant,
+    /// For a caller that is not proven: when it is closed.
+    pub prove_by: Option<Instant>,
     pub last_heard: Instant,
     /// When we first sent something that the far end has not reacted to.
     pub waiting_since: Option<Instant>,
@@ -68,6 +71,7 @@ impl Connection {
             interface,
             stage: Stage::Handshake,
             began: now,
+            prove_by: matches!(peer, Peer::Caller(_)).then(|| now + PROOF_LIMIT),
             last_heard: now,
             waiting_since: None,
             new_keys: 0,
@@ -78,6 +82,15 @@ impl Connection {
             backlog: VecDeque::new(),
             backlog_bytes: 0,
             decoder: Decoder::default(),
+        }
+    }
+
+    /// When it is closed, unless it gets further before.
+    pub fn limit(&self) -> Option<Instant> {
+        match self.stage {
+            Stage::Handshake => Some(self.began + HANDSHAKE_LIMIT),
+            Stage::Open => self.prove_by,
+            Stage::Closed => None,
         }
     }
 

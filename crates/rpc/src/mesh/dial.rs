@@ -24,6 +24,8 @@ pub struct Dial {
     /// When the open connection last left a silent route.
     pub switched: Option<Instant>,
     pub has_answered: bool,
+    /// The member, if it has turned us away for speaking another version of the protocol.
+    pub other_version: Option<IsdAs>,
     tried: u32,
     next_replica: u16,
     chosen: Option<Chosen>,
@@ -44,6 +46,7 @@ impl Dial {
             next_attempt: now,
             switched: None,
             has_answered: false,
+            other_version: None,
             tried: 0,
             next_replica: 0,
             chosen: None,
@@ -83,7 +86,7 @@ impl Dial {
 
     /// An attempt has succeeded, or the open connection is answering again.
     pub fn on_success(&mut self, now: Instant) {
-        (self.tried, self.has_answered) = (0, true);
+        (self.tried, self.has_answered, self.other_version) = (0, true, None);
         // A peer that closes every connection at once is not dialled in a tight loop.
         self.next_attempt = now + Duration::from_millis(200);
     }

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use quinn_proto::ConnectionHandle;
-use tessa_wire::{IfId, ScionAddr};
+use quinn_proto::{ConnectionError, ConnectionHandle, TransportErrorCode};
+use tessa_wire::{IfId, IsdAs, ScionAddr};
 
 use super::carrier::{Carrier, Packer};
 use super::connection::{Connection, Stage};
@@ -47,6 +47,21 @@ impl Due {
 }
 
 impl Mesh {
+    /// The members that we cannot connect to because they speak another version of the protocol.
+    pub fn other_versions(&self) -> impl Iterator<Item = IsdAs> {
+        self.dials.values().filter_map(|dial| dial.other_version)
+    }
+
+    pub(super) fn note_version(&mut self, handle: ConnectionHandle, lost: &ConnectionError) {
+        if let ConnectionError::ConnectionClosed(close) = lost
+            && close.error_code == TransportErrorCode::crypto(tls::OTHER_VERSION.into())
+            && let Some(connection) = self.connections.get(&handle)
+            && let Some(dial) = self.dials.get_mut(&connection.peer)
+        {
+            dial.other_version = Some(connection.carrier.to.isd_as);
+        }
+    }
+
     fn due(&self, peer: Peer) -> Option<Due> {
         let open = || self.open.get(&peer).and_then(|handle| self.connections.get(handle));
         Some(Due::of(self.dials.get(&peer)?, open().map(Box::as_ref), self.strain))

@@ -5,18 +5,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionEvent, ConnectionHandle, DatagramEvent, Incoming};
-use tessa_wire::{IfId, IsdAs, OneHopPath, Packet, PathType};
+use tessa_wire::{IfId, OneHopPath, Packet, PathType};
 
+use super::callers::{Way, way};
 use super::carrier::{Carried, Carrier};
 use super::connection::{Connection, Stage};
 use super::{HANDSHAKE_LIMIT, Mesh, alias};
-use crate::Peer;
+use crate::{Peer, gives_way};
 
-/// Past either of these, callers are refused.
-const MAX_CONNECTIONS: usize = 8192;
-const MAX_HANDSHAKES: usize = 512;
-/// Past this, the member's quietest connection is closed.
-const MAX_CALLERS_PER_MEMBER: usize = 32;
+/// Past this many waiting calls, the oldest from the busiest direction is refused.
+const MAX_CALLS: usize = 512;
 /// Past this many waiting refusals and resets, more are not sent.
 const MAX_LOOSE: usize = 256;
 /// Handshakes begun in one poll, at about 0.3 ms each. Open connections have their turn in between.
@@ -38,6 +36,7 @@ pub(super) enum Door {
 pub(super) struct Call {
     incoming: Incoming,
     back: Carrier,
+    way: Way,
     interface: Option<IfId>,
     arrived: Instant,
 }
@@ -74,12 +73,8 @@ impl Mesh {
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
                 let interface = one_hop_interface(&packet);
-                let call = Call { incoming, back, interface, arrived: now };
-                if call.back.to_dialler && self.calls.len() < MAX_HANDSHAKES {
-                    self.calls.push_back(call);
-                } else {
-                    self.refuse(call);
-                }
+                let way = way(&back.path);
+                self.enqueue(Call { incoming, back, way, interface, arrived: now });
             }
             Some(DatagramEvent::Response(_)) => self.send_loose(back, answer),
             None => {}
@@ -110,6 +105,20 @@ impl Mesh {
         }
     }
 
+    fn enqueue(&mut self, call: Call) {
+        if !call.back.to_dialler {
+            return self.refuse(call);
+        }
+        self.calls.push_back(call);
+        if self.calls.len() > MAX_CALLS
+            && let Some(oldest) = gives_way(self.calls.iter().map(|call| &call.way[..]).zip(0..))
+            && let Some(call) = self.calls.remove(oldest)
+        {
+            self.counters.displaced += 1;
+            self.refuse(call);
+        }
+    }
+
     /// Answers a few of the waiting calls, and returns when to go on.
     pub(super) fn answer_calls(&mut self, now: Instant) -> Option<Instant> {
         for _ in 0..CALLS_PER_POLL {
@@ -118,8 +127,7 @@ impl Mesh {
                 return Some(given_up);
             }
             let call = self.calls.pop_front()?;
-            let room = self.connections.len() < MAX_CONNECTIONS && self.handshakes < MAX_HANDSHAKES;
-            if self.door == Door::Open && room && now < call.arrived + HANDSHAKE_LIMIT {
+            if self.door == Door::Open && now < call.arrived + HANDSHAKE_LIMIT {
                 self.accept(call, now);
             } else {
                 self.refuse(call);
@@ -128,7 +136,7 @@ impl Mesh {
         self.calls.front().map(|_| now)
     }
 
-    fn accept(&mut self, Call { incoming, back, interface, .. }: Call, now: Instant) {
+    fn accept(&mut self, Call { incoming, back, way, interface, .. }: Call, now: Instant) {
         let mut answer = Vec::new();
         let Ok((handle, quic)) = self.endpoint.accept(incoming, now, &mut answer, None) else {
             return self.send_loose(back, answer);
@@ -136,6 +144,7 @@ impl Mesh {
         self.next_caller += 1;
         let peer = Peer::Caller(self.next_caller);
         self.begin(handle, Connection::new(quic, peer, back, interface, now));
+        self.seat_unproven(handle, way, now);
     }
 
     pub(super) fn refuse(&mut self, Call { incoming, back, .. }: Call) {
@@ -147,17 +156,6 @@ impl Mesh {
     fn send_loose(&mut self, back: Carrier, datagram: Vec<u8>) {
         if !datagram.is_empty() && self.loose.len() < MAX_LOOSE {
             self.loose.push((back, datagram));
-        }
-    }
-
-    pub(super) fn limit_callers_from(&mut self, member: IsdAs, now: Instant) {
-        let callers = self.connections.iter().filter(|(_, c)| {
-            c.stage == Stage::Open && c.carrier.to_dialler && c.carrier.to.isd_as == member
-        });
-        if callers.clone().count() > MAX_CALLERS_PER_MEMBER
-            && let Some((&quietest, _)) = callers.min_by_key(|(_, c)| c.last_heard)
-        {
-            self.close(quietest, now);
         }
     }
 }

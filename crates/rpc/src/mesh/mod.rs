@@ -5,6 +5,7 @@
 //! it stays silent, the member's other replicas are tried beside it, and it is given up only when
 //! one of them answers first: a slow peer costs a handshake, not its connection.
 
+mod callers;
 mod carrier;
 mod connection;
 mod dial;
@@ -28,6 +29,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_trust::{Chain, Signer};
 use tessa_wire::{IfId, IsdAs, ScionAddr};
 
+use self::callers::Callers;
 use self::carrier::{Carrier, Halves, Packer};
 use self::connection::{Connection, Stage};
 use self::dial::Dial;
@@ -51,8 +53,7 @@ pub struct Mesh {
     identity: Option<(ClientConfig, Vec<u8>)>,
     door: Door,
     calls: VecDeque<Call>,
-    /// How many connections are in their handshake.
-    handshakes: usize,
+    callers: Callers,
     connections: BTreeMap<ConnectionHandle, Box<Connection>>,
     open: BTreeMap<Peer, ConnectionHandle>,
     dials: BTreeMap<Peer, Dial>,
@@ -83,6 +84,8 @@ pub struct MeshCounters {
     pub opened: u64,
     /// Times that a connection left a silent route.
     pub silent_routes: u64,
+    /// Callers that were closed or refused to make room for others.
+    pub displaced: u64,
     /// Bytes of QUIC sent.
     pub sent_bytes: u64,
 }
@@ -118,7 +121,7 @@ impl Mesh {
             identity: None,
             door: Door::Starting,
             calls: VecDeque::new(),
-            handshakes: 0,
+            callers: Callers::default(),
             connections: BTreeMap::new(),
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
@@ -256,7 +259,6 @@ impl Mesh {
 
     fn begin(&mut self, handle: ConnectionHandle, connection: Connection) {
         self.connections.insert(handle, Box::new(connection));
-        self.handshakes += 1;
         self.stirred.insert(handle);
     }
 
@@ -264,7 +266,7 @@ impl Mesh {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         connection.quic.handle_timeout(now);
         self.stirred.insert(handle);
-        if connection.stage == Stage::Handshake && now >= connection.began + HANDSHAKE_LIMIT {
+        if connection.limit().is_some_and(|limit| now >= limit) {
             self.close(handle, now);
         }
     }
@@ -276,6 +278,7 @@ impl Mesh {
                 Event::Connected => self.on_handshake_done(handle, now),
                 Event::ConnectionLost { reason } => {
                     tracing::debug!(%reason, "a connection was lost");
+                    self.note_version(handle, &reason);
                     self.close(handle, now);
                 }
                 _ => {}
@@ -320,9 +323,7 @@ impl Mesh {
             self.packer.pack(&connection.carrier, &self.datagram[..transmit.size], out);
         }
         connection.note_sent(now);
-        let limit =
-            (connection.stage == Stage::Handshake).then_some(connection.began + HANDSHAKE_LIMIT);
-        let deadline = connection.quic.poll_timeout().into_iter().chain(limit).min();
+        let deadline = connection.quic.poll_timeout().into_iter().chain(connection.limit()).min();
         self.timers.set(Timer::Connection(handle), deadline);
         self.schedule_dial(peer);
     }
@@ -342,16 +343,12 @@ impl Mesh {
         self.hang_up(peer, now);
         if let Some(connection) = self.connections.get_mut(&handle) {
             connection.stage = Stage::Open;
-            self.handshakes -= 1;
         }
         self.open.insert(peer, handle);
         self.counters.opened += 1;
         self.events.push_back(MeshEvent::Opened { peer, isd_as, interface, chain });
         match peer {
-            Peer::Caller(_) => {
-                self.limit_callers_from(isd_as, now);
-                interface.into_iter().for_each(|id| self.check_neighbour(id, now));
-            }
+            Peer::Caller(_) => interface.into_iter().for_each(|id| self.check_neighbour(id, now)),
             _ => self.on_dial_answered(peer, now),
         }
     }
@@ -368,6 +365,7 @@ impl Mesh {
     fn close(&mut self, handle: ConnectionHandle, now: Instant) {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         let peer = connection.peer;
+        self.callers.remove(handle);
         match std::mem::replace(&mut connection.stage, Stage::Closed) {
             Stage::Closed => return,
             Stage::Open => {
@@ -375,7 +373,6 @@ impl Mesh {
                 self.events.push_back(MeshEvent::Closed(peer));
             }
             Stage::Handshake => {
-                self.handshakes -= 1;
                 if let Some(dial) = self.dials.get_mut(&peer) {
                     dial.attempts.retain(|attempt| *attempt != handle);
                     if connection.quic.is_closed() {

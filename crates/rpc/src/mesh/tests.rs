@@ -11,6 +11,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_trust::{Domain, Signer};
 use tessa_wire::{Header, HopField, InfoField, IsdAs, Packet, RawPath, ScionAddr};
 
+use super::callers::{MAX_PER_MEMBER, MAX_UNPROVEN, PROOF_LIMIT};
 use super::{Mesh, MeshEvent};
 use crate::{Peer, Route, Routes};
 
@@ -127,6 +128,7 @@ impl World {
         let mut world = World::new();
         world.run(300);
         assert_eq!((world.seen(0), world.seen(1)), ("O".into(), "O".into()));
+        world.meshes[1].set_proven(Peer::Caller(1), true, world.now);
         world
     }
 }
@@ -236,9 +238,9 @@ fn a_crowd_of_callers_is_answered_a_few_at_a_time() {
     let mut world = World::new();
     (1..30).for_each(|member| world.meshes[0].dial(Peer::Member(IsdAs(member)), world.now));
     world.run(10);
-    assert_eq!(world.meshes[1].handshakes, 8);
+    assert_eq!(world.meshes[1].connections.len(), 8);
     world.run(100);
-    assert_eq!((world.seen(1), world.meshes[1].handshakes), ("O".repeat(30), 0));
+    assert_eq!((world.seen(1), world.meshes[1].connections.len()), ("O".repeat(30), 30));
 }
 
 #[test]
@@ -250,6 +252,77 @@ fn a_message_is_acknowledged_at_once_and_then_nothing_is_sent() {
     assert_eq!(world.used.len(), 2);
     world.run(25_000);
     assert_eq!(world.used.len(), 2);
+}
+
+/// Has mesh 0 open so many more connections to mesh 1, all in the name of its member.
+fn crowd(world: &mut World, callers: usize) {
+    world.paused = vec![2, 3];
+    for first in (10..10 + callers as u64).step_by(8) {
+        (first..first + 8).for_each(|n| world.meshes[0].dial(Peer::Member(IsdAs(n)), world.now));
+        world.run(5);
+    }
+    world.run(50);
+}
+
+fn has_closed(world: &World, caller: u64) -> bool {
+    world.events[1]
+        .iter()
+        .any(|it| matches!(it, MeshEvent::Closed(Peer::Caller(n)) if *n == caller))
+}
+
+#[test]
+fn callers_that_prove_nothing_neither_displace_a_member_nor_keep_one_out() {
+    let mut world = World::connected();
+    crowd(&mut world, MAX_UNPROVEN + 64);
+    assert!(!has_closed(&world, 1));
+    assert_eq!(world.meshes[1].open.len(), 1 + MAX_UNPROVEN);
+    let newcomer = Peer::Member(IsdAs(5));
+    world.meshes[0].dial(newcomer, world.now);
+    world.run(50);
+    assert!(world.meshes[0].open.contains_key(&newcomer));
+}
+
+#[test]
+fn a_proven_member_over_its_share_loses_its_quietest_connection() {
+    let mut world = World::connected();
+    crowd(&mut world, MAX_PER_MEMBER);
+    for caller in 2..=1 + MAX_PER_MEMBER as u64 {
+        assert!(!has_closed(&world, 1));
+        world.meshes[1].set_proven(Peer::Caller(caller), true, world.now);
+        world.run(5);
+    }
+    assert!(has_closed(&world, 1));
+    assert_eq!(world.meshes[1].open.len(), MAX_PER_MEMBER);
+}
+
+#[test]
+fn a_caller_has_a_deadline_for_as_long_as_it_is_not_proven() {
+    let (mut world, limit) = (World::connected(), PROOF_LIMIT.as_millis() as u32);
+    crowd(&mut world, 8);
+    world.run(limit);
+    assert!(has_closed(&world, 2) && !has_closed(&world, 1));
+    world.meshes[1].set_proven(Peer::Caller(1), false, world.now);
+    world.run(limit - 100);
+    assert!(!has_closed(&world, 1));
+    world.run(200);
+    assert!(has_closed(&world, 1));
+}
+
+#[test]
+fn a_member_on_another_version_is_named() {
+    let mut world = World::new();
+    for index in 1..4 {
+        let (_, mut old) = crate::tls::between_members(&world.signer(index)).unwrap();
+        old.alpn_protocols = vec![b"tessa/1".to_vec()];
+        let old = quinn_proto::crypto::rustls::QuicServerConfig::try_from(old).unwrap();
+        let old = quinn_proto::ServerConfig::with_crypto(std::sync::Arc::new(old));
+        world.meshes[index].endpoint.set_server_config(Some(old.into()));
+    }
+    world.run(200);
+    assert_eq!(world.meshes[0].other_versions().collect::<Vec<_>>(), [FAR]);
+    world.meshes[2] = world.mesh(2);
+    world.run(1_000);
+    assert_eq!((world.seen(0), world.meshes[0].other_versions().count()), ("O".into(), 0));
 }
 
 proptest! {

@@ -1,6 +1,7 @@
 //! End-to-end tests: the `tessa` binary against real labs.
 
 mod beaconing;
+mod callers;
 mod ceremony;
 mod doctor;
 mod every_path;

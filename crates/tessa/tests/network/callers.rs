@@ -1,0 +1,42 @@
+//! A replica's port, crowded by clients that ask nothing, and called by the wrong version.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tessa_rpc::frame::HOST_PREFACE;
+
+use crate::harness::{Lab, PAIR, eventually, skipped};
+
+const REPLICA: &str = "1-2/control-1";
+
+#[test]
+fn idle_connections_keep_no_host_out_and_raise_an_alarm() {
+    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    if files < 10_000 {
+        return skipped("it needs 10,000 open files");
+    }
+    setrlimit(Resource::RLIMIT_NOFILE, files, files).unwrap();
+    let lab = Lab::up(PAIR);
+    let receiver = lab.receiver("1-2");
+    let idle = |number| {
+        let mut stream = TcpStream::connect(lab.node(REPLICA, "grpc")).unwrap();
+        stream.write_all(if number % 8 == 0 { b"" } else { HOST_PREFACE }).unwrap();
+        stream
+    };
+    let _crowd: Vec<_> = (0..9_500).map(idle).collect();
+    eventually(5, "an alarm names the address", || {
+        lab.page(REPLICA, "/health").unwrap().contains("too many connections: those from 127.")
+    });
+    assert_eq!(lab.paths("1-2", "1-1").len(), 1);
+    lab.send("1-1", &receiver, b"pay");
+}
+
+#[test]
+fn a_host_on_another_version_is_named() {
+    let lab = Lab::up(PAIR);
+    TcpStream::connect(lab.node(REPLICA, "grpc")).unwrap().write_all(b"tessa\x01").unwrap();
+    eventually(4, "an alarm names the version", || {
+        lab.page(REPLICA, "/health").unwrap().contains("speaks version 1 of the control protocol")
+    });
+}
