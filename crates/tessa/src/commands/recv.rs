@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tessa_clock::Clock;
 use tessa_endpoint::{EndpointOptions, IsdAs};
 
 use super::host::{HostArgs, block_on};
@@ -23,7 +24,7 @@ pub struct Args {
     /// Exit after this many messages.
     #[arg(long, value_name = "N")]
     count: Option<u64>,
-    /// Save each message there as a numbered file, on disk before it is acknowledged.
+    /// Save each message there in a file named by the time, on disk before it is acknowledged.
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
     /// Admit only these members; 0 is a wildcard [default: all].
@@ -65,7 +66,10 @@ fn preview(body: &[u8]) -> String {
     format!("{:?}{}", String::from_utf8_lossy(shown), if rest.is_empty() { "" } else { "…" })
 }
 
-/// Writes `body` under the next free number. The file appears whole, and replaces none.
+/// Writes `body` to a file that appears whole, and replaces none.
+///
+/// Its name is the time in nanoseconds. A count would have to be kept somewhere, and would start
+/// again once the folder was emptied or restored.
 fn save(folder: &Path, number: &mut u64, body: &[u8]) -> io::Result<PathBuf> {
     let draft = folder.join(format!(".draft-{}", std::process::id()));
     let saved = publish(&draft, folder, number, body);
@@ -83,8 +87,8 @@ fn publish(draft: &Path, folder: &Path, number: &mut u64, body: &[u8]) -> io::Re
     file.write_all(body)?;
     file.sync_all()?;
     loop {
-        *number += 1;
-        let path = folder.join(format!("{number:06}"));
+        *number = (*number + 1).max(Clock::system().now().wall.0);
+        let path = folder.join(number.to_string());
         match fs::hard_link(draft, &path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             linked => return linked.map(|()| path),

@@ -7,10 +7,14 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tessa_endpoint::{Address, EndpointOptions, MAX_MESSAGE};
+use tessa_endpoint::{Address, EndpointOptions, MAX_MESSAGE, SendError};
 
 use super::host::{HostArgs, block_on};
 use super::lookup::read_policy;
+
+/// Exit codes. The higher wins, since a script must not retry while any outcome is unknown.
+const NOT_SENT: u8 = 1;
+const UNKNOWN: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,9 +41,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     block_on(async {
         let endpoint = args.host.endpoint(EndpointOptions { policy, ..Default::default() }).await?;
-        let mut all_acknowledged = true;
+        let mut code = 0;
         for file in &args.files {
-            let body = read(file).with_context(|| file.display().to_string())?;
+            // Exit code 2 would say that nothing was sent, and earlier files may have been.
+            let body = match read(file) {
+                Ok(body) => body,
+                Err(error) => {
+                    eprintln!("{}: not sent: {error}", file.display());
+                    code = code.max(NOT_SENT);
+                    continue;
+                }
+            };
             let (name, len) = (file.display(), body.len());
             let timeout =
                 Duration::from_secs(args.timeout.map_or(5 + (len as u64 >> 20), u64::from));
@@ -52,11 +64,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 }
                 Err(error) => {
                     eprintln!("{name}: {error}");
-                    all_acknowledged = false;
+                    code = code.max(if matches!(error, SendError::NotSent(_)) {
+                        NOT_SENT
+                    } else {
+                        UNKNOWN
+                    });
                 }
             }
         }
-        Ok(if all_acknowledged { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(ExitCode::from(code))
     })
 }
 
