@@ -5,7 +5,7 @@
 #[path = "../../crates/endpoint/src/packet.rs"]
 mod packet;
 #[allow(dead_code)]
-#[path = "../../crates/endpoint/src/tunnel/frame.rs"]
+#[path = "../../crates/gateway/src/tunnel/frame.rs"]
 mod tunnel;
 
 use std::cell::RefCell;

@@ -34,7 +34,6 @@ mod paths;
 mod ranges;
 mod session;
 pub mod sim;
-pub mod tunnel;
 
 pub use address::{Address, BadAddress, EndpointId};
 pub use driver::{Answer, Driver, HostOptions, OpenError, Pinger, Waker};

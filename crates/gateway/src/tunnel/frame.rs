@@ -2,7 +2,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-const VERSION: u8 = 1;
+pub(super) const VERSION: u8 = 2;
+const HEADER_BYTES: usize = 17;
 
 /// One message of a tunnel.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -10,7 +11,7 @@ pub(super) struct Frame {
     pub kind: Kind,
     /// The connection, numbered at random by the side that opened it.
     pub stream: u64,
-    /// The place of data, and of the end, in its direction.
+    /// The place of data, and of the end, in its direction; or the limit that a credit grants.
     pub sequence: u64,
     pub data: Bytes,
 }
@@ -26,6 +27,19 @@ pub(super) enum Kind {
     Reset = 3,
     /// Asks whether the other side is still there.
     Ping = 4,
+    /// Raises the limit on what the other side may send.
+    Credit = 5,
+    /// All data and the end have been written to the socket.
+    Done = 6,
+}
+
+/// Why a message is no frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum BadFrame {
+    #[error("it speaks version {0} of the tunnel protocol, and this is version {VERSION}")]
+    Version(u8),
+    #[error("its message is no tunnel frame")]
+    Malformed,
 }
 
 impl Frame {
@@ -33,17 +47,22 @@ impl Frame {
         Frame { kind, stream, sequence: 0, data: Bytes::new() }
     }
 
-    pub fn parse(mut bytes: Bytes) -> Option<Frame> {
-        let first = bytes.try_get_u8().ok()?;
-        let kind = [Kind::Open, Kind::Data, Kind::End, Kind::Reset, Kind::Ping]
-            .into_iter()
-            .find(|&kind| first == VERSION << 4 | kind as u8)?;
-        let (stream, sequence) = (bytes.try_get_u64().ok()?, bytes.try_get_u64().ok()?);
-        Some(Frame { kind, stream, sequence, data: bytes })
+    pub fn parse(mut bytes: Bytes) -> Result<Frame, BadFrame> {
+        use Kind::*;
+        if bytes.len() < HEADER_BYTES {
+            return Err(BadFrame::Malformed);
+        }
+        let (first, stream, sequence) = (bytes.get_u8(), bytes.get_u64(), bytes.get_u64());
+        if first >> 4 != VERSION {
+            return Err(BadFrame::Version(first >> 4));
+        }
+        let kinds = [Open, Data, End, Reset, Ping, Credit, Done];
+        let kind = *kinds.get(usize::from(first & 15)).ok_or(BadFrame::Malformed)?;
+        Ok(Frame { kind, stream, sequence, data: bytes })
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        let mut bytes = Vec::with_capacity(17 + self.data.len());
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + self.data.len());
         bytes.put_u8(VERSION << 4 | self.kind as u8);
         bytes.put_u64(self.stream);
         bytes.put_u64(self.sequence);
@@ -58,12 +77,17 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn the_first_version_is_named() {
+        assert_eq!(Frame::parse(Bytes::from_static(&[0x10; 17])), Err(BadFrame::Version(1)));
+    }
+
     proptest! {
         #[test]
-        fn any_bytes_are_refused_or_written_back_the_same(first in 0x0e..0x18u8, rest: Vec<u8>) {
+        fn any_bytes_are_refused_or_written_back_the_same(first in 0x1e..0x2au8, rest: Vec<u8>) {
             let bytes = Bytes::from([&[first][..], &rest].concat());
-            let is_valid = (0x10..=0x14).contains(&first) && rest.len() >= 16;
-            let written = Frame::parse(bytes.clone()).map(|frame| frame.to_bytes());
+            let is_valid = (0x20..=0x26).contains(&first) && rest.len() >= 16;
+            let written = Frame::parse(bytes.clone()).ok().map(|frame| frame.to_bytes());
             prop_assert_eq!(written, is_valid.then_some(bytes));
         }
     }

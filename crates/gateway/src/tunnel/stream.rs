@@ -1,27 +1,31 @@
 //! Copies one TCP connection to and from messages.
 //!
-//! Data is acknowledged only once it is written to the socket, so a slow reader slows the writer
-//! at the far end. Frames are numbered, so sending one again after an unknown outcome is harmless.
+//! Frames are numbered, so sending one again after an unknown outcome is harmless.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use socket2::SockRef;
+use tessa_endpoint::{Address, SendError, Unknown};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
+use super::Tunnel;
 use super::frame::{Frame, Kind};
-use crate::{Address, Endpoint, Pending, SendError, Unknown};
+use super::window::{FRAME_BYTES, FRAME_COST, MIN_WINDOW, Overrun, Window, cost};
 
-/// The most data in one frame, and the most frames under way in one direction.
-const FRAME_BYTES: usize = 64 << 10;
-const WINDOW: u64 = 32;
+/// The most frames under way in one direction. Beyond it, small writes gather in the socket.
+const FRAMES_UNDER_WAY: usize = 32;
 /// A connection outlasts an outage of at least this long.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// The limit that stands for [`Kind::Done`].
+const DONE: u64 = u64::MAX;
 
 /// Why a connection was reset.
 #[derive(Debug, thiserror::Error)]
@@ -32,56 +36,114 @@ pub(super) enum Broken {
     Send(#[from] SendError),
     #[error("the other side reset the connection")]
     Reset,
+    #[error("the other side sent more than it had credit for")]
+    Overrun,
+    #[error("the tunnel is full, and this member held the most connections")]
+    Displaced,
+    #[error("the tunnel is stopping")]
+    Stopping,
 }
 
-/// The far end of one connection.
-#[derive(Clone)]
-pub(super) struct Remote {
-    pub endpoint: Arc<Endpoint>,
-    pub peer: Address,
-    pub stream: u64,
+/// One connection, as its task and the switch share it.
+pub(super) struct Stream {
+    tunnel: Arc<Tunnel>,
+    peer: Address,
+    number: u64,
+    window: Mutex<Window>,
+    arrived: Notify,
+    /// How much the other side lets this one send.
+    limit: watch::Sender<u64>,
 }
 
-/// Data and end frames, each with its unacknowledged message. The endpoint's inbox bounds them.
-pub(super) type Arrivals = mpsc::UnboundedReceiver<(Frame, Pending)>;
+impl Stream {
+    pub fn new(tunnel: Arc<Tunnel>, peer: Address, number: u64) -> Arc<Stream> {
+        let (window, limit) = (Window::new().into(), watch::Sender::new(MIN_WINDOW));
+        Arc::new(Stream { tunnel, peer, number, window, arrived: Notify::new(), limit })
+    }
 
-impl Remote {
+    /// Takes a frame from the other side.
+    pub fn take(&self, frame: Frame) -> Result<(), Broken> {
+        let raise = |to: u64| self.limit.send_modify(|limit| *limit = to.max(*limit));
+        match frame.kind {
+            Kind::Data | Kind::End => {
+                self.window().take(frame).map_err(|Overrun| Broken::Overrun)?;
+                self.arrived.notify_one();
+            }
+            Kind::Credit => raise(frame.sequence.min(DONE - 1)),
+            Kind::Done => raise(DONE),
+            Kind::Reset => return Err(Broken::Reset),
+            Kind::Open | Kind::Ping => {}
+        }
+        Ok(())
+    }
+
+    fn window(&self) -> std::sync::MutexGuard<'_, Window> {
+        self.window.lock().expect("nothing panics while it holds the window")
+    }
+
+    /// Sends a frame that has no data. A peer that has restarted hears it too.
     pub async fn signal(&self, kind: Kind, timeout: Duration) -> Result<(), SendError> {
-        let frame = Frame::signal(kind, self.stream).to_bytes();
-        self.endpoint.send_within(self.peer, frame, timeout).await.map(drop)
+        let frame = Frame::signal(kind, self.number).to_bytes();
+        match self.tunnel.send(self.peer, frame.clone(), timeout).await {
+            Err(SendError::Unknown(Unknown::SessionEnded)) => {
+                self.tunnel.send(self.peer, frame, timeout).await
+            }
+            result => result,
+        }
     }
 
     /// Sends a frame until it is acknowledged, for as long as the other side answers pings.
-    async fn deliver(self, frame: Bytes) -> Result<(), SendError> {
-        loop {
-            match self.endpoint.send_within(self.peer, frame.clone(), PATIENCE).await {
-                Err(SendError::Unknown(Unknown::SessionEnded)) => {}
-                Err(_) => self.signal(Kind::Ping, PATIENCE).await?,
-                Ok(_) => return Ok(()),
-            }
+    async fn deliver(
+        self: Arc<Self>,
+        kind: Kind,
+        sequence: u64,
+        data: Bytes,
+    ) -> Result<(), SendError> {
+        let frame = Frame { kind, stream: self.number, sequence, data }.to_bytes();
+        while self.tunnel.send(self.peer, frame.clone(), PATIENCE).await.is_err() {
+            self.signal(Kind::Ping, PATIENCE).await?;
         }
+        Ok(())
     }
 
-    /// Carries `socket` until both directions have ended. If either fails, both sockets are reset,
-    /// so that a transfer that was cut short never looks complete.
+    /// Carries `socket` until each side has written all that the other read, or `cut` comes.
+    ///
+    /// The socket comes with a linger time of zero and keeps it until then. So however this ends,
+    /// and even if the process is killed, a transfer that was cut short ends in a reset.
     pub async fn carry(
-        &self,
+        self: &Arc<Self>,
         mut socket: TcpStream,
-        arrivals: Arrivals,
-        reset: impl Future<Output = ()>,
+        mut cut: impl Future<Output = Broken> + Unpin,
     ) -> Result<(), Broken> {
         socket.set_nodelay(true)?;
         let (reader, writer) = socket.split();
-        let both = async { tokio::try_join!(self.upload(reader), download(arrivals, writer)) };
-        let result = tokio::select! {
-            result = both => result.map(drop),
-            error = self.watch() => Err(error.into()),
-            () = reset => Err(Broken::Reset),
+        let (written, told) = (Notify::new(), Notify::new());
+        let both = async {
+            let download = async { self.download(writer).await.map(|()| written.notify_one()) };
+            tokio::try_join!(self.upload(reader), download)
         };
-        if result.is_err() {
-            socket.set_zero_linger()?;
+        let mut tell = Box::pin(async {
+            written.notified().await;
+            Arc::clone(self).deliver(Kind::Done, 0, Bytes::new()).await?;
+            told.notify_one();
+            std::future::pending::<Result<Infallible, SendError>>().await
+        });
+        // The other side forgets a finished connection, and answers late frames with a reset.
+        tokio::select! {
+            biased;
+            result = both => drop(result?),
+            Err(error) = &mut tell => return Err(error.into()),
+            error = self.watch() => return Err(error.into()),
+            why = &mut cut => return Err(why),
         }
-        result
+        SockRef::from(&socket).set_linger(None)?;
+        drop(socket);
+        tokio::select! {
+            _ = tell => {}
+            () = told.notified() => {}
+            _ = cut => {}
+        }
+        Ok(())
     }
 
     /// Notices a peer that has gone while the connection is idle.
@@ -94,51 +156,51 @@ impl Remote {
         }
     }
 
-    async fn upload(&self, mut socket: ReadHalf<'_>) -> Result<(), Broken> {
-        let mut sends = JoinSet::new();
-        // Whether each frame is acknowledged, from the oldest that is not.
-        let (mut oldest, mut done) = (0, VecDeque::new());
-        let (mut buffer, mut ended) = (BytesMut::new(), false);
-        while !(ended && done.is_empty()) {
-            buffer.reserve(FRAME_BYTES);
-            let mut room = (&mut buffer).limit(FRAME_BYTES);
+    async fn upload(self: &Arc<Self>, mut socket: ReadHalf<'_>) -> Result<(), Broken> {
+        let (mut sends, mut limit) = (JoinSet::new(), self.limit.subscribe());
+        let (mut sequence, mut spent, mut ended) = (0, 0, false);
+        let mut buffer = BytesMut::new();
+        loop {
+            let granted = *limit.borrow_and_update();
+            if ended && granted == DONE {
+                return Ok(());
+            }
+            let room = granted.saturating_sub(spent + FRAME_COST).min(FRAME_BYTES as u64) as usize;
+            let may_read = !ended && room > 0 && sends.len() < FRAMES_UNDER_WAY;
+            buffer.reserve(room);
+            let mut space = (&mut buffer).limit(room);
             tokio::select! {
-                read = socket.read_buf(&mut room), if !ended && (done.len() as u64) < WINDOW => {
-                    ended = read? == 0;
+                read = socket.read_buf(&mut space), if may_read => {
+                    let len = read?;
+                    ended = len == 0;
                     let kind = if ended { Kind::End } else { Kind::Data };
-                    let (sequence, data) = (oldest + done.len() as u64, buffer.split().freeze());
-                    let frame = Frame { kind, stream: self.stream, sequence, data }.to_bytes();
-                    let delivery = self.clone().deliver(frame);
-                    sends.spawn(async move { delivery.await.map(|()| sequence) });
-                    done.push_back(false);
+                    sends.spawn(Arc::clone(self).deliver(kind, sequence, buffer.split().freeze()));
+                    (sequence, spent) = (sequence + 1, spent + cost(len));
+                    self.tunnel.counts.bytes_sent.fetch_add(len as u64, Relaxed);
                 }
-                Some(sent) = sends.join_next() => {
-                    done[(sent.map_err(std::io::Error::from)?? - oldest) as usize] = true;
-                    while done.pop_front_if(|done| *done).is_some() {
-                        oldest += 1;
-                    }
-                }
+                Some(sent) = sends.join_next() => sent.map_err(std::io::Error::from)??,
+                _ = limit.changed() => {}
             }
         }
-        Ok(())
     }
-}
 
-async fn download(mut arrivals: Arrivals, mut socket: WriteHalf<'_>) -> Result<(), Broken> {
-    let (mut next, mut early) = (0, BTreeMap::new());
-    loop {
-        let (frame, pending) = arrivals.recv().await.ok_or(Broken::Reset)?;
-        if frame.sequence < next {
-            pending.acknowledge();
-        } else if frame.sequence - next < WINDOW {
-            early.insert(frame.sequence, (frame, pending));
-        }
-        while let Some((frame, pending)) = early.remove(&next) {
+    async fn download(self: &Arc<Self>, mut socket: WriteHalf<'_>) -> Result<(), Broken> {
+        let mut credits;
+        loop {
+            let Some(frame) = self.window().pop() else {
+                self.arrived.notified().await;
+                continue;
+            };
             socket.write_all(&frame.data).await?;
-            pending.acknowledge();
-            next += 1;
             if frame.kind == Kind::End {
                 return Ok(socket.shutdown().await?);
+            }
+            let (len, counts) = (frame.data.len(), &self.tunnel.counts);
+            counts.bytes_received.fetch_add(len as u64, Relaxed);
+            if let Some(limit) = self.window().wrote(len, counts.open.load(Relaxed)) {
+                // A credit replaces all before it. If it cannot get through, `watch` notices.
+                credits = JoinSet::new();
+                credits.spawn(Arc::clone(self).deliver(Kind::Credit, limit, Bytes::new()));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! One module per command. `host` and `lookup` hold what several share.
+//! One module per command. `host`, `lookup` and `service` hold what several share.
 
 /// Prints a line on what a command has done. A reader that has gone is no reason to stop half way,
 /// as `println!` would.
@@ -19,6 +19,7 @@ mod pki;
 mod recv;
 mod router;
 mod send;
+mod service;
 mod traceroute;
 mod tunnel;
 

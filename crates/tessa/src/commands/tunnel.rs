@@ -1,18 +1,16 @@
 //! `tessa tunnel`: TCP over messages, for programs that know nothing of Tessa.
 
-use std::convert::Infallible;
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tessa_endpoint::{Address, Endpoint, EndpointOptions, IsdAs, tunnel};
-use tokio::net::{TcpListener, lookup_host};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tessa_endpoint::{Address, EndpointOptions, IsdAs};
+use tessa_gateway::tunnel::{Listener, Tunnel};
+use tokio::net::lookup_host;
 
-use super::host::{HostArgs, block_on};
+use super::host::block_on;
 use super::lookup::read_policy;
+use super::service::{ServiceArgs, Signals};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,7 +29,7 @@ enum Side {
         #[arg(long, value_name = "ISD-AS", num_args = 1.., required = true)]
         allow: Vec<IsdAs>,
         #[command(flatten)]
-        common: Common,
+        common: ServiceArgs,
     },
     /// Carry local TCP connections to a served tunnel. Prints where it listens.
     Connect {
@@ -41,62 +39,39 @@ enum Side {
         #[arg(long, value_name = "HOST:PORT")]
         listen: String,
         #[command(flatten)]
-        common: Common,
+        common: ServiceArgs,
     },
-}
-
-#[derive(clap::Args)]
-struct Common {
-    #[command(flatten)]
-    host: HostArgs,
-    /// Send only over paths that this policy allows. SIGHUP reads it again.
-    #[arg(long, value_name = "FILE")]
-    policy: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     tessa_ops::init_logs();
     block_on(async {
         let (Side::Serve { common, .. } | Side::Connect { common, .. }) = &args.side;
-        let hangups = signal(SignalKind::hangup())?;
+        let signals = Signals::catch()?;
         let allow = match &args.side {
             Side::Serve { allow, .. } => allow.clone(),
             Side::Connect { address, .. } => vec![address.isd_as],
         };
         let policy = read_policy(common.policy.as_deref())?;
         let options = EndpointOptions { policy, allow, ..Default::default() };
-        let endpoint = Arc::new(common.host.endpoint(options).await?);
-        tokio::select! {
-            ended = carry(&args.side, Arc::clone(&endpoint)) => match ended? {},
-            () = reload(hangups, common.policy.as_deref(), &endpoint) => Ok(ExitCode::SUCCESS),
-        }
-    })
-}
-
-async fn carry(side: &Side, endpoint: Arc<Endpoint>) -> Result<Infallible> {
-    match side {
-        Side::Serve { to, .. } => {
-            let _ = lookup_host(to).await.with_context(|| format!("--to {to} is no HOST:PORT"))?;
-            writeln!(io::stdout(), "{}", endpoint.address())?;
-            Ok(tunnel::serve(endpoint, to.clone()).await?)
-        }
-        Side::Connect { address, listen, .. } => {
-            let listener = TcpListener::bind(listen).await;
-            let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
-            writeln!(io::stdout(), "{}", listener.local_addr()?)?;
-            Ok(tunnel::connect(endpoint, *address, listener).await?)
-        }
-    }
-}
-
-async fn reload(mut hangups: Signal, file: Option<&Path>, endpoint: &Endpoint) {
-    while hangups.recv().await.is_some() {
-        match read_policy(file) {
-            Ok(policy) => {
-                endpoint.set_policy(policy);
-                tracing::info!("reloaded the policy");
+        let tunnel = Tunnel::new(common.host.endpoint(options).await?);
+        let watched = Arc::clone(&tunnel);
+        let snapshot = async move || watched.snapshot().await;
+        let stop = signals.until_stop(|| common.reload_policy(tunnel.endpoint()));
+        match &args.side {
+            Side::Serve { to, .. } => {
+                let _ =
+                    lookup_host(to).await.with_context(|| format!("--to {to} is no HOST:PORT"))?;
+                common.announce(&[&tunnel.endpoint().address()], snapshot)?;
+                tunnel.serve(to.clone(), stop).await?;
             }
-            Err(error) => tracing::error!(error = format!("{error:#}"), "keeping the old policy"),
+            Side::Connect { address, listen, .. } => {
+                let listener = Listener::bind(listen).await;
+                let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
+                common.announce(&[&listener.local_addr()?], snapshot)?;
+                tunnel.connect(*address, listener, stop).await?;
+            }
         }
-    }
+        Ok(ExitCode::SUCCESS)
+    })
 }

@@ -20,3 +20,4 @@ mod reports;
 mod routers;
 mod stock_router;
 mod trust;
+mod tunnels;

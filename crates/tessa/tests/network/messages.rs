@@ -11,7 +11,7 @@ use nix::sys::signal::Signal;
 
 use crate::harness::{ALICE, BOB, Background, Lab, Run, SMALL, eventually, skipped};
 
-fn noise(len: usize) -> Vec<u8> {
+pub fn noise(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     fastrand::Rng::with_seed(len as u64).fill(&mut bytes);
     bytes
@@ -63,7 +63,12 @@ fn a_frozen_local_router_is_left_within_a_second() {
 }
 
 /// Both ends of a tunnel from Alice's network to `target` in Bob's, and where it listens.
-fn tunnel(lab: &Lab, target: SocketAddr, allow: &str, more: &[&str]) -> ([Background; 2], String) {
+pub fn tunnel(
+    lab: &Lab,
+    target: SocketAddr,
+    allow: &str,
+    more: &[&str],
+) -> ([Background; 2], String) {
     let serve = ["tunnel", "serve", "--to", &target.to_string(), "--allow", allow];
     let mut serve = lab.at(BOB, &serve).background();
     let connect = ["tunnel", "connect", &serve.line(), "--listen", "127.0.0.1:0"];

@@ -1,0 +1,3 @@
+//! Ways in for programs that do not link the endpoint library.
+
+pub mod tunnel;

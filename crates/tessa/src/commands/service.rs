@@ -1,0 +1,78 @@
+//! What the commands that serve local programs share: `gateway` and `tunnel`.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tessa_endpoint::Endpoint;
+use tessa_ops::Snapshot;
+use tokio::runtime::Handle;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use super::host::HostArgs;
+use super::lookup::read_policy;
+
+#[derive(clap::Args)]
+pub struct ServiceArgs {
+    #[command(flatten)]
+    pub host: HostArgs,
+    /// Send only over paths that this policy allows. SIGHUP reads it again.
+    #[arg(long, value_name = "FILE")]
+    pub policy: Option<PathBuf>,
+    /// Serve /metrics, /health and /status there, and print the address last.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+}
+
+impl ServiceArgs {
+    /// Starts the operator's pages, and then prints `addresses` and theirs, one a line.
+    pub fn announce(
+        &self,
+        addresses: &[&dyn Display],
+        snapshot: impl AsyncFn() -> Snapshot + Send + 'static,
+    ) -> Result<()> {
+        let runtime = Handle::current();
+        let pages = self.metrics.map(|addr| {
+            tessa_ops::serve(addr, move || runtime.block_on(snapshot()))
+                .with_context(|| format!("cannot listen on {addr}"))
+        });
+        let pages = pages.transpose()?.map(|addr| addr.to_string());
+        let lines = addresses.iter().map(|address| address.to_string()).chain(pages);
+        Ok(io::stdout().write_all(lines.map(|line| line + "\n").collect::<String>().as_bytes())?)
+    }
+
+    pub fn reload_policy(&self, endpoint: &Endpoint) {
+        match read_policy(self.policy.as_deref()) {
+            Ok(policy) => {
+                endpoint.set_policy(policy);
+                tracing::info!("reloaded the policy");
+            }
+            Err(error) => tracing::error!(error = format!("{error:#}"), "keeping the old policy"),
+        }
+    }
+}
+
+/// SIGHUP, SIGTERM and SIGINT. None is lost between catching them and waiting for them.
+pub struct Signals([Signal; 3]);
+
+impl Signals {
+    pub fn catch() -> io::Result<Signals> {
+        let kinds = [SignalKind::hangup(), SignalKind::terminate(), SignalKind::interrupt()];
+        let [hangup, terminate, interrupt] = kinds.map(signal);
+        Ok(Signals([hangup?, terminate?, interrupt?]))
+    }
+
+    /// Calls `reload` at each SIGHUP, and returns at SIGTERM or SIGINT.
+    pub async fn until_stop(self, mut reload: impl FnMut()) {
+        let [mut hangup, mut terminate, mut interrupt] = self.0;
+        loop {
+            tokio::select! {
+                _ = hangup.recv() => reload(),
+                _ = terminate.recv() => return,
+                _ = interrupt.recv() => return,
+            }
+        }
+    }
+}
