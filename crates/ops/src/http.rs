@@ -7,10 +7,45 @@ use std::time::{Duration, Instant};
 
 use crate::Snapshot;
 
+const TEXT: &str = "text/plain; charset=utf-8";
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const MAX_REPLY_BYTES: u64 = 64 << 20;
 const CLIENT_PATIENCE: Duration = Duration::from_secs(1);
 const SERVER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// One of the operator's pages.
+#[derive(Clone, Copy, Debug)]
+pub enum Page {
+    /// `/metrics`
+    Metrics,
+    /// `/health`
+    Health,
+    /// `/status`
+    Status,
+}
+
+impl Page {
+    /// The page at a URL's path.
+    pub fn at(path: &str) -> Option<Page> {
+        match path {
+            "/metrics" => Some(Page::Metrics),
+            "/health" => Some(Page::Health),
+            "/status" => Some(Page::Status),
+            _ => None,
+        }
+    }
+
+    /// Whether to answer 200 rather than 503, the content type, and the body.
+    pub fn render(self, snapshot: Snapshot) -> (bool, &'static str, String) {
+        let snapshot = snapshot.with_build();
+        match (self, snapshot.alarms()) {
+            (Page::Metrics, _) => (true, "text/plain; version=0.0.4", snapshot.metrics_text()),
+            (Page::Status, _) => (true, "application/json", snapshot.into_status().to_string()),
+            (Page::Health, []) => (true, TEXT, "ok\n".to_owned()),
+            (Page::Health, alarms) => (false, TEXT, alarms.join("\n") + "\n"),
+        }
+    }
+}
 
 /// Answers requests at `addr`, one at a time, from a thread that sleeps in between.
 /// Returns the address bound.
@@ -35,15 +70,12 @@ fn answer(mut stream: TcpStream, snapshot: &impl Fn() -> Snapshot) -> io::Result
     stream.set_read_timeout(Some(CLIENT_PATIENCE))?;
     stream.set_write_timeout(Some(CLIENT_PATIENCE))?;
     let target = read_target(&mut stream)?;
-    let text = "text/plain; charset=utf-8";
-    let (code, kind, body) = match target.split('?').next() {
-        Some("/metrics") => ("200 OK", "text/plain; version=0.0.4", snapshot().metrics_text()),
-        Some("/status") => ("200 OK", "application/json", snapshot().into_status().to_string()),
-        Some("/health") => match snapshot().alarms() {
-            [] => ("200 OK", text, "ok\n".to_owned()),
-            alarms => ("503 Service Unavailable", text, alarms.join("\n") + "\n"),
+    let (code, kind, body) = match target.split('?').next().and_then(Page::at) {
+        Some(page) => match page.render(snapshot()) {
+            (true, kind, body) => ("200 OK", kind, body),
+            (false, kind, body) => ("503 Service Unavailable", kind, body),
         },
-        _ => ("404 Not Found", text, "try /metrics, /health or /status\n".to_owned()),
+        None => ("404 Not Found", TEXT, "try /metrics, /health or /status\n".to_owned()),
     };
     let head =
         format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
@@ -97,6 +129,6 @@ mod tests {
         TcpStream::connect(addr).unwrap().write_all(&[0; 100]).unwrap();
         assert!(get(addr, "/metrics").unwrap().contains("\nn_total 7\n"));
         assert_eq!(get(addr, "/health").unwrap(), "link 3 is down\n");
-        assert_eq!(get(addr, "/status").unwrap(), r#"{"alarms":["link 3 is down"]}"#);
+        assert!(get(addr, "/status").unwrap().contains(r#""alarms":["link 3 is down"]"#));
     }
 }

@@ -1,12 +1,16 @@
 //! What every daemon shows its operator: metrics, health and logs; and what keeps it small.
 
+mod histogram;
 mod http;
 mod memory;
 mod snapshot;
+mod version;
 
-pub use http::{get, serve};
+pub use histogram::Histogram;
+pub use http::{Page, get, serve};
 pub use memory::{Trimmer, map_large_blocks};
 pub use snapshot::{Snapshot, metric_sum};
+pub use version::Build;
 
 use tracing::level_filters::LevelFilter;
 
@@ -21,4 +25,6 @@ pub fn init_logs() {
         .with_writer(std::io::stderr)
         .with_max_level(level.unwrap_or(LevelFilter::INFO))
         .init();
+    let Build { version, commit } = Build::this();
+    tracing::info!(version, commit, "starting");
 }

@@ -5,6 +5,8 @@ use std::fmt::Write;
 
 use serde_json::{Map, Value};
 
+use crate::{Build, Histogram};
+
 /// Metrics, alarms and status, gathered when an operator asks.
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
@@ -30,6 +32,11 @@ impl Snapshot {
         self.sample("gauge", name, labels, value);
     }
 
+    /// Adds a distribution of delays. Its name ends in `_seconds`.
+    pub fn histogram(&mut self, name: &'static str, histogram: &Histogram) {
+        self.families.insert(name, Family { kind: "histogram", samples: histogram.samples(name) });
+    }
+
     /// Adds something that an operator must see to. Any alarm makes `/health` answer 503.
     pub fn alarm(&mut self, text: impl Into<String>) {
         self.alarms.push(text.into());
@@ -38,6 +45,15 @@ impl Snapshot {
     /// Sets one key of the `/status` object.
     pub fn status(&mut self, key: &str, value: impl Into<Value>) {
         self.status.insert(key.to_owned(), value.into());
+    }
+
+    /// Adds the version and commit of this process.
+    pub(crate) fn with_build(mut self) -> Snapshot {
+        let Build { version, commit } = Build::this();
+        self.gauge("tessa_build_info", &[("version", version), ("commit", commit)], 1.0);
+        self.status("version", version);
+        self.status("commit", commit);
+        self
     }
 
     /// The alarms raised.

@@ -8,13 +8,14 @@ use clap::Parser;
 
 /// A SCION-compatible, path-aware network for settlement messages.
 #[derive(Parser)]
-#[command(name = "tessa", version)]
+#[command(name = "tessa", version = concat!(env!("CARGO_PKG_VERSION"), " (", env!("TESSA_COMMIT"), ")"))]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
 }
 
 fn main() -> ExitCode {
+    tessa_ops::Build { version: env!("CARGO_PKG_VERSION"), commit: env!("TESSA_COMMIT") }.declare();
     Cli::parse().command.run().unwrap_or_else(|error| {
         eprintln!("tessa: {error:#}");
         ExitCode::from(2)
