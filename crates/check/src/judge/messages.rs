@@ -84,6 +84,13 @@ impl Ledger {
         self.was_refused(seq) || self.failed.as_ref().is_some_and(|f| f.unknown.contains(seq))
     }
 
+    /// How many were offered, delivered, refused and of unknown outcome.
+    pub fn outcomes(&self) -> [u64; 4] {
+        let failed = self.failed.as_ref().map(|it| [it.refused.count(), it.unknown.count()]);
+        let [refused, unknown] = failed.unwrap_or_default();
+        [self.offered.into(), self.delivered.count(), refused, unknown]
+    }
+
     /// The messages whose sender has been told nothing.
     pub fn unsettled(&self) -> Runs {
         let rest = Runs::from_iter(Some(0..self.offered)).without(&self.acked);

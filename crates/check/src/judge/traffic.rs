@@ -65,6 +65,12 @@ impl Traffic {
         self.flows.get(flow as usize).is_some_and(|flow| flow.ledger.has_failed(seq))
     }
 
+    /// How many messages of a flow were offered, and how many of them delivered, refused and of
+    /// unknown outcome, as far as this history tells.
+    pub fn outcomes(&self, flow: u32) -> [u64; 4] {
+        self.flows.get(flow as usize).map_or([0; 4], |flow| flow.ledger.outcomes())
+    }
+
     pub(crate) fn intern(&mut self, name: &str) -> Arc<str> {
         let name = self.names.get(name).cloned().unwrap_or_else(|| name.into());
         self.names.insert(name.clone());

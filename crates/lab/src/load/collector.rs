@@ -121,10 +121,10 @@ impl Collector {
         let history = options.history.as_ref().map(create).transpose()?;
         let mut collector = Collector {
             dir: dir.clone(),
-            schedule: Schedule::new(scenario),
+            schedule: Schedule::new(scenario, flows.listed()),
             sources,
             judge: Judge::new(&flows.setup)?,
-            figures: Figures::new(scenario, layout.machines.len()),
+            figures: Figures::new(scenario, layout.machines.len(), flows.listed()),
             watchlist: Watchlist::new(Arc::clone(&layout), options.machine),
             history: history.map(|file| BufWriter::with_capacity(1 << 20, file)),
             unnumbered: Unnumbered::default(),
@@ -224,7 +224,8 @@ impl Collector {
     fn number_arrivals(&mut self) {
         for (source, t, flow, size) in std::mem::take(&mut self.arrivals) {
             let spec = &self.flows.flows[flow as usize];
-            let start = (flow, self.schedule.cursor(flow, spec.messages_per_s, !spec.listed));
+            let start =
+                (flow, self.schedule.cursor(flow, spec.messages_per_s, spec.listed.is_none()));
             let failed = |seq| self.judge.traffic().has_failed(flow, seq);
             let fact = match self.unnumbered.identify(
                 &self.schedule,

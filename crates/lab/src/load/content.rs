@@ -52,6 +52,13 @@ pub fn check(
             .saturating_add_signed((label as u32).wrapping_sub(now_us as u32).cast_signed().into());
         Due { seq: (label >> 32) as u32, after: due_us * 1000 }
     });
+    let fits = match due {
+        Some(due) => schedule.size(flow, due.seq) as usize == body.len(),
+        None => schedule.has_size(flow, body.len() as u32),
+    };
+    if !fits {
+        return Arrival::Damaged;
+    }
     if scratch.len() < body.len() {
         scratch.resize(body.len(), 0);
     }
@@ -59,8 +66,7 @@ pub fn check(
     fill(schedule, flow, due.unwrap_or(Due { seq: 0, after: 0 }), expected);
     match due {
         _ if expected != body => Arrival::Damaged,
-        Some(due) if schedule.size(flow, due.seq) as usize == body.len() => Arrival::Numbered(due),
-        Some(_) => Arrival::Damaged,
+        Some(due) => Arrival::Numbered(due),
         None => Arrival::Unnumbered,
     }
 }
@@ -72,7 +78,7 @@ mod tests {
 
     #[test]
     fn any_changed_missing_or_misdirected_byte_is_noticed() {
-        let schedule = Schedule::new(&Scenario::idle(Scenario::built_in().topology));
+        let schedule = Schedule::new(&Scenario::idle(Scenario::built_in().topology), []);
         let due = Due { seq: 7, after: 5_000_000_123_000 };
         let mut body = vec![0; 256];
         fill(&schedule, 1, due, &mut body);
@@ -82,7 +88,7 @@ mod tests {
         assert_eq!(check(1, &body), Arrival::Numbered(due));
         assert_eq!(check(2, &body), Arrival::Damaged);
         assert_eq!(check(1, &body[..200]), Arrival::Damaged);
-        assert_eq!(check(1, &[]), Arrival::Unnumbered);
+        assert_eq!(check(1, &[]), Arrival::Damaged, "the flow has no message so short");
         for at in 0..body.len() {
             let mut damaged = body.clone();
             damaged[at] ^= 1;

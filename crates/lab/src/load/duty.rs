@@ -53,6 +53,8 @@ pub struct Route {
     pub local: u16,
     /// The other endpoint's network, host and number.
     pub peer: (IsdAs, SocketAddr, u16),
+    /// Whether its messages are sent on two paths at once.
+    pub protected: bool,
 }
 
 impl Duty {
@@ -64,7 +66,7 @@ impl Duty {
         machine: usize,
         history: bool,
     ) -> BTreeMap<usize, Duty> {
-        let schedule = Schedule::new(scenario);
+        let schedule = Schedule::new(scenario, flows.listed());
         let mut senders: Vec<usize> = flows.flows.iter().map(|flow| flow.from).collect();
         senders.dedup();
         fastrand::Rng::with_seed(!scenario.seed).shuffle(&mut senders);
@@ -102,13 +104,16 @@ impl Duty {
                     flow: number,
                     local: local.number,
                     peer: (host.network, host.addr, peer.number),
+                    protected: flow
+                        .listed
+                        .is_some_and(|place| scenario.load.flows[place].protected),
                 }
             };
             if let Some(duty) = duties.get_mut(&flows.endpoints[flow.from].host) {
                 duty.busyness += flow.messages_per_s;
                 duty.outgoing.push(Outgoing {
                     route: route(flow.from, flow.to),
-                    cursor: schedule.cursor(number, flow.messages_per_s, !flow.listed),
+                    cursor: schedule.cursor(number, flow.messages_per_s, flow.listed.is_none()),
                     reachable: flow.reachable,
                     rank: ranks[&flow.from],
                 });

@@ -39,8 +39,8 @@ pub struct Flow {
     pub to: usize,
     /// Its mean rate.
     pub messages_per_s: f64,
-    /// Whether the scenario lists it by name. The load's steps do not apply then.
-    pub listed: bool,
+    /// Its place in `load.flows`, if the scenario lists it. The load's steps do not apply then.
+    pub listed: Option<usize>,
     /// Whether topology and policy give it a path. Only a listed flow can have none.
     pub reachable: bool,
 }
@@ -68,21 +68,29 @@ impl Flows {
         }
 
         let mut listed: Vec<Flow> = Vec::new();
-        let first = |name| endpoints.iter().position(|e| Some(e.network) == position(name));
-        for spec in &load.flows {
-            let (Some(from), Some(to)) = (first(spec.from), first(spec.to)) else { continue };
+        let nth = |name, place: u32| {
+            Some(endpoints.iter().position(|e| Some(e.network) == position(name))? + place as usize)
+        };
+        for (place, spec) in load.flows.iter().enumerate() {
+            let (Some(from), Some(to)) =
+                (nth(spec.from, spec.endpoints[0]), nth(spec.to, spec.endpoints[1]))
+            else {
+                continue;
+            };
             let reachable = reach.has_path(endpoints[from].network, endpoints[to].network);
             let messages_per_s = spec.messages_per_s;
-            match listed.iter_mut().find(|flow| (flow.from, flow.to) == (from, to)) {
-                Some(twin) => twin.messages_per_s += messages_per_s,
-                None => listed.push(Flow { from, to, messages_per_s, listed: true, reachable }),
-            }
+            listed.push(Flow { from, to, messages_per_s, listed: Some(place), reachable });
         }
 
         let mut flows = draw_peers(scenario, &endpoints, &listed, &mut reach);
         flows.extend(listed);
         flows.sort_by_key(|flow| flow.from);
         Ok(Flows { endpoints, flows, setup })
+    }
+
+    /// The numbers of the flows that the scenario lists, ascending, each with its place in the list.
+    pub fn listed(&self) -> impl Iterator<Item = (u32, usize)> {
+        (0..).zip(&self.flows).filter_map(|(number, flow)| Some((number, flow.listed?)))
     }
 }
 
@@ -126,7 +134,7 @@ fn draw_peers(
             from,
             to,
             messages_per_s,
-            listed: false,
+            listed: None,
             reachable: true,
         }));
     }
@@ -190,7 +198,9 @@ pub fn setup(scenario: &Scenario) -> Setup {
         links: scenario.topology.links.iter().map(link).collect(),
         policies: scenario.policies.iter().enumerate().map(policy).collect(),
         events_at: scenario.events.iter().map(|event| (event.at_s * 1e9) as u64).collect(),
-        unnumbered: scenario.load.sizes.iter().any(|(size, _)| *size < content::HEADER),
+        unnumbered: (scenario.load.sizes.iter().map(|(size, _)| *size))
+            .chain(scenario.load.flows.iter().filter_map(|flow| flow.bytes))
+            .any(|size| size < content::HEADER),
     }
 }
 

@@ -31,6 +31,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use collector::Collector;
+pub(crate) use content::HEADER as NUMBERED_FROM;
 pub use flows::{Endpoint, Flow, Flows, setup};
 pub(crate) use note::{Counted, Trail};
 pub use tap::Tap;

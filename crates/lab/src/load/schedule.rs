@@ -16,6 +16,8 @@ pub struct Schedule {
     duration_s: f64,
     steps: Vec<RateStep>,
     sizes: Vec<(u32, f64)>,
+    /// The flows whose messages have one size, ascending, and that size.
+    fixed: Vec<(u32, u32)>,
 }
 
 /// A place in one Poisson process.
@@ -41,9 +43,12 @@ pub struct Due {
 }
 
 impl Schedule {
-    pub fn new(scenario: &Scenario) -> Schedule {
+    /// `listed` is [`Flows::listed`](super::Flows::listed).
+    pub fn new(scenario: &Scenario, listed: impl IntoIterator<Item = (u32, usize)>) -> Schedule {
         let (steps, sizes) = (scenario.load.steps.clone(), scenario.load.sizes.clone());
-        Schedule { seed: scenario.seed, duration_s: scenario.duration_s, steps, sizes }
+        let size = |(flow, place): (u32, usize)| Some((flow, scenario.load.flows[place].bytes?));
+        let fixed = listed.into_iter().filter_map(size).collect();
+        Schedule { seed: scenario.seed, duration_s: scenario.duration_s, steps, sizes, fixed }
     }
 
     /// How long messages are offered.
@@ -74,12 +79,27 @@ impl Schedule {
 
     /// The length of a message.
     pub fn size(&self, flow: u32, seq: u32) -> u32 {
+        if let Some(size) = self.fixed_size(flow) {
+            return size;
+        }
         let mut point = unit(mix(self.key(flow), 2 * u64::from(seq) + 1));
         let drawn = self.sizes.iter().find(|(_, share)| {
             point -= share;
             point < 0.0
         });
         drawn.or(self.sizes.last()).map_or(0, |(size, _)| *size)
+    }
+
+    /// Whether any message of a flow may be so long.
+    pub fn has_size(&self, flow: u32, size: u32) -> bool {
+        let drawn = || self.sizes.iter().any(|(drawn, _)| *drawn == size);
+        self.fixed_size(flow).map_or_else(drawn, |fixed| fixed == size)
+    }
+
+    #[inline]
+    fn fixed_size(&self, flow: u32) -> Option<u32> {
+        let at = self.fixed.binary_search_by_key(&flow, |(flow, _)| *flow).ok()?;
+        Some(self.fixed[at].1)
     }
 
     /// When as many messages have been due, under the steps, as after `even_s` without them.
@@ -109,8 +129,13 @@ mod tests {
     fn times_are_poisson_at_the_stepped_rate_and_sizes_keep_their_shares() {
         let steps =
             [(10.0, 0.0), (20.0, 2.0)].map(|(at_s, factor)| RateStep { at_s, factor }).to_vec();
-        let schedule =
-            Schedule { seed: 1, duration_s: 30.0, steps, sizes: vec![(0, 0.25), (9, 0.75)] };
+        let schedule = Schedule {
+            seed: 1,
+            duration_s: 30.0,
+            steps,
+            sizes: vec![(0, 0.25), (9, 0.75)],
+            fixed: vec![(4, 77)],
+        };
         let mut cursor = schedule.cursor(3, 1000.0, true);
         let all: Vec<_> = std::iter::from_fn(|| schedule.next(&mut cursor)).collect();
         let thousands = |count: usize| (count + 500) / 1000;
@@ -119,6 +144,7 @@ mod tests {
         let long_gaps = all[..10_000].windows(2).filter(|w| w[1].after - w[0].after > 1_000_000);
         assert!((3500..3900).contains(&long_gaps.count()), "1/e of the gaps exceed the mean");
         assert_eq!(thousands((0..40_000).filter(|seq| schedule.size(3, *seq) == 0).count()), 10);
+        assert!((0..100).all(|seq| schedule.size(4, seq) == 77));
         assert_eq!(schedule.next(&mut schedule.cursor(3, 0.0, true)), None);
     }
 }

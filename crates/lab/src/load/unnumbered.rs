@@ -53,7 +53,7 @@ mod tests {
     fn arrivals_are_matched_in_order_and_a_surplus_is_noticed() {
         let mut scenario = Scenario::built_in();
         (scenario.duration_s, scenario.load.sizes) = (1.0, vec![(0, 1.0)]);
-        let schedule = Schedule::new(&scenario);
+        let schedule = Schedule::new(&scenario, []);
         let (start, mut unnumbered) = (schedule.cursor(0, 20.0, false), Unnumbered::default());
         let mut all = start;
         while schedule.next(&mut all).is_some() {}

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessa_check::history::{Asker, Fact, Lookup, Nanos, Outcome, Record, SECOND};
 use tessa_check::{Judge, Name};
 
+use super::flows::Listed;
 use super::histogram::Histogram;
 use super::stories::Stories;
 use crate::Scenario;
@@ -16,6 +17,7 @@ use crate::scenario::Action;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Figures {
     pub(super) delays: Histogram,
+    pub(super) listed: Listed,
     /// How many lookups' tries were answered, busy, refused and unanswered.
     pub(super) lookups: [u64; 4],
     /// From a lookup's first try to its end.
@@ -84,7 +86,12 @@ const MAX_REMARKS: usize = 8;
 const MAX_DETAILS: usize = 32;
 
 impl Figures {
-    pub(crate) fn new(scenario: &Scenario, machines: usize) -> Figures {
+    /// `listed` is [`Flows::listed`](crate::load::Flows::listed).
+    pub(crate) fn new(
+        scenario: &Scenario,
+        machines: usize,
+        listed: impl IntoIterator<Item = (u32, usize)>,
+    ) -> Figures {
         let event = |event: &crate::scenario::Event| EventFigures {
             kind: match event.action {
                 Action::Stampede { .. } => Recovery::Stampede,
@@ -98,6 +105,7 @@ impl Figures {
         let step = STEP * (duration / STEP as f64 / most).ceil().max(1.0) as u64;
         Figures {
             events: scenario.events.iter().map(event).collect(),
+            listed: Listed::new(scenario.load.flows.len(), listed),
             step,
             timeline: vec![Step::default(); (duration / step as f64).ceil() as usize],
             ..Figures::default()
@@ -111,6 +119,7 @@ impl Figures {
             Fact::Deliver { flow, seq, due } => {
                 let delay = t.saturating_sub(due).div_ceil(1000);
                 self.delays.add(delay);
+                self.listed.delivered(flow, delay);
                 self.stories.delivered(flow, seq, due, delay);
                 self.in_step(t, |step| step.arrived += 1);
                 self.in_step(due, |step| {
@@ -220,11 +229,13 @@ impl Figures {
                 event.recover(end);
             }
         }
+        self.listed.close(judge.traffic());
         self.stories.tell(self.start, judge, describe);
     }
 
     pub(super) fn merge(&mut self, other: Figures) {
         self.delays.merge(&other.delays);
+        self.listed.merge(other.listed);
         self.lookup_times.merge(&other.lookup_times);
         self.paths.merge(&other.paths);
         self.lookups.iter_mut().zip(other.lookups).for_each(|(count, other)| *count += other);

@@ -2,6 +2,7 @@
 
 mod chart;
 mod figures;
+mod flows;
 mod histogram;
 mod html;
 mod map;
@@ -16,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use figures::Figures;
+pub use flows::{FlowDelays, FlowReport};
 pub use part::{Control, Cost, Measured, Part};
 use serde::{Deserialize, Serialize};
 pub use stories::Story;
@@ -34,6 +36,7 @@ pub struct Report {
     pub paths_per_flow: PathsPerFlow,
     pub messages: Messages,
     pub delay_ms: Delays,
+    pub flows: Vec<FlowReport>,
     pub clocks: Clocks,
     pub lookups: Lookups,
     pub control: Control,
@@ -216,6 +219,7 @@ impl Report {
                 p999: delay(0.999),
                 max: delay(1.0),
             },
+            flows: figures.listed.rows(),
             clocks: Clocks {
                 max_offset_ms: millis(figures.clock.0),
                 delay_error_ms: millis(figures.clock.1.saturating_mul(2)),

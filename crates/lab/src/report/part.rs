@@ -12,7 +12,7 @@ use super::{Figures, Size};
 use crate::{Layout, Scenario};
 
 /// The version of a part's file.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const MAX_BYTES: usize = 50_000;
 
 /// One machine's share of a report. As JSON it stays under 50 KB, whatever the load.

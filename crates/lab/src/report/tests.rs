@@ -14,7 +14,7 @@ fn part(machine: usize, seed: u64) -> Part {
     let machines = [1, 2].map(|n| Machine { name: format!("m{n}"), ip: [127, 0, 0, n].into() });
     let layout = Layout::unplaced(&scenario, machines.to_vec(), Underlay::default());
     let mut judge = Judge::new(&setup(&scenario)).unwrap();
-    let mut figures = Figures::new(&scenario, 2);
+    let mut figures = Figures::new(&scenario, 2, []);
     let [from, to] = [0, 1].map(|n| format!("{}/host-1", scenario.topology.networks[n].isd_as));
     let sends = machine == 0;
     let flow = Flow { sender: 0, from, to, sent_here: sends, received_here: !sends };

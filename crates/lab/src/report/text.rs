@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use tessa_check::{Counts, Promises, Tally};
 
-use super::{Clocks, EventReport, Report, Story};
+use super::{Clocks, EventReport, FlowDelays, Report, Story};
 
 /// What each promise says, in the order of [`Promises::all`].
 pub(super) const PROMISES: [&str; 8] = [
@@ -112,6 +112,13 @@ impl Report {
                 ),
             ),
         ];
+        lines.extend((1..).zip(&self.flows).map(|(number, flow)| {
+            let FlowDelays { p50, p99, max } = flow.delay_ms;
+            let [delivered, offered] = [flow.delivered, flow.offered].map(grouped);
+            let delays = format!("median {p50} ms, 99% within {p99} ms, longest {max} ms");
+            let label = if number == 1 { "Listed" } else { "" };
+            (label, format!("flow {number}: {delivered} of {offered} delivered; {delays}"))
+        }));
         if size.machines > 1 {
             let Clocks { max_offset_ms, delay_error_ms } = self.clocks;
             lines.push(("Clocks", format!("up to {max_offset_ms} ms from the first machine's; corrected, delays are right to {delay_error_ms} ms")));

@@ -62,15 +62,25 @@ pub struct RateStep {
     pub factor: f64,
 }
 
-/// A flow from the first endpoint of one network to the first of another.
+/// A flow from an endpoint of one network to one of another. Flows between the same two share a
+/// session.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FlowSpec {
     /// The sender's network.
     pub from: IsdAs,
     /// The receiver's.
     pub to: IsdAs,
+    /// The places of the sender and the receiver among their networks' endpoints, from 0.
+    #[serde(default)]
+    pub endpoints: [u32; 2],
     /// Its own rate.
     pub messages_per_s: f64,
+    /// The size of all its messages, in place of the load's sizes.
+    #[serde(default)]
+    pub bytes: Option<u32>,
+    /// Whether each is sent on two paths at once.
+    #[serde(default)]
+    pub protected: bool,
 }
 
 /// The path policy of the senders in some networks.
@@ -82,6 +92,13 @@ pub struct PolicyRule {
     pub acl: Vec<String>,
     /// SCION's `sequence`.
     pub sequence: Option<String>,
+}
+
+impl LoadSpec {
+    /// The size of the shortest message that `flow` may have.
+    pub(crate) fn shortest_of(&self, flow: &FlowSpec) -> u32 {
+        flow.bytes.or(self.sizes.iter().map(|(size, _)| *size).min()).unwrap_or(0)
+    }
 }
 
 impl Scenario {

@@ -1,5 +1,7 @@
 //! From the text of a scenario to a checked [`Scenario`].
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tessa_path::Policy;
@@ -8,6 +10,7 @@ use tessa_wire::IsdAs;
 use super::parse_event::RawEvent;
 use super::{FlowSpec, LoadSpec, PolicyRule, RateStep, Scenario};
 use crate::input::{Entries, InputError, Source, Spanned, likely};
+use crate::load::NUMBERED_FROM;
 use crate::topology::{Network, Topology};
 
 /// A week.
@@ -53,6 +56,10 @@ struct RawFlow {
     from: Spanned<IsdAs>,
     to: Spanned<IsdAs>,
     messages_per_s: Spanned<f64>,
+    from_endpoint: Option<Spanned<u32>>,
+    to_endpoint: Option<Spanned<u32>>,
+    bytes: Option<Spanned<u32>>,
+    protected: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -118,7 +125,7 @@ fn load(
     let rate = |name, value| Ok(source.optional(name, value, 0.0, MAX_RATE)?.unwrap_or(0.0));
     let peers = source.optional("peers_per_endpoint", &raw.peers_per_endpoint, 0, 1000)?;
     let same_domain = source.optional("same_domain", &raw.same_domain, 0.0, 1.0)?;
-    Ok(LoadSpec {
+    let load = LoadSpec {
         messages_per_s: rate("messages_per_s", &raw.messages_per_s)?,
         steps,
         peers_per_endpoint: peers.unwrap_or(default.peers_per_endpoint),
@@ -127,7 +134,20 @@ fn load(
         sizes: raw.sizes.as_ref().map_or(Ok(default.sizes), |raw| sizes(source, raw))?,
         lookups_per_s: rate("lookups_per_s", &raw.lookups_per_s)?,
         flows: flows.collect::<Result<_, _>>()?,
-    })
+    };
+    let mut with_short = BTreeSet::new();
+    for (flow, raw) in load.flows.iter().zip(raw.flows.iter().flatten()) {
+        if load.shortest_of(flow) < NUMBERED_FROM
+            && !with_short.insert((flow.from, flow.to, flow.endpoints))
+        {
+            let message = format!(
+                "this flow and an earlier one between the same endpoints both have messages under \
+                 {NUMBERED_FROM} bytes, which cannot be told apart; make them one, or set `bytes`"
+            );
+            return Err(source.at(&raw.to, message));
+        }
+    }
+    Ok(load)
 }
 
 fn sizes(
@@ -148,17 +168,30 @@ fn sizes(
 }
 
 fn flow(source: Source, raw: &RawFlow, topology: &Topology) -> Result<FlowSpec, InputError> {
-    for end in [&raw.from, &raw.to] {
-        if network(source, end, topology)?.endpoints == 0 {
+    let place = |end: &Spanned<IsdAs>, key, number| {
+        let endpoints = network(source, end, topology)?.endpoints;
+        if endpoints == 0 {
             let message = format!("{} has no endpoints; give it some in the topology", end.value);
             return Err(source.at(end, message));
         }
-    }
+        Ok(source.optional(key, number, 1, endpoints)?.map_or(0, |number| number - 1))
+    };
+    let endpoints = [
+        place(&raw.from, "from_endpoint", &raw.from_endpoint)?,
+        place(&raw.to, "to_endpoint", &raw.to_endpoint)?,
+    ];
     if raw.from.value == raw.to.value {
         return Err(source.at(&raw.to, "a flow joins two different networks"));
     }
     let messages_per_s = source.within("messages_per_s", &raw.messages_per_s, 0.0, MAX_RATE)?;
-    Ok(FlowSpec { from: raw.from.value, to: raw.to.value, messages_per_s })
+    Ok(FlowSpec {
+        from: raw.from.value,
+        to: raw.to.value,
+        endpoints,
+        messages_per_s,
+        bytes: source.optional("bytes", &raw.bytes, 0, MAX_MESSAGE)?,
+        protected: raw.protected.unwrap_or(false),
+    })
 }
 
 fn policy(source: Source, raw: &RawPolicy, topology: &Topology) -> Result<PolicyRule, InputError> {
@@ -213,6 +246,13 @@ mod tests {
     }
 
     #[test]
+    fn the_scenarios_that_come_with_the_lab_are_valid() {
+        let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios")).unwrap();
+        let read = folder.map(|file| Scenario::load_either(&file.unwrap().path()).unwrap());
+        assert!(read.count() > 1);
+    }
+
+    #[test]
     fn the_first_matching_policy_applies() {
         let rules =
             "policies: [{networks: [1-ff00:1:2], acl: ['+']}, {networks: [1-0], acl: ['-']}]";
@@ -237,6 +277,10 @@ mod tests {
             ("load: 5", "`key: value` pairs"),
             ("load: {sizes: {1: 0.5, 2: 0.2}}", "add up to 0.700"),
             ("load: {flows: [{from: 1-ff00:1:1, to: 9-9, messages_per_s: 1}]}", "9-9 matches no"),
+            (
+                "load: {flows: [&f {from: 1-ff00:1:1, to: 1-ff00:1:2, messages_per_s: 1, bytes: 3}, *f]}",
+                "cannot be told apart",
+            ),
             ("policies: [{networks: [7-0], acl: ['+']}]", "7-0 matches no"),
             ("policies: [{networks: [1-0], acl: ['- 2']}]", "no default"),
             ("events: [{at_s: 1, do: cutt, link: any}]", "mean `cut`?"),

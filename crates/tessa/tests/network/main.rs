@@ -10,6 +10,7 @@ mod grants;
 mod harness;
 mod joining;
 mod launcher;
+mod lines;
 mod machines;
 mod messages;
 mod operations;

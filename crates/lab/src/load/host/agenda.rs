@@ -66,7 +66,7 @@ mod tests {
 
     #[test]
     fn every_message_of_every_flow_comes_once_and_in_order() {
-        let schedule = Schedule::new(&Scenario::built_in());
+        let schedule = Schedule::new(&Scenario::built_in(), []);
         let cursors =
             [0.0, 0.5, 40.0, 30_000.0].map(|rate| schedule.cursor(rate as u32, rate, true));
         let flows = cursors.map(|mut cursor| (schedule.next(&mut cursor), cursor));

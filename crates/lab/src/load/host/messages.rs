@@ -26,8 +26,10 @@ pub struct Messages<'a> {
     /// By tag; `free` lists the tags that are not in use.
     flights: Vec<Flight>,
     free: Vec<usize>,
-    /// By the receiving endpoint and the sender.
+    /// By the receiving endpoint and the sender: the first flow between them.
     incoming: HashMap<(u16, Address), u32>,
+    /// Each further flow between two endpoints, after their first.
+    twins: Vec<(u32, u32)>,
     scratch: Vec<u8>,
     /// How many messages had a part sent again.
     pub resent: u64,
@@ -70,6 +72,11 @@ const MAX_FAILURE_TRAILS: u32 = 4;
 
 impl<'a> Messages<'a> {
     pub fn new(duty: &'a Duty) -> Messages<'a> {
+        let (mut incoming, mut twins) = (HashMap::default(), Vec::new());
+        for route in &duty.incoming {
+            let first = *incoming.entry((route.local, route.peer_address())).or_insert(route.flow);
+            twins.extend((first != route.flow).then_some((first, route.flow)));
+        }
         Messages {
             duty,
             start: 0,
@@ -81,7 +88,8 @@ impl<'a> Messages<'a> {
             agenda: Agenda::new(&duty.schedule, Vec::new()),
             flights: Vec::new(),
             free: Vec::new(),
-            incoming: duty.incoming.iter().map(|r| ((r.local, r.peer_address()), r.flow)).collect(),
+            incoming,
+            twins,
             scratch: Vec::new(),
             resent: 0,
             longest: 0,
@@ -234,10 +242,13 @@ impl<'a> Messages<'a> {
     pub fn delivered(&mut self, start: Nanos, delivery: &Delivery, pen: &mut Pen) {
         let Delivery { to, from, body, .. } = delivery;
         let after = now().saturating_sub(start);
-        let check = |&flow| {
+        let check = |flow| {
             (flow, content::check(&self.duty.schedule, flow, after, body, &mut self.scratch))
         };
-        let note = match self.incoming.get(&(*to, *from)).map(check) {
+        let first = self.incoming.get(&(*to, *from)).copied();
+        let twins = self.twins.iter().filter(|(of, _)| Some(*of) == first).map(|(_, twin)| *twin);
+        let mut checked = first.into_iter().chain(twins).map(check);
+        let note = match checked.find(|(_, arrival)| *arrival != Arrival::Damaged) {
             Some((flow, Arrival::Numbered(Due { seq, after }))) => {
                 Note::Fact(Fact::Deliver { flow, seq, due: start + after })
             }

@@ -16,7 +16,8 @@ pub struct Sessions<'a> {
     duty: &'a Duty,
     /// Each with the time from which it may be tried.
     waiting: VecDeque<(Nanos, Route)>,
-    trying: HashMap<(u16, Address), Route>,
+    /// Flows between the same endpoints share a session.
+    trying: HashMap<(u16, Address), Vec<Route>>,
     connected: usize,
     last_failure: Option<String>,
     /// When progress is told next; `None` once all has been told.
@@ -53,8 +54,11 @@ impl<'a> Sessions<'a> {
         while self.trying.len() < AT_ONCE
             && let Some((_, route)) = self.waiting.pop_front_if(|(from, _)| *from <= t)
         {
-            self.trying.insert((route.local, route.peer_address()), route);
-            driver.connect(route.local, route.peer_address());
+            let flows = self.trying.entry((route.local, route.peer_address())).or_default();
+            flows.push(route);
+            if flows.len() == 1 {
+                driver.connect(route.local, route.peer_address());
+            }
         }
         let connected = self.waiting.is_empty() && self.trying.is_empty();
         // A flow has its paths once no wider lookup for them is under way.
@@ -76,12 +80,12 @@ impl<'a> Sessions<'a> {
     }
 
     pub fn ended(&mut self, t: Nanos, from: u16, to: Address, result: Result<(), NotSent>) {
-        let Some(route) = self.trying.remove(&(from, to)) else { return };
+        let Some(routes) = self.trying.remove(&(from, to)) else { return };
         match result {
-            Ok(()) => self.connected += 1,
+            Ok(()) => self.connected += routes.len(),
             Err(why) => {
                 self.last_failure = Some(format!("no session with {to}: {why}"));
-                self.waiting.push_back((t + PAUSE, route));
+                self.waiting.extend(routes.into_iter().map(|route| (t + PAUSE, route)));
             }
         }
     }
