@@ -31,6 +31,8 @@ pub struct Link {
     pub ends: [IsdAs; 2],
     /// Their interfaces. 0 stands for the network's lowest number not yet used.
     pub ids: [IfId; 2],
+    /// The tags of their routers. 0 says nothing.
+    pub routers: [u16; 2],
     /// What the second end is to the first.
     pub kind: LinkTo,
     /// Its MTU.
@@ -42,7 +44,7 @@ pub struct Link {
 impl Link {
     /// A link on which `b` is `kind` to `a`.
     pub fn new(a: IsdAs, b: IsdAs, kind: LinkTo) -> Link {
-        Link { ends: [a, b], ids: [0, 0], kind, mtu: 1472, latency_us: 0 }
+        Link { ends: [a, b], ids: [0, 0], routers: [0, 0], kind, mtu: 1472, latency_us: 0 }
     }
 
     /// A link between two cores.
@@ -63,6 +65,11 @@ impl Link {
     /// The same with these interface numbers.
     pub fn ids(self, a: IfId, b: IfId) -> Link {
         Link { ids: [a, b], ..self }
+    }
+
+    /// The same on these routers.
+    pub fn routers(self, a: u16, b: u16) -> Link {
+        Link { routers: [a, b], ..self }
     }
 
     /// The same with this latency.
@@ -104,14 +111,20 @@ impl Net {
     /// The networks that `links` name, with certificates issued at `now`.
     pub fn at(links: &[Link], now: Wall) -> Net {
         let mut ports: BTreeMap<IsdAs, Vec<(Port, LinkTo)>> = BTreeMap::new();
-        for &Link { ends, ids, kind, mtu, latency_us } in links {
+        for &Link { ends, ids, routers, kind, mtu, latency_us } in links {
             let ids = [0, 1].map(|end| {
                 let used = ports.entry(ends[end]).or_default();
                 (ids[end].max(1)..).find(|&id| used.iter().all(|(port, _)| port.id != id)).unwrap()
             });
             for (near, far, to) in [(0, 1, kind), (1, 0, kind.reversed())] {
-                let port =
-                    Port { id: ids[near], neighbour: ends[far], remote: ids[far], mtu, latency_us };
+                let port = Port {
+                    id: ids[near],
+                    router: routers[near],
+                    neighbour: ends[far],
+                    remote: ids[far],
+                    mtu,
+                    latency_us,
+                };
                 ports.entry(ends[near]).or_default().push((port, to));
             }
         }

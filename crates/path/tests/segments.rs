@@ -21,8 +21,8 @@ const OTHER: IsdAs = IsdAs::new(1, 0x113);
 
 fn net() -> Net {
     Net::new(&[
-        Link::child(CORE, MIDDLE).ids(1, 41).latency_ms(2),
-        Link { mtu: 1400, ..Link::child(MIDDLE, LEAF).ids(42, 7).latency_ms(3) },
+        Link::child(CORE, MIDDLE).ids(1, 41).routers(5, 6).latency_ms(2),
+        Link { mtu: 1400, ..Link::child(MIDDLE, LEAF).ids(42, 7).routers(7, 0).latency_ms(3) },
         Link::child(MIDDLE, OTHER).ids(43, 8),
         Link::peer(MIDDLE, OTHER).ids(44, 9).latency_ms(5),
     ])
@@ -55,6 +55,8 @@ fn a_segment_says_what_its_networks_put_in() {
     assert_eq!(segment.to_string(), "1-272 1>41 1-273 42>7 1-274");
     assert_eq!((segment.latency_us(), segment.mtu()), (5000, 1400));
     assert_eq!(segment.expiry(), net.now + Duration::from_secs(6 * 3600));
+    let routers = segment.hops().iter().map(|hop| [hop.ingress_router, hop.egress_router]);
+    assert_eq!(routers.collect::<Vec<_>>(), [[0, 5], [6, 7], [0, 0]]);
     let [peer] = segment.peers(1).collect::<Vec<_>>()[..] else { panic!("one peer") };
     assert_eq!((peer.isd_as, peer.ingress, peer.remote), (OTHER, 44, 9));
     assert_eq!(segment.peer_latency_us(1, 44), 5000);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use tessa_clock::{Mono, Now, Wall};
 use tessa_config::{Interface, Member};
 use tessa_path::{Extender, Port, Segment};
@@ -80,7 +81,22 @@ impl Local {
 /// One of a member's links, as its entries describe it.
 pub fn port(member: &Member, link: &Interface) -> Port {
     let latency_us = member.settings.latency(link.id).as_micros().try_into().unwrap_or(u32::MAX);
-    Port { id: link.id, neighbour: link.isd_as, remote: link.remote_id, mtu: link.mtu, latency_us }
+    let router = member.topology.router_of(link.id).map_or(0, |router| tag(&router.name));
+    Port {
+        id: link.id,
+        router,
+        neighbour: link.isd_as,
+        remote: link.remote_id,
+        mtu: link.mtu,
+        latency_us,
+    }
+}
+
+/// A router's tag follows from its name, so that it outlasts changes to links and other routers.
+/// Two routers that happen to share one are merely taken to fail together.
+fn tag(name: &str) -> u16 {
+    let hash = digest(&SHA256, name.as_bytes());
+    u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]]).max(1)
 }
 
 /// Whether others would accept what this replica signs now.

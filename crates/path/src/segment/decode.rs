@@ -148,10 +148,14 @@ impl Entry {
             least_exp_time = least_exp_time.min(peer.exp_time);
         }
         let latency = latency_info(body.bytes(6))?;
+        let routers = repeated(body.bytes(6), ROUTERS).last().transpose()?;
+        let routers = Record::<2>::read(routers.unwrap_or_default())?;
         let hop = Hop {
             isd_as,
             ingress,
             egress,
+            ingress_router: routers.number(1)?,
+            egress_router: routers.number(2)?,
             exp_time,
             mac,
             beta,
@@ -225,6 +229,7 @@ pub(super) fn link_latency_us(body: &[u8], interface: IfId) -> u32 {
     latency.and_then(|latency| look_up(latency, INTER, interface)).unwrap_or(0)
 }
 
+const ROUTERS: u64 = 1000;
 const INTRA: u64 = 1;
 const INTER: u64 = 2;
 

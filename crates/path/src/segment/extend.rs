@@ -17,6 +17,8 @@ use super::{EXP_TIME_UNIT, Malformed, Segment, next_beta};
 pub struct Port {
     /// Its number.
     pub id: IfId,
+    /// The tag of its router, or 0.
+    pub router: u16,
     /// The network at the far end.
     pub neighbour: IsdAs,
     /// The far end's number. Only peer entries carry it.
@@ -106,6 +108,7 @@ impl Extender<'_> {
         let contents = Contents {
             key_id: self.signer.key_id(),
             mac: self.hop_key.mac(beta, timestamp, exp_time, id(ingress), id(egress)),
+            routers: routers(ingress, egress),
             mtu: self.mtu,
             ingress_mtu: ingress.map_or(0, |port| port.mtu),
             latency_us: egress.map_or(0, |port| port.latency_us),
@@ -163,6 +166,9 @@ impl Extender<'_> {
             mtu: self.mtu.into(),
             extensions: Some(pb::PathSegmentExtensions {
                 static_info: Some(pb::StaticInfoExtension { latency: Some(latency) }),
+                routers: Some(routers(ingress, egress).map(u32::from))
+                    .filter(|tags| *tags != [0; 2])
+                    .map(|[ingress, egress]| pb::RouterExtension { ingress, egress }),
             }),
         })
     }
@@ -189,4 +195,8 @@ impl Extender<'_> {
         let tail = pb::PathSegment { segment_info: Bytes::new(), as_entries: vec![entry] };
         Ok(Segment::decode(&[earlier, &tail.encode_to_vec()].concat())?)
     }
+}
+
+fn routers(ingress: Option<&Port>, egress: Option<&Port>) -> [u16; 2] {
+    [ingress, egress].map(|port| port.map_or(0, |port| port.router))
 }

@@ -50,6 +50,11 @@ pub struct Hop {
     pub ingress: IfId,
     /// Where it went out; 0 at the end of a terminated segment.
     pub egress: IfId,
+    /// A tag for the router of `ingress`: the same for all of this network's links on that router.
+    /// 0 if the entry does not say.
+    pub ingress_router: u16,
+    /// Likewise for `egress`.
+    pub egress_router: u16,
     /// The hop field's lifetime, in SCION's units.
     pub exp_time: u8,
     /// The hop field's authenticator.

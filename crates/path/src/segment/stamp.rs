@@ -17,6 +17,7 @@ pub struct Stamp(pub u64);
 pub(super) struct Contents<'a> {
     pub key_id: &'a [u8],
     pub mac: [u8; 6],
+    pub routers: [u16; 2],
     pub mtu: u16,
     pub ingress_mtu: u16,
     pub latency_us: u32,
@@ -34,6 +35,7 @@ impl Stamp {
         let before = before.map_or(0, |hop| nonce(segment.slice(hop.signature)));
         bytes.extend_from_slice(&before.to_be_bytes());
         bytes.extend_from_slice(&contents.mac);
+        bytes.extend_from_slice(contents.routers.map(u16::to_be_bytes).as_flattened());
         bytes.extend_from_slice(&contents.mtu.to_be_bytes());
         bytes.extend_from_slice(&contents.ingress_mtu.to_be_bytes());
         bytes.extend_from_slice(&contents.latency_us.to_be_bytes());
@@ -55,6 +57,7 @@ impl Segment {
         let contents = Contents {
             key_id: self.key_id(index),
             mac: hop.mac,
+            routers: [hop.ingress_router, hop.egress_router],
             mtu: hop.mtu,
             ingress_mtu: hop.ingress_mtu,
             latency_us: hop.latency_us,
