@@ -106,7 +106,7 @@ impl Beaconing {
         let (Some(link), Some(kind)) = (from.interface, message.kind) else { return };
         let collector = self.collector.as_mut().filter(|_| from.peer == Peer::Neighbour(link));
         match (kind, collector) {
-            (Kind::Hello(hello), _) => self.greetings.on_hello(link, hello),
+            (Kind::Hello(hello), _) => self.greetings.on_hello(cx, from.peer, link, hello),
             (Kind::Subscribe(subscribe), _) => {
                 self.supply.on_subscribe(cx, from.peer, link, subscribe.digest)
             }
@@ -176,6 +176,7 @@ impl Module for Beaconing {
                 self.on_upstream_changed(cx, sender.peer, true);
             }
             Event::Gone(peer) => {
+                self.greetings.on_gone(cx, *peer);
                 self.supply.on_gone(*peer);
                 self.on_upstream_changed(cx, *peer, false);
             }
@@ -193,6 +194,7 @@ impl Module for Beaconing {
             Event::SignerChanged => self.on_signer_changed(cx),
             Event::Reloaded => {
                 self.local = Local::new(&cx.member);
+                self.greetings.judge(cx);
                 self.supply.review_all(cx, &self.local);
                 self.collector
                     .iter_mut()

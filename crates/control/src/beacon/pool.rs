@@ -14,7 +14,7 @@ use tessa_wire::IfId;
 use super::held::Held;
 use super::local::{Local, wake_for};
 use super::rekey::Rekeying;
-use super::route::{Route, Terms};
+use super::route::{Route, Step, Terms};
 use super::select::{Candidate, select};
 use crate::replica::Cx;
 
@@ -396,10 +396,9 @@ impl Entry {
     }
 
     fn is_blocked(&self, cx: &Cx) -> bool {
-        self.route.steps().iter().any(|step| {
-            let state = cx.store.link_states().get(step.isd_as);
-            state.is_some_and(|state| state.is_down(step.ingress) || state.is_down(step.egress))
-        })
+        let is_down = |step: &Step, id| cx.store.link_states().is_down(step.isd_as, id);
+        cx.links.disputed.contains(&self.ingress())
+            || self.route.steps().iter().any(|s| is_down(s, s.ingress) || is_down(s, s.egress))
     }
 
     fn standing(&self, cx: &Cx, local: &Local) -> Standing {

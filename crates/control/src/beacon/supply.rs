@@ -320,13 +320,14 @@ impl Subscriber {
 
     fn answer(&mut self, cx: &Cx, local: &Local, count: usize, counters: &mut Counters) -> Beacons {
         let mut answer = Beacons::default();
+        let is_disputed = cx.links.disputed.contains(&self.egress);
         for route in self.wants.drain(..count) {
             let stored_as = if route.steps().len() == 1 {
                 route.id()
             } else {
                 route.clone().leaving_by(0).id()
             };
-            let offered = self.offered.get(&stored_as);
+            let offered = self.offered.get(&stored_as).filter(|_| !is_disputed);
             let beacon =
                 offered.filter(|(segment, _)| is_trusted(cx, segment)).and_then(|(segment, _)| {
                     if segment.is_beacon() {

@@ -218,7 +218,8 @@ impl OwnLinks {
                     continue;
                 }
                 survey.probed.extend(router.is_doubted().then_some(id));
-                match link.find(id, router, now < self.starting_until, now) {
+                let found = link.find(id, router, now < self.starting_until, now);
+                match if cx.links.disputed.contains(&id) { Finding::Down } else { found } {
                     Finding::Up(at) => {
                         let from = link.damping.on_up(now, || is_needed(cx, id));
                         let is_old = now >= at + UP_COUNTS_FOR;

@@ -20,6 +20,8 @@ pub(super) const FRESH_FOR: Duration = Duration::from_millis(3_300);
 pub(crate) struct LinkView {
     pub(super) up: BTreeSet<IfId>,
     pub(super) probed: BTreeSet<IfId>,
+    /// Links whose far end declares another type than ours. They count as down.
+    pub disputed: BTreeSet<IfId>,
     pub(super) clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub(super) clock_was_off: bool,

@@ -31,7 +31,7 @@ impl Neighbours {
     }
 
     /// The speaker wants a connection over every link that is up, except peering links, and over
-    /// every link that only a connection can show to be up. A link that has just become a peering
+    /// every link that only a connection can show to be up or agreed on. A link that has just become a peering
     /// link is dialled too, and at once: after a quick restart nothing else would tell its far end.
     pub fn choose(&mut self, cx: &mut Cx) {
         let mut wanted: Vec<(IfId, IsdAs, LinkTo)> = (cx.member.topology.interfaces())
@@ -39,7 +39,8 @@ impl Neighbours {
                 cx.watches_links
                     && ((link.link_to != LinkTo::Peer || self.upstream.contains(&link.id))
                         && cx.links.is_up(link.id)
-                        || cx.links.is_probed(link.id))
+                        || cx.links.is_probed(link.id)
+                        || cx.links.disputed.contains(&link.id))
             })
             .map(|link| (link.id, link.isd_as, link.link_to))
             .collect();

@@ -2,6 +2,8 @@
 //! true topology.
 
 #[cfg(test)]
+mod link_types;
+#[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
