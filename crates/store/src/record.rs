@@ -66,7 +66,7 @@ pub(crate) struct Key {
     pub kind: Kind,
     /// The last signer. For trust material, its place in the order in which it verifies.
     pub owner: IsdAs,
-    id: [u8; 16],
+    pub id: [u8; 16],
 }
 
 /// A record without its body. Of two with one key, the greater rank wins.

@@ -30,11 +30,19 @@ pub struct Quotas {
     pub down: usize,
     /// Unexpired withdrawals by one member.
     pub withdrawals: usize,
+    /// Their size together.
+    pub withdrawal_bytes: usize,
 }
 
 impl Default for Quotas {
     fn default() -> Quotas {
-        Quotas { beacons: 16_384, own: 65_536, down: 256, withdrawals: 8_192 }
+        Quotas {
+            beacons: 16_384,
+            own: 65_536,
+            down: 256,
+            withdrawals: 8_192,
+            withdrawal_bytes: 4 << 20,
+        }
     }
 }
 
@@ -178,8 +186,21 @@ impl Table {
             if count > limit {
                 return Err(Refused::Quota { registrant, limit });
             }
+            let limit = quotas.withdrawal_bytes;
+            if kind == Kind::Withdrawal && self.withdrawal_bytes(registrant, records) > limit {
+                return Err(Refused::Bytes { registrant, limit });
+            }
         }
         Ok(())
+    }
+
+    /// The size of a member's withdrawals once `records` are in.
+    fn withdrawal_bytes(&self, owner: IsdAs, records: &[Record]) -> usize {
+        let [first, last] =
+            [0, 0xff].map(|byte| Key { kind: Kind::Withdrawal, owner, id: [byte; 16] });
+        let is_new = |key: Key| (first..=last).contains(&key) && !self.slots.contains_key(&key);
+        let added = records.iter().filter(|it| is_new(it.head().key)).map(|it| it.body().len());
+        self.slots.range(first..=last).map(|(_, slot)| slot.bytes).chain(added).sum()
     }
 
     /// Takes `record` unless it is outdated or withdrawn. Returns the segments that it withdraws.

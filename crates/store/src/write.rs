@@ -31,6 +31,14 @@ pub enum Refused {
         /// The quota.
         limit: usize,
     },
+    /// A registrant's withdrawals would be too large.
+    #[error("{registrant} may have at most {limit} bytes of withdrawals here")]
+    Bytes {
+        /// Whose quota.
+        registrant: IsdAs,
+        /// The quota.
+        limit: usize,
+    },
     /// Too much is waiting for disks or siblings.
     #[error("too many records are waiting to be saved")]
     Busy,

@@ -71,6 +71,24 @@ fn a_quota_refuses_at_the_door_but_not_between_siblings() {
 }
 
 #[test]
+fn withdrawals_are_limited_by_size_for_each_member() {
+    let mut cluster = Cluster::new(1);
+    let (now, version) = (cluster.now, cluster.segment(0).version());
+    let mut put = |by, number: u128| {
+        let item =
+            |index: u128| (tessa_path::SegmentId((number << 16 | index).to_be_bytes()), version);
+        let items: Vec<_> = (0..Withdrawal::MAX_ITEMS as u128).map(item).collect();
+        let expiry = now.wall + Duration::from_secs(3_600);
+        let signed = Withdrawal::sign_items(cluster.net.signer(leaf(by)), &items, expiry, now.wall);
+        let record = Record::Withdrawal(cluster.net.verify(signed[0].clone()));
+        cluster.store(0).put(vec![record], now).err()
+    };
+    let refused = (0..120).find_map(|number| put(0, number));
+    assert_eq!(refused, Some(Refused::Bytes { registrant: leaf(0), limit: 4 << 20 }));
+    assert_eq!(put(1, 0), None);
+}
+
+#[test]
 fn an_expired_segment_is_deleted_only_by_a_confirmed_clock() {
     let mut cluster = Cluster::new(3);
     cluster.net.lifetime = Duration::from_secs(15);
