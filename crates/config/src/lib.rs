@@ -18,6 +18,7 @@ mod settings;
 mod topology;
 mod topology_json;
 mod unique;
+mod zone;
 
 use std::path::{Path, PathBuf};
 

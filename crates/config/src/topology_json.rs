@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use crate::unique::unique;
-use crate::{Bfd, Interface, PortRange, Router, Service, Topology};
+use crate::{Bfd, Interface, PortRange, Router, Service, Topology, zone};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,13 +52,18 @@ enum Attribute {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ServiceJson {
+    #[serde(deserialize_with = "zone::address")]
     addr: SocketAddr,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RouterJson {
+    #[serde(deserialize_with = "zone::address")]
     internal_addr: SocketAddr,
+    // SCION has retired this key, and still reads files that have it.
+    #[serde(default, skip_serializing, rename = "ctrl_addr")]
+    _ctrl_addr: IgnoredAny,
     #[serde(deserialize_with = "unique")]
     interfaces: BTreeMap<IfId, InterfaceJson>,
 }
@@ -74,6 +79,9 @@ struct InterfaceJson {
     remote_interface_id: Option<IfId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bfd: Option<Bfd>,
+    // Retired too.
+    #[serde(default, skip_serializing, rename = "bandwidth")]
+    _bandwidth: IgnoredAny,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +91,7 @@ struct UnderlayJson {
     _provider: Option<Provider>,
     /// `IP:PORT`, or `:PORT` for any address.
     local: String,
+    #[serde(deserialize_with = "zone::address")]
     remote: SocketAddr,
 }
 
@@ -94,7 +103,7 @@ enum Provider {
 
 impl UnderlayJson {
     fn local(&self) -> Option<SocketAddr> {
-        let Some(port) = self.local.strip_prefix(':') else { return self.local.parse().ok() };
+        let Some(port) = self.local.strip_prefix(':') else { return zone::parse(&self.local) };
         let any = match self.remote {
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -154,12 +163,20 @@ impl From<Topology> for TopologyJson {
                 mtu: i.mtu,
                 remote_interface_id: Some(i.remote_id).filter(|id| *id != 0),
                 bfd: Some(i.bfd).filter(|bfd| *bfd != Bfd::default()),
+                _bandwidth: IgnoredAny,
             };
             (i.id, json)
         };
         let router = |router: Router| {
             let interfaces = router.interfaces.into_iter().map(interface).collect();
-            (router.name, RouterJson { internal_addr: router.internal_addr, interfaces })
+            (
+                router.name,
+                RouterJson {
+                    internal_addr: router.internal_addr,
+                    _ctrl_addr: IgnoredAny,
+                    interfaces,
+                },
+            )
         };
         let replica = |replica: Service| (replica.name, ServiceJson { addr: replica.addr });
         TopologyJson {

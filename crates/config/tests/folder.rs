@@ -40,6 +40,27 @@ fn a_stock_topology_loads_and_survives_saving() {
 }
 
 #[test]
+fn retired_keys_are_skipped() {
+    let old = TOPOLOGY
+        .replace(r#""interfaces""#, r#""ctrl_addr": "127.0.0.3:31001", "interfaces""#)
+        .replace(r#""mtu": 1280"#, r#""mtu": 1280, "bandwidth": 1000"#);
+    assert_eq!(load(&old, "{}").unwrap().topology, load(TOPOLOGY, "{}").unwrap().topology);
+}
+
+#[test]
+fn a_zone_may_name_an_interface_of_this_machine_or_of_another() {
+    for (zone, index) in [("lo", "%1"), ("7", "%7"), ("elsewhere0", "")] {
+        let text = TOPOLOGY
+            .replace("\":50000", &format!("\"[fe80::1%{zone}]:50000"))
+            .replace("127.0.0.5", &format!("[fe80::2%{zone}]"));
+        let topology = load(&text, "{}").unwrap().topology;
+        let link = topology.interface(41).unwrap();
+        assert_eq!(link.local.to_string(), format!("[fe80::1{index}]:50000"));
+        assert_eq!(link.remote.to_string(), format!("[fe80::2{index}]:50000"));
+    }
+}
+
+#[test]
 fn a_file_saved_on_windows_reads_the_same() {
     let windows = format!("\u{feff}{}", TOPOLOGY.replace('\n', "\r\n"));
     assert_eq!(load(&windows, "{}").unwrap().topology, load(TOPOLOGY, "{}").unwrap().topology);

@@ -3,6 +3,7 @@
 //! A policy fails closed. One that cannot be read whole is refused, never partly applied.
 
 mod acl;
+mod file;
 mod predicate;
 mod sequence;
 #[cfg(test)]
@@ -10,11 +11,11 @@ mod tests;
 
 use std::sync::Arc;
 
-use serde::Deserialize;
 use tessa_wire::{IfId, IsdAs};
 
 use self::acl::Acl;
 pub(crate) use self::acl::Direction;
+use self::file::{File, Rules};
 use self::sequence::Sequence;
 use crate::PathHop;
 
@@ -69,6 +70,20 @@ pub enum PolicyError {
     /// The text sets no rule, as when a file was cut short.
     #[error("the policy has neither acl nor sequence; to allow every path, write acl: [\"+\"]")]
     Empty,
+    /// The text has named policies, and none of them is the obvious one.
+    #[error("the file has the policies {0:?}; choose one, as in FILE#NAME")]
+    WhichOne(Vec<String>),
+    /// The policy that was chosen, or one that it extends, is not in the text.
+    #[error("no policy is named {name:?}; the file has {known:?}")]
+    NoSuchName {
+        /// The name that was asked for.
+        name: String,
+        /// The names there are.
+        known: Vec<String>,
+    },
+    /// Policies extend each other without end.
+    #[error("the policy {0:?} extends itself, or lies more than 32 deep")]
+    Circle(String),
     /// The text, the access list or the sequence is over its limit.
     #[error("{what} is over the limit of {limit}")]
     TooLarge {
@@ -105,50 +120,38 @@ pub enum PolicyError {
     Parenthesis(usize),
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a policy with the keys acl and sequence")]
-struct PolicyFile {
-    #[serde(default, deserialize_with = "present")]
-    acl: Option<Acl>,
-    #[serde(default, deserialize_with = "present")]
-    sequence: Option<Sequence>,
-}
-
-/// A key that is written must have a value: `acl:` alone does not mean "allow all".
-fn present<'de, D, T>(deserializer: D) -> Result<Option<T>, D::Error>
-where
-    D: serde::Deserializer<'de>,
-    T: Deserialize<'de>,
-{
-    let missing = || serde::de::Error::custom("this key has no value; give it one, or remove it");
-    Option::deserialize(deserializer)?.ok_or_else(missing).map(Some)
-}
-
 impl Policy {
     /// Builds a policy from access list entries (none: no access list) and a sequence.
     pub fn new<S: AsRef<str>>(acl: &[S], sequence: Option<&str>) -> Result<Policy, PolicyError> {
         let entries = acl.iter().map(|entry| entry.as_ref().parse());
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let acl = (!entries.is_empty()).then(|| Acl::try_from(entries)).transpose()?;
-        Ok(Policy::of(acl, sequence.map(str::parse).transpose()?))
+        let sequence = sequence.map(str::parse).transpose()?;
+        Ok(Policy::of(acl.map(Arc::new), sequence.map(Arc::new)))
     }
 
-    /// Reads a policy file's text, in YAML or JSON.
+    /// Reads a policy file's text, in YAML or JSON. Of named policies, it takes the only one that
+    /// no other extends.
     pub fn parse(text: &str) -> Result<Policy, PolicyError> {
+        Policy::parse_named(text, None)
+    }
+
+    /// As [`Policy::parse`], but takes the policy called `name` if one is given.
+    pub fn parse_named(text: &str, name: Option<&str>) -> Result<Policy, PolicyError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(PolicyError::TooLarge { what: "the size in bytes", limit: MAX_TEXT_BYTES });
         }
-        let file: Option<PolicyFile> = serde_saphyr::from_str(text.trim_start_matches('\u{feff}'))
+        let file: Option<File> = serde_saphyr::from_str(text.trim_start_matches('\u{feff}'))
             .map_err(|error| PolicyError::Syntax(error.to_string()))?;
-        match file {
-            None | Some(PolicyFile { acl: None, sequence: None }) => Err(PolicyError::Empty),
-            Some(PolicyFile { acl, sequence }) => Ok(Policy::of(acl, sequence)),
+        match file.unwrap_or_default().choose(name)? {
+            Rules { acl: None, sequence: None, .. } => Err(PolicyError::Empty),
+            Rules { acl, sequence, .. } => Ok(Policy::of(acl, sequence)),
         }
     }
 
-    fn of(acl: Option<Acl>, sequence: Option<Sequence>) -> Policy {
+    fn of(acl: Option<Arc<Acl>>, sequence: Option<Arc<Sequence>>) -> Policy {
         let sequence = sequence.filter(|sequence| !sequence.is_blank());
-        Policy { acl: acl.map(Arc::new), sequence: sequence.map(Arc::new) }
+        Policy { acl, sequence }
     }
 
     /// Whether a path with these hops is allowed, and if not, why.

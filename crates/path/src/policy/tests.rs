@@ -101,6 +101,21 @@ fn files_are_read_as_people_save_them() {
 }
 
 #[test]
+fn a_named_policy_takes_what_it_lacks_from_the_last_that_it_extends() {
+    let list = "- main:\n    extends:\n    - one\n    - two\n    - three\n\n\
+                - one:\n    acl: ['- 1', '+']\n\
+                - two:\n    sequence: 0* 2\n\
+                - three:\n    extends: [one]\n    acl:\n    - '- 3'\n    - +\n";
+    let map = r#"{"main": {"extends": ["one", "two"], "acl": ["- 3", "+"]},
+                  "one": {"acl": ["- 1", "+"]}, "two": {"sequence": "0* 2"}}"#;
+    for text in [list, map] {
+        assert_eq!(Policy::parse(text), Policy::new(&["- 3", "+"], Some("0* 2")));
+        assert_eq!(Policy::parse_named(text, Some("one")), Policy::new(&["- 1", "+"], None));
+    }
+    assert!(Policy::parse_named("acl: ['+']", Some("strict")).is_err());
+}
+
+#[test]
 fn files_that_might_allow_too_much_are_refused() {
     for (text, cause) in [
         ("", "neither acl nor sequence"),
@@ -115,6 +130,16 @@ fn files_that_might_allow_too_much_are_refused() {
         ("acl: ['+']\nsequnce: '1*'", "line 2"),
         ("acl: ['-']\nacl: ['+']", "line 2"),
         ("acl: ['+']\nsequence:\n", "has no value"),
+        ("acll: ['- 3', '+']", "\"acll\" is neither"),
+        ("- acl: ['-']\n- acl: ['+']", "needs a name"),
+        ("acl: ['+']\nstrict: {acl: ['-']}", "needs a name"),
+        ("a: {acl: ['-']}\nb: {acl: ['+']}", "choose one"),
+        ("- a: {acl: ['-']}\n- a: {acl: ['+']}", "two policies"),
+        ("a: {acl: ['+'], extends: [b]}", "no policy is named \"b\""),
+        ("a: {extends: [b]}\nb: {acl: ['+'], extends: [b]}", "extends itself"),
+        ("a: {acl: ['+'], options: []}", "options"),
+        ("a: {acl: ['+'], sequence: }", "has no value"),
+        ("a: {}", "neither acl nor sequence"),
     ] {
         let error = Policy::parse(text).unwrap_err().to_string();
         assert!(error.contains(cause), "{text:?}: {error}");

@@ -14,10 +14,13 @@ pub const USUAL_PATHS: u16 = 50;
 /// How long to wait for path servers that are busy or silent.
 pub const USUAL_TIMEOUT_S: u16 = 8;
 
-/// The policy in a file; without one, the policy that allows all.
+/// The policy in `FILE`, or the one so named in `FILE#NAME`; without a file, the one that allows all.
 pub fn read_policy(file: Option<&Path>) -> Result<Policy> {
     let Some(file) = file else { return Ok(Policy::default()) };
-    Policy::parse(&tessa_config::read_text(file)?).with_context(|| file.display().to_string())
+    let named = file.to_str().filter(|_| !file.exists()).and_then(|text| text.rsplit_once('#'));
+    let (file, name) = named.map_or((file, None), |(file, name)| (Path::new(file), Some(name)));
+    let text = tessa_config::read_text(file)?;
+    Policy::parse_named(&text, name).with_context(|| file.display().to_string())
 }
 
 /// A client of the member's replicas that looks for as many as `paths`.
