@@ -11,13 +11,12 @@ use crate::replica::Cx;
 
 const FIRST_HOLD: Duration = Duration::from_millis(500);
 const LONGEST_HOLD: Duration = Duration::from_secs(32);
-/// The longest hold of a link that nothing else can stand in for.
-const HOLD_IF_NEEDED: Duration = Duration::from_secs(2);
 /// A link that stays up this long is forgiven.
 const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 
 /// One link's history. "Down" always counts at once. "Up" does too after a single failure; after
 /// each further one, it must first last twice as long as before, unless the link is needed.
+/// A needed link then flaps no faster than its routers can find it down.
 #[derive(Default)]
 pub(super) struct Damping {
     failures: u32,
@@ -48,8 +47,7 @@ impl Damping {
             None => Duration::ZERO,
         };
         let since = *self.up_since.get_or_insert(now);
-        let cut_short = now < since + hold && (self.called || is_needed());
-        since + if cut_short { hold.min(HOLD_IF_NEEDED) } else { hold }
+        if now >= since + hold || self.called || is_needed() { since } else { since + hold }
     }
 }
 

@@ -16,6 +16,7 @@ mod messages;
 mod operations;
 mod outside_faults;
 mod paths;
+mod replacement;
 mod replicas;
 mod reports;
 mod routers;

@@ -216,7 +216,7 @@ fn a_flapping_link_is_held_down() {
 }
 
 #[test]
-fn a_flapping_link_that_is_the_only_way_returns_within_seconds() {
+fn a_flapping_link_that_is_the_only_way_returns_within_two_seconds() {
     // D has one parent, and no path may leave a domain to get from A to B.
     for (member, interface) in [(D, 1), (A, 1)] {
         let mut script = Script::new();
@@ -227,7 +227,6 @@ fn a_flapping_link_that_is_the_only_way_returns_within_seconds() {
             script.world.end(cut);
             script.run_ms(2_000);
         }
-        script.run_ms(2_000);
         let to = if member == D { D } else { B };
         assert!(crosses(&script.look_up(A, None, to).unwrap(), member, interface), "{member}");
     }
