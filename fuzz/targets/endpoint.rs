@@ -13,33 +13,23 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tessa_clock::Now;
-use tessa_endpoint::{Engine, MAX_MESSAGE, Path, Request};
+use tessa_endpoint::{Engine, MAX_LABEL, MAX_MESSAGE, Path, Request};
 use tessa_fuzz::*;
 use tessa_trust::TrustStore;
-
-/// Stands in for the crate's own type, on which `packet` defines a method.
-#[derive(Clone, Copy)]
-enum Refusal {
-    UnknownSession,
-    NoEndpoint,
-    NotAllowed,
-    Untrusted,
-    Busy,
-}
 
 thread_local!(static RECEIVER: RefCell<(Engine, TrustStore, Now)> = RefCell::new(seeds()));
 
 libfuzzer_sys::fuzz_target!(init: RECEIVER.with(|_| {}), |bytes: &[u8]| {
     _ = (packet::Frame::parse(bytes), tunnel::Frame::parse(bytes.to_vec().into()));
-    if let Some((_, notes)) = packet::Note::parse_all(bytes) {
-        notes.for_each(|note| _ = note.numbers());
+    if let Some(receipt) = packet::Receipt::parse(bytes) {
+        receipt.notes().for_each(|note| _ = note.numbers());
     }
     RECEIVER.with_borrow_mut(|(engine, trust, now)| {
         *now = *now + Duration::from_micros(100);
         engine.receive(host(1), bytes, trust, *now);
         engine.advance(*now);
         engine.flush(*now, |_, _| {});
-        while engine.next_event().is_some() {}
+        while engine.next_event(now.mono).is_some() {}
     });
 });
 

@@ -34,18 +34,21 @@ mod paths;
 mod ranges;
 mod session;
 pub mod sim;
+mod status;
 
 pub use address::{Address, BadAddress, EndpointId};
 pub use driver::{Answer, Driver, HostOptions, OpenError, Pinger, Waker};
 pub use engine::{Engine, NumberTaken};
 pub use host::{
     Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, SendError,
+    SendOptions, Unsettled,
 };
 pub use message::{
-    Delivery, EndpointOptions, Event, MAX_MESSAGE, NotSent, Outcome, Refusal, Settled, SharedPath,
-    Stats, Submission, Token, Unknown,
+    Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE, Networks, NotSent,
+    Outcome, Refusal, Settled, SharedPath, Submission, Token, Unknown,
 };
 pub use packet::{Kind, Prefix};
 pub use paths::{Request, RouteKey};
+pub use status::{AvoidedLink, RouteStatus, Stats, Status};
 pub use tessa_path::{Path, Policy};
 pub use tessa_wire::IsdAs;

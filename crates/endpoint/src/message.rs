@@ -7,14 +7,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
 
 use crate::directory::NoPaths;
+use crate::packet::VERSION;
 use crate::{Address, EndpointId};
 
 /// The longest message: 16 MiB.
 pub const MAX_MESSAGE: usize = 16 << 20;
+/// The longest label: 1 KiB.
+pub const MAX_LABEL: usize = 1 << 10;
+/// No message is handed over later than this after its sender's deadline.
+pub const MAX_LATENESS: Duration = Duration::from_secs(2);
+
+/// Networks in the order of a path, each named once.
+pub type Networks = SmallVec<[IsdAs; 6]>;
 
 /// How an endpoint is set up.
 #[derive(Clone, Debug, Default)]
@@ -36,10 +45,22 @@ pub struct Submission {
     pub to: Address,
     /// At most [`MAX_MESSAGE`] bytes.
     pub body: Bytes,
+    /// At most [`MAX_LABEL`] bytes that travel with the body, such as its type or a reference.
+    pub label: Bytes,
     /// Comes back in the events about this message.
     pub tag: u64,
     /// How long to keep trying.
     pub timeout: Duration,
+    /// Whether it goes on two paths at once, which share as little as the topology allows.
+    pub protected: bool,
+}
+
+impl Submission {
+    /// One with no label, a tag of 0, the default timeout and no protection.
+    pub fn new(from: EndpointId, to: Address, body: impl Into<Bytes>) -> Submission {
+        let (body, label, timeout) = (body.into(), Bytes::new(), crate::DEFAULT_TIMEOUT);
+        Submission { from, to, body, label, tag: 0, timeout, protected: false }
+    }
 }
 
 /// Something that an application may want to know.
@@ -80,18 +101,21 @@ pub struct Delivery {
     pub from: Address,
     /// The contents.
     pub body: Bytes,
+    /// What its sender gave as its label.
+    pub label: Bytes,
+    /// The last moment at which it may be handed on. After that its sender may ask whether it
+    /// arrived, and act on a no.
+    pub limit: Mono,
+    /// The networks of the paths that it came by, both ends included, as its sender states them.
+    pub networks: Networks,
     /// What to acknowledge once the application has the message.
     pub token: Token,
 }
 
-/// Names a delivered message. Until it is acknowledged, the message counts against its endpoint's
-/// inbox.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Token {
-    pub(crate) session: u64,
-    pub(crate) message: u32,
-    pub(crate) endpoint: EndpointId,
-    pub(crate) len: u32,
+slotmap::new_key_type! {
+    /// Names a delivered message. Until it is answered, the message counts against its endpoint's
+    /// inbox.
+    pub struct Token;
 }
 
 /// The end of one send.
@@ -105,10 +129,20 @@ pub struct Settled {
     pub to: Address,
     /// What became of the message.
     pub outcome: Outcome,
+    /// When its timeout ran out, or would have.
+    pub deadline: Mono,
     /// Whether any part was sent more than once.
     pub resent: bool,
     /// Every path that a part of it was sent on, in the order of first use.
     pub paths: SmallVec<[SharedPath; 1]>,
+}
+
+impl Settled {
+    /// From when the message can no longer be handed over, so that the receiver's word that it
+    /// does not have it is final.
+    pub fn safe_from(&self) -> Mono {
+        self.deadline + MAX_LATENESS
+    }
 }
 
 /// What became of a message.
@@ -116,18 +150,21 @@ pub struct Settled {
 pub enum Outcome {
     /// The receiving application has it, once and intact.
     Acknowledged,
-    /// No byte of it left this host, so sending it again is safe.
+    /// The receiving application does not have it and never will, so sending it again is safe.
     NotSent(NotSent),
     /// It may or may not have been delivered. It will not be sent again.
     Unknown(Unknown),
 }
 
-/// Why a message never left.
+/// Why a message never left, or came back.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotSent {
     /// It is longer than [`MAX_MESSAGE`].
     #[error("the message has {0} bytes, and the limit is {MAX_MESSAGE}")]
     TooLarge(usize),
+    /// Its label is longer than [`MAX_LABEL`].
+    #[error("the label has {0} bytes, and the limit is {MAX_LABEL}")]
+    LabelTooLarge(usize),
     /// The host has no endpoint with the sender's number.
     #[error("the sending endpoint is closed")]
     Closed,
@@ -143,7 +180,7 @@ pub enum NotSent {
     /// The peer answered no handshake.
     #[error("the peer does not answer on any permitted path")]
     NoAnswer,
-    /// The peer declined the handshake.
+    /// The peer declined the handshake or the message.
     #[error("the peer declined: {0}")]
     Declined(Refusal),
     /// The peer's key does not check out.
@@ -154,25 +191,48 @@ pub enum NotSent {
     Busy,
 }
 
-/// Why a host declines a packet. The notice is unsigned, so it explains a failure but never causes
-/// one.
+/// Why a peer declines. Only its application's refusal is authenticated: the others explain a
+/// failure, but never cause one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// It does not know the session.
     #[error("it does not know the session")]
-    UnknownSession = 1,
+    UnknownSession,
     /// It has no such endpoint.
     #[error("its host has no endpoint with that number")]
-    NoEndpoint = 2,
+    NoEndpoint,
     /// The endpoint does not admit the sender's member.
     #[error("it does not admit this member")]
-    NotAllowed = 3,
+    NotAllowed,
     /// It cannot verify the sender's key.
     #[error("it cannot verify this member's signature")]
-    Untrusted = 4,
+    Untrusted,
     /// It takes no more sessions for now.
     #[error("it takes no more sessions for now")]
-    Busy = 5,
+    Busy,
+    /// It speaks another version of the message protocol.
+    #[error("it speaks version {0} of the message protocol, and this host version {VERSION}")]
+    OtherVersion(u8),
+    /// Its application has refused the message.
+    #[error("its application does not take the message")]
+    ByApplication,
+}
+
+impl Refusal {
+    /// The reasons that a refusal packet gives, numbered from 1.
+    const ON_THE_WIRE: [Refusal; 5] = {
+        use Refusal::*;
+        [UnknownSession, NoEndpoint, NotAllowed, Untrusted, Busy]
+    };
+
+    pub(crate) fn parse(body: &[u8]) -> Option<Refusal> {
+        Refusal::ON_THE_WIRE.into_iter().find(|refusal| body == [refusal.code()])
+    }
+
+    /// Its byte in a refusal packet. That for another version is 0, since the prefix says it all.
+    pub(crate) fn code(self) -> u8 {
+        Refusal::ON_THE_WIRE.iter().position(|&it| it == self).map_or(0, |place| place as u8 + 1)
+    }
 }
 
 /// Why a message's fate is not known.
@@ -184,6 +244,9 @@ pub enum Unknown {
     /// The session ended first.
     #[error("the session ended first, as when the receiver restarts")]
     SessionEnded,
+    /// The receiving application took it, and let it go without an answer.
+    #[error("the receiving application took it and gave no answer")]
+    Dropped,
 }
 
 /// A path, shared with the directory that found it. Cheap to clone.
@@ -213,35 +276,16 @@ impl Deref for SharedPath {
     }
 }
 
+impl PartialEq for SharedPath {
+    fn eq(&self, other: &SharedPath) -> bool {
+        self.hops() == other.hops()
+    }
+}
+
+impl Eq for SharedPath {}
+
 impl fmt::Debug for SharedPath {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.hops().fmt(f)
     }
-}
-
-/// Counts since the host started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stats {
-    /// SCION packets sent.
-    pub packets_sent: u64,
-    /// Their bytes.
-    pub bytes_sent: u64,
-    /// Packets that only tested a path.
-    pub probes: u64,
-    /// Packets whose receipt did not come in time.
-    pub timeouts: u64,
-    /// Timeouts whose receipt came after all.
-    pub false_alarms: u64,
-    /// Parts of messages sent again early, because a link under them had failed.
-    pub rescued: u64,
-    /// SCMP notices that were taken as hints.
-    pub hints: u64,
-    /// SCMP notices that matched nothing that this host sent.
-    pub hints_ignored: u64,
-    /// Packets that were malformed, damaged or forged.
-    pub rejected: u64,
-    /// Packets of messages that had already arrived.
-    pub duplicates: u64,
-    /// Sessions opened by this host.
-    pub sessions_opened: u64,
 }

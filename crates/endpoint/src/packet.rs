@@ -1,13 +1,12 @@
 //! The bytes of the message protocol, inside UDP over SCION. `docs/protocol/messages.md` has the layout.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 
-use crate::Refusal;
-
 /// The protocol's version, in the upper half of each packet's first byte.
-const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 2;
 
 /// What a packet is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,20 +45,30 @@ impl Prefix {
     pub(crate) const LEN: usize = 13;
 
     /// Splits a UDP payload into its prefix and the rest.
-    pub fn parse(mut payload: &[u8]) -> Option<(Prefix, &[u8])> {
+    pub fn parse(payload: &[u8]) -> Option<(Prefix, &[u8])> {
+        let (version, prefix, rest) = Prefix::parse_any(payload)?;
+        (version == VERSION).then_some((prefix, rest))
+    }
+
+    /// The same for any version, which comes first. The prefix is what all versions share.
+    pub(crate) fn parse_any(mut payload: &[u8]) -> Option<(u8, Prefix, &[u8])> {
         let first = payload.try_get_u8().ok()?;
         let kind = [Kind::Data, Kind::Receipt, Kind::Hello, Kind::Welcome, Kind::Refusal]
             .into_iter()
-            .find(|&kind| first == VERSION << 4 | kind as u8)?;
+            .find(|&kind| first & 0xf == kind as u8)?;
         let session = payload.try_get_u64().ok()?;
         let number = payload.try_get_u32().ok()?;
-        Some((Prefix { kind, session, number }, payload))
+        Some((first >> 4, Prefix { kind, session, number }, payload))
     }
 
     pub(crate) fn to_bytes(self) -> [u8; Self::LEN] {
+        self.to_bytes_of(VERSION)
+    }
+
+    pub(crate) fn to_bytes_of(self, version: u8) -> [u8; Self::LEN] {
         let mut bytes = [0; Self::LEN];
         let mut out = &mut bytes[..];
-        out.put_u8(VERSION << 4 | self.kind as u8);
+        out.put_u8(version << 4 | self.kind as u8);
         out.put_u64(self.session);
         out.put_u32(self.number);
         bytes
@@ -76,32 +85,55 @@ pub(crate) enum Frame<'a> {
     Chunk(Chunk<'a>),
 }
 
-/// Part of a message. An empty one asks again for the acknowledgement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Part of a message. An empty one asks what has become of the message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Chunk<'a> {
     /// The message's number within the session.
     pub message: u32,
     /// The sender has finished with all messages below this number.
     pub floor: u32,
-    /// The whole message's length.
+    /// The whole message's length, and how much of that is its label.
     pub total: u32,
+    pub label: u16,
     pub offset: u32,
+    /// The last moment at which it may be handed over, on the receiver's session clock.
+    pub expires_ms: u32,
+    /// The networks of the packet's path, or none once the receiver has them.
+    pub networks: &'a [[u8; 8]],
     pub bytes: &'a [u8],
 }
 
-impl<'a> Frame<'a> {
-    /// Bytes of a frame besides the message's own or the padding.
-    pub const OVERHEAD: usize = 17;
+impl Chunk<'_> {
+    /// The most networks that one names. They then fit the smallest MTU behind the longest path.
+    pub const MAX_NETWORKS: usize = 32;
 
-    pub fn parse(mut plain: &'a [u8]) -> Option<Frame<'a>> {
-        let kind = plain.try_get_u8().ok()?;
-        let mut field = || plain.try_get_u32().ok();
-        let (message, floor, total, offset) = (field()?, field()?, field()?, field()?);
-        let fits = total as usize <= crate::MAX_MESSAGE
-            && u64::from(offset) + plain.len() as u64 <= u64::from(total);
-        match kind {
-            0 => Some(Frame::Probe { padding: plain.len() }),
-            1 if fits => Some(Frame::Chunk(Chunk { message, floor, total, offset, bytes: plain })),
+    fn is_sound(&self) -> bool {
+        let (total, label) = (self.total as usize, usize::from(self.label));
+        label <= total.min(crate::MAX_LABEL)
+            && total - label <= crate::MAX_MESSAGE
+            && self.offset as usize + self.bytes.len() <= total
+            && self.networks.len() <= Chunk::MAX_NETWORKS
+            && self.message < u32::MAX
+    }
+}
+
+impl<'a> Frame<'a> {
+    /// Bytes of a frame besides the networks, the message's own or the padding.
+    pub const OVERHEAD: usize = 24;
+
+    pub fn parse(plain: &'a [u8]) -> Option<Frame<'a>> {
+        let (mut head, rest) = plain.split_at_checked(Self::OVERHEAD)?;
+        match head.get_u8() {
+            0 => Some(Frame::Probe { padding: rest.len() }),
+            1 => {
+                let [message, floor, total, offset, expires_ms] = [(); 5].map(|()| head.get_u32());
+                let label = head.get_u16();
+                let (networks, bytes) = rest.split_at_checked(usize::from(head.get_u8()) * 8)?;
+                let networks = networks.as_chunks().0;
+                let chunk =
+                    Chunk { message, floor, total, label, offset, expires_ms, networks, bytes };
+                chunk.is_sound().then_some(Frame::Chunk(chunk))
+            }
             _ => None,
         }
     }
@@ -109,12 +141,17 @@ impl<'a> Frame<'a> {
     pub fn write(&self, out: &mut Vec<u8>) {
         match *self {
             Frame::Probe { padding } => out.put_bytes(0, Self::OVERHEAD + padding),
-            Frame::Chunk(chunk) => {
-                out.put_u8(1);
-                for field in [chunk.message, chunk.floor, chunk.total, chunk.offset] {
-                    out.put_u32(field);
+            Frame::Chunk(it) => {
+                let mut head = [1; Self::OVERHEAD];
+                let mut fields = &mut head[1..];
+                for field in [it.message, it.floor, it.total, it.offset, it.expires_ms] {
+                    fields.put_u32(field);
                 }
-                out.put_slice(chunk.bytes);
+                fields.put_u16(it.label);
+                fields.put_u8(it.networks.len() as u8);
+                out.extend_from_slice(&head);
+                out.extend_from_slice(it.networks.as_flattened());
+                out.extend_from_slice(it.bytes);
             }
         }
     }
@@ -125,10 +162,27 @@ impl<'a> Frame<'a> {
 pub(crate) enum Verdict {
     /// These packets arrived.
     Arrived = 0,
-    /// These packets arrived, but there was no room for their contents.
-    NoRoom = 1,
+    /// These packets arrived, and a router had marked them as having met congestion.
+    Marked = 1,
+    /// These packets arrived, but their contents were not kept.
+    NoRoom = 2,
     /// The application has these messages.
-    Acknowledged = 2,
+    Acknowledged = 3,
+    /// These messages were not handed over, and will not be under these numbers.
+    Returned = 4,
+    /// The application has refused these messages, and says that it has not acted on them.
+    Declined = 5,
+    /// These messages were handed over, and will never be acknowledged.
+    Dropped = 6,
+    /// The session takes no more. Every message from the first on is returned.
+    Closed = 7,
+}
+
+impl Verdict {
+    const ALL: [Verdict; 8] = {
+        use Verdict::*;
+        [Arrived, Marked, NoRoom, Acknowledged, Returned, Declined, Dropped, Closed]
+    };
 }
 
 /// One statement of a receipt.
@@ -136,45 +190,69 @@ pub(crate) enum Verdict {
 pub(crate) struct Note {
     pub verdict: Verdict,
     pub first: u32,
-    pub count: u8,
+    pub count: u16,
 }
 
 impl Note {
     /// The most in one packet, which then fits the smallest MTU behind the longest path.
-    pub const PER_PACKET: usize = 48;
+    pub const PER_PACKET: usize = 40;
 
     pub fn numbers(self) -> Range<u32> {
         self.first..self.first.saturating_add(self.count.into())
     }
 
-    /// Writes a receipt. The application has every message from the sender's floor to `below`.
-    pub fn write_all(out: &mut Vec<u8>, below: u32, notes: &[Note]) {
-        out.put_u32(below);
-        for note in notes {
-            out.put_u8(note.verdict as u8);
-            out.put_u32(note.first);
-            out.put_u8(note.count);
-        }
-    }
-
-    /// Reads what [`Note::write_all`] wrote, skipping verdicts of later versions.
-    pub fn parse_all(mut plain: &[u8]) -> Option<(u32, impl Iterator<Item = Note>)> {
-        let below = plain.try_get_u32().ok()?;
-        let notes = plain.as_chunks().0.iter().filter_map(|&[verdict, a, b, c, d, count]| {
-            let verdicts = [Verdict::Arrived, Verdict::NoRoom, Verdict::Acknowledged];
-            let verdict = *verdicts.get(usize::from(verdict))?;
-            Some(Note { verdict, first: u32::from_be_bytes([a, b, c, d]), count })
-        });
-        Some((below, notes))
+    pub fn write(self, out: &mut Vec<u8>) {
+        let ([a, b, c, d], [e, f]) = (self.first.to_be_bytes(), self.count.to_be_bytes());
+        out.extend_from_slice(&[self.verdict as u8, a, b, c, d, e, f]);
     }
 }
 
-impl Refusal {
-    pub(crate) fn parse(body: &[u8]) -> Option<Refusal> {
-        use Refusal::*;
-        [UnknownSession, NoEndpoint, NotAllowed, Untrusted, Busy]
-            .into_iter()
-            .find(|&refusal| body == [refusal as u8])
+/// The contents of a receipt packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Receipt<'a> {
+    /// The receiver would rather have new messages in a new session.
+    pub renew: bool,
+    /// The receiver's session clock: the time since it accepted the hello.
+    pub clock_ms: u32,
+    /// How long ago the newest of the noted packets arrived.
+    pub held: Duration,
+    /// The application has every message from the sender's floor up to this one.
+    pub below: u32,
+    pub notes: &'a [[u8; 7]],
+}
+
+impl<'a> Receipt<'a> {
+    const HEAD: usize = 13;
+
+    pub fn parse(plain: &'a [u8]) -> Option<Receipt<'a>> {
+        let (mut head, notes) = plain.split_at_checked(Self::HEAD)?;
+        Some(Receipt {
+            renew: head.get_u8() & 1 == 1,
+            clock_ms: head.get_u32(),
+            held: Duration::from_micros(head.get_u32().into()),
+            below: head.get_u32(),
+            notes: notes.as_chunks().0,
+        })
+    }
+
+    /// Writes it. More notes may follow.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let mut head = [self.renew.into(); Self::HEAD];
+        let mut fields = &mut head[1..];
+        fields.put_u32(self.clock_ms);
+        fields.put_u32(self.held.as_micros().try_into().unwrap_or(u32::MAX));
+        fields.put_u32(self.below);
+        out.extend_from_slice(&head);
+        out.extend_from_slice(self.notes.as_flattened());
+    }
+
+    /// Its notes, without those of verdicts that this release does not know.
+    pub fn notes(&self) -> impl Iterator<Item = Note> + Clone + use<'a> {
+        self.notes.iter().filter_map(|&[verdict, a, b, c, d, e, f]| {
+            let verdict = *Verdict::ALL.get(usize::from(verdict))?;
+            let (first, count) = (u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([e, f]));
+            Some(Note { verdict, first, count })
+        })
     }
 }
 
@@ -187,7 +265,7 @@ mod tests {
     proptest! {
         #[test]
         fn any_bytes_are_refused_or_written_back_the_same(
-            first in prop_oneof![0..2u8, 0x10..0x20u8],
+            first in prop_oneof![0..2u8, 0x10..0x30u8],
             rest in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 0..64),
         ) {
             let bytes = [&[first][..], &rest].concat();
@@ -200,19 +278,23 @@ mod tests {
                 frame.write(&mut written);
                 prop_assert_eq!(&written, &bytes);
             }
-            if let Some((_, notes)) = Note::parse_all(&bytes) {
-                prop_assert!(notes.count() <= bytes.len() / 6);
+            if let Some(receipt) = Receipt::parse(&bytes) {
+                prop_assert!(receipt.notes().count() <= bytes.len() / 7);
             }
         }
 
         #[test]
-        fn receipts_round_trip(below: u32, first: u32, count: u8) {
-            let notes = [Verdict::Arrived, Verdict::NoRoom, Verdict::Acknowledged]
-                .map(|verdict| Note { verdict, first, count });
+        fn receipts_round_trip(renew: bool, words: [u32; 4], count: u16) {
+            let [clock_ms, held_us, below, first] = words;
+            let held = Duration::from_micros(held_us.into());
+            let receipt = Receipt { renew, clock_ms, held, below, notes: &[] };
+            let notes = Verdict::ALL.map(|verdict| Note { verdict, first, count });
             let mut bytes = Vec::new();
-            Note::write_all(&mut bytes, below, &notes);
-            let (read_below, read) = Note::parse_all(&bytes).unwrap();
-            prop_assert_eq!((read_below, read.collect::<Vec<_>>()), (below, notes.to_vec()));
+            receipt.write(&mut bytes);
+            notes.iter().for_each(|note| note.write(&mut bytes));
+            let read = Receipt::parse(&bytes).unwrap();
+            prop_assert_eq!(Receipt { notes: &[], ..read }, receipt);
+            prop_assert_eq!(read.notes().collect::<Vec<_>>(), notes);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Which bytes of a message have arrived.
+//! Which bytes of a message, or which messages of a session, have arrived.
 
 use std::ops::Range;
 
@@ -11,6 +11,10 @@ pub(crate) struct Ranges(SmallVec<[Range<u32>; 1]>);
 impl Ranges {
     pub fn insert(&mut self, new: Range<u32>) {
         if new.is_empty() {
+            return;
+        }
+        if let Some(last) = self.0.last_mut().filter(|last| last.end == new.start) {
+            last.end = new.end;
             return;
         }
         let first = self.0.partition_point(|range| range.end < new.start);
@@ -26,6 +30,25 @@ impl Ranges {
     pub fn covers(&self, wanted: Range<u32>) -> bool {
         let at = self.0.partition_point(|range| range.end < wanted.end);
         wanted.is_empty() || self.0.get(at).is_some_and(|range| range.start <= wanted.start)
+    }
+
+    pub fn contains(&self, number: u32) -> bool {
+        self.covers(number..number.saturating_add(1))
+    }
+
+    /// Forgets the ranges that end at `floor` or before.
+    pub fn forget_below(&mut self, floor: u32) {
+        let ended = self.0.iter().take_while(|range| range.end <= floor).count();
+        if ended > 0 {
+            self.0.drain(..ended);
+            if self.0.len() <= 1 {
+                self.0.shrink_to_fit();
+            }
+        }
+    }
+
+    pub fn as_slice(&self) -> &[Range<u32>] {
+        &self.0
     }
 
     /// The number of separate ranges.

@@ -28,15 +28,15 @@ pub(super) struct Membership {
     /// In a host's own folder: the file of its grants, and when that was last changed.
     grants: Option<(PathBuf, Option<SystemTime>)>,
     warn_at: Mono,
-    /// The trust store's count of losses, and of this member's chains, when last looked at.
-    seen: (u64, usize),
+    /// The number of this member's chains, when last looked at.
+    seen: usize,
 }
 
 impl Membership {
     pub fn load(netdir: &Path, now: Now) -> Result<(Membership, TrustStore), OpenError> {
         let (member, credentials) = (Member::load(netdir)?, Credentials::load(netdir)?);
         let trust = credentials.trust_store(now.wall)?;
-        let seen = (trust.losses(), trust.chains(member.topology.isd_as).len());
+        let seen = trust.chains(member.topology.isd_as).len();
         let grants = credentials.installed_signer().grant().map(|_| {
             let path = Folder::new(netdir).grants_path();
             (path.clone(), modified(&path))
@@ -102,14 +102,12 @@ impl Membership {
 
     /// Follows bans, renewals and changes of the member's key.
     pub fn follow_trust(&mut self, trust: &TrustStore, engine: &mut Engine, now: Now) {
-        let seen = (trust.losses(), trust.chains(self.member.topology.isd_as).len());
-        let (losses, chains) = std::mem::replace(&mut self.seen, seen);
-        if seen.0 != losses {
-            engine.apply_bans(trust, now);
-        }
+        let seen = trust.chains(self.member.topology.isd_as).len();
+        let chains = std::mem::replace(&mut self.seen, seen);
+        engine.follow_trust(trust, now);
         let has_key =
             |chain: &Chain| self.credentials.keys().iter().any(|k| k.public() == chain.key());
-        if seen.1 != chains && !trust.chains(self.member.topology.isd_as).iter().all(has_key) {
+        if seen != chains && !trust.chains(self.member.topology.isd_as).iter().all(has_key) {
             self.reload_credentials();
         }
         engine.set_signer(self.signer(trust, now), now);

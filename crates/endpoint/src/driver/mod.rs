@@ -23,7 +23,7 @@ use self::membership::Membership;
 use crate::directory::{self, Client, RouteId};
 use crate::{
     Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Request, RouteKey, Stats,
-    Submission, Token,
+    Status, Submission, Token,
 };
 
 /// How long `connect` tries.
@@ -144,6 +144,21 @@ impl Driver {
         self.engine.remove_endpoint(number, self.clock.now());
     }
 
+    /// See [`Engine::stop_receiving`].
+    pub fn stop_receiving(&mut self, number: EndpointId) {
+        self.engine.stop_receiving(number, self.clock.now());
+    }
+
+    /// See [`Engine::close_endpoint`]. Keep turning until the endpoint is gone, then flush.
+    pub fn close_endpoint(&mut self, number: EndpointId) {
+        self.engine.close_endpoint(number, self.clock.now());
+    }
+
+    /// See [`Engine::has_endpoint`].
+    pub fn has_endpoint(&self, number: EndpointId) -> bool {
+        self.engine.has_endpoint(number)
+    }
+
     /// See [`Engine::set_policy`].
     pub fn set_policy(&mut self, number: EndpointId, policy: Policy) {
         self.engine.set_policy(number, policy, self.clock.now());
@@ -156,18 +171,36 @@ impl Driver {
 
     /// See [`Engine::connect`]. It tries for 10 s.
     pub fn connect(&mut self, from: EndpointId, to: Address) {
-        self.engine.connect(from, to, CONNECT_TIMEOUT, self.clock.now());
+        self.connect_within(from, to, CONNECT_TIMEOUT);
+    }
+
+    /// See [`Engine::connect`].
+    pub fn connect_within(&mut self, from: EndpointId, to: Address, timeout: Duration) {
+        self.engine.follow_trust(self.directory.trust(), self.clock.now());
+        self.engine.connect(from, to, timeout, self.clock.now());
     }
 
     /// See [`Engine::submit`]. The packets leave at the start of the next turn.
     pub fn submit(&mut self, submission: Submission) {
         self.round.1 += Batch { packets: 1, bytes: submission.body.len(), more: false };
-        self.engine.submit(submission, self.clock.now());
+        let now = self.clock.now();
+        self.engine.follow_trust(self.directory.trust(), now);
+        self.engine.submit(submission, now);
     }
 
     /// See [`Engine::acknowledge`].
     pub fn acknowledge(&mut self, token: Token) {
         self.engine.acknowledge(token);
+    }
+
+    /// See [`Engine::decline`].
+    pub fn decline(&mut self, token: Token) {
+        self.engine.decline(token);
+    }
+
+    /// See [`Engine::give_back`].
+    pub fn give_back(&mut self, token: Token) {
+        self.engine.give_back(token);
     }
 
     /// See [`Engine::discard`].
@@ -183,6 +216,16 @@ impl Driver {
     /// See [`Engine::stats`].
     pub fn stats(&self) -> Stats {
         self.engine.stats()
+    }
+
+    /// See [`Engine::status`].
+    pub fn status(&self) -> Status {
+        self.engine.status(self.clock.now())
+    }
+
+    /// The clock on which deadlines and limits are given.
+    pub fn clock(&self) -> &Clock {
+        &self.clock
     }
 
     /// The host's directory. Lookups made through it end in [`Event::Directory`].
@@ -203,7 +246,8 @@ impl Driver {
 
     /// The next thing for the application to know.
     pub fn next_event(&mut self) -> Option<Event> {
-        self.engine.next_event().or_else(|| self.next_lookup().map(Event::Directory))
+        let event = self.engine.next_event_by(|| self.clock.mono());
+        event.or_else(|| self.next_lookup().map(Event::Directory))
     }
 
     /// Sends what is queued, sleeps until there is work or `until` has come, and does that work.
@@ -223,6 +267,7 @@ impl Driver {
 
         let mut now = self.clock.now();
         self.round = (now.mono, Batch::default());
+        self.engine.follow_trust(self.directory.trust(), now);
         self.membership.follow_grants(self.directory.trust(), &mut self.engine, now);
         if self.membership.reload(now) {
             self.engine.set_routers(self.membership.routers());
@@ -236,9 +281,9 @@ impl Driver {
         // stall of this process is never taken for loss.
         let is_drained = loop {
             let (engine, trust) = (&mut self.engine, self.directory.trust());
-            let batch = self
-                .socket
-                .receive_together(|via, packets| engine.receive_all(via, packets, trust, now))?;
+            let batch = self.socket.receive_together(|via, packets| {
+                engine.receive_all(via, packets, trust, self.clock.now())
+            })?;
             self.round.1 += batch;
             self.round.1.more = batch.more;
             if !batch.more || now.mono - self.round.0 > READ_FOR {

@@ -1,5 +1,7 @@
 //! One host's sessions, messages and failover, with no socket and no clock.
 
+mod channel;
+mod closing;
 mod numbered;
 mod outbox;
 mod pace;
@@ -7,6 +9,7 @@ mod receive;
 mod send;
 mod throttle;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,20 +21,21 @@ use tessa_trust::{Signer, TrustStore};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
 
+use self::closing::Closing;
 use self::outbox::Outbox;
-use self::receive::{Arrival, Context, Receiver};
+use self::receive::{Arrival, Context, Receiver, Rooms};
 use self::send::Sender;
 pub(crate) use self::send::SessionKey;
 use crate::directory::NoPaths;
-use crate::packet::{Kind, Prefix};
+use crate::packet::{Kind, Prefix, VERSION, Verdict};
 use crate::paths::{Request, RouteKey};
-use crate::session::Identity;
+use crate::session::{Authorities, Identity};
 use crate::{
-    Address, EndpointId, EndpointOptions, Event, NotSent, Refusal, Stats, Submission, Token,
+    Address, EndpointId, EndpointOptions, Event, Refusal, Stats, Status, Submission, Token,
 };
 
-/// The most messages, counted from the oldest unsettled one, and the most bytes that one session
-/// holds. Past either, senders are told "busy".
+/// The most unsettled messages and bytes that one session holds.
+/// Past either, senders are told "busy".
 const MAX_OPEN_MESSAGES: usize = 16_384;
 const MAX_SESSION_BYTES: usize = 2 * crate::MAX_MESSAGE;
 /// A sender drops a session from which it has heard nothing for this long.
@@ -53,6 +57,10 @@ pub struct Engine {
     certify_at: Mono,
     sender: Sender,
     receiver: Receiver,
+    authorities: Authorities,
+    /// When sessions whose peers have lost trust will have had their time to wind down.
+    revoke_at: VecDeque<Mono>,
+    closing: BTreeMap<EndpointId, Closing>,
     scratch: Vec<u8>,
 }
 
@@ -60,8 +68,10 @@ struct Endpoint {
     identity: Identity,
     policy: Policy,
     allow: Vec<IsdAs>,
-    /// What it holds of messages that its application has not acknowledged.
-    inbox_bytes: usize,
+    opened: Mono,
+    is_receiving: bool,
+    /// What it holds of messages that its application has not answered.
+    rooms: Rooms,
 }
 
 impl Endpoint {
@@ -81,8 +91,18 @@ impl Engine {
     pub fn new(host: SocketAddr, signer: Signer, seed: u64) -> Engine {
         let isd_as = signer.isd_as();
         let sender = Sender::new(Outbox::new(ScionAddr::new(isd_as, host)), seed);
-        let (receiver, scratch) = (Receiver::new(), Vec::new());
-        Engine { isd_as, host, signer, certify_at: Mono::NEVER, sender, receiver, scratch }
+        Engine {
+            isd_as,
+            host,
+            signer,
+            certify_at: Mono::NEVER,
+            sender,
+            receiver: Receiver::new(),
+            authorities: Authorities::new(),
+            revoke_at: VecDeque::new(),
+            closing: BTreeMap::new(),
+            scratch: Vec::new(),
+        }
     }
 
     /// Names the router that owns each of the network's interfaces.
@@ -106,16 +126,13 @@ impl Engine {
         let address = Address { isd_as: self.isd_as, host: self.host, endpoint: number };
         let identity = Identity::new(address, &self.signer, now.wall);
         let EndpointOptions { policy, allow, .. } = options;
-        endpoints.insert(number, Endpoint { identity, policy, allow, inbox_bytes: 0 });
+        let (opened, rooms) = (now.mono, Rooms::default());
+        endpoints.insert(
+            number,
+            Endpoint { identity, policy, allow, opened, is_receiving: true, rooms },
+        );
         self.certify_at = self.certify_at.min(now.mono + CERTIFY_EVERY);
         Ok(address)
-    }
-
-    /// Closes an endpoint and its sessions. Acknowledgements that it has given still go out.
-    pub fn remove_endpoint(&mut self, number: EndpointId, now: Now) {
-        self.receiver.flush(&mut self.sender.cx.out);
-        self.end_sessions(NotSent::Closed, now, |local, _| local == number);
-        self.sender.cx.endpoints.remove(&number);
     }
 
     /// Replaces an endpoint's policy. It binds every packet from now on, resends included.
@@ -136,10 +153,14 @@ impl Engine {
         }
     }
 
-    /// Ends every session with a member that `trust` has banned.
-    pub fn apply_bans(&mut self, trust: &TrustStore, now: Now) {
-        let why = NotSent::Unverified("its domain has banned it".into());
-        self.end_sessions(why, now, |_, peer| trust.is_banned(peer.isd_as));
+    /// Ends the sessions whose peers `trust` no longer vouches for. It costs nothing unless trust
+    /// has changed or a validity has run out, so call it before each round of sending.
+    pub fn follow_trust(&mut self, trust: &TrustStore, now: Now) {
+        if self.authorities.review(trust, now) {
+            self.sender.cx.now = now;
+            self.receiver.close_untrusted(&mut context(&mut self.sender, &mut self.authorities));
+            self.revoke_at.push_back(now.mono + channel::WIND_DOWN);
+        }
     }
 
     /// Turns [`Event::Transmitted`] on or off.
@@ -164,17 +185,30 @@ impl Engine {
         self.sender(now).connect(from, to, timeout);
     }
 
-    /// Tells a message's sender that the application has it. Call it once for each delivery.
+    /// Tells a message's sender that the application has it.
+    ///
+    /// Each delivery needs this, or one of the next three. Only the first answer counts.
     pub fn acknowledge(&mut self, token: Token) {
-        self.discard(token);
-        self.receiver.acknowledge(token);
+        self.answer(token, Verdict::Acknowledged);
     }
 
-    /// Frees a delivery's room without acknowledging it. Its sender learns "outcome unknown".
+    /// Refuses a message on which nothing has acted. Its sender learns "not sent".
+    pub fn decline(&mut self, token: Token) {
+        self.answer(token, Verdict::Declined);
+    }
+
+    /// Gives back a message on which nothing has acted. Its sender tries again until its deadline.
+    pub fn give_back(&mut self, token: Token) {
+        self.answer(token, Verdict::Returned);
+    }
+
+    /// Lets a message go without saying what became of it. Its sender learns "outcome unknown".
     pub fn discard(&mut self, token: Token) {
-        if let Some(endpoint) = self.sender.cx.endpoints.get_mut(&token.endpoint) {
-            endpoint.inbox_bytes = endpoint.inbox_bytes.saturating_sub(receive::charge(token.len));
-        }
+        self.answer(token, Verdict::Dropped);
+    }
+
+    fn answer(&mut self, token: Token, verdict: Verdict) {
+        self.receiver.settle(token, verdict, &mut context(&mut self.sender, &mut self.authorities));
     }
 
     /// The paths that `from` has to `to`, once it has connected or sent there.
@@ -192,7 +226,8 @@ impl Engine {
         self.sender(now).set_link(isd_as, interface, down);
     }
 
-    /// Takes a SCION packet that came from the underlay address `via`.
+    /// Takes a SCION packet that came from the underlay address `via`. `now` must have been read
+    /// after it came, since the bound on late delivery rests on that.
     pub fn receive(&mut self, via: SocketAddr, bytes: &[u8], trust: &TrustStore, now: Now) {
         self.receive_all(via, &[bytes], trust, now);
     }
@@ -205,6 +240,7 @@ impl Engine {
         trust: &TrustStore,
         now: Now,
     ) {
+        self.follow_trust(trust, now);
         self.sender.cx.now = now;
         for packets in packets.chunks(FETCHED_TOGETHER) {
             let parsed: SmallVec<[_; FETCHED_TOGETHER]> =
@@ -226,7 +262,11 @@ impl Engine {
     /// that has come will be taken for lost.
     pub fn advance(&mut self, now: Now) {
         self.sender(now).advance();
-        self.receiver.advance(&mut context(&mut self.sender));
+        self.receiver.advance(&mut context(&mut self.sender, &mut self.authorities));
+        while self.revoke_at.pop_front_if(|at| *at <= now.mono).is_some() {
+            self.sender.end_revoked();
+        }
+        self.advance_closing(now);
         if now.mono >= self.certify_at {
             self.certify(now);
         }
@@ -236,18 +276,32 @@ impl Engine {
     /// prompt acknowledgement then share one packet.
     pub fn flush(&mut self, now: Now, send: impl FnMut(SocketAddr, &[u8])) {
         self.sender(now).flush();
-        self.receiver.flush(&mut self.sender.cx.out);
+        self.receiver.flush(&mut self.sender.cx.out, now.mono);
         self.sender.cx.out.drain(send);
     }
 
     /// When to call [`advance`](Self::advance) and [`flush`](Self::flush), as of the last flush.
     pub fn deadline(&self) -> Mono {
-        self.sender.deadline().min(self.receiver.deadline()).min(self.certify_at)
+        let rare = self.closing.values().map(|it| it.next).chain(self.revoke_at.front().copied());
+        rare.fold(self.sender.deadline(), Mono::min)
+            .min(self.receiver.deadline())
+            .min(self.certify_at)
     }
 
-    /// The next thing for the application to know.
-    pub fn next_event(&mut self) -> Option<Event> {
-        self.sender.cx.out.events.pop_front()
+    /// The next thing for the application to know. A delivery whose limit has passed by `now` goes
+    /// back to its sender instead.
+    pub fn next_event(&mut self, now: Mono) -> Option<Event> {
+        self.next_event_by(|| now)
+    }
+
+    /// The same, but reads the time only for a delivery.
+    pub(crate) fn next_event_by(&mut self, now: impl Fn() -> Mono) -> Option<Event> {
+        loop {
+            match self.sender.cx.out.events.pop_front()? {
+                Event::Delivered(late) if now() > late.limit => self.give_back(late.token),
+                event => return Some(event),
+            }
+        }
     }
 
     /// Whether [`next_event`](Self::next_event) has something.
@@ -265,6 +319,16 @@ impl Engine {
         self.sender.cx.out.stats
     }
 
+    /// What an operator may want to know.
+    pub fn status(&self, now: Now) -> Status {
+        Status {
+            stats: self.stats(),
+            sessions_in: self.receiver.session_count(),
+            inbox_bytes: self.sender.cx.endpoints.values().map(|it| it.rooms.used()).sum(),
+            ..self.sender.status(now.mono)
+        }
+    }
+
     fn sender(&mut self, now: Now) -> &mut Sender {
         self.sender.cx.now = now;
         self.sender.start_submitted();
@@ -278,29 +342,26 @@ impl Engine {
         self.certify_at = now.mono + CERTIFY_EVERY;
     }
 
-    fn end_sessions(
-        &mut self,
-        why: NotSent,
-        now: Now,
-        doomed: impl Fn(EndpointId, Address) -> bool,
-    ) {
-        self.sender(now).end_where(why, &doomed);
-        self.receiver.end_where(&mut context(&mut self.sender), doomed);
-    }
-
     /// `None` means that the packet is malformed, damaged or forged.
     fn dispatch(&mut self, packet: &Parsed, trust: &TrustStore) -> Option<()> {
-        let arrival @ &Arrival { prefix, body, .. } = match packet {
-            Parsed::Message(arrival) => arrival,
+        let (version, arrival @ Arrival { prefix, body, .. }) = match packet {
+            Parsed::Message(version, arrival) => (*version, arrival),
             Parsed::Other(packet) => return self.on_scmp(packet.scmp().ok()?),
         };
-        let (sender, scratch) = (&mut self.sender, &mut self.scratch);
+        let Engine { sender, receiver, authorities, scratch, .. } = self;
+        if version != VERSION {
+            sender.cx.out.stats.other_version += u64::from(!body.is_empty());
+            return match prefix.kind {
+                Kind::Refusal => sender.on_refusal(*prefix, Refusal::OtherVersion(version)),
+                _ => receiver.on_other_version(arrival, version, &mut context(sender, authorities)),
+            };
+        }
         match prefix.kind {
-            Kind::Data => self.receiver.on_data(arrival, scratch, &mut context(sender)),
-            Kind::Hello => self.receiver.on_hello(arrival, trust, &mut context(sender)),
-            Kind::Receipt => sender.on_receipt(prefix, body, scratch),
-            Kind::Welcome => sender.on_welcome(prefix, body, trust),
-            Kind::Refusal => sender.on_refusal(prefix, Refusal::parse(body)?),
+            Kind::Data => receiver.on_data(arrival, scratch, &mut context(sender, authorities)),
+            Kind::Hello => receiver.on_hello(arrival, trust, &mut context(sender, authorities)),
+            Kind::Receipt => sender.on_receipt(*prefix, body, scratch),
+            Kind::Welcome => sender.on_welcome(*prefix, body, trust, authorities),
+            Kind::Refusal => sender.on_refusal(*prefix, Refusal::parse(body)?),
         }
     }
 
@@ -326,7 +387,8 @@ impl Engine {
 
 /// A received packet, with its headers read.
 enum Parsed<'a> {
-    Message(Arrival<'a>),
+    /// With its version of the protocol.
+    Message(u8, Arrival<'a>),
     Other(Packet<&'a [u8]>),
 }
 
@@ -334,18 +396,18 @@ impl<'a> Parsed<'a> {
     fn new(via: SocketAddr, bytes: &'a [u8]) -> Option<Parsed<'a>> {
         let packet = Packet::parse(bytes).ok()?;
         let Ok(udp) = packet.udp() else { return Some(Parsed::Other(packet)) };
-        let (prefix, body) = Prefix::parse(udp.payload)?;
-        Some(Parsed::Message(Arrival { packet, via, src: udp.src, prefix, body }))
+        let (version, prefix, body) = Prefix::parse_any(udp.payload)?;
+        Some(Parsed::Message(version, Arrival { packet, via, src: udp.src, prefix, body }))
     }
 
     fn prefix(&self) -> Option<Prefix> {
-        if let Parsed::Message(arrival) = self { Some(arrival.prefix) } else { None }
+        if let Parsed::Message(_, arrival) = self { Some(arrival.prefix) } else { None }
     }
 }
 
-fn context(sender: &mut Sender) -> Context<'_> {
+fn context<'a>(sender: &'a mut Sender, authorities: &'a mut Authorities) -> Context<'a> {
     let cx = &mut sender.cx;
-    Context { now: cx.now, out: &mut cx.out, endpoints: &mut cx.endpoints }
+    Context { now: cx.now, out: &mut cx.out, endpoints: &mut cx.endpoints, authorities }
 }
 
 /// The prefix of a packet, which may be cut short.

@@ -6,11 +6,12 @@ use std::collections::VecDeque;
 pub(super) struct Numbered<T> {
     items: VecDeque<Option<T>>,
     floor: u32,
+    len: usize,
 }
 
 impl<T> Numbered<T> {
     pub fn new() -> Numbered<T> {
-        Numbered { items: VecDeque::new(), floor: 0 }
+        Numbered { items: VecDeque::new(), floor: 0, len: 0 }
     }
 
     /// Everything below this number has left.
@@ -27,7 +28,12 @@ impl<T> Numbered<T> {
         self.items.len()
     }
 
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn push(&mut self, item: T) {
+        self.len += 1;
         if self.items.capacity() == 0 {
             self.items.reserve_exact(2);
         }
@@ -49,6 +55,7 @@ impl<T> Numbered<T> {
 
     pub fn remove(&mut self, number: u32) -> Option<T> {
         let item = self.items.get_mut(number.checked_sub(self.floor)? as usize)?.take();
+        self.len -= usize::from(item.is_some());
         while self.items.pop_front_if(|item| item.is_none()).is_some() {
             self.floor += 1;
         }

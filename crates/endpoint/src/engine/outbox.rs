@@ -45,8 +45,7 @@ impl Outbox {
         key: Option<&Key>,
         fill: impl FnOnce(&mut Vec<u8>),
     ) -> u16 {
-        let before = self.bytes.len();
-        Header::new(self.local, way.dst, way.path).write_udp_with(&mut self.bytes, |out| {
+        self.send_raw(way, |out| {
             let clear = prefix.to_bytes();
             out.extend_from_slice(&clear);
             let start = out.len();
@@ -54,7 +53,13 @@ impl Outbox {
             if let Some(key) = key {
                 key.seal(prefix.number.into(), &clear, out, start);
             }
-        });
+        })
+    }
+
+    /// Queues a packet whose whole payload `fill` appends. Returns its size.
+    pub fn send_raw(&mut self, way: Way<'_>, fill: impl FnOnce(&mut Vec<u8>)) -> u16 {
+        let before = self.bytes.len();
+        Header::new(self.local, way.dst, way.path).write_udp_with(&mut self.bytes, fill);
         let size = self.bytes.len() - before;
         self.packets.push((way.next_hop, size));
         self.stats.packets_sent += 1;

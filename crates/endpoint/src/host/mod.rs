@@ -1,20 +1,24 @@
 //! The async interface: a [`Host`] and its [`Endpoint`]s.
 
+mod outcome;
+mod received;
 mod worker;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_path::Policy;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::Instant;
 
+pub use self::outcome::{Acknowledged, SendError, Unsettled};
+pub use self::received::{Message, Pending};
 use self::worker::{Command, Worker};
 use crate::{
     Address, Delivery, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError,
-    Outcome, SharedPath, Stats, Submission, Token, Unknown,
+    Outcome, Stats, Status, Submission,
 };
 
 /// How long [`Endpoint::send`] keeps trying.
@@ -30,49 +34,33 @@ pub struct Host {
     worker: Arc<Worker>,
 }
 
-/// Sends and receives messages under one address, key and policy. Dropping it closes it.
+/// Sends and receives messages under one address, key and policy.
+///
+/// Dropping it closes it at once. For a planned stop, [`close`](Self::close) it first.
 pub struct Endpoint {
     worker: Arc<Worker>,
     address: Address,
     deliveries: Mutex<mpsc::UnboundedReceiver<Delivery>>,
+    is_stopped: AtomicBool,
+    /// Its number may be another endpoint's by now.
+    is_closed: AtomicBool,
 }
 
-/// A received message.
+/// How one message is sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Message {
-    /// The sender, for whom its member has vouched. Replies go here.
-    pub from: Address,
-    /// The contents.
-    pub body: Bytes,
+pub struct SendOptions {
+    /// How long to keep trying, any wait for room included. By default, [`DEFAULT_TIMEOUT`].
+    pub timeout: Duration,
+    /// Whether it goes on two paths at once, which share as little as the topology allows.
+    pub protected: bool,
+    /// At most [`MAX_LABEL`](crate::MAX_LABEL) bytes that travel with the body, such as its type.
+    pub label: Bytes,
 }
 
-/// A received message whose sender is still waiting. If it is dropped unacknowledged, the sender
-/// learns "outcome unknown".
-pub struct Pending {
-    /// The message.
-    pub message: Message,
-    token: Option<Token>,
-    worker: Arc<Worker>,
-}
-
-/// The receiving application has the message, once and intact.
-#[derive(Clone, Debug)]
-pub struct Acknowledged {
-    /// Every path that a part of it was sent on.
-    pub paths: Vec<SharedPath>,
-    /// Whether any part was sent more than once.
-    pub resent: bool,
-}
-
-/// A send that did not end in an acknowledgement.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SendError {
-    /// No byte left this host, so sending it again is safe.
-    #[error("not sent: {0}")]
-    NotSent(NotSent),
-    /// It may have been delivered. Ask the receiver before sending it again.
-    #[error("outcome unknown: {0}")]
-    Unknown(Unknown),
+impl Default for SendOptions {
+    fn default() -> SendOptions {
+        SendOptions { timeout: DEFAULT_TIMEOUT, protected: false, label: Bytes::new() }
+    }
 }
 
 /// Why an endpoint cannot be opened or used.
@@ -84,6 +72,9 @@ pub enum HostError {
     /// The host's socket has failed. The log says how.
     #[error("the host has stopped, because its socket failed")]
     Stopped,
+    /// It has been told to stop receiving.
+    #[error("the endpoint is closed")]
+    Closed,
 }
 
 impl Host {
@@ -103,13 +94,25 @@ impl Host {
         let (reply, answer) = oneshot::channel();
         self.worker.tell(Command::Open(options, inbox, reply));
         let address = answer.await.map_err(|_| HostError::Stopped)??;
-        Ok(Endpoint { worker: Arc::clone(&self.worker), address, deliveries: deliveries.into() })
+        let (worker, deliveries) = (Arc::clone(&self.worker), deliveries.into());
+        Ok(Endpoint {
+            worker,
+            address,
+            deliveries,
+            is_stopped: false.into(),
+            is_closed: false.into(),
+        })
     }
 
     /// Counts since the host started.
     pub async fn stats(&self) -> Result<Stats, HostError> {
+        Ok(self.status().await?.stats)
+    }
+
+    /// Those counts, its sessions, its routes and the links that it avoids.
+    pub async fn status(&self) -> Result<Status, HostError> {
         let (reply, answer) = oneshot::channel();
-        self.worker.tell(Command::Stats(reply));
+        self.worker.tell(Command::Status(reply));
         answer.await.map_err(|_| HostError::Stopped)
     }
 }
@@ -139,29 +142,46 @@ impl Endpoint {
         body: impl Into<Bytes>,
         timeout: Duration,
     ) -> Result<Acknowledged, SendError> {
-        let (from, body, began) = (self.address.endpoint, body.into(), Instant::now());
-        let mut pause = BUSY_PAUSE.0;
+        self.send_with(to, body, SendOptions { timeout, ..SendOptions::default() }).await
+    }
+
+    /// Like [`send`](Self::send), with `options`.
+    pub async fn send_with(
+        &self,
+        to: Address,
+        body: impl Into<Bytes>,
+        SendOptions { timeout, protected, label }: SendOptions,
+    ) -> Result<Acknowledged, SendError> {
+        let (from, clock) = (self.address.endpoint, &self.worker.clock);
+        let submission =
+            Submission { from, to, body: body.into(), label, tag: 0, timeout, protected };
+        let (deadline, mut pause) = (clock.mono() + timeout, BUSY_PAUSE.0);
         loop {
-            let left = timeout.saturating_sub(began.elapsed());
-            let submission = Submission { from, to, body: body.clone(), tag: 0, timeout: left };
-            let (reply, answer) = oneshot::channel();
-            self.worker.tell(Command::Send(submission, reply));
-            let settled = answer.await.map_err(|_| SendError::Unknown(Unknown::SessionEnded))?;
-            match settled.outcome {
-                Outcome::Acknowledged => {
-                    return Ok(Acknowledged {
-                        paths: settled.paths.into_vec(),
-                        resent: settled.resent,
-                    });
-                }
-                Outcome::NotSent(NotSent::Busy) if began.elapsed() + pause < timeout => {
-                    tokio::time::sleep(pause).await;
-                    pause = (pause * 2).min(BUSY_PAUSE.1);
-                }
-                Outcome::NotSent(why) => return Err(SendError::NotSent(why)),
-                Outcome::Unknown(why) => return Err(SendError::Unknown(why)),
+            if self.is_closed.load(Ordering::Relaxed) {
+                return Err(SendError::NotSent(NotSent::Closed));
             }
+            let (reply, answer) = oneshot::channel();
+            self.worker.tell(Command::Send(submission.clone(), deadline, reply));
+            let settled = answer.await.map_err(|_| SendError::host_stopped(deadline, clock))?;
+            if settled.outcome != Outcome::NotSent(NotSent::Busy)
+                || clock.mono() + pause >= deadline
+            {
+                return outcome::of(settled, clock);
+            }
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(BUSY_PAUSE.1);
         }
+    }
+
+    /// Finds paths and opens a session ahead of need, unless one is open. It tries for `timeout`.
+    pub async fn connect(&self, to: Address, timeout: Duration) -> Result<(), NotSent> {
+        let (reply, answer) = oneshot::channel();
+        if !self.is_closed.load(Ordering::Relaxed) {
+            self.worker.tell(Command::Connect(self.address.endpoint, to, timeout, reply));
+        } else {
+            drop(reply);
+        }
+        answer.await.unwrap_or(Err(NotSent::Closed))
     }
 
     /// Waits for a message and acknowledges it. Safe to cancel.
@@ -172,38 +192,59 @@ impl Endpoint {
     /// Waits for a message, and leaves the acknowledgement until the application has, say, saved
     /// it. Safe to cancel.
     pub async fn recv_pending(&self) -> Result<Pending, HostError> {
-        let delivery = self.deliveries.lock().await.recv().await;
-        let Delivery { from, body, token, .. } = delivery.ok_or(HostError::Stopped)?;
-        let worker = Arc::clone(&self.worker);
-        Ok(Pending { message: Message { from, body }, token: Some(token), worker })
+        let mut deliveries = self.deliveries.lock().await;
+        while let Some(delivery) = deliveries.recv().await {
+            if self.worker.clock.mono() <= delivery.limit {
+                return Ok(Pending::new(delivery, &self.worker));
+            }
+            self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
+        }
+        let is_stopped = self.is_stopped.load(Ordering::Relaxed);
+        Err(if is_stopped { HostError::Closed } else { HostError::Stopped })
     }
 
     /// Replaces the policy. It binds every later send, and every later packet of earlier ones.
     pub fn set_policy(&self, policy: Policy) {
-        self.worker.tell(Command::SetPolicy(self.address.endpoint, policy));
+        if !self.is_closed.load(Ordering::Relaxed) {
+            self.worker.tell(Command::SetPolicy(self.address.endpoint, policy));
+        }
+    }
+
+    /// Takes no more messages, and gives back those that no `recv` has taken. Their senders wait
+    /// for a successor at this address, or learn "not sent". A [`Pending`] can still be answered,
+    /// and the endpoint can still send.
+    pub async fn stop_receiving(&self) {
+        if !self.is_stopped.swap(true, Ordering::Relaxed) {
+            self.worker.tell(Command::StopReceiving(self.address.endpoint));
+        }
+        let mut deliveries = self.deliveries.lock().await;
+        while let Some(delivery) = deliveries.recv().await {
+            self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
+        }
+    }
+
+    /// Stops so that no outcome is left unknown. It stops receiving, lets its own sends end, waits
+    /// up to 5 s for each [`Pending`] to be answered, and gives its senders time to hear.
+    pub async fn close(&self) {
+        self.stop_receiving().await;
+        if !self.is_closed.swap(true, Ordering::Relaxed) {
+            let (reply, closed) = oneshot::channel();
+            self.worker.tell(Command::Close(self.address.endpoint, reply));
+            // A host that has stopped has nothing left to close.
+            let _ = closed.await;
+        }
     }
 }
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        self.worker.tell(Command::Close(self.address.endpoint));
-    }
-}
-
-impl Pending {
-    /// Tells the sender that the application has the message.
-    pub fn acknowledge(mut self) -> Message {
-        if let Some(token) = self.token.take() {
-            self.worker.tell(Command::Acknowledge(token));
+        let deliveries = self.deliveries.get_mut();
+        deliveries.close();
+        while let Ok(delivery) = deliveries.try_recv() {
+            self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
         }
-        self.message.clone()
-    }
-}
-
-impl Drop for Pending {
-    fn drop(&mut self) {
-        if let Some(token) = self.token {
-            self.worker.tell(Command::Discard(token));
+        if !*self.is_closed.get_mut() {
+            self.worker.tell(Command::Remove(self.address.endpoint));
         }
     }
 }

@@ -12,14 +12,14 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tessa_clock::Mono;
+use tessa_clock::{Clock, Mono};
 use tessa_path::Policy;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
 
 use crate::{
-    Address, Delivery, Driver, EndpointId, EndpointOptions, Event, NumberTaken, Settled, Stats,
-    Submission, Token, Waker,
+    Address, Delivery, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled,
+    Status, Submission, Token, Waker,
 };
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
@@ -27,18 +27,24 @@ const PROMPT: Duration = Duration::from_micros(500);
 /// The most commands between two turns.
 const COMMANDS_PER_TURN: usize = 1024;
 
+type Connecting = oneshot::Sender<Result<(), NotSent>>;
+
 pub(super) enum Command {
     Open(EndpointOptions, UnboundedSender<Delivery>, oneshot::Sender<Result<Address, NumberTaken>>),
-    Close(EndpointId),
+    StopReceiving(EndpointId),
+    Close(EndpointId, oneshot::Sender<()>),
+    Remove(EndpointId),
     SetPolicy(EndpointId, Policy),
-    Send(Submission, oneshot::Sender<Settled>),
-    Acknowledge(Token),
-    Discard(Token),
-    Stats(oneshot::Sender<Stats>),
+    Connect(EndpointId, Address, Duration, Connecting),
+    /// With its deadline, which the wait in this queue must not move.
+    Send(Submission, Mono, oneshot::Sender<Settled>),
+    Answer(Token, fn(&mut Driver, Token)),
+    Status(oneshot::Sender<Status>),
     Stop,
 }
 
 pub(super) struct Worker {
+    pub clock: Clock,
     commands: mpsc::Sender<Command>,
     waker: Waker,
     /// Whether the thread will look at its commands without being woken again.
@@ -50,15 +56,23 @@ impl Worker {
     pub fn start(driver: Driver) -> io::Result<Worker> {
         let (commands, queue) = mpsc::channel();
         let (waker, alerted) = (driver.waker(), Arc::new(AtomicBool::new(false)));
-        let (inboxes, sends) = (BTreeMap::new(), HashMap::default());
-        let mut state = State { driver, inboxes, sends, next_tag: 0, unanswered: 0 };
+        let clock = driver.clock().clone();
+        let mut state = State {
+            driver,
+            inboxes: BTreeMap::new(),
+            sends: HashMap::default(),
+            connecting: BTreeMap::new(),
+            closing: BTreeMap::new(),
+            next_tag: 0,
+            unanswered: 0,
+        };
         let flag = Arc::clone(&alerted);
         let thread = std::thread::Builder::new().name("tessa-host".into()).spawn(move || {
             if let Err(error) = state.run(&queue, &flag) {
                 tracing::error!(%error, "the host's socket failed");
             }
         })?;
-        Ok(Worker { commands, waker, alerted, thread: Some(thread) })
+        Ok(Worker { clock, commands, waker, alerted, thread: Some(thread) })
     }
 
     /// If the thread has ended, the command is dropped, and whoever waits for its reply sees that.
@@ -82,7 +96,9 @@ impl Drop for Worker {
 struct State {
     driver: Driver,
     inboxes: BTreeMap<EndpointId, UnboundedSender<Delivery>>,
-    sends: HashMap<u64, oneshot::Sender<Settled>>,
+    sends: HashMap<u64, (EndpointId, oneshot::Sender<Settled>)>,
+    connecting: BTreeMap<(EndpointId, Address), Vec<Connecting>>,
+    closing: BTreeMap<EndpointId, oneshot::Sender<()>>,
     next_tag: u64,
     /// Deliveries of this turn that the application has not answered yet.
     unanswered: usize,
@@ -97,6 +113,7 @@ impl State {
             while let Some(event) = self.driver.next_event() {
                 self.publish(event);
             }
+            self.close();
             alerted.store(false, Ordering::SeqCst);
             let prompt_until = Instant::now() + PROMPT;
             until = Mono(0);
@@ -114,6 +131,21 @@ impl State {
                     return Ok(());
                 }
             }
+            self.close();
+        }
+    }
+
+    /// Closes the endpoints whose own sends have ended, and reports those that are gone.
+    fn close(&mut self) {
+        for (number, reply) in std::mem::take(&mut self.closing) {
+            if !self.driver.has_endpoint(number) {
+                self.driver.flush();
+                let _ = reply.send(());
+                continue;
+            } else if !self.sends.values().any(|&(from, _)| from == number) {
+                self.driver.close_endpoint(number);
+            }
+            self.closing.insert(number, reply);
         }
     }
 
@@ -121,18 +153,25 @@ impl State {
         match event {
             Event::Delivered(delivery) => {
                 let token = delivery.token;
-                match self.inboxes.get(&delivery.to).map(|inbox| inbox.send(delivery)) {
-                    Some(Ok(())) => self.unanswered += 1,
-                    _ => self.driver.discard(token),
+                if self.inboxes.get(&delivery.to).is_some_and(|inbox| inbox.send(delivery).is_ok())
+                {
+                    self.unanswered += 1;
+                } else {
+                    self.driver.give_back(token);
                 }
             }
             Event::Settled(settled) => {
-                if let Some(reply) = self.sends.remove(&settled.tag) {
+                if let Some((_, reply)) = self.sends.remove(&settled.tag) {
                     // The caller may have stopped waiting.
                     let _ = reply.send(settled);
                 }
             }
-            Event::Connected { .. } | Event::Transmitted { .. } | Event::Directory(_) => {}
+            Event::Connected { from, to, result } => {
+                for reply in self.connecting.remove(&(from, to)).unwrap_or_default() {
+                    let _ = reply.send(result.clone().map(drop));
+                }
+            }
+            Event::Transmitted { .. } | Event::Directory(_) => {}
         }
     }
 
@@ -146,22 +185,31 @@ impl State {
                     (_, Err(_)) => {}
                 }
             }
-            Command::Close(number) => {
+            Command::StopReceiving(number) => {
+                self.inboxes.remove(&number);
+                self.driver.stop_receiving(number);
+            }
+            Command::Close(number, reply) => drop(self.closing.insert(number, reply)),
+            Command::Remove(number) => {
                 self.inboxes.remove(&number);
                 self.driver.remove_endpoint(number);
             }
             Command::SetPolicy(number, policy) => self.driver.set_policy(number, policy),
-            Command::Send(submission, reply) => {
+            Command::Connect(from, to, timeout, reply) => {
+                self.connecting.entry((from, to)).or_default().push(reply);
+                self.driver.connect_within(from, to, timeout);
+            }
+            Command::Send(submission, deadline, reply) => {
                 self.next_tag += 1;
-                self.sends.insert(self.next_tag, reply);
-                self.driver.submit(Submission { tag: self.next_tag, ..submission });
+                self.sends.insert(self.next_tag, (submission.from, reply));
+                let timeout = deadline - self.driver.clock().mono();
+                self.driver.submit(Submission { tag: self.next_tag, timeout, ..submission });
             }
-            Command::Acknowledge(token) => {
+            Command::Answer(token, with) => {
                 self.unanswered = self.unanswered.saturating_sub(1);
-                self.driver.acknowledge(token);
+                with(&mut self.driver, token);
             }
-            Command::Discard(token) => self.driver.discard(token),
-            Command::Stats(reply) => drop(reply.send(self.driver.stats())),
+            Command::Status(reply) => drop(reply.send(self.driver.status())),
             Command::Stop => return ControlFlow::Break(()),
         }
         ControlFlow::Continue(())

@@ -118,6 +118,15 @@ impl Paths {
         }
     }
 
+    pub fn status(&self) -> Vec<crate::RouteStatus> {
+        let status = |route: &Route| {
+            let is_sound = |it: &&_| self.parts.marked(route.blamable(it)).all(Part::is_sound);
+            let spares = route.candidates.iter().filter(is_sound).count().saturating_sub(1);
+            crate::RouteStatus { dst: route.dst, paths: route.paths.len(), spares }
+        };
+        self.routes.values().map(status).collect()
+    }
+
     pub fn join(&mut self, dst: IsdAs, policy: &Policy, session: SessionKey) -> RouteKey {
         let route = *self.by_purpose.entry((dst, policy.clone())).or_insert_with(|| {
             let route = self.routes.insert(Route::new(dst, policy.clone()));

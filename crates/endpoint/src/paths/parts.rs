@@ -141,6 +141,17 @@ impl Parts {
         lost.map(|part| part.ends[0]).filter(|end| end.1 != 0)
     }
 
+    pub fn avoided(&self, now: Mono) -> Vec<crate::AvoidedLink> {
+        let links = self.parts.iter().filter(|part| !part.is_sound() && part.ends[0].1 != 0);
+        let status = |part: &Part| crate::AvoidedLink {
+            isd_as: part.ends[0].0,
+            interface: part.ends[0].1,
+            avoided_for: now - part.doubt.failed_at(now).unwrap_or(now),
+            declared_down: part.down,
+        };
+        links.map(status).collect()
+    }
+
     /// Whether this local router has likely failed.
     pub fn is_router_lost(&self, addr: SocketAddr) -> bool {
         self.routers.get(&addr).is_some_and(|&id| self[id].doubt.is_likely())

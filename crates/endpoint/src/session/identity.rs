@@ -5,7 +5,7 @@ use std::time::Duration;
 use prost::Message;
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
-use tessa_trust::{FormatError, Signer, TrustError, TrustStore};
+use tessa_trust::{FormatError, Signed, Signer, TrustError, TrustStore};
 
 use super::{HandshakeError, primitives};
 use crate::Address;
@@ -53,7 +53,7 @@ pub(super) fn check(
     key: &[u8],
     trust: &TrustStore,
     now: Wall,
-) -> Result<(), HandshakeError> {
+) -> Result<Signed, HandshakeError> {
     let malformed = |error: FormatError| HandshakeError::Untrusted(TrustError::Format(error));
     let message = SignedMessage::decode(credential).map_err(|error| malformed(error.into()))?;
     let (ip, text) = (address.host.ip(), address.to_string());
@@ -65,6 +65,6 @@ pub(super) fn check(
     } else if signed.timestamp + LIFETIME < now {
         Err(HandshakeError::Expired(signed.timestamp + LIFETIME))
     } else {
-        Ok(())
+        Ok(signed)
     }
 }

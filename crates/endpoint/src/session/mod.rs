@@ -3,22 +3,26 @@
 //! The handshake takes one round trip. The welcome proves the receiver's key; the sender's key is
 //! proved by its first sealed packet, and nothing is delivered before that.
 
+mod authority;
 mod identity;
 mod primitives;
+
+use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::{Buf, BufMut};
 use snow::{Builder, HandshakeState};
 use tessa_clock::Wall;
-use tessa_trust::{TrustError, TrustStore};
+use tessa_trust::{Signed, TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
+pub(crate) use self::authority::{Authorities, Authority};
 pub(crate) use self::identity::Identity;
 pub(crate) use self::primitives::{Key, TAG_LEN};
 use crate::{Address, EndpointId};
 
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
-const PROLOGUE: &[u8] = b"tessa session 1";
+const PROLOGUE: &[u8] = b"tessa session 2";
 /// The longest handshake message.
 const MAX_LEN: usize = 768;
 /// The two endpoints' numbers and the replaced session, which precede the Noise message.
@@ -58,8 +62,10 @@ pub(crate) struct Opening {
 /// A verified welcome.
 pub(crate) struct Welcome {
     pub keys: Keys,
-    /// Whether the peer still has the session that the hello asked about.
-    pub knows_replaced: bool,
+    pub credential: Signed,
+    /// For how long at least no host at the peer's address has had the session that the hello
+    /// asked about, unless the peer still has it.
+    pub replaced_gone_for: Option<Duration>,
 }
 
 impl Opening {
@@ -94,12 +100,14 @@ impl Opening {
     ) -> Result<Welcome, HandshakeError> {
         let mut payload = [0; MAX_LEN];
         let len = self.state.read_message(welcome, &mut payload)?;
-        let (flags, credential) = payload[..len].split_first().unwrap_or((&0, &[]));
+        let (mut head, credential) = payload[..len].split_at_checked(5).unwrap_or((&[0; 5], &[]));
+        let (knows_replaced, gone_ms) = (head.get_u8() & 1 == 1, head.get_u32());
+        let replaced_gone_for = (!knows_replaced).then(|| Duration::from_millis(gone_ms.into()));
         let key = self.state.get_remote_static().unwrap_or_default();
-        identity::check(credential, peer, key, trust, now)?;
+        let credential = identity::check(credential, peer, key, trust, now)?;
         let (sealing, opening) = self.state.dangerously_get_raw_split();
         let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
-        Ok(Welcome { keys, knows_replaced: flags & 1 == 1 })
+        Ok(Welcome { keys, credential, replaced_gone_for })
     }
 }
 
@@ -122,26 +130,33 @@ impl<'a> Hello<'a> {
         session_of(self.bytes)
     }
 
-    /// Checks that the hello shows `peer`'s credential. Returns the keys and the welcome.
+    /// Checks that the hello shows `peer`'s credential. Returns that, the keys and the welcome.
     pub fn answer(
         &self,
         own: &Identity,
         peer: Address,
-        knows_replaced: bool,
+        replaced_gone_for: Option<Duration>,
         trust: &TrustStore,
         now: Wall,
-    ) -> Result<(Keys, Vec<u8>), HandshakeError> {
+    ) -> Result<(Signed, Keys, Vec<u8>), HandshakeError> {
         let (head, message) = self.bytes.split_at(HELLO_HEAD);
         let mut state = handshake(own, head, false)?;
         let mut credential = [0; MAX_LEN];
         let len = state.read_message(message, &mut credential)?;
         let key = state.get_remote_static().unwrap_or_default();
-        identity::check(&credential[..len], peer, key, trust, now)?;
-        let mut welcome = Vec::new();
-        write(&mut state, &[&[knows_replaced.into()], own.credential()].concat(), &mut welcome)?;
+        let credential = identity::check(&credential[..len], peer, key, trust, now)?;
+        let (mut payload, mut welcome) = (vec![replaced_gone_for.is_none().into()], Vec::new());
+        payload.put_u32(millis(replaced_gone_for.unwrap_or_default()));
+        payload.put_slice(own.credential());
+        write(&mut state, &payload, &mut welcome)?;
         let (opening, sealing) = state.dangerously_get_raw_split();
-        Ok((Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) }, welcome))
+        Ok((credential, Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) }, welcome))
     }
+}
+
+/// A time as the wire has it: in whole milliseconds, and never more than it is.
+pub(crate) fn millis(time: Duration) -> u32 {
+    time.as_millis().try_into().unwrap_or(u32::MAX)
 }
 
 fn handshake(own: &Identity, head: &[u8], initiator: bool) -> Result<HandshakeState, snow::Error> {

@@ -182,8 +182,8 @@ impl World {
             resent_at: None,
             body: body.clone(),
         });
-        let (to, timeout) = (World::address(to), Duration::from_secs(5));
-        self.host(from).submit(Submission { from: 0, to, body, tag: tag as u64, timeout }, now);
+        let submission = Submission::new(0, World::address(to), body);
+        self.host(from).submit(Submission { tag: tag as u64, ..submission }, now);
         tag
     }
 
@@ -233,7 +233,7 @@ impl World {
     }
 
     fn take_events(&mut self, network: IsdAs, host: &mut Engine) {
-        while let Some(event) = host.next_event() {
+        while let Some(event) = host.next_event(self.now.mono) {
             match event {
                 Event::Delivered(delivery) => {
                     let ends = [delivery.from.isd_as, network];

@@ -53,7 +53,7 @@ fn a_full_inbox_holds_senders_back_and_loses_nothing() {
         (0..3).for_each(|_| _ = world.send(sender, BOB, 8 << 20));
     }
     world.run(SECOND);
-    assert_eq!(world.unacknowledged.len(), 7, "an eighth would pass 64 MiB");
+    assert_eq!(world.unacknowledged.len(), 6, "each member leaves free what it holds");
     world.prompt = true;
     for (_, token) in std::mem::take(&mut world.unacknowledged) {
         world.host(BOB).acknowledge(token);

@@ -85,7 +85,7 @@ impl Stream {
     pub async fn signal(&self, kind: Kind, timeout: Duration) -> Result<(), SendError> {
         let frame = Frame::signal(kind, self.number).to_bytes();
         match self.tunnel.send(self.peer, frame.clone(), timeout).await {
-            Err(SendError::Unknown(Unknown::SessionEnded)) => {
+            Err(SendError::Unknown(it)) if it.why == Unknown::SessionEnded => {
                 self.tunnel.send(self.peer, frame, timeout).await
             }
             result => result,

@@ -165,7 +165,7 @@ fn a_first_message_asks_for_paths_before_its_host_sleeps() {
     let from = driver.add_endpoint(Default::default()).unwrap();
     let to = Address { isd_as: BOB.parse().unwrap(), ..from };
     let timeout = std::time::Duration::from_secs(5);
-    driver.submit(Submission { from: from.endpoint, to, body: "".into(), tag: 0, timeout });
+    driver.submit(Submission { timeout, ..Submission::new(from.endpoint, to, "") });
     driver.flush();
     assert_eq!(driver.known().unsettled(), 1);
 }

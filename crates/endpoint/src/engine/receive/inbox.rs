@@ -1,154 +1,115 @@
-//! Puts one session's messages together, and lets each through once.
+//! What has become of each message of one session, so that none gets through twice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use bytes::Bytes;
-
-use crate::engine::{MAX_OPEN_MESSAGES, MAX_SESSION_BYTES};
-use crate::packet::Chunk;
+use crate::packet::Verdict;
 use crate::ranges::Ranges;
 
-/// The most bytes that one endpoint holds of messages that its application has not acknowledged,
-/// whole or not. Past it, senders are told that there is no room, and try again.
-const MAX_INBOX_BYTES: usize = 2 * MAX_SESSION_BYTES;
-/// The most separate ranges of one unfinished message.
-const MAX_PIECES: usize = 8192;
+/// At so many entries in a session's record, each a gap or a failed message, its sender is asked
+/// for a new session. At twice that only gaps are filled, and at four times nothing finds room.
+const CROWDED: usize = 32_768;
 
-/// What a message of `len` bytes counts for in an inbox.
-pub(crate) fn charge(len: u32) -> usize {
-    len as usize + 256
-}
-
+/// Its size follows the number of gaps, and not the distance from the oldest open message.
 #[derive(Default)]
 pub(super) struct Inbox {
     /// Messages below this are acknowledged, or their sender has finished with them. None of them
     /// is ever delivered again, which is what defeats replays.
     floor: u32,
-    /// The state of each message from `floor` on.
-    states: VecDeque<State>,
-    unfinished: BTreeMap<u32, Unfinished>,
-    unfinished_bytes: usize,
+    /// The messages that can no longer be delivered, since they were or have been returned.
+    seen: Ranges,
+    acknowledged: Ranges,
+    /// Those that have ended in another way.
+    failed: BTreeMap<u32, Verdict>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
     Awaited,
-    Delivered,
-    Acknowledged,
-}
-
-struct Unfinished {
-    body: Vec<u8>,
-    arrived: Ranges,
-}
-
-/// What became of a chunk.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Taken {
-    Part,
-    Whole(Bytes),
-    Duplicate { acknowledged: bool },
-    NoRoom,
+    /// The application has yet to answer, or the sender has no need of a note.
+    Seen,
+    Ended(Verdict),
 }
 
 impl Inbox {
-    /// Starts loading the state of the next message.
-    pub fn prefetch(&self) {
-        tessa_underlay::prefetch_at(self.states.as_slices().0.as_ptr());
-    }
-
-    /// Takes an authenticated chunk. `held` counts the bytes in its endpoint's inbox.
-    pub fn take(&mut self, chunk: Chunk<'_>, held: &mut usize) -> Taken {
-        if chunk.floor > self.floor {
-            self.states.drain(..self.states.len().min((chunk.floor - self.floor) as usize));
-            self.floor = chunk.floor;
-            self.drop_unfinished(chunk.floor, held);
-            self.advance();
+    /// Takes the sender's word that it has finished with all below `floor`.
+    pub fn raise_floor(&mut self, floor: u32) {
+        self.floor = self.floor.max(floor);
+        self.acknowledged.forget_below(self.floor);
+        if let Some(run) = self.acknowledged.as_slice().first().filter(|it| it.start <= self.floor)
+        {
+            self.floor = run.end;
+            self.acknowledged.forget_below(self.floor);
         }
-        // Each receipt says how far the floor has come, which acknowledges all below it.
-        let Some(place) = chunk.message.checked_sub(self.floor).map(|place| place as usize) else {
-            return Taken::Duplicate { acknowledged: false };
-        };
-        if place >= MAX_OPEN_MESSAGES || chunk.message == u32::MAX {
-            return Taken::NoRoom;
+        self.seen.forget_below(self.floor);
+        while let Some(first) = self.failed.first_entry().filter(|it| *it.key() < self.floor) {
+            first.remove();
         }
-        if self.states.len() <= place {
-            self.states.resize(place + 1, State::Awaited);
-        }
-        if self.states[place] != State::Awaited {
-            return Taken::Duplicate { acknowledged: self.states[place] == State::Acknowledged };
-        }
-        let taken = self.assemble(chunk, held);
-        if matches!(taken, Taken::Whole(_)) {
-            self.states[place] = State::Delivered;
-        }
-        taken
-    }
-
-    fn assemble(&mut self, chunk: Chunk<'_>, held: &mut usize) -> Taken {
-        let total = chunk.total as usize;
-        // The sender asks about a message that it believes has arrived, and that is not here.
-        if chunk.bytes.is_empty() && total > 0 {
-            return Taken::NoRoom;
-        }
-        if !self.unfinished.contains_key(&chunk.message) {
-            let is_whole = chunk.bytes.len() == total;
-            if *held + charge(chunk.total) > MAX_INBOX_BYTES
-                || !is_whole && self.unfinished_bytes + total > MAX_SESSION_BYTES
-            {
-                return Taken::NoRoom;
-            }
-            *held += charge(chunk.total);
-            if is_whole {
-                return Taken::Whole(Bytes::copy_from_slice(chunk.bytes));
-            }
-            self.unfinished_bytes += total;
-        }
-        let new = || Unfinished { body: vec![0; total], arrived: Ranges::default() };
-        let message = self.unfinished.entry(chunk.message).or_insert_with(new);
-        let range = chunk.offset..chunk.offset + chunk.bytes.len() as u32;
-        let is_scattered = message.arrived.pieces() >= MAX_PIECES
-            && !message.arrived.covers(range.start.saturating_sub(1)..range.start);
-        if message.body.len() != total || is_scattered {
-            return Taken::NoRoom;
-        }
-        message.body[range.start as usize..range.end as usize].copy_from_slice(chunk.bytes);
-        message.arrived.insert(range);
-        if !message.arrived.covers(0..chunk.total) {
-            return Taken::Part;
-        }
-        let body = std::mem::take(&mut message.body);
-        self.unfinished.remove(&chunk.message);
-        self.unfinished_bytes -= total;
-        Taken::Whole(body.into())
-    }
-
-    /// Marks a delivered message. Returns whether its sender is still waiting to hear.
-    pub fn acknowledge(&mut self, message: u32) -> bool {
-        let state = message.checked_sub(self.floor).and_then(|at| self.states.get_mut(at as usize));
-        let Some(state @ State::Delivered) = state else { return false };
-        *state = State::Acknowledged;
-        self.advance();
-        true
     }
 
     /// Every message below this that the sender still waits for is acknowledged.
-    pub fn acknowledged_below(&self) -> u32 {
+    pub fn floor(&self) -> u32 {
         self.floor
     }
 
-    fn advance(&mut self) {
-        while self.states.pop_front_if(|state| *state == State::Acknowledged).is_some() {
-            self.floor += 1;
+    pub fn state(&self, message: u32) -> State {
+        if message < self.floor {
+            State::Seen
+        } else if !self.seen.contains(message) {
+            State::Awaited
+        } else if self.acknowledged.contains(message) {
+            State::Ended(Verdict::Acknowledged)
+        } else {
+            self.failed.get(&message).map_or(State::Seen, |&verdict| State::Ended(verdict))
         }
     }
 
-    pub fn drop_unfinished(&mut self, below: u32, held: &mut usize) {
-        while let Some(first) = self.unfinished.first_entry().filter(|first| *first.key() < below) {
-            let len = first.remove().body.len();
-            self.unfinished_bytes -= len;
-            *held = held.saturating_sub(charge(len as u32));
+    /// Must precede a message's delivery, or its return.
+    pub fn see(&mut self, message: u32) {
+        assert_eq!(self.state(message), State::Awaited, "a message gets through once");
+        self.seen.insert(message..message + 1);
+    }
+
+    /// Records the end of a message that was seen. Returns whether its sender still waits for it.
+    pub fn end(&mut self, message: u32, verdict: Verdict) -> bool {
+        if message < self.floor || self.state(message) != State::Seen {
+            return false;
         }
+        if verdict == Verdict::Acknowledged {
+            self.acknowledged.insert(message..message + 1);
+            self.raise_floor(0);
+        } else {
+            self.failed.insert(message, verdict);
+        }
+        true
+    }
+
+    /// One more than the highest message that was seen.
+    pub fn next(&self) -> u32 {
+        self.seen.as_slice().last().map_or(self.floor, |last| last.end)
+    }
+
+    /// The verdicts on all from the floor to the next, given that no more will be taken.
+    pub fn verdicts(&self) -> impl Iterator<Item = (Verdict, Range<u32>)> {
+        let seen = self.seen.as_slice().iter();
+        let starts = std::iter::once(self.floor).chain(seen.clone().map(|run| run.end));
+        let gaps = starts.zip(seen).map(|(start, run)| (Verdict::Returned, start..run.start));
+        let acknowledged = self.acknowledged.as_slice().iter();
+        (acknowledged.map(|run| (Verdict::Acknowledged, run.clone())))
+            .chain(self.failed.iter().map(|(&message, &verdict)| (verdict, message..message + 1)))
+            .chain(gaps.filter(|(_, gap)| !gap.is_empty()))
+    }
+
+    fn entries(&self) -> usize {
+        self.seen.pieces() + self.acknowledged.pieces() + self.failed.len()
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.entries() >= CROWDED
+    }
+
+    pub fn has_room_for(&self, message: u32) -> bool {
+        self.entries() < CROWDED * if message < self.next() { 4 } else { 2 }
     }
 }
 
@@ -159,26 +120,44 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// Even a sender that breaks every rule gets no message through twice, and leaves the
-        /// inbox's account straight.
+        /// Whatever sender and application do, no message is awaited twice, and none counts as
+        /// acknowledged that was not.
         #[test]
-        fn no_message_is_delivered_twice(
-            chunks in prop::collection::vec((0..8u32, 0..4u32, 0..4u32, 0..4u32, 0..4u32), 0..200),
-        ) {
-            let (mut inbox, mut held, mut delivered) = (Inbox::default(), 0, Vec::new());
-            for (message, floor, offset, len, rest) in chunks {
-                let bytes = &[7; 4][..len as usize];
-                let chunk = Chunk { message, floor, total: offset + len + rest, offset, bytes };
-                if let Taken::Whole(body) = inbox.take(chunk, &mut held) {
-                    prop_assert!(!delivered.contains(&message));
-                    prop_assert_eq!(&body[..], &vec![7; chunk.total as usize][..]);
-                    delivered.push(message);
-                    prop_assert!(inbox.acknowledge(message));
-                    held -= charge(chunk.total);
+        fn agrees_with_a_list(steps in prop::collection::vec((0..4u8, 0..24u32), 0..200)) {
+            let (mut inbox, mut states, mut floor) = (Inbox::default(), [State::Awaited; 24], 0);
+            for (step, message) in steps {
+                let state = &mut states[message as usize];
+                let verdict = if step == 1 { Verdict::Returned } else { Verdict::Acknowledged };
+                if step == 0 && inbox.state(message) == State::Awaited {
+                    prop_assert_eq!(std::mem::replace(state, State::Seen), State::Awaited);
+                    inbox.see(message);
+                } else if step == 3 {
+                    floor = floor.max(message / 2);
+                    inbox.raise_floor(message / 2);
+                } else if step > 0 && inbox.end(message, verdict) {
+                    prop_assert_eq!(std::mem::replace(state, State::Ended(verdict)), State::Seen);
+                }
+                for (message, &state) in (0..).zip(&states).skip(floor as usize) {
+                    let is_below = message < inbox.floor();
+                    let acknowledged = State::Ended(Verdict::Acknowledged);
+                    prop_assert_eq!(state, if is_below { acknowledged } else { inbox.state(message) });
+                }
+                for (verdict, message) in inbox.verdicts().flat_map(|(it, run)| run.map(move |n| (it, n))) {
+                    let state = states[message as usize];
+                    let is_gap = state == State::Awaited && verdict == Verdict::Returned;
+                    prop_assert!(is_gap || state == State::Ended(verdict));
                 }
             }
-            inbox.drop_unfinished(u32::MAX, &mut held);
-            prop_assert_eq!((held, inbox.unfinished_bytes), (0, 0));
         }
+    }
+
+    #[test]
+    fn one_open_message_does_not_make_the_record_grow() {
+        let mut inbox = Inbox::default();
+        for message in 1..1_000_000 {
+            inbox.see(message);
+            assert!(inbox.end(message, Verdict::Acknowledged));
+        }
+        assert_eq!((inbox.state(0), inbox.entries()), (State::Awaited, 2));
     }
 }

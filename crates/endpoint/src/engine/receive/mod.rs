@@ -1,45 +1,64 @@
-//! The receiving half of a host: it accepts sessions, and answers on the path that each packet
-//! came by.
+//! The receiving half of a host: it accepts sessions, hands each message over once and in time,
+//! and answers on the path that each packet came by.
 
+mod accept;
+mod assembly;
 mod inbox;
+mod incoming;
+mod room;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use foldhash::HashMap;
-use smallvec::SmallVec;
+use slotmap::SlotMap;
 use tessa_clock::{Budget, Mono, Now};
-use tessa_trust::TrustStore;
 use tessa_underlay::prefetch;
-use tessa_wire::{Packet, RawPath, ScionAddr};
+use tessa_wire::{IsdAs, Packet, ScionAddr};
 
-pub(super) use self::inbox::charge;
-use self::inbox::{Inbox, Taken};
-use super::outbox::{Outbox, Way};
-use super::{Endpoint, SENDER_IDLE};
-use crate::packet::{Frame, Kind, Note, Prefix, Verdict};
-use crate::session::{HandshakeError, Hello, Keys};
-use crate::{Address, Delivery, EndpointId, Event, Refusal, Token};
+use self::assembly::{Assemblies, Assembly, Name};
+use self::inbox::State;
+use self::incoming::Incoming;
+use self::room::Claim;
+pub(super) use self::room::Rooms;
+use super::Endpoint;
+use super::outbox::Outbox;
+use crate::packet::{Chunk, Frame, Prefix, Verdict};
+use crate::session::Authorities;
+use crate::{Delivery, EndpointId, Event, Refusal, Token};
 
-/// The most incoming sessions of one host, at under 1 KB each. Past it, hellos are declined.
-const MAX_SESSIONS: usize = 100_000;
-/// The most sessions whose sender has yet to prove its key. Past it, the oldest is dropped.
-const MAX_UNPROVEN: usize = 16_384;
-/// A silent sender loses its unfinished messages after this long, and its session well after it
-/// has stopped using it.
-const UNFINISHED_IDLE: Duration = Duration::from_secs(30);
-const SESSION_IDLE: Duration = SENDER_IDLE.saturating_add(Duration::from_secs(120));
-const SWEEP_EVERY: Duration = Duration::from_secs(30);
+/// The two bits of the traffic class with which a router marks congestion (RFC 3168).
+const CONGESTION_MARK: u8 = 0b11;
+/// A search for messages that should give way looks at all, so one that fails is not repeated sooner.
+const SEARCH_PAUSE: Duration = Duration::from_millis(1);
 
 pub(super) struct Receiver {
     sessions: HashMap<u64, Box<Incoming>>,
     unproven: VecDeque<u64>,
+    /// How many sessions each member has proved.
+    proven: BTreeMap<IsdAs, usize>,
+    max_sessions: usize,
+    /// When it last forgot a session that may have taken messages.
+    forgot_at: Mono,
+    assemblies: Assemblies,
+    /// The member whose search for room has failed last, and when.
+    searched: (IsdAs, Mono),
+    /// Deliveries that wait for their application's answer.
+    handed: SlotMap<Token, Handed>,
     /// Sessions with notes to send.
     to_answer: Vec<u64>,
     handshakes: Budget,
     refusals: Budget,
+    warnings: Budget,
     sweep_at: Mono,
+}
+
+struct Handed {
+    name: Name,
+    endpoint: EndpointId,
+    claim: Claim,
 }
 
 /// A received packet of the message protocol.
@@ -57,21 +76,13 @@ pub(super) struct Context<'a> {
     pub now: Now,
     pub out: &'a mut Outbox,
     pub endpoints: &'a mut BTreeMap<EndpointId, Endpoint>,
+    pub authorities: &'a mut Authorities,
 }
 
-struct Incoming {
-    from: Address,
-    to: EndpointId,
-    keys: Keys,
-    /// The answer to its hello, until the sender has proved its key.
-    welcome: Option<Vec<u8>>,
-    inbox: Inbox,
-    heard: Mono,
-    /// The way back, and the bytes of the path that it reverses.
-    back: (RawPath, SocketAddr),
-    came_by: Vec<u8>,
-    notes: SmallVec<[Note; 2]>,
-    receipts_sent: u32,
+impl Context<'_> {
+    fn rooms(&mut self, endpoint: EndpointId) -> &mut Rooms {
+        &mut self.endpoints.get_mut(&endpoint).expect("messages end with their endpoint").rooms
+    }
 }
 
 impl Receiver {
@@ -79,10 +90,17 @@ impl Receiver {
         Receiver {
             sessions: HashMap::default(),
             unproven: VecDeque::new(),
+            proven: BTreeMap::new(),
+            max_sessions: accept::MAX_SESSIONS,
+            forgot_at: Mono(0),
+            assemblies: Assemblies::new(),
+            searched: Default::default(),
+            handed: SlotMap::default(),
             to_answer: Vec::new(),
             // About a quarter of a core at most goes to handshakes.
             handshakes: Budget::new(2000, 2000),
             refusals: Budget::new(5000, 1000),
+            warnings: Budget::one_in(Duration::from_secs(10), 8),
             sweep_at: Mono::NEVER,
         }
     }
@@ -91,215 +109,174 @@ impl Receiver {
         self.sessions.contains_key(&session)
     }
 
+    pub fn session_count(&self) -> usize {
+        self.proven.values().sum()
+    }
+
+    /// Whether a delivery to `endpoint` waits for its application's answer.
+    pub fn awaits_answer(&self, endpoint: EndpointId) -> bool {
+        self.handed.values().any(|it| it.endpoint == endpoint)
+    }
+
     /// Starts loading what the data packets of these sessions will need.
     pub fn prefetch(&self, ids: impl Iterator<Item = u64> + Clone) {
         let sessions = ids.filter_map(|id| self.sessions.get(&id)).map(Box::as_ref);
         sessions.clone().for_each(prefetch);
-        for session in sessions {
-            session.inbox.prefetch();
-            prefetch(&session.came_by[..]);
-            prefetch(session.back.0.as_bytes());
-        }
-    }
-
-    /// Takes a hello. `None` means that it is not genuine.
-    pub fn on_hello(&mut self, it: &Arrival, trust: &TrustStore, cx: &mut Context) -> Option<()> {
-        let hello = Hello::parse(it.body).filter(|hello| hello.session() == it.prefix.session)?;
-        if !self.knows(it.prefix.session)
-            && let Err(refusal) = self.accept(it, &hello, trust, cx)
-        {
-            return self.refuse(it, refusal?, cx);
-        }
-        match &self.sessions.get(&it.prefix.session)?.welcome {
-            Some(welcome) => reply(it, Kind::Welcome, welcome, cx.out),
-            None => Some(()),
-        }
-    }
-
-    /// Opens the session of a new hello. The error is `None` if the hello deserves no answer.
-    fn accept(
-        &mut self,
-        it: &Arrival,
-        hello: &Hello,
-        trust: &TrustStore,
-        cx: &mut Context,
-    ) -> Result<(), Option<Refusal>> {
-        let host = it.src.socket_addr().ok_or(None)?;
-        let from = Address { isd_as: it.src.isd_as, host, endpoint: hello.from };
-        let endpoint = cx.endpoints.get(&hello.to).ok_or(Refusal::NoEndpoint)?;
-        if !endpoint.admits(from.isd_as) {
-            return Err(Some(Refusal::NotAllowed));
-        }
-        if self.sessions.len() >= MAX_SESSIONS || !self.handshakes.take(cx.now.mono) {
-            return Err(Some(Refusal::Busy));
-        }
-        let knows_replaced = self.knows(hello.replaces);
-        let answer = hello.answer(&endpoint.identity, from, knows_replaced, trust, cx.now.wall);
-        let (keys, welcome) = answer.map_err(|error| {
-            tracing::debug!(%from, %error, "declined a hello");
-            (!matches!(error, HandshakeError::Damaged)).then_some(Refusal::Untrusted)
-        })?;
-        let session = Incoming {
-            from,
-            to: hello.to,
-            keys,
-            welcome: Some(welcome),
-            inbox: Inbox::default(),
-            heard: cx.now.mono,
-            back: (RawPath::empty(), it.via),
-            came_by: Vec::new(),
-            notes: SmallVec::new(),
-            receipts_sent: 0,
-        };
-        self.sessions.insert(it.prefix.session, Box::new(session));
-        self.unproven.push_back(it.prefix.session);
-        if self.unproven.len() > MAX_UNPROVEN
-            && let Some(oldest) = self.unproven.pop_front()
-            && self.sessions.get(&oldest).is_some_and(|session| session.welcome.is_some())
-        {
-            self.sessions.remove(&oldest);
-        }
-        self.sweep_at = self.sweep_at.min(cx.now.mono + SWEEP_EVERY);
-        Ok(())
-    }
-
-    fn refuse(&mut self, it: &Arrival, refusal: Refusal, cx: &mut Context) -> Option<()> {
-        if !self.refusals.take(cx.now.mono) {
-            return Some(());
-        }
-        reply(it, Kind::Refusal, &[refusal as u8], cx.out)
+        sessions.for_each(Incoming::prefetch);
     }
 
     /// Takes a data packet. `None` means that it is not genuine.
     pub fn on_data(&mut self, it: &Arrival, scratch: &mut Vec<u8>, cx: &mut Context) -> Option<()> {
-        let Prefix { session: id, number, .. } = it.prefix;
-        let Some(session) = self.sessions.get_mut(&id) else {
+        let (Prefix { session: id, number, .. }, now) = (it.prefix, cx.now.mono);
+        let Some(mut session) = self.sessions.get_mut(&id) else {
             return self.refuse(it, Refusal::UnknownSession, cx);
         };
         let clear = it.prefix.to_bytes();
         let frame =
             Frame::parse(session.keys.opening.open(number.into(), &clear, it.body, scratch)?)?;
-        (session.welcome, session.heard) = (None, cx.now.mono);
-        if session.came_by != it.packet.path_bytes() || session.back.1 != it.via {
-            let back = it.packet.reply_path().ok()?;
-            session.answer(id, cx.out);
-            session.back = (back, it.via);
-            it.packet.path_bytes().clone_into(&mut session.came_by);
+        if session.welcome.is_some() {
+            self.prove(id, cx);
+            session = self.sessions.get_mut(&id)?;
         }
-        if session.notes.is_empty() {
-            self.to_answer.push(id);
-        }
+        session.follow(it, cx.out, now)?;
+        let is_marked = it.packet.traffic_class() & CONGESTION_MARK == CONGESTION_MARK;
+        let arrived = if is_marked { Verdict::Marked } else { Verdict::Arrived };
         let Frame::Chunk(chunk) = frame else {
             // Each probe gets a receipt of its own, so that it tests the way back too.
-            session.note(Verdict::Arrived, number);
-            session.answer(id, cx.out);
+            session.note(arrived, number);
+            session.answer(id, cx.out, now);
             return Some(());
         };
-        let taken = session.inbox.take(chunk, &mut cx.endpoints.get_mut(&session.to)?.inbox_bytes);
-        let has_room = !matches!(taken, Taken::NoRoom);
-        session.note(if has_room { Verdict::Arrived } else { Verdict::NoRoom }, number);
-        match taken {
-            Taken::Whole(body) => {
-                let (to, from, len) = (session.to, session.from, chunk.total);
-                let token = Token { session: id, message: chunk.message, endpoint: to, len };
-                cx.out.events.push_back(Event::Delivered(Delivery { to, from, body, token }));
-            }
-            Taken::Duplicate { acknowledged } => {
-                cx.out.stats.duplicates += 1;
-                if acknowledged {
-                    session.note(Verdict::Acknowledged, chunk.message);
-                }
-            }
-            Taken::Part | Taken::NoRoom => {}
-        }
+        let is_kept = self.take(id, &chunk, cx)?;
+        cx.out.stats.no_room += u64::from(!is_kept);
+        self.note(id, if is_kept { arrived } else { Verdict::NoRoom }, number);
         Some(())
     }
 
-    pub fn acknowledge(&mut self, token: Token) {
-        let Some(session) = self.sessions.get_mut(&token.session) else { return };
-        if session.inbox.acknowledge(token.message) {
-            if session.notes.is_empty() {
-                self.to_answer.push(token.session);
+    /// Takes an authenticated chunk. Returns whether its sender need not send it again.
+    fn take(&mut self, id: u64, chunk: &Chunk<'_>, cx: &mut Context) -> Option<bool> {
+        let (name, now) = ((id, chunk.message), cx.now.mono);
+        self.drop_assemblies(id, chunk.floor, cx);
+        let session = self.sessions.get_mut(&id)?;
+        session.inbox.raise_floor(chunk.floor);
+        let knows_networks = session.learn_networks(chunk);
+        let state = session.inbox.state(chunk.message);
+        if state != State::Awaited {
+            cx.out.stats.duplicates += 1;
+            if let State::Ended(verdict) = state {
+                self.note(id, verdict, chunk.message);
             }
-            session.note(Verdict::Acknowledged, token.message);
+            return Some(true);
+        }
+        let (is_question, limit) =
+            (chunk.bytes.is_empty() && chunk.total > 0, session.limit(chunk));
+        if session.is_closed {
+            self.note(id, Verdict::Returned, chunk.message);
+            return Some(true);
+        } else if !session.inbox.has_room_for(chunk.message) || !knows_networks {
+            return Some(false);
+        } else if is_question || now > limit {
+            self.give_back(name, cx);
+            return Some(true);
+        }
+        let (to, from) = (session.to, session.from);
+        let claim = Claim { member: from.isd_as, len: chunk.total };
+        let is_begun = self.assemblies.contains_key(&name);
+        if !is_begun && !cx.rooms(to).take(claim) && !self.make_room(to, claim, cx) {
+            return Some(false);
+        }
+        let session = self.sessions.get_mut(&id)?;
+        let (mut body, networks) = if !is_begun && chunk.bytes.len() == chunk.total as usize {
+            (Bytes::copy_from_slice(chunk.bytes), session.networks.clone())
+        } else {
+            let new = || Assembly::new(to, claim, chunk.label, now);
+            let assembly = self.assemblies.entry(name).or_insert_with(new);
+            assembly.limit = assembly.limit.max(limit);
+            let is_kept = assembly.add(chunk, &session.networks, now);
+            if !assembly.is_whole() {
+                return Some(is_kept);
+            }
+            let whole = self.assemblies.remove(&name)?;
+            (whole.bytes.into(), whole.networks)
+        };
+        session.inbox.see(chunk.message);
+        let label = if chunk.label > 0 { body.split_to(chunk.label.into()) } else { Bytes::new() };
+        let token = self.handed.insert(Handed { name, endpoint: to, claim });
+        let delivery = Delivery { to, from, body, label, limit, networks, token };
+        cx.out.stats.delivered += 1;
+        cx.out.events.push_back(Event::Delivered(delivery));
+        Some(true)
+    }
+
+    /// Sends unfinished messages back until `claim` can be granted. Returns whether it was.
+    fn make_room(&mut self, endpoint: EndpointId, claim: Claim, cx: &mut Context) -> bool {
+        let now = cx.now.mono;
+        if self.searched.0 == claim.member && now < self.searched.1 + SEARCH_PAUSE {
+            return false;
+        }
+        let mut victims =
+            assembly::victims(&self.assemblies, (endpoint, cx.rooms(endpoint)), claim, now);
+        while let Some(name) = victims.pop() {
+            self.give_back(name, cx);
+            if cx.rooms(endpoint).take(claim) {
+                return true;
+            }
+        }
+        self.searched = (claim.member, now);
+        false
+    }
+
+    /// Returns a message that has not arrived whole.
+    fn give_back(&mut self, name @ (id, message): Name, cx: &mut Context) {
+        if let Some(assembly) = self.assemblies.remove(&name) {
+            cx.rooms(assembly.endpoint).release(assembly.claim);
+        }
+        let session = self.sessions.get_mut(&id).expect("messages end with their session");
+        session.inbox.see(message);
+        self.end(name, Verdict::Returned, cx);
+    }
+
+    /// Drops a session's unfinished messages `below` a number.
+    fn drop_assemblies(&mut self, id: u64, below: u32, cx: &mut Context) {
+        while let Some((&name, _)) = self.assemblies.range((id, 0)..(id, below)).next() {
+            let assembly = self.assemblies.remove(&name).expect("it was just found");
+            cx.rooms(assembly.endpoint).release(assembly.claim);
         }
     }
 
-    /// Ends the sessions of the pairs that `doomed` picks.
-    pub fn end_where(&mut self, cx: &mut Context, doomed: impl Fn(EndpointId, Address) -> bool) {
-        self.sessions.retain(|_, session| {
-            let ends = doomed(session.to, session.from);
-            if ends {
-                session.drop_unfinished(cx);
-            }
-            !ends
-        });
+    /// Takes the application's answer to a delivery. Only the first one counts.
+    pub fn settle(&mut self, token: Token, verdict: Verdict, cx: &mut Context) {
+        if let Some(Handed { name, endpoint, claim }) = self.handed.remove(token) {
+            cx.rooms(endpoint).release(claim);
+            self.end(name, verdict, cx);
+        }
+    }
+
+    fn end(&mut self, (id, message): Name, verdict: Verdict, cx: &mut Context) {
+        cx.out.stats.returned += u64::from(verdict == Verdict::Returned);
+        if self.sessions.get_mut(&id).is_some_and(|it| it.inbox.end(message, verdict)) {
+            self.note(id, verdict, message);
+        }
+    }
+
+    fn note(&mut self, id: u64, verdict: Verdict, number: u32) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        if !session.owes_receipt() {
+            self.to_answer.push(id);
+        }
+        session.note(verdict, number);
     }
 
     /// Sends the receipts that have gathered.
-    pub fn flush(&mut self, out: &mut Outbox) {
+    pub fn flush(&mut self, out: &mut Outbox, now: Mono) {
         for id in self.to_answer.drain(..) {
             if let Some(session) = self.sessions.get_mut(&id) {
-                session.answer(id, out);
+                session.answer(id, out, now);
             }
-        }
-    }
-
-    /// Forgets senders that have fallen silent.
-    pub fn advance(&mut self, cx: &mut Context) {
-        let now = cx.now.mono;
-        if now >= self.sweep_at {
-            self.sessions.retain(|_, session| {
-                if now - session.heard >= UNFINISHED_IDLE {
-                    session.drop_unfinished(cx);
-                }
-                now - session.heard < SESSION_IDLE
-            });
-            self.sweep_at = if self.sessions.is_empty() { Mono::NEVER } else { now + SWEEP_EVERY };
         }
     }
 
     pub fn deadline(&self) -> Mono {
         self.sweep_at
     }
-}
-
-impl Incoming {
-    fn note(&mut self, verdict: Verdict, number: u32) {
-        let continues = |note: &&mut Note| {
-            note.verdict == verdict && note.numbers().end == number && note.count < u8::MAX
-        };
-        match self.notes.iter_mut().rev().take(2).find(continues) {
-            Some(note) => note.count += 1,
-            None => self.notes.push(Note { verdict, first: number, count: 1 }),
-        }
-    }
-
-    fn answer(&mut self, id: u64, out: &mut Outbox) {
-        let way = Way { dst: self.from.socket(), path: &self.back.0, next_hop: self.back.1 };
-        for notes in self.notes.chunks(Note::PER_PACKET) {
-            // Numbers are nonces: a session that has used them all falls silent.
-            let Some(number) = self.receipts_sent.checked_add(1) else { break };
-            self.receipts_sent = number;
-            let prefix = Prefix { kind: Kind::Receipt, session: id, number };
-            out.send(way, prefix, Some(&self.keys.sealing), |out| {
-                Note::write_all(out, self.inbox.acknowledged_below(), notes);
-            });
-        }
-        self.notes.clear();
-    }
-
-    fn drop_unfinished(&mut self, cx: &mut Context) {
-        let mut closed = 0;
-        let endpoint = cx.endpoints.get_mut(&self.to);
-        self.inbox
-            .drop_unfinished(u32::MAX, endpoint.map_or(&mut closed, |it| &mut it.inbox_bytes));
-    }
-}
-
-/// Answers a packet in clear, on its reversed path.
-fn reply(to: &Arrival, kind: Kind, body: &[u8], out: &mut Outbox) -> Option<()> {
-    let way = Way { dst: to.src, path: &to.packet.reply_path().ok()?, next_hop: to.via };
-    out.send(way, Prefix { kind, ..to.prefix }, None, |out| out.extend_from_slice(body));
-    Some(())
 }

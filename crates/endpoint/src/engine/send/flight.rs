@@ -6,12 +6,12 @@ use tessa_clock::Mono;
 
 use super::Shared;
 use super::blame::forgive;
-use super::session::{ASK_EVERY, Session};
+use super::session::{ASK_EVERY, Message, Session};
 use super::timers::TimerKey;
 use super::transmit::{Cargo, Piece};
-use crate::Outcome;
-use crate::packet::{Note, Verdict};
+use crate::packet::{Receipt, Verdict};
 use crate::paths::{LaneKey, PartId};
+use crate::{NotSent, Outcome, Refusal, Unknown};
 
 /// How long a lost packet is remembered, so that a very slow path can still be measured.
 const REMEMBER: Duration = Duration::from_secs(3);
@@ -75,24 +75,38 @@ impl Sent {
 }
 
 impl Session {
-    /// Takes an authenticated receipt.
-    pub fn on_receipt(&mut self, below: u32, notes: impl Iterator<Item = Note>, cx: &mut Shared) {
+    /// Takes an authenticated receipt. Returns the messages that it sends back.
+    pub fn on_receipt(&mut self, receipt: &Receipt, cx: &mut Shared) -> Vec<Message> {
         self.heard = cx.now.mono;
         (self.unanswered, self.is_silent) = (0, false);
-        let mut completed = None;
-        for note in notes {
-            for number in note.numbers() {
-                if note.verdict == Verdict::Acknowledged {
-                    self.acknowledge(number, cx);
-                } else if let Some(sent) = self.answered(number, cx) {
-                    match note.verdict {
-                        Verdict::NoRoom => self.turned_away(&sent, cx),
-                        _ => completed = self.arrived(sent.piece.cargo, cx).or(completed),
+        let (mut completed, mut returned) = (None, Vec::new());
+        for note in receipt.notes() {
+            let numbers = match note.verdict {
+                Verdict::Closed => {
+                    note.first.max(self.messages.floor())..self.messages.next_number()
+                }
+                _ => note.numbers(),
+            };
+            for number in numbers {
+                match note.verdict {
+                    Verdict::Acknowledged => self.acknowledge(number, cx),
+                    Verdict::Returned | Verdict::Closed => {
+                        returned.extend(self.take_one_back(number, cx))
                     }
+                    Verdict::Declined => {
+                        let why = NotSent::Declined(Refusal::ByApplication);
+                        self.settle(number, Outcome::NotSent(why), cx);
+                    }
+                    Verdict::Dropped => self.settle(number, Outcome::Unknown(Unknown::Dropped), cx),
+                    verdict => match self.answered(number, cx) {
+                        Some(sent) if verdict == Verdict::NoRoom => self.turned_away(&sent, cx),
+                        Some(sent) => completed = self.arrived(sent.piece.cargo, cx).or(completed),
+                        None => {}
+                    },
                 }
             }
         }
-        for number in self.messages.floor()..below.min(self.messages.next_number()) {
+        for number in self.messages.floor()..receipt.below.min(self.messages.next_number()) {
             self.acknowledge(number, cx);
         }
         if completed.is_some() && self.messages.iter_mut().take(64).any(|(_, it)| it.has_arrived())
@@ -103,6 +117,7 @@ impl Session {
             self.reopen_losses(cx);
         }
         self.pump(cx);
+        returned
     }
 
     fn acknowledge(&mut self, number: u32, cx: &mut Shared) {
@@ -203,14 +218,6 @@ impl Session {
     fn turned_away(&mut self, sent: &Sent, cx: &Shared) {
         self.hold_until = cx.now.mono + NO_ROOM_PAUSE;
         let cargo = match sent.piece.cargo {
-            // The peer has dropped what it had of this message, so all of it must go again.
-            Cargo::Ask(number) => match self.messages.get_mut(number) {
-                Some(message) if message.has_arrived() => {
-                    (message.arrived, message.ask_at) = (Default::default(), Mono::NEVER);
-                    Cargo::Part { message: number, offset: 0, len: message.len() }
-                }
-                _ => return,
-            },
             cargo if sent.fate == Fate::Leading => cargo,
             _ => return,
         };

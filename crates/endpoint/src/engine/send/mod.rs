@@ -22,16 +22,15 @@ use tessa_path::Path;
 
 use self::session::{Message, Session, Stage};
 use self::timers::Timers;
+use super::channel::Content;
 use super::outbox::Outbox;
 use super::pace::Patience;
 use super::throttle::Throttle;
 use super::{Endpoint, FETCHED_TOGETHER};
 use crate::directory::NoPaths;
-use crate::packet::{Note, Prefix};
+use crate::packet::Prefix;
 use crate::paths::{Lane, PartId, Paths, RouteKey};
-use crate::{
-    Address, EndpointId, Event, MAX_MESSAGE, NotSent, Outcome, Settled, Submission, Unknown,
-};
+use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, Status, Submission, Unknown};
 
 new_key_type! {
     pub(crate) struct SessionKey;
@@ -182,16 +181,18 @@ impl Sender {
         }
     }
 
-    fn start_message(&mut self, Submission { from, to, body, tag, timeout }: Submission) {
-        match self.admit(from, to, body.len()) {
-            Ok(key) => {
+    fn start_message(&mut self, submission: Submission) {
+        let Submission { from, to, body, label, tag, timeout, protected: _ } = submission;
+        match Content::new(&label, body).and_then(|it| Ok((self.admit(from, to, it.len())?, it))) {
+            Ok((key, body)) => {
                 let message = Message::new(body, tag, self.cx.now.mono, timeout);
                 self.sessions[key].add(message, &mut self.cx);
                 self.sessions[key].pump(&mut self.cx);
             }
             Err(why) => {
                 let (outcome, paths) = (Outcome::NotSent(why), Default::default());
-                let settled = Settled { tag, from, to, outcome, resent: false, paths };
+                let deadline = self.cx.now.mono + timeout;
+                let settled = Settled { tag, from, to, outcome, deadline, resent: false, paths };
                 self.cx.out.events.push_back(Event::Settled(settled));
             }
         }
@@ -211,9 +212,6 @@ impl Sender {
 
     /// The session that a new message of `len` bytes joins.
     fn admit(&mut self, from: EndpointId, to: Address, len: usize) -> Result<SessionKey, NotSent> {
-        if len > MAX_MESSAGE {
-            return Err(NotSent::TooLarge(len));
-        }
         let key = match self.flows.get(&(from, to)) {
             Some(&key) if self.sessions[key].is_worn(self.cx.now.mono) => self.succeed(key),
             Some(&key) => key,
@@ -281,14 +279,45 @@ impl Sender {
         }
     }
 
+    /// Ends the sessions whose peers have lost trust.
+    pub fn end_revoked(&mut self) {
+        let revoked = self.sessions.iter().filter_map(|(key, session)| match &session.stage {
+            Stage::Open(channel) => Some((key, channel.revoked(self.cx.now.mono)?)),
+            _ => None,
+        });
+        for (key, why) in revoked.collect::<Vec<_>>() {
+            self.end(key, why);
+        }
+    }
+
     /// Takes a receipt packet. `None` means that it is not genuine.
     pub fn on_receipt(&mut self, prefix: Prefix, body: &[u8], scratch: &mut Vec<u8>) -> Option<()> {
         let session = &mut self.sessions[*self.cx.by_id.get(&prefix.session)?];
-        let Stage::Open(keys) = &session.stage else { return None };
-        let plain = keys.opening.open(prefix.number.into(), &prefix.to_bytes(), body, scratch)?;
-        let (below, notes) = Note::parse_all(plain)?;
-        session.on_receipt(below, notes, &mut self.cx);
+        let Stage::Open(channel) = &mut session.stage else { return None };
+        let receipt = channel.open_receipt(prefix, body, scratch, self.cx.now.mono)?;
+        let (returned, from, to) =
+            (session.on_receipt(&receipt, &mut self.cx), session.from, session.to);
+        self.start_again(from, to, returned);
         Some(())
+    }
+
+    /// Gives messages that the peer does not have to the pair's present session.
+    fn start_again(&mut self, from: EndpointId, to: Address, messages: Vec<Message>) {
+        for message in messages {
+            let key = match self.flows.get(&(from, to)) {
+                Some(&key) if self.sessions[key].is_worn(self.cx.now.mono) => self.succeed(key),
+                Some(&key) => key,
+                None => self.start(from, to),
+            };
+            self.sessions[key].add(message, &mut self.cx);
+            self.cx.to_pump.push(key);
+        }
+    }
+
+    /// The sender's part of a host's status.
+    pub fn status(&self, now: Mono) -> Status {
+        let (routes, avoided) = (self.cx.paths.status(), self.cx.paths.parts.avoided(now));
+        Status { sessions_out: self.sessions.len(), routes, avoided, ..Status::default() }
     }
 
     /// Acts on the deadlines that have passed.

@@ -11,8 +11,9 @@ use tessa_trust::TrustStore;
 use super::session::{Session, Stage};
 use super::transmit::{Cargo, Piece};
 use super::{Sender, SessionKey};
+use crate::engine::channel::Replaced;
 use crate::packet::Prefix;
-use crate::session::HandshakeError;
+use crate::session::{Authorities, HandshakeError};
 use crate::{Address, EndpointId, NotSent, Refusal, Unknown};
 
 /// The wait before greeting again a peer that declined, or that could not be verified.
@@ -31,7 +32,8 @@ impl Sender {
         let session = &mut self.sessions[old];
         session.retired = true;
         session.wake_by(self.cx.now.mono, &mut self.cx);
-        let (from, to, unsent) = (session.from, session.to, session.take_unsent(&mut self.cx));
+        let (from, to, unsent) =
+            (session.from, session.to, session.take_back(|it| it.paths.is_empty(), &mut self.cx));
         let key = self.start(from, to);
         for message in unsent {
             self.sessions[key].add(message, &mut self.cx);
@@ -55,11 +57,18 @@ impl Sender {
     }
 
     /// Takes a welcome. `None` means that it is not genuine.
-    pub fn on_welcome(&mut self, prefix: Prefix, body: &[u8], trust: &TrustStore) -> Option<()> {
+    pub fn on_welcome(
+        &mut self,
+        prefix: Prefix,
+        body: &[u8],
+        trust: &TrustStore,
+        authorities: &mut Authorities,
+    ) -> Option<()> {
         let cx = &mut self.cx;
         let session = &mut self.sessions[*cx.by_id.get(&prefix.session)?];
         let Stage::Opening(opening) = &mut session.stage else { return Some(()) };
-        let welcome = match opening.finish(body, session.to, trust, cx.now.wall) {
+        let (channel, replaced) = match opening.finish(body, session.to, trust, authorities, cx.now)
+        {
             Ok(welcome) => welcome,
             Err(HandshakeError::Damaged) => return None,
             Err(error) => {
@@ -70,7 +79,7 @@ impl Sender {
                 return None;
             }
         };
-        session.stage = Stage::Open(welcome.keys);
+        session.stage = Stage::Open(channel);
         (session.obstacle, session.heard, session.hold_until) = (None, cx.now.mono, Mono(0));
         session.is_silent = false;
         cx.out.stats.sessions_opened += 1;
@@ -84,9 +93,15 @@ impl Sender {
             session.probe(sent.lane, 0, cx);
         }
         session.pump(cx);
-        let forgotten = session.replaces.filter(|_| !welcome.knows_replaced);
-        if let Some(&old) = forgotten.and_then(|id| cx.by_id.get(&id)) {
-            self.end(old, NotSent::NoAnswer);
+        if let Replaced::Gone(since) = replaced
+            && let Some(&key) = session.replaces.and_then(|id| cx.by_id.get(&id))
+            && let old = &mut self.sessions[key]
+            && let Stage::Open(channel) = &old.stage
+        {
+            let (safe, from, to) = (channel.never_arrived_from(since), old.from, old.to);
+            let never_arrived = old.take_back(|it| it.first_sent >= safe, cx);
+            self.end(key, NotSent::NoAnswer);
+            self.start_again(from, to, never_arrived);
         }
         Some(())
     }

@@ -3,19 +3,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
 use super::flight::Sent;
 use super::transmit::{Cargo, Piece};
 use super::{SessionKey, Shared};
+use crate::engine::channel::{Channel, Content, Greeting};
 use crate::engine::numbered::Numbered;
 use crate::engine::pace::Window;
 use crate::engine::{MAX_OPEN_MESSAGES, MAX_SESSION_BYTES, SENDER_IDLE};
 use crate::paths::{Chooser, Favourite, RouteKey};
 use crate::ranges::Ranges;
-use crate::session::{Keys, Opening};
 use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, SharedPath, Unknown};
 
 /// How often to ask for an acknowledgement that is overdue, and for how many messages at once.
@@ -26,9 +25,6 @@ const DEADLINE_GRAIN: Duration = Duration::from_millis(20);
 /// The most that a slow peer is waited for, and how long its slowness is remembered.
 const MAX_LAG: Duration = Duration::from_millis(1500);
 const LAG_MEMORY: Duration = Duration::from_secs(1);
-/// A session takes no new messages past this age or this many packets, so keys do not grow old.
-const RETIRE_AGE: Duration = Duration::from_secs(12 * 3600);
-const RETIRE_PACKETS: u32 = 1 << 24;
 
 pub(super) struct Session {
     pub key: SessionKey,
@@ -73,19 +69,18 @@ pub(super) struct Session {
     pub throttled: bool,
     /// How far the peer is behind on every path, and until when that is believed.
     lag: (Duration, Mono),
-    born: Mono,
     salt: u32,
 }
 
 pub(super) enum Stage {
     /// No hello has been made: there is no path yet, or the last one led nowhere.
     New,
-    Opening(Box<Opening>),
-    Open(Keys),
+    Opening(Box<Greeting>),
+    Open(Channel),
 }
 
 pub(super) struct Message {
-    pub body: Bytes,
+    pub body: Content,
     pub tag: u64,
     pub submitted: Mono,
     pub deadline: Mono,
@@ -95,12 +90,13 @@ pub(super) struct Message {
     /// Once all of it has arrived: when to ask for the acknowledgement.
     pub ask_at: Mono,
     pub resent: bool,
+    pub first_sent: Mono,
     /// Empty until some of it has left.
     pub paths: SmallVec<[SharedPath; 1]>,
 }
 
 impl Message {
-    pub fn new(body: Bytes, tag: u64, submitted: Mono, timeout: Duration) -> Message {
+    pub fn new(body: Content, tag: u64, submitted: Mono, timeout: Duration) -> Message {
         Message {
             body,
             tag,
@@ -110,6 +106,7 @@ impl Message {
             arrived: Ranges::default(),
             ask_at: Mono::NEVER,
             resent: false,
+            first_sent: Mono::NEVER,
             paths: SmallVec::new(),
         }
     }
@@ -154,7 +151,6 @@ impl Session {
             search: None,
             wake: Mono::NEVER,
             throttled: false,
-            born: cx.now.mono,
             salt: cx.random.u32(..),
         }
     }
@@ -178,14 +174,11 @@ impl Session {
 
     /// Whether new messages belong in a new session.
     pub fn is_worn(&self, now: Mono) -> bool {
-        self.is_open()
-            && (now - self.heard >= SENDER_IDLE
-                || now - self.born >= RETIRE_AGE
-                || self.sent.next_number().max(self.messages.next_number()) >= RETIRE_PACKETS)
+        matches!(&self.stage, Stage::Open(channel) if channel.is_worn(now))
     }
 
     pub fn has_room(&self, len: usize) -> bool {
-        self.messages.span() < MAX_OPEN_MESSAGES && self.held + len <= MAX_SESSION_BYTES
+        self.messages.len() < MAX_OPEN_MESSAGES && self.held + len <= MAX_SESSION_BYTES
     }
 
     pub fn add(&mut self, message: Message, cx: &mut Shared) {
@@ -204,10 +197,21 @@ impl Session {
         Some(message)
     }
 
-    /// Takes out the messages of which nothing has left.
-    pub fn take_unsent(&mut self, cx: &mut Shared) -> Vec<Message> {
-        let unsent = self.numbers(|message| message.paths.is_empty());
-        unsent.into_iter().filter_map(|number| self.take(number, cx)).collect()
+    /// Takes out the messages that are `wanted`, as if they had never been sent.
+    pub fn take_back(
+        &mut self,
+        wanted: impl Fn(&Message) -> bool,
+        cx: &mut Shared,
+    ) -> Vec<Message> {
+        let numbers = self.numbers(wanted);
+        numbers.into_iter().filter_map(|number| self.take_one_back(number, cx)).collect()
+    }
+
+    pub fn take_one_back(&mut self, number: u32, cx: &mut Shared) -> Option<Message> {
+        let Message { body, tag, submitted, deadline, paths, resent, .. } =
+            self.take(number, cx)?;
+        let resent = resent || !paths.is_empty();
+        Some(Message { resent, ..Message::new(body, tag, submitted, deadline - submitted) })
     }
 
     fn numbers(&mut self, wanted: impl Fn(&Message) -> bool) -> Vec<u32> {
@@ -215,8 +219,9 @@ impl Session {
     }
 
     pub fn settle(&mut self, number: u32, outcome: Outcome, cx: &mut Shared) {
-        if let Some(Message { tag, resent, paths, .. }) = self.take(number, cx) {
-            let settled = Settled { tag, from: self.from, to: self.to, outcome, resent, paths };
+        if let Some(Message { tag, resent, paths, deadline, .. }) = self.take(number, cx) {
+            let settled =
+                Settled { tag, from: self.from, to: self.to, outcome, deadline, resent, paths };
             cx.out.events.push_back(Event::Settled(settled));
         }
     }

@@ -7,11 +7,10 @@ use tessa_clock::Mono;
 use super::Shared;
 use super::flight::{Fate, Sent};
 use super::session::{Message, Session, Stage};
+use crate::engine::channel::{Channel, Greeting, Part};
 use crate::engine::outbox::Way;
 use crate::engine::pace::JAM;
-use crate::packet::{Chunk, Frame, Kind, Prefix};
 use crate::paths::{Choice, Lane, LaneKey, Tried};
-use crate::session::{Opening, TAG_LEN};
 use crate::{Event, NotSent, Outcome};
 
 /// How soon doubts are looked at again after a message has had to avoid one.
@@ -21,8 +20,6 @@ const BUDGET_PAUSE: Duration = Duration::from_millis(10);
 /// So many new packets pay for a resend, and for a probe.
 const PACKETS_PER_RESEND: u32 = 4;
 const PACKETS_PER_PROBE: u32 = 25;
-/// Bytes of a data packet's payload that are not the message's.
-const FRAMING: usize = Prefix::LEN + Frame::OVERHEAD + TAG_LEN;
 
 /// What a packet is for.
 #[derive(Clone, Copy, Debug)]
@@ -144,9 +141,9 @@ impl Session {
             return false;
         }
         let Some(endpoint) = cx.endpoints.get(&self.from) else { return false };
-        let opening = Opening::new(&endpoint.identity, self.from, self.to.endpoint, self.replaces);
+        let opening = Greeting::new(&endpoint.identity, self.from, self.to.endpoint, self.replaces);
         cx.by_id.remove(&self.id);
-        self.id = opening.session();
+        self.id = opening.id();
         cx.by_id.insert(self.id, self.key);
         self.stage = Stage::Opening(Box::new(opening));
         self.again.clear();
@@ -221,6 +218,7 @@ impl Session {
         let Some(message) = self.messages.get_mut(message) else { return };
         let path = &cx.paths.lanes[lane].path;
         message.resent |= resend;
+        message.first_sent = message.first_sent.min(cx.now.mono);
         if !message.paths.iter().rev().any(|used| used.hops() == path.hops()) {
             message.paths.push(path.clone());
         }
@@ -245,8 +243,7 @@ impl Session {
 
     /// The bytes of a message that fit a packet of `size` on `lane`.
     fn room(&self, lane: &Lane, size: u16, cx: &Shared) -> usize {
-        let size = usize::from(size.min(lane.mtu));
-        size.saturating_sub(cx.out.overhead(self.way(lane)) + FRAMING)
+        Channel::room(&cx.out, self.way(lane), &lane.path, size.min(lane.mtu))
     }
 
     /// Writes one packet and starts waiting for its receipt. Only the `lead` copy of a piece
@@ -254,17 +251,27 @@ impl Session {
     pub fn transmit(&mut self, piece: Piece, key: LaneKey, lead: bool, cx: &mut Shared) {
         let lane = &cx.paths.lanes[key];
         let way = self.way(lane);
-        let prefix = |kind| Prefix { kind, session: self.id, number: self.sent.next_number() };
+        let (number, out) = (self.sent.next_number(), &mut cx.out);
+        let part = |message, offset, len| {
+            let (whole, floor) = (self.messages.get(message)?, self.messages.floor());
+            let (content, deadline) = (&whole.body, whole.deadline);
+            Some(Part { message, floor, content, range: offset..offset + len, deadline })
+        };
         // Numbers are nonces. A session is retired long before they run out.
-        let size = match &self.stage {
-            _ if self.sent.next_number() == u32::MAX => return,
-            Stage::New => return,
-            Stage::Opening(opening) => {
-                cx.out.send(way, prefix(Kind::Hello), None, |out| out.extend(opening.hello()))
+        let size = match (&mut self.stage, piece.cargo) {
+            _ if number == u32::MAX => return,
+            (Stage::New, _) | (Stage::Open(_), Cargo::Hello) => return,
+            (Stage::Opening(greeting), _) => greeting.send(out, way, number),
+            (Stage::Open(channel), Cargo::Probe(size)) => {
+                channel.send_probe(out, way, number, size.min(lane.mtu))
             }
-            Stage::Open(keys) => {
-                let Some(frame) = self.frame(piece.cargo, lane, cx) else { return };
-                cx.out.send(way, prefix(Kind::Data), Some(&keys.sealing), |out| frame.write(out))
+            (Stage::Open(channel), Cargo::Ask(message)) => {
+                let Some(part) = part(message, 0, 0) else { return };
+                channel.send_chunk(out, way, &lane.path, number, part)
+            }
+            (Stage::Open(channel), Cargo::Part { message, offset, len }) => {
+                let Some(part) = part(message, offset, len) else { return };
+                channel.send_chunk(out, way, &lane.path, number, part)
             }
         };
         let at = cx.now.mono;
@@ -276,18 +283,5 @@ impl Session {
         }
         let timer = cx.timers.set(due, self.key, self.sent.next_number());
         self.sent.push(Sent { piece, lane: key, size, at, due, fate, timer });
-    }
-
-    fn frame(&self, cargo: Cargo, lane: &Lane, cx: &Shared) -> Option<Frame<'_>> {
-        let (message, offset, len) = match cargo {
-            Cargo::Hello => return None,
-            Cargo::Probe(size) => return Some(Frame::Probe { padding: self.room(lane, size, cx) }),
-            Cargo::Ask(message) => (message, 0, 0),
-            Cargo::Part { message, offset, len } => (message, offset, len),
-        };
-        let whole = self.messages.get(message)?;
-        let bytes = &whole.body[offset as usize..][..len as usize];
-        let floor = self.messages.floor();
-        Some(Frame::Chunk(Chunk { message, floor, total: whole.len(), offset, bytes }))
     }
 }

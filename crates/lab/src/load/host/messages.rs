@@ -144,6 +144,8 @@ impl<'a> Messages<'a> {
                 from: route.local,
                 to: route.peer_address(),
                 body: body.freeze(),
+                label: Default::default(),
+                protected: route.protected,
                 tag: tag as u64,
                 timeout: Duration::from_nanos((due + DEADLINE).saturating_sub(t)),
             });

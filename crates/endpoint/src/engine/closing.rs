@@ -1,0 +1,75 @@
+//! How an endpoint stops, so that no sender is left in doubt.
+
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now};
+
+use super::{Engine, context};
+use crate::{DEFAULT_TIMEOUT, EndpointId, NotSent};
+
+/// Goodbyes are not answered, so there are several, further apart than a burst of loss lasts.
+const GOODBYES: u8 = 3;
+const GOODBYE_GAP: Duration = Duration::from_millis(150);
+
+pub(super) struct Closing {
+    pub next: Mono,
+    goodbyes: u8,
+    /// It waits no longer than this for its application, or for senders to fall quiet.
+    until: Mono,
+}
+
+impl Engine {
+    /// Has an endpoint take no more messages, and tells its senders. What they send from now on
+    /// waits for a successor, or ends as not sent. Deliveries can still be answered, and the
+    /// endpoint can still send.
+    pub fn stop_receiving(&mut self, number: EndpointId, now: Now) {
+        let endpoint = self.sender(now).cx.endpoints.get_mut(&number);
+        if endpoint.is_some_and(|it| std::mem::take(&mut it.is_receiving)) {
+            let cx = &mut context(&mut self.sender, &mut self.authorities);
+            self.receiver.close_endpoint(number, cx);
+        }
+    }
+
+    /// Stops receiving, and removes the endpoint once its deliveries are answered and its senders
+    /// have had time to hear. That takes half a second, and 5 s at most.
+    pub fn close_endpoint(&mut self, number: EndpointId, now: Now) {
+        self.stop_receiving(number, now);
+        if self.has_endpoint(number) {
+            let closing =
+                Closing { next: now.mono, goodbyes: 0, until: now.mono + DEFAULT_TIMEOUT };
+            self.closing.entry(number).or_insert(closing);
+        }
+    }
+
+    /// Removes an endpoint and its sessions at once. Its senders get one goodbye, with the answers
+    /// that it has given.
+    pub fn remove_endpoint(&mut self, number: EndpointId, now: Now) {
+        self.sender(now).end_where(NotSent::Closed, |local, _| local == number);
+        let cx = &mut context(&mut self.sender, &mut self.authorities);
+        self.receiver.remove_endpoint(number, cx);
+        self.sender.cx.endpoints.remove(&number);
+        self.closing.remove(&number);
+    }
+
+    /// Whether the endpoint is open, or still closing.
+    pub fn has_endpoint(&self, number: EndpointId) -> bool {
+        self.sender.cx.endpoints.contains_key(&number)
+    }
+
+    pub(super) fn advance_closing(&mut self, now: Now) {
+        let mut closed = Vec::new();
+        for (&number, closing) in self.closing.iter_mut().filter(|(_, it)| it.next <= now.mono) {
+            closing.next = now.mono + GOODBYE_GAP;
+            if now.mono >= closing.until {
+                closed.push(number);
+            } else if !self.receiver.awaits_answer(number) {
+                let cx = &mut context(&mut self.sender, &mut self.authorities);
+                let heard = self.receiver.close_endpoint(number, cx);
+                closing.goodbyes += 1;
+                let is_done = |at| closing.goodbyes >= GOODBYES && now.mono - at >= GOODBYE_GAP;
+                closed.extend(heard.is_none_or(is_done).then_some(number));
+            }
+        }
+        closed.into_iter().for_each(|number| self.remove_endpoint(number, now));
+    }
+}

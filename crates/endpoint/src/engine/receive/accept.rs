@@ -1,0 +1,198 @@
+//! How incoming sessions begin and end.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_trust::TrustStore;
+
+use super::incoming::Incoming;
+use super::{Arrival, Context, Receiver};
+use crate::engine::SENDER_IDLE;
+use crate::engine::outbox::{Outbox, Way};
+use crate::packet::{Kind, Prefix, VERSION};
+use crate::session::{HandshakeError, Hello};
+use crate::{Address, EndpointId, Refusal};
+
+/// The most proven incoming sessions of one host, at under 1 KB each. Past it, the member that has
+/// most loses its quietest.
+pub(super) const MAX_SESSIONS: usize = 100_000;
+/// The most sessions whose sender has yet to prove its key. Past it, the oldest is dropped.
+const MAX_UNPROVEN: usize = 16_384;
+/// A silent sender loses its session well after it has stopped using it.
+const SESSION_IDLE: Duration = SENDER_IDLE.saturating_add(Duration::from_secs(120));
+const SWEEP_EVERY: Duration = Duration::from_secs(30);
+
+impl Receiver {
+    /// Takes a hello. `None` means that it is not genuine.
+    pub fn on_hello(&mut self, it: &Arrival, trust: &TrustStore, cx: &mut Context) -> Option<()> {
+        let hello = Hello::parse(it.body).filter(|hello| hello.session() == it.prefix.session)?;
+        if !self.knows(it.prefix.session)
+            && let Err(refusal) = self.accept(it, &hello, trust, cx)
+        {
+            return self.refuse(it, refusal?, cx);
+        }
+        match &self.sessions.get(&it.prefix.session)?.welcome {
+            Some(welcome) => reply(it, Kind::Welcome, welcome, cx.out),
+            None => Some(()),
+        }
+    }
+
+    /// Opens the session of a new hello. The error is `None` if the hello deserves no answer.
+    fn accept(
+        &mut self,
+        it: &Arrival,
+        hello: &Hello,
+        trust: &TrustStore,
+        cx: &mut Context,
+    ) -> Result<(), Option<Refusal>> {
+        let (now, host) = (cx.now, it.src.socket_addr().ok_or(None)?);
+        let from = Address { isd_as: it.src.isd_as, host, endpoint: hello.from };
+        let endpoint = cx.endpoints.get(&hello.to).filter(|it| it.is_receiving);
+        let endpoint = endpoint.ok_or(Refusal::NoEndpoint)?;
+        if !endpoint.admits(from.isd_as) {
+            return Err(Some(Refusal::NotAllowed));
+        }
+        let back = it.packet.reply_path().map_err(|_| None)?;
+        if !self.handshakes.take(now.mono) {
+            return Err(Some(Refusal::Busy));
+        }
+        let gone_for = now.mono - endpoint.opened.max(self.forgot_at);
+        let gone_for = Some(gone_for).filter(|_| !self.knows(hello.replaces));
+        let mut answer = || {
+            let (credential, keys, welcome) =
+                hello.answer(&endpoint.identity, from, gone_for, trust, now.wall)?;
+            Ok(((keys, cx.authorities.admit(host.ip(), credential, trust, now.wall)?), welcome))
+        };
+        let (keys, welcome) = answer().map_err(|error: HandshakeError| {
+            tracing::debug!(%from, %error, "declined a hello");
+            (!matches!(error, HandshakeError::Damaged)).then_some(Refusal::Untrusted)
+        })?;
+        let session = Incoming::new((from, hello.to), keys, welcome, (back, it.via), now.mono);
+        self.sessions.insert(it.prefix.session, Box::new(session));
+        self.unproven.push_back(it.prefix.session);
+        if self.unproven.len() > MAX_UNPROVEN
+            && let Some(oldest) = self.unproven.pop_front()
+            && self.sessions.get(&oldest).is_some_and(|session| session.welcome.is_some())
+        {
+            self.sessions.remove(&oldest);
+        }
+        self.sweep_at = self.sweep_at.min(now.mono + SWEEP_EVERY);
+        Ok(())
+    }
+
+    /// Counts a session whose sender has just proved its key, and makes room for it.
+    pub(super) fn prove(&mut self, id: u64, cx: &mut Context) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.welcome = None;
+        *self.proven.entry(session.from.isd_as).or_default() += 1;
+        if self.sessions.len() <= self.max_sessions
+            || self.proven.values().sum::<usize>() <= self.max_sessions
+        {
+            return;
+        }
+        let Some((&largest, &count)) = self.proven.iter().max_by_key(|(_, count)| **count) else {
+            return;
+        };
+        let its = self.sessions.iter().filter(|(_, it)| it.from.isd_as == largest);
+        let its = its.filter(|&(&other, it)| other != id && it.welcome.is_none());
+        let mut quietest: Vec<_> = its.map(|(&id, it)| (it.heard, id)).collect();
+        quietest.sort_unstable();
+        // Several go at once, since finding them takes a look at all.
+        for (_, id) in quietest.into_iter().take(count.div_ceil(64)) {
+            self.close(id, cx);
+            self.forget(id, cx);
+        }
+    }
+
+    /// Takes a packet in another `version` of the protocol, which is no refusal.
+    pub fn on_other_version(&mut self, it: &Arrival, version: u8, cx: &mut Context) -> Option<()> {
+        // An empty one is a peer's question whether this host speaks version 1.
+        if it.prefix.kind.is_returning() || it.body.is_empty() {
+            return Some(());
+        }
+        if self.warnings.take(cx.now.mono) {
+            let peer = it.src;
+            tracing::warn!(%peer, theirs = version, ours = VERSION, "a peer speaks another version of the message protocol");
+        }
+        self.refuse(it, Refusal::OtherVersion(version), cx)
+    }
+
+    pub(super) fn refuse(&mut self, it: &Arrival, why: Refusal, cx: &mut Context) -> Option<()> {
+        if !self.refusals.take(cx.now.mono) {
+            return Some(());
+        }
+        reply(it, Kind::Refusal, &[why.code()], cx.out)
+    }
+
+    /// Closes an endpoint's sessions, or tells their senders again. Returns when the last was heard.
+    pub fn close_endpoint(&mut self, endpoint: EndpointId, cx: &mut Context) -> Option<Mono> {
+        let ids = self.ids(|it| it.to == endpoint);
+        ids.iter().for_each(|&id| self.close(id, cx));
+        ids.iter().map(|id| self.sessions[id].heard).max()
+    }
+
+    /// Forgets an endpoint's sessions and deliveries, after a last goodbye.
+    pub fn remove_endpoint(&mut self, endpoint: EndpointId, cx: &mut Context) {
+        self.close_endpoint(endpoint, cx);
+        self.ids(|it| it.to == endpoint).into_iter().for_each(|id| self.forget(id, cx));
+        self.handed.retain(|_, it| it.endpoint != endpoint);
+    }
+
+    /// Closes the sessions whose senders have lost trust.
+    pub fn close_untrusted(&mut self, cx: &mut Context) {
+        let ids = self.ids(|it| !it.is_closed && it.authority.ended().is_some());
+        ids.into_iter().for_each(|id| self.close(id, cx));
+    }
+
+    /// Returns unfinished messages that have expired, and forgets senders that have fallen silent.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let now = cx.now.mono;
+        if now < self.sweep_at {
+            return;
+        }
+        let expired = self.assemblies.iter().filter(|(_, it)| it.limit < now);
+        for name in expired.map(|(&name, _)| name).collect::<Vec<_>>() {
+            self.give_back(name, cx);
+        }
+        let has_lingered =
+            |it: &Incoming| it.authority.ended().is_some_and(|(at, _)| now - *at >= SWEEP_EVERY);
+        for id in self.ids(|it| now - it.heard >= SESSION_IDLE || has_lingered(it)) {
+            self.forget(id, cx);
+        }
+        self.sweep_at = if self.sessions.is_empty() { Mono::NEVER } else { now + SWEEP_EVERY };
+    }
+
+    /// Has a session take no more, and tells its sender what has become of each message.
+    fn close(&mut self, id: u64, cx: &mut Context) {
+        self.drop_assemblies(id, u32::MAX, cx);
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.is_closed = true;
+            session.note_goodbye();
+            session.answer(id, cx.out, cx.now.mono);
+        }
+    }
+
+    fn forget(&mut self, id: u64, cx: &mut Context) {
+        self.drop_assemblies(id, u32::MAX, cx);
+        if let Some(session) = self.sessions.remove(&id).filter(|it| it.welcome.is_none()) {
+            let count = self.proven.get_mut(&session.from.isd_as).expect("it was counted");
+            *count -= 1;
+            self.forgot_at = cx.now.mono;
+        }
+    }
+
+    /// Some sessions, in an order that does not depend on the hash table's.
+    fn ids(&self, wanted: impl Fn(&Incoming) -> bool) -> Vec<u64> {
+        let found = self.sessions.iter().filter(|(_, it)| wanted(it));
+        let mut found: Vec<_> = found.map(|(&id, it)| (it.from, it.to, it.heard, id)).collect();
+        found.sort_unstable();
+        found.into_iter().map(|(.., id)| id).collect()
+    }
+}
+
+/// Answers a packet in clear, on its reversed path.
+fn reply(to: &Arrival, kind: Kind, body: &[u8], out: &mut Outbox) -> Option<()> {
+    let way = Way { dst: to.src, path: &to.packet.reply_path().ok()?, next_hop: to.via };
+    out.send(way, Prefix { kind, ..to.prefix }, None, |out| out.extend_from_slice(body));
+    Some(())
+}

@@ -1,0 +1,89 @@
+//! What sessions rest on: a member's key, and the grant of a host that has its own.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use prost::Message;
+use tessa_clock::{Mono, Now, Wall};
+use tessa_proto::proto::crypto::v1::{Header, HeaderAndBody};
+use tessa_trust::{Signed, TrustError, TrustStore};
+use tessa_wire::IsdAs;
+
+/// The right of one peer host to speak for its member. All sessions that rest on it share it.
+pub(crate) struct Authority {
+    ip: IpAddr,
+    /// One of the credentials that were signed under it.
+    credential: Signed,
+    ended: OnceLock<(Mono, TrustError)>,
+}
+
+impl Authority {
+    /// When it was found to have ended, and why. It never returns: a new handshake makes a new one.
+    pub fn ended(&self) -> Option<&(Mono, TrustError)> {
+        self.ended.get()
+    }
+}
+
+/// The authorities behind a host's sessions, in both directions.
+pub(crate) struct Authorities {
+    /// By the host, its member, the member's key and the grant.
+    known: BTreeMap<(IpAddr, IsdAs, Bytes, Bytes), Arc<Authority>>,
+    /// All are judged again after this time, or once the trust store counts another loss.
+    good_until: Wall,
+    losses: u64,
+    /// At this many, those that no session uses any more are dropped.
+    prune_at: usize,
+}
+
+impl Authorities {
+    pub fn new() -> Authorities {
+        Authorities { known: BTreeMap::new(), good_until: Wall::NEVER, losses: 0, prune_at: 0 }
+    }
+
+    /// The authority behind a credential of the host at `ip`, which has just been verified.
+    pub fn admit(
+        &mut self,
+        ip: IpAddr,
+        credential: Signed,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Result<Arc<Authority>, TrustError> {
+        self.good_until = self.good_until.min(trust.host_trusted_until(ip, &credential, now)?);
+        if self.known.len() >= self.prune_at {
+            self.known.retain(|_, authority| Arc::strong_count(authority) > 1);
+            self.prune_at = 2 * self.known.len() + 1;
+        }
+        let key = (ip, credential.isd_as, credential.key_id.clone(), grant_of(&credential));
+        let new = || Arc::new(Authority { ip, credential, ended: OnceLock::new() });
+        Ok(Arc::clone(self.known.entry(key).or_insert_with(new)))
+    }
+
+    /// Judges them all again, if trust has changed or a validity has run out. Returns whether one
+    /// has ended.
+    pub fn review(&mut self, trust: &TrustStore, now: Now) -> bool {
+        if now.wall <= self.good_until && trust.losses() == self.losses {
+            return false;
+        }
+        (self.good_until, self.losses) = (Wall::NEVER, trust.losses());
+        let before = self.known.len();
+        self.known.retain(|_, it| {
+            match trust.host_trusted_until(it.ip, &it.credential, now.wall) {
+                Ok(until) => self.good_until = self.good_until.min(until),
+                Err(why) => {
+                    tracing::debug!(member = %it.credential.isd_as, host = %it.ip, %why, "lost trust");
+                    it.ended.get_or_init(|| (now.mono, why));
+                }
+            }
+            it.ended().is_none()
+        });
+        self.known.len() < before
+    }
+}
+
+fn grant_of(credential: &Signed) -> Bytes {
+    let signed = HeaderAndBody::decode(credential.message.header_and_body.clone());
+    let header = signed.and_then(|signed| Header::decode(signed.header));
+    header.expect("a verified credential has been decoded before").metadata
+}

@@ -1,0 +1,81 @@
+//! What a host tells its operator.
+
+use std::time::Duration;
+
+use tessa_wire::{IfId, IsdAs};
+
+/// A host at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// Counts since the host started.
+    pub stats: Stats,
+    /// Sessions on which it receives.
+    pub sessions_in: usize,
+    /// Sessions on which it sends.
+    pub sessions_out: usize,
+    /// Bytes of received messages that are unfinished, or wait for their application's answer.
+    pub inbox_bytes: usize,
+    /// The networks that it sends to. One appears once for each policy in use.
+    pub routes: Vec<RouteStatus>,
+    /// The links that its messages keep off.
+    pub avoided: Vec<AvoidedLink>,
+}
+
+/// A host's paths to one network under one policy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RouteStatus {
+    /// The network.
+    pub dst: IsdAs,
+    /// Its cached paths.
+    pub paths: usize,
+    /// Those that it could move to at once, besides the one in use.
+    pub spares: usize,
+}
+
+/// A link that a host's messages keep off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AvoidedLink {
+    /// The network at one of its ends.
+    pub isd_as: IsdAs,
+    /// The link's interface there.
+    pub interface: IfId,
+    /// How long it has been avoided without a break.
+    pub avoided_for: Duration,
+    /// Whether an owner has signed that it is down. If not, this host suspects it.
+    pub declared_down: bool,
+}
+
+/// Counts since the host started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// SCION packets sent.
+    pub packets_sent: u64,
+    /// Their bytes.
+    pub bytes_sent: u64,
+    /// Packets that only tested a path.
+    pub probes: u64,
+    /// Packets whose receipt did not come in time.
+    pub timeouts: u64,
+    /// Timeouts whose receipt came after all.
+    pub false_alarms: u64,
+    /// Parts of messages sent again early, because a link under them had failed.
+    pub rescued: u64,
+    /// SCMP notices that were taken as hints.
+    pub hints: u64,
+    /// SCMP notices that matched nothing that this host sent.
+    pub hints_ignored: u64,
+    /// Packets that were malformed, damaged or forged.
+    pub rejected: u64,
+    /// Packets of messages that had already arrived.
+    pub duplicates: u64,
+    /// Sessions opened by this host.
+    pub sessions_opened: u64,
+    /// Messages that were passed to the application's queue.
+    pub delivered: u64,
+    /// Messages that went back to their senders unseen: too late, displaced, or after a close.
+    pub returned: u64,
+    /// Packets whose contents found no room.
+    pub no_room: u64,
+    /// Packets from peers that speak another version of the message protocol.
+    pub other_version: u64,
+}
