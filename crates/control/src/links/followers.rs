@@ -15,8 +15,8 @@ use tessa_wire::IsdAs;
 use super::flood;
 use crate::replica::Cx;
 
-/// The turns are spread over this much time for each member of the network, up to a limit.
-const SPREAD_PER_MEMBER: Duration = Duration::from_millis(5);
+/// The turns are spread over this much time for each follower, up to a limit.
+const SPREAD_PER_FOLLOWER: Duration = Duration::from_millis(100);
 const LONGEST_SPREAD: Duration = Duration::from_millis(2_500);
 /// A spare core waits this much longer, for a report which shows that the first has done the work.
 const SPARE_WAITS: Duration = Duration::from_secs(2);
@@ -76,7 +76,7 @@ impl Followers {
             return self.next_turn;
         }
         self.each.retain(|_, follower| now < follower.reported_at + LEFT_AFTER);
-        let mut spread = None;
+        let spread = (SPREAD_PER_FOLLOWER * self.each.len() as u32).min(LONGEST_SPREAD);
         for (&peer, follower) in &mut self.each {
             if follower.turn <= now {
                 let untold = self.changes.iter().filter(|&(_, &change)| change > follower.told);
@@ -89,7 +89,6 @@ impl Followers {
                 flood::send_those(cx, peer, untold.into_iter().map(|(_, member)| member));
             }
             if follower.turn == Mono::NEVER && follower.told < self.last_change {
-                let spread = *spread.get_or_insert_with(|| spread_of(cx));
                 // The first fifth is left for the incident's other records to arrive.
                 let wait = spread.mul_f64(0.2 + 0.8 * cx.rng.f64());
                 follower.turn =
@@ -99,9 +98,4 @@ impl Followers {
         self.next_turn = self.each.values().map(|it| it.turn).min().unwrap_or(Mono::NEVER);
         self.next_turn
     }
-}
-
-fn spread_of(cx: &Cx) -> Duration {
-    let members = cx.trust.domains().flat_map(|isd| cx.trust.members(isd)).count();
-    (SPREAD_PER_MEMBER * members as u32).min(LONGEST_SPREAD)
 }

@@ -1,0 +1,32 @@
+# Replacing a replica, and a link that flapped
+
+## A new name moved everybody's place
+
+Replicas know each other by their place in `control_service`, sorted by name. Replace `control-1` by `control-4`,
+and the new machine takes itself for place 2, as the old `control-3` still does. Both dialled `control-2` as its place 2,
+each connection ended the other's, and a healthy sibling changed speaker 1,662 times in 38 s. The greeting
+compared only the number of replicas.
+
+| Option | Verdict |
+| --- | --- |
+| Know siblings by name, and agree on changes of membership | Not built. A majority of one list and a majority of another need not meet, so this is a reconfiguration protocol, for a step taken once in years |
+| Compare the names | Not enough: a machine that was given up for dead and comes back has the same name as its successor |
+| Compare names and addresses, refuse on any difference, and raise an alarm at both ends | Chosen |
+
+The replicas with the old list carry on as a majority until they are restarted, one at a time. Only the later
+of two replicas used to dial, so a newcomer named `control-0` would have met nobody. The earlier now calls too,
+every 2 s while it is not connected, just to compare.
+
+## The 2 s hold that took 3 to 3.6 s
+
+A member's only link was held down for 2 s after flapping, in place of up to 32. We had counted that as the time until it
+is used, but it starts only when BFD is up, up to 1 s after the repair, and the link state and the host's lookup come after it.
+
+Lowering the hold to 0.5 s would have met the target. But the hold exists to limit link states, and
+a link cannot fail again before its routers have waited 1.4 s for it. So a needed link now has no hold. Its worst rate is two
+records an end in about 2 s, where it was two in 4 s. On a pair of members, four cuts in a row, from the repair to a
+message acknowledged: 0.70, 0.59, 1.57 and 0.99 s (one run, on a busy machine).
+
+Cores hand link states to their members at random times, to keep a machine with many nodes calm. That spread was 5 ms for each
+member of the network, and is now 100 ms for each member that reports to this core: about the same with 32 cores, and
+a third with 78. We did not measure the change by itself.
