@@ -18,7 +18,7 @@ mod sketch;
 pub use findings::{EventFindings, Findings, Promises, Tally, Verdict};
 pub use graph::{End, Exit, Graph, Kind, Link, Name};
 pub use judge::messages::Counts;
-pub use judge::{BadRecord, Judge, Reach, Traffic, World};
+pub use judge::{BadRecord, Judge, Reach, Traffic, World, window_of};
 pub use paths::Towards;
 pub use policy::{BadPolicy, Policy};
 pub use read::{BadHistory, judge_history};

@@ -37,9 +37,14 @@ const AFTER: Nanos = 5 * SECOND;
 /// A flow that had no path, or a stopped end, gets this long after the repair before it is judged.
 const RECOVERY: Nanos = 5 * SECOND;
 
+/// When the messages are due that count for an event `at` this time.
+pub fn window_of(at: Nanos) -> Range<Nanos> {
+    at.saturating_sub(BEFORE)..at + AFTER
+}
+
 impl Window {
     pub fn new(index: usize, planned: Nanos) -> Window {
-        Window { index, due: planned.saturating_sub(BEFORE)..planned + AFTER, flows: Vec::new() }
+        Window { index, due: window_of(planned), flows: Vec::new() }
     }
 
     /// The event was played at `t`, which is a little later than planned.

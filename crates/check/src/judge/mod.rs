@@ -12,6 +12,7 @@ mod world;
 
 use std::collections::VecDeque;
 
+pub use failover::window_of;
 pub use traffic::Traffic;
 pub use world::{Reach, World};
 

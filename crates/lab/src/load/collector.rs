@@ -272,7 +272,7 @@ impl Collector {
             Note::Trail(trail) => {
                 let attempts =
                     trail.attempts.iter().map(|a| Attempt { path: host.path(a.path), ..*a });
-                self.figures.trail(t, Trail { attempts: attempts.collect(), ..*trail });
+                self.figures.trail(Trail { attempts: attempts.collect(), ..*trail });
             }
             Note::Counted(counted) => self.figures.counted(t, &counted),
             Note::Renewed { index } => self.figures.renewed(t, index),

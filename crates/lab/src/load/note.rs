@@ -35,10 +35,25 @@ pub struct Trail {
     pub due: Nanos,
     /// When the host got round to it.
     pub submitted: Nanos,
+    /// When the sender learnt its outcome.
+    pub settled: Nanos,
     /// Its first transmission and its first few resends.
     pub attempts: Vec<Attempt>,
     /// Why it was not acknowledged.
     pub failure: Option<String>,
+}
+
+impl Trail {
+    /// The sender's best guess at its delay.
+    pub fn likely_delay(&self) -> Nanos {
+        likely_delay(self.due, self.attempts.last().copied(), self.settled)
+    }
+}
+
+/// A message most likely arrived halfway between its `last` attempt and its acknowledgement.
+#[inline]
+pub fn likely_delay(due: Nanos, last: Option<Attempt>, settled: Nanos) -> Nanos {
+    last.map_or(settled, |last| last.t.midpoint(settled)).saturating_sub(due)
 }
 
 /// Counts since the last note of this kind.

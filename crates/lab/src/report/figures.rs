@@ -106,6 +106,7 @@ impl Figures {
         Figures {
             events: scenario.events.iter().map(event).collect(),
             listed: Listed::new(scenario.load.flows.len(), listed),
+            stories: Stories::new(scenario),
             step,
             timeline: vec![Step::default(); (duration / step as f64).ceil() as usize],
             ..Figures::default()
@@ -120,7 +121,7 @@ impl Figures {
                 let delay = t.saturating_sub(due).div_ceil(1000);
                 self.delays.add(delay);
                 self.listed.delivered(flow, delay);
-                self.stories.delivered(flow, seq, due, delay);
+                self.stories.delivered(flow, seq, due.saturating_sub(self.start), delay);
                 self.in_step(t, |step| step.arrived += 1);
                 self.in_step(due, |step| {
                     step.merge(&Step {
@@ -178,8 +179,8 @@ impl Figures {
         counted.details.iter().for_each(|(name, count)| self.detail(name, *count));
     }
 
-    pub(crate) fn trail(&mut self, t: Nanos, trail: Trail) {
-        self.stories.trail(t, trail);
+    pub(crate) fn trail(&mut self, trail: Trail) {
+        self.stories.trail(self.start, trail);
     }
 
     /// One host has all its flows under the TRC of the rollover at `index`.

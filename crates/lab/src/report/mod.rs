@@ -132,6 +132,7 @@ pub struct EventReport {
     pub recovered_ms: Option<f64>,
     pub signatures_made: Option<u64>,
     pub achieved_per_s: Option<f64>,
+    pub slowest: Option<Story>,
 }
 
 /// The run in steps. Delays belong to the step in which a message was due.
@@ -173,6 +174,7 @@ impl Report {
     fn new(part: Part, verdict: Verdict) -> Report {
         let Part { map, size, duration_s, events, measured, mut figures, .. } = part;
         measured.remarks.iter().for_each(|remark| figures.remark(remark.clone()));
+        let stories = std::mem::take(&mut figures.stories);
         let planned = events.into_iter().zip(verdict.events).zip(&figures.events).enumerate();
         let events = planned.map(|(index, (((action, at_s, for_s), found), figures))| {
             let (played, ms) = (found.target.is_some(), |nanos: u64| millis(nanos.div_ceil(1000)));
@@ -190,6 +192,7 @@ impl Report {
                 recovered_ms: figures.recovered.map(millis),
                 signatures_made: measured.signatures_made.get(&index).copied(),
                 achieved_per_s: measured.achieved_per_s.get(&index).map(|rate| rate.round()),
+                slowest: stories.slowest(Some(index)).next(),
             }
         });
         let delivered = verdict.messages.delivered as f64;
@@ -247,8 +250,8 @@ impl Report {
             map,
             remarks: figures.remarks,
             details: figures.details,
-            slowest: figures.stories.slowest,
-            failed: figures.stories.failed,
+            slowest: stories.slowest(None).collect(),
+            failed: stories.failed,
         }
     }
 

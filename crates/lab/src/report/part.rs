@@ -128,6 +128,9 @@ impl Part {
             |part| part.figures.timeline.clear(),
         ];
         let mut json = serde_json::to_vec(&file)?;
+        while json.len() >= MAX_BYTES && file.part.figures.stories.thin_out() {
+            json = serde_json::to_vec(&file)?;
+        }
         for leave_out in savings {
             if json.len() >= MAX_BYTES {
                 leave_out(&mut file.part);

@@ -1,5 +1,5 @@
 use tessa_check::Judge;
-use tessa_check::history::{Event, Fact, Flow, Record, SECOND};
+use tessa_check::history::{Attempt, Event, Fact, Flow, Record, SECOND};
 
 use super::*;
 use crate::layout::{Machine, Underlay};
@@ -10,6 +10,10 @@ const MARKUP: &str = "<script>alert(1)</script>";
 
 /// One of two machines' parts, after a run in which all that can make a part large has happened.
 fn part(machine: usize, seed: u64) -> Part {
+    part_with(machine, seed, 1000)
+}
+
+fn part_with(machine: usize, seed: u64, name_len: usize) -> Part {
     let scenario = Scenario { duration_s: 30.0, seed, ..Scenario::built_in() };
     let machines = [1, 2].map(|n| Machine { name: format!("m{n}"), ip: [127, 0, 0, n].into() });
     let layout = Layout::unplaced(&scenario, machines.to_vec(), Underlay::default());
@@ -30,14 +34,22 @@ fn part(machine: usize, seed: u64) -> Part {
     for (t, fact) in facts {
         let record = Record { t, fact };
         judge.observe(&record).unwrap();
-        figures.observe(&record);
+        if !sends || !matches!(record.fact, Fact::Deliver { .. }) {
+            figures.observe(&record);
+        }
     }
     for flow in 0..9 {
         let failure = Some(MARKUP.repeat(100));
-        figures
-            .trail(0, Trail { flow, seq: 0, due: 0, submitted: 0, attempts: Vec::new(), failure });
+        let attempts = Vec::new();
+        figures.trail(Trail { flow, seq: 0, due: 0, submitted: 0, settled: 0, attempts, failure });
     }
-    figures.close(40 * SECOND, 0, &judge, |_| "x".repeat(1000));
+    for n in (0..100_000u32).filter(|n| sends && n % 5000 > 4900) {
+        let due = u64::from(n) * 300_000;
+        let (flow, seq, settled) = (n % 200, n / 200, due + u64::from(n % 5000).pow(2) * 400);
+        let attempts = vec![Attempt { t: due, path: 0 }; 6];
+        figures.trail(Trail { flow, seq, due, submitted: due, settled, attempts, failure: None });
+    }
+    figures.close(40 * SECOND, 0, &judge, |_| "x".repeat(name_len));
     let size = Size { networks: 1, links: 1, processes: 1, endpoints: 1, flows: 1, machines: 2 };
     let measured = Measured { remarks: vec![MARKUP.into()], ..Measured::default() };
     Part::new(&scenario, &layout, machine, size, measured, judge.finish(), figures)
@@ -54,6 +66,20 @@ fn a_part_stays_under_50_kb_and_keeps_its_counts() {
     let report = Report::merge(parts.to_vec()).unwrap();
     assert_eq!((report.messages.counts.refused, report.promises_held), (200_000, false));
     assert_eq!(report.timeline.failed.iter().sum::<u64>(), 200_000);
+}
+
+#[test]
+fn the_slowest_message_between_two_machines_has_both_sides_of_its_story() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let parts = [0, 1].map(|machine| {
+        part_with(machine, 1, 60).save(file.path()).unwrap();
+        Part::load(file.path()).unwrap()
+    });
+    let report = Report::merge(parts.to_vec()).unwrap();
+    for story in [&report.slowest[0], report.events[0].slowest.as_ref().unwrap()] {
+        assert_eq!((story.delay_ms, story.settled_ms), (Some(4998.1), Some(9996.0)));
+        assert_eq!(story.attempts.len(), 6);
+    }
 }
 
 #[test]

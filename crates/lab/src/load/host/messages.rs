@@ -1,6 +1,5 @@
 //! Sends each message when it is due, checks those that arrive, and notes what becomes of them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -11,9 +10,10 @@ use tessa_underlay::prefetch;
 
 use super::agenda::Agenda;
 use super::pen::Pen;
+use super::trails::Trails;
 use crate::load::content::{self, Arrival};
 use crate::load::duty::{Duty, Route};
-use crate::load::note::{Note, Trail};
+use crate::load::note::{Note, Trail, likely_delay};
 use crate::load::now;
 use crate::load::schedule::Due;
 
@@ -33,10 +33,7 @@ pub struct Messages<'a> {
     scratch: Vec<u8>,
     /// How many messages had a part sent again.
     pub resent: u64,
-    /// The longest time from due to acknowledged so far.
-    longest: Nanos,
-    failures: BTreeMap<String, u64>,
-    failure_trails: u32,
+    pub trails: Trails,
 }
 
 /// An outgoing flow.
@@ -66,9 +63,7 @@ const DEADLINE: Nanos = 5 * SECOND;
 const BATCH: usize = 2048;
 /// A flow is fetched from memory so many messages before its turn.
 const LOOK_AHEAD: usize = 2;
-const MAX_EARLIER: usize = 3;
-/// How many failed messages a host tells the story of.
-const MAX_FAILURE_TRAILS: u32 = 4;
+const MAX_EARLIER: usize = 5;
 
 impl<'a> Messages<'a> {
     pub fn new(duty: &'a Duty) -> Messages<'a> {
@@ -92,9 +87,7 @@ impl<'a> Messages<'a> {
             twins,
             scratch: Vec::new(),
             resent: 0,
-            longest: 0,
-            failures: BTreeMap::new(),
-            failure_trails: 0,
+            trails: Trails::default(),
         }
     }
 
@@ -216,26 +209,18 @@ impl<'a> Messages<'a> {
             }
         };
         pen.fact(t, fact);
-        let took = t.saturating_sub(due);
-        let notable = match &failure {
-            None => {
-                let longest = self.longest;
-                self.longest = longest.max(took);
-                took > longest
-            }
-            Some(failure) => {
-                let count = self.failures.entry(failure.clone()).or_default();
-                *count += 1;
-                self.failure_trails += u32::from(*count == 1);
-                *count == 1 && self.failure_trails <= MAX_FAILURE_TRAILS
-            }
-        };
-        if notable {
+        let trail = |failure| {
             let attempts = earlier.iter().copied().chain(latest).collect();
-            pen.note(
-                t,
-                &Note::Trail(Box::new(Trail { flow, seq, due, submitted, attempts, failure })),
-            );
+            Trail { flow, seq, due, submitted, settled: t, attempts, failure }
+        };
+        match failure {
+            None if self.trails.is_slow(likely_delay(due, latest, t)) => {
+                self.trails.add_slow(trail(None))
+            }
+            Some(reason) if self.trails.failed(&reason) => {
+                pen.note(t, &Note::Trail(Box::new(trail(Some(reason)))))
+            }
+            _ => {}
         }
     }
 
@@ -265,10 +250,5 @@ impl<'a> Messages<'a> {
     /// Whether no message waits for its outcome.
     pub fn settled(&self) -> bool {
         self.free.len() == self.flights.len()
-    }
-
-    /// How many messages have failed since the last call, by reason.
-    pub fn take_failures(&mut self) -> Vec<(String, u64)> {
-        std::mem::take(&mut self.failures).into_iter().collect()
     }
 }

@@ -9,6 +9,7 @@ mod messages;
 mod pen;
 mod renewal;
 mod sessions;
+mod trails;
 
 use std::time::Duration;
 
@@ -210,7 +211,7 @@ impl Host<'_> {
     fn count(&mut self, t: Nanos) {
         let totals = self.totals();
         let mut news = totals.since(&self.counted.1);
-        news.details.append(&mut self.messages.take_failures());
+        news.details.append(&mut self.messages.trails.tell(t, &mut self.pen));
         if news != Counted::default() {
             self.pen.note(t, &Note::Counted(Box::new(news)));
         }
