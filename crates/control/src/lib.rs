@@ -11,7 +11,6 @@ mod lookup;
 mod register;
 mod replica;
 mod trust;
-mod work;
 
 pub use beacon::port;
 pub use daemon::{Error, Hooks, NoHooks, run};

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
+use tessa_path::set::{HANDSHAKE, Work};
 use tessa_path::{LinkState, Segment, Verified, Verifier, Withdrawal};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
@@ -15,7 +16,6 @@ use tessa_wire::{HopKey, IfId, IsdAs};
 use super::sessions::Sessions;
 use super::tempo::Tempo;
 use crate::links::LinkView;
-use crate::work::{HANDSHAKE, Work};
 
 /// One part of the protocol. After every batch of input, each module is polled.
 pub(crate) trait Module {

@@ -17,6 +17,7 @@ use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
 use tessa_path::Verifier;
+use tessa_path::set::Work;
 use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
@@ -36,7 +37,6 @@ use crate::links::{LinkView, Links};
 use crate::lookup::Lookup;
 use crate::register::Registration;
 use crate::trust::{Credentials, Trust};
-use crate::work::Work;
 
 /// How often connections are checked for expired keys and for disuse.
 const SWEEP_GAP: Duration = Duration::from_secs(5);

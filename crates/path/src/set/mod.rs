@@ -9,6 +9,7 @@ mod name;
 mod need;
 mod pause;
 mod standing;
+mod work;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub use self::name::{BadQuestion, Breadth, SetKind, SetName};
 pub use self::need::Need;
 pub use self::pause::pause_by_size;
 pub use self::standing::Standing;
+pub use self::work::{HANDSHAKE, Work};
 use crate::segment::truncated;
 use crate::{Segment, Verified};
 

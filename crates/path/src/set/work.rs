@@ -1,4 +1,4 @@
-//! The one budget that a replica's beaconing, registration, lookups and handshakes draw on.
+//! The one budget that a process's beaconing, registration, lookups and handshakes draw on.
 //!
 //! Work is counted in signature checks. What a path is waiting for always goes ahead, and is
 //! charged all the same. Each lesser [`Need`] leaves a larger part of the budget untouched, so it
@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use tessa_clock::{Budget, Mono};
-use tessa_path::set::Need;
+
+use super::Need;
 
 /// Signature checks a second. At 50 µs each that is a fortieth of a core, and about a tenth with
 /// the signing, storing and siblings' checks that they bring.
@@ -17,7 +18,7 @@ const RATE: u64 = 500;
 const STEP: usize = 128;
 
 /// A handshake costs its two ends about as much as so many checks.
-pub(crate) const HANDSHAKE: usize = 8;
+pub const HANDSHAKE: usize = 8;
 
 /// No need waits longer than this for a turn, so that a flood of urgent work starves nothing.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -25,19 +26,26 @@ const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// One step for each need. The lowest is a debt, which only urgent work can run up.
 const DEPTH: usize = STEP * Need::ALL.len();
 
-pub(crate) struct Work {
+/// The budget of one replica or host.
+pub struct Work {
     budget: Budget,
     /// Since when each need has been refused, if it is.
     refused_since: [Option<Mono>; Need::ALL.len()],
 }
 
+impl Default for Work {
+    fn default() -> Work {
+        Work::new()
+    }
+}
+
 impl Work {
+    /// One that is full.
     pub fn new() -> Work {
         Work { budget: Budget::new(RATE, DEPTH as u64), refused_since: [None; Need::ALL.len()] }
     }
 
     /// Whether one batch of work for `need` may start now; if not, when to ask again.
-    #[allow(dead_code)]
     pub fn allows(&mut self, need: Need, now: Mono) -> Result<(), Mono> {
         let refused_since = &mut self.refused_since[need as usize];
         let turn = *refused_since.get_or_insert(now) + LONGEST_WAIT;
