@@ -44,7 +44,7 @@ fn seeds() {
     seed(
         "router",
         streams.map(|(sender, packets)| {
-            let mut input = bundle::Offer { limit: 0, ask: false }.to_bytes().to_vec();
+            let mut input = Vec::new();
             for packet in packets {
                 bundle::append(&mut input, |out| out.extend([sender, 1].iter().chain(&packet)));
             }
@@ -56,8 +56,8 @@ fn seeds() {
 fn check(bytes: &[u8]) {
     let mut forwarder = Forwarder::new(TABLE.clone());
     let (mut now, mut watch) = (NOW, Watch::new(TABLE.clone(), NOW, 1));
-    _ = bundle::unpack(&mut bytes.to_vec(), |entry| {
-        let [sender, wait, packet @ ..] = entry else { return };
+    bundle::packets(bytes).map(<[u8]>::to_vec).for_each(|mut entry| {
+        let [sender, wait, packet @ ..] = &mut entry[..] else { return };
         let route = match *sender % 5 {
             0 => Route { socket: 0, remote: ([10, 0, 0, 3], 1).into() },
             4 => Route { socket: 0, remote: ([10, 0, 0, 2], 1).into() },

@@ -21,10 +21,20 @@ pub struct Settings {
     pub version: u32,
     /// Whether to put several packets in one datagram where the other end agrees.
     pub bundles: bool,
-    /// The largest IP packet that the underlay carries whole. Bundles stay within it.
+    /// The largest IP packet that the underlay carries whole. Bundles stay within it, and on a link
+    /// within that link's `mtu` too.
     pub underlay_mtu: u16,
-    /// How long a busy router or host lets packets gather, on a machine with time to spare.
+    /// Interfaces whose lines carry `underlay_mtu` although their `mtu` is less.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub wide_lines: BTreeSet<IfId>,
+    /// How long a busy router or host lets packets gather. It saves wake-ups and datagrams, at the
+    /// price of that much delay at each hop, so it is for machines that are short of either
+    /// (journal/batching.md).
     pub batch_wait_ms: f64,
+    /// Whether that wait grows, up to 48 ms, as the machine fills. It keeps a lab of thousands of
+    /// nodes on one machine from tipping over; elsewhere an unrelated job would slow every payment
+    /// (journal/batching.md).
+    pub batch_wait_grows: bool,
     /// How long the segments that this member originates last.
     pub segment_lifetime_s: f64,
     /// Each link's one-way delay, which beacons announce.
@@ -61,7 +71,9 @@ impl Default for Settings {
             version: VERSION,
             bundles: true,
             underlay_mtu: 1500,
-            batch_wait_ms: 1.0,
+            wide_lines: BTreeSet::new(),
+            batch_wait_ms: 0.0,
+            batch_wait_grows: false,
             segment_lifetime_s: 21_600.0,
             latency_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
@@ -91,8 +103,8 @@ impl Settings {
         if self.version != VERSION {
             return Err(format!("has version {}; this release reads {VERSION}", self.version));
         }
-        if !(0.2..=12.0).contains(&self.batch_wait_ms) {
-            return Err("batch_wait_ms must be from 0.2 to 12".to_owned());
+        if self.batch_wait_ms != 0.0 && !(0.2..=12.0).contains(&self.batch_wait_ms) {
+            return Err("batch_wait_ms must be 0, or from 0.2 to 12".to_owned());
         }
         if self.underlay_mtu < 1280 {
             return Err(format!("underlay_mtu is {}; the least is 1280", self.underlay_mtu));
@@ -103,8 +115,10 @@ impl Settings {
         if let Some((id, _)) = self.latency_ms.iter().find(|(_, ms)| !(0.0..=6e4).contains(*ms)) {
             return Err(format!("latency_ms of interface {id} must be from 0 to 60000"));
         }
-        if let Some(id) = self.drained.iter().find(|id| topology.interface(**id).is_none()) {
-            return Err(format!("drained names interface {id}, which topology.json lacks"));
+        for (key, ids) in [("drained", &self.drained), ("wide_lines", &self.wide_lines)] {
+            if let Some(id) = ids.iter().find(|id| topology.interface(**id).is_none()) {
+                return Err(format!("{key} names interface {id}, which topology.json lacks"));
+            }
         }
         let known =
             |name| topology.router(name).is_some() || topology.replica_index(name).is_some();

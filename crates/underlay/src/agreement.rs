@@ -1,8 +1,8 @@
-//! Who has agreed to take bundles.
+//! Who has agreed to take bundles, and how long.
 //!
 //! An offer is a lease: it lapses unless renewed, so a peer that is replaced by stock SCION soon
 //! gets plain packets again. A peer is asked only while there is traffic worth bundling, so idle
-//! nodes exchange nothing. Once agreed, any packet carries the renewal, a keepalive too: a link
+//! nodes exchange nothing. Once agreed, every bundle renews the offer, a keepalive's too: a link
 //! that suddenly fills cannot afford a round trip of plain packets.
 
 use std::net::SocketAddr;
@@ -10,6 +10,10 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+
+use crate::bundle::{self, Datagram, HEADER_LEN, Header, Kind, PREFIX_LEN};
+use crate::line::{FLOOR, Line, Questions};
+use crate::outbox::Queue;
 
 const LEASE: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -27,96 +31,208 @@ pub struct Bundling {
     pub mtu: u16,
 }
 
-impl Bundling {
-    /// The largest UDP payload to `peer`.
-    fn limit(self, peer: SocketAddr) -> u16 {
-        self.mtu.saturating_sub(if peer.is_ipv4() { 20 + 8 } else { 40 + 8 })
-    }
+/// The bytes of IP and UDP in front of a datagram for `peer`.
+pub fn overhead(peer: SocketAddr) -> u16 {
+    if peer.is_ipv4() { 20 + 8 } else { 40 + 8 }
 }
 
 /// The offers that peers have made. A process's threads share one.
 #[derive(Debug)]
 pub struct Agreements {
-    bundling: Bundling,
+    enabled: bool,
     table: Mutex<Table>,
 }
 
 #[derive(Debug)]
 struct Table {
+    mtu: u16,
+    /// The longest datagram for those peers to which `mtu` does not apply.
+    limits: HashMap<SocketAddr, u16>,
     peers: HashMap<SocketAddr, Peer>,
     swept: Instant,
 }
 
 #[derive(Debug)]
 struct Peer {
+    /// What we offer.
+    ours: u16,
+    /// The lesser of both ends' limits, and when the peer last stated its own.
     offer: Option<(u16, Instant)>,
+    /// The longest datagram from it since our last bundle.
+    longest: u16,
+    line: Line,
     counting_since: Instant,
     sent: usize,
-    /// When a lone packet last carried our offer.
-    renewed: Instant,
+    other_version: Option<u8>,
 }
 
-/// How to send to one peer now.
+/// How packets go to one peer at present.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Agreement {
+    /// The longest datagram that both ends' settings allow, if the peer takes bundles.
+    pub declared: Option<u16>,
+    /// The longest that the line has turned out to carry, if that is less.
+    pub narrowed_to: Option<u16>,
+    /// The version of bundles that the peer speaks, if it is not ours.
+    pub other_version: Option<u8>,
+}
+
+/// How to send one queue.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Terms {
-    /// The largest bundle; 0 for none.
-    pub limit: usize,
-    /// Whether to ask for an offer.
-    pub ask: bool,
-    /// Whether even a lone packet goes in a bundle, to renew our own offer.
-    pub renew: bool,
+    /// The length of its bundles and their header, or `None` for one packet a datagram.
+    pub bundles: Option<(u16, Header)>,
+    /// What drops long datagrams may well drop trains of short ones.
+    pub is_narrow: bool,
+    pub questions: Option<Questions>,
+    /// The limit that questions offer.
+    pub ours: u16,
+}
+
+/// What the datagrams of one train say, apart from their packets.
+#[derive(Debug, Default)]
+pub(crate) struct News {
+    longest: usize,
+    limit: Option<u16>,
+    confirmed: u16,
+    other_version: Option<u8>,
+    /// Questions and answers, with their lengths.
+    talk: Vec<(Header, u16)>,
+}
+
+impl News {
+    #[inline]
+    pub fn note(&mut self, datagram: Datagram, len: usize) {
+        self.longest = self.longest.max(len);
+        match datagram {
+            Datagram::Bundle(header) => {
+                self.limit = Some(header.limit);
+                self.confirmed = self.confirmed.max(header.longest);
+                if header.kind != Kind::Packets {
+                    self.talk.push((header, len as u16));
+                }
+            }
+            Datagram::OtherVersion(version) => self.other_version = Some(version),
+            Datagram::Plain | Datagram::Malformed => {}
+        }
+    }
+
+    pub fn is_other_version(&self) -> bool {
+        self.other_version.is_some()
+    }
 }
 
 impl Agreements {
     /// No offers yet.
-    pub fn new(bundling: Bundling) -> Agreements {
-        let table = Table { peers: HashMap::default(), swept: Instant::now() };
-        Agreements { bundling, table: Mutex::new(table) }
-    }
-
-    /// Whether `peer` takes bundles at present.
-    pub fn has_agreed(&self, peer: SocketAddr) -> bool {
-        self.table().peers.get(&peer).is_some_and(|peer| peer.limit(Instant::now()) > 0)
-    }
-
-    /// What we offer `peer`, if anything.
-    pub(crate) fn our_limit(&self, peer: SocketAddr) -> Option<u16> {
-        self.bundling.enabled.then(|| self.bundling.limit(peer))
-    }
-
-    pub(crate) fn offered(&self, from: SocketAddr, limit: u16, now: Instant) {
-        if let Some(ours) = self.our_limit(from)
-            && let Some(peer) = self.table().peer(from, now)
-        {
-            peer.offer = Some((limit.min(ours), now));
+    pub fn new(Bundling { enabled, mtu }: Bundling) -> Agreements {
+        let (limits, peers) = Default::default();
+        Agreements {
+            enabled,
+            table: Mutex::new(Table { mtu, limits, peers, swept: Instant::now() }),
         }
     }
 
-    /// The terms for sending `packets` to a peer that we may ask, or may only listen to.
-    pub(crate) fn terms(
+    /// Gives some peers a longest datagram of their own, in place of the one that the MTU allows.
+    pub fn with_limits(self, limits: impl IntoIterator<Item = (SocketAddr, u16)>) -> Agreements {
+        self.table().limits.extend(limits);
+        self
+    }
+
+    /// How packets go to `peer`.
+    pub fn with(&self, peer: SocketAddr) -> Agreement {
+        self.table().peers.get(&peer).map_or_else(Agreement::default, |peer| {
+            let declared = peer.limit(Instant::now());
+            let narrowed_to = peer.line.certainly_fits().filter(|fits| Some(*fits) < declared);
+            Agreement { declared, narrowed_to, other_version: peer.other_version }
+        })
+    }
+
+    /// Takes in what a train from `from` said, and has `reply` send bundles of some length that
+    /// hold no packets.
+    #[inline]
+    pub(crate) fn hear(
         &self,
-        to: SocketAddr,
-        may_ask: bool,
-        packets: usize,
+        from: SocketAddr,
+        news: News,
         now: Instant,
-    ) -> Terms {
-        if !self.bundling.enabled {
-            return Terms::default();
+        mut reply: impl FnMut(Header, u16),
+    ) {
+        let is_news =
+            news.limit.is_some() || news.is_other_version() || news.longest > FLOOR.into();
+        if !self.enabled || !is_news {
+            return;
         }
         let mut table = self.table();
-        let Some(peer) = table.peer(to, now) else { return Terms::default() };
+        let Some(peer) = table.peer(from, now) else { return };
+        peer.longest = peer.longest.max(news.longest as u16);
+        if let Some(version) = news.other_version
+            && peer.other_version.replace(version).is_none()
+        {
+            tracing::warn!(
+                peer = %from,
+                "speaks version {version} of bundles and we speak {}, so packets go one a datagram",
+                bundle::VERSION
+            );
+        }
+        let Some(limit) = news.limit.filter(|limit| *limit >= FLOOR) else { return };
+        let declared = limit.min(peer.ours);
+        (peer.offer, peer.other_version) = (Some((declared, now)), None);
+        peer.line.confirmed(news.confirmed);
+        for (Header { kind, number, length, .. }, len) in news.talk {
+            if kind == Kind::Question {
+                let answer = Header { number, length: len, ..peer.header(Kind::Answer) };
+                reply(answer, HEADER_LEN as u16);
+            } else if let Some(questions) = peer.line.answered(number, length, declared, now) {
+                let question = Header { number: questions.number, ..peer.header(Kind::Question) };
+                questions.lengths.into_iter().for_each(|len| reply(question, len));
+            }
+        }
+    }
+
+    /// The terms for sending `queue`. `may_ask` says whether a
+    /// peer that has made no offer may be asked for one.
+    #[inline]
+    pub(crate) fn terms(
+        &self,
+        queue: &Queue,
+        may_ask: impl FnOnce() -> bool,
+        now: Instant,
+    ) -> Terms {
+        if !self.enabled {
+            return Default::default();
+        }
+        let mut table = self.table();
+        let Some(peer) = table.peer(queue.route.remote, now) else { return Default::default() };
         if now - peer.counting_since >= ASK_EVERY {
             (peer.counting_since, peer.sent) = (now, 0);
         }
-        let became_worth_it = peer.sent < WORTH_ASKING && peer.sent + packets >= WORTH_ASKING;
-        peer.sent += packets;
-        let stale = peer.offer.is_none_or(|(_, at)| now - at >= ASK_EVERY);
-        let limit = peer.limit(now);
-        let renew = limit > 0 && now - peer.renewed >= ASK_EVERY;
-        if renew {
-            peer.renewed = now;
+        let was_worth_it = peer.sent >= WORTH_ASKING;
+        // Only a peer that has agreed can tell us that a long packet did not arrive.
+        peer.sent += if queue.body.len() > FLOOR.into() { WORTH_ASKING } else { queue.packets };
+        let is_stale = peer.offer.is_none_or(|(_, at)| now - at >= ASK_EVERY);
+        let ask = is_stale && !was_worth_it && peer.sent >= WORTH_ASKING && may_ask();
+        let mut terms =
+            Terms { questions: ask.then(Questions::short), ours: peer.ours, ..Terms::default() };
+        let Some(declared) = peer.limit(now) else { return terms };
+
+        terms.questions = peer.line.poll(declared, now).or(terms.questions);
+        terms.is_narrow = peer.line.fits().is_some();
+        let size = peer.line.fits().map_or(declared, |fits| fits.min(declared));
+        let (bare, bundled) = (queue.body.len() - PREFIX_LEN, queue.body.len() + HEADER_LEN);
+        if queue.packets == 1 && (bare..bundled).contains(&size.into()) {
+            peer.line.sent(bare as u16, now);
+        } else {
+            peer.line.sent(bundled.min(size.into()) as u16, now);
+            terms.bundles = Some((size, peer.header(Kind::Packets)));
         }
-        Terms { limit, ask: may_ask && became_worth_it && stale, renew }
+        terms
+    }
+
+    /// The kernel says that the route to `peer` carries datagrams of only `fits` bytes whole.
+    pub(crate) fn refused(&self, peer: SocketAddr, fits: u16, now: Instant) {
+        if let Some(peer) = self.table().peers.get_mut(&peer) {
+            peer.line.refused(fits, now);
+        }
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -125,42 +241,67 @@ impl Agreements {
 }
 
 impl Table {
+    #[inline]
     fn peer(&mut self, addr: SocketAddr, now: Instant) -> Option<&mut Peer> {
         if now - self.swept >= LEASE {
             self.swept = now;
-            self.peers.retain(|_, peer| peer.limit(now) > 0 || now - peer.counting_since < LEASE);
+            self.peers
+                .retain(|_, peer| peer.limit(now).is_some() || now - peer.counting_since < LEASE);
         }
-        if self.peers.len() >= MAX_PEERS {
+        // A link is never crowded out.
+        if self.peers.len() >= MAX_PEERS && !self.limits.contains_key(&addr) {
             return self.peers.get_mut(&addr);
         }
-        let new = Peer { offer: None, counting_since: now, sent: 0, renewed: now };
-        Some(self.peers.entry(addr).or_insert(new))
+        Some(self.peers.entry(addr).or_insert_with(|| Peer {
+            ours: self.limits.get(&addr).map_or(self.mtu - overhead(addr), |it| *it).max(FLOOR),
+            offer: None,
+            longest: 0,
+            line: Line::default(),
+            counting_since: now,
+            sent: 0,
+            other_version: None,
+        }))
     }
 }
 
 impl Peer {
-    fn limit(&self, now: Instant) -> usize {
-        self.offer.filter(|(_, at)| now - *at < LEASE).map_or(0, |(limit, _)| limit.into())
+    #[inline]
+    fn limit(&self, now: Instant) -> Option<u16> {
+        self.offer.filter(|(_, at)| now - *at < LEASE).map(|(limit, _)| limit)
+    }
+
+    #[inline]
+    fn header(&mut self, kind: Kind) -> Header {
+        let longest = std::mem::take(&mut self.longest);
+        Header { kind, limit: self.ours, longest, length: 0, number: 0 }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Outbox, Route};
 
     #[test]
     fn a_busy_peer_is_asked_once_a_second_and_its_offer_lapses() {
         let agreements = Agreements::new(Bundling { enabled: true, mtu: 9000 });
-        let (peer, start) = ("127.0.0.1:1".parse().unwrap(), Instant::now());
-        let terms =
-            |packets, ms| agreements.terms(peer, true, packets, start + Duration::from_millis(ms));
-        assert_eq!(terms(1, 0), Terms { limit: 0, ask: false, renew: false });
-        assert_eq!(terms(20, 1), Terms { limit: 0, ask: true, renew: false });
-        assert_eq!(terms(20, 2), Terms { limit: 0, ask: false, renew: false });
-        agreements.offered(peer, 60_000, start);
-        assert_eq!(terms(20, 3), Terms { limit: 8972, ask: false, renew: false });
-        assert_eq!(terms(20, 1500), Terms { limit: 8972, ask: true, renew: true });
-        assert_eq!(terms(1, 2000), Terms { limit: 8972, ask: false, renew: false });
-        assert_eq!(terms(1, 3001), Terms { limit: 0, ask: false, renew: false });
+        let (remote, start) = ("127.0.0.1:1".parse().unwrap(), Instant::now());
+        let terms = |packets, ms| {
+            let (mut outbox, mut said) = (Outbox::default(), (None, false));
+            (0..packets).for_each(|_| outbox.queue(Route { socket: 0, remote }, |out| out.push(0)));
+            outbox.drain(|queue| {
+                let terms = agreements.terms(queue, || true, start + Duration::from_millis(ms));
+                said = (terms.bundles.map(|(size, _)| size), terms.questions.is_some());
+            });
+            said
+        };
+        assert_eq!(terms(1, 0), (None, false));
+        assert_eq!(terms(20, 1), (None, true));
+        assert_eq!(terms(20, 2), (None, false));
+        agreements.hear(remote, News { limit: Some(60_000), ..News::default() }, start, |_, _| {});
+        assert_eq!(terms(20, 3), (Some(8972), false));
+        assert_eq!(terms(20, 1500), (Some(8972), true));
+        assert_eq!(terms(1, 2000), (Some(8972), false));
+        assert_eq!(terms(1, 3001), (None, false));
     }
 }

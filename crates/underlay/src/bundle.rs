@@ -1,133 +1,165 @@
-//! Several whole packets in one datagram.
+//! Packets that run on from one datagram into the next.
 //!
 //! ```text
-//! 0xB1 flags:1 limit:2 (length:2 packet)*
+//! 0xB2 kind:1 limit:2 longest:2 length:2 number:4 body
 //! ```
 //!
-//! No SCION packet starts with `0xB1`, whose low four bits are the version. `limit` is the
-//! largest bundle that the sender accepts in return, so every bundle is also an offer. Flag 1
-//! asks the receiver for its own offer, which it gives as a bundle with no packets.
+//! The packets for one next hop are written one after another, each behind its two-byte length,
+//! and that stream is cut into the bodies of equally long datagrams, which the kernel can handle as
+//! one. No SCION packet starts with `0xB`; the next four bits are the version.
 
-use tessa_wire::Malformed;
+/// The version that this release speaks.
+pub const VERSION: u8 = 2;
+const FAMILY: u8 = 0xb0;
 
-const MARK: u8 = 0xb1;
-const ASK: u8 = 1;
-
-/// Bytes in front of the first packet's length.
-pub const HEADER_LEN: usize = 4;
+/// Bytes in front of a datagram's body.
+pub const HEADER_LEN: usize = 12;
 /// Bytes in front of each packet.
 pub const PREFIX_LEN: usize = 2;
 
-/// What a bundle's header says.
+/// What a bundle is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Offer {
-    /// The largest bundle that the sender accepts.
+pub enum Kind {
+    /// Its body is the next part of a stream of packets.
+    Packets = 0,
+    /// It asks for an answer. Its body is padding.
+    Question = 1,
+    /// It answers the question with the same number.
+    Answer = 2,
+}
+
+/// The front of every bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// What follows.
+    pub kind: Kind,
+    /// The longest datagram that the sender takes in return, so every bundle is also an offer.
     pub limit: u16,
-    /// Whether the sender wants an offer back.
-    pub ask: bool,
+    /// The longest datagram that the sender has received from us since it last sent a bundle.
+    pub longest: u16,
+    /// How much of the body belongs to a packet that began in an earlier datagram. In an answer,
+    /// how long the question was.
+    pub length: u16,
+    /// Counts up by one between datagrams that share a packet.
+    pub number: u32,
 }
 
-impl Offer {
-    /// The header.
-    pub fn to_bytes(self) -> [u8; HEADER_LEN] {
-        let [high, low] = self.limit.to_be_bytes();
-        [MARK, if self.ask { ASK } else { 0 }, high, low]
-    }
+/// What one datagram is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Datagram {
+    /// One packet and nothing else.
+    Plain,
+    /// A bundle.
+    Bundle(Header),
+    /// A bundle of this other version, which we do not read.
+    OtherVersion(u8),
+    /// A bundle whose header is cut short or of no known kind.
+    Malformed,
+}
 
-    /// The header of `datagram`, if it is a bundle.
+impl Header {
+    /// Its bytes.
     #[inline]
-    pub fn of(datagram: &[u8]) -> Option<Offer> {
-        match *datagram {
-            [MARK, flags, high, low, ..] => {
-                Some(Offer { limit: u16::from_be_bytes([high, low]), ask: flags & ASK != 0 })
-            }
-            _ => None,
-        }
+    pub fn to_bytes(self) -> [u8; HEADER_LEN] {
+        let mut bytes = [0; HEADER_LEN];
+        bytes[..2].copy_from_slice(&[FAMILY | VERSION, self.kind as u8]);
+        bytes[2..4].copy_from_slice(&self.limit.to_be_bytes());
+        bytes[4..6].copy_from_slice(&self.longest.to_be_bytes());
+        bytes[6..8].copy_from_slice(&self.length.to_be_bytes());
+        bytes[8..].copy_from_slice(&self.number.to_be_bytes());
+        bytes
     }
 }
 
-/// Calls `each` with every packet of `datagram`, which may be a bundle or a single packet.
-/// If a bundle ends within a packet, the packets before it still count.
-#[inline]
-pub fn unpack<'a>(
-    datagram: &'a mut [u8],
-    mut each: impl FnMut(&'a mut [u8]),
-) -> Result<(), Malformed> {
-    if Offer::of(datagram).is_none() {
-        each(datagram);
-        return Ok(());
+impl Datagram {
+    /// Reads the front of `bytes`.
+    #[inline]
+    pub fn of(bytes: &[u8]) -> Datagram {
+        match bytes.first().map(|first| (first & 0xf0, first & 0x0f)) {
+            Some((FAMILY, VERSION)) => {}
+            Some((FAMILY, other)) => return Datagram::OtherVersion(other),
+            _ => return Datagram::Plain,
+        }
+        let Some(header) = bytes.first_chunk::<HEADER_LEN>() else { return Datagram::Malformed };
+        let short = |at: usize| u16::from_be_bytes([header[at], header[at + 1]]);
+        let kind = match header[1] {
+            0 if usize::from(short(6)) <= bytes.len() - HEADER_LEN => Kind::Packets,
+            1 => Kind::Question,
+            2 => Kind::Answer,
+            _ => return Datagram::Malformed,
+        };
+        let number = u32::from(short(8)) << 16 | u32::from(short(10));
+        Datagram::Bundle(Header {
+            kind,
+            limit: short(2),
+            longest: short(4),
+            length: short(6),
+            number,
+        })
     }
-    let mut rest = &mut datagram[HEADER_LEN..];
-    while !rest.is_empty() {
-        let (len, tail) = rest.split_first_chunk_mut().ok_or(Malformed::Truncated)?;
-        let len = u16::from_be_bytes(*len).into();
-        let (packet, tail) = tail.split_at_mut_checked(len).ok_or(Malformed::Truncated)?;
-        each(packet);
-        rest = tail;
-    }
-    Ok(())
 }
 
 /// The packet in `datagram`, if it holds exactly one.
 #[inline]
 pub fn lone_packet(datagram: &[u8]) -> Option<&[u8]> {
-    if Offer::of(datagram).is_none() {
-        return Some(datagram);
-    }
-    let body = &datagram[HEADER_LEN..];
-    (first_len(body)? == body.len()).then(|| &body[PREFIX_LEN..])
-}
-
-/// Appends to a bundle's `body` the packet that `fill` appends. Returns false, and leaves the
-/// body as it was, if the packet is empty or too long.
-#[inline]
-pub fn append(body: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
-    let start = body.len();
-    body.extend_from_slice(&[0; PREFIX_LEN]);
-    fill(body);
-    match u16::try_from(body.len() - start - PREFIX_LEN) {
-        Ok(len @ 1..) => body[start..start + PREFIX_LEN].copy_from_slice(&len.to_be_bytes()),
-        _ => body.truncate(start),
-    }
-    body.len() > start
-}
-
-/// The packets of a body made by [`append`].
-pub(crate) fn packets(mut body: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || Some(&body.split_off(..first_len(body)?)?[PREFIX_LEN..]))
-}
-
-/// The length, with its prefix, of the first entry of a body made by [`append`].
-#[inline]
-pub(crate) fn first_len(body: &[u8]) -> Option<usize> {
-    body.first_chunk().map(|len| PREFIX_LEN + usize::from(u16::from_be_bytes(*len)))
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn a_cut_bundle_yields_the_whole_packets_before_the_cut(
-            packets in vec(vec(any::<u8>(), 1..300), 0..8),
-            keep in HEADER_LEN..2500,
-        ) {
-            let mut bundle = Offer { limit: 1472, ask: false }.to_bytes().to_vec();
-            let mut ends = vec![];
-            for packet in &packets {
-                prop_assert!(append(&mut bundle, |out| out.extend(packet)));
-                ends.push(bundle.len());
-            }
-            bundle.truncate(keep);
-            let mut got = vec![];
-            let result = unpack(&mut bundle, |packet| got.push(packet.to_vec()));
-            prop_assert_eq!(&got[..], &packets[..ends.iter().filter(|end| **end <= keep).count()]);
-            let clean = bundle.len() == HEADER_LEN || ends.contains(&bundle.len());
-            prop_assert_eq!(result.is_ok(), clean);
+    match Datagram::of(datagram) {
+        Datagram::Plain => Some(datagram),
+        Datagram::Bundle(Header { kind: Kind::Packets, length: 0, .. }) => {
+            let body = &datagram[HEADER_LEN..];
+            (first_len(body)? == body.len()).then(|| &body[PREFIX_LEN..])
         }
+        _ => None,
     }
+}
+
+/// Appends to `stream` the packet that `fill` appends. Returns false, and leaves the stream as it
+/// was, if the packet is empty or too long.
+#[inline]
+pub fn append(stream: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> bool {
+    let start = stream.len();
+    stream.extend_from_slice(&[0; PREFIX_LEN]);
+    fill(stream);
+    match u16::try_from(stream.len() - start - PREFIX_LEN) {
+        Ok(len @ 1..) => stream[start..start + PREFIX_LEN].copy_from_slice(&len.to_be_bytes()),
+        _ => stream.truncate(start),
+    }
+    stream.len() > start
+}
+
+/// The whole packets at the front of a stream made by [`append`].
+pub fn packets(mut stream: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || Some(&stream.split_off(..first_len(stream)?)?[PREFIX_LEN..]))
+}
+
+/// One datagram's share of a stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Cut<'a> {
+    /// The datagram's body.
+    pub body: &'a [u8],
+    /// How much of it belongs to a packet that began earlier.
+    pub continued: u16,
+    /// How many packets begin in it.
+    pub packets: usize,
+}
+
+/// Cuts a stream made by [`append`] into the bodies of datagrams of `size` bytes.
+#[inline]
+pub fn cut(stream: &[u8], size: u16) -> impl Iterator<Item = Cut<'_>> {
+    let (mut start, mut next_packet) = (0, 0);
+    stream.chunks(usize::from(size) - HEADER_LEN).map(move |body| {
+        let continued = (next_packet - start).min(body.len()) as u16;
+        let mut packets = 0;
+        start += body.len();
+        while next_packet < start {
+            next_packet += first_len(&stream[next_packet..]).expect("made by append");
+            packets += 1;
+        }
+        Cut { body, continued, packets }
+    })
+}
+
+/// The length, with its prefix, of the packet that `stream` starts with.
+#[inline]
+pub(crate) fn first_len(stream: &[u8]) -> Option<usize> {
+    stream.first_chunk().map(|len| PREFIX_LEN + usize::from(u16::from_be_bytes(*len)))
 }

@@ -53,7 +53,7 @@ type Gauge = Box<dyn FnMut() -> Option<Duration> + Send>;
 pub(crate) struct Crowding {
     usual: Duration,
     wait: Duration,
-    gauge: Gauge,
+    gauge: Option<Gauge>,
     /// The last look, and what the gauge said.
     looked: (Mono, Option<Duration>),
     look_at: Mono,
@@ -65,8 +65,8 @@ pub(crate) struct Crowding {
 }
 
 impl Crowding {
-    /// `usual` is the wait on a machine with time to spare.
-    pub fn new(usual: Duration, gauge: Gauge) -> Crowding {
+    /// `usual` is the wait on a machine with time to spare, and on any if there is no `gauge`.
+    pub fn new(usual: Duration, gauge: Option<Gauge>) -> Crowding {
         let (looked, look_at) = ((Mono(0), None), Mono(0));
         Crowding {
             usual,
@@ -97,6 +97,9 @@ impl Crowding {
 
     /// Notes a round that began at `now`, so much `late`.
     pub fn note(&mut self, now: Mono, late: Duration) {
+        if self.gauge.is_none() {
+            return;
+        }
         if late > QUEUED {
             self.queued_until = now + LATELY;
         }
@@ -115,7 +118,7 @@ impl Crowding {
     }
 
     fn look(&mut self, now: Mono) {
-        let reading = (self.gauge)();
+        let reading = self.gauge.as_mut().and_then(|gauge| gauge());
         let (then, before) = std::mem::replace(&mut self.looked, (now, reading));
         let span = now - then;
         let idle = reading.zip(before).filter(|_| now < self.queued_until);
@@ -185,7 +188,7 @@ mod tests {
             let gauge = Arc::clone(&idle);
             let gauge = Box::new(move || Some(*gauge.lock().unwrap()));
             Node {
-                crowding: Crowding::new(USUAL, gauge),
+                crowding: Crowding::new(USUAL, Some(gauge)),
                 idle,
                 now: Mono::START,
                 packets_per_ms: 0,

@@ -51,7 +51,7 @@ impl HostSocket {
         self.receive_together(|from, packets| packets.iter_mut().for_each(|it| each(from, it)))
     }
 
-    /// Like [`receive`](Self::receive), but hands over all the packets of a datagram at once.
+    /// Like [`receive`](Self::receive), but hands over all the packets of a train of datagrams at once.
     pub fn receive_together(
         &mut self,
         mut each: impl FnMut(SocketAddr, &mut [&mut [u8]]),
@@ -80,6 +80,8 @@ impl AsRawFd for HostSocket {
 
 #[cfg(test)]
 mod tests {
+    use std::net::UdpSocket;
+
     use nix::poll::{PollFd, PollFlags, poll};
 
     use super::*;
@@ -119,6 +121,26 @@ mod tests {
     }
 
     #[test]
+    fn bundles_fill_every_datagram_but_the_last() {
+        let (mut a, mut b) = (socket("127.0.0.1", true, 1500), socket("127.0.0.1", true, 1500));
+        exchange(&mut a, &mut b);
+        let stream: u64 = (0..100).map(|n| 2 + 100 + n / 10 % 3 * 200).sum();
+        assert_eq!(exchange(&mut a, &mut b), stream.div_ceil(1472 - 12));
+    }
+
+    #[test]
+    fn a_peer_on_another_version_is_not_misread_and_gets_plain_packets() {
+        let (mut ours, old) =
+            (socket("127.0.0.1", true, 1500), UdpSocket::bind("127.0.0.1:0").unwrap());
+        old.send_to(b"\xb1\x01\x05\xc0\0\x0aten bytes!", ours.local_addr()).unwrap();
+        poll(&mut [PollFd::new(ours.as_fd(), PollFlags::POLLIN)], 5000u16).unwrap();
+        ours.receive(|_, _| panic!("misread")).unwrap();
+        (0..2).for_each(|_| ours.queue(old.local_addr().unwrap(), |out| out.push(7)));
+        ours.flush();
+        assert_eq!([(); 2].map(|()| old.recv(&mut [0; 99]).unwrap()), [1, 1]);
+    }
+
+    #[test]
     fn lone_packets_keep_an_agreement_alive() {
         let (mut a, mut b) = (socket("127.0.0.1", true, 65_535), socket("127.0.0.1", true, 65_535));
         exchange(&mut a, &mut b);
@@ -145,7 +167,7 @@ mod tests {
 
     #[test]
     fn ipv6_works_alike() {
-        if std::net::UdpSocket::bind("[::1]:0").is_err() {
+        if UdpSocket::bind("[::1]:0").is_err() {
             return eprintln!("skipped: this machine has no IPv6 loopback");
         }
         let (mut a, mut b) = (socket("::1", true, 65_535), socket("::1", true, 65_535));

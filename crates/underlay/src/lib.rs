@@ -9,6 +9,8 @@ mod agreement;
 pub mod bundle;
 mod crowding;
 mod host;
+mod join;
+mod line;
 mod outbox;
 mod pacer;
 #[allow(unsafe_code)]
@@ -21,11 +23,12 @@ mod sys;
 mod transmit;
 mod underlay;
 
-pub use agreement::{Agreements, Bundling};
+pub use agreement::{Agreement, Agreements, Bundling, overhead};
 pub use host::HostSocket;
+pub use join::{Joiner, Packets, Train};
 pub use outbox::{Outbox, Route};
 pub use pacer::Pacer;
 pub use prefetch::{prefetch, prefetch_at};
-pub use seam::{Arrival, Seam};
+pub use seam::{Arrival, Held, Release, Seam};
 pub use socket::Socket;
-pub use underlay::{Batch, Traffic, Underlay};
+pub use underlay::{Batch, Losses, Traffic, Underlay};

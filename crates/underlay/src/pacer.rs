@@ -51,10 +51,11 @@ struct Window {
 }
 
 impl Pacer {
-    /// `usual` is the longest wait on a machine with time to spare.
-    pub fn new(usual: Duration) -> Pacer {
+    /// `usual` is the longest wait, and zero for none. If it `grows`, that holds only while the
+    /// machine has time to spare, which suits nothing but a machine full of nodes that all do so.
+    pub fn new(usual: Duration, grows: bool) -> Pacer {
         Pacer {
-            crowding: Crowding::new(usual.max(MIN_WAIT), system_gauge()),
+            crowding: Crowding::new(usual, (grows && !usual.is_zero()).then(system_gauge)),
             wait: Duration::ZERO,
             planned: None,
             window: Window::default(),
@@ -68,6 +69,9 @@ impl Pacer {
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {
+        if self.longest_wait().is_zero() {
+            return None;
+        }
         self.crowding.count(batch.packets);
         self.crowding.note(began, self.planned.take().map_or(Duration::ZERO, |at| began - at));
         self.window.rounds += 1;
@@ -166,7 +170,7 @@ mod tests {
     /// Runs for a second; `arrivals` says how many packets a round finds after a gap.
     /// Returns the number of rounds and the time spent in deliberate waits.
     fn run(gap: Duration, arrivals: impl Fn(Duration) -> usize) -> (u32, Duration) {
-        let (mut pacer, mut now, mut since) = (Pacer::new(USUAL_WAIT), Mono(0), gap);
+        let (mut pacer, mut now, mut since) = (Pacer::new(USUAL_WAIT, false), Mono(0), gap);
         let (mut rounds, mut waited) = (0, Duration::ZERO);
         while now < Mono(1_000_000_000) {
             let batch = Batch { packets: arrivals(since), bytes: 500, more: false };
@@ -180,6 +184,26 @@ mod tests {
     #[test]
     fn rare_packets_never_wait() {
         assert_eq!(run(Duration::from_millis(10), |_| 1).1, Duration::ZERO);
+    }
+
+    #[test]
+    fn with_no_wait_set_not_even_a_thick_stream_waits() {
+        let mut pacer = Pacer::new(Duration::ZERO, true);
+        for round in 0..10_000 {
+            let batch = Batch { packets: 20, bytes: 5000, more: false };
+            assert_eq!(pacer.next_round(Mono(round * 50_000), batch), None);
+        }
+    }
+
+    #[test]
+    fn a_wait_that_may_not_grow_ignores_a_busy_machine() {
+        let mut pacer = Pacer::new(USUAL_WAIT, false);
+        for round in 1..1000 {
+            let due = Mono(round * 20_000_000);
+            pacer.expect_round(due);
+            pacer.next_round(due + 3 * USUAL_WAIT, Batch { packets: 20, bytes: 5000, more: false });
+        }
+        assert_eq!(pacer.longest_wait(), USUAL_WAIT);
     }
 
     #[test]

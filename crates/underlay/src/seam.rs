@@ -3,34 +3,51 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use crate::Route;
+use crate::{Packets, Route, Train};
 
-/// A datagram that a socket received.
+/// Where and when datagrams were received.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival {
     /// The socket and the sender.
     pub route: Route,
     /// The socket's address.
     pub local: SocketAddr,
-    /// When the kernel got it, which may be well before it was read.
+    /// When the kernel got them, which may be well before they were read.
     pub at: Instant,
 }
 
+/// What a seam has held back.
+#[derive(Debug)]
+pub enum Held<'a> {
+    /// Datagrams that [`Seam::admit`] kept.
+    Datagrams(Train<'a>),
+    /// A packet that [`Seam::sift`] kept.
+    Packet(&'a mut [u8]),
+}
+
+/// Gets the seam itself, which is to sift the packets, and what it has held back until that time.
+pub type Release<'a> = &'a mut dyn FnMut(&mut dyn Seam, Route, Instant, Held<'_>);
+
 /// Sits between the sockets and the code that uses them, which cannot tell that it is there.
 ///
-/// Datagrams are held at the *receiving* end, counting from when the kernel got them. A held
-/// datagram then comes out at the receiver's next batch, as it would from a long cable.
+/// It sees datagrams, as a line does, and then the packets that they are joined into. Both are held
+/// at the *receiving* end, counting from when the kernel got them, and come out at the receiver's
+/// next batch, as they would from a long cable.
 pub trait Seam: Send {
     /// Whether what `local` sends to `remote` leaves at all.
     fn passes(&mut self, local: SocketAddr, remote: SocketAddr) -> bool;
 
-    /// Sees a received datagram. Returns true to let it through now, or false having dropped it
+    /// Sees received datagrams. Returns true to let all through now, or false having dropped each
     /// or kept a copy for [`release`](Self::release).
-    fn admit(&mut self, arrival: Arrival, datagram: &mut [u8]) -> bool;
+    fn admit(&mut self, arrival: Arrival, train: &Train<'_>) -> bool;
 
-    /// Hands over the held datagrams that are due.
-    fn release(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, &mut [u8]));
+    /// Sees the packets of datagrams that have come through. It may alter them, and take out those
+    /// that it drops or keeps a copy of.
+    fn sift(&mut self, arrival: Arrival, packets: &mut Packets<'_>);
 
-    /// When the next held datagram is due.
+    /// Hands over what is due.
+    fn release(&mut self, now: Instant, deliver: Release<'_>);
+
+    /// When the next thing that it holds is due.
     fn next_due(&self) -> Option<Instant>;
 }

@@ -3,10 +3,13 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockRef, Type};
+
+use crate::{overhead, sys};
 
 /// The kernel buffer that we ask for each way. It gives at most `net.core.rmem_max`.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -17,44 +20,64 @@ pub struct Socket {
     udp: UdpSocket,
     local: SocketAddr,
     peer: Option<SocketAddr>,
+    /// Why it does not have its address yet, as an `errno`; 0 once it has.
+    unbound: AtomicI32,
     /// Whether the kernel knows the peer too.
-    connected: bool,
+    connected: AtomicBool,
     refusals: AtomicU64,
-    segments: AtomicBool,
+    segments: bool,
 }
 
 impl Socket {
     /// A socket that talks to anyone.
     pub fn bind(local: SocketAddr) -> io::Result<Socket> {
+        let socket = Socket::new(local, None)?;
+        SockRef::from(&socket.udp).bind(&local.into())?;
+        Ok(Socket { local: socket.udp.local_addr()?, ..socket })
+    }
+
+    /// A socket that talks to `peer` alone; what others send to it is dropped. So that one link
+    /// does not keep a router from starting, the peer need not have a route yet, and `local` need
+    /// not be available yet: see [`why_unbound`](Self::why_unbound).
+    pub fn connect(local: SocketAddr, peer: SocketAddr) -> io::Result<Socket> {
+        let socket = Socket::new(local, Some(peer))?;
+        socket.unbound.store(libc::EADDRNOTAVAIL, Relaxed);
+        socket.try_to_bind();
+        Ok(socket)
+    }
+
+    fn new(local: SocketAddr, peer: Option<SocketAddr>) -> io::Result<Socket> {
         let socket = socket2::Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
-        socket.bind(&local.into())?;
         // Both offloads only save work, and some kernels and sandboxes lack them.
         _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
-        let segments = AtomicBool::new(setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok());
-        let udp = UdpSocket::from(socket);
-        Ok(Socket {
-            local: udp.local_addr()?,
-            udp,
-            peer: None,
-            connected: false,
-            refusals: 0.into(),
-            segments,
-        })
+        let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok();
+        let (unbound, connected, refusals) = Default::default();
+        Ok(Socket { udp: socket.into(), local, peer, unbound, connected, refusals, segments })
     }
 
-    /// A socket that talks to `peer` alone; what others send to it is dropped. The peer need not
-    /// have a route yet, so that one dead link does not keep a router from starting.
-    pub fn connect(local: SocketAddr, peer: SocketAddr) -> io::Result<Socket> {
-        let socket = Socket::bind(local)?;
-        let unreachable = [io::ErrorKind::NetworkUnreachable, io::ErrorKind::HostUnreachable];
-        let connected = match socket.udp.connect(peer) {
-            Err(error) if unreachable.contains(&error.kind()) => false,
-            result => result.map(|()| true)?,
+    /// Why it could not take its address when it last tried. Until it has, it carries nothing.
+    #[inline]
+    pub fn why_unbound(&self) -> Option<io::Error> {
+        Some(self.unbound.load(Acquire))
+            .filter(|errno| *errno != 0)
+            .map(io::Error::from_raw_os_error)
+    }
+
+    /// Takes its address, if it has not yet and now can. Returns whether it has it.
+    pub fn try_to_bind(&self) -> bool {
+        let Some(peer) = self.peer.filter(|_| self.why_unbound().is_some()) else { return true };
+        let errno = match SockRef::from(&self.udp).bind(&self.local.into()) {
+            Ok(()) => {
+                self.connected.store(self.udp.connect(peer).is_ok(), Relaxed);
+                0
+            }
+            Err(error) => error.raw_os_error().unwrap_or(libc::EINVAL),
         };
-        Ok(Socket { peer: Some(peer), connected, ..socket })
+        self.unbound.store(errno, Release);
+        errno == 0
     }
 
     /// The address that it is bound to.
@@ -64,7 +87,7 @@ impl Socket {
 
     /// Whether datagrams are sent without an address.
     pub(crate) fn is_connected(&self) -> bool {
-        self.connected
+        self.connected.load(Relaxed)
     }
 
     /// The one address that it talks to.
@@ -82,6 +105,11 @@ impl Socket {
         SockRef::from(&self.udp).recv_buffer_size()
     }
 
+    /// How often the kernel has dropped what arrived, as when the receive buffer was full.
+    pub fn overflows(&self) -> io::Result<u32> {
+        sys::overflows(self.as_fd())
+    }
+
     /// Has the kernel note when each datagram arrives.
     pub(crate) fn stamp_arrivals(&self) -> io::Result<()> {
         Ok(setsockopt(&self.udp, sockopt::ReceiveTimestampns, &true)?)
@@ -92,16 +120,22 @@ impl Socket {
     pub(crate) fn is_stale_error(&self, error: &io::Error) -> bool {
         let refused = error.kind() == io::ErrorKind::ConnectionRefused;
         self.refusals.fetch_add(refused.into(), Relaxed);
-        refused || error.kind() == io::ErrorKind::Interrupted
+        refused || matches!(error.raw_os_error(), Some(libc::EINTR | libc::EMSGSIZE))
     }
 
     /// Whether the kernel splits one buffer into datagrams for us.
     pub(crate) fn segments(&self) -> bool {
-        self.segments.load(Relaxed)
+        self.segments
     }
 
-    pub(crate) fn stop_segmenting(&self) {
-        self.segments.store(false, Relaxed);
+    /// The longest datagram that the kernel's route to `remote` carries whole.
+    pub(crate) fn route_limit(&self, remote: SocketAddr) -> Option<u16> {
+        let mut any_port = self.local;
+        any_port.set_port(0);
+        let asker = UdpSocket::bind(any_port).ok()?;
+        asker.connect(remote).ok()?;
+        let mtu = sys::route_mtu(asker.as_fd(), remote).ok()?;
+        u16::try_from(mtu).ok()?.checked_sub(overhead(remote))
     }
 }
 

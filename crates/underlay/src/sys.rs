@@ -189,3 +189,27 @@ pub fn send(
         unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr().cast(), count as _, 0) };
     usize::try_from(sent).map_err(|_| io::Error::last_os_error())
 }
+
+/// The MTU of the route by which `socket` is connected to `remote`.
+pub fn route_mtu(socket: BorrowedFd<'_>, remote: SocketAddr) -> io::Result<u32> {
+    let (level, name) = match remote {
+        SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_MTU),
+        SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_MTU),
+    };
+    option(socket, level, name).map(|[mtu]| mtu)
+}
+
+/// The socket's count of drops.
+pub fn overflows(socket: BorrowedFd<'_>) -> io::Result<u32> {
+    const DROPS: usize = libc::SK_MEMINFO_DROPS as usize;
+    option::<{ DROPS + 1 }>(socket, libc::SOL_SOCKET, libc::SO_MEMINFO).map(|info| info[DROPS])
+}
+
+fn option<const N: usize>(socket: BorrowedFd<'_>, level: i32, name: i32) -> io::Result<[u32; N]> {
+    let (mut words, mut len) = ([0; N], size_of::<[u32; N]>() as libc::socklen_t);
+    // SAFETY: `words` is a live array of `len` bytes, and any bytes are valid in it.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), level, name, words.as_mut_ptr().cast(), &mut len)
+    };
+    if result == 0 { Ok(words) } else { Err(io::Error::last_os_error()) }
+}

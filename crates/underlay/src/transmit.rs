@@ -6,9 +6,7 @@ use std::os::fd::AsFd;
 
 use smallvec::SmallVec;
 
-use crate::agreement::Terms;
-use crate::bundle::{self, HEADER_LEN, PREFIX_LEN};
-use crate::outbox::Queue;
+use crate::bundle::{self, HEADER_LEN, Header};
 use crate::sys::{self, Transmit};
 use crate::{Socket, Traffic, regroup};
 
@@ -16,73 +14,82 @@ use crate::{Socket, Traffic, regroup};
 const MAX_SEGMENTS: usize = 64;
 const MAX_SEGMENTED_BYTES: usize = 65_000;
 
+static PADDING: [u8; u16::MAX as usize] = [0; _];
+
 /// The datagrams for one peer, as slices of a queue.
 #[derive(Default)]
 pub(crate) struct Datagrams<'a> {
-    parts: SmallVec<[IoSlice<'a>; 4]>,
-    each: SmallVec<[Datagram; 2]>,
+    each: SmallVec<[Datagram<'a>; MAX_SEGMENTS]>,
 }
 
-#[derive(Clone, Copy)]
-struct Datagram {
-    first_part: usize,
-    len: usize,
-    packets: u64,
+struct Datagram<'a> {
+    header: Option<[u8; HEADER_LEN]>,
+    body: &'a [u8],
+    /// How many begin in it.
+    packets: u16,
+}
+
+impl Datagram<'_> {
+    fn len(&self) -> usize {
+        self.header.map_or(0, |_| HEADER_LEN) + self.body.len()
+    }
 }
 
 impl<'a> Datagrams<'a> {
-    /// Adds one datagram for each packet of `body`.
-    pub fn add_plain(&mut self, body: &'a [u8]) {
-        let mut packets: Vec<_> = bundle::packets(body).collect();
+    /// Adds one datagram for each packet of `stream`.
+    pub fn add_plain(&mut self, stream: &'a [u8]) {
+        let mut packets: Vec<_> = bundle::packets(stream).collect();
         regroup::by_length(&mut packets);
-        packets.into_iter().for_each(|packet| self.add(&[packet], 1));
+        self.each.extend(packets.into_iter().map(|body| Datagram {
+            header: None,
+            body,
+            packets: 1,
+        }));
     }
 
-    /// Splits a queue into bundles. A packet that shares its datagram with no other goes as it is,
-    /// unless the terms call for a renewal.
-    pub fn add_bundles(&mut self, queue: &'a Queue, header: &'a [u8], terms: Terms) {
-        let (mut body, limit) = (&queue.body[..], terms.limit);
-        if (queue.packets > 1 || terms.renew) && HEADER_LEN + body.len() <= limit {
-            return self.add(&[header, body], queue.packets as u64);
-        }
-        while let Some(mut len) = bundle::first_len(body) {
-            let mut packets = 1;
-            while let Some(next) = bundle::first_len(&body[len..])
-                && HEADER_LEN + len + next <= limit
-            {
-                (len, packets) = (len + next, packets + 1);
-            }
-            let (taken, rest) = body.split_at(len);
-            match packets {
-                1 => self.add(&[&taken[PREFIX_LEN..]], 1),
-                _ => self.add(&[header, taken], packets),
-            }
-            body = rest;
+    /// Cuts `stream` into bundles of `size` bytes, and counts `number` up for each.
+    pub fn add_bundles(&mut self, stream: &'a [u8], size: u16, header: Header, number: &mut u32) {
+        for cut in bundle::cut(stream, size) {
+            *number = number.wrapping_add(1);
+            let header =
+                Some(Header { length: cut.continued, number: *number, ..header }.to_bytes());
+            self.each.push(Datagram { header, body: cut.body, packets: cut.packets as u16 });
         }
     }
 
-    /// Adds one datagram.
-    pub fn add(&mut self, parts: &[&'a [u8]], packets: u64) {
-        let len = parts.iter().map(|part| part.len()).sum();
-        self.each.push(Datagram { first_part: self.parts.len(), len, packets });
-        self.parts.extend(parts.iter().map(|part| IoSlice::new(part)));
+    /// Adds a bundle of `len` bytes that holds no packets.
+    pub fn add_empty(&mut self, header: Header, len: u16) {
+        let body = &PADDING[HEADER_LEN..len.into()];
+        self.each.push(Datagram { header: Some(header.to_bytes()), body, packets: 0 });
     }
 
-    /// Sends them all. What the kernel has no room for is dropped and counted.
-    pub fn send(&self, socket: &Socket, to: SocketAddr, traffic: &mut Traffic) {
-        let to = (!socket.is_connected()).then_some(to);
-        let mut done = 0;
-        let mut retried = false;
+    /// Sends them all, as trains if `segment` allows. What the kernel has no room for is dropped
+    /// and counted. Returns the longest datagram that the route carries whole, if one was longer.
+    pub fn send(
+        &self,
+        socket: &Socket,
+        remote: SocketAddr,
+        segment: bool,
+        traffic: &mut Traffic,
+    ) -> Option<u16> {
+        let to = (!socket.is_connected()).then_some(remote);
+        let mut segment_up_to = if segment && socket.segments() { usize::MAX } else { 0 };
+        let (mut done, mut retried, mut route_limit) = (0, false, None);
         while done < self.each.len() {
-            let (transmits, ends) = self.plan(done, socket.segments());
-            let (end, sent) = match sys::send(socket.as_fd(), to, &self.parts, &transmits) {
+            let mut plan = Plan::default();
+            self.plan(done, segment_up_to, &mut plan);
+            let Plan { parts, transmits, ends } = &plan;
+            let segment_len = transmits[0].segment_len;
+            let (end, sent) = match sys::send(socket.as_fd(), to, parts, transmits) {
                 Ok(count) => (ends[count.max(1) - 1], true),
                 Err(error) if socket.is_stale_error(&error) && !retried => {
                     retried = true;
                     continue;
                 }
-                Err(error) if transmits[0].segment_len > 0 && cannot_segment(&error, to) => {
-                    socket.stop_segmenting();
+                // Routes and devices change, so the next batch tries again.
+                Err(error) if segment_len > 0 && cannot_segment(&error, to) => {
+                    let limit = socket.route_limit(remote).filter(|limit| *limit < segment_len);
+                    (segment_up_to, route_limit) = (limit.map_or(0, usize::from), limit);
                     continue;
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => (self.each.len(), false),
@@ -91,37 +98,50 @@ impl<'a> Datagrams<'a> {
             for datagram in &self.each[done..end] {
                 if sent {
                     traffic.datagrams_sent += 1;
-                    traffic.packets_sent += datagram.packets;
-                    traffic.bytes_sent += datagram.len as u64;
+                    traffic.packets_sent += u64::from(datagram.packets);
+                    traffic.bytes_sent += datagram.len() as u64;
                 } else {
-                    traffic.packets_unsent += datagram.packets;
+                    traffic.packets_unsent += u64::from(datagram.packets);
                 }
             }
             (done, retried) = (end, false);
         }
+        route_limit
     }
 
-    /// Groups the next datagrams into buffers, and says before which datagram each buffer ends.
-    /// The kernel can split a run of equal datagrams and one shorter one.
-    fn plan(
-        &self,
-        mut start: usize,
-        segment: bool,
-    ) -> (SmallVec<[Transmit; 2]>, SmallVec<[usize; 2]>) {
-        let (mut transmits, mut ends) = (SmallVec::new(), SmallVec::new());
-        while let Some(first) = self.each.get(start).filter(|_| ends.len() < sys::SEND_BATCH) {
-            let most = if segment { MAX_SEGMENTS.min(MAX_SEGMENTED_BYTES / first.len) } else { 1 };
+    /// Groups the next datagrams into buffers. The kernel can split a run of equal datagrams and
+    /// one shorter one.
+    fn plan<'s>(&'s self, mut start: usize, segment_up_to: usize, plan: &mut Plan<'s>) {
+        while let Some(first) = self.each.get(start).filter(|_| plan.ends.len() < sys::SEND_BATCH) {
+            let len = first.len();
+            let most =
+                if len <= segment_up_to { MAX_SEGMENTS.min(MAX_SEGMENTED_BYTES / len) } else { 1 };
             let run = self.each[start..].windows(2).take(most.saturating_sub(1));
-            let more = run.take_while(|two| two[0].len == first.len && two[1].len <= first.len);
-            let end = start + 1 + more.count();
-            let last_part = self.each.get(end).map_or(self.parts.len(), |next| next.first_part);
-            let segment_len = if end - start > 1 { first.len as u16 } else { 0 };
-            transmits.push(Transmit { parts: first.first_part..last_part, segment_len });
-            ends.push(end);
+            let end = start
+                + 1
+                + run.take_while(|two| two[0].len() == len && two[1].len() <= len).count();
+            let first_part = plan.parts.len();
+            for Datagram { header, body, .. } in &self.each[start..end] {
+                if let Some(header) = header {
+                    plan.parts.push(IoSlice::new(header));
+                }
+                plan.parts.push(IoSlice::new(body));
+            }
+            let segment_len = if end - start > 1 { len as u16 } else { 0 };
+            plan.transmits.push(Transmit { parts: first_part..plan.parts.len(), segment_len });
+            plan.ends.push(end);
             start = end;
         }
-        (transmits, ends)
     }
+}
+
+/// The buffers for one system call.
+#[derive(Default)]
+struct Plan<'a> {
+    parts: SmallVec<[IoSlice<'a>; 2 * MAX_SEGMENTS]>,
+    transmits: SmallVec<[Transmit; sys::SEND_BATCH]>,
+    /// Before which datagram each buffer ends.
+    ends: SmallVec<[usize; sys::SEND_BATCH]>,
 }
 
 /// Whether the device, or its MTU, rules out splitting. Port 0 gives the same error.

@@ -1,5 +1,6 @@
 //! Sockets, an inbox and an outbox, for one thread.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::AddAssign;
@@ -7,12 +8,12 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
-use smallvec::SmallVec;
-
-use crate::bundle::{self, Offer};
+use crate::agreement::News;
+use crate::bundle::{Header, Kind};
+use crate::line::Questions;
 use crate::sys::{self, Inbox};
 use crate::transmit::Datagrams;
-use crate::{Agreements, Arrival, Outbox, Route, Seam, Socket};
+use crate::{Agreements, Arrival, Held, Joiner, Outbox, Packets, Route, Seam, Socket, Train};
 
 /// Most sockets hold one bundle, so a turn's first read makes room for only so many datagrams.
 const FIRST_READ: usize = 4;
@@ -20,6 +21,8 @@ const FIRST_READ: usize = 4;
 const READS_PER_TURN: usize = 8;
 /// An outbox that holds so much is sent at once.
 const FLUSH_BYTES: usize = 512 << 10;
+/// Questions and answers beyond so many between flushes are dropped. They are asked again.
+const MAX_TALK: usize = 256;
 
 /// One thread's access to a set of sockets.
 pub struct Underlay {
@@ -34,9 +37,14 @@ struct PacketLayer {
     agreements: Arc<Agreements>,
     may_ask: Box<dyn Fn(Route) -> bool + Send>,
     outbox: Outbox,
-    /// Who waits for our offer.
-    askers: Vec<Route>,
+    joiner: Joiner,
+    /// Questions and answers to send, with their lengths.
+    talk: Vec<(Route, Header, u16)>,
+    /// The latest bundle's. It starts anywhere, so that threads and restarts do not share numbers.
+    number: u32,
     traffic: Traffic,
+    /// By socket, since they were last taken.
+    losses: BTreeMap<usize, Losses>,
 }
 
 /// What one round of receiving brought.
@@ -63,8 +71,8 @@ impl AddAssign for Batch {
 pub struct Traffic {
     /// Datagrams received.
     pub datagrams_received: u64,
-    /// Bundles that ended within a packet.
-    pub bundles_malformed: u64,
+    /// Bundles that could not be read, and pieces of packets whose other pieces never came.
+    pub bundles_broken: u64,
     /// Datagrams sent.
     pub datagrams_sent: u64,
     /// Packets in them.
@@ -72,6 +80,15 @@ pub struct Traffic {
     /// Their bytes, without UDP and IP headers.
     pub bytes_sent: u64,
     /// Packets that the kernel refused to send, as when its buffer was full.
+    pub packets_unsent: u64,
+}
+
+/// What [`Traffic`] counts as lost, at one socket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// On the way in.
+    pub bundles_broken: u64,
+    /// On the way out.
     pub packets_unsent: u64,
 }
 
@@ -84,12 +101,15 @@ impl Underlay {
         may_ask: impl Fn(Route) -> bool + Send + 'static,
     ) -> Underlay {
         let packets = PacketLayer {
+            traffic: Traffic::default(),
+            losses: BTreeMap::new(),
             sockets,
             agreements,
             may_ask: Box::new(may_ask),
             outbox: Outbox::default(),
-            askers: Vec::new(),
-            traffic: Traffic::default(),
+            joiner: Joiner::default(),
+            talk: Vec::new(),
+            number: fastrand::u32(..),
         };
         Underlay { inbox: Inbox::new(), seam: None, packets }
     }
@@ -120,7 +140,12 @@ impl Underlay {
         self.packets.traffic
     }
 
-    /// Hands `each` a bounded share of the packets that wait at one socket, a datagram's at a
+    /// What has been lost since the last call, by socket.
+    pub fn take_losses(&mut self) -> BTreeMap<usize, Losses> {
+        std::mem::take(&mut self.packets.losses)
+    }
+
+    /// Hands `each` a bounded share of the packets that wait at one socket, a train's at a
     /// time. Never blocks. Returns `None` if the socket held no datagram.
     pub fn receive(
         &mut self,
@@ -147,12 +172,11 @@ impl Underlay {
                 let age = received.arrived.map(|at| unix.saturating_sub(at)).unwrap_or_default();
                 let route = Route { socket, remote: received.from };
                 let arrival = Arrival { route, local, at: now.checked_sub(age).unwrap_or(now) };
-                for datagram in
-                    received.bytes.chunks_mut(received.segment_len.unwrap_or(usize::MAX))
-                {
-                    if seam.as_mut().is_none_or(|seam| seam.admit(arrival, datagram)) {
-                        packets.unpack(route, datagram, now, &mut batch, &mut each);
-                    }
+                let step = received.segment_len.unwrap_or(received.bytes.len()).max(1);
+                let train = Train { bytes: received.bytes, step };
+                if seam.as_mut().is_none_or(|seam| seam.admit(arrival, &train)) {
+                    let seam = seam.as_mut().map(|seam| &mut **seam as &mut dyn Seam);
+                    batch += packets.unpack(arrival, train, seam, now, &mut each);
                 }
             });
             self.flush_if_full();
@@ -178,17 +202,26 @@ impl Underlay {
         let mut batch = Batch::default();
         if let Some(seam) = &mut self.seam {
             let now = Instant::now();
-            seam.release(now, &mut |route, datagram| {
+            seam.release(now, &mut |seam, route, at, held| {
                 // The sockets may have changed since the datagram came.
                 let sockets = &self.packets.sockets;
                 let socket = match route.socket {
                     at if sockets.get(at).is_some_and(|s| leads_to(s, route.remote)) => Some(at),
                     _ => sockets.iter().position(|s| s.peer_addr() == Some(route.remote)),
                 };
-                if let Some(socket) = socket {
-                    let route = Route { socket, ..route };
-                    self.packets.unpack(route, datagram, now, &mut batch, &mut each);
-                }
+                let Some(socket) = socket else { return };
+                let (route, local) = (Route { socket, ..route }, sockets[socket].local_addr());
+                batch += match held {
+                    Held::Datagrams(train) => {
+                        let arrival = Arrival { route, local, at };
+                        self.packets.unpack(arrival, train, Some(seam), now, &mut each)
+                    }
+                    Held::Packet(packet) => {
+                        let bytes = packet.len();
+                        each(route, &mut [packet], &mut self.packets.outbox);
+                        Batch { packets: 1, bytes, more: false }
+                    }
+                };
             });
         }
         batch
@@ -203,6 +236,11 @@ impl Underlay {
     pub fn shed(&mut self) {
         self.flush();
         self.packets.outbox = Outbox::default();
+        let Self { packets, .. } = self;
+        packets.joiner.shed(Instant::now(), |route, pieces| {
+            packets.traffic.bundles_broken += pieces;
+            packets.losses.entry(route.socket).or_default().bundles_broken += pieces;
+        });
         self.inbox.release_pages();
     }
 
@@ -216,38 +254,49 @@ impl Underlay {
 
     /// Sends what is queued. What the kernel has no room for is dropped and counted.
     pub fn flush(&mut self) {
-        let PacketLayer { sockets, agreements, may_ask, outbox, askers, traffic } =
-            &mut self.packets;
-        let now = Instant::now();
-        let header = |route: Route, ask| {
-            Offer { limit: agreements.our_limit(route.remote).unwrap_or(0), ask }.to_bytes()
-        };
-        let mut send = |route: Route, datagrams: &Datagrams<'_>| {
-            let socket = &sockets[route.socket];
-            if self.seam.as_mut().is_none_or(|seam| seam.passes(socket.local_addr(), route.remote))
-            {
-                datagrams.send(socket, route.remote, traffic);
-            }
-        };
-        for route in askers.drain(..) {
-            let (offer, mut datagrams) = (header(route, false), Datagrams::default());
-            datagrams.add(&[&offer], 0);
-            send(route, &datagrams);
+        let PacketLayer {
+            sockets, agreements, may_ask, outbox, talk, number, traffic, losses, ..
+        } = &mut self.packets;
+        if outbox.bytes() == 0 && talk.is_empty() {
+            return;
         }
+        let now = Instant::now();
+        let mut send = |Route { socket: at, remote }, datagrams: &Datagrams<'_>, segment| {
+            let socket = &sockets[at];
+            if socket.why_unbound().is_some()
+                || self.seam.as_mut().is_some_and(|seam| !seam.passes(socket.local_addr(), remote))
+            {
+                return;
+            }
+            let unsent = traffic.packets_unsent;
+            if let Some(fits) = datagrams.send(socket, remote, segment, traffic) {
+                agreements.refused(remote, fits, now);
+            }
+            if traffic.packets_unsent > unsent {
+                losses.entry(at).or_default().packets_unsent += traffic.packets_unsent - unsent;
+            }
+        };
         outbox.drain(|queue| {
-            let route = queue.route;
-            let terms = agreements.terms(route.remote, may_ask(route), queue.packets, now);
-            let (offer, question) = (header(route, false), header(route, true));
+            let terms = agreements.terms(queue, || may_ask(queue.route), now);
             let mut datagrams = Datagrams::default();
-            match terms.limit {
-                0 => datagrams.add_plain(&queue.body),
-                _ => datagrams.add_bundles(queue, &offer, terms),
+            match terms.bundles {
+                Some((size, header)) => datagrams.add_bundles(&queue.body, size, header, number),
+                None => datagrams.add_plain(&queue.body),
             }
-            if terms.ask {
-                datagrams.add(&[&question], 0);
+            send(queue.route, &datagrams, !terms.is_narrow);
+            if let Some(Questions { lengths, number }) = terms.questions {
+                let (kind, limit) = (Kind::Question, terms.ours);
+                let question = Header { kind, limit, longest: 0, length: 0, number };
+                talk.extend(lengths.into_iter().map(|len| (queue.route, question, len)));
             }
-            send(route, &datagrams);
         });
+        // Only equal ones share a train, so that a probe's fate is its own.
+        for alike in talk.chunk_by(|a, b| a == b) {
+            let mut datagrams = Datagrams::default();
+            alike.iter().for_each(|(_, header, len)| datagrams.add_empty(*header, *len));
+            send(alike[0].0, &datagrams, true);
+        }
+        talk.clear();
     }
 }
 
@@ -259,26 +308,39 @@ impl PacketLayer {
     #[inline]
     fn unpack(
         &mut self,
-        route: Route,
-        datagram: &mut [u8],
+        arrival: Arrival,
+        train: Train<'_>,
+        seam: Option<&mut dyn Seam>,
         now: Instant,
-        batch: &mut Batch,
         each: &mut impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
-    ) {
-        self.traffic.datagrams_received += 1;
-        batch.bytes += datagram.len();
-        if let Some(offer) = Offer::of(datagram) {
-            self.agreements.offered(route.remote, offer.limit, now);
-            // Askers beyond a batch's worth ask again in a second.
-            let offering = self.agreements.our_limit(route.remote).is_some();
-            if offer.ask && offering && self.askers.len() < sys::SLOTS * READS_PER_TURN {
-                self.askers.push(route);
+    ) -> Batch {
+        let (route, bytes) = (arrival.route, train.bytes.len());
+        self.traffic.datagrams_received += train.datagrams().len() as u64;
+        let (mut news, mut packets) = (News::default(), Packets::new());
+        self.joiner.unpack(
+            route,
+            train,
+            now,
+            |datagram, len| news.note(datagram, len),
+            &mut packets,
+        );
+        let is_other_version = news.is_other_version();
+        self.agreements.hear(route.remote, news, now, |header, len| {
+            if self.talk.len() < MAX_TALK {
+                self.talk.push((route, header, len));
             }
+        });
+        if let Some(seam) = seam {
+            seam.sift(arrival, &mut packets);
         }
-        let mut packets = SmallVec::<[_; 32]>::new();
-        let whole = bundle::unpack(datagram, |packet| packets.push(packet));
-        batch.packets += packets.len();
         each(route, &mut packets, &mut self.outbox);
-        self.traffic.bundles_malformed += u64::from(whole.is_err());
+        let batch = Batch { packets: packets.len(), bytes, more: false };
+        drop(packets);
+        let broken = std::mem::take(&mut self.joiner.broken) + u64::from(is_other_version);
+        if broken > 0 {
+            self.traffic.bundles_broken += broken;
+            self.losses.entry(route.socket).or_default().bundles_broken += broken;
+        }
+        batch
     }
 }

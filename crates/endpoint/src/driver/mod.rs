@@ -109,7 +109,8 @@ impl Driver {
     pub fn open(netdir: impl AsRef<FilePath>, options: HostOptions) -> Result<Driver, OpenError> {
         let now = options.clock.now();
         let (membership, trust) = Membership::load(netdir.as_ref(), now)?;
-        let pacer = Pacer::new(membership.member.settings.batch_wait());
+        let settings = &membership.member.settings;
+        let pacer = Pacer::new(settings.batch_wait(), settings.batch_wait_grows);
         let socket = socket::bind(&membership.member, options.bind)?;
         let signer = membership.signer(&trust, now);
         let granted = signer.grant().map(|grant| grant.covers(socket.local_addr().ip(), now.wall));

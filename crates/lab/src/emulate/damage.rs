@@ -38,10 +38,10 @@ pub fn is_returning(payload: &[u8]) -> bool {
 }
 
 /// Draws a packet's fate, and alters a hop field if that is part of it. `None` means lost.
-/// `queued` is how long its datagram took to get onto the line, if it did.
+/// `enqueue` says how long a packet of some length waits at a hostile link, if it finds room.
 pub fn draw(
     how: &Degradation,
-    queued: Option<Duration>,
+    enqueue: impl FnOnce(usize) -> Option<Duration>,
     bytes: &mut [u8],
     rng: &mut Rng,
 ) -> Option<Fate> {
@@ -50,14 +50,16 @@ pub fn draw(
         return Some(Fate::default());
     }
     let is_udp = packet.is_some_and(|packet| packet.next_header() == protocol::UDP);
+    // An honest line cannot tell packets apart, and has already lost and queued whole datagrams.
+    let loss = if how.hostile { how.loss } else { 0.0 };
     let [lost, corrupt, duplicate, reorder, bad_hop] =
-        [how.loss, how.corrupt, how.duplicate, how.reorder, how.bad_hop]
-            .map(|share| rng.f64() < share);
+        [loss, how.corrupt, how.duplicate, how.reorder, how.bad_hop].map(|share| rng.f64() < share);
     // Nothing but the underlay's checksum guards BFD and SCMP, and that would drop them.
     if lost || (corrupt && !is_udp) || how.mtu.is_some_and(|mtu| bytes.len() > mtu.into()) {
         return None;
     }
-    let delay = queued? + Duration::from_secs_f64(how.delay_ms / 1e3);
+    let queued = if how.hostile { enqueue(bytes.len())? } else { Duration::ZERO };
+    let delay = queued + Duration::from_secs_f64(how.delay_ms / 1e3);
     let mut lagging = || delay + MAX_LAG.mul_f64(rng.f64());
     Some(Fate {
         delay: if reorder { lagging() } else { delay },

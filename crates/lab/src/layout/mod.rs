@@ -227,10 +227,10 @@ impl Layout {
     }
 }
 
-/// Bundles, nearly as large as loopback carries.
+/// Bundles, on an ordinary network.
 impl Default for Underlay {
     fn default() -> Underlay {
-        Underlay { plain: false, mtu: 60_000, batch_wait_ms: None }
+        Underlay { plain: false, mtu: 1500, batch_wait_ms: None }
     }
 }
 

@@ -62,7 +62,7 @@ pub(super) fn demands(layout: &Layout, traffic: &Traffic) -> Vec<Demand> {
             _ => IDLE_CORES,
         };
     }
-    let rounds_per_s = 1e3 / layout.batch_wait_ms();
+    let rounds_per_s = 1e3 / layout.batch_wait_ms().max(1.0);
     for (&(a, b), &rate) in traffic {
         // Every message has a receipt going the other way. A round bundles all that it finds.
         let bundles = -rounds_per_s * (-rate / rounds_per_s).exp_m1();

@@ -26,6 +26,11 @@ pub(crate) fn all(dir: &LabDir, layout: &Layout) -> Vec<Member> {
                 let mut interfaces: Vec<_> =
                     spec.ends.iter().map(|end| interface(layout, end)).collect();
                 interfaces.sort_by_key(|interface| interface.id);
+                if layout.underlay.mtu > Settings::default().underlay_mtu {
+                    let usual =
+                        interfaces.iter().filter(|it| it.mtu >= crate::topology::DEFAULT_MTU);
+                    settings.wide_lines.extend(usual.map(|interface| interface.id));
+                }
                 topology.routers.push(Router {
                     name: name.clone(),
                     internal_addr: node.addr,
@@ -65,6 +70,7 @@ fn without_nodes(dir: &LabDir, layout: &Layout, network: &Network) -> Member {
             bundles: !layout.underlay.plain,
             underlay_mtu: layout.underlay.mtu,
             batch_wait_ms: layout.batch_wait_ms(),
+            batch_wait_grows: !layout.is_small(),
             segment_lifetime_s: layout.segment_lifetime_s.into(),
             ..Settings::default()
         },

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use signal_hook::consts::SIGHUP;
 use tessa_clock::Clock;
-use tessa_config::Member;
-use tessa_underlay::{Agreements, Bundling, Seam, Socket};
+use tessa_config::{Interface, Member};
+use tessa_underlay::{Agreements, Bundling, Seam, Socket, overhead};
 use tessa_wire::HopKey;
 use tessa_wire::status::StatusKey;
 
@@ -38,7 +38,7 @@ pub enum Error {
         /// What there is.
         known: Vec<String>,
     },
-    /// An address is taken, or is not this machine's.
+    /// The internal address is taken, or is not this machine's.
     #[error("cannot use {addr}: {cause}")]
     Address {
         /// The address.
@@ -75,7 +75,7 @@ pub fn run(
     }
     tracing::info!(network = %setup.table.isd_as, name, addr = %setup.table.addr, "router started");
 
-    let mut agreements = Arc::new(Agreements::new(setup.bundling));
+    let mut agreements = setup.agreements();
     loop {
         // A seam has to see every socket.
         let threads = if seam.is_some() { 1 } else { setup.threads.min(sockets.len()) };
@@ -84,6 +84,7 @@ pub fn run(
             index,
             threads,
             batch_wait: setup.batch_wait,
+            batch_wait_grows: setup.batch_wait_grows,
             table: setup.table.clone(),
             sockets: sockets.clone(),
             agreements: agreements.clone(),
@@ -111,8 +112,8 @@ pub fn run(
         board.reload_error = reloaded.as_ref().err().map(Error::to_string);
         match reloaded {
             Ok((opened, new)) => {
-                if new.bundling != setup.bundling {
-                    agreements = Arc::new(Agreements::new(new.bundling));
+                if (new.bundling, &new.limits) != (setup.bundling, &setup.limits) {
+                    agreements = new.agreements();
                 }
                 board.watch.reload(new.table.clone(), clock.now());
                 board.reloads += 1;
@@ -131,7 +132,10 @@ pub fn run(
 struct Setup {
     table: Arc<Table>,
     bundling: Bundling,
+    /// The longest datagram on each link, by its far end.
+    limits: Vec<(SocketAddr, u16)>,
     batch_wait: Duration,
+    batch_wait_grows: bool,
     threads: usize,
 }
 
@@ -148,12 +152,22 @@ impl Setup {
             name: name.to_owned(),
             known: topology.routers.iter().map(|router| router.name.clone()).collect(),
         })?;
+        let limit = |Interface { id, remote, mtu, .. }: &Interface| {
+            let most = settings.underlay_mtu - overhead(*remote);
+            (*remote, if settings.wide_lines.contains(id) { most } else { most.min(*mtu) })
+        };
         Ok(Setup {
+            limits: table.links.iter().filter_map(|link| link.interface()).map(limit).collect(),
+            batch_wait_grows: settings.batch_wait_grows,
             table: Arc::new(table),
             batch_wait: settings.batch_wait(),
             bundling: Bundling { enabled: settings.bundles, mtu: settings.underlay_mtu },
             threads: settings.nodes.get(name).and_then(|node| node.threads).map_or(1, usize::from),
         })
+    }
+
+    fn agreements(&self) -> Arc<Agreements> {
+        Arc::new(Agreements::new(self.bundling).with_limits(self.limits.iter().copied()))
     }
 
     /// The table's sockets. Those among `existing` are used again, with what waits in them; one

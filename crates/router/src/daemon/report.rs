@@ -6,13 +6,13 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use tessa_config::Interface;
 use tessa_ops::Snapshot;
-use tessa_underlay::{Agreements, Socket, Traffic};
+use tessa_underlay::{Agreement, Agreements, Socket, Traffic, overhead};
 use tessa_wire::IsdAs;
 use tessa_wire::status::InterfaceState;
 
 use crate::forward::{Counters, DropReason};
 use crate::table::{Far, Link};
-use crate::watch::{Condition, Watch, Watched};
+use crate::watch::{BAD_BUNDLE, Condition, NOT_SENT, Watch, Watched};
 
 /// What a router's threads share.
 pub struct Board {
@@ -117,13 +117,52 @@ impl Board {
         snapshot.counter("tessa_link_doubts_total", &label, watched.doubts);
         snapshot.counter("tessa_link_failures_total", &label, watched.failures);
 
-        let refused = self.sockets.get(link.route.socket).is_some_and(|s| s.refusals() > 0);
-        let cause = (watched.state != InterfaceState::Up).then(|| match link.interface() {
-            Some(interface) => cause(self.watch.table().isd_as, interface, watched, refused),
-            None => format!("nothing arrives from {}", link.route.remote),
-        });
-        if let (InterfaceState::Down, Some(cause)) = (watched.state, &cause) {
+        snapshot.counter("tessa_link_bytes_in_total", &label, watched.bytes_in);
+        snapshot.counter("tessa_link_bytes_out_total", &label, watched.bytes_out);
+        let socket = link.interface().and(self.sockets.get(link.route.socket));
+        let overflows = socket.and_then(|socket| socket.overflows().ok());
+        let drops = watched.dropped.iter().map(|(reason, count)| (*reason, *count));
+        for (reason, count) in drops.chain(overflows.map(|count| ("socket_full", count.into()))) {
+            snapshot.counter(
+                "tessa_link_packets_dropped_total",
+                &[label[0], ("reason", reason)],
+                count,
+            );
+        }
+
+        let unbound = socket.and_then(|socket| Some((socket.local_addr(), socket.why_unbound()?)));
+        let refused = socket.is_some_and(|socket| socket.refusals() > 0);
+        let cause = match (&unbound, link.interface()) {
+            (Some((local, error)), _) => Some(format!(
+                "cannot use its local address {local}: {error}; the link joins as soon as it can"
+            )),
+            _ if watched.state == InterfaceState::Up => None,
+            (_, Some(to)) => Some(cause(self.watch.table().isd_as, to, watched, refused)),
+            (_, None) => Some(format!("nothing arrives from {}", link.route.remote)),
+        };
+        if let Some(cause) = &cause
+            && (watched.state == InterfaceState::Down || unbound.is_some())
+        {
             snapshot.alarm(format!("{subject} is down: {cause}"));
+        }
+
+        let remote = link.route.remote;
+        let Agreement { declared, narrowed_to, other_version } =
+            self.agreements.as_ref().map(|all| all.with(remote)).unwrap_or_default();
+        if let Some(bytes) = narrowed_to.or(declared) {
+            snapshot.gauge("tessa_link_datagram_bytes", &label, bytes.into());
+        }
+        if let Some((declared, fits)) = declared.zip(narrowed_to) {
+            let [declared, carried] = [declared, fits].map(|len| len + overhead(remote));
+            let remedy = match link.interface() {
+                Some(_) => format!("the link's mtu to {fits} at both ends"),
+                None => format!("underlay_mtu to {carried}"),
+            };
+            snapshot.alarm(format!(
+                "{subject} is narrower than declared: its line drops IP packets over {carried} \
+                 bytes and should carry {declared}. Datagrams are cut to fit; mend the line, or \
+                 set {remedy}"
+            ));
         }
         let mut status = json!({
             "state": match watched.state {
@@ -134,7 +173,9 @@ impl Board {
             "in_doubt": watched.condition == Condition::InDoubt,
             "cause": cause,
             "remote": link.route.remote,
-            "bundles": self.agreements.as_ref().is_some_and(|a| a.has_agreed(link.route.remote)),
+            "bundles": declared.is_some(),
+            "narrowed_to": narrowed_to.map(|fits| fits + overhead(remote)),
+            "other_bundle_version": other_version,
             "packets_in": watched.packets_in,
         });
         match link.interface() {
@@ -166,7 +207,7 @@ impl Board {
             let checks =
                 DropReason::ALL.iter().map(|reason| reason.label()).zip(forwarding.dropped);
             let underlay =
-                [("bad_bundle", traffic.bundles_malformed), ("not_sent", traffic.packets_unsent)];
+                [(BAD_BUNDLE, traffic.bundles_broken), (NOT_SENT, traffic.packets_unsent)];
             let drops =
                 checks.chain(underlay).map(|(reason, count)| ((DROPPED, Some(reason)), count));
             for (series, count) in
@@ -189,6 +230,10 @@ fn cause(us: IsdAs, interface: &Interface, watched: &Watched, refused: bool) -> 
         Some(claim) if claim.to != us => {
             format!("wrong neighbour: {isd_as} takes this end for {}, not {us}", claim.to)
         }
+        _ if let Some(interval) = watched.too_slow() => format!(
+            "{remote} sends keepalives only every {interval:?} and answers no BFD poll, so a cut \
+             would go unnoticed; ask {isd_as} to shorten its bfd intervals"
+        ),
         _ if watched.hears_far_end() => {
             format!("{remote} does not hear us: the link works in one direction only")
         }

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tessa_clock::Clock;
+use tessa_clock::{Clock, Mono};
 use tessa_ops::Trimmer;
 use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Route, Seam, Socket, Underlay};
 
@@ -25,12 +25,15 @@ const EXPECTED_WAIT: Duration = Duration::from_millis(12);
 const LONG_ROUND: Duration = Duration::from_millis(10);
 /// Neighbours send their keepalives when we send ours. So many are worth reading in one round.
 const CHORUS: usize = 4;
+/// How often a link whose local address was not available tries again.
+const BIND_EVERY: Duration = Duration::from_millis(500);
 
 /// Listens to every `threads`th socket, and may send on any.
 pub struct Worker<'a> {
     pub index: usize,
     pub threads: usize,
     pub batch_wait: Duration,
+    pub batch_wait_grows: bool,
     pub table: Arc<Table>,
     pub sockets: Vec<Arc<Socket>>,
     pub agreements: Arc<Agreements>,
@@ -57,12 +60,19 @@ impl Worker<'_> {
         let sockets = self.sockets.iter().map(|socket| socket.as_fd());
         let mut listener = Listener::new(sockets, listens, self.stop)?;
         let mut forwarder = Forwarder::new(self.table.clone());
-        let mut pacer = Pacer::new(self.batch_wait);
+        let mut pacer = Pacer::new(self.batch_wait, self.batch_wait_grows);
         let (mut planned, mut rounds) = (self.clock.mono(), 0);
         let mut trimmer = Trimmer::new(planned);
+        let mut unbound: Vec<_> =
+            self.sockets.iter().skip(self.index).step_by(self.threads).collect();
+        let mut bind_at = planned;
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
+            if now.mono >= bind_at {
+                unbound.retain(|socket| !socket.try_to_bind());
+                bind_at = if unbound.is_empty() { Mono::NEVER } else { now.mono + BIND_EVERY };
+            }
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
             let mut handle = |route: Route, packets: &mut [&mut [u8]], out: &mut Outbox| {
                 packets.iter_mut().for_each(|packet| forwarder.handle(now, route, packet, out));
@@ -88,7 +98,10 @@ impl Worker<'_> {
             board.watch.be_patient(now.mono, pacer.longest_wait().saturating_sub(EXPECTED_WAIT));
             board.watch.set_extra_wait(pacer.extra_wait());
             let keepalives = forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
-            let deadline = board.watch.deadline(now.mono, listens);
+            let deadline = board.watch.deadline(now.mono, listens).min(bind_at);
+            for (socket, losses) in underlay.take_losses() {
+                board.watch.count_losses(socket, losses);
+            }
             board.workers[self.index] =
                 Totals { forwarding: forwarder.counters(), traffic: underlay.traffic(), rounds };
             drop(board);
@@ -98,7 +111,8 @@ impl Worker<'_> {
             }
             trimmer.keep_up(now.mono, || underlay.shed());
 
-            let gather = (keepalives >= CHORUS).then(|| now.mono + self.batch_wait);
+            let gather = (keepalives >= CHORUS && !self.batch_wait.is_zero())
+                .then(|| now.mono + self.batch_wait);
             match pacer.next_round(now.mono, batch).or(gather) {
                 _ if batch.more => planned = self.clock.mono(),
                 Some(next) => {

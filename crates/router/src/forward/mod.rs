@@ -7,9 +7,10 @@ mod reply;
 mod segments;
 mod verdict;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessa_clock::Now;
+use tessa_clock::{Budget, Now};
 use tessa_underlay::{Outbox, Route};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::status::{Status, is_status};
@@ -25,6 +26,12 @@ use crate::watch::{Activity, Condition, Heard, Watch};
 /// Keepalives and questions beyond so many in one round are ignored. Their senders repeat them.
 const MAX_HEARD: usize = 4096;
 
+/// The bytes of control traffic that may go first from each neighbour or sibling: 2 MB a second, and
+/// as much at once, which is what a member sends in a whole cold start. The rest is ordinary traffic.
+const CONTROL_SHARE: Budget = Budget::new(2_000_000, 2_000_000);
+/// SCION's least MTU. Control traffic does not get smaller, so on a narrower link it is split.
+const LEAST_CONTROL_MTU: u16 = 1232;
+
 /// Checks each packet on its own and sends it on. Each thread has one.
 #[derive(Debug)]
 pub struct Forwarder {
@@ -32,6 +39,9 @@ pub struct Forwarder {
     /// By link, as is the next: its condition, and whether it is busy.
     conditions: Vec<(Condition, bool)>,
     activity: Vec<Activity>,
+    control_shares: Vec<Budget>,
+    /// Since the watch was last told, by link and reason.
+    link_drops: BTreeMap<(usize, &'static str), u64>,
     recent: Recent,
     heard: Vec<Heard>,
     replier: Replier,
@@ -56,6 +66,8 @@ impl Forwarder {
             table,
             conditions: vec![(Condition::Up, false); links],
             activity: vec![Activity::default(); links],
+            control_shares: vec![CONTROL_SHARE; links],
+            link_drops: BTreeMap::new(),
             recent: Recent::default(),
             heard: Vec::new(),
             replier: Replier::new(),
@@ -68,6 +80,12 @@ impl Forwarder {
     pub fn handle(&mut self, now: Now, route: Route, bytes: &mut [u8], out: &mut Outbox) {
         if let Err(Refusal { reason, error }) = self.try_handle(now, route, bytes, out) {
             self.counters.dropped[reason as usize] += 1;
+            // Those two are counted at the link that they were to leave by.
+            if ![DropReason::TooBig, DropReason::LinkDown].contains(&reason)
+                && let Some(link) = self.table.sender(route).link()
+            {
+                self.count_drop(link, reason);
+            }
             if let (Some(error), Ok(packet)) = (error, Packet::parse(&*bytes)) {
                 self.replier.error(&self.table, now.mono, Original { packet, route }, error, out);
             }
@@ -85,6 +103,9 @@ impl Forwarder {
         out: &mut Outbox,
     ) -> usize {
         watch.observe(now.mono, &mut self.activity, self.heard.drain(..), out);
+        while let Some(((link, reason), count)) = self.link_drops.pop_first() {
+            watch.count_drops(link, reason, count);
+        }
         let keepalives = watch.poll(now, listens, out);
         for (link, (condition, is_busy)) in watch.conditions().enumerate() {
             if std::mem::replace(&mut self.conditions[link], (condition, is_busy)).0
@@ -133,13 +154,21 @@ impl Forwarder {
             (PathType::OneHop, _) => one_hop::check(table, sender, &packet)?,
             (PathType::Empty, _) => return Err(DropReason::Malformed.into()),
         };
-        let mut is_control = packet.traffic_class() == CONTROL_CLASS;
-        // Only a replica may put its packets ahead of others'.
-        let demote =
-            is_control && sender.link().is_none() && !table.replicas.contains(&route.remote);
+        let (mut is_control, len) = (packet.traffic_class() == CONTROL_CLASS, bytes.len());
+        // Only a replica may put its packets ahead of others', and another router within its share.
+        let demote = is_control
+            && match sender.link().map(|link| &mut self.control_shares[link]) {
+                None => !table.replicas.contains(&route.remote),
+                Some(share) if share.ready_at(len) > now.mono => true,
+                Some(share) => {
+                    share.spend(len, now.mono);
+                    false
+                }
+            };
         is_control &= !demote;
         if let Some(link) = sender.link() {
             self.activity[link].received += 1;
+            self.activity[link].bytes_received += len as u64;
         }
 
         let original = Original { packet, route };
@@ -180,25 +209,25 @@ impl Forwarder {
         out: &mut Outbox,
     ) -> Result<Route, Refusal> {
         let (table, link) = (&*self.table, &self.table.links[onward.link]);
-        // QUIC cannot go below 1,200 bytes, so control traffic is left to IP fragmentation.
-        if let Some(mtu) = link.interface().map(|interface| interface.mtu)
-            && original.packet.as_bytes().len() > mtu.into()
-            && !is_control
-        {
-            return Err(Refusal {
-                reason: DropReason::TooBig,
-                error: Some(ScmpError::PacketTooBig { mtu }),
-            });
-        }
+        let len = original.packet.as_bytes().len();
+        let least_mtu = if is_control { LEAST_CONTROL_MTU } else { 0 };
         let (condition, is_busy) = self.conditions[onward.link];
-        if condition == Condition::Down {
-            return Err(Refusal {
-                reason: DropReason::LinkDown,
-                error: Some(link_down(table, original, onward)),
-            });
+        let refusal = match link.interface().map(|interface| interface.mtu) {
+            Some(mtu) if len > mtu.max(least_mtu).into() => {
+                Some((DropReason::TooBig, ScmpError::PacketTooBig { mtu }))
+            }
+            _ if condition == Condition::Down => {
+                Some((DropReason::LinkDown, link_down(table, original, onward)))
+            }
+            _ => None,
+        };
+        if let Some((reason, error)) = refusal {
+            self.count_drop(onward.link, reason);
+            return Err(Refusal { reason, error: Some(error) });
         }
         let activity = &mut self.activity[onward.link];
         activity.sent += 1;
+        activity.bytes_sent += len as u64;
         self.counters.forwarded += 1;
         if !is_control {
             activity.sent_for_endpoints += 1;
@@ -216,6 +245,11 @@ impl Forwarder {
             }
         }
         Ok(link.route)
+    }
+
+    #[cold]
+    fn count_drop(&mut self, link: usize, reason: DropReason) {
+        *self.link_drops.entry((link, reason.label())).or_default() += 1;
     }
 
     fn answer(

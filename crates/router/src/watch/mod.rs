@@ -1,5 +1,6 @@
 //! Which links work, and telling the replicas.
 
+mod polling;
 mod session;
 
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessa_clock::{Mono, Now};
-use tessa_underlay::{Outbox, Route};
+use tessa_underlay::{Losses, Outbox, Route};
 use tessa_wire::status::{InterfaceState, Status};
 use tessa_wire::{Header, IfId, IsdAs, RawPath, ScionAddr, bfd, protocol};
 
@@ -27,6 +28,10 @@ const GRACE_PER_STALL: u32 = 8;
 const MAX_GRACE: Duration = Duration::from_millis(1500);
 /// As the reference router marks its keepalives.
 const KEEPALIVE_CLASS: u8 = 0xb8;
+
+/// Why the underlay loses packets, as metrics name it.
+pub(crate) const BAD_BUNDLE: &str = "bad_bundle";
+pub(crate) const NOT_SENT: &str = "not_sent";
 
 /// The state of one router's links. Its threads share one.
 #[derive(Debug)]
@@ -55,6 +60,10 @@ pub(crate) struct Watched {
     pub claim: Option<Claim>,
     pub packets_in: u64,
     pub packets_out: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    /// By reason.
+    pub dropped: BTreeMap<&'static str, u64>,
     pub doubts: u64,
     pub failures: u64,
 }
@@ -73,6 +82,8 @@ pub(crate) struct Activity {
     pub received: u64,
     pub sent: u64,
     pub sent_for_endpoints: u64,
+    pub bytes_received: u64,
+    pub bytes_sent: u64,
 }
 
 /// A packet for the watch.
@@ -182,6 +193,21 @@ impl Watch {
         self.links.iter().map(|link| (link.condition, link.session.is_busy()))
     }
 
+    /// Counts packets that were dropped on their way from or to `link`.
+    pub(crate) fn count_drops(&mut self, link: usize, reason: &'static str, count: u64) {
+        if count > 0 {
+            *self.links[link].dropped.entry(reason).or_default() += count;
+        }
+    }
+
+    /// The same for what the underlay lost at one socket, if that is a link's.
+    pub(crate) fn count_losses(&mut self, socket: usize, losses: Losses) {
+        if let Some(link) = socket.checked_sub(INTERNAL + 1) {
+            self.count_drops(link, BAD_BUNDLE, losses.bundles_broken);
+            self.count_drops(link, NOT_SENT, losses.packets_unsent);
+        }
+    }
+
     /// Takes in, and clears, what a forwarder saw.
     pub(crate) fn observe(
         &mut self,
@@ -191,13 +217,16 @@ impl Watch {
         out: &mut Outbox,
     ) {
         for (link, activity) in self.links.iter_mut().zip(activity) {
-            let Activity { received, sent, sent_for_endpoints } = std::mem::take(activity);
+            let Activity { received, sent, sent_for_endpoints, bytes_received, bytes_sent } =
+                std::mem::take(activity);
             if received > 0 {
                 link.packets_in += received;
+                link.bytes_in += bytes_received;
                 link.session.heard(now);
             }
             if sent > 0 {
                 link.packets_out += sent;
+                link.bytes_out += bytes_sent;
                 link.session.sent(now, sent_for_endpoints, self.extra_wait);
             }
         }
@@ -245,7 +274,7 @@ impl Watch {
     pub(crate) fn keep_alive(&mut self, now: Now, out: &mut Outbox) -> usize {
         let mut keepalives = 0;
         for (link, watched) in self.table.links.iter().zip(&mut self.links) {
-            if !link.bfd().disable
+            while !link.bfd().disable
                 && let Some(control) = watched.session.take_keepalive(now.mono)
             {
                 out.queue_urgent(link.route, |out| {
@@ -283,6 +312,9 @@ impl Watched {
             claim: None,
             packets_in: 0,
             packets_out: 0,
+            bytes_in: 0,
+            bytes_out: 0,
+            dropped: BTreeMap::new(),
             doubts: 0,
             failures: 0,
         }
@@ -290,6 +322,10 @@ impl Watched {
 
     pub fn hears_far_end(&self) -> bool {
         self.session.hears_far_end()
+    }
+
+    pub fn too_slow(&self) -> Option<Duration> {
+        self.session.too_slow()
     }
 
     /// Brings state and condition up to date, and says whether replicas should hear of it.

@@ -3,11 +3,13 @@
 //! Silence is judged in two steps. After a few missed intervals the link is *in doubt*, which
 //! only warns its users. It is *down* after the detection time, which is the same whether the
 //! link is busy or not, and long enough that a starved process is not taken for a dead link.
-//! Since the detection time does not change with the pace, no poll sequence is needed; the
+//! Since the detection time does not change with the pace, a change needs no poll sequence; the
 //! reference router discards those.
 //!
 //! A stalled router waits longer before it calls a link down. From the plain detection time on,
 //! such a link is *overdue*: it still forwards, but nobody may vouch for it.
+//!
+//! Our own detection time bounds all this, whatever the far end's: see [`Polling`].
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -15,6 +17,8 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tessa_config::Bfd;
 use tessa_wire::bfd::{Control, State};
+
+use super::polling::Polling;
 
 /// The longest silence of a busy link.
 const QUICK: Duration = Duration::from_millis(25);
@@ -80,6 +84,8 @@ pub struct Session {
     last_sent: Mono,
     last_keepalive: Option<(Mono, Control)>,
     owes_final: bool,
+    /// While the far end's settings would have either end notice a cut later than ours allow.
+    polling: Option<Polling>,
     busy: bool,
     busy_packets: u64,
     window_ends: Mono,
@@ -107,6 +113,7 @@ impl Session {
             last_sent: now,
             last_keepalive: None,
             owes_final: false,
+            polling: None,
             busy: false,
             busy_packets: *BUSY_PACKETS.start(),
             window_ends: now,
@@ -119,7 +126,13 @@ impl Session {
     }
 
     pub fn is_up(&self) -> bool {
-        self.state == State::Up
+        self.state == State::Up && self.polling.is_none_or(|polling| !polling.has_lapsed)
+    }
+
+    /// The far end's interval, if that is why the link is not up.
+    pub fn too_slow(&self) -> Option<Duration> {
+        self.polling.filter(|polling| polling.has_lapsed && !polling.answers)?;
+        Some(self.far_interval(self.far?)).filter(|interval| *interval >= self.own_detection())
     }
 
     pub fn is_busy(&self) -> bool {
@@ -128,7 +141,7 @@ impl Session {
 
     /// Whether the far end's keepalives arrive.
     pub fn hears_far_end(&self) -> bool {
-        self.far.is_some()
+        self.far.is_some() && self.polling.is_none_or(|polling| !polling.has_lapsed)
     }
 
     /// Whether either end has missed the other for a moment.
@@ -194,6 +207,13 @@ impl Session {
             (State::Down, State::Init) | (State::Init, State::Init | State::Up) => (State::Up, 0),
             _ => (self.state, self.diagnostic),
         };
+        let notices_ours = micros(far.required_min_rx_us) * 3;
+        let is_slow = self.far_detection(far).max(notices_ours) > self.own_detection();
+        self.polling = (is_slow && [self.state, far.state] == [State::Up; 2])
+            .then(|| self.polling.unwrap_or(Polling::new(now)));
+        if let Some(polling) = self.polling.as_mut().filter(|_| far.is_final) {
+            polling.answered(self.proven_at);
+        }
     }
 
     /// Judges the silence. Call it only after reading what waits at the link's socket. `grace` is
@@ -210,8 +230,11 @@ impl Session {
             if now >= down_at {
                 (self.state, self.diagnostic, self.far, self.silent) =
                     (State::Down, EXPIRED, None, false);
+                self.polling = None;
             }
         }
+        let has_lapsed = now >= self.lapses_at();
+        self.polling.iter_mut().for_each(|polling| polling.has_lapsed = has_lapsed);
     }
 
     /// The keepalive to send now, if one is due.
@@ -219,7 +242,9 @@ impl Session {
         let control = self.keepalive();
         let is_news = self.last_keepalive.is_none_or(|(_, last)| last != control);
         if !is_news && !self.owes_final && now < self.keepalive_at() {
-            return None;
+            let detection = self.own_detection();
+            let poll = self.polling.as_mut()?.take(now, detection);
+            return poll.then_some(Control { poll, ..control });
         }
         (self.last_sent, self.last_keepalive) = (now, Some((now, control)));
         Some(Control { is_final: std::mem::take(&mut self.owes_final), ..control })
@@ -230,7 +255,11 @@ impl Session {
         let verdict =
             self.verdicts_at().map(|(doubt, down)| if self.silent { down } else { doubt });
         let overdue_at = if self.overdue { Mono::NEVER } else { self.overdue_at() };
-        self.keepalive_at().min(verdict.unwrap_or(Mono::NEVER)).min(overdue_at)
+        let polling = self.polling.map_or(Mono::NEVER, |polling| match polling.has_lapsed {
+            true => polling.due,
+            false => polling.due.min(self.lapses_at()),
+        });
+        self.keepalive_at().min(verdict.unwrap_or(Mono::NEVER)).min(overdue_at).min(polling)
     }
 
     fn turn_window(&mut self, now: Mono) {
@@ -244,7 +273,7 @@ impl Session {
     fn verdicts_at(&self) -> Option<(Mono, Mono)> {
         let far = self.far?;
         let interval = self.far_interval(far);
-        let down_at = self.last_heard + interval * far.detect_mult.into() + self.grace;
+        let down_at = self.last_heard + self.far_detection(far) + self.grace;
         let mut patience = interval * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE);
         if interval <= QUICK {
             let [before, present] = self.silences.0;
@@ -255,8 +284,30 @@ impl Session {
     }
 
     fn overdue_at(&self) -> Mono {
-        let detection = |far: Control| self.far_interval(far) * far.detect_mult.into();
-        self.far.map_or(Mono::NEVER, |far| self.proven_at + detection(far))
+        let agreed = self.far.map_or(Mono::NEVER, |far| self.proven_at + self.far_detection(far));
+        agreed.min(self.unproven_at(self.proven_at).unwrap_or(Mono::NEVER))
+    }
+
+    /// When a link to a slow neighbour counts as down, although its session lasts.
+    fn lapses_at(&self) -> Mono {
+        self.unproven_at(self.last_heard).map_or(Mono::NEVER, |at| at + self.grace)
+    }
+
+    fn unproven_at(&self, heard: Mono) -> Option<Mono> {
+        let (polling, detection) = (self.polling?, self.own_detection());
+        Some(polling.proven_at(heard, self.far_interval(self.far?) < detection) + detection)
+    }
+
+    /// The longest that our own settings let a cut go unnoticed.
+    fn own_detection(&self) -> Duration {
+        let Bfd { desired_min_tx_interval, detect_mult, .. } = self.settings;
+        let interval = desired_min_tx_interval.unwrap_or(SLOW).max(self.required_rx());
+        (interval * detect_mult.unwrap_or(3).into()).max(SLOW * 3)
+    }
+
+    /// The detection time that the far end asks for.
+    fn far_detection(&self, far: Control) -> Duration {
+        self.far_interval(far) * far.detect_mult.into()
     }
 
     fn far_interval(&self, far: Control) -> Duration {

@@ -111,3 +111,30 @@ fn only_replicas_may_mark_control_traffic() {
         assert_eq!(Packet::parse(net.take().1).unwrap().traffic_class(), class);
     }
 }
+
+#[test]
+fn control_traffic_from_a_neighbour_keeps_its_class_only_within_a_share() {
+    let (mut net, path) = (Net::new(Routers::One), long_path());
+    let mut packet = Vec::new();
+    Header { traffic_class: CONTROL_CLASS, ..Header::new(host(5), host(7), &path) }
+        .write_udp(&mut packet, &[0; 8000]);
+    let still_marked = |net: &mut Net| {
+        net.send_from(addr(5, 50, 1), 5, 3, &packet);
+        Packet::parse(net.take().1).unwrap().traffic_class() == CONTROL_CLASS
+    };
+    net.wait(1000);
+    let marked = (0..1000).filter(|_| still_marked(&mut net)).count();
+    assert!((200..=250).contains(&marked), "{marked} of 8 MB");
+    net.wait(10);
+    assert!(still_marked(&mut net));
+}
+
+#[test]
+fn control_traffic_is_held_to_the_mtu_too() {
+    let (mut net, path) = (Net::new(Routers::One), long_path());
+    let mut packet = Vec::new();
+    Header { traffic_class: CONTROL_CLASS, ..Header::new(host(5), host(7), &path) }
+        .write_udp(&mut packet, &[0; MTU as usize]);
+    net.send_from(addr(5, 50, 1), 5, 3, &packet);
+    assert_eq!(error_in(&net.take().1), Some((5, ScmpError::PacketTooBig { mtu: MTU })));
+}

@@ -240,3 +240,52 @@ fn replicas_that_ask_get_a_report_now_and_at_each_change() {
     net.wait(3000);
     assert_eq!(net.take(), report(2, Down));
 }
+
+/// Network 7 sends and asks for keepalives only so often.
+fn with_slow_neighbour(seconds: u64) -> Net {
+    let (mut net, mut slow) = (Net::new(Routers::One), topology(7, Routers::One));
+    let bfd = &mut slow.routers[0].interfaces[0].bfd;
+    bfd.desired_min_tx_interval = Some(Duration::from_secs(seconds));
+    bfd.required_min_rx_interval = bfd.desired_min_tx_interval;
+    *net.node(7, 4) = Node::start(&slow, "router-1", net.now);
+    net
+}
+
+/// Whether network 4 finds its link to 7 in `state` at every moment of so many milliseconds.
+fn stays(net: &mut Net, state: tessa_wire::status::InterfaceState, ms: u32) -> bool {
+    (0..ms).all(|_| {
+        net.wait(1);
+        net.state(4, 7) == state
+    })
+}
+
+#[test]
+fn a_neighbours_slow_keepalives_neither_lose_its_link_nor_delay_our_verdict() {
+    for cut in [vec![(4, 7)], vec![(7, 4)], vec![(4, 7), (7, 4)]] {
+        let mut net = with_slow_neighbour(60);
+        net.wait(10);
+        assert!(stays(&mut net, Up, 70_000));
+        net.cut.extend(&cut);
+        for _ in 0..15 {
+            net.send_over(7, 2, &path(&[segment(&[2, 4, 7]).up(0)]));
+            net.wait(100);
+        }
+        assert!(stays(&mut net, Down, 5000), "{cut:?}");
+        net.cut.clear();
+        net.wait(300);
+        assert!(stays(&mut net, Up, 5000), "{cut:?}");
+    }
+}
+
+#[test]
+fn a_slow_neighbour_that_answers_no_poll_is_vouched_for_only_if_it_keeps_up() {
+    for (seconds, state) in [(1, Up), (2, Down), (60, Down)] {
+        let mut net = with_slow_neighbour(seconds);
+        net.lose_polls = true;
+        net.wait(1500);
+        assert!(stays(&mut net, state, 70_000), "{seconds} s");
+        net.cut.extend([(4, 7), (7, 4)]);
+        net.wait(1500);
+        assert_eq!(net.state(4, 7), Down);
+    }
+}

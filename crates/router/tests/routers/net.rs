@@ -83,6 +83,8 @@ pub struct Net {
     /// What the first network sends to the second is lost.
     pub cut: BTreeSet<(u16, u16)>,
     pub lose_keepalives: bool,
+    /// Whether BFD polls are discarded, as the reference router does.
+    pub lose_polls: bool,
     pub keepalives: usize,
     /// What reached anything but a router.
     pub received: Vec<(SocketAddr, Vec<u8>)>,
@@ -159,7 +161,15 @@ impl Net {
         };
         let nodes = (1..=7).flat_map(|network| start(topology(network, routers))).collect();
         let (cut, received) = Default::default();
-        let mut net = Net { now, nodes, cut, lose_keepalives: false, keepalives: 0, received };
+        let mut net = Net {
+            now,
+            nodes,
+            cut,
+            lose_keepalives: false,
+            lose_polls: false,
+            keepalives: 0,
+            received,
+        };
         net.wait(10);
         net
     }
@@ -235,6 +245,10 @@ impl Net {
     fn carry(&mut self, network: u16, from: SocketAddr, to: SocketAddr, packet: Vec<u8>) {
         let is_keepalive = Packet::parse(&packet).is_ok_and(|p| p.next_header() == protocol::BFD);
         self.keepalives += usize::from(is_keepalive);
+        let control = || bfd::Control::parse(Packet::parse(&packet).unwrap().payload()).unwrap();
+        if self.lose_polls && is_keepalive && control().poll {
+            return;
+        }
         for node in &mut self.nodes {
             let Some(socket) = node.sockets().position(|addr| addr == to) else { continue };
             if !(self.cut.contains(&(network, node.network))

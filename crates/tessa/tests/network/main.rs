@@ -23,3 +23,4 @@ mod routers;
 mod stock_router;
 mod trust;
 mod tunnels;
+mod underlay;

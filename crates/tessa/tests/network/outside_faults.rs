@@ -70,7 +70,7 @@ fn a_run_does_not_blame_the_network_for_faults_played_beside_it() {
 }
 
 /// Runs `test` with a network, and so a firewall and routes, of its own. What it starts shares them.
-fn in_own_network(test: fn()) {
+pub fn in_own_network(test: fn()) {
     let thread = thread::Builder::new().name(thread::current().name().unwrap_or("").into());
     let running = thread.spawn(move || {
         if unshare(CloneFlags::CLONE_NEWNET).is_err() {
@@ -84,7 +84,7 @@ fn in_own_network(test: fn()) {
     running.unwrap().join().unwrap();
 }
 
-fn works(program: &str, args: &str) -> bool {
+pub fn works(program: &str, args: &str) -> bool {
     Command::new(program).args(args.split(' ')).output().is_ok_and(|done| done.status.success())
 }
 

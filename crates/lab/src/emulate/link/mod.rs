@@ -1,6 +1,7 @@
 //! The links of one router.
 
-use std::collections::BTreeMap;
+mod flight;
+
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -9,10 +10,10 @@ use fastrand::Rng;
 use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use tessa_config::Topology;
-use tessa_underlay::bundle::{self, Offer};
-use tessa_underlay::{Arrival, Route, Seam, prefetch};
+use tessa_underlay::{Arrival, Held, Packets, Release, Seam, Train, bundle, overhead, prefetch};
 use tessa_wire::{IfId, IsdAs, Packet, bfd, protocol};
 
+use self::flight::{Flying, InFlight};
 use super::FaultTable;
 use super::damage::{self, Fate};
 use super::line::{Bursts, Queue};
@@ -20,12 +21,13 @@ use crate::layout::NodeSpec;
 use crate::scenario::Degradation;
 use crate::topology::Capacity;
 
-/// The most that one router's links hold in flight. Beyond it they drop what arrives.
-const MAX_HELD_BYTES: usize = 256 << 20;
+/// Datagrams that leave a line's queue within this time are handed over together, as a network
+/// card's interrupt would.
+const COALESCED: Duration = Duration::from_micros(100);
 
 /// Learns, from the links themselves, where endpoints' packets go.
 pub trait Witness: Send {
-    /// A packet left `from` and is on its way over the link. `bad_hop` is the index of the hop
+    /// A packet left `from` and has come over the link. `bad_hop` is the index of the hop
     /// field that this link altered in it.
     fn crossed(&mut self, from: (IsdAs, IfId), packet: &[u8], digest: u64, bad_hop: Option<u8>);
 
@@ -59,7 +61,6 @@ pub struct Links {
     held: InFlight,
 }
 
-#[derive(Clone, Copy)]
 struct End {
     slot: usize,
     far: (IsdAs, IfId),
@@ -67,24 +68,10 @@ struct End {
     capacity: Capacity,
     /// What the far end sends waits here.
     queue: Queue,
+    /// Where endpoints' packets wait once more, if the link is hostile and has a rate.
+    hostile_queue: Queue,
     /// The latest keepalive that came in a datagram of its own.
     keepalive: Option<bfd::Control>,
-}
-
-#[derive(Default)]
-struct InFlight {
-    /// By when they are due, then in the order of arrival.
-    datagrams: BTreeMap<(Instant, u64), Held>,
-    /// All that was due by then has been released.
-    released: Option<Instant>,
-    count: u64,
-    bytes: usize,
-}
-
-struct Held {
-    route: Route,
-    sender_slot: usize,
-    bytes: Box<[u8]>,
 }
 
 impl Links {
@@ -105,6 +92,7 @@ impl Links {
                     latency,
                     capacity: end.capacity,
                     queue: Queue::default(),
+                    hostile_queue: Queue::default(),
                     keepalive: None,
                 },
             )
@@ -144,46 +132,6 @@ impl Links {
         self.table.is_isolated(self.node)
             && (self.ends.contains_key(&local) || self.infrastructure.contains(&remote))
     }
-
-    /// Gives each packet of a datagram its own fate. See [`damage::draw`] for `queued`.
-    fn degrade(
-        &mut self,
-        end: End,
-        how: &Degradation,
-        queued: Option<Duration>,
-        arrival: Arrival,
-        datagram: &mut [u8],
-    ) {
-        let header = Offer::of(datagram).map(Offer::to_bytes);
-        let mut by_delay = BTreeMap::<Duration, Vec<u8>>::new();
-        by_delay.extend(header.map(|header| (Duration::ZERO, header.to_vec())));
-        let mut sample = Sample::of(&mut self.witness, end);
-        _ = bundle::unpack(datagram, |packet| {
-            let Some(Fate { delay, duplicate, bad_hop, corrupt }) =
-                damage::draw(how, queued, packet, &mut self.rng)
-            else {
-                return;
-            };
-            if let Some(sample) = &mut sample {
-                sample.offer(packet, bad_hop);
-            }
-            if corrupt {
-                damage::corrupt(packet, &mut self.rng);
-            }
-            for delay in [Some(delay), duplicate].into_iter().flatten() {
-                match header {
-                    Some(header) => {
-                        let bundle = by_delay.entry(delay).or_insert_with(|| header.to_vec());
-                        bundle::append(bundle, |out| out.extend_from_slice(packet));
-                    }
-                    None => self.held.hold(end, delay, arrival, packet),
-                }
-            }
-        });
-        for (delay, bundle) in by_delay {
-            self.held.hold(end, delay, arrival, &bundle);
-        }
-    }
 }
 
 impl Seam for Links {
@@ -194,72 +142,124 @@ impl Seam for Links {
                 && !self.ends.get(&local).is_some_and(|end| self.table.is_cut(end.slot))
     }
 
-    fn admit(&mut self, arrival: Arrival, datagram: &mut [u8]) -> bool {
+    fn admit(&mut self, arrival: Arrival, train: &Train<'_>) -> bool {
         let has_fault = self.has_fault();
         if has_fault && self.isolates(arrival.local, arrival.route.remote) {
             return false;
         }
         let Some(end) = self.ends.get_mut(&arrival.local) else { return true };
-        let (is_repeat, sender) = (end.repeats_keepalive(datagram), end.slot ^ 1);
+        let (is_repeat, sender) = (end.repeats_keepalive(train.bytes), end.slot ^ 1);
         let mut in_burst = || self.bursts.get_mut(&sender).is_some_and(|it| it.drops(arrival.at));
         if has_fault && (self.table.is_cut(sender) || in_burst()) {
             return false;
         }
         let how = has_fault.then(|| self.table.degradation(sender)).flatten();
-        let (queued, end) = (end.enqueue(how.as_ref(), arrival, datagram.len()), *end);
-        if let Some(how) = how.filter(|how| how.hostile || queued.is_some()) {
-            self.degrade(end, &how, queued, arrival, datagram);
-            return false;
+        let (due, step) = (arrival.at + end.latency, Some(train.step));
+        if how.is_none() && end.capacity.bandwidth_mbit.is_none() {
+            // Delaying an unchanging series only shifts its phase, and would cost a wake-up for each.
+            // One that spent its delay in the socket overtakes none that is held.
+            let passes = is_repeat || end.latency.is_zero() || Some(due) <= self.held.released;
+            if !passes {
+                self.held.hold(due, Flying::new(arrival.route, sender, step, train.bytes));
+            }
+            return passes;
         }
-        let Some(queued) = queued else { return false };
-        if let Some(mut sample) = Sample::of(&mut self.witness, end) {
-            _ = bundle::unpack(datagram, |packet| sample.offer(packet, None));
+        let fates: Vec<_> = train
+            .datagrams()
+            .map(|it| end.carry(how.as_ref(), arrival, it, &mut self.rng))
+            .collect();
+        let (mut rest, period) =
+            (&*train.bytes, |queued: Duration| queued.div_duration_f64(COALESCED) as u64);
+        for run in fates.chunk_by(|a, b| a.map(period) == b.map(period)) {
+            let bytes;
+            (bytes, rest) = rest.split_at(rest.len().min(run.len() * train.step));
+            if let Some(queued) = run[run.len() - 1] {
+                self.held.hold(due + queued, Flying::new(arrival.route, sender, step, bytes));
+            }
         }
-        // Delaying an unchanging series only shifts its phase, and would cost a wake-up for each.
-        // One that spent its delay in the socket overtakes none that is held.
-        let passes = queued.is_zero() && (is_repeat || end.latency.is_zero())
-            || Some(arrival.at + queued + end.latency) <= self.held.released;
-        if !passes {
-            self.held.hold(end, queued, arrival, datagram);
-        }
-        passes
+        false
     }
 
-    fn release(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, &mut [u8])) {
+    fn sift(&mut self, arrival: Arrival, packets: &mut Packets<'_>) {
         let has_fault = self.has_fault();
-        self.held.released = Some(now);
-        while let Some(entry) = self.held.datagrams.first_entry().filter(|e| e.key().0 <= now) {
-            let mut held = entry.remove();
-            self.held.bytes -= held.bytes.len();
-            if !(has_fault && self.table.is_cut(held.sender_slot)) {
-                prefetch(&*held.bytes);
-                deliver(held.route, &mut held.bytes);
+        let Some(end) = self.ends.get_mut(&arrival.local) else { return };
+        let (sender, mut sample) = (end.slot ^ 1, Sample::of(&mut self.witness, end.far));
+        let Some(how) = has_fault.then(|| self.table.degradation(sender)).flatten() else {
+            if let Some(sample) = &mut sample {
+                packets.iter().for_each(|packet| sample.offer(packet, None));
+            }
+            return;
+        };
+        packets.retain(|packet| {
+            let headers = usize::from(overhead(arrival.local));
+            let capacity = how.capacity.bandwidth_mbit.map(|_| how.capacity.or(end.capacity));
+            let enqueue = |len| {
+                end.hostile_queue.pass(capacity.unwrap_or_default(), arrival.at, len + headers)
+            };
+            let Some(Fate { delay, duplicate, bad_hop, corrupt }) =
+                damage::draw(&how, enqueue, packet, &mut self.rng)
+            else {
+                return false;
+            };
+            if let Some(sample) = &mut sample {
+                sample.offer(packet, bad_hop);
+            }
+            if corrupt {
+                damage::corrupt(packet, &mut self.rng);
+            }
+            for delay in [Some(delay).filter(|it| !it.is_zero()), duplicate].into_iter().flatten() {
+                self.held
+                    .hold(arrival.at + delay, Flying::new(arrival.route, sender, None, packet));
+            }
+            delay.is_zero()
+        });
+    }
+
+    fn release(&mut self, now: Instant, deliver: Release<'_>) {
+        let has_fault = self.has_fault();
+        while let Some((due, Flying { route, sender_slot, step, mut bytes })) = self.held.take(now)
+        {
+            if !(has_fault && self.table.is_cut(sender_slot)) {
+                prefetch(&*bytes);
+                let held = match step {
+                    Some(step) => Held::Datagrams(Train { bytes: &mut bytes, step }),
+                    None => Held::Packet(&mut bytes),
+                };
+                deliver(self, route, due, held);
             }
         }
     }
 
     fn next_due(&self) -> Option<Instant> {
-        self.held.datagrams.first_key_value().map(|((due, _), _)| *due)
+        self.held.next_due()
     }
 }
 
 impl End {
-    /// How long one datagram with `len` bytes of UDP payload takes to get onto the line. `None` if it
-    /// is too large, or the queue is full.
+    /// How long one datagram takes to get onto the line. `None` if it is lost, too large, or finds
+    /// the queue full.
     #[inline]
-    fn enqueue(
+    fn carry(
         &mut self,
         how: Option<&Degradation>,
         arrival: Arrival,
-        len: usize,
+        datagram: &[u8],
+        rng: &mut Rng,
     ) -> Option<Duration> {
-        let ip_and_udp_headers = if arrival.local.is_ipv4() { 28 } else { 48 };
-        let len = len + ip_and_udp_headers;
-        if how.and_then(|how| how.datagram_mtu).is_some_and(|mtu| len > mtu.into()) {
+        let len = datagram.len() + usize::from(overhead(arrival.local));
+        let Some(how) = how else { return self.queue.pass(self.capacity, arrival.at, len) };
+        let is_too_large = how.datagram_mtu.is_some_and(|mtu| len > mtu.into());
+        if how.hostile {
+            let packet = bundle::lone_packet(datagram).and_then(|it| Packet::parse(it).ok());
+            let is_spared = packet.is_some_and(|packet| !damage::is_endpoint_traffic(&packet));
+            return (is_spared || !is_too_large)
+                .then(|| self.queue.pass(self.capacity, arrival.at, len))?;
+        }
+        if is_too_large {
             return None;
         }
-        let capacity = how.map_or(self.capacity, |how| how.capacity.or(self.capacity));
-        self.queue.pass(capacity, arrival.at, len)
+        let queued = self.queue.pass(how.capacity.or(self.capacity), arrival.at, len);
+        queued.filter(|_| rng.f64() >= how.loss)
     }
 
     /// Whether `datagram` is a keepalive of a link that is up, and the same as the last.
@@ -274,18 +274,6 @@ impl End {
     }
 }
 
-impl InFlight {
-    fn hold(&mut self, end: End, extra: Duration, arrival: Arrival, bytes: &[u8]) {
-        if self.bytes + bytes.len() <= MAX_HELD_BYTES {
-            self.bytes += bytes.len();
-            self.count += 1;
-            let held =
-                Held { route: arrival.route, sender_slot: end.slot ^ 1, bytes: bytes.into() };
-            self.datagrams.insert((arrival.at + end.latency + extra, self.count), held);
-        }
-    }
-}
-
 /// Shows the witness its share of one link's packets.
 struct Sample<'a> {
     witness: &'a mut dyn Witness,
@@ -294,10 +282,10 @@ struct Sample<'a> {
 }
 
 impl<'a> Sample<'a> {
-    fn of(witness: &'a mut Option<Box<dyn Witness>>, end: End) -> Option<Sample<'a>> {
+    fn of(witness: &'a mut Option<Box<dyn Witness>>, from: (IsdAs, IfId)) -> Option<Sample<'a>> {
         let witness = witness.as_deref_mut()?;
         let one_in = witness.sample_one_in();
-        (one_in > 0).then_some(Sample { witness, one_in, from: end.far })
+        (one_in > 0).then_some(Sample { witness, one_in, from })
     }
 
     #[inline]

@@ -1,3 +1,5 @@
+use tessa_underlay::bundle::Kind;
+use tessa_underlay::{Joiner, Route};
 use tessa_wire::{CONTROL_CLASS, Header, HopField, InfoField, RawPath, ScionAddr};
 
 use super::*;
@@ -14,9 +16,16 @@ fn addr(port: u16) -> SocketAddr {
 /// One link at port 1, and a sibling router at port 9.
 fn links() -> Links {
     let folder = tempfile::tempdir().unwrap();
-    let (capacity, queue) = Default::default();
-    let end =
-        End { slot: 0, far: (IsdAs(2), 2), latency: LATENCY, capacity, queue, keepalive: None };
+    let (capacity, queue, hostile_queue) = Default::default();
+    let end = End {
+        slot: 0,
+        far: (IsdAs(2), 2),
+        latency: LATENCY,
+        capacity,
+        queue,
+        hostile_queue,
+        keepalive: None,
+    };
     Links {
         table: FaultTable::create(&folder.path().join("faults"), 2, 1).unwrap(),
         node: 0,
@@ -40,13 +49,29 @@ fn packet(traffic_class: u8, number: u16, len: usize) -> Vec<u8> {
 
 /// What has come out of the link `after` the packets went in as one bundle.
 fn carry(links: &mut Links, packets: &[Vec<u8>], after: Duration) -> Vec<Vec<u8>> {
-    let mut datagram = Offer { limit: u16::MAX, ask: false }.to_bytes().to_vec();
-    packets.iter().for_each(|packet| _ = bundle::append(&mut datagram, |out| out.extend(packet)));
-    let (at, mut out) = (Instant::now(), Vec::new());
+    carry_in(u16::MAX, links, packets, after)
+}
+
+/// The same for a train of datagrams of `size` bytes.
+fn carry_in(size: u16, links: &mut Links, packets: &[Vec<u8>], after: Duration) -> Vec<Vec<u8>> {
+    let (mut stream, mut bytes) = (Vec::new(), Vec::new());
+    packets.iter().for_each(|packet| _ = bundle::append(&mut stream, |out| out.extend(packet)));
+    for (number, cut) in (0..).zip(bundle::cut(&stream, size)) {
+        let (kind, length) = (Kind::Packets, cut.continued);
+        bytes.extend(bundle::Header { kind, limit: size, longest: 0, length, number }.to_bytes());
+        bytes.extend(cut.body);
+    }
+    let (at, mut out, mut joiner) = (Instant::now(), Vec::new(), Joiner::default());
     let arrival = Arrival { route: Route { socket: 1, remote: addr(2) }, local: addr(1), at };
-    assert!(!links.admit(arrival, &mut datagram));
-    links.release(at + after, &mut |_, datagram| {
-        bundle::unpack(datagram, |packet| out.push(packet.to_vec())).unwrap();
+    assert!(!links.admit(arrival, &Train { bytes: &mut bytes, step: size.into() }));
+    links.release(at + after, &mut |links, route, at, held| match held {
+        Held::Packet(packet) => out.push(packet.to_vec()),
+        Held::Datagrams(train) => {
+            let mut packets = Packets::new();
+            joiner.unpack(route, train, at, |_, _| {}, &mut packets);
+            links.sift(Arrival { at, ..arrival }, &mut packets);
+            out.extend(packets.iter().map(|packet| packet.to_vec()));
+        }
     });
     out
 }
@@ -72,11 +97,11 @@ fn a_link_delays_by_its_latency_and_a_cut_takes_what_is_in_flight() {
 fn a_datagram_that_spent_its_delay_in_the_socket_is_not_held_again() {
     let (mut links, at) = (links(), Instant::now());
     let arrival = Arrival { route: Route { socket: 1, remote: addr(2) }, local: addr(1), at };
-    links.release(at + LATENCY - Duration::from_micros(1), &mut |_, _| {});
-    assert!(!links.admit(arrival, &mut packet(0, 1, 9)));
+    links.release(at + LATENCY - Duration::from_micros(1), &mut |_, _, _, _| {});
+    assert!(!links.admit(arrival, &Train::of(&mut packet(0, 1, 9))));
     let mut released = 0;
-    links.release(at + LATENCY, &mut |_, _| released += 1);
-    assert!(links.admit(arrival, &mut packet(0, 2, 9)));
+    links.release(at + LATENCY, &mut |_, _, _, _| released += 1);
+    assert!(links.admit(arrival, &Train::of(&mut packet(0, 2, 9))));
     assert_eq!((released, links.next_due()), (1, None));
 }
 
@@ -87,7 +112,7 @@ fn each_kind_of_damage_hits_its_share_of_a_bundle() {
     let intact =
         |how, after| degraded(how, &packets, after).iter().filter(|p| packets.contains(p)).count();
     for how in [
-        Degradation { loss: 0.25, ..none },
+        Degradation { loss: 0.25, hostile: true, ..none },
         Degradation { corrupt: 0.25, ..none },
         Degradation { bad_hop: 0.25, ..none },
         Degradation { reorder: 0.25, ..none },
@@ -98,6 +123,20 @@ fn each_kind_of_damage_hits_its_share_of_a_bundle() {
     assert_eq!(intact(Degradation { duplicate: 1.0, ..none }, LATER), 800);
     let slow = Degradation { delay_ms: 50.0, ..none };
     assert_eq!((intact(slow, LATENCY * 5), intact(slow, LATENCY * 6)), (0, 400));
+}
+
+#[test]
+fn an_honest_line_loses_whole_datagrams_and_with_them_the_packets_that_touch_them() {
+    let packets: Vec<_> = (0..4000).map(|number| packet(0, number, 9)).collect();
+    let per_datagram = 10;
+    let size = bundle::HEADER_LEN + per_datagram * (bundle::PREFIX_LEN + packets[0].len());
+    let mut links = links();
+    links.table.set_degradation(FAR, Some(Degradation { loss: 0.25, ..Degradation::default() }));
+    let arrived = carry_in(size as u16, &mut links, &packets, LATENCY);
+    assert!((2600..3400).contains(&arrived.len()), "{}", arrived.len());
+    assert!(
+        arrived.chunks(per_datagram).all(|it| packets.chunks(per_datagram).any(|sent| sent == it))
+    );
 }
 
 #[test]
@@ -116,7 +155,9 @@ fn a_narrow_line_drops_a_datagram_whole_by_its_size_as_an_ip_packet() {
         let how = Degradation { datagram_mtu: Some(mtu as u16), hostile, ..Degradation::default() };
         degraded(how, &packets, LATER).len()
     };
-    assert_eq!([narrow(payload + 27, false), narrow(payload + 27, true)], [0, 1]);
+    assert_eq!([narrow(payload + 27, false), narrow(payload + 27, true)], [0, 0]);
+    let hostile = Degradation { datagram_mtu: Some(500), hostile: true, ..Degradation::default() };
+    assert_eq!([0, 1].map(|at| degraded(hostile, &packets[at..=at], LATER).len()), [1, 0]);
     assert_eq!(narrow(payload + 60, false), 2);
 }
 

@@ -91,7 +91,7 @@ struct UnderlayArgs {
     /// Send one SCION packet per datagram everywhere.
     #[arg(long)]
     plain: bool,
-    /// The largest IP packet between nodes [default: 60000].
+    /// The largest IP packet between nodes [default: 1500].
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1500..))]
     underlay_mtu: Option<u16>,
     /// How long busy nodes let packets gather. Longer means fewer datagrams, and more delay.
