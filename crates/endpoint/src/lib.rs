@@ -33,6 +33,7 @@ mod packet;
 mod paths;
 mod ranges;
 mod session;
+#[cfg(feature = "sim")]
 pub mod sim;
 mod status;
 

@@ -1,4 +1,4 @@
-//! How an endpoint stops, so that no sender is left in doubt.
+//! How an endpoint or its sessions stop, so that no sender is left in doubt.
 
 use std::time::Duration;
 
@@ -19,6 +19,12 @@ pub(super) struct Closing {
 }
 
 impl Engine {
+    /// Sets how many incoming sessions it keeps, in place of 100,000. Past that, the member that
+    /// has most loses its quietest.
+    pub fn limit_sessions(&mut self, most: usize) {
+        self.receiver.max_sessions = most;
+    }
+
     /// Has an endpoint take no more messages, and tells its senders. What they send from now on
     /// waits for a successor, or ends as not sent. Deliveries can still be answered, and the
     /// endpoint can still send.

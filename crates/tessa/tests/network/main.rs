@@ -20,6 +20,7 @@ mod replacement;
 mod replicas;
 mod reports;
 mod routers;
+mod sessions;
 mod stock_router;
 mod trust;
 mod tunnels;

@@ -53,7 +53,7 @@ impl Receiver {
             return Err(Some(Refusal::NotAllowed));
         }
         let back = it.packet.reply_path().map_err(|_| None)?;
-        if !self.handshakes.take(now.mono) {
+        if !self.handshakes.take(&it.packet, now.mono) {
             return Err(Some(Refusal::Busy));
         }
         let gone_for = now.mono - endpoint.opened.max(self.forgot_at);
@@ -118,7 +118,7 @@ impl Receiver {
     }
 
     pub(super) fn refuse(&mut self, it: &Arrival, why: Refusal, cx: &mut Context) -> Option<()> {
-        if !self.refusals.take(cx.now.mono) {
+        if !self.refusals.take(&it.packet, cx.now.mono) {
             return Some(());
         }
         reply(it, Kind::Refusal, &[why.code()], cx.out)

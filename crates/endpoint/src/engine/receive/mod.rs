@@ -6,6 +6,7 @@ mod assembly;
 mod inbox;
 mod incoming;
 mod room;
+mod shares;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -23,6 +24,7 @@ use self::inbox::State;
 use self::incoming::Incoming;
 use self::room::Claim;
 pub(super) use self::room::Rooms;
+use self::shares::Shares;
 use super::Endpoint;
 use super::outbox::Outbox;
 use crate::packet::{Chunk, Frame, Prefix, Verdict};
@@ -39,7 +41,7 @@ pub(super) struct Receiver {
     unproven: VecDeque<u64>,
     /// How many sessions each member has proved.
     proven: BTreeMap<IsdAs, usize>,
-    max_sessions: usize,
+    pub max_sessions: usize,
     /// When it last forgot a session that may have taken messages.
     forgot_at: Mono,
     assemblies: Assemblies,
@@ -49,8 +51,8 @@ pub(super) struct Receiver {
     handed: SlotMap<Token, Handed>,
     /// Sessions with notes to send.
     to_answer: Vec<u64>,
-    handshakes: Budget,
-    refusals: Budget,
+    handshakes: Shares,
+    refusals: Shares,
     warnings: Budget,
     sweep_at: Mono,
 }
@@ -98,8 +100,8 @@ impl Receiver {
             handed: SlotMap::default(),
             to_answer: Vec::new(),
             // About a quarter of a core at most goes to handshakes.
-            handshakes: Budget::new(2000, 2000),
-            refusals: Budget::new(5000, 1000),
+            handshakes: Shares::new(2000),
+            refusals: Shares::new(5000),
             warnings: Budget::one_in(Duration::from_secs(10), 8),
             sweep_at: Mono::NEVER,
         }

@@ -1,0 +1,79 @@
+//! Sessions end with the grant or the key that they rest on.
+
+use tessa_trust::folder::Folder;
+use tessa_trust::{CHANGEOVER, Credentials, Validity};
+
+use super::*;
+
+/// The signer of a host of `member` whose grant lasts for `time`.
+fn granted(net: &Net, member: IsdAs, time: Duration) -> Signer {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::scratch(dir.path());
+    let key = folder.keep_host_key().unwrap();
+    folder.save_trc(net.domain.trc()).unwrap();
+    folder.save_chain(net.domain.signer(member).chain()).unwrap();
+    let time = Validity { from: net.now.wall, until: net.now.wall + time };
+    let grants = net.domain.credentials(member).grant(key.public(), HOST.ip(), time).unwrap();
+    folder.save_grants(&grants).unwrap();
+    Credentials::load(dir.path()).unwrap().signer(&net.trust, net.now.wall)
+}
+
+/// Sends a payment from Alice to Bob every 2 ms.
+fn stream(net: &mut Net, time: Duration) -> Vec<u64> {
+    let send = |_| (net.send(ALICE, BOB, 256, SECOND), net.run(ms(2))).0;
+    (0..time.as_millis() / 2).map(send).collect()
+}
+
+/// Nothing was delivered after `end`, and every sender knows what became of its message.
+#[track_caller]
+fn assert_ended_at(net: &mut Net, tags: &[u64], end: Mono) {
+    net.run(2 * SECOND);
+    let acknowledged =
+        tags.iter().filter(|&&tag| net.outcome(tag) == Outcome::Acknowledged).count();
+    assert!(!tags.iter().any(|&tag| matches!(net.outcome(tag), Outcome::Unknown(_))));
+    let received = &net.host(BOB).received;
+    let last = received.last().unwrap().0;
+    assert!(end - ms(10) <= last && last <= end + ONE_WAY + ms(1), "{last:?} against {end:?}");
+    assert_eq!(received.len(), acknowledged);
+}
+
+#[test]
+fn a_session_ends_with_the_grant_of_either_host() {
+    for member in [ALICE, BOB] {
+        let mut net = Net::new(&[ALICE, BOB]);
+        net.start_as(granted(&net, member, SECOND));
+        let tags = stream(&mut net, 2 * SECOND);
+        assert_ended_at(&mut net, &tags, START.mono + SECOND);
+    }
+}
+
+#[test]
+fn a_session_ends_when_either_members_key_loses_trust() {
+    for up_to_date in [ALICE, BOB] {
+        let mut net = Net::new(&[ALICE, BOB]);
+        let mut tags = stream(&mut net, SECOND);
+        let now = net.now;
+        net.domain.roll_over(Duration::ZERO, true, now.wall).unwrap();
+        net.domain.add_to(&mut net.trust, now.wall).unwrap();
+        let signer = net.domain.signer(up_to_date);
+        net.host(up_to_date).engine.set_signer(signer, now);
+        tags.extend(stream(&mut net, CHANGEOVER + SECOND));
+        assert_ended_at(&mut net, &tags, now.mono + CHANGEOVER);
+    }
+}
+
+#[test]
+fn a_flow_carries_on_without_a_loss_under_a_renewed_grant() {
+    for member in [ALICE, BOB] {
+        let mut net = Net::new(&[ALICE, BOB]);
+        net.start_as(granted(&net, member, SECOND));
+        let mut tags = stream(&mut net, ms(500));
+        let (renewed, now) = (granted(&net, member, 60 * SECOND), net.now);
+        net.host(member).engine.set_signer(renewed, now);
+        tags.extend(stream(&mut net, 2 * SECOND));
+        net.run(ms(100));
+        assert!(tags.iter().all(|&tag| net.outcome(tag) == Outcome::Acknowledged));
+        assert_eq!(net.host(BOB).received.len(), tags.len());
+        assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 2);
+    }
+}

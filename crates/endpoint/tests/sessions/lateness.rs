@@ -1,0 +1,69 @@
+//! A message is never handed over later than 2 s after its sender's deadline.
+
+use tessa_endpoint::{MAX_LABEL, MAX_LATENESS, MAX_MESSAGE};
+
+use super::*;
+
+#[test]
+fn a_packet_that_a_link_held_back_is_not_delivered_late_whatever_the_wall_clocks_say() {
+    let cases = [100, 1400, 3000, 10_000].into_iter().flat_map(|it| [(it, ALICE), (it, BOB)]);
+    for ((held_ms, ahead), len) in cases.flat_map(|it| [(it, 0), (it, 256), (it, 5000)]) {
+        let mut net = Net::pair();
+        net.host(ahead).skew = 600 * SECOND;
+        net.host(ALICE).held = Some(Vec::new());
+        let (tag, deadline) = (net.send(ALICE, BOB, len, SECOND), net.now.mono + SECOND);
+        net.run(ms(held_ms));
+        net.release(ALICE);
+        net.run(2 * SECOND);
+        assert_eq!(net.outcome(tag) == Outcome::Acknowledged, held_ms < 1000);
+        assert_eq!(net.settled[&tag].1.safe_from(), deadline + MAX_LATENESS);
+        let received = &net.host(BOB).received;
+        assert_eq!(received.len(), usize::from(held_ms < 1500), "held for {held_ms} ms");
+        assert!(received.iter().all(|(at, it)| *at <= it.limit && it.limit <= deadline + SECOND));
+    }
+}
+
+#[test]
+fn a_message_that_waited_for_a_stalled_application_is_not_delivered_late() {
+    let mut net = Net::pair();
+    net.host(BOB).application = Application::Stalls;
+    let (late, patient) = (net.send(ALICE, BOB, 1, SECOND), net.send(ALICE, BOB, 2, 9 * SECOND));
+    net.run(3 * SECOND);
+    net.host(BOB).application = Application::Acknowledges;
+    net.run(SECOND);
+    assert_eq!(net.outcome(late), Outcome::Unknown(Unknown::TimedOut));
+    assert_eq!(net.outcome(patient), Outcome::Acknowledged);
+    let (now, bob) = (net.now, net.host(BOB));
+    assert_eq!(bob.received.iter().map(|(_, it)| it.body.len()).collect::<Vec<_>>(), [2]);
+    assert_eq!(bob.engine.status(now).inbox_bytes, 0);
+}
+
+#[test]
+fn a_welcome_that_was_held_back_costs_a_round_trip_and_no_message() {
+    let mut net = Net::new(&[ALICE, BOB]);
+    net.host(BOB).held = Some(Vec::new());
+    let tag = net.send(ALICE, BOB, 256, 5 * SECOND);
+    net.run(4 * SECOND);
+    net.release(BOB);
+    net.run(ms(100));
+    assert_eq!(net.outcome(tag), Outcome::Acknowledged);
+    assert_eq!(net.host(BOB).received.len(), 1);
+}
+
+#[test]
+fn a_delivery_tells_its_label_and_its_networks() {
+    let mut net = Net::pair();
+    for (label, len) in [(0, 0), (5, 0), (5, 256), (MAX_LABEL, MAX_MESSAGE)] {
+        let (label, body) = (vec![1; label], vec![2; len]);
+        let submission = Submission::new(0, address(BOB), body.clone());
+        net.submit(ALICE, Submission { label: label.clone().into(), ..submission });
+        net.run(2 * SECOND);
+        let (_, it) = net.host(BOB).received.pop().unwrap();
+        assert!(it.label == label && it.body == body);
+        assert_eq!(it.networks[..], [ALICE, HUB, BOB]);
+    }
+    let label = vec![1; MAX_LABEL + 1].into();
+    let tag = net.submit(ALICE, Submission { label, ..Submission::new(0, address(BOB), "") });
+    net.run(ms(2));
+    assert_eq!(net.outcome(tag), Outcome::NotSent(NotSent::LabelTooLarge(MAX_LABEL + 1)));
+}
