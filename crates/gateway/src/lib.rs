@@ -1,3 +1,11 @@
-//! Ways in for programs that do not link the endpoint library.
+//! Ways in for programs that do not link the endpoint library: an HTTP [`Gateway`] for messages,
+//! and a [`tunnel`] for TCP.
 
+mod http;
+mod meter;
 pub mod tunnel;
+
+pub use http::{Application, Audit, BadUrl, Gateway, Options, Token};
+
+/// The pause after a failed accept, which mostly means that descriptors have run out.
+const ACCEPT_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);

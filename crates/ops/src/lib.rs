@@ -12,6 +12,7 @@ pub use memory::{Trimmer, map_large_blocks};
 pub use snapshot::{Snapshot, metric_sum};
 pub use version::Build;
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tracing::level_filters::LevelFilter;
 
 /// Sends this process's logs to standard error, one JSON object a line.
@@ -27,4 +28,11 @@ pub fn init_logs() {
         .init();
     let Build { version, commit } = Build::this();
     tracing::info!(version, commit, "starting");
+}
+
+/// Lets this process open as many files as it may, and returns that number.
+pub fn raise_file_limit() -> std::io::Result<usize> {
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
+    Ok(most.try_into().unwrap_or(usize::MAX))
 }

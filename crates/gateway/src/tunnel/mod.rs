@@ -9,22 +9,23 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use socket2::SockRef;
-use tessa_endpoint::{Address, Endpoint, HostError, SendError};
+use tessa_endpoint::{Address, Endpoint, Host, HostError, SendError};
 use tessa_ops::Snapshot;
 use tokio::net::TcpListener;
 
 use self::switch::Switch;
-
-/// The pause after a failed accept, which mostly means that descriptors have run out.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+use crate::ACCEPT_PAUSE;
+use crate::meter::{self, Meter, Outcome};
 
 /// One end of a tunnel.
 pub struct Tunnel {
+    host: Host,
     endpoint: Endpoint,
+    sent: Meter,
     counts: Counts,
 }
 
@@ -56,9 +57,9 @@ impl Listener {
 }
 
 impl Tunnel {
-    /// A tunnel's end at `endpoint`, whose `allow` list says who may use it.
-    pub fn new(endpoint: Endpoint) -> Arc<Tunnel> {
-        Arc::new(Tunnel { endpoint, counts: Counts::default() })
+    /// A tunnel's end at `endpoint`, one of `host`'s, whose `allow` list says who may use it.
+    pub fn new(host: Host, endpoint: Endpoint) -> Arc<Tunnel> {
+        Arc::new(Tunnel { host, endpoint, sent: Meter::default(), counts: Counts::default() })
     }
 
     /// Its endpoint.
@@ -109,7 +110,7 @@ impl Tunnel {
 
     /// Its metrics and alarms.
     pub async fn snapshot(&self) -> Snapshot {
-        let (mut snapshot, counts) = (Snapshot::default(), &self.counts);
+        let (mut snapshot, counts) = (meter::snapshot(&self.host, &self.sent).await, &self.counts);
         snapshot.gauge("tessa_tunnel_connections", &[], counts.open.load(Relaxed) as f64);
         for (end, count) in [("completed", &counts.completed), ("reset", &counts.reset)] {
             snapshot.counter("tessa_tunnel_ended_total", &[("end", end)], count.load(Relaxed));
@@ -125,6 +126,9 @@ impl Tunnel {
     }
 
     async fn send(&self, to: Address, frame: Bytes, timeout: Duration) -> Result<(), SendError> {
-        self.endpoint.send_within(to, frame, timeout).await.map(drop)
+        let began = Instant::now();
+        let result = self.endpoint.send_within(to, frame, timeout).await;
+        self.sent.record(Outcome::of(&result), began.elapsed());
+        result.map(drop)
     }
 }

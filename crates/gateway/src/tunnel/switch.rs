@@ -81,6 +81,7 @@ impl Switch {
             self.ended(name, result);
         }
         let _ = timeout(FAREWELL, self.resets.join_all()).await;
+        let _ = timeout(FAREWELL, self.tunnel.endpoint.close()).await;
         Ok(())
     }
 

@@ -17,10 +17,12 @@ pub struct HostArgs {
 }
 
 impl HostArgs {
+    pub fn host(&self) -> Result<Host> {
+        Ok(Host::open_with(&self.net, HostOptions { bind: self.bind, ..Default::default() })?)
+    }
+
     pub async fn endpoint(&self, options: EndpointOptions) -> Result<Endpoint> {
-        let host =
-            Host::open_with(&self.net, HostOptions { bind: self.bind, ..Default::default() })?;
-        Ok(host.endpoint(options).await?)
+        Ok(self.host()?.endpoint(options).await?)
     }
 }
 

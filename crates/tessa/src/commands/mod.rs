@@ -10,6 +10,7 @@ macro_rules! say {
 
 mod control;
 mod doctor;
+mod gateway;
 mod host;
 mod lab;
 mod lookup;
@@ -48,6 +49,8 @@ pub enum Command {
     Send(send::Args),
     /// Receive messages.
     Recv(recv::Args),
+    /// Send and receive messages over HTTP.
+    Gateway(gateway::Args),
     /// Carry TCP between members.
     Tunnel(tunnel::Args),
 }
@@ -66,6 +69,7 @@ impl Command {
             Command::Router(args) => router::run(args),
             Command::Send(args) => send::run(args),
             Command::Recv(args) => recv::run(args),
+            Command::Gateway(args) => gateway::run(args),
             Command::Tunnel(args) => tunnel::run(args),
         }
     }

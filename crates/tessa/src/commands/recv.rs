@@ -4,16 +4,14 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tessa_clock::Clock;
-use tessa_endpoint::{EndpointOptions, IsdAs};
+use tessa_endpoint::{Endpoint, EndpointOptions, IsdAs, Message};
 
 use super::host::{HostArgs, block_on};
 
-/// How long to stay after the last message, in case its acknowledgement is lost.
-const LINGER: Duration = Duration::from_millis(700);
 /// How much of a message its line shows.
 const PREVIEW_BYTES: usize = 60;
 
@@ -41,23 +39,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let options = EndpointOptions { allow: args.allow, ..Default::default() };
         let endpoint = args.host.endpoint(options).await?;
         writeln!(io::stdout(), "{}", endpoint.address())?;
-        let mut file_number = 0;
-        for _ in 0..args.count.unwrap_or(u64::MAX) {
-            let pending = endpoint.recv_pending().await?;
-            let (from, body) = (pending.message.from, &pending.message.body);
-            let shown = match &args.out {
-                Some(folder) => save(folder, &mut file_number, body)
-                    .with_context(|| format!("cannot save a message in {}", folder.display()))?
-                    .display()
-                    .to_string(),
-                None => preview(body),
-            };
-            writeln!(io::stdout(), "{from} {} bytes {shown}", body.len())?;
-            pending.acknowledge();
-        }
-        tokio::time::sleep(LINGER).await;
-        Ok(ExitCode::SUCCESS)
+        let result = receive(&endpoint, args.out.as_deref(), args.count).await;
+        endpoint.close().await;
+        result.map(|()| ExitCode::SUCCESS)
     })
+}
+
+async fn receive(endpoint: &Endpoint, out: Option<&Path>, count: Option<u64>) -> Result<()> {
+    let (mut received, mut file_number) = (0, 0);
+    while Some(received) != count {
+        let pending = endpoint.recv_pending().await?;
+        let message = &pending.message;
+        let shown = match out {
+            Some(folder) => save(folder, &mut file_number, message)
+                .with_context(|| format!("cannot save a message in {}", folder.display()))?
+                .map(|path| path.display().to_string()),
+            None => Some(preview(&message.body)),
+        };
+        let Some(shown) = shown else {
+            pending.decline();
+            continue;
+        };
+        writeln!(io::stdout(), "{} {} bytes {shown}", message.from, message.body.len())?;
+        pending.acknowledge();
+        received += 1;
+    }
+    Ok(())
 }
 
 /// The start of a message, quoted and escaped, so that it cannot break the line or the terminal.
@@ -66,13 +73,14 @@ fn preview(body: &[u8]) -> String {
     format!("{:?}{}", String::from_utf8_lossy(shown), if rest.is_empty() { "" } else { "…" })
 }
 
-/// Writes `body` to a file that appears whole, and replaces none.
+/// Writes a message to a file that appears whole, and replaces none. If the disk is so slow that
+/// its sender has given it up meanwhile, no file appears.
 ///
 /// Its name is the time in nanoseconds. A count would have to be kept somewhere, and would start
 /// again once the folder was emptied or restored.
-fn save(folder: &Path, number: &mut u64, body: &[u8]) -> io::Result<PathBuf> {
+fn save(folder: &Path, number: &mut u64, message: &Message) -> io::Result<Option<PathBuf>> {
     let draft = folder.join(format!(".draft-{}", std::process::id()));
-    let saved = publish(&draft, folder, number, body);
+    let saved = publish(&draft, folder, number, message);
     let removed = fs::remove_file(&draft);
     let path = saved?;
     removed?;
@@ -80,18 +88,24 @@ fn save(folder: &Path, number: &mut u64, body: &[u8]) -> io::Result<PathBuf> {
     Ok(path)
 }
 
-fn publish(draft: &Path, folder: &Path, number: &mut u64, body: &[u8]) -> io::Result<PathBuf> {
+fn publish(
+    draft: &Path,
+    folder: &Path,
+    number: &mut u64,
+    message: &Message,
+) -> io::Result<Option<PathBuf>> {
     // A draft left by a crash may still be linked to a saved message, and must not be written to.
     let _ = fs::remove_file(draft);
     let mut file = File::create_new(draft)?;
-    file.write_all(body)?;
+    file.write_all(&message.body)?;
     file.sync_all()?;
-    loop {
+    while Instant::now() <= message.limit {
         *number = (*number + 1).max(Clock::system().now().wall.0);
         let path = folder.join(number.to_string());
         match fs::hard_link(draft, &path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            linked => return linked.map(|()| path),
+            linked => return linked.map(|()| Some(path)),
         }
     }
+    Ok(None)
 }

@@ -7,7 +7,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tessa_endpoint::{Address, EndpointOptions, MAX_MESSAGE, SendError};
+use humantime::format_rfc3339_millis;
+use tessa_endpoint::{Address, EndpointOptions, MAX_MESSAGE, SendError, SharedPath, Unsettled};
 
 use super::host::{HostArgs, block_on};
 use super::lookup::read_policy;
@@ -56,24 +57,26 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let timeout =
                 Duration::from_secs(args.timeout.map_or(5 + (len as u64 >> 20), u64::from));
             match endpoint.send_within(args.address, body, timeout).await {
-                Ok(acknowledged) => {
-                    let paths: Vec<_> =
-                        acknowledged.paths.iter().map(|it| it.to_string()).collect();
-                    let paths = paths.join("; ");
-                    say!("{name}: acknowledged, {len} bytes over {paths}");
-                }
-                Err(error) => {
+                Ok(it) => say!("{name}: acknowledged, {len} bytes over {}", listed(&it.paths)),
+                Err(error @ SendError::NotSent(_)) => {
                     eprintln!("{name}: {error}");
-                    code = code.max(if matches!(error, SendError::NotSent(_)) {
-                        NOT_SENT
-                    } else {
-                        UNKNOWN
-                    });
+                    code = code.max(NOT_SENT);
+                }
+                Err(SendError::Unknown(Unsettled { why, safe_from, paths })) => {
+                    let (after, paths) = (format_rfc3339_millis(safe_from), listed(&paths));
+                    eprintln!(
+                        "{name}: outcome unknown: {why}; ask the receiver after {after}; sent over {paths}"
+                    );
+                    code = UNKNOWN;
                 }
             }
         }
         Ok(ExitCode::from(code))
     })
+}
+
+fn listed(paths: &[SharedPath]) -> String {
+    paths.iter().map(|path| path.to_string()).collect::<Vec<_>>().join("; ")
 }
 
 fn check(file: &Path) -> Result<()> {

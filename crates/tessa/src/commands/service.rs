@@ -1,12 +1,11 @@
-//! What the commands that serve local programs share: `gateway` and `tunnel`.
+//! What the commands that serve local programs share.
 
-use std::fmt::Display;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tessa_endpoint::Endpoint;
+use tessa_endpoint::{Endpoint, EndpointOptions, Host, IsdAs};
 use tessa_ops::Snapshot;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -17,20 +16,28 @@ use super::lookup::read_policy;
 #[derive(clap::Args)]
 pub struct ServiceArgs {
     #[command(flatten)]
-    pub host: HostArgs,
+    host: HostArgs,
     /// Send only over paths that this policy allows. SIGHUP reads it again.
     #[arg(long, value_name = "FILE")]
-    pub policy: Option<PathBuf>,
+    policy: Option<PathBuf>,
     /// Serve /metrics, /health and /status there, and print the address last.
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
 }
 
 impl ServiceArgs {
+    /// Opens an endpoint that admits the members in `allow`.
+    pub async fn open(&self, allow: Vec<IsdAs>) -> Result<(Host, Endpoint)> {
+        let (policy, host) = (read_policy(self.policy.as_deref())?, self.host.host()?);
+        let endpoint =
+            host.endpoint(EndpointOptions { policy, allow, ..Default::default() }).await?;
+        Ok((host, endpoint))
+    }
+
     /// Starts the operator's pages, and then prints `addresses` and theirs, one a line.
     pub fn announce(
         &self,
-        addresses: &[&dyn Display],
+        addresses: &[String],
         snapshot: impl AsyncFn() -> Snapshot + Send + 'static,
     ) -> Result<()> {
         let runtime = Handle::current();
@@ -39,7 +46,7 @@ impl ServiceArgs {
                 .with_context(|| format!("cannot listen on {addr}"))
         });
         let pages = pages.transpose()?.map(|addr| addr.to_string());
-        let lines = addresses.iter().map(|address| address.to_string()).chain(pages);
+        let lines = addresses.iter().cloned().chain(pages);
         Ok(io::stdout().write_all(lines.map(|line| line + "\n").collect::<String>().as_bytes())?)
     }
 

@@ -4,12 +4,11 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tessa_endpoint::{Address, EndpointOptions, IsdAs};
+use tessa_endpoint::{Address, IsdAs};
 use tessa_gateway::tunnel::{Listener, Tunnel};
 use tokio::net::lookup_host;
 
 use super::host::block_on;
-use super::lookup::read_policy;
 use super::service::{ServiceArgs, Signals};
 
 #[derive(clap::Args)]
@@ -45,6 +44,7 @@ enum Side {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     tessa_ops::init_logs();
+    tessa_ops::raise_file_limit()?;
     block_on(async {
         let (Side::Serve { common, .. } | Side::Connect { common, .. }) = &args.side;
         let signals = Signals::catch()?;
@@ -52,9 +52,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Side::Serve { allow, .. } => allow.clone(),
             Side::Connect { address, .. } => vec![address.isd_as],
         };
-        let policy = read_policy(common.policy.as_deref())?;
-        let options = EndpointOptions { policy, allow, ..Default::default() };
-        let tunnel = Tunnel::new(common.host.endpoint(options).await?);
+        let (host, endpoint) = common.open(allow).await?;
+        let tunnel = Tunnel::new(host, endpoint);
         let watched = Arc::clone(&tunnel);
         let snapshot = async move || watched.snapshot().await;
         let stop = signals.until_stop(|| common.reload_policy(tunnel.endpoint()));
@@ -62,13 +61,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Side::Serve { to, .. } => {
                 let _ =
                     lookup_host(to).await.with_context(|| format!("--to {to} is no HOST:PORT"))?;
-                common.announce(&[&tunnel.endpoint().address()], snapshot)?;
+                common.announce(&[tunnel.endpoint().address().to_string()], snapshot)?;
                 tunnel.serve(to.clone(), stop).await?;
             }
             Side::Connect { address, listen, .. } => {
                 let listener = Listener::bind(listen).await;
                 let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
-                common.announce(&[&listener.local_addr()?], snapshot)?;
+                common.announce(&[listener.local_addr()?.to_string()], snapshot)?;
                 tunnel.connect(*address, listener, stop).await?;
             }
         }

@@ -6,6 +6,7 @@ mod ceremony;
 mod doctor;
 mod every_path;
 mod faults;
+mod gateway;
 mod grants;
 mod harness;
 mod joining;

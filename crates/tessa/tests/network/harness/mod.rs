@@ -1,5 +1,6 @@
 //! Starting labs and driving the command line from tests.
 
+pub mod http;
 mod lab;
 mod process;
 mod turn;

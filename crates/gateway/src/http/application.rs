@@ -1,0 +1,220 @@
+//! Connections to the application that receives.
+
+use std::collections::VecDeque;
+use std::io;
+use std::str::FromStr;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::client::conn::http1::{Builder, SendRequest};
+use hyper::header::{HOST, HeaderValue};
+use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::gate::Gate;
+
+/// How long a connection is kept for another message. Servers close theirs after 2 s or more
+/// (gunicorn; Apache and Node after 5 s), and a POST that meets such a close ends as unknown.
+pub(super) const KEEP_IDLE: Duration = Duration::from_secs(1);
+/// The most of a reply's body that is read for the sake of keeping its connection.
+const MAX_REPLY_BYTES: usize = 64 << 10;
+/// How long a health check tries to reach an application that was down.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The HTTP server that messages are delivered to. Parse its URL.
+pub struct Application {
+    /// As `HOST:PORT`.
+    server: String,
+    host_header: HeaderValue,
+    path: Uri,
+    /// Oldest first.
+    idle: Mutex<VecDeque<(Instant, Connection)>>,
+    /// Why the last attempt to connect failed, if it did.
+    failure: Mutex<Option<String>>,
+}
+
+/// A URL that messages cannot be delivered to.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; give one such as http://127.0.0.1:8080/payments")]
+pub struct BadUrl(&'static str);
+
+/// Dropping it closes it.
+struct Connection {
+    sender: SendRequest<Full<Bytes>>,
+    gate: Gate,
+    _task: JoinSet<hyper::Result<()>>,
+}
+
+/// The application's answer.
+pub(super) struct Answer {
+    pub status: StatusCode,
+    body: Incoming,
+    connection: Connection,
+}
+
+/// Why there is no answer.
+pub(super) enum Failure {
+    /// No byte of the message was written.
+    Unseen(String),
+    Unanswered(String),
+}
+
+impl FromStr for Application {
+    type Err = BadUrl;
+
+    fn from_str(text: &str) -> Result<Application, BadUrl> {
+        let url: Uri = text.parse().map_err(|_| BadUrl("it is no URL"))?;
+        let authority = match (url.scheme_str(), url.authority()) {
+            (Some("http"), Some(authority)) if !authority.host().is_empty() => authority,
+            (Some("https"), _) => return Err(BadUrl("the gateway speaks no TLS")),
+            _ => return Err(BadUrl("it does not start with http:// and a host")),
+        };
+        let port = match authority.as_str().strip_prefix(authority.host()) {
+            Some("") => 80,
+            Some(_) => authority.port_u16().ok_or(BadUrl("its port is no number up to 65535"))?,
+            None => return Err(BadUrl("it holds a user or a password")),
+        };
+        let query = url.query().map_or(String::new(), |query| format!("?{query}"));
+        Ok(Application {
+            server: format!("{}:{port}", authority.host()),
+            host_header: authority.as_str().parse().map_err(|_| BadUrl("its host is no name"))?,
+            path: format!("{}{query}", url.path())
+                .parse()
+                .map_err(|_| BadUrl("its path is bad"))?,
+            idle: Mutex::default(),
+            failure: Mutex::default(),
+        })
+    }
+}
+
+impl Application {
+    /// POSTs a message once, and writes none of it after `limit`.
+    pub(super) async fn post(
+        &self,
+        headers: HeaderMap,
+        body: Bytes,
+        limit: Instant,
+    ) -> Result<Answer, Failure> {
+        let mut request = Request::new(Full::new(body));
+        (*request.method_mut(), *request.uri_mut()) = (Method::POST, self.path.clone());
+        *request.headers_mut() = headers;
+        request.headers_mut().insert(HOST, self.host_header.clone());
+        loop {
+            if Instant::now() >= limit {
+                return Err(Failure::Unseen(
+                    "its time ran out before the application was free".into(),
+                ));
+            }
+            let kept = lock(&self.idle).pop_back().filter(|(since, _)| since.elapsed() < KEEP_IDLE);
+            let is_new = kept.is_none();
+            let mut connection = match kept {
+                Some((_, connection)) => connection,
+                None => self.connect(limit).await.map_err(Failure::Unseen)?,
+            };
+            connection.gate.open_until(limit);
+            let mut error =
+                match timeout_at(limit, connection.sender.try_send_request(request)).await {
+                    Ok(Ok(reply)) => {
+                        return Ok(Answer {
+                            status: reply.status(),
+                            body: reply.into_body(),
+                            connection,
+                        });
+                    }
+                    Ok(Err(error)) => error,
+                    Err(_) => {
+                        return Err(Failure::Unanswered(
+                            "the application did not answer in time".into(),
+                        ));
+                    }
+                };
+            // The request comes back only if none of it was written.
+            let (unwritten, why) = (error.take_message(), error.into_error());
+            let why = format!("the application gave no answer: {why}");
+            request = match unwritten {
+                Some(_) if is_new => return Err(Failure::Unseen(why)),
+                Some(request) => request,
+                None => return Err(Failure::Unanswered(why)),
+            };
+        }
+    }
+
+    /// Reads the rest of an answer, and keeps its connection for the next message.
+    pub(super) async fn finish(&self, Answer { body, mut connection, .. }: Answer) {
+        let rest = async {
+            Limited::new(body, MAX_REPLY_BYTES).collect().await.ok()?;
+            connection.sender.ready().await.ok()
+        };
+        if let Ok(Some(())) = timeout(KEEP_IDLE, rest).await {
+            lock(&self.idle).push_back((Instant::now(), connection));
+        }
+    }
+
+    /// Closes the connections that have been idle for too long.
+    pub(super) fn tidy(&self) {
+        lock(&self.idle).retain(|(since, _)| since.elapsed() < KEEP_IDLE);
+    }
+
+    /// Why it cannot be reached. It is tried again here, so that the alarm ends without a message.
+    pub(super) async fn trouble(&self) -> Option<String> {
+        lock(&self.failure).as_ref()?;
+        self.connect(Instant::now() + CHECK_TIMEOUT).await.err()
+    }
+
+    async fn connect(&self, limit: Instant) -> Result<Connection, String> {
+        let connecting = async {
+            let socket = timeout_at(limit, TcpStream::connect(&self.server)).await??;
+            socket.set_nodelay(true)?;
+            // Bytes that the kernel still holds when a message is given up must not arrive later.
+            socket.set_zero_linger()?;
+            let (gate, socket) = Gate::before(socket);
+            let (sender, task) = (Builder::new().title_case_headers(true))
+                .handshake(TokioIo::new(socket))
+                .await
+                .map_err(io::Error::other)?;
+            io::Result::Ok(Connection { sender, gate, _task: JoinSet::from_iter([task]) })
+        };
+        let result = (connecting.await).map_err(|error| {
+            format!("the application at {} cannot be reached: {error}", self.server)
+        });
+        *lock(&self.failure) = result.as_ref().err().cloned();
+        result
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the application's state")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urls_are_read_or_refused_with_a_cause() {
+        for (url, server, path) in [
+            ("http://localhost", "localhost:80", "/"),
+            ("http://[::1]:81?a=b", "[::1]:81", "/?a=b"),
+            ("HTTP://127.0.0.1:8080/in/", "127.0.0.1:8080", "/in/"),
+        ] {
+            let application: Application = url.parse().unwrap();
+            assert_eq!((&*application.server, &*application.path.to_string()), (server, path));
+        }
+        for (url, words) in [
+            ("https://localhost/", "TLS"),
+            ("localhost:80", "http://"),
+            ("http://me:secret@localhost/", "password"),
+            ("http://localhost:99999/", "port"),
+            ("a b", "no URL"),
+        ] {
+            let error = url.parse::<Application>().err().unwrap().to_string();
+            assert!(error.contains(words), "{url}: {error}");
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Hands each message that arrives to the application, and tells its sender what came of that.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
+use tessa_endpoint::{HostError, IsdAs, Message, Pending};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
+
+use super::application::{Answer, Failure, KEEP_IDLE};
+use super::audit::{Direction, Record};
+use super::label::Label;
+use super::send::Verdict;
+use super::{Application, Gateway};
+use crate::meter::Outcome;
+
+/// The most POSTs to the application at once. Further messages wait, and are declined if their time
+/// runs out. The endpoint's inbox bounds those.
+pub(super) const MAX_POSTS: usize = 1024;
+/// The most of them from one member, which also has no more than that waiting ahead of others'.
+const MAX_POSTS_A_MEMBER: usize = MAX_POSTS / 4;
+
+const FROM: HeaderName = HeaderName::from_static("tessa-from");
+const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
+
+/// A member's share of the POSTs, and all of them.
+type Slots = [Arc<Semaphore>; 2];
+
+/// Delivers until the endpoint stops receiving, and until every delivery has ended.
+pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
+    let (mut tasks, posts) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_POSTS)));
+    let mut shares = HashMap::<IsdAs, Arc<Semaphore>>::new();
+    let mut tidying = interval(KEEP_IDLE);
+    tidying.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let end = loop {
+        let pending = tokio::select! {
+            pending = gateway.endpoint.recv_pending() => pending,
+            _ = tidying.tick() => {
+                gateway.options.application.iter().for_each(Application::tidy);
+                shares.retain(|_, share| Arc::strong_count(share) > 1);
+                continue;
+            }
+        };
+        let pending = match pending {
+            Ok(pending) => pending,
+            Err(end) => break end,
+        };
+        while tasks.try_join_next().is_some() {}
+        let share = shares.entry(pending.message.from.isd_as);
+        let share = share.or_insert_with(|| Arc::new(Semaphore::new(MAX_POSTS_A_MEMBER)));
+        tasks.spawn(one(Arc::clone(&gateway), pending, [Arc::clone(share), Arc::clone(&posts)]));
+    };
+    while tasks.join_next().await.is_some() {}
+    if end == HostError::Closed { Ok(()) } else { Err(end) }
+}
+
+async fn one(gateway: Arc<Gateway>, pending: Pending, slots: Slots) {
+    let (began, message) = (Instant::now(), &pending.message);
+    let (limit, label) = (Instant::from_std(message.limit), Label::parse(&message.label));
+    let application = gateway.options.application.as_ref();
+    let (mut answer, mut _permits) = (None, None);
+    let attempt = async {
+        let outcome = async {
+            let unseen = |why: &str| Failure::Unseen(why.to_owned());
+            let application =
+                application.ok_or_else(|| unseen("the gateway has no --deliver-to"))?;
+            let label = label.as_ref().map_err(|why| unseen(why))?;
+            let turn = async { (slots[0].acquire().await, slots[1].acquire().await) };
+            _permits = timeout_at(limit, turn).await.ok();
+            application.post(headers(message, label), message.body.clone(), limit).await
+        };
+        let outcome = outcome.await;
+        let verdict = verdict(message, &outcome);
+        answer = outcome.ok();
+        verdict
+    };
+    let verdict = match &gateway.options.audit {
+        None => attempt.await,
+        Some(audit) => {
+            let (to, label) = (gateway.endpoint.address(), label.clone().unwrap_or_default());
+            let unsettled = came_by(message, Verdict::new(Outcome::Unknown, None));
+            let (from, body) = (message.from, &message.body);
+            let record = Record::new(Direction::Received, from, &[to], &label, body, unsettled);
+            audit.around(record, limit, attempt).await
+        }
+    };
+    gateway.received.record(verdict.outcome, began.elapsed());
+    if let Some(reason) = verdict.reason {
+        tracing::warn!(from = %message.from, reason, "a message was not acknowledged");
+    }
+    match verdict.outcome {
+        Outcome::Acknowledged => drop(pending.acknowledge()),
+        Outcome::NotSent => pending.decline(),
+        Outcome::Unknown => drop(pending),
+    }
+    if let Some((application, answer)) = application.zip(answer) {
+        application.finish(answer).await;
+    }
+}
+
+fn headers(message: &Message, label: &Label) -> HeaderMap {
+    let left = message.limit.saturating_duration_since(std::time::Instant::now());
+    let deadline = humantime::format_rfc3339_millis(SystemTime::now() + left);
+    let text = |text: String| HeaderValue::try_from(text).expect("addresses and times are ASCII");
+    let ours = [(FROM, text(message.from.to_string())), (DEADLINE, text(deadline.to_string()))];
+    ours.into_iter().chain(label.headers()).collect()
+}
+
+/// Any answer but a 2xx is "unknown": the application has seen the message, and may have acted.
+fn verdict(message: &Message, outcome: &Result<Answer, Failure>) -> Verdict {
+    let (outcome, reason) = match outcome {
+        Ok(answer) if answer.status.is_success() => (Outcome::Acknowledged, None),
+        Ok(answer) => {
+            (Outcome::Unknown, Some(format!("the application answered {}", answer.status)))
+        }
+        Err(Failure::Unanswered(why)) => (Outcome::Unknown, Some(why.clone())),
+        Err(Failure::Unseen(why)) => (Outcome::NotSent, Some(why.clone())),
+    };
+    came_by(message, Verdict::new(outcome, reason))
+}
+
+fn came_by(message: &Message, verdict: Verdict) -> Verdict {
+    Verdict { networks: message.networks.to_vec(), ..verdict }
+}

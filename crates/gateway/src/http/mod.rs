@@ -1,0 +1,134 @@
+//! Messages over HTTP.
+//!
+//! ```text
+//! client ──POST──▶ server ─▶ request ─▶ send ══ Tessa ══▶ deliver ─▶ application ──POST──▶ receiver
+//!                                        │                   │
+//!                                        └────── audit ──────┘
+//! ```
+
+mod application;
+mod audit;
+mod deliver;
+mod gate;
+mod guard;
+mod label;
+mod request;
+mod send;
+mod server;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tessa_endpoint::{Endpoint, Host, HostError};
+use tessa_ops::Snapshot;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+pub use self::application::{Application, BadUrl};
+pub use self::audit::Audit;
+pub use self::guard::Token;
+use crate::meter::{self, Meter};
+
+/// The most bytes of messages to send that are held at once, as in a host. Past it: "not sent".
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// The most clients' connections: enough for 50,000 messages a second over round trips of 300 ms.
+const MAX_CLIENTS: usize = 16_384;
+/// Descriptors that are kept for the host, the audit file and the operator's pages.
+const OWN_FILES: usize = 128;
+
+/// How a gateway is set up.
+#[derive(Default)]
+pub struct Options {
+    /// Who gets the messages that arrive. Without one, they are declined.
+    pub application: Option<Application>,
+    /// What clients must show. Without one, the listener must be on loopback.
+    pub token: Option<Token>,
+    /// Where each message is recorded.
+    pub audit: Option<Audit>,
+}
+
+/// Sends what local programs POST, and POSTs what arrives.
+pub struct Gateway {
+    host: Host,
+    endpoint: Endpoint,
+    options: Options,
+    room: Arc<Semaphore>,
+    sent: Meter,
+    received: Meter,
+    bad_requests: AtomicU64,
+    server: server::State,
+}
+
+impl Gateway {
+    /// A gateway at `endpoint`, which is one of `host`'s.
+    pub fn new(host: Host, endpoint: Endpoint, options: Options) -> Arc<Gateway> {
+        Arc::new(Gateway {
+            host,
+            endpoint,
+            options,
+            room: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
+            sent: Meter::default(),
+            received: Meter::default(),
+            bad_requests: AtomicU64::new(0),
+            server: server::State::default(),
+        })
+    }
+
+    /// Its endpoint.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Opens the audit file again, as after it was rotated.
+    pub fn reopen_audit(&self) {
+        self.options.audit.iter().for_each(Audit::reopen);
+    }
+
+    /// Serves until `stop`, and then finishes what is under way. The process may open `max_files`.
+    pub async fn run(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        max_files: usize,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), HostError> {
+        // Clients are served until the last delivery is over, since it may be waiting for a reply
+        // that its application sends through this gateway.
+        let mut deliveries = tokio::spawn(deliver::all(Arc::clone(self)));
+        let mut result = Ok(());
+        let delivered = async {
+            let ended = tokio::select! {
+                ended = &mut deliveries => ended,
+                () = stop => {
+                    tracing::info!("stopping once the messages under way have ended");
+                    self.endpoint.stop_receiving().await;
+                    deliveries.await
+                }
+            };
+            result = ended.unwrap_or(Err(HostError::Stopped));
+        };
+        let kept_back = (deliver::MAX_POSTS + OWN_FILES).min(max_files / 2);
+        let max_clients = (max_files - kept_back).min(MAX_CLIENTS);
+        server::serve(self, listener, max_clients, delivered).await;
+        self.endpoint.close().await;
+        if let Some(audit) = &self.options.audit {
+            audit.close().await;
+        }
+        result
+    }
+
+    /// Its metrics and alarms.
+    pub async fn snapshot(&self) -> Snapshot {
+        let mut snapshot = meter::snapshot(&self.host, &self.sent).await;
+        let (total, seconds) = ("tessa_messages_received_total", "tessa_delivery_delay_seconds");
+        self.received.report(total, seconds, &mut snapshot);
+        snapshot.counter("tessa_gateway_bad_requests_total", &[], self.bad_requests.load(Relaxed));
+        snapshot.status("address", self.endpoint.address().to_string());
+        self.server.report(&mut snapshot);
+        if let Some(application) = &self.options.application {
+            application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));
+        }
+        self.options.audit.iter().flat_map(Audit::trouble).for_each(|text| snapshot.alarm(text));
+        snapshot
+    }
+}

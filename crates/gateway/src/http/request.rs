@@ -1,0 +1,196 @@
+//! Reads `POST /v1/messages`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http_body_util::BodyExt;
+use hyper::StatusCode;
+use hyper::body::{Body, Incoming};
+use hyper::header::CONTENT_ENCODING;
+use hyper::http::request::Parts;
+use tessa_endpoint::{Address, DEFAULT_TIMEOUT, MAX_MESSAGE};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
+
+use super::label::Label;
+
+/// The most instances of one receiver.
+const MAX_RECEIVERS: usize = 8;
+/// The longest `timeout`. It bounds how long a stop takes.
+const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a client has to send its body.
+pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Why a request gets no further. Nothing was sent.
+#[derive(Debug)]
+pub(super) struct Refusal {
+    pub status: StatusCode,
+    pub reason: String,
+}
+
+impl Refusal {
+    pub fn new(status: StatusCode, reason: impl Into<String>) -> Refusal {
+        Refusal { status, reason: reason.into() }
+    }
+
+    fn bad(reason: impl Into<String>) -> Refusal {
+        Refusal::new(StatusCode::BAD_REQUEST, reason)
+    }
+}
+
+/// A message to send.
+pub(super) struct Order {
+    /// The receiver's instances, in the order to try them. Never empty.
+    pub to: Vec<Address>,
+    pub began: Instant,
+    pub deadline: Instant,
+    pub protected: bool,
+    pub label: Label,
+    pub body: Bytes,
+    _room: Option<OwnedSemaphorePermit>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Query {
+    to: Vec<Address>,
+    timeout: Option<Duration>,
+    protected: Option<bool>,
+}
+
+impl Order {
+    /// The body is counted against `room` as it arrives, so that announcing one reserves nothing.
+    pub async fn read(
+        head: &Parts,
+        body: &mut Incoming,
+        room: &Arc<Semaphore>,
+    ) -> Result<Order, Refusal> {
+        let began = Instant::now();
+        let query = Query::parse(head.uri.query().unwrap_or("")).map_err(Refusal::bad)?;
+        let label = Label::of(&head.headers).map_err(Refusal::bad)?;
+        if head.headers.get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
+            let why = "Content-Encoding is not passed on; say it in Content-Type instead";
+            return Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why));
+        }
+        let (body, _room) =
+            timeout(BODY_TIMEOUT, read_body(body, room)).await.map_err(|_| {
+                let why = format!("the body did not arrive within {} s", BODY_TIMEOUT.as_secs());
+                Refusal::new(StatusCode::REQUEST_TIMEOUT, why)
+            })??;
+        let usual = DEFAULT_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
+        let (deadline, protected) = (began + query.timeout.unwrap_or(usual), query.protected);
+        let protected = protected.unwrap_or(false);
+        Ok(Order { to: query.to, began, deadline, protected, label, body, _room })
+    }
+}
+
+async fn read_body(
+    body: &mut Incoming,
+    room: &Arc<Semaphore>,
+) -> Result<(Bytes, Option<OwnedSemaphorePermit>), Refusal> {
+    let (mut bytes, mut held) = (BytesMut::new(), None::<OwnedSemaphorePermit>);
+    loop {
+        if body.size_hint().lower().saturating_add(bytes.len() as u64) > MAX_MESSAGE as u64 {
+            let why = "the body is over the limit of 16 MiB for one message";
+            return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, why));
+        }
+        let Some(frame) = body.frame().await else { return Ok((bytes.freeze(), held)) };
+        let frame = frame.map_err(|error| Refusal::bad(format!("the body is broken: {error}")))?;
+        let Some(data) = frame.data_ref() else { continue };
+        let more = Arc::clone(room).try_acquire_many_owned(data.len() as u32).map_err(|_| {
+            Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "too much is waiting to be sent")
+        })?;
+        match &mut held {
+            Some(held) => held.merge(more),
+            None => held = Some(more),
+        }
+        bytes.extend_from_slice(data);
+    }
+}
+
+impl Query {
+    fn parse(text: &str) -> Result<Query, String> {
+        let mut query = Query::default();
+        for (name, value) in form_urlencoded::parse(text.as_bytes()) {
+            let is_repeat = match &*name {
+                "to" => {
+                    query.to.push(value.parse().map_err(|error| format!("to: {error}"))?);
+                    false
+                }
+                "timeout" => query.timeout.replace(duration(&value)?).is_some(),
+                "protected" => query.protected.replace(switch(&value)?).is_some(),
+                _ => {
+                    return Err(format!(
+                        "{name:?} is not a parameter; use to, timeout or protected"
+                    ));
+                }
+            };
+            if is_repeat {
+                return Err(format!("{name} is given twice"));
+            }
+        }
+        match query.to.len() {
+            0 => Err("to is missing; give the receiver as ?to=ADDRESS".to_owned()),
+            1..=MAX_RECEIVERS => Ok(query),
+            count => Err(format!("to is given {count} times, and the limit is {MAX_RECEIVERS}")),
+        }
+    }
+}
+
+fn duration(text: &str) -> Result<Duration, String> {
+    let time = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => humantime::parse_duration(text).ok(),
+    };
+    time.filter(|time| !time.is_zero() && *time <= MAX_TIMEOUT).ok_or_else(|| {
+        let most = MAX_TIMEOUT.as_secs();
+        format!(
+            "timeout is {text:?}; give more than 0 and at most {most} seconds, as in 2.5 or 500ms"
+        )
+    })
+}
+
+fn switch(text: &str) -> Result<bool, String> {
+    match &*text.to_ascii_lowercase() {
+        "" | "1" | "true" => Ok(true),
+        "0" | "false" => Ok(false),
+        _ => Err(format!("protected is {text:?}; give true or false")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TO: &str = "to=1-ff00:0:110,[::1]:4000/0";
+
+    #[test]
+    fn a_query_is_read_whether_or_not_it_is_escaped() {
+        let escaped =
+            "to=1-ff00%3A0%3A110%2C%5B%3A%3A1%5D%3A4000%2F0&timeout=2500ms&protected=True";
+        let query = Query::parse(&format!("{TO}&timeout=2.5&protected")).unwrap();
+        assert_eq!(
+            (query.timeout, query.protected),
+            (Some(Duration::from_millis(2500)), Some(true))
+        );
+        assert_eq!(Query::parse(escaped), Ok(query));
+    }
+
+    #[test]
+    fn each_mistake_is_named() {
+        for timeout in ["0", "-1", "NaN", "inf", "1e99", "61", "soon", ""] {
+            let error = Query::parse(&format!("{TO}&timeout={timeout}")).unwrap_err();
+            assert!(error.starts_with("timeout is"), "{error}");
+        }
+        for (query, words) in [
+            (String::new(), "to is missing"),
+            ("to=1-1".to_owned(), "not an endpoint address"),
+            (format!("{TO}&timout=1"), "\"timout\" is not a parameter"),
+            (format!("{TO}&timeout=1&timeout=2"), "twice"),
+            (format!("{TO}&protected=maybe"), "true or false"),
+            ([TO; 9].join("&"), "limit is 8"),
+        ] {
+            assert!(Query::parse(&query).unwrap_err().contains(words), "{query}");
+        }
+    }
+}

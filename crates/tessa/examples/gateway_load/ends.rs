@@ -1,0 +1,123 @@
+//! The paying client and the receiving application.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty, Full};
+use hyper::body::Incoming;
+use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::server::conn::http1::Builder;
+use hyper::service::service_fn;
+use hyper::{Request, Response, Uri};
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::setup::PAYER;
+
+/// The size of a pacs.008.
+const BYTES: usize = 2425;
+/// Past so many connections, payments wait for one, and that counts as their delay.
+const MAX_CONNECTIONS: usize = 8192;
+
+/// Random bytes that follow from a payment's number.
+pub fn body(number: u64) -> Vec<u8> {
+    let mut bytes = vec![0; BYTES];
+    fastrand::Rng::with_seed(number).fill(&mut bytes);
+    bytes
+}
+
+pub struct Client {
+    gateway: SocketAddr,
+    target: Uri,
+    idle: Mutex<Vec<SendRequest<Full<Bytes>>>>,
+    turns: Semaphore,
+}
+
+impl Client {
+    pub fn new(gateway: SocketAddr, to: &str) -> Client {
+        let target = format!("/v1/messages?to={to}").parse().unwrap();
+        Client { gateway, target, idle: Mutex::default(), turns: Semaphore::new(MAX_CONNECTIONS) }
+    }
+
+    /// Fails unless the payment is acknowledged.
+    pub async fn pay(&self, number: u64) -> Result<()> {
+        let _turn = self.turns.acquire().await?;
+        let kept = self.idle.lock().unwrap().pop();
+        let mut connection = match kept {
+            Some(connection) => connection,
+            None => {
+                let socket = TcpStream::connect(self.gateway).await?;
+                socket.set_nodelay(true)?;
+                let (connection, task) = handshake(TokioIo::new(socket)).await?;
+                tokio::spawn(task);
+                connection
+            }
+        };
+        let request = Request::post(self.target.clone())
+            .header("host", "localhost")
+            .header("content-type", "application/xml")
+            .header("idempotency-key", number)
+            .body(body(number).into())?;
+        connection.ready().await?;
+        let (head, reply) = connection.send_request(request).await?.into_parts();
+        let reply = reply.collect().await?.to_bytes();
+        self.idle.lock().unwrap().push(connection);
+        ensure!(head.status == 200, "{}", String::from_utf8_lossy(&reply));
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    numbers: [Mutex<HashSet<u64>>; 32],
+    wrong: AtomicU64,
+}
+
+impl Ledger {
+    /// Starts the application, and returns its URL too.
+    pub async fn serve() -> Result<(Arc<Ledger>, String)> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let (ledger, url) =
+            (Arc::new(Ledger::default()), format!("http://{}", listener.local_addr()?));
+        let shared = Arc::clone(&ledger);
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let ledger = Arc::clone(&shared);
+                tokio::spawn(async move {
+                    let service = service_fn(|request| ledger.book(request));
+                    Builder::new().serve_connection(TokioIo::new(socket), service).await
+                });
+            }
+        });
+        Ok((ledger, url))
+    }
+
+    async fn book(&self, request: Request<Incoming>) -> hyper::Result<Response<Empty<Bytes>>> {
+        let (head, bytes) = request.into_parts();
+        let bytes = bytes.collect().await?.to_bytes();
+        let text = |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or("");
+        let is_right = text("idempotency-key").parse().is_ok_and(|number: u64| {
+            bytes == body(number)
+                && text("tessa-from").starts_with(PAYER)
+                && self.numbers[number as usize % 32].lock().unwrap().insert(number)
+        });
+        self.wrong.fetch_add(u64::from(!is_right), Relaxed);
+        Ok(Response::default())
+    }
+
+    pub fn check(&self, offered: u64) -> Result<()> {
+        let booked: usize = self.numbers.iter().map(|it| it.lock().unwrap().len()).sum();
+        let wrong = self.wrong.load(Relaxed);
+        ensure!(
+            (booked as u64, wrong) == (offered, 0),
+            "{booked} of {offered} arrived; {wrong} wrong or twice"
+        );
+        Ok(())
+    }
+}

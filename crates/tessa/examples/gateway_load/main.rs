@@ -1,0 +1,140 @@
+//! Payments through a pair of gateways: how many a second, and what they add to a single one.
+//!
+//! ```sh
+//! cargo build --release --bin tessa --example gateway_load
+//! target/release/examples/gateway_load --rate 50000
+//! ```
+//!
+//! The gateways are in two members with a core between them, and each has cores of its own. The
+//! load is open: a payment's delay runs from when it was due until its client has the reply. The
+//! receiving application checks every payment's bytes and headers, and that it comes once.
+
+mod ends;
+mod setup;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use tessa_endpoint::Host;
+use tokio::task::JoinSet;
+
+use crate::ends::{Client, Ledger};
+use crate::setup::{Network, PAYEE, PAYER};
+
+/// How many single payments are timed, and the pause between them, in which everything goes idle.
+const SINGLES: (u64, Duration) = (300, Duration::from_millis(10));
+/// The load rises evenly for so long before it is measured.
+const RAMP_S: f64 = 2.0;
+
+#[derive(Parser)]
+struct Args {
+    /// Payments a second.
+    #[arg(long, default_value_t = 50_000.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 10.0)]
+    seconds: f64,
+    /// Cores for each gateway.
+    #[arg(long, default_value_t = 4)]
+    cores: usize,
+    /// Each of the two links' delay, one way.
+    #[arg(long, default_value_t = 0)]
+    latency_ms: u32,
+    /// Give both gateways an audit file.
+    #[arg(long)]
+    audit: bool,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    tessa_ops::raise_file_limit()?;
+    let network = Network::up(args.cores, args.latency_ms)?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(6).enable_all().build()?.block_on(async {
+        let (ledger, url) = Ledger::serve().await?;
+        let payee = network.gateway(1, PAYEE, args.audit, &["--deliver-to", &url])?;
+        let payer = network.gateway(0, PAYER, args.audit, &[])?;
+        let client = Arc::new(Client::new(payer.listen, &payee.address));
+
+        let direct = singly_without_gateways(&network).await?;
+        let through = singly(async |number| client.pay(number).await).await?;
+        println!("one payment, library alone:    {}", summary(&direct));
+        println!("one payment, through gateways: {}", summary(&through));
+        println!("added to the median: {:.3} ms", ms(&through, 0.5) - ms(&direct, 0.5));
+
+        let cpu_s = || Ok::<_, anyhow::Error>([payer.cpu_s()?, payee.cpu_s()?]);
+        let (began, mut cpu_before) = (Instant::now(), None);
+        let (mut payments, mut time_s, mut number) = (JoinSet::new(), 0.0f64, SINGLES.0);
+        let (mut delays, mut failed) = (Vec::new(), 0);
+        let mut note = |(is_measured, result): (bool, Result<Duration>)| match result {
+            Ok(delay) => delays.extend(is_measured.then_some(delay)),
+            Err(error) => {
+                failed += 1;
+                (failed <= 3).then(|| eprintln!("{error:#}"));
+            }
+        };
+        loop {
+            time_s -=
+                (1.0 - fastrand::f64()).ln() / (args.rate * (time_s / RAMP_S).clamp(0.01, 1.0));
+            if time_s >= RAMP_S + args.seconds {
+                break;
+            }
+            let (due, client) = (began + Duration::from_secs_f64(time_s), Arc::clone(&client));
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            if time_s >= RAMP_S && cpu_before.is_none() {
+                cpu_before = Some(cpu_s()?);
+            }
+            payments.spawn(async move {
+                (time_s >= RAMP_S, client.pay(number).await.map(|()| due.elapsed()))
+            });
+            number += 1;
+            std::iter::from_fn(|| payments.try_join_next()).flatten().for_each(&mut note);
+        }
+        let (before, after) = (cpu_before.unwrap_or_default(), cpu_s()?);
+        payments.join_all().await.into_iter().for_each(note);
+        delays.sort();
+        let cores = [0, 1].map(|it| (after[it] - before[it]) / args.seconds);
+        println!("under load: {}", summary(&delays));
+        println!("cores: {:.2} sending, {:.2} receiving; {failed} failed", cores[0], cores[1]);
+        println!("{:.0} payments/s acknowledged", delays.len() as f64 / args.seconds);
+        ledger.check(number)?;
+        ensure!(failed == 0, "not every payment was acknowledged");
+        Ok(())
+    })
+}
+
+async fn singly_without_gateways(network: &Network) -> Result<Vec<Duration>> {
+    let payer = Host::open(network.folder(PAYER))?.endpoint(Default::default()).await?;
+    let payee = Host::open(network.folder(PAYEE))?.endpoint(Default::default()).await?;
+    let to = payee.address();
+    let receiving = tokio::spawn(async move { while payee.recv().await.is_ok() {} });
+    let delays =
+        singly(async |number| Ok(payer.send(to, ends::body(number)).await.map(drop)?)).await;
+    receiving.abort();
+    delays
+}
+
+/// The sorted delays of payments that each have the network to themselves. The first, which finds
+/// the paths, is left out.
+async fn singly(pay: impl AsyncFn(u64) -> Result<()>) -> Result<Vec<Duration>> {
+    let mut delays = Vec::new();
+    for number in 0..SINGLES.0 {
+        let began = Instant::now();
+        pay(number).await?;
+        delays.extend((number > 0).then(|| began.elapsed()));
+        tokio::time::sleep(SINGLES.1).await;
+    }
+    delays.sort();
+    Ok(delays)
+}
+
+fn ms(sorted: &[Duration], share: f64) -> f64 {
+    let place = (sorted.len().saturating_sub(1) as f64 * share) as usize;
+    sorted.get(place).map_or(f64::NAN, |delay| delay.as_secs_f64() * 1e3)
+}
+
+fn summary(sorted: &[Duration]) -> String {
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| ms(sorted, share));
+    format!("p50 {p50:.3} ms, p99 {p99:.3} ms, longest {max:.1} ms")
+}

@@ -1,0 +1,85 @@
+//! `tessa gateway`: messages over HTTP.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tessa_endpoint::IsdAs;
+use tessa_gateway::{Audit, Gateway, Options, Token};
+use tokio::net::{TcpListener, TcpSocket};
+
+use super::service::{ServiceArgs, Signals};
+
+/// The most threads for HTTP. They feed one thread that runs the host.
+const MAX_THREADS: usize = 4;
+/// Connections that may wait to be accepted: Linux's usual `somaxconn`.
+const BACKLOG: u32 = 4096;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where local programs POST. Port 0 picks a free one. Loopback only, unless there is a token.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// POST each message that arrives there [default: decline them].
+    #[arg(long, value_name = "URL")]
+    deliver_to: Option<String>,
+    /// Admit only these members; 0 is a wildcard [default: all].
+    #[arg(long, value_name = "ISD-AS", num_args = 1..)]
+    allow: Vec<IsdAs>,
+    /// Append a JSON line for each message. SIGHUP opens the file again.
+    #[arg(long, value_name = "FILE")]
+    audit: Option<PathBuf>,
+    /// Serve only clients that show the token in this file, as `Authorization: Bearer TOKEN`.
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    #[command(flatten)]
+    service: ServiceArgs,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { listen, deliver_to, allow, audit, token_file, service } = args;
+    ensure!(
+        listen.ip().is_loopback() || token_file.is_some(),
+        "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file"
+    );
+    let open = |path: PathBuf| Audit::open(&path).with_context(|| path.display().to_string());
+    let options = Options {
+        application: deliver_to.map(|url| url.parse()).transpose().context("--deliver-to")?,
+        token: token_file.as_deref().map(read_token).transpose()?,
+        audit: audit.map(open).transpose()?,
+    };
+    tessa_ops::init_logs();
+    let descriptors = tessa_ops::raise_file_limit()?;
+    let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(threads).enable_all().build()?.block_on(async {
+        let signals = Signals::catch()?;
+        let listener = bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+        let (host, endpoint) = service.open(allow).await?;
+        let gateway = Gateway::new(host, endpoint, options);
+        let watched = Arc::clone(&gateway);
+        let addresses =
+            [gateway.endpoint().address().to_string(), listener.local_addr()?.to_string()];
+        service.announce(&addresses, async move || watched.snapshot().await)?;
+        let stop = signals.until_stop(|| {
+            service.reload_policy(gateway.endpoint());
+            gateway.reopen_audit();
+        });
+        gateway.run(listener, descriptors, stop).await?;
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+fn read_token(file: &Path) -> Result<Token> {
+    Token::new(&tessa_config::read_text(file)?).map_err(|why| anyhow!("{}: {why}", file.display()))
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}

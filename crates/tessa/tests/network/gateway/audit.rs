@@ -1,0 +1,98 @@
+//! The audit file.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use super::bob;
+use crate::harness::http::{Application, Gateway};
+use crate::harness::{ALICE, BOB, Lab, SMALL, eventually};
+
+fn records(file: &Path) -> Vec<Value> {
+    let text = fs::read_to_string(file).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn outcomes(file: &Path) -> Value {
+    records(file).iter().map(|record| record["outcome"].clone()).collect()
+}
+
+#[test]
+fn each_message_has_one_line_at_each_end_even_after_a_crash() {
+    let lab = Lab::up(SMALL);
+    let application = Application::start("127.0.0.1:0", |request| {
+        thread::sleep(Duration::from_secs(if request.body == b"hang" { 20 } else { 0 }));
+        if request.body == b"fail" { 500 } else { 200 }
+    });
+    let files = ["sent.jsonl", "received.jsonl"].map(|name| lab.scratch(name));
+    let [sent, received] = files.each_ref().map(|file| ["--audit", file.to_str().unwrap()]);
+    let (mut bob, to) = bob(&lab, &application, &received);
+    let mut alice = Gateway::start(&lab, ALICE, &sent);
+
+    let (_, reply) = alice.post(&to, &[r#"Idempotency-Key: "}\n{"#], b"abc");
+    for (file, direction) in files.iter().zip(["sent", "received"]) {
+        let [record] = &records(file)[..] else { panic!("not one line in {file:?}") };
+        humantime::parse_rfc3339(record["time"].as_str().unwrap()).unwrap();
+        let expected = json!({
+            "direction": direction, "from": alice.address, "to": bob.address, "key": r#""}\n{"#,
+            // FIPS 180-2, appendix B.1.
+            "digest": "sha256:ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad",
+            "bytes": 3, "outcome": "acknowledged",
+        });
+        for (key, value) in expected.as_object().unwrap() {
+            assert_eq!(&record[key], value, "{record}");
+        }
+        let networks = record["networks"].as_array().unwrap();
+        assert!(networks.len() >= 4 && networks[0] == ALICE && networks.contains(&json!(BOB)));
+        assert!(networks.iter().all(|it| reply["networks"].as_array().unwrap().contains(it)));
+    }
+    assert_eq!(alice.post(&to, &[], b"fail").0, 504);
+    assert_eq!(alice.post(&format!("{}7&timeout=0.3", to), &[], b"no such endpoint").0, 503);
+
+    let rotated = lab.scratch("sent.1");
+    fs::rename(&files[0], &rotated).unwrap();
+    alice.process.signal(Signal::SIGHUP);
+    eventually(5, "the file is made again", || files[0].exists());
+    assert_eq!(outcomes(&rotated), json!(["acknowledged", "unknown", "not_sent"]));
+
+    assert_eq!(alice.post(&to, &[], b"just before").0, 200);
+    thread::scope(|scope| {
+        scope.spawn(|| alice.try_post(&to, &["Idempotency-Key: open"], b"hang").unwrap_err());
+        eventually(10, "it arrives", || application.texts().contains(&"hang".to_owned()));
+        [&alice, &bob].iter().for_each(|gateway| gateway.process.signal(Signal::SIGKILL));
+    });
+    alice.process.finish();
+    bob.process.finish();
+    let _restarted = [Gateway::start(&lab, ALICE, &sent), Gateway::start(&lab, BOB, &received)];
+    assert_eq!(outcomes(&files[0]), json!(["acknowledged", "unknown"]));
+    assert_eq!(outcomes(&files[1]), json!(["acknowledged", "unknown", "acknowledged", "unknown"]));
+    assert!(files.iter().all(|file| records(file).last().unwrap()["key"] == "open"));
+}
+
+#[test]
+fn no_message_moves_while_the_audit_file_cannot_be_written() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let folders = ["alice", "bob"].map(|name| lab.scratch(name));
+    let files = folders.each_ref().map(|folder| {
+        fs::create_dir(folder).unwrap();
+        folder.join("audit").display().to_string()
+    });
+    let (bob, to) = bob(&lab, &application, &["--audit", &files[1]]);
+    let alice = Gateway::start(&lab, ALICE, &["--audit", &files[0]]);
+    for (gateway, folder) in [&alice, &bob].into_iter().zip(&folders) {
+        fs::rename(folder, lab.scratch("away")).unwrap();
+        gateway.process.signal(Signal::SIGHUP);
+        eventually(5, "an alarm", || gateway.page("/health").1.contains("audit file cannot"));
+        assert_eq!(alice.post(&to, &[], b"unrecorded").0, 503);
+        fs::rename(lab.scratch("away"), folder).unwrap();
+        eventually(5, "the alarm ends", || gateway.page("/health").0 == 200);
+    }
+    assert_eq!(alice.post(&to, &[], b"recorded").0, 200);
+    assert_eq!(application.texts(), ["recorded"]);
+    assert_eq!(outcomes(files[0].as_ref()), json!(["not_sent", "not_sent", "acknowledged"]));
+    assert_eq!(outcomes(files[1].as_ref()), json!(["not_sent", "acknowledged"]));
+}

@@ -1,0 +1,98 @@
+//! The Python and Java examples, each paying the other.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+
+use super::fixed_socket;
+use crate::harness::http::Gateway;
+use crate::harness::{ALICE, BOB, Lab, Run, SMALL, own_address, skipped};
+
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+const PAYMENTS: usize = 60;
+
+/// A program, its example, and a way to ask whether it is new enough.
+struct Language(&'static str, &'static str, &'static [&'static str]);
+
+const PYTHON: Language =
+    Language("python3", "python/payments.py", &["-c", "from datetime import UTC"]);
+const JAVA: Language = Language(
+    "java",
+    "java/Payments.java",
+    &["-m", "jdk.compiler/com.sun.tools.javac.Main", "--release", "17", "--version"],
+);
+
+impl Language {
+    fn command(&self, role: &str, gateway: &Gateway, listen: &str) -> Command {
+        let mut command = Command::new(self.0);
+        command.arg(Path::new(EXAMPLES).join(self.1));
+        command.args([role, &gateway.listen.to_string(), listen]);
+        command
+    }
+
+    fn is_installed(&self) -> bool {
+        Command::new(self.0).args(self.2).output().is_ok_and(|output| output.status.success())
+    }
+}
+
+#[test]
+fn python_pays_java_across_a_cut_and_a_restart_of_the_receiver() {
+    pays(&PYTHON, &JAVA, &own_address(62));
+}
+
+#[test]
+fn java_pays_python_across_a_cut_and_a_restart_of_the_receiver() {
+    pays(&JAVA, &PYTHON, &own_address(63));
+}
+
+fn pays(payer: &Language, payee: &Language, ip: &str) {
+    if let Some(missing) = [payer, payee].into_iter().find(|language| !language.is_installed()) {
+        let needs = "the examples need Python 3.11 and a JDK 17, or later";
+        return skipped(&format!("{} is missing or too old; {needs}", missing.0));
+    }
+    let lab = Lab::up(SMALL);
+    let (socket, ledger) = (fixed_socket(&lab), lab.scratch("ledger"));
+    let [paying, receiving, listen] = [8001, 8002, 8003].map(|port| format!("{ip}:{port}"));
+    let start_bob = || {
+        let url = format!("http://{receiving}");
+        let args = ["--listen", &listen, "--bind", &socket, "--deliver-to", &url];
+        let gateway = Gateway::start(&lab, BOB, &args);
+        let mut application =
+            payee.command("receive", &gateway, &receiving).arg(&ledger).background();
+        assert_eq!(application.line(), "ready");
+        (gateway, application)
+    };
+    let mut bob = start_bob();
+    let alice = Gateway::start(&lab, ALICE, &["--deliver-to", &format!("http://{paying}")]);
+
+    let sample = fs::read_to_string(Path::new(EXAMPLES).join("payment-0001.xml")).unwrap();
+    assert_eq!(sample.len(), 2425);
+    let references: Vec<_> = (1..=PAYMENTS).map(|n| format!("payment-{n:04}")).collect();
+    let body = |reference: &str| sample.replace("payment-0001", reference);
+    let files = references.iter().map(|it| lab.file(&format!("{it}.xml"), body(it)));
+    let mut pay =
+        payer.command("pay", &alice, &paying).arg(&bob.0.address).args(files).background();
+    for (done, reference) in references.iter().enumerate() {
+        let line = pay.line();
+        assert!(line.starts_with(reference) && line.contains(&format!(">{reference}<")), "{line}");
+        // The payer is held while each fault is made, so that it cannot finish first.
+        if done == 5 {
+            pay.signal(Signal::SIGSTOP);
+            lab.fault("{do: cut, link: '1-ff00:0:110#1'}");
+            pay.signal(Signal::SIGCONT);
+        } else if done == 20 {
+            drop(bob);
+            bob = start_bob();
+        }
+    }
+    assert!(pay.finish().0.success());
+    assert!(bob.0.metric("tessa_messages_received_total") > 0.0, "it ended before the restart");
+    let names = fs::read_dir(&ledger).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(names.filter(|name| !name.to_string_lossy().starts_with('.')).count(), PAYMENTS);
+    for reference in &references {
+        let booked = fs::read_to_string(ledger.join(format!("{ALICE} {reference}"))).unwrap();
+        assert_eq!(booked, body(reference));
+    }
+}

@@ -1,0 +1,165 @@
+//! No outcome is ever wrong, whatever stalls or stops.
+
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::sys::signal::Signal;
+
+use super::{bob, fixed_socket};
+use crate::harness::http::{Application, Gateway};
+use crate::harness::{ALICE, BOB, Lab, SMALL, eventually, own_address};
+
+#[test]
+fn the_next_instance_is_tried_only_after_not_sent() {
+    let lab = Lab::up(SMALL);
+    let (failing, willing) = (Application::start("127.0.0.1:0", |_| 500), Application::willing());
+    let ((_first, failing_to), (second, willing_to)) =
+        (bob(&lab, &failing, &[]), bob(&lab, &willing, &[]));
+    let no_application = format!("http://{}:8080", own_address(61));
+    let unserved = Gateway::start(&lab, BOB, &["--deliver-to", &no_application]);
+    let only_sends = Gateway::start(&lab, BOB, &[]);
+    let gone = Gateway::start(&lab, BOB, &[]).address;
+    let alice = Gateway::start(&lab, ALICE, &[]);
+
+    let useless = format!("to={gone}&to={}&to={}", unserved.address, only_sends.address);
+    let (status, reply) = alice.post(&format!("{useless}&timeout=3"), &[], b"nowhere");
+    assert_eq!((status, reply["outcome"].as_str()), (503, Some("not_sent")), "{reply}");
+    assert!(reply["reason"].as_str().unwrap().contains("does not answer"), "{reply}");
+    let (status, reply) = alice.post(&format!("{useless}&{willing_to}"), &[], b"fourth");
+    assert_eq!((status, reply["to"].as_str()), (200, Some(&*second.address)), "{reply}");
+
+    let (status, reply) = alice.post(&format!("{failing_to}&{willing_to}"), &[], b"seen");
+    assert_eq!((status, reply["outcome"].as_str()), (504, Some("unknown")), "{reply}");
+    assert_ne!(reply["paths"].as_array().unwrap().len(), 0);
+    assert_eq!((failing.texts(), willing.texts()), (vec!["seen".into()], vec!["fourth".into()]));
+}
+
+#[test]
+#[ignore = "the sender does not yet hold messages back from a silent peer"]
+fn a_crashed_first_instance_costs_only_the_messages_that_were_sent_to_it() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let [(first, first_to), (second, second_to)] = [(); 2].map(|()| bob(&lab, &application, &[]));
+    let alice = Gateway::start(&lab, ALICE, &[]);
+    let query = format!("{first_to}&{second_to}&timeout=3");
+    assert_eq!(alice.post(&query, &[], b"before").1["to"], first.address);
+    drop(first);
+    alice.post(&query, &[], b"in doubt");
+    let (status, reply) = alice.post(&query, &[], b"after");
+    assert_eq!((status, reply["to"].as_str()), (200, Some(&*second.address)), "{reply}");
+}
+
+#[test]
+fn nothing_is_posted_once_asking_the_receiver_is_safe() {
+    let lab = Lab::up(SMALL);
+    let slow = Application::start("127.0.0.1:0", |request| {
+        thread::sleep(Duration::from_secs(if request.body == b"slow" { 4 } else { 0 }));
+        200
+    });
+    let (bob, to) = bob(&lab, &slow, &[]);
+    let alice = Gateway::start(&lab, ALICE, &[]);
+    assert_eq!(alice.post(&to, &[], b"first").0, 200);
+    let query = format!("{to}&timeout=1");
+
+    // In the receiving gateway's socket.
+    bob.process.signal(Signal::SIGSTOP);
+    let began = SystemTime::now();
+    let (status, reply) = alice.post(&query, &[], b"late");
+    assert_eq!(status, 504, "{reply}");
+    let ask_after = humantime::parse_rfc3339(reply["ask_after"].as_str().unwrap()).unwrap();
+    assert!(ask_after.duration_since(began).unwrap() >= Duration::from_secs(3), "{reply}");
+    thread::sleep(ask_after.duration_since(SystemTime::now()).unwrap_or_default());
+    bob.process.signal(Signal::SIGCONT);
+    assert_eq!(alice.post(&to, &[], b"second").0, 200);
+
+    // In its queue, behind all the POSTs that one member may have under way.
+    let replies: Vec<_> = thread::scope(|scope| {
+        let post = |n| alice.post(&query, &[&format!("Idempotency-Key: {n}")], b"slow");
+        let posts: Vec<_> = (0..400).map(|n| scope.spawn(move || post(n))).collect();
+        posts.into_iter().map(|post| post.join().unwrap()).collect()
+    });
+    thread::sleep(Duration::from_secs(5));
+    let requests = slow.requests();
+    assert_eq!(slow.texts()[..2], ["first", "second"]);
+    assert!(requests.len() > 2);
+    for request in &requests[2..] {
+        let (status, reply) =
+            &replies[request.headers["idempotency-key"].parse::<usize>().unwrap()];
+        assert_eq!(*status, 504, "{reply}");
+        let ask_after = humantime::parse_rfc3339(reply["ask_after"].as_str().unwrap()).unwrap();
+        let deadline = humantime::parse_rfc3339(&request.headers["tessa-deadline"]).unwrap();
+        assert!(request.at < ask_after && deadline < ask_after, "{request:?} {reply}");
+    }
+}
+
+#[test]
+fn sigterm_finishes_what_is_under_way_at_both_ends() {
+    let lab = Lab::up(SMALL);
+    let application = Application::start("127.0.0.1:0", |_| {
+        thread::sleep(Duration::from_secs(1));
+        200
+    });
+    let (mut bob, to) = bob(&lab, &application, &[]);
+    let mut alice = Gateway::start(&lab, ALICE, &[]);
+    thread::scope(|scope| {
+        let post = scope.spawn(|| alice.post(&to, &[], b"under way"));
+        eventually(10, "it arrives", || application.requests().len() == 1);
+        [&alice, &bob].iter().for_each(|gateway| gateway.process.signal(Signal::SIGTERM));
+        eventually(1, "it says that it is stopping", || alice.page("/health").0 == 503);
+        assert_eq!(alice.post(&to, &[], b"too late").0, 503);
+        assert_eq!(post.join().unwrap().0, 200);
+    });
+    assert!(alice.process.finish().0.success() && bob.process.finish().0.success());
+    assert_eq!(application.texts(), ["under way"]);
+}
+
+#[test]
+fn outcomes_stay_true_across_a_cut_and_restarts_of_the_receiver() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let socket = fixed_socket(&lab);
+    let start = || bob(&lab, &application, &["--bind", &socket]);
+    let ((mut bob, to), alice) = (start(), Gateway::start(&lab, ALICE, &[]));
+    // Each message's status, and when it ended.
+    let (ends, is_over) = (Mutex::new(Vec::new()), Mutex::new(false));
+    let flows = |what| {
+        let acknowledged = || application.requests().len();
+        let before = acknowledged();
+        eventually(20, what, || acknowledged() > before + 100);
+    };
+    let crashed = thread::scope(|scope| {
+        for client in 0..8 {
+            let (alice, to, ends, is_over) = (&alice, &to, &ends, &is_over);
+            // A failed test must not wait for its clients for ever.
+            let give_up = Instant::now() + Duration::from_secs(90);
+            scope.spawn(move || {
+                for n in (0..).take_while(|_| !*is_over.lock().unwrap() && Instant::now() < give_up)
+                {
+                    let body = format!("{client}-{n:>2400}");
+                    let status = alice.post(to, &[], body.as_bytes()).0;
+                    ends.lock().unwrap().push((body, status, Instant::now()));
+                }
+            });
+        }
+        flows("at first");
+        lab.fault("{do: cut, link: '1-ff00:0:110#1'}");
+        flows("after the cut");
+        bob.process.signal(Signal::SIGTERM);
+        assert!(bob.process.finish().0.success());
+        bob = start().0;
+        flows("after a planned restart");
+        let crashed = Instant::now();
+        bob.process.signal(Signal::SIGKILL);
+        bob.process.finish();
+        bob = start().0;
+        flows("after a crash");
+        *is_over.lock().unwrap() = true;
+        crashed
+    });
+    let delivered = application.texts();
+    for (body, status, ended) in ends.into_inner().unwrap() {
+        let times = delivered.iter().filter(|text| **text == body).count();
+        let is_true = matches!((status, times), (200, 1) | (503, 0) | (504, 0 | 1));
+        assert!(is_true, "{status} for a message that was delivered {times} times");
+        assert!(status != 504 || ended > crashed, "unknown without a crash");
+    }
+}

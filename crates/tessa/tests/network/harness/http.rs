@@ -1,0 +1,143 @@
+//! Gateways, their clients, and applications behind them. Plain sockets, so that a test says every
+//! byte.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use serde_json::Value;
+
+use super::{Background, Lab, Run};
+
+/// A running `tessa gateway`.
+pub struct Gateway {
+    /// Its Tessa address.
+    pub address: String,
+    pub listen: SocketAddr,
+    pub process: Background,
+}
+
+/// A request or a reply.
+#[derive(Clone, Debug)]
+pub struct Http {
+    pub first_line: String,
+    /// By name in lower case.
+    pub headers: BTreeMap<String, String>,
+    pub body: Vec<u8>,
+    /// When its last byte was read.
+    pub at: SystemTime,
+}
+
+/// An HTTP server that keeps what it is sent.
+pub struct Application {
+    pub url: String,
+    requests: Arc<Mutex<Vec<Http>>>,
+}
+
+impl Gateway {
+    /// Listens on a free port unless `args` name one.
+    pub fn start(lab: &Lab, network: &str, args: &[&str]) -> Gateway {
+        let listen: &[_] =
+            if args.contains(&"--listen") { &[] } else { &["--listen", "127.0.0.1:0"] };
+        let mut process = lab.at(network, &[&["gateway"], listen, args].concat()).background();
+        Gateway { address: process.line(), listen: process.line().parse().unwrap(), process }
+    }
+
+    /// Sends a message, and returns the reply's status and JSON.
+    #[track_caller]
+    pub fn post(&self, query: &str, headers: &[&str], body: &[u8]) -> (u16, Value) {
+        self.try_post(query, headers, body).unwrap()
+    }
+
+    pub fn try_post(&self, query: &str, headers: &[&str], body: &[u8]) -> io::Result<(u16, Value)> {
+        let length = format!("Content-Length: {}", body.len());
+        let headers = [headers, &[&length]].concat();
+        let (status, text) = self.ask(&format!("POST /v1/messages?{query}"), &headers, body)?;
+        Ok((status, serde_json::from_str(&text)?))
+    }
+
+    /// `request` is a method and a target. `Host` is added unless it is given.
+    pub fn ask(&self, request: &str, headers: &[&str], body: &[u8]) -> io::Result<(u16, String)> {
+        let mut head = format!("{request} HTTP/1.1\r\n");
+        if !headers.iter().any(|header| header.starts_with("Host:")) {
+            head += &format!("Host: {}\r\n", self.listen);
+        }
+        headers.iter().for_each(|header| head += &format!("{header}\r\n"));
+        let mut socket = TcpStream::connect(self.listen)?;
+        socket.set_read_timeout(Some(Duration::from_secs(60)))?;
+        socket.write_all(&[head.as_bytes(), b"\r\n", body].concat())?;
+        let reply = Http::read(&mut BufReader::new(socket))?;
+        Ok((reply.first_line[9..12].parse().unwrap(), String::from_utf8(reply.body).unwrap()))
+    }
+
+    /// The status and text of `/health` or `/metrics`.
+    pub fn page(&self, path: &str) -> (u16, String) {
+        self.ask(&format!("GET {path}"), &[], b"").unwrap()
+    }
+
+    pub fn metric(&self, series: &str) -> f64 {
+        tessa_ops::metric_sum(&self.page("/metrics").1, series)
+    }
+}
+
+impl Http {
+    fn read(socket: &mut impl BufRead) -> io::Result<Http> {
+        let mut lines = socket.lines();
+        let mut line = || lines.next().unwrap_or(Err(io::ErrorKind::UnexpectedEof.into()));
+        let (first_line, mut headers) = (line()?, BTreeMap::new());
+        while let Some((name, value)) = line()?.split_once(": ") {
+            assert_eq!(headers.insert(name.to_lowercase(), value.to_owned()), None, "{name} twice");
+        }
+        let mut body = vec![0; headers.get("content-length").map_or(0, |it| it.parse().unwrap())];
+        Read::read_exact(socket, &mut body)?;
+        Ok(Http { first_line, headers, body, at: SystemTime::now() })
+    }
+}
+
+impl Application {
+    /// One that acknowledges everything.
+    pub fn willing() -> Application {
+        Application::start("127.0.0.1:0", |_| 204)
+    }
+
+    /// `answer` gives each request's status.
+    pub fn start(
+        address: &str,
+        answer: impl Fn(&Http) -> u16 + Send + Sync + 'static,
+    ) -> Application {
+        let listener = TcpListener::bind(address).unwrap();
+        let url = format!("http://{}/in?v=1", listener.local_addr().unwrap());
+        let requests = Arc::new(Mutex::new(Vec::new()));
+        let shared = Arc::new((Arc::clone(&requests), answer));
+        thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                let (shared, mut socket) = (Arc::clone(&shared), BufReader::new(socket));
+                thread::spawn(move || -> io::Result<()> {
+                    loop {
+                        let request = Http::read(&mut socket)?;
+                        shared.0.lock().unwrap().push(request.clone());
+                        let status = shared.1(&request);
+                        let reply = format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n");
+                        socket.get_mut().write_all(reply.as_bytes())?;
+                    }
+                });
+            }
+        });
+        Application { url, requests }
+    }
+
+    pub fn requests(&self) -> Vec<Http> {
+        self.requests.lock().unwrap().clone()
+    }
+
+    /// The bodies, as text.
+    pub fn texts(&self) -> Vec<String> {
+        self.requests()
+            .into_iter()
+            .map(|request| String::from_utf8(request.body).unwrap())
+            .collect()
+    }
+}
