@@ -6,31 +6,33 @@
 
 use std::collections::BTreeMap;
 use std::mem;
-use std::ops::Range;
 use std::time::Duration;
 
 use tessa_clock::Mono;
+use tessa_path::set::Need;
 use tessa_path::{Segment, SegmentId};
 use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers};
 use tessa_store::{Record, Shelf};
 use tessa_wire::{IfId, IsdAs};
 
 use super::local::{Local, UNSIGNED_RETRY, can_sign};
-use super::pool::{MAX_HELD, Needs, Pool};
+use super::pool::{MAX_HELD, Pool};
 use super::route::{Route, Terms};
+use super::share::share;
 use super::shelve::{self, is_stored};
 use super::upstream::{Asked, PoolId, Upstream};
-use super::{Counters, Refusal};
+use super::{Counters, Refusal, queue};
 use crate::replica::Cx;
 
 /// One neighbour's offers in one pool, and the pools that it may offer in. Others are ignored.
 const MAX_OFFERS: usize = 2 * MAX_HELD;
 const MAX_ORIGINS: usize = 1024;
 
-/// How long after another member's link state we look at what it means for us.
-const LINKS_DELAY_MS: Range<u64> = 200..3000;
+/// Displaced segments are withdrawn together, at most this often: each withdrawal is a signed
+/// record that stays for hours.
+const WITHDRAWAL_GAP: Duration = Duration::from_millis(500);
 
-/// Trust and our own links change in bursts.
+/// Trust and link states change in bursts.
 const CONDITIONS_BATCH: Duration = Duration::from_millis(30);
 
 pub(super) struct Collector {
@@ -41,8 +43,11 @@ pub(super) struct Collector {
     conditions_at: Mono,
     /// Whether a key may have lost trust, or our own has changed.
     keys_changed: bool,
-    /// The trust store's count of losses, when that was last asked.
-    losses: u64,
+    /// The trust store's counts of warnings and losses, when those were last asked.
+    losses: [u64; 2],
+    /// The places in each pool.
+    share: usize,
+    withdraw_at: Mono,
     /// No work is due before this.
     wake_at: Mono,
 }
@@ -56,7 +61,9 @@ impl Collector {
             arrived: Vec::new(),
             conditions_at: Mono::NEVER,
             keys_changed: false,
-            losses: cx.trust.losses(),
+            losses: losses(cx),
+            share: share(cx, local),
+            withdraw_at: Mono(0),
             wake_at: cx.now.mono,
         };
         for segment in cx.store.ending_at(local.shelf, cx.me) {
@@ -71,7 +78,7 @@ impl Collector {
         for ingress in gone.collect::<Vec<_>>() {
             self.forget_offers(cx, ingress);
             self.upstreams.remove(&ingress);
-            self.pools.values_mut().for_each(|pool| pool.select_soon(cx));
+            self.pools.values_mut().for_each(|pool| pool.select_for(cx, Need::NoSpare));
         }
         for ingress in local.ids().filter(|&id| local.ingress(id).is_some()) {
             self.upstreams.entry(ingress).or_insert_with(Upstream::new).compare_at = cx.now.mono;
@@ -82,7 +89,7 @@ impl Collector {
 
     /// Unless a key is lost, only what waits for one needs another look.
     pub fn on_trust_changed(&mut self, cx: &Cx) {
-        self.keys_changed |= mem::replace(&mut self.losses, cx.trust.losses()) != cx.trust.losses();
+        self.keys_changed |= mem::replace(&mut self.losses, losses(cx)) != losses(cx);
         self.look_at_conditions_by(cx.now.mono + CONDITIONS_BATCH);
     }
 
@@ -92,14 +99,8 @@ impl Collector {
         self.look_at_conditions_by(now + CONDITIONS_BATCH);
     }
 
-    /// All members hear of a link at once, just when endpoints are busy leaving it. The segments
-    /// that we hold already lead around it, so each member takes its own time.
-    pub fn on_links_changed(&mut self, cx: &mut Cx) {
-        if self.conditions_at == Mono::NEVER {
-            self.look_at_conditions_by(
-                cx.now.mono + Duration::from_millis(cx.rng.u64(LINKS_DELAY_MS)),
-            );
-        }
+    pub fn on_links_changed(&mut self, now: Mono) {
+        self.look_at_conditions_by(now + CONDITIONS_BATCH);
     }
 
     fn look_at_conditions_by(&mut self, at: Mono) {
@@ -107,18 +108,21 @@ impl Collector {
         self.wake_at = self.wake_at.min(self.conditions_at);
     }
 
-    pub fn on_upstream_changed(&mut self, cx: &Cx, ingress: IfId, connected: bool) {
+    pub fn on_upstream_changed(&mut self, cx: &Cx, local: &Local, ingress: IfId) {
         let Some(upstream) = self.upstreams.get_mut(&ingress) else { return };
         upstream.asked.clear();
         upstream.compare_at = cx.now.mono;
-        self.pools.values_mut().for_each(|pool| pool.on_upstream_changed(cx, ingress, connected));
+        self.pools.values_mut().for_each(|pool| pool.on_upstream_changed(cx, local, ingress));
         self.look_at_conditions_by(cx.now.mono + CONDITIONS_BATCH);
         self.wake_at = cx.now.mono;
     }
 
     /// Some version of `segment` has entered or left our shelf.
     pub fn on_stored(&mut self, cx: &Cx, local: &Local, segment: &Segment) {
-        let pool = self.pools.entry(pool_id(local, segment.first())).or_insert_with(Pool::new);
+        let pool = self
+            .pools
+            .entry(pool_id(local, segment.first()))
+            .or_insert_with(|| Pool::new(self.share));
         pool.on_stored(cx, segment.id(), cx.store.segment(local.shelf, cx.me, segment.id()));
         self.wake_at = cx.now.mono;
     }
@@ -135,7 +139,7 @@ impl Collector {
             self.forget_offers(cx, ingress);
         }
         for route in offers.removed.iter().filter_map(Route::decode) {
-            let id = route.ending_at(cx.me, ingress).id();
+            let id = route.id_ending_at(cx.me, ingress);
             self.end_offer(cx, ingress, pool_id(local, route.origin()), id);
         }
         for offer in &offers.added {
@@ -168,7 +172,7 @@ impl Collector {
             }
         }
         for route in answer.unavailable.iter().filter_map(Route::decode) {
-            self.end_want(cx, ingress, route.ending_at(cx.me, ingress).id(), false);
+            self.end_want(cx, ingress, route.id_ending_at(cx.me, ingress), false);
         }
         self.wake_at = cx.now.mono;
     }
@@ -181,7 +185,9 @@ impl Collector {
         if self.conditions_at <= now {
             self.conditions_at = Mono::NEVER;
             let keys_changed = mem::take(&mut self.keys_changed);
+            self.share = share(cx, local);
             for pool in self.pools.values_mut() {
+                pool.set_share(cx, self.share);
                 pool.on_conditions_changed(cx, local, keys_changed);
             }
             let waiting = self.upstreams.iter().flat_map(|(&ingress, upstream)| {
@@ -199,36 +205,38 @@ impl Collector {
         self.terminate(cx, local, verified, counters);
         self.end_overdue_wants(cx);
 
-        let mut displaced = Vec::new();
-        for (&id, pool) in self.pools.iter_mut().filter(|(_, pool)| pool.due_at() <= now) {
-            let mut needs = Needs::default();
-            pool.review(cx, local, &mut needs);
-            displaced.append(&mut needs.displaced);
-            for (rank, ingress, segment) in needs.work {
-                if let Some(upstream) = self.upstreams.get_mut(&ingress) {
-                    upstream.queue.insert((rank, id), segment);
-                }
-            }
+        let is_asked = |ingress, id| {
+            self.upstreams.get(&ingress).is_some_and(|upstream| upstream.asked.contains_key(&id))
+        };
+        for pool in self.pools.values_mut().filter(|pool| pool.due_at() <= now) {
+            pool.review(cx, local, is_asked);
         }
-        shelve::withdraw(cx, &displaced, counters);
-        self.drop_empty_pools();
+        self.pools.retain(|_, pool| !pool.is_empty());
+        let withdraw_at = self.withdraw_displaced(cx, counters);
 
         let mut outdated = Vec::new();
-        for (&ingress, upstream) in &mut self.upstreams {
-            let next = upstream.work(cx, local, ingress, &self.pools, &mut outdated);
-            self.wake_at = self.wake_at.min(next);
-        }
+        let work_at =
+            queue::work_off(cx, local, &mut self.pools, &mut self.upstreams, &mut outdated);
         self.terminate(cx, local, outdated, counters);
-        self.wake_at = self.pools.values().map(Pool::due_at).fold(self.wake_at, Mono::min);
+        let upstreams = self.upstreams.iter_mut().map(|(&ingress, up)| up.poll(cx, ingress));
+        let due =
+            upstreams.chain(self.pools.values().map(Pool::due_at)).chain([work_at, withdraw_at]);
+        self.wake_at = due.fold(self.wake_at, Mono::min);
         self.wake_at
     }
 
-    fn drop_empty_pools(&mut self) {
-        if self.pools.extract_if(.., |_, pool| pool.is_empty()).count() > 0 {
-            for upstream in self.upstreams.values_mut() {
-                upstream.queue.retain(|(_, pool), _| self.pools.contains_key(pool));
+    /// Returns when to be called again.
+    fn withdraw_displaced(&mut self, cx: &mut Cx, counters: &mut Counters) -> Mono {
+        if self.withdraw_at <= cx.now.mono {
+            let displaced: Vec<_> =
+                self.pools.values().flat_map(Pool::displaced).cloned().collect();
+            if displaced.is_empty() {
+                return Mono::NEVER;
             }
+            shelve::withdraw(cx, &displaced, counters);
+            self.withdraw_at = cx.now.mono + WITHDRAWAL_GAP;
         }
+        self.withdraw_at
     }
 
     fn add_offer(
@@ -251,7 +259,7 @@ impl Collector {
         {
             return Err(Refusal::BadRoute);
         }
-        let (route, terms) = (route.ending_at(cx.me, ingress), Terms::decode(offer));
+        let (route, terms) = (route.ending_at(cx.me, port), Terms::decode(offer));
         let (pool_id, id) = (pool_id(local, route.origin()), route.id());
         let earlier = self.pools.get(&pool_id).and_then(|pool| pool.offer(id));
         if earlier.is_none() {
@@ -263,7 +271,10 @@ impl Collector {
         }
         let earlier = earlier.map_or(0, |terms| terms.stamp.0);
         upstream.digest = upstream.digest.wrapping_sub(earlier).wrapping_add(terms.stamp.0);
-        self.pools.entry(pool_id).or_insert_with(Pool::new).on_offer(cx, id, route, terms);
+        self.pools
+            .entry(pool_id)
+            .or_insert_with(|| Pool::new(self.share))
+            .on_offer(cx, id, route, terms);
         Ok(())
     }
 
@@ -367,12 +378,16 @@ impl Collector {
     }
 }
 
+fn losses(cx: &Cx) -> [u64; 2] {
+    [cx.trust.warnings(), cx.trust.losses()]
+}
+
 fn pool_id(local: &Local, origin: IsdAs) -> PoolId {
     if local.shelf == Shelf::Core { origin } else { IsdAs(0) }
 }
 
 fn terminated_id(cx: &Cx, beacon: &Segment, ingress: IfId) -> SegmentId {
-    Route::of(beacon).ending_at(cx.me, ingress).id()
+    Route::of(beacon).id_ending_at(cx.me, ingress)
 }
 
 fn starts_at_core(cx: &Cx, beacon: &Segment) -> bool {

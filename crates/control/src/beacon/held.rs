@@ -3,19 +3,20 @@
 use std::cell::Cell;
 
 use tessa_clock::Mono;
-use tessa_path::{Rejected, Segment, Stamp, Verified};
+use tessa_path::{Rejected, Segment, Verified};
 
-use super::local::moved_on;
+use super::local::{Local, moved_on};
 use super::route::Terms;
 use crate::replica::Cx;
 
 pub(super) struct Held {
     pub segment: Verified<Segment>,
     pub terms: Terms,
-    pub own_stamp: Option<Stamp>,
     pub since: Mono,
     /// A pool is reviewed far more often than trust changes. With the trust store's generation.
     signers: Cell<Option<(u64, Signers)>>,
+    /// Whether our own entry would now be different, with the [`Local::version`].
+    outdated: Cell<Option<(u64, bool)>>,
 }
 
 /// What the trust store makes of a segment's signers.
@@ -35,8 +36,20 @@ enum Who {
 
 impl Held {
     pub fn new(segment: Verified<Segment>, terms: Terms, since: Mono) -> Held {
-        let own_stamp = segment.stamp(segment.hops().len() - 1);
-        Held { segment, terms, own_stamp, since, signers: Cell::new(None) }
+        Held { segment, terms, since, signers: Cell::new(None), outdated: Cell::new(None) }
+    }
+
+    /// Whether our own entry would be different if it were made now.
+    pub fn has_outdated_end(&self, cx: &Cx, local: &Local) -> bool {
+        if let Some((_, outdated)) = self.outdated.get().filter(|known| known.0 == local.version) {
+            return outdated;
+        }
+        let Some(ingress) = local.ingress(self.segment.last_hop().ingress) else { return false };
+        let foreseen = local.terminator(cx).foresee(&self.segment, Some(ingress), None);
+        let own = self.segment.stamp(self.segment.hops().len() - 1);
+        let outdated = foreseen.is_ok_and(|(stamp, _)| Some(stamp) != own);
+        self.outdated.set(Some((local.version, outdated)));
+        outdated
     }
 
     pub fn is_trusted(&self, cx: &Cx) -> bool {

@@ -24,10 +24,12 @@ pub(super) struct Local {
     peers: Vec<Port>,
     /// Where the member keeps the beacons that it has received and terminated.
     pub shelf: Shelf,
+    /// Grows whenever the member's links, keys or certificate may have changed.
+    pub version: u64,
 }
 
 impl Local {
-    pub fn new(member: &Member) -> Local {
+    pub fn new(member: &Member, version: u64) -> Local {
         let ports: BTreeMap<_, _> = member
             .topology
             .interfaces()
@@ -35,7 +37,7 @@ impl Local {
             .collect();
         let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        Local { peers: peers.collect(), ports, shelf }
+        Local { peers: peers.collect(), ports, shelf, version }
     }
 
     /// The link at `id`, if beacons come in by it.

@@ -13,14 +13,17 @@
 //! digest of the offers every half minute.
 
 mod collect;
+mod entry;
 mod held;
 mod hello;
 mod local;
 mod originate;
+mod parts;
 mod pool;
-mod rekey;
+mod queue;
 mod route;
 mod select;
+mod share;
 mod shelve;
 mod supply;
 mod upstream;
@@ -39,7 +42,6 @@ use self::hello::Greetings;
 use self::local::Local;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
-pub(crate) use self::rekey::rekeying_lasts;
 use self::supply::Supply;
 use crate::replica::{Cx, Event, Module, Sender};
 
@@ -92,7 +94,7 @@ impl Counters {
 impl Beaconing {
     pub fn new(cx: &mut Cx) -> Beaconing {
         Beaconing {
-            local: Local::new(&cx.member),
+            local: Local::new(&cx.member, 0),
             greetings: Greetings::default(),
             supply: Supply::new(),
             collector: None,
@@ -149,6 +151,7 @@ impl Beaconing {
     /// An entry depends on the key, and on the certificate only where that cuts its life short.
     fn on_signer_changed(&mut self, cx: &Cx) {
         let (old, now) = (std::mem::replace(&mut self.signer, cx.signer.clone()), cx.now.wall);
+        self.local.version += 1;
         let any_life = Validity { from: now - LONGEST_LIFE, until: now + LONGEST_LIFE };
         let suffices = |signer: &Signer| signer.validity().covers(any_life);
         if old.key_id() != cx.signer.key_id() || !suffices(&old) || !suffices(&cx.signer) {
@@ -160,9 +163,9 @@ impl Beaconing {
         }
     }
 
-    fn on_upstream_changed(&mut self, cx: &Cx, peer: Peer, connected: bool) {
+    fn on_upstream_changed(&mut self, cx: &Cx, peer: Peer) {
         if let (Peer::Neighbour(ingress), Some(collector)) = (peer, &mut self.collector) {
-            collector.on_upstream_changed(cx, ingress, connected);
+            collector.on_upstream_changed(cx, &self.local, ingress);
         }
     }
 }
@@ -173,19 +176,19 @@ impl Module for Beaconing {
         match event {
             Event::Connected(sender) => {
                 Greetings::greet(cx, *sender);
-                self.on_upstream_changed(cx, sender.peer, true);
+                self.on_upstream_changed(cx, sender.peer);
             }
             Event::Gone(peer) => {
                 self.greetings.on_gone(cx, *peer);
                 self.supply.on_gone(*peer);
-                self.on_upstream_changed(cx, *peer, false);
+                self.on_upstream_changed(cx, *peer);
             }
             Event::Store(event) => self.on_store_event(cx, event),
             Event::SpeakerChanged => {
                 self.collector = cx.speaker.then(|| Collector::new(cx, &self.local))
             }
             Event::LinksChanged => {
-                self.collector.iter_mut().for_each(|collector| collector.on_links_changed(cx))
+                self.collector.iter_mut().for_each(|collector| collector.on_links_changed(now))
             }
             Event::TrustChanged => {
                 self.supply.on_trust_changed(now);
@@ -193,7 +196,7 @@ impl Module for Beaconing {
             }
             Event::SignerChanged => self.on_signer_changed(cx),
             Event::Reloaded => {
-                self.local = Local::new(&cx.member);
+                self.local = Local::new(&cx.member, self.local.version + 1);
                 self.greetings.judge(cx);
                 self.supply.review_all(cx, &self.local);
                 self.collector

@@ -1,118 +1,93 @@
 //! The routes that compete with one another, and which of them this member keeps.
 //!
 //! A core has a pool for each origin. Any other member has one for all its up segments.
+//!
+//! A pool does not know why a segment is missing. A start, new keys, a ban and a cut all leave it
+//! with fewer good ones than it has chosen, and the need for each of the others follows from what
+//! it would add to those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
+use tessa_path::set::Need;
 use tessa_path::{Segment, SegmentId, Verified};
-use tessa_rpc::Peer;
-use tessa_store::Shelf;
 use tessa_wire::IfId;
 
+use super::entry::{Entry, Job, REPLACE_GAP, Standing};
 use super::held::Held;
 use super::local::{Local, wake_for};
-use super::rekey::Rekeying;
-use super::route::{Route, Step, Terms};
+use super::parts::Cover;
+use super::route::{Route, Terms};
 use super::select::{Candidate, select};
 use crate::replica::Cx;
 
 /// The most segments that a pool holds, those that wait for a link or a key included.
 pub(crate) const MAX_HELD: usize = 64;
 
-/// How long changes settle before the pool is chosen anew, if it has nothing usable.
-const SETTLE_URGENT: Duration = Duration::from_millis(10);
-
-/// And otherwise.
-const SETTLE: Duration = Duration::from_millis(250);
-
-/// A route is replaced at most this often, whatever its neighbour offers.
-const REPLACE_GAP: Duration = Duration::from_secs(1);
-
-/// The most time before going stale that a routine refresh takes its share of.
-const MAX_SPARE: Duration = Duration::from_secs(3600);
+/// How long changes settle before the pool is chosen anew, by the need for that. Offers of one
+/// origin come in over several round trips, and each early choice has signatures made in vain.
+const SETTLE_MS: [u64; Need::ALL.len()] = [10, 50, 250, 1_000];
 
 /// An offer that was not honoured is ignored for this long.
 const PENALTY: Duration = Duration::from_secs(3);
 
-/// How many segments a pool keeps, and how many of them it wants usable.
-///
-/// Segments behind a dead link keep their places, since the link may return and their intact parts
-/// still serve. Only when too few others remain are more signed.
-fn limits(local: &Local) -> (usize, usize) {
-    if local.shelf == Shelf::Core { (50, 32) } else { (32, 24) }
-}
+/// Choosing among so many routes costs as much as a signature check.
+const ROUTES_PER_CHECK: usize = 256;
 
 pub(super) struct Pool {
     /// By the ID that the terminated segment has or would have.
     entries: BTreeMap<SegmentId, Entry>,
+    /// How many it keeps.
+    share: usize,
     /// The most important first.
     chosen: Vec<SegmentId>,
+    /// That of the last choice.
+    cover: Cover,
     /// Held, and unusable for now.
     parked: Vec<SegmentId>,
+    /// Held, and left out of the last choice.
+    displaced: Vec<SegmentId>,
+    /// What the choice still lacks, in its order.
+    pub tasks: Vec<Task>,
     /// Whether the last choice passed over a route for its dead link or its lack of trust.
     hindered: bool,
     /// Whether it holds a segment that a chain yet to come could make trusted.
     lacks_trust: bool,
-    rekeying: Rekeying,
     /// When the choice is next undermined: a kept segment goes stale.
     stale_at: Wall,
     /// When an offer that failed may be tried again.
     retry_at: Mono,
-    select_at: Mono,
+    /// When to choose anew, by the need for it.
+    select_at: [Mono; Need::ALL.len()],
     review_at: Mono,
 }
 
-struct Entry {
-    route: Route,
-    offer: Option<Terms>,
-    held: Option<Held>,
-    /// Not to be fetched or signed again before this.
-    not_before: Mono,
-    /// Whether the last attempt came to nothing.
-    failed: bool,
-}
-
-/// What it takes to have a chosen route's segment up to date.
-pub(super) enum Work {
-    /// Asking the neighbour for its beacon.
-    Fetch(Route),
-    /// Making our own entry anew.
-    Terminate(Segment),
-}
-
-/// What a pool asks for after a review.
-#[derive(Default)]
-pub(super) struct Needs {
-    /// Routes with [`Work`] to do: their rank, their ingress and their ID.
-    pub work: Vec<(usize, IfId, SegmentId)>,
-    /// Segments whose places others have taken.
-    pub displaced: Vec<Segment>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
-    Usable,
-    /// Usable, but its refresh is overdue. It only fills places that nothing else wants.
-    Stale,
-    /// A link is down or a key is not trusted, which may pass.
-    Hindered,
-    Useless,
+/// A chosen route with a [`Job`] that may be done now.
+#[derive(Clone, Copy)]
+pub(super) struct Task {
+    pub need: Need,
+    /// Its place in the choice.
+    pub rank: usize,
+    pub ingress: IfId,
+    pub id: SegmentId,
 }
 
 impl Pool {
-    pub fn new() -> Pool {
+    pub fn new(share: usize) -> Pool {
         Pool {
             entries: BTreeMap::new(),
+            share,
             chosen: Vec::new(),
+            cover: Cover::default(),
             parked: Vec::new(),
+            displaced: Vec::new(),
+            tasks: Vec::new(),
             hindered: false,
             lacks_trust: false,
-            rekeying: Rekeying::default(),
             stale_at: Wall::NEVER,
             retry_at: Mono::NEVER,
-            select_at: Mono::NEVER,
+            select_at: [Mono::NEVER; Need::ALL.len()],
             review_at: Mono::NEVER,
         }
     }
@@ -122,7 +97,7 @@ impl Pool {
     }
 
     pub fn due_at(&self) -> Mono {
-        self.select_at.min(self.review_at).min(self.retry_at)
+        self.select_at.into_iter().fold(self.review_at.min(self.retry_at), Mono::min)
     }
 
     /// The present offer for a route.
@@ -134,18 +109,26 @@ impl Pool {
         self.chosen.contains(&id)
     }
 
+    pub fn set_share(&mut self, cx: &Cx, share: usize) {
+        if std::mem::replace(&mut self.share, share) != share {
+            self.select_for(cx, Need::TooFew);
+        }
+    }
+
     /// A neighbour offers a route, whose ID is `id`.
     pub fn on_offer(&mut self, cx: &Cx, id: SegmentId, route: Route, terms: Terms) {
-        let entry = self.entries.entry(id).or_insert_with(|| Entry::new(route));
+        let adds = self.cover.need_of(&route, terms.latency_us);
+        let entry = self.entries.entry(id).or_insert_with(|| Entry::new(route.clone()));
         let was_current = entry.terms().any(|terms| cx.now.wall < terms.stale_at);
-        let same_latency = entry.terms().any(|known| known.latency_us == terms.latency_us);
+        let is_same = entry.latency_us() == terms.latency_us && entry.route == route;
         if !entry.failed {
             entry.not_before = entry.fetch_at(cx, id, &terms);
         }
-        entry.offer = Some(terms);
+        (entry.route, entry.offer) = (route, Some(terms));
         // A mere refresh changes nothing that the choice depends on.
-        if !was_current || !same_latency || self.parked.contains(&id) {
-            self.select_soon(cx);
+        if !was_current || !is_same || self.parked.contains(&id) {
+            let is_full = self.chosen.len() >= self.share;
+            self.select_for(cx, if adds == Need::TooFew && is_full { Need::Refresh } else { adds });
         }
         if self.is_chosen(id) {
             self.review_at = cx.now.mono;
@@ -156,7 +139,9 @@ impl Pool {
     pub fn on_offer_ended(&mut self, cx: &Cx, id: SegmentId) {
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.offer = None;
-            self.forget_if_empty(cx, id);
+            if !entry.is_good(cx) {
+                self.on_lost(cx, id);
+            }
         }
     }
 
@@ -171,8 +156,7 @@ impl Pool {
         let Some((segment, terms)) = segment.and_then(|s| Some((s, Terms::of_held(s)?))) else {
             if let Some(entry) = self.entries.get_mut(&id) {
                 entry.held = None;
-                self.review_at = cx.now.mono;
-                self.forget_if_empty(cx, id);
+                self.on_lost(cx, id);
             }
             return;
         };
@@ -180,261 +164,237 @@ impl Pool {
         if entry.held.as_ref().is_some_and(|held| held.segment == *segment) {
             return;
         }
-        entry.held = Some(Held::new(segment.clone(), terms, cx.now.mono));
+        // What was signed counts, not what was offered.
+        entry.route = Route::of(segment);
+        entry.held = Some(Box::new(Held::new(segment.clone(), terms, cx.now.mono)));
         (entry.failed, entry.not_before) = (false, cx.now.mono + REPLACE_GAP);
+        let adds = self.cover.need_of(&entry.route, terms.latency_us);
         self.review_at = cx.now.mono;
         if !self.is_chosen(id) {
-            self.select_soon(cx);
+            self.select_for(cx, adds);
         }
     }
 
-    /// The [`Work`] for a route came to nothing.
+    /// The [`Job`] for a route came to nothing.
     pub fn on_failed(&mut self, cx: &Cx, id: SegmentId) {
         if let Some(entry) = self.entries.get_mut(&id) {
             (entry.failed, entry.not_before) = (true, cx.now.mono + PENALTY);
-            self.select_soon(cx);
+            self.retry_at = self.retry_at.min(entry.not_before);
+            self.on_lost(cx, id);
         }
     }
 
     /// The connection on `ingress` has come or gone.
-    pub fn on_upstream_changed(&mut self, cx: &Cx, ingress: IfId, connected: bool) {
-        let awaited = |id: &SegmentId| {
-            self.entries.get(id).is_some_and(|e| e.ingress() == ingress && e.held.is_none())
-        };
-        if self.chosen.iter().any(awaited) || connected && self.hindered {
-            self.select_soon(cx);
-        }
+    pub fn on_upstream_changed(&mut self, cx: &Cx, local: &Local, ingress: IfId) {
         // Only an offer needs the connection.
         let offered = |entry: &Entry| entry.ingress() == ingress && entry.offer.is_some();
         if self.kept().any(offered) {
             self.review_at = cx.now.mono;
+            self.reconsider(cx, |entry| entry.standing(cx, local) == Standing::Hindered);
+        } else if self.hindered {
+            self.reconsider(cx, |entry| entry.is_blocked(cx));
         }
     }
 
     /// Cheap unless trust is in question, since every member hears of every link's changes.
     pub fn on_conditions_changed(&mut self, cx: &Cx, local: &Local, keys_changed: bool) {
         self.lacks_trust |= keys_changed;
-        if self.rekeying.waits_until(cx.now.mono).is_some() {
-            // The few segments that are replaced may have been cut.
+        if self.lacks_trust || !self.tasks.is_empty() {
             self.review_at = cx.now.mono;
         }
         if self.lacks_trust {
-            let is_sound =
-                |entry: &Entry| entry.held.as_ref().is_none_or(|held| !held.lacks_chain(cx));
-            self.lacks_trust = !self.entries.values().all(is_sound);
-            self.reconsider(cx, local, |entry| entry.standing(cx, local) == Standing::Hindered);
-            self.review_at = cx.now.mono;
+            let lacks_chain = |entry: &Entry| entry.held.iter().any(|held| held.lacks_chain(cx));
+            self.lacks_trust = self.entries.values().any(lacks_chain);
+            self.reconsider(cx, |entry| entry.standing(cx, local) == Standing::Hindered);
         } else {
-            self.reconsider(cx, local, |entry| entry.is_blocked(cx));
+            self.reconsider(cx, |entry| entry.is_blocked(cx));
         }
     }
 
-    /// The choice stands unless too little of it is usable, or it was made around something that
-    /// may have passed.
-    fn reconsider(&mut self, cx: &Cx, local: &Local, is_hindered: impl Fn(&Entry) -> bool) {
+    /// The choice stands unless what is usable of it is too little or has a new weak point, or it
+    /// was made around something that may have passed.
+    fn reconsider(&mut self, cx: &Cx, is_hindered: impl Fn(&Entry) -> bool) {
         let chosen = self.chosen.iter().filter_map(|id| self.entries.get(id));
-        let usable = chosen.filter(|entry| !is_hindered(entry)).count();
-        if self.hindered || usable < self.chosen.len().min(limits(local).1) {
-            let settle = if usable == 0 { SETTLE_URGENT } else { SETTLE };
-            self.select_at = self.select_at.min(cx.now.mono + settle);
+        let usable: Vec<_> = chosen.filter(|entry| !is_hindered(entry)).collect();
+        if usable.len() == self.chosen.len() && !self.hindered {
+            return;
         }
+        let need = if usable.is_empty() {
+            Need::NoPath
+        } else if cover_of(usable.iter().copied()).weak_points() > self.cover.weak_points() {
+            Need::NoSpare
+        } else if usable.len() < self.chosen.len().min(self.floor()) {
+            Need::TooFew
+        } else if self.hindered {
+            if usable.len() < self.floor() { Need::NoSpare } else { Need::Refresh }
+        } else {
+            return;
+        };
+        self.select_for(cx, need);
     }
 
-    pub fn select_soon(&mut self, cx: &Cx) {
-        let settle = if self.chosen.is_empty() { SETTLE_URGENT } else { SETTLE };
-        self.select_at = self.select_at.min(cx.now.mono + settle);
+    pub fn select_for(&mut self, cx: &Cx, need: Need) {
+        let at = &mut self.select_at[need as usize];
+        *at = (*at).min(cx.now.mono + Duration::from_millis(SETTLE_MS[need as usize]));
     }
 
-    /// Chooses anew if that is due, and adds to `needs` what the choice still lacks.
-    pub fn review(&mut self, cx: &Cx, local: &Local, needs: &mut Needs) {
+    /// Chooses anew if that is due and the budget allows, and works out the [`Pool::tasks`].
+    /// `is_asked` tells which routes are on their way.
+    pub fn review(
+        &mut self,
+        cx: &mut Cx,
+        local: &Local,
+        is_asked: impl Fn(IfId, SegmentId) -> bool,
+    ) {
         let now = cx.now;
-        // A new choice among offers that wait for new keys would only have to be made again.
-        if let Some(until) = self.rekeying.waits_until(now.mono) {
-            (self.select_at, self.retry_at) = (self.select_at.max(until), self.retry_at.max(until));
+        let went_stale = |entry: &Entry| (self.stale_at..=now.wall).contains(&entry.stale_at());
+        if self.retry_at <= now.mono || self.stale_at <= now.wall && self.kept().any(went_stale) {
+            (self.retry_at, self.review_at) = (Mono::NEVER, now.mono);
+            self.select_for(cx, self.need_of_any(cx));
         }
-        if self.stale_at <= now.wall
-            && self.kept().any(|e| (self.stale_at..=now.wall).contains(&e.stale_at()))
-            || self.select_at.min(self.retry_at) <= now.mono
+        if let Some(need) = Need::ALL.into_iter().find(|&n| self.select_at[n as usize] <= now.mono)
         {
-            self.select(cx, local);
-        }
-        let mut missing = 0;
-        let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
-        self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
-        self.review_at = wake_for(self.stale_at, now);
-        let chosen = self.chosen.iter().filter_map(|id| self.entries.get_key_value(id));
-        let chosen: Vec<_> =
-            chosen.map(|(&id, entry)| (id, entry, entry.has_old_key(cx))).collect();
-        let old = chosen.iter().filter(|(.., has_old_key)| *has_old_key).count();
-        let origin = chosen.first().map_or(cx.me, |(_, entry, _)| entry.route.origin());
-        let is_sound = |entry: &Entry| entry.is_trusted(cx) && !entry.is_blocked(cx);
-        let sound =
-            chosen.iter().filter(|(_, entry, is_old)| old > 0 && !is_old && is_sound(entry));
-        let sound: Vec<_> = sound.map(|(_, entry, _)| entry.ingress()).collect();
-        let mut turns = self.rekeying.turns(cx, local, origin, &sound, old);
-        for (rank, (id, entry, has_old_key)) in chosen.into_iter().enumerate() {
-            missing += usize::from(entry.held.is_none());
-            if entry.work(cx, local).is_some() {
-                let due = match entry.failed {
-                    false if has_old_key => turns.take(cx, rank, entry.ingress()),
-                    false if !entry.is_trusted(cx) => now.mono,
-                    _ => entry.not_before,
-                };
-                if due <= now.mono {
-                    needs.work.push((rank, entry.ingress(), id));
-                } else {
-                    self.review_at = self.review_at.min(due);
+            match cx.work.allows(need, now.mono) {
+                Ok(()) => {
+                    cx.work.spend(self.entries.len() / ROUTES_PER_CHECK, now.mono);
+                    self.select(cx, local, &is_asked);
+                    self.review_at = now.mono;
+                }
+                Err(at) => {
+                    let later = &mut self.select_at[need as usize..];
+                    later.iter_mut().for_each(|due| *due = (*due).max(at));
                 }
             }
         }
-
-        // A segment goes only once the one that displaces it is verified and stored.
-        if self.select_at == Mono::NEVER {
-            let kept: BTreeSet<_> = self.chosen.iter().chain(&self.parked).collect();
-            let spare = self.entries.iter().filter(|(id, _)| !kept.contains(id));
-            let spare = spare.filter_map(|(_, entry)| entry.held.as_ref()).skip(missing);
-            needs.displaced.extend(spare.map(|held| Segment::clone(&held.segment)));
+        if self.review_at <= now.mono {
+            let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
+            self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
+            self.review_at = wake_for(self.stale_at, now).min(self.plan(cx, local, is_asked));
         }
     }
 
+    /// Lists the tasks, and returns when there will be another. Each counts as done for those after
+    /// it, so however much is missing, only one is without a path and only a few without a spare.
+    fn plan(&mut self, cx: &Cx, local: &Local, is_asked: impl Fn(IfId, SegmentId) -> bool) -> Mono {
+        self.tasks.clear();
+        let (mut in_hand, mut open, mut next) = (Vec::new(), Vec::new(), Mono::NEVER);
+        for (rank, &id) in self.chosen.iter().enumerate() {
+            let Some(entry) = self.entries.get(&id) else { continue };
+            let (is_good, is_asked) = (entry.is_good(cx), is_asked(entry.ingress(), id));
+            in_hand.extend((is_good || is_asked).then_some(entry));
+            if !is_asked && entry.job(cx, local).is_some() {
+                match entry.due_at(cx) {
+                    due if due > cx.now.mono => next = next.min(due),
+                    _ => open.push((rank, id, entry, is_good || entry.is_blocked(cx))),
+                }
+            }
+        }
+        if !open.is_empty() {
+            let mut cover = cover_of(in_hand);
+            for (rank, id, entry, adds_nothing) in open {
+                let Entry { route, .. } = entry;
+                let need = match adds_nothing {
+                    true => Need::Refresh,
+                    false => cover.need_of(route, entry.latency_us()),
+                };
+                if need <= Need::NoSpare {
+                    cover.add(route, entry.latency_us());
+                }
+                self.tasks.push(Task { need, rank, ingress: entry.ingress(), id });
+            }
+        }
+        next
+    }
+
+    /// The segments whose places others have taken. One goes only once the one that displaces it is
+    /// verified and stored.
+    pub fn displaced(&self) -> impl Iterator<Item = &Segment> {
+        let held = |id: &SegmentId| self.entries.get(id)?.held.as_deref();
+        let is_settled =
+            self.select_at[..Need::Refresh as usize].iter().all(|&at| at == Mono::NEVER);
+        let displaced = if is_settled { &self.displaced[..] } else { &[] };
+        let chosen = if displaced.is_empty() { &[] } else { &self.chosen[..] };
+        let missing = chosen.iter().filter(|id| held(id).is_none()).count();
+        displaced.iter().filter_map(held).skip(missing).map(|held| &*held.segment)
+    }
+
     /// What is to be done about a route, if it is still chosen.
-    pub fn work(&self, cx: &Cx, local: &Local, id: SegmentId) -> Option<Work> {
-        self.entries.get(&id).filter(|_| self.is_chosen(id))?.work(cx, local)
+    pub fn job(&self, cx: &Cx, local: &Local, id: SegmentId) -> Option<Job<'_>> {
+        self.entries.get(&id).filter(|_| self.is_chosen(id))?.job(cx, local)
+    }
+
+    /// How many segments it wants usable. Those behind a dead link keep their places, since the
+    /// link may return and their intact parts still serve. Only below this are more signed.
+    fn floor(&self) -> usize {
+        (3 * self.share).div_ceil(4)
     }
 
     fn kept(&self) -> impl Iterator<Item = &Entry> {
         self.chosen.iter().chain(&self.parked).filter_map(|id| self.entries.get(id))
     }
 
-    fn select(&mut self, cx: &Cx, local: &Local) {
-        let standings: Vec<_> =
-            self.entries.values().map(|entry| entry.standing(cx, local)).collect();
-        let with = |wanted: Standing| {
-            let entries = self.entries.iter().zip(&standings);
-            entries.filter(move |(_, standing)| **standing == wanted).map(|(entry, _)| entry)
-        };
+    /// The need for whatever could join the good segments.
+    fn need_of_any(&self, cx: &Cx) -> Need {
+        match cover_of(self.kept().filter(|entry| entry.is_good(cx))).weak_points() {
+            usize::MAX => Need::NoPath,
+            weak_points if weak_points > self.cover.weak_points() => Need::NoSpare,
+            _ => Need::TooFew,
+        }
+    }
+
+    /// A route has lost its offer or its segment, or could not be had.
+    fn on_lost(&mut self, cx: &Cx, id: SegmentId) {
+        if self.is_chosen(id) || self.parked.contains(&id) {
+            self.select_for(cx, self.need_of_any(cx));
+            self.review_at = cx.now.mono;
+        }
+        if self.entries.get(&id).is_some_and(|entry| entry.terms().next().is_none()) {
+            self.entries.remove(&id);
+        }
+    }
+
+    fn select(&mut self, cx: &Cx, local: &Local, is_asked: impl Fn(IfId, SegmentId) -> bool) {
+        let judged = self.entries.iter().map(|(&id, entry)| (id, entry, entry.standing(cx, local)));
+        let judged: Vec<_> = judged.collect();
+        let with = |wanted| judged.iter().filter(move |(.., standing)| *standing == wanted);
         let choose = |standing, count| {
             let entries: Vec<_> = with(standing).collect();
-            let candidates = entries.iter().map(|(id, entry)| Candidate {
+            let candidates = entries.iter().map(|&&(id, entry, _)| Candidate {
                 route: &entry.route,
-                latency_us: entry.terms().next().map_or(0, |terms| terms.latency_us),
-                incumbent: entry.held.is_some() || self.chosen.contains(id),
+                latency_us: entry.latency_us(),
+                incumbent: entry.held.is_some()
+                    || self.is_chosen(id) && is_asked(entry.ingress(), id),
             });
             let chosen = select(&candidates.collect::<Vec<_>>(), count);
-            chosen.into_iter().map(|index| *entries[index].0).collect::<Vec<_>>()
+            chosen.into_iter().map(|index| entries[index].0).collect::<Vec<_>>()
         };
-        let (keep, floor) = limits(local);
         let mut parked: Vec<_> =
-            with(Standing::Hindered).filter(|(_, e)| e.held.is_some()).collect();
-        parked.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.stale_at()));
-        let current = parked.iter().filter(|(_, entry)| cx.now.wall < entry.stale_at()).count();
-        let mut chosen = choose(Standing::Usable, keep.saturating_sub(current).max(floor));
-        chosen.extend(choose(Standing::Stale, keep.saturating_sub(current + chosen.len())));
+            with(Standing::Hindered).filter(|(_, entry, _)| entry.held.is_some()).collect();
+        parked.sort_by_key(|(_, entry, _)| std::cmp::Reverse(entry.stale_at()));
+        let may_return = |entry: &Entry| {
+            cx.now.wall < entry.stale_at() && !entry.held.iter().any(|held| held.has_old_key(cx))
+        };
+        let waiting = parked.iter().filter(|(_, entry, _)| may_return(entry)).count();
+        let places = self.share.saturating_sub(waiting);
+        let mut chosen = choose(Standing::Usable, places.max(self.floor()));
+        chosen.extend(choose(Standing::Stale, places.saturating_sub(chosen.len())));
 
-        self.parked = parked.iter().take(MAX_HELD - chosen.len()).map(|(id, _)| **id).collect();
-        self.hindered = standings.contains(&Standing::Hindered);
+        let room = MAX_HELD.min(2 * self.share).saturating_sub(chosen.len());
+        self.parked = parked.iter().take(room).map(|(id, ..)| *id).collect();
+        let held = judged.iter().filter(|(_, entry, _)| entry.held.is_some()).map(|(id, ..)| *id);
+        self.displaced =
+            held.filter(|id| !chosen.contains(id) && !self.parked.contains(id)).collect();
+        self.hindered = with(Standing::Hindered).next().is_some();
+        self.cover = cover_of(chosen.iter().filter_map(|id| self.entries.get(id)));
         self.chosen = chosen;
-        self.select_at = Mono::NEVER;
+        self.select_at.fill(Mono::NEVER);
         let penalised = self.entries.values().filter(|e| e.failed && e.not_before > cx.now.mono);
         self.retry_at = penalised.map(|entry| entry.not_before).min().unwrap_or(Mono::NEVER);
     }
-
-    fn forget_if_empty(&mut self, cx: &Cx, id: SegmentId) {
-        if self.entries.get(&id).is_some_and(|entry| entry.terms().next().is_none()) {
-            self.entries.remove(&id);
-            if self.is_chosen(id) || self.parked.contains(&id) {
-                self.chosen.retain(|&chosen| chosen != id);
-                self.select_soon(cx);
-            }
-        }
-    }
 }
 
-impl Entry {
-    fn new(route: Route) -> Entry {
-        Entry { route, offer: None, held: None, not_before: Mono(0), failed: false }
-    }
-
-    fn ingress(&self) -> IfId {
-        self.route.last().ingress
-    }
-
-    /// Those offered, then those held.
-    fn terms(&self) -> impl Iterator<Item = &Terms> {
-        self.offer.iter().chain(self.held.iter().map(|held| &held.terms))
-    }
-
-    fn stale_at(&self) -> Wall {
-        self.terms().map(|terms| terms.stale_at).max().unwrap_or_default()
-    }
-
-    /// When to fetch a new offer. One origin's beacon can be the start of thousands of segments,
-    /// so after a routine refresh each waits for its own share of the time that is to spare.
-    fn fetch_at(&self, cx: &Cx, id: SegmentId, offer: &Terms) -> Mono {
-        let Some(Held { terms: held, since, .. }) = &self.held else { return self.not_before };
-        let repeated = self.offer.is_some_and(|earlier| earlier.timestamp == offer.timestamp);
-        let mut at = *since + REPLACE_GAP;
-        if offer.routine && offer.timestamp > held.timestamp && !repeated {
-            let spare = (held.stale_at - cx.now.wall).min(MAX_SPARE);
-            at = at.max(cx.now.mono + spare / 6 * u32::from(id.0[0]) / 256);
-        }
-        at
-    }
-
-    fn is_trusted(&self, cx: &Cx) -> bool {
-        self.held.as_ref().is_some_and(|held| held.is_trusted(cx))
-    }
-
-    /// Whether a signer of what is held has moved on to a new key.
-    fn has_old_key(&self, cx: &Cx) -> bool {
-        self.held.as_ref().is_some_and(|held| held.has_old_key(cx))
-    }
-
-    /// What is held, if all that may be wrong with it is our own entry, which is judged last.
-    fn sound_beacon(&self, cx: &Cx) -> Option<&Held> {
-        self.held.as_ref().filter(|held| held.has_sound_beacon(cx))
-    }
-
-    fn is_blocked(&self, cx: &Cx) -> bool {
-        let is_down = |step: &Step, id| cx.store.link_states().is_down(step.isd_as, id);
-        cx.links.disputed.contains(&self.ingress())
-            || self.route.steps().iter().any(|s| is_down(s, s.ingress) || is_down(s, s.egress))
-    }
-
-    fn standing(&self, cx: &Cx, local: &Local) -> Standing {
-        let now = cx.now;
-        let neighbour = self.route.beacon().last().map(|step| step.isd_as);
-        if local.ingress(self.ingress()).map(|port| port.neighbour) != neighbour
-            || !self.terms().any(|terms| terms.servable(now.wall))
-        {
-            return Standing::Useless;
-        }
-        let obtainable = cx.is_connected(Peer::Neighbour(self.ingress()))
-            && (!self.failed || self.not_before <= now.mono);
-        let offer = self.offer.as_ref().filter(|_| obtainable);
-        let held = self.sound_beacon(cx).map(|held| &held.terms);
-        let blocked = self.is_blocked(cx);
-        match offer.into_iter().chain(held).map(|terms| terms.stale_at).max() {
-            Some(stale_at) if !blocked && now.wall < stale_at => Standing::Usable,
-            Some(_) if !blocked => Standing::Stale,
-            _ => Standing::Hindered,
-        }
-    }
-
-    fn work(&self, cx: &Cx, local: &Local) -> Option<Work> {
-        let is_newer = |offer: &Terms| {
-            self.held.as_ref().is_none_or(|Held { terms, .. }| {
-                offer.stamp != terms.stamp && offer.timestamp >= terms.timestamp
-            })
-        };
-        if self.offer.is_some_and(|offer| offer.servable(cx.now.wall) && is_newer(&offer))
-            && cx.is_connected(Peer::Neighbour(self.ingress()))
-        {
-            return Some(Work::Fetch(self.route.clone()));
-        }
-        let held = self.sound_beacon(cx).filter(|held| !held.awaits_upstream(cx))?;
-        let ingress = local.ingress(self.ingress())?;
-        let (stamp, _) = local.terminator(cx).foresee(&held.segment, Some(ingress), None).ok()?;
-        (Some(stamp) != held.own_stamp).then(|| Work::Terminate(Segment::clone(&held.segment)))
-    }
+fn cover_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Cover {
+    let mut cover = Cover::default();
+    entries.into_iter().for_each(|entry| cover.add(&entry.route, entry.latency_us()));
+    cover
 }

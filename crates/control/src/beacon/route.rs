@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Wall};
-use tessa_path::{Segment, SegmentId, Stamp};
+use tessa_path::{Port, Segment, SegmentId, Stamp};
 use tessa_proto::tessa::beacon as pb;
 use tessa_wire::{IfId, Isd, IsdAs};
 
@@ -19,6 +19,14 @@ pub(super) struct Step {
     pub isd_as: IsdAs,
     pub ingress: IfId,
     pub egress: IfId,
+    /// The tags of those two interfaces' routers.
+    pub routers: [u16; 2],
+}
+
+impl Step {
+    fn hop(&self) -> (IsdAs, IfId, IfId) {
+        (self.isd_as, self.ingress, self.egress)
+    }
 }
 
 /// The steps of a beacon or segment, from its origin on. Never empty.
@@ -30,7 +38,12 @@ impl Route {
         let steps = segment.hops().iter();
         Route(
             steps
-                .map(|h| Step { isd_as: h.isd_as, ingress: h.ingress, egress: h.egress })
+                .map(|h| Step {
+                    isd_as: h.isd_as,
+                    ingress: h.ingress,
+                    egress: h.egress,
+                    routers: [h.ingress_router, h.egress_router],
+                })
                 .collect(),
         )
     }
@@ -40,9 +53,12 @@ impl Route {
         if pairs.len() != route.networks.len() || !(1..MAX_NETWORKS).contains(&pairs.len()) {
             return None;
         }
+        let tags = route.routers.as_chunks().0.iter().map(|&tag| u16::from_be_bytes(tag));
+        let mut tags = tags.chain(std::iter::repeat(0));
         let step = |(&isd_as, &[ingress, egress]): (&u64, &[u32; 2])| {
             let (ingress, egress) = (ingress.try_into().ok()?, egress.try_into().ok()?);
-            Some(Step { isd_as: IsdAs(isd_as), ingress, egress })
+            let routers = [tags.next()?, tags.next()?];
+            Some(Step { isd_as: IsdAs(isd_as), ingress, egress, routers })
         };
         route.networks.iter().zip(pairs).map(step).collect::<Option<_>>().map(Route)
     }
@@ -52,6 +68,7 @@ impl Route {
         pb::Route {
             networks: steps.iter().map(|step| step.isd_as.0).collect(),
             interfaces: steps.iter().flat_map(|s| [s.ingress.into(), s.egress.into()]).collect(),
+            routers: Default::default(),
         }
     }
 
@@ -73,19 +90,35 @@ impl Route {
     }
 
     pub fn id(&self) -> SegmentId {
-        SegmentId::of(self.0.iter().map(|step| (step.isd_as, step.ingress, step.egress)))
+        SegmentId::of(self.0.iter().map(Step::hop))
     }
 
     /// The same, leaving its last network by `egress`.
-    pub fn leaving_by(mut self, egress: IfId) -> Route {
-        let last = self.0.len() - 1;
-        self.0[last].egress = egress;
+    pub fn leaving_by(mut self, egress: &Port) -> Route {
+        let last = &mut self.0[self.0.len() - 1];
+        (last.egress, last.routers[1]) = (egress.id, egress.router);
         self
     }
 
-    /// This beacon's route once `isd_as` has received it on `ingress` and terminated it.
-    pub fn ending_at(&self, isd_as: IsdAs, ingress: IfId) -> Route {
-        Route(self.0.iter().copied().chain([Step { isd_as, ingress, egress: 0 }]).collect())
+    /// The ID of the same with another `egress` at its end.
+    pub fn id_leaving_by(&self, egress: IfId) -> SegmentId {
+        let last = self.last();
+        SegmentId::of(self.beacon().iter().map(Step::hop).chain([(
+            last.isd_as,
+            last.ingress,
+            egress,
+        )]))
+    }
+
+    /// The ID of this beacon's segment, once `isd_as` has received it on `ingress`.
+    pub fn id_ending_at(&self, isd_as: IsdAs, ingress: IfId) -> SegmentId {
+        SegmentId::of(self.0.iter().map(Step::hop).chain([(isd_as, ingress, 0)]))
+    }
+
+    /// The route of that segment.
+    pub fn ending_at(&self, isd_as: IsdAs, ingress: &Port) -> Route {
+        let end = Step { isd_as, ingress: ingress.id, egress: 0, routers: [ingress.router, 0] };
+        Route(self.0.iter().copied().chain([end]).collect())
     }
 
     /// Whether the route may go on to `next`: it stays short enough, passes no network twice, and
@@ -144,8 +177,9 @@ impl Terms {
     }
 
     pub fn encode(&self, route: &Route) -> pb::Offer {
+        let routers = route.steps().iter().flat_map(|step| step.routers).flat_map(u16::to_be_bytes);
         pb::Offer {
-            route: Some(Route::encode(route.steps())),
+            route: Some(pb::Route { routers: routers.collect(), ..Route::encode(route.steps()) }),
             latency_us: self.latency_us,
             timestamp: self.timestamp,
             stale_at_ms: self.stale_at.0 / 1_000_000,
@@ -176,7 +210,7 @@ pub(super) mod tests {
         let mut ingress = 0;
         let step = |&(isd, asn, egress)| {
             let ingress = std::mem::replace(&mut ingress, egress + 1000);
-            Step { isd_as: IsdAs::new(isd, asn), ingress, egress }
+            Step { isd_as: IsdAs::new(isd, asn), ingress, egress, routers: [0; 2] }
         };
         Route(steps.iter().map(step).collect())
     }
@@ -196,7 +230,7 @@ pub(super) mod tests {
             networks in prop::collection::vec(any::<u64>(), 0..4),
             interfaces in prop::collection::vec(0..80_000u32, 0..8),
         ) {
-            let encoded = pb::Route { networks, interfaces };
+            let encoded = pb::Route { networks, interfaces, ..Default::default() };
             if let Some(route) = Route::decode(&encoded) {
                 prop_assert_eq!(Route::encode(route.steps()), encoded);
                 prop_assert!(!route.may_enter(route.origin()));

@@ -1,11 +1,12 @@
 //! Choosing a bounded set of routes that share few links.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
-use tessa_wire::{IfId, Isd, IsdAs};
 
+use super::parts::Part;
 use super::route::Route;
 
 /// Sharing one link with one chosen route is as bad as this much latency.
@@ -28,7 +29,7 @@ pub(super) struct Candidate<'a> {
 /// The indices of at most `count` candidates, the most important first:
 ///
 /// 1. the fastest;
-/// 2. a way around every link, network and domain that some candidate avoids;
+/// 2. a way round each of its [parts](Part) that some candidate avoids;
 /// 3. the fastest from each origin, and the best from each neighbour, since latency is self-declared;
 /// 4. whatever shares least with those before it, then is fastest.
 pub(super) fn select(candidates: &[Candidate], count: usize) -> Vec<usize> {
@@ -42,50 +43,40 @@ pub(super) fn select(candidates: &[Candidate], count: usize) -> Vec<usize> {
     let Some(&fastest) = by_speed.first() else { return Vec::new() };
     choice.take(fastest);
 
-    for part in choice.parts_of(fastest).to_vec() {
-        if choice.uses[part] == choice.chosen.len() as u64 {
-            choice.take_best(|choice, i| !choice.parts_of(i).contains(&part));
-        }
+    // Each is to avoid as much as it can, so that few suffice.
+    let mut common = choice.parts_of(fastest).to_vec();
+    while choice.chosen.len() < count {
+        let shared = |i: usize| choice.parts_of(i).iter().filter(|p| common.contains(p)).count();
+        let ways_round = (0..candidates.len()).map(|i| (i, shared(i)));
+        let ways_round = ways_round.filter(|&(_, shared)| shared < common.len());
+        let best = ways_round.min_by_key(|&(i, shared)| (shared, choice.cost(i)));
+        let Some((best, _)) = best else { break };
+        common.retain(|part| choice.parts_of(best).contains(part));
+        choice.take(best);
     }
     let mut origins = Vec::new();
-    let mut neighbours = Vec::new();
     for &i in &by_speed {
         let route = candidates[i].route;
         if !origins.contains(&route.origin()) {
             origins.push(route.origin());
             choice.take(i);
         }
-        if !neighbours.contains(&route.last().ingress) {
-            neighbours.push(route.last().ingress);
-        }
         // A core's own beacon costs nobody else a signature, and is the last to fail.
         if route.steps().len() == 2 {
             choice.take(i);
         }
     }
-    for ingress in neighbours {
-        let from_there = |i: usize| candidates[i].route.last().ingress == ingress;
-        if !choice.chosen.iter().any(|&i| from_there(i)) {
-            choice.take_best(|_, i| from_there(i));
-        }
-    }
-    while choice.take_best(|_, _| true) {}
+    let ingress = |i: usize| candidates[i].route.last().ingress;
+    choice.fill(|chosen, i| chosen.iter().all(|&other| ingress(other) != ingress(i)));
+    choice.fill(|_, _| true);
     choice.chosen
-}
-
-/// What routes can have in common, and fail or be forbidden together for.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Part {
-    Link(IsdAs, IfId),
-    Network(IsdAs),
-    Domain(Isd),
 }
 
 /// A selection in progress. Parts are numbered, so that costs are sums over small arrays.
 struct Choice<'a> {
     candidates: &'a [Candidate<'a>],
     count: usize,
-    /// Every candidate's parts, one candidate after another, links first.
+    /// Every candidate's parts, one candidate after another.
     parts: Vec<usize>,
     spans: Vec<Range<usize>>,
     weights: Vec<u64>,
@@ -97,24 +88,21 @@ struct Choice<'a> {
 
 impl<'a> Choice<'a> {
     fn new(candidates: &'a [Candidate<'a>], count: usize) -> Choice<'a> {
-        let mut numbers = HashMap::<Part, usize, FixedState>::default();
+        let mut numbers =
+            HashMap::with_capacity_and_hasher(candidates.len(), FixedState::default());
         let (mut parts, mut spans, mut weights) = (Vec::new(), Vec::new(), Vec::new());
         for Candidate { route, .. } in candidates {
-            let (start, steps) = (parts.len(), route.beacon());
-            let ends = [route.origin().isd(), route.last().isd_as.isd()];
-            let links = steps.iter().map(|s| (Part::Link(s.isd_as, s.egress), SHARED_LINK_US));
-            let domains = steps.iter().map(|s| s.isd_as.isd()).filter(|isd| !ends.contains(isd));
-            let domains = domains.map(|isd| (Part::Domain(isd), SHARED_DOMAIN_US));
-            let networks = steps.iter().map(|s| (Part::Network(s.isd_as), 0));
-            for (part, weight) in links.chain(domains).chain(networks) {
-                let number = *numbers.entry(part).or_insert_with(|| {
-                    weights.push(weight);
+            let start = parts.len();
+            Part::each_of(route, |part| {
+                parts.push(*numbers.entry(part).or_insert_with(|| {
+                    weights.push(match part {
+                        Part::Link(..) => SHARED_LINK_US,
+                        Part::Domain(_) => SHARED_DOMAIN_US,
+                        Part::Router(..) | Part::Network(_) | Part::Border(..) => 0,
+                    });
                     weights.len() - 1
-                });
-                if !parts[start..].contains(&number) {
-                    parts.push(number);
-                }
-            }
+                }));
+            });
             spans.push(start..parts.len());
         }
         let (uses, taken) = (vec![0; weights.len()], vec![false; candidates.len()]);
@@ -139,13 +127,20 @@ impl<'a> Choice<'a> {
         }
     }
 
-    /// Takes the cheapest candidate that `fits`, and returns whether there was one, and room.
-    fn take_best(&mut self, fits: impl Fn(&Self, usize) -> bool) -> bool {
-        if self.chosen.len() == self.count {
-            return false;
+    /// Takes the cheapest candidate that `fits` beside those chosen, again and again. Costs only
+    /// grow, so one that is still the cheapest after its own was worked out anew is the cheapest.
+    fn fill(&mut self, fits: impl Fn(&[usize], usize) -> bool) {
+        let open = (0..self.candidates.len()).filter(|&i| !self.taken[i]);
+        let mut open: BinaryHeap<_> = open.map(|i| Reverse((self.cost(i), i))).collect();
+        while self.chosen.len() < self.count
+            && let Some(Reverse((earlier, index))) = open.pop()
+        {
+            match self.cost(index) {
+                _ if !fits(&self.chosen, index) => {}
+                cost if cost > earlier => open.push(Reverse((cost, index))),
+                _ => self.take(index),
+            }
         }
-        let open = (0..self.candidates.len()).filter(|&i| !self.taken[i] && fits(self, i));
-        open.min_by_key(|&i| self.cost(i)).map(|best| self.take(best)).is_some()
     }
 }
 

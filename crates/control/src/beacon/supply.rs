@@ -288,8 +288,9 @@ impl Subscriber {
             }
             None => {
                 if let Some((segment, _)) = self.offered.remove(&id) {
-                    let route = Route::of(&segment).leaving_by(self.egress);
-                    offers.removed.push(Route::encode(route.steps()));
+                    let mut steps = Route::of(&segment).steps().to_vec();
+                    steps.last_mut().into_iter().for_each(|last| last.egress = self.egress);
+                    offers.removed.push(Route::encode(&steps));
                 }
             }
         }
@@ -315,18 +316,15 @@ impl Subscriber {
         let foreseen = local.extender(cx, to).foresee(segment, Some(ingress), Some(egress));
         let (stamp, expiry) = foreseen.ok()?;
         let latency_us = segment.latency_us().saturating_add(egress.latency_us);
-        Some((route.leaving_by(egress.id), Terms::new(segment, latency_us, stamp, expiry)))
+        Some((route.leaving_by(egress), Terms::new(segment, latency_us, stamp, expiry)))
     }
 
     fn answer(&mut self, cx: &Cx, local: &Local, count: usize, counters: &mut Counters) -> Beacons {
         let mut answer = Beacons::default();
         let is_disputed = cx.links.disputed.contains(&self.egress);
         for route in self.wants.drain(..count) {
-            let stored_as = if route.steps().len() == 1 {
-                route.id()
-            } else {
-                route.clone().leaving_by(0).id()
-            };
+            let stored_as =
+                if route.steps().len() == 1 { route.id() } else { route.id_leaving_by(0) };
             let offered = self.offered.get(&stored_as).filter(|_| !is_disputed);
             let beacon =
                 offered.filter(|(segment, _)| is_trusted(cx, segment)).and_then(|(segment, _)| {

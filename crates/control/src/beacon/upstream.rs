@@ -1,28 +1,29 @@
-//! One link that beacons come in by: what is to be asked of that neighbour, and what has been.
+//! One link that beacons come in by: what its neighbour offers, and what has been asked of it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::{Budget, Mono};
+use tessa_path::set::Need;
 use tessa_path::{Segment, SegmentId};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::beacon::{Subscribe, Want};
 use tessa_rpc::Peer;
 use tessa_wire::{IfId, IsdAs};
 
-use super::local::Local;
-use super::pool::{Pool, Work};
+use super::entry::Job;
 use super::route::Route;
 use super::send;
 use crate::replica::Cx;
 
-/// Beacons that one neighbour has been asked for and has not sent.
+/// Beacons that one neighbour has been asked for and has not sent. Half is kept for first paths
+/// and spares.
 const WINDOW: usize = 64;
 
 /// After this long, an unanswered want or a beacon without its keys counts as failed.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Beacons verified and signed for one link. The rest wait, the most important first.
+/// Beacons verified and signed for one link, however urgent its offers make them look.
 const BUDGET: Budget = Budget::new(500, 500);
 
 /// The origin at a core, and zero elsewhere.
@@ -33,9 +34,6 @@ pub(super) struct Upstream {
     pub digest: u64,
     pub offer_counts: BTreeMap<PoolId, usize>,
     pub compare_at: Mono,
-    /// By rank, so that every origin gets its first segment before any gets its second. A pool
-    /// has one place for each rank, which bounds the queue.
-    pub queue: BTreeMap<(usize, PoolId), SegmentId>,
     pub asked: BTreeMap<SegmentId, Asked>,
     budget: Budget,
 }
@@ -53,21 +51,13 @@ impl Upstream {
             digest: 0,
             offer_counts: BTreeMap::new(),
             compare_at: Mono(0),
-            queue: BTreeMap::new(),
             asked: BTreeMap::new(),
             budget: BUDGET,
         }
     }
 
-    /// Works off the queue as far as window and budget allow, and returns when to go on.
-    pub fn work(
-        &mut self,
-        cx: &mut Cx,
-        local: &Local,
-        ingress: IfId,
-        pools: &BTreeMap<PoolId, Pool>,
-        outdated: &mut Vec<(IfId, Segment)>,
-    ) -> Mono {
+    /// Compares offers if that is due, and returns when to be called again.
+    pub fn poll(&mut self, cx: &mut Cx, ingress: IfId) -> Mono {
         let (now, peer) = (cx.now.mono, Peer::Neighbour(ingress));
         if self.compare_at <= now {
             self.compare_at = cx.next_round();
@@ -75,27 +65,38 @@ impl Upstream {
                 send(cx, peer, Kind::Subscribe(Subscribe { digest: self.digest }));
             }
         }
-        let (mut routes, mut next) = (Vec::new(), self.compare_at);
-        while self.asked.len() < WINDOW && !self.queue.is_empty() {
-            if self.budget.available(now) == 0 {
-                next = next.min(self.budget.ready_at(WINDOW / 4));
-                break;
-            }
-            let Some(((_, pool), id)) = self.queue.pop_first() else { break };
-            let work = pools.get(&pool).filter(|_| !self.asked.contains_key(&id));
-            match work.and_then(|pool| pool.work(cx, local, id)) {
-                Some(Work::Fetch(route)) => {
+        let refilled = (self.budget.available(now) == 0).then(|| self.budget.ready_at(WINDOW / 4));
+        let deadlines = self.asked.values().map(|asked| asked.deadline);
+        deadlines.chain(refilled).fold(self.compare_at, Mono::min)
+    }
+
+    /// How many more jobs it takes now.
+    pub fn room(&self, need: Need, now: Mono) -> usize {
+        let window = if need <= Need::NoSpare { WINDOW } else { WINDOW / 2 };
+        window.saturating_sub(self.asked.len()).min(self.budget.available(now))
+    }
+
+    /// Asks for the beacons among `jobs`, and adds the segments that need none to `outdated`.
+    pub fn start(
+        &mut self,
+        cx: &mut Cx,
+        ingress: IfId,
+        jobs: Vec<(PoolId, SegmentId, Job)>,
+        outdated: &mut Vec<(IfId, Segment)>,
+    ) {
+        let (mut routes, deadline) = (Vec::new(), cx.now.mono + PATIENCE);
+        self.budget.spend(jobs.len(), cx.now.mono);
+        for (pool, id, job) in jobs {
+            match job {
+                Job::Fetch(route) => {
                     routes.push(Route::encode(route.beacon()));
-                    self.asked.insert(id, Asked { pool, deadline: now + PATIENCE, beacon: None });
+                    self.asked.insert(id, Asked { pool, deadline, beacon: None });
                 }
-                Some(Work::Terminate(segment)) => outdated.push((ingress, segment)),
-                None => continue,
+                Job::Terminate(segment) => outdated.push((ingress, segment.clone())),
             }
-            self.budget.spend(1, now);
         }
         if !routes.is_empty() {
-            send(cx, peer, Kind::Want(Want { routes }));
+            send(cx, Peer::Neighbour(ingress), Kind::Want(Want { routes }));
         }
-        self.asked.values().map(|asked| asked.deadline).fold(next, Mono::min)
     }
 }

@@ -31,7 +31,6 @@ use self::cache::Cache;
 use self::entry::Conditions;
 use self::replies::{Replies, busy};
 use self::upstream::{Ask, Upstreams};
-use crate::beacon::rekeying_lasts;
 use crate::links::Freshness;
 use crate::replica::{Cx, Event, Module, Sender};
 
@@ -305,8 +304,7 @@ impl Module for Lookup {
             }
             Event::TrustChanged if self.warnings != cx.trust.warnings() => {
                 self.warnings = cx.trust.warnings();
-                self.conditions.rekeyed_by =
-                    cx.now.mono + rekeying_lasts(cx) + owed::DETOURS_WITHIN;
+                self.conditions.rekeyed_by = cx.now.mono + owed::DETOURS_WITHIN;
             }
             Event::LinksChanged => {
                 self.conditions.link_changes += 1;

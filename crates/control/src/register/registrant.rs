@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_path::set::Standing;
+use tessa_path::set::{Need, Standing};
 use tessa_path::{Segment, SegmentId, Withdrawal};
 use tessa_proto::tessa::beacon::register_message::Kind;
 use tessa_proto::tessa::beacon::registered::Outcome;
@@ -47,8 +47,10 @@ struct Core {
     compare_at: Mono,
     /// Nothing is sent before this.
     quiet_until: Mono,
-    /// Nor before this, unless a segment changes. Set after a restart.
-    turn: Mono,
+    /// Whether a segment from it has changed since we began to speak. If not, we only compare.
+    has_news: bool,
+    /// Without news, it waits for the budget until then.
+    paced_until: Mono,
     backoff: Duration,
     refusal: Option<String>,
     /// Whether it has refused segments since it last took some.
@@ -71,17 +73,13 @@ impl Registrant {
                 let origins =
                     cx.store.segments(Shelf::Up).filter(|_| cx.speaker).map(|s| s.first());
                 self.cores = origins.map(|core| (core, Core::default())).collect();
-                for core in self.cores.values_mut() {
-                    core.turn = cx.tempo.turn(&mut cx.rng, cx.now.mono);
-                }
             }
-            Event::Hurry => self.cores.values_mut().for_each(|core| core.turn = Mono(0)),
             Event::Store(
                 StoreEvent::Changed(Record::Segment(Shelf::Up, segment))
                 | StoreEvent::Removed(Record::Segment(Shelf::Up, segment)),
             ) if cx.speaker => {
                 let core = self.cores.entry(segment.first()).or_default();
-                core.turn = Mono(0);
+                (core.has_news, core.paced_until) = (true, Mono(0));
                 core.review_by(soon);
             }
             Event::TrustChanged => self.cores.values_mut().for_each(|core| core.review_by(soon)),
@@ -118,6 +116,14 @@ impl Registrant {
                 cx.hang_up(Peer::Member(isd_as));
                 continue;
             }
+            // What there is to send has drawn on the budget already, when it was fetched.
+            if !core.has_news
+                && !cx.is_connected(Peer::Member(isd_as))
+                && let Err(at) = cx.work.allows(Need::Refresh, now)
+            {
+                core.paced_until = at;
+                continue;
+            }
             self.next_request += 1;
             self.signatures_made += core.review(cx, isd_as, self.next_request);
         }
@@ -147,7 +153,7 @@ impl Core {
     fn due_at(&self) -> Mono {
         match &self.request {
             Some(request) => request.deadline,
-            None => self.review_at.min(self.compare_at).max(self.quiet_until).max(self.turn),
+            None => self.review_at.min(self.compare_at).max(self.quiet_until).max(self.paced_until),
         }
     }
 

@@ -13,8 +13,8 @@ use tessa_store::{Checks, DiskWrite, Shelf, Store};
 use tessa_trust::{Signer, Trc, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs};
 
+use super::rounds::Rounds;
 use super::sessions::Sessions;
-use super::tempo::Tempo;
 use crate::links::LinkView;
 
 /// One part of the protocol. After every batch of input, each module is polled.
@@ -47,7 +47,6 @@ pub(crate) struct Cx {
     pub signer: Signer,
     pub store: Store,
     pub links: LinkView,
-    pub tempo: Tempo,
     pub work: Work,
     pub rng: fastrand::Rng,
     /// Whether this replica speaks for the member. Two may, briefly.
@@ -55,9 +54,9 @@ pub(crate) struct Cx {
     /// Whether it keeps the member's link state current. The speaker does; so does a replica with a
     /// wrong clock when no sibling can, although it must date no segment.
     pub watches_links: bool,
-    /// Whether it or a sibling has lately had to wait long for a processor. It is taken for
-    /// granted just after a start.
+    /// Whether it or a sibling has lately had to wait long for a processor.
     pub starved: bool,
+    pub(super) rounds: Rounds,
     pub(super) sessions: Sessions,
     pub(super) events: VecDeque<Event>,
     pub(super) actions: VecDeque<Action>,
@@ -100,7 +99,7 @@ impl Cx {
 
     /// When everything is next compared with other members.
     pub fn next_round(&self) -> Mono {
-        self.tempo.next_round(self.now)
+        self.rounds.next(self.now)
     }
 
     /// The store, with what it needs to verify records.
@@ -151,8 +150,6 @@ pub(crate) enum Event {
     SpeakerChanged,
     /// [`Cx::member`] and the keys were read again.
     Reloaded,
-    /// What waits for its [`Tempo::turn`] is due now.
-    Hurry,
 }
 
 /// What a replica asks of its driver.

@@ -5,10 +5,10 @@
 
 mod context;
 mod neighbours;
+mod rounds;
 pub mod routes;
 mod sessions;
 mod speaker;
-mod tempo;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -29,9 +29,9 @@ use tessa_wire::{HopKey, IsdAs};
 pub use self::context::{Action, Sender};
 pub(crate) use self::context::{Cx, Event, Module};
 use self::neighbours::Neighbours;
+use self::rounds::Rounds;
 use self::sessions::{Admission, Proven, Sessions};
 use self::speaker::{Beat, Speaker};
-use self::tempo::Tempo;
 use crate::beacon::Beaconing;
 use crate::links::{LinkView, Links};
 use crate::lookup::Lookup;
@@ -42,6 +42,9 @@ use crate::trust::{Credentials, Trust};
 const SWEEP_GAP: Duration = Duration::from_secs(5);
 /// A sweep waits this long for a wake-up that happens anyway.
 const SWEEP_SLACK: Duration = Duration::from_secs(1);
+
+/// For this long it is still opening the connections that lookups need, and counts as starved.
+const STARTING: Duration = Duration::from_secs(5);
 
 /// Threads for a large batch of segments, as in a catch-up. They last only as long as the batch.
 const VERIFIER_THREADS: usize = 6;
@@ -67,6 +70,7 @@ pub struct Replica {
     trust_generation: u64,
     routes_generation: u64,
     next_sweep: Mono,
+    started: Mono,
     /// When it last asked to be polled.
     due_at: Mono,
 }
@@ -107,7 +111,6 @@ impl Replica {
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
         let store = Store::new(config, log, checks, now);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        let tempo = Tempo::new(store.segments(shelf), &trust, &mut rng, now);
         let neighbours = Neighbours::new(store.segments(shelf).map(|it| it.last_hop().ingress));
         let mut cx = Cx {
             now,
@@ -121,7 +124,7 @@ impl Replica {
             store,
             links: LinkView::default(),
             member,
-            tempo,
+            rounds: Rounds::new(&mut rng),
             work: Work::new(),
             rng,
             speaker: false,
@@ -147,6 +150,7 @@ impl Replica {
             neighbours,
             routes_generation: 0,
             next_sweep: now.mono + SWEEP_GAP,
+            started: now.mono,
             due_at: Mono::NEVER,
         }
     }
@@ -174,9 +178,6 @@ impl Replica {
         if let Peer::Sibling(sibling) = sender.peer {
             cx.store.on_connected(sibling);
             self.speaker.on_connected(sibling, now.mono);
-        }
-        if let Some(id) = sender.interface {
-            self.neighbours.on_called(cx, id);
         }
         cx.sessions.open(sender, chain);
         self.tell_modules(&Event::Opened(sender));
@@ -324,12 +325,8 @@ impl Replica {
                 let (store, mut checks) = cx.store_and_checks();
                 store.on_message(sibling, message, &mut checks, now);
             }
-            (Body::Heartbeat(Heartbeat { able, speaking, new }), Peer::Sibling(sibling)) => {
+            (Body::Heartbeat(Heartbeat { able, speaking }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
-                if !new {
-                    // Neighbours count on a member that has been running all along.
-                    self.hurry();
-                }
             }
             (Body::Store(_) | Body::Heartbeat(_) | Body::NewKey(_), peer) => cx.hang_up(peer),
         }
@@ -371,24 +368,17 @@ impl Replica {
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         let (able, speaking) =
             (caught_up && clock_ok, self.speaker.speaks(caught_up, clock_ok, now));
-        self.cx.starved = self.speaker.is_starved(now) || self.cx.tempo.is_starting(now);
+        self.cx.starved = self.speaker.is_starved(now) || now < self.started + STARTING;
         if (speaking, speaking && clock_ok) != (self.cx.watches_links, self.cx.speaker) {
             tracing::info!(speaking, clock_ok, "the speaker changed");
             (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);
             self.cx.raise(Event::SpeakerChanged);
         }
         if self.speaker.beat_due(Beat { able, speaking }, self.cx.now) {
-            let beat = Heartbeat { able, speaking, new: self.cx.tempo.is_new(now) };
+            let beat = Heartbeat { able, speaking };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
                 self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat));
             }
-        }
-    }
-
-    /// Something has happened that the neighbours must hear of, or that we need them for.
-    fn hurry(&mut self) {
-        if self.cx.tempo.hurry(self.cx.now.mono) {
-            self.cx.raise(Event::Hurry);
         }
     }
 
@@ -433,14 +423,10 @@ impl Replica {
             Event::Store(Changed(Record::LinkState(state))) => {
                 self.cx.act(Action::LinkState(state.clone()))
             }
-            Event::Hurry => self.neighbours.hurry(),
             Event::Store(Changed(Record::Segment(Shelf::Up | Shelf::Core, segment))) => {
-                self.cx.tempo.on_segment(segment)
+                self.cx.rounds.on_segment(segment)
             }
             _ => {}
-        }
-        if let Event::TrustChanged | Event::Reloaded = event {
-            self.hurry();
         }
     }
 

@@ -226,25 +226,6 @@ mod tests {
     }
 
     #[test]
-    fn a_larger_network_replaces_a_few_segments_first_and_the_rest_later() {
-        let topology = Shape::new(100, 3, 12).generate().unwrap();
-        let mut world =
-            World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1);
-        let made_after = |world: &mut World, ms| {
-            world.run_for(Duration::from_millis(ms));
-            world.metric_sum("tessa_signatures_made_total")
-        };
-        let before = made_after(&mut world, 10_000);
-        world.roll_over(1, true);
-        let first = made_after(&mut world, 1_400) - before;
-        let topology = world.blueprint.topology.clone();
-        let graph = topology.graph();
-        let all = made_after(&mut world, 10_000) - before;
-        assert!(0.0 < first && first < all * 2.0 / 3.0, "{first} of {all}");
-        assert_eq!(Census::of(&world).flaws(&topology, &graph), Vec::<String>::new());
-    }
-
-    #[test]
     fn at_no_time_after_new_keys_does_one_router_take_all_of_a_routes_paths() {
         let topology = Shape::new(100, 3, 12).generate().unwrap();
         let mut world =

@@ -17,8 +17,8 @@ const RATE: u64 = 500;
 /// What each need leaves for those above it: about one lookup's answer.
 const STEP: usize = 128;
 
-/// A handshake costs its two ends about as much as so many checks.
-pub const HANDSHAKE: usize = 8;
+/// A handshake and the comparisons that follow it cost both ends and their routers 2 to 3 ms.
+pub const HANDSHAKE: usize = 32;
 
 /// No need waits longer than this for a turn, so that a flood of urgent work starves nothing.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -49,9 +49,10 @@ impl Work {
     pub fn allows(&mut self, need: Need, now: Mono) -> Result<(), Mono> {
         let refused_since = &mut self.refused_since[need as usize];
         let turn = *refused_since.get_or_insert(now) + LONGEST_WAIT;
-        let at = self.budget.ready_at(STEP * need as usize).min(turn);
-        if need != Need::NoPath && now < at {
-            return Err(at);
+        let reserve = STEP * need as usize;
+        if self.budget.available(now) < reserve && now < turn {
+            // Not for a single check: a wake-up costs more than one.
+            return Err(self.budget.ready_at(reserve + STEP / 4).min(turn));
         }
         *refused_since = None;
         Ok(())

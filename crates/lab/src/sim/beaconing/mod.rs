@@ -4,6 +4,8 @@
 #[cfg(test)]
 mod link_types;
 #[cfg(test)]
+mod needs;
+#[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};

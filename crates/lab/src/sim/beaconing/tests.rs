@@ -9,10 +9,10 @@ use super::*;
 use crate::sim::{Blueprint, Checker, DiskAfter, Fault};
 use crate::topology::Shape;
 
-const SIX_HOURS: Duration = Duration::from_secs(6 * 3600);
-const MADE: &str = "tessa_signatures_made_total{for=\"segments\"}";
+pub(super) const SIX_HOURS: Duration = Duration::from_secs(6 * 3600);
+pub(super) const MADE: &str = "tessa_signatures_made_total{for=\"segments\"}";
 
-fn secs(seconds: u64) -> Duration {
+pub(super) fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
@@ -20,7 +20,7 @@ fn small() -> Topology {
     Shape::new(20, 3, 5).generate().unwrap()
 }
 
-fn settled(topology: Topology, lifetime: Duration) -> World {
+pub(super) fn settled(topology: Topology, lifetime: Duration) -> World {
     let mut world = World::new(&Blueprint::new(topology, lifetime).unwrap(), 1);
     world.run_for(secs(6));
     assert_sound(&world);
@@ -28,7 +28,7 @@ fn settled(topology: Topology, lifetime: Duration) -> World {
 }
 
 #[track_caller]
-fn assert_sound(world: &World) {
+pub(super) fn assert_sound(world: &World) {
     let topology = &world.blueprint.topology;
     assert_eq!(Census::of(world).flaws(topology, &topology.graph()), [""; 0]);
 }
@@ -50,7 +50,7 @@ fn versions(world: &World) -> BTreeSet<(SegmentId, tessa_path::Version)> {
 }
 
 /// `cores` cores in domains of five, each linked to the next ones on a ring.
-fn core_mesh(cores: usize, neighbours: usize) -> Topology {
+pub(super) fn core_mesh(cores: usize, neighbours: usize) -> Topology {
     let name = |i: usize| format!("{}-{}", i % cores / 5 + 1, i % cores + 1);
     let mut text = "ASes:\n".to_owned();
     text.extend((0..cores).map(|i| format!("  {}: {{core: true, replicas: 1}}\n", name(i))));
@@ -216,6 +216,7 @@ fn a_neighbour_that_offers_wonders_and_delivers_nothing_displaces_no_path() {
             route: Some(Route {
                 networks: vec![origin.0, link.a.isd_as.0],
                 interfaces: vec![0, 1000 + round * 500 + i, 1000, link.a.id.into()],
+                ..Route::default()
             }),
             latency_us: 0,
             timestamp: world.wall().as_secs() as u32,

@@ -3,7 +3,7 @@
 use tessa_path::testing::ia;
 
 use super::{A, B, C, D, E, Script, Y, crosses, is_complete};
-use crate::sim::{Checker, DiskAfter, Fault, NodeId};
+use crate::sim::{Census, Checker, DiskAfter, Fault, NodeId};
 
 #[test]
 fn after_a_power_loss_everywhere_lookups_are_whole_within_three_seconds() {
@@ -40,12 +40,10 @@ fn neighbours_reached(script: &mut Script, member: &str) -> usize {
 }
 
 #[test]
-fn after_a_restart_of_all_lookups_come_first_and_most_neighbours_later() {
+fn after_a_restart_of_all_lookups_are_answered_and_every_neighbour_is_reached() {
     let mut script = restarted(|script| script.world.replicas().collect());
     script.run_ms(1_500);
     assert!(is_complete(&script.look_up(Y, None, D).unwrap()));
-    assert_eq!(neighbours_reached(&mut script, C), 2);
-    script.run_ms(23_000);
     assert_eq!(neighbours_reached(&mut script, C), 3);
 }
 
@@ -57,12 +55,21 @@ fn a_speaker_that_restarts_alone_reaches_every_neighbour_at_once() {
 }
 
 #[test]
-fn a_reload_ends_the_easing() {
-    let mut script = restarted(|script| script.world.replicas().collect());
-    script.run_ms(1_500);
-    script.world.reload(ia(C), |_| ());
-    script.run_ms(500);
-    assert_eq!(neighbours_reached(&mut script, C), 3);
+fn a_restarted_member_does_not_put_off_registering_what_its_core_lacks() {
+    let mut script = Script::new();
+    script.run_ms(60_000);
+    let kills = |member, disk| [0, 1, 2].map(|n| Fault::Kill(script.replica(member, n), disk));
+    let (member, core) = (kills(D, DiskAfter::Kept), kills(A, DiskAfter::Empty));
+    member.into_iter().chain(core).for_each(|kill| script.world.begin(kill));
+    core.into_iter().for_each(|kill| script.world.end(kill));
+    // No promise covers what was saved before.
+    script.checker = Checker::default();
+    script.run_ms(40_000);
+    let is_registered = |script: &Script| Census::of(&script.world).registered.contains_key(&ia(D));
+    assert!(!is_registered(&script));
+    member.into_iter().for_each(|kill| script.world.end(kill));
+    script.run_ms(2_000);
+    assert!(is_registered(&script));
 }
 
 #[test]

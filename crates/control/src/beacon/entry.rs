@@ -1,0 +1,149 @@
+//! One route in a pool: what is offered of it, what is held, and what is to be done about it.
+
+use std::time::Duration;
+
+use tessa_clock::{Mono, Wall};
+use tessa_path::{Segment, SegmentId};
+use tessa_rpc::Peer;
+use tessa_wire::IfId;
+
+use super::held::Held;
+use super::local::Local;
+use super::route::{Route, Step, Terms};
+use crate::replica::Cx;
+
+/// A route is replaced at most this often, whatever its neighbour offers.
+pub(super) const REPLACE_GAP: Duration = Duration::from_secs(1);
+
+/// The most time before going stale that a routine refresh takes its share of.
+const MAX_SPARE: Duration = Duration::from_secs(3600);
+
+pub(super) struct Entry {
+    pub route: Route,
+    pub offer: Option<Terms>,
+    /// Most entries are only offered.
+    pub held: Option<Box<Held>>,
+    /// Not to be fetched or signed again before this.
+    pub not_before: Mono,
+    /// Whether the last attempt came to nothing.
+    pub failed: bool,
+}
+
+/// What it takes to have a chosen route's segment up to date.
+pub(super) enum Job<'a> {
+    /// Asking the neighbour for its beacon.
+    Fetch(&'a Route),
+    /// Making our own entry anew.
+    Terminate(&'a Segment),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    Usable,
+    /// Usable, but its refresh is overdue. It only fills places that nothing else wants.
+    Stale,
+    /// A link is down or a key is not trusted, which may pass.
+    Hindered,
+    Useless,
+}
+
+impl Entry {
+    pub fn new(route: Route) -> Entry {
+        Entry { route, offer: None, held: None, not_before: Mono(0), failed: false }
+    }
+
+    pub fn ingress(&self) -> IfId {
+        self.route.last().ingress
+    }
+
+    /// Those offered, then those held.
+    pub fn terms(&self) -> impl Iterator<Item = &Terms> {
+        self.offer.iter().chain(self.held.iter().map(|held| &held.terms))
+    }
+
+    pub fn latency_us(&self) -> u32 {
+        self.terms().next().map_or(0, |terms| terms.latency_us)
+    }
+
+    pub fn stale_at(&self) -> Wall {
+        self.terms().map(|terms| terms.stale_at).max().unwrap_or_default()
+    }
+
+    /// When to fetch a new offer. One origin's beacon can be the start of thousands of segments,
+    /// so after a routine refresh each waits for its own share of the time that is to spare.
+    pub fn fetch_at(&self, cx: &Cx, id: SegmentId, offer: &Terms) -> Mono {
+        let Some(Held { terms: held, since, .. }) = self.held.as_deref() else {
+            return self.not_before;
+        };
+        let repeated = self.offer.is_some_and(|earlier| earlier.timestamp == offer.timestamp);
+        let mut at = *since + REPLACE_GAP;
+        if offer.routine && offer.timestamp > held.timestamp && !repeated {
+            let spare = (held.stale_at - cx.now.wall).min(MAX_SPARE);
+            at = at.max(cx.now.mono + spare / 6 * u32::from(id.0[0]) / 256);
+        }
+        at
+    }
+
+    /// Whether a segment is held that serves now, and will for a while.
+    pub fn is_good(&self, cx: &Cx) -> bool {
+        let lasts = |held: &Held| {
+            cx.now.wall < held.terms.stale_at && held.is_trusted(cx) && !held.has_old_key(cx)
+        };
+        self.held.as_deref().is_some_and(lasts) && !self.is_blocked(cx)
+    }
+
+    /// When its [`Job`] may be done. What has lost its keys need not wait out its last replacement.
+    pub fn due_at(&self, cx: &Cx) -> Mono {
+        let is_lapsing = |held: &Held| !held.is_trusted(cx) || held.has_old_key(cx);
+        match !self.failed && self.held.as_deref().is_none_or(is_lapsing) {
+            true => cx.now.mono,
+            false => self.not_before,
+        }
+    }
+
+    /// What is held, if all that may be wrong with it is our own entry.
+    fn sound_beacon(&self, cx: &Cx) -> Option<&Held> {
+        self.held.as_deref().filter(|held| held.has_sound_beacon(cx) && !held.awaits_upstream(cx))
+    }
+
+    pub fn is_blocked(&self, cx: &Cx) -> bool {
+        let is_down = |step: &Step, id| cx.store.link_states().is_down(step.isd_as, id);
+        cx.links.disputed.contains(&self.ingress())
+            || self.route.steps().iter().any(|s| is_down(s, s.ingress) || is_down(s, s.egress))
+    }
+
+    pub fn standing(&self, cx: &Cx, local: &Local) -> Standing {
+        let now = cx.now;
+        let neighbour = self.route.beacon().last().map(|step| step.isd_as);
+        if local.ingress(self.ingress()).map(|port| port.neighbour) != neighbour
+            || !self.terms().any(|terms| terms.servable(now.wall))
+        {
+            return Standing::Useless;
+        }
+        let obtainable = cx.is_connected(Peer::Neighbour(self.ingress()))
+            && (!self.failed || self.not_before <= now.mono);
+        let offer = self.offer.as_ref().filter(|_| obtainable);
+        let held = self.sound_beacon(cx).map(|held| &held.terms);
+        let blocked = self.is_blocked(cx);
+        match offer.into_iter().chain(held).map(|terms| terms.stale_at).max() {
+            Some(stale_at) if !blocked && now.wall < stale_at => Standing::Usable,
+            Some(_) if !blocked => Standing::Stale,
+            _ => Standing::Hindered,
+        }
+    }
+
+    pub fn job(&self, cx: &Cx, local: &Local) -> Option<Job<'_>> {
+        let is_newer = |offer: &Terms| {
+            self.held.as_deref().is_none_or(|Held { terms, .. }| {
+                offer.stamp != terms.stamp && offer.timestamp >= terms.timestamp
+            })
+        };
+        if self.offer.is_some_and(|offer| offer.servable(cx.now.wall) && is_newer(&offer))
+            && cx.is_connected(Peer::Neighbour(self.ingress()))
+        {
+            return Some(Job::Fetch(&self.route));
+        }
+        let held = self.sound_beacon(cx)?;
+        held.has_outdated_end(cx, local).then_some(Job::Terminate(&held.segment))
+    }
+}
