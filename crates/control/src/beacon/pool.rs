@@ -234,11 +234,15 @@ impl Pool {
     }
 
     pub fn select_for(&mut self, cx: &Cx, need: Need) {
+        // Up to half as long again, so that not all pools and members choose at one moment.
+        let draw = self.entries.keys().next().map_or(0, |id| id.0[1]);
+        let settle =
+            Duration::from_millis(SETTLE_MS[need as usize]) * (512 + u32::from(draw)) / 512;
         let at = &mut self.select_at[need as usize];
-        *at = (*at).min(cx.now.mono + Duration::from_millis(SETTLE_MS[need as usize]));
+        *at = (*at).min(cx.now.mono + settle);
     }
 
-    /// Chooses anew if that is due and the budget allows, and works out the [`Pool::tasks`].
+    /// Chooses anew if that is due, and works out the [`Pool::tasks`].
     /// `is_asked` tells which routes are on their way.
     pub fn review(
         &mut self,
@@ -252,19 +256,10 @@ impl Pool {
             (self.retry_at, self.review_at) = (Mono::NEVER, now.mono);
             self.select_for(cx, self.need_of_any(cx));
         }
-        if let Some(need) = Need::ALL.into_iter().find(|&n| self.select_at[n as usize] <= now.mono)
-        {
-            match cx.work.allows(need, now.mono) {
-                Ok(()) => {
-                    cx.work.spend(self.entries.len() / ROUTES_PER_CHECK, now.mono);
-                    self.select(cx, local, &is_asked);
-                    self.review_at = now.mono;
-                }
-                Err(at) => {
-                    let later = &mut self.select_at[need as usize..];
-                    later.iter_mut().for_each(|due| *due = (*due).max(at));
-                }
-            }
+        if self.select_at.iter().any(|&at| at <= now.mono) {
+            cx.work.spend(self.entries.len() / ROUTES_PER_CHECK, now.mono);
+            self.select(cx, local, &is_asked);
+            self.review_at = now.mono;
         }
         if self.review_at <= now.mono {
             let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);

@@ -27,6 +27,8 @@ pub struct Shape {
     /// Links per network, on average. Core and parent links come first, so a low number may be
     /// passed, and a high one is missed when no more pairs can peer.
     pub neighbours: usize,
+    /// Cores in all. Without it, a domain has about two thirds of the root of its size.
+    pub cores: Option<usize>,
     /// Endpoints in all, spread unevenly.
     pub endpoints: usize,
     /// Multiplies the core and parent links; the added ones come on top of `neighbours`.
@@ -39,7 +41,7 @@ impl Shape {
     /// A shape with 60 endpoints a network, single links and seed 1.
     pub fn new(networks: usize, domains: usize, neighbours: usize) -> Shape {
         let endpoints = networks.saturating_mul(60);
-        Shape { networks, domains, neighbours, endpoints, link_factor: 1, seed: 1 }
+        Shape { networks, domains, neighbours, cores: None, endpoints, link_factor: 1, seed: 1 }
     }
 
     /// The same shape always gives the same topology.
@@ -51,6 +53,10 @@ impl Shape {
         ensure!(
             (1..=self.networks).contains(&self.domains),
             "domains must be from 1 to the number of networks"
+        );
+        ensure!(
+            self.cores.is_none_or(|cores| (self.domains..=self.networks).contains(&cores)),
+            "cores must be from the number of domains to the number of networks"
         );
         ensure!((1..=8).contains(&self.link_factor), "the link factor must be from 1 to 8");
         ensure!(
@@ -101,10 +107,13 @@ impl Builder {
         let falling: Vec<f64> = (0..shape.domains).map(|d| 1.0 / (3.0 + d as f64)).collect();
         let spare = shape.networks - shape.networks.min(4 * shape.domains);
         let even = split(shape.networks - spare, &vec![1.0; shape.domains]);
-        for (d, (least, more)) in even.into_iter().zip(split(spare, &falling)).enumerate() {
-            let size = least + more;
-            let cores = ((size as f64).sqrt() * 0.65).round().max(2.0) as usize;
-            let cores = cores.min(size);
+        let sizes = even.into_iter().zip(split(spare, &falling)).map(|(least, more)| least + more);
+        let sizes: Vec<usize> = sizes.collect();
+        let others: Vec<f64> = sizes.iter().map(|size| (size - 1) as f64).collect();
+        let more_cores = shape.cores.map(|cores| split(cores - shape.domains, &others));
+        for (d, size) in sizes.into_iter().enumerate() {
+            let usual = ((size as f64).sqrt() * 0.65).round().max(2.0) as usize;
+            let cores = more_cores.as_ref().map_or(usual, |more| 1 + more[d]).min(size);
             let carriers = (size - cores).div_ceil(6);
             domains.push(Domain { first: networks.len(), cores, carriers, size });
             let name = |i: usize| {

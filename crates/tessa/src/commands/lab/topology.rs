@@ -16,6 +16,9 @@ pub struct Args {
     /// Links per network, on average.
     #[arg(long, value_name = "K")]
     neighbours: usize,
+    /// Cores in all [default: about two thirds of the root of each domain's size].
+    #[arg(long, value_name = "N")]
+    cores: Option<usize>,
     /// Endpoints in all [default: 60 a network].
     #[arg(long, value_name = "N")]
     endpoints: Option<usize>,
@@ -30,6 +33,12 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let usual = Shape::new(args.networks, args.domains, args.neighbours);
     let endpoints = args.endpoints.unwrap_or(usual.endpoints);
-    let shape = Shape { endpoints, link_factor: args.link_factor, seed: args.seed, ..usual };
+    let shape = Shape {
+        cores: args.cores,
+        endpoints,
+        link_factor: args.link_factor,
+        seed: args.seed,
+        ..usual
+    };
     Ok(print(&shape.generate()?.to_string())?)
 }
