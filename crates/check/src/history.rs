@@ -52,8 +52,15 @@ pub enum Fact {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lost: Option<Attempt>,
     },
-    /// The receiving application has the message whole and has checked its contents.
-    Deliver { flow: u32, seq: u32, due: Nanos },
+    /// The receiving application has the message whole and has checked its contents. It may
+    /// say when it `asked` for it, since it can be stopped between that and its look at the clock.
+    Deliver {
+        flow: u32,
+        seq: u32,
+        due: Nanos,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        asked: Option<Nanos>,
+    },
     /// An application was handed something that was not sent to it like that.
     Corrupt { host: String },
     /// The sender was told that the message was delivered.
@@ -136,6 +143,9 @@ pub struct Setup {
     pub events_at: Vec<Nanos>,
     /// Some messages are too short to carry their number, so that only counts can be compared.
     pub unnumbered: bool,
+    /// Each message's deadline, from when it is due. Without it, lateness is not judged.
+    #[serde(default)]
+    pub deadline: Option<Nanos>,
 }
 
 /// A path policy, as the scenario wrote it.

@@ -46,6 +46,13 @@ impl Runs {
         n < self.floor || next().is_some_and(|r| r.start <= n)
     }
 
+    /// Whether all of `run` is in the set.
+    #[inline]
+    pub fn covers(&self, run: &Range<u32>) -> bool {
+        let next = || self.above.get(self.above.partition_point(|r| r.end < run.end));
+        run.is_empty() || run.end <= self.floor || next().is_some_and(|r| r.start <= run.start)
+    }
+
     /// The runs, in order.
     pub fn runs(&self) -> impl Iterator<Item = Range<u32>> + '_ {
         (self.floor > 0).then_some(0..self.floor).into_iter().chain(self.above.iter().cloned())
@@ -103,6 +110,9 @@ mod tests {
             let (mut runs, mut set) = (Runs::default(), BTreeSet::new());
             for n in a {
                 prop_assert_eq!(runs.insert(n), set.insert(n));
+            }
+            for run in b.iter().map(|(start, length)| *start..start + length) {
+                prop_assert_eq!(runs.covers(&run), run.clone().all(|n| set.contains(&n)));
             }
             let other: Runs = b.iter().map(|(start, length)| *start..start + length).collect();
             set.retain(|n| !b.iter().any(|(start, length)| (*start..start + length).contains(n)));

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::messages::Span;
 use super::traffic::{Flow, Traffic};
+use super::windows::Seen;
 use super::world::{Reach, World};
 use crate::findings::{EventFindings, FAILOVER, Tally};
 use crate::history::{Attempt, Harm, Nanos, SECOND};
@@ -14,14 +15,8 @@ use crate::ranges::Runs;
 pub(crate) struct Window {
     pub index: usize,
     pub due: Range<Nanos>,
-    /// By flow. Empty until the first message.
-    flows: Vec<Seen>,
-}
-
-#[derive(Clone, Default)]
-struct Seen {
-    sent: Range<u32>,
-    worst_us: u32,
+    /// By flow.
+    pub flows: Vec<Seen>,
 }
 
 /// The flows that lost a message on the links of one fault.
@@ -32,52 +27,10 @@ pub(crate) struct Losses {
     flows: BTreeMap<u32, (Nanos, Nanos)>,
 }
 
-const BEFORE: Nanos = SECOND;
-const AFTER: Nanos = 5 * SECOND;
 /// A flow that had no path, or a stopped end, gets this long after the repair before it is judged.
 const RECOVERY: Nanos = 5 * SECOND;
 
-/// When the messages are due that count for an event `at` this time.
-pub fn window_of(at: Nanos) -> Range<Nanos> {
-    at.saturating_sub(BEFORE)..at + AFTER
-}
-
 impl Window {
-    pub fn new(index: usize, planned: Nanos) -> Window {
-        Window { index, due: window_of(planned), flows: Vec::new() }
-    }
-
-    /// The event was played at `t`, which is a little later than planned.
-    pub fn played(&mut self, t: Nanos) {
-        self.due.end = self.due.end.max(t + AFTER);
-    }
-
-    #[inline]
-    pub fn sent(&mut self, flow: u32, seq: u32, due: Nanos) {
-        if let Some(Seen { sent, .. }) = self.seen(flow, due) {
-            *sent = if sent.end == 0 { seq } else { sent.start }..seq.saturating_add(1);
-        }
-    }
-
-    #[inline]
-    pub fn delivered(&mut self, flow: u32, due: Nanos, t: Nanos) {
-        if let Some(Seen { worst_us, .. }) = self.seen(flow, due) {
-            let delay_us = t.saturating_sub(due).div_ceil(1000).clamp(1, u32::MAX.into());
-            *worst_us = (*worst_us).max(delay_us as u32);
-        }
-    }
-
-    #[inline]
-    fn seen(&mut self, flow: u32, due: Nanos) -> Option<&mut Seen> {
-        if !self.due.contains(&due) {
-            return None;
-        }
-        if self.flows.len() <= flow as usize {
-            self.flows.resize(flow as usize + 1, Seen::default());
-        }
-        self.flows.get_mut(flow as usize)
-    }
-
     /// Works out the worst delay, once every message of the window has had its time.
     /// Returns whether a message never arrived. Of those that only another machine knows about,
     /// `room` more runs can be listed; the rest count as never arrived.
@@ -95,11 +48,20 @@ impl Window {
 
         let (mut worst, mut any_missing) = (0, false);
         for (number, (seen, flow)) in self.flows.iter().zip(&traffic.flows).enumerate() {
-            if seen.sent.is_empty() && seen.worst_us == 0 || !judged.includes(flow) {
+            if *seen == Seen::default() {
                 continue;
             }
+            let delay = Nanos::from(seen.worst_us) * 1000;
             let known =
                 if flow.received_here { &flow.ledger.delivered } else { &flow.ledger.acked };
+            // Searching for a flow's path is dear, and only needed where it can change the result.
+            if delay <= worst.min(FAILOVER) && known.covers(&seen.sent) {
+                tally.checked += u64::from(found.is_link_fault);
+                continue;
+            }
+            if !judged.includes(flow) {
+                continue;
+            }
             let mut missing = Runs::from_iter(Some(seen.sent.clone())).without(known);
             let refused = || missing.runs().flatten().any(|seq| flow.ledger.was_refused(seq));
 
@@ -109,7 +71,7 @@ impl Window {
                 found.in_doubt.extend(spans);
                 missing = Runs::default();
             }
-            let (delay, missing) = (Nanos::from(seen.worst_us) * 1000, missing.count());
+            let missing = missing.count();
             worst = worst.max(delay);
             any_missing |= missing > 0;
             if found.is_link_fault {
@@ -171,8 +133,9 @@ impl Losses {
         let mut longest = 0;
         for (number, (first_loss, last)) in self.flows {
             let flow = &traffic.flows[number as usize];
-            if first_loss < Nanos::MAX && judged.includes(flow) {
-                let stayed = last.saturating_sub(first_loss);
+            let stayed = last.saturating_sub(first_loss);
+            if first_loss < Nanos::MAX && (stayed <= longest.min(FAILOVER) || judged.includes(flow))
+            {
                 longest = longest.max(stayed);
                 tally.check(stayed <= FAILOVER, || {
                     let (event, flow) = (fault.event.index + 1, flow.describe(number as usize));

@@ -8,12 +8,11 @@ mod revocations;
 mod saved;
 mod segments;
 mod traffic;
+mod windows;
 mod world;
 
-use std::collections::VecDeque;
-
-pub use failover::window_of;
 pub use traffic::Traffic;
+pub use windows::window_of;
 pub use world::{Reach, World};
 
 use crate::findings::{EventFindings, Findings, Promises};
@@ -29,6 +28,7 @@ use messages::{Book, Ledger, MAX_SPANS};
 use saved::Shelves;
 use segments::Segments;
 use traffic::Flow;
+use windows::Windows;
 use world::Fault;
 
 /// The checker. The lab feeds it while a run goes on; `tessa lab check` feeds it from a file.
@@ -39,13 +39,15 @@ pub struct Judge {
     promises: Promises,
     events: Vec<EventFindings>,
     events_at: Vec<Nanos>,
-    /// The windows of the events that are still far off, by time.
-    coming: VecDeque<Window>,
-    open: Vec<Window>,
+    /// How long after it was due a message must have been handed over, if at all.
+    limit: Option<Nanos>,
+    windows: Windows,
     /// The events in whose window a message never arrived.
     wanting: Vec<usize>,
     room_for_doubt: usize,
     losses: Vec<Losses>,
+    /// By link: whether one of `losses` has ever been about it.
+    harmed: Vec<bool>,
     crossings: Crossings,
     shelves: Shelves,
     segments: Segments,
@@ -76,6 +78,8 @@ pub enum BadRecord {
 
 /// How long after a window or a fault its messages are all settled and in the history.
 const SETTLED: Nanos = 12 * SECOND;
+/// How long after its deadline a message may still be handed over.
+const LATENESS: Nanos = 2 * SECOND;
 /// Times are below this, so that sums of them cannot overflow.
 const LATEST: Nanos = 4_102_444_800 * SECOND;
 
@@ -95,11 +99,12 @@ impl Judge {
             promises: Promises::default(),
             events: vec![EventFindings::default(); setup.events_at.len()],
             events_at: setup.events_at.clone(),
-            coming: VecDeque::new(),
-            open: Vec::new(),
+            limit: setup.deadline.map(|deadline| deadline.saturating_add(LATENESS)),
+            windows: Windows::default(),
             wanting: Vec::new(),
             room_for_doubt: 2 * MAX_SPANS,
             losses: Vec::new(),
+            harmed: vec![false; setup.links.len()],
             crossings: Crossings::default(),
             shelves: Shelves::default(),
             segments: Segments::default(),
@@ -123,6 +128,22 @@ impl Judge {
         &self.segments.trust
     }
 
+    /// Reads what [`observe`](Self::observe) will need for this line. With many flows each is a miss
+    /// in the cache, and the processor waits for a series of such reads all at once.
+    #[inline]
+    pub fn warm(&self, fact: &Fact) {
+        let (flow, arriving) = match *fact {
+            Fact::Send { flow, .. } | Fact::Ack { flow, .. } => (flow as usize, false),
+            Fact::Deliver { flow, .. } => (flow as usize, true),
+            _ => return,
+        };
+        let read = |flow: &Flow| if arriving { flow.sender } else { flow.latest.1 };
+        std::hint::black_box(self.traffic.flows.get(flow).map(read));
+        if !matches!(fact, Fact::Ack { .. }) {
+            std::hint::black_box(self.windows.warm(flow, arriving));
+        }
+    }
+
     /// Takes the next line.
     #[inline]
     pub fn observe(&mut self, Record { t, fact }: &Record) -> Result<(), BadRecord> {
@@ -136,14 +157,18 @@ impl Judge {
             Fact::Send { flow, seq, due, .. } => {
                 let offered = &mut self.ledger(flow)?.offered;
                 *offered = seq.saturating_add(1).max(*offered);
-                self.open.iter_mut().for_each(|window| window.sent(flow, seq, due));
+                self.windows.sent(flow, seq, due);
             }
             Fact::Transmit { flow, path, lost, .. } => {
                 self.transmit(flow, Attempt { t, path }, lost)?
             }
-            Fact::Deliver { flow, seq, due } => {
+            Fact::Deliver { flow, seq, due, asked } => {
                 if self.ledger(flow)?.delivered.insert(seq) {
-                    self.open.iter_mut().for_each(|window| window.delivered(flow, due, t));
+                    self.windows.delivered(flow, due, t);
+                    let after = asked.unwrap_or(t).saturating_sub(due);
+                    if self.limit.is_some_and(|limit| after > limit) {
+                        self.late(flow, seq, due, after);
+                    }
                 } else {
                     self.book.counts.duplicated += 1;
                     self.book
@@ -163,14 +188,7 @@ impl Judge {
             Fact::Setup(_) => return Err(BadRecord::SecondSetup),
             Fact::Flow(flow) => self.add_flow(flow)?,
             Fact::Start => {
-                let mut windows: Vec<_> = self
-                    .events_at
-                    .iter()
-                    .enumerate()
-                    .map(|(i, at)| Window::new(i, t + at))
-                    .collect();
-                windows.sort_by_key(|window| window.due.start);
-                self.coming = windows.into();
+                self.windows = Windows::new(self.events_at.iter().map(|at| t + at));
                 self.advance(t);
             }
             Fact::Path { path, exits } => self.add_path(*path, exits)?,
@@ -264,14 +282,11 @@ impl Judge {
         Findings { promises, messages: counts, remote, events: self.events }
     }
 
-    /// Opens what is about to matter, and judges what no later line can change.
+    /// Judges what no later line can change.
     fn advance(&mut self, now: Nanos) {
-        while let Some(window) = self.coming.pop_front_if(|w| w.due.start <= now + SECOND) {
-            self.open.push(window);
-        }
         let Judge { world, traffic, promises, .. } = self;
-        for window in self.open.extract_if(.., |window| window.due.end + SETTLED <= now) {
-            let (index, found) = (window.index, &mut self.events[window.index]);
+        while let Some((index, due, flows)) = self.windows.close_one(now.saturating_sub(SETTLED)) {
+            let (window, found) = (Window { index, due, flows }, &mut self.events[index]);
             if found.target.is_some()
                 && window.close(
                     world,
@@ -292,6 +307,17 @@ impl Judge {
         for losses in self.losses.extract_if(.., over).collect::<Vec<_>>() {
             self.close_losses(losses);
         }
+    }
+
+    /// A sender that is stopped between reading the clock and sending sets a later deadline.
+    fn late(&mut self, number: u32, seq: u32, due: Nanos, after: Nanos) {
+        let flow = &self.traffic.flows[number as usize];
+        let mut faults = self.world.faults_in(due..due.saturating_add(after));
+        let was_stopped = faults.any(|fault| fault.stopped.contains(&*flow.from_host));
+        self.book.tally.fail(u64::from(!was_stopped), || {
+            let (flow, ms) = (flow.describe(number as usize), after / 1_000_000);
+            format!("message {seq} of {flow} was handed over {ms} ms after it was due")
+        });
     }
 
     fn close_losses(&mut self, losses: Losses) {
@@ -332,7 +358,7 @@ impl Judge {
         }
         let exits: Option<_> =
             exits.iter().map(|end| Some(self.world.graph.exit(*end)?.slot)).collect();
-        self.traffic.paths.push(exits.ok_or(BadRecord::Unknown("link"))?);
+        self.traffic.add_path(exits.ok_or(BadRecord::Unknown("link"))?, &self.harmed);
         Ok(())
     }
 
@@ -343,12 +369,14 @@ impl Judge {
         now: Attempt,
         lost: Option<Attempt>,
     ) -> Result<(), BadRecord> {
-        let Traffic { flows, paths, .. } = &mut self.traffic;
+        let Traffic { flows, paths, is_harmed, .. } = &mut self.traffic;
         let flow = flows.get_mut(number as usize).ok_or(BadRecord::Unknown("flow"))?;
         let path = paths.get(now.path as usize).ok_or(BadRecord::Unknown("path"))?;
-        let policy = self.world.policy(flow.from);
+        let harmed = |attempt: &Attempt| is_harmed.get(attempt.path as usize) == Some(&true);
+        let may_be_lost = !self.losses.is_empty() && lost.iter().chain([&now]).any(harmed);
 
         if flow.used(now.t, now.path) {
+            let policy = self.world.policy(flow.from);
             let path: Vec<_> =
                 path.iter().filter_map(|slot| self.world.graph.exit_at(*slot)).collect();
             self.promises.policy_respected.check(policy.allows(&path), || {
@@ -358,7 +386,7 @@ impl Judge {
                 )
             });
         }
-        for losses in &mut self.losses {
+        for losses in self.losses.iter_mut().take_while(|_| may_be_lost) {
             losses.transmitted(&self.world, &self.traffic, number, now, lost);
         }
         Ok(())
@@ -389,9 +417,11 @@ impl Judge {
         (found.links, found.is_link_fault) = (event.links.clone(), !event.links.is_empty());
         found.endpoints_hit =
             (!event.links.is_empty()).then(|| self.traffic.senders_over(t, &event.links));
-        self.open.iter_mut().filter(|w| w.index == event.index).for_each(|window| window.played(t));
+        self.windows.played(event.index, t);
         if matches!(event.harm, Harm::Cut | Harm::Lossy) {
             self.losses.push(Losses::new(self.world.faults.len()));
+            event.links.iter().for_each(|link| self.harmed[*link] = true);
+            self.traffic.mark_harmed(&self.harmed);
         }
         self.world.faults.push(Fault::new(t, event, false));
         Ok(())

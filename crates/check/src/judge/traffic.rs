@@ -1,6 +1,6 @@
 //! The flows, and which links their messages have lately taken.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::messages::Ledger;
@@ -13,6 +13,8 @@ pub struct Traffic {
     pub(crate) flows: Vec<Flow>,
     /// Each as the slots of the link ends that it leaves by.
     pub(crate) paths: Vec<Box<[u32]>>,
+    /// By path: whether it crosses a link that has been cut or lossy.
+    pub(crate) is_harmed: Vec<bool>,
     names: HashSet<Arc<str>>,
 }
 
@@ -42,17 +44,27 @@ impl Traffic {
     /// come together, and may repeat.
     pub fn recent(&self, now: Nanos) -> impl Iterator<Item = (u32, u32)> + '_ {
         self.flows.iter().flat_map(move |flow| {
-            let used = flow.earlier.iter().chain([&flow.latest]);
-            let used = used.filter(move |(t, _)| *t > 0 && t + RECENT >= now);
-            used.flat_map(|(_, path)| self.path(*path)).map(|slot| (flow.sender, *slot))
+            flow.recent_paths(now).flat_map(|path| self.path(path)).map(|slot| (flow.sender, *slot))
         })
     }
 
     /// How many endpoints sent a message over any of `links` in the 5 s before `now`.
     pub(crate) fn senders_over(&self, now: Nanos, links: &[usize]) -> u64 {
-        let links: BTreeSet<_> = links.iter().collect();
-        let over = self.recent(now).filter(|(_, slot)| links.contains(&(*slot as usize / 2)));
-        over.map(|(sender, _)| sender).collect::<BTreeSet<_>>().len() as u64
+        let mut listed = vec![false; links.iter().max().map_or(0, |last| last + 1)];
+        links.iter().for_each(|link| listed[*link] = true);
+        let is_over: Vec<_> = self.paths.iter().map(|path| crosses(path, &listed)).collect();
+        let hit = |flow: &&Flow| flow.recent_paths(now).any(|path| is_over[path as usize]);
+        self.flows.iter().filter(hit).map(|flow| flow.sender).collect::<HashSet<_>>().len() as u64
+    }
+
+    /// `harmed` is by link.
+    pub(crate) fn add_path(&mut self, slots: Box<[u32]>, harmed: &[bool]) {
+        self.is_harmed.push(crosses(&slots, harmed));
+        self.paths.push(slots);
+    }
+
+    pub(crate) fn mark_harmed(&mut self, harmed: &[bool]) {
+        self.is_harmed = self.paths.iter().map(|path| crosses(path, harmed)).collect();
     }
 
     /// The slots that a numbered path leaves by; none if the number is unknown.
@@ -78,7 +90,16 @@ impl Traffic {
     }
 }
 
+fn crosses(slots: &[u32], links: &[bool]) -> bool {
+    slots.iter().any(|slot| links.get(*slot as usize / 2) == Some(&true))
+}
+
 impl Flow {
+    fn recent_paths(&self, now: Nanos) -> impl Iterator<Item = u32> {
+        let used = self.earlier.iter().chain([&self.latest]);
+        used.filter(move |(t, _)| *t > 0 && t + RECENT >= now).map(|(_, path)| *path)
+    }
+
     /// Notes a transmission. True if the flow did not use this path last time.
     #[inline]
     pub fn used(&mut self, t: Nanos, path: u32) -> bool {

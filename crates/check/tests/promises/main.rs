@@ -37,7 +37,8 @@ impl History {
         let lines = [
             json!({"type": "setup", "version": 1, "networks": ["1-1", "2-1", "3-1"], "replicas": [3, 3, 3],
                    "links": [link(1, 2), link(1, 3), link(3, 2)], "events_at": [10_000_000_000u64],
-                   "policies": [{"networks": ["2-1"], "acl": ["- 3", "+"]}], "unnumbered": false}),
+                   "policies": [{"networks": ["2-1"], "acl": ["- 3", "+"]}], "unnumbered": false,
+                   "deadline": 5_000_000_000u64}),
             flow(0, "1-1", "2-1"),
             flow(1, "2-1", "1-1"),
             json!({"type": "path", "path": 0, "exits": [["1-1", 2]]}),

@@ -33,6 +33,19 @@ fn delivered_once_is_broken_by_a_twin_a_loss_a_false_refusal_or_damage() {
     assert_eq!(damaged.breaks("delivered_once").messages.corrupted, 1);
 }
 
+#[test]
+fn delivered_once_is_broken_by_a_message_handed_over_more_than_2_s_after_its_deadline() {
+    let sent = || History::new().message(0, "send", 0, 0).message(5000, "unknown", 0, 0);
+    let pause =
+        |host: &str| sent().with(1, json!({"type": "outside", "do": "pause", "stopped": [host]}));
+    sent().message(7000, "deliver", 0, 0).keeps("delivered_once");
+    sent().message(7001, "deliver", 0, 0).breaks("delivered_once");
+    pause("2-1/host-1").message(9000, "deliver", 0, 0).breaks("delivered_once");
+    pause("1-1/host-1").message(9000, "deliver", 0, 0).keeps("delivered_once");
+    let deliver = json!({"type": "deliver", "flow": 0, "seq": 0, "due": at(0), "asked": at(6000)});
+    sent().with(9000, deliver).keeps("delivered_once");
+}
+
 /// 2,000 messages, one a millisecond from 9.5 s on, and a cut at 10 s. Only the parts travel.
 fn two_machines(told: impl Fn(u32) -> &'static str, arrives: impl Fn(u32) -> bool) -> Verdict {
     let (mut sender, mut receiver) =

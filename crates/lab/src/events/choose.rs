@@ -1,7 +1,6 @@
 //! Settling which links and nodes an event hits.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
@@ -99,8 +98,13 @@ struct Traffic<'a> {
 }
 
 impl Traffic<'_> {
-    fn over(&self, slots: impl IntoIterator<Item = usize>) -> BTreeSet<u32> {
-        slots.into_iter().filter_map(|slot| self.senders.get(slot)).flatten().copied().collect()
+    fn over(&self, slots: impl IntoIterator<Item = usize>) -> Vec<u32> {
+        let lists = slots.into_iter().filter_map(|slot| self.senders.get(slot));
+        let mut senders: Vec<_> = lists.flatten().copied().collect();
+        // Each list is in order, so this only merges them.
+        senders.sort();
+        senders.dedup();
+        senders
     }
 
     /// Each link's busier end, busiest link first, with the number of senders over the link.

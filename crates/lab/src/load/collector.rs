@@ -13,8 +13,9 @@ use tessa_check::{Findings, Judge, World};
 use super::duty::Duty;
 use super::flows::Flows;
 use super::note::{Note, Trail};
+use super::reading::{Pace, Reader};
 use super::ring::Ring;
-use super::schedule::{Cursor, Schedule};
+use super::schedule::{Cursor, Due, Schedule};
 use super::unnumbered::Unnumbered;
 use super::{Options, Readiness, now, tap};
 use crate::layout::Role;
@@ -41,7 +42,9 @@ pub struct Collector {
     /// By flow, how many paths it had at time 0.
     path_counts: BTreeMap<u32, usize>,
     start: Nanos,
-    words: Vec<u64>,
+    pace: Pace,
+    /// Empty between calls.
+    notes: Vec<(Nanos, Note)>,
     /// The first thing that went wrong with the measuring itself.
     error: Option<anyhow::Error>,
 }
@@ -49,7 +52,7 @@ pub struct Collector {
 /// One node on this machine.
 struct Source {
     node: usize,
-    ring: Ring,
+    reader: Reader,
     host: Option<Host>,
 }
 
@@ -72,8 +75,13 @@ struct Host {
 
 /// About how many messages a second have their packets followed from link to link.
 const FOLLOWED_PER_S: f64 = 1000.0;
-/// After so many words, others get a turn at the collector.
-const AT_ONCE: usize = 100_000;
+/// A host waits only when the collector is so far behind, or its notes take 1 GiB. A queue takes no
+/// more memory than is in use, and the kernel may put that on disk.
+const BACKLOG_S: f64 = 600.0;
+/// After so many notes, others get a turn at the collector.
+const AT_ONCE: usize = 30_000;
+/// So many notes are [warmed](Judge::warm) together.
+const BATCH: usize = 128;
 /// A flow with fewer paths is short, if topology and policy allow that many.
 const ENOUGH_PATHS: usize = 20;
 
@@ -100,20 +108,20 @@ impl Collector {
             let ring = if let Some(duty) = duties.remove(&index) {
                 duty.save(dir, index)?;
                 let routes = duty.outgoing.iter().map(|out| &out.route).chain(&duty.incoming);
-                // Room for 10 s of notes: a message takes nine words at its sender and three at its receiver.
-                let words = 10.0 * 6.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
+                // A message takes nine words at its sender and three at its receiver.
+                let words = BACKLOG_S * 9.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
                 host = Some(Host {
                     flows: duty.outgoing.iter().map(|out| (out.route.flow, out.cursor)).collect(),
                     reachable: duty.outgoing.iter().filter(|out| out.reachable).count(),
                     ..Host::default()
                 });
-                Ring::create(&tap::ring_path(dir, node), (words as usize).clamp(1 << 20, 1 << 24))
+                Ring::create(&tap::ring_path(dir, node), (words as usize).clamp(1 << 20, 1 << 27))
             } else {
                 tap::ring_of(dir, node)
             };
             let ring = ring.with_context(|| format!("cannot make the queue of {}", node.name))?;
             ring.sampling().store(one_in as u64, Relaxed);
-            sources.push(Source { node: index, ring, host });
+            sources.push(Source { node: index, reader: Reader::new(ring), host });
         }
         let create = |path: &std::path::PathBuf| {
             File::create(path).with_context(|| format!("cannot write {}", path.display()))
@@ -133,7 +141,8 @@ impl Collector {
             paths: 0,
             path_counts: BTreeMap::new(),
             start: 0,
-            words: Vec::new(),
+            pace: Pace::new(now()),
+            notes: Vec::new(),
             error: None,
             layout,
             flows,
@@ -160,9 +169,16 @@ impl Collector {
         }
     }
 
-    /// Adds a line to the history.
-    #[inline]
+    /// Adds a line of the lab's own to the history.
     pub fn record(&mut self, t: Nanos, fact: Fact) {
+        self.watchlist.observe(t, &fact);
+        if let Some(fact) = self.pace.pass_or_hold(t, fact) {
+            self.take(t, fact);
+        }
+    }
+
+    #[inline]
+    fn take(&mut self, t: Nanos, fact: Fact) {
         let record = Record { t, fact };
         if let Err(error) = self.judge.observe(&record) {
             self.error
@@ -172,7 +188,6 @@ impl Collector {
             self.start = t;
         }
         self.figures.observe(&record);
-        self.watchlist.observe(&record);
         self.write(&record);
     }
 
@@ -188,20 +203,25 @@ impl Collector {
         }
     }
 
-    /// Takes in what the next few nodes have written. True when a round over all has ended.
+    /// Takes in what the next few nodes have written. True when it has caught up with them all.
     pub fn drain(&mut self) -> bool {
-        let mut taken = 0;
-        let mut words = std::mem::take(&mut self.words);
-
+        if let Some(held) = self.pace.begin_round(now()) {
+            held.into_iter().for_each(|(t, fact)| self.take(t, fact));
+        }
+        let (mut taken, mut notes) = (0, std::mem::take(&mut self.notes));
         while taken < AT_ONCE && self.next_source < self.sources.len() {
             let source = self.next_source;
-            self.next_source += 1;
-            words.clear();
-            let dropped = self.sources[source].ring.take_dropped();
-            self.sources[source].ring.drain(&mut words);
-            taken += words.len();
-            let mut rest = &words[..];
-            while let Some((t, note)) = Note::unpack(&mut rest) {
+            let reader = &mut self.sources[source].reader;
+            let more = reader.read(self.pace.horizon(), BATCH, &mut notes);
+            let dropped = !more && reader.ring().take_dropped();
+            self.next_source += usize::from(!more);
+            taken += notes.len();
+            for (_, note) in &notes {
+                if let Note::Fact(fact) = note {
+                    self.judge.warm(fact);
+                }
+            }
+            for (t, note) in notes.drain(..) {
                 match note {
                     Note::Fact(fact) => self.take_fact(source, t, fact),
                     Note::Unnumbered { flow, size } => self.arrivals.push((source, t, flow, size)),
@@ -212,12 +232,13 @@ impl Collector {
                 self.dropped(source);
             }
         }
-        self.words = words;
-        if self.next_source == self.sources.len() {
-            self.next_source = 0;
-            self.number_arrivals();
+        self.notes = notes;
+        if self.next_source < self.sources.len() {
+            return false;
         }
-        self.next_source == 0
+        self.next_source = 0;
+        self.number_arrivals();
+        self.pace.end_round()
     }
 
     /// These come last in a round, when the refusals that were written before them are known.
@@ -234,12 +255,16 @@ impl Collector {
                 t.saturating_sub(self.start),
                 failed,
             ) {
-                Some(due) => Fact::Deliver { flow, seq: due.seq, due: self.start + due.after },
+                // Which message it is, and so how late, is only a guess.
+                Some(Due { seq, after }) => {
+                    let due = self.start + after;
+                    Fact::Deliver { flow, seq, due, asked: Some(due) }
+                }
                 None => Fact::Corrupt {
                     host: self.layout.nodes[self.sources[source].node].name.clone(),
                 },
             };
-            self.record(t, fact);
+            self.take(t, fact);
         }
     }
 
@@ -256,7 +281,8 @@ impl Collector {
             }
             _ => {}
         }
-        self.record(t, fact);
+        self.watchlist.observe(t, &fact);
+        self.take(t, fact);
     }
 
     fn take_note(&mut self, source: usize, t: Nanos, note: Note) {
@@ -337,8 +363,10 @@ impl Collector {
 
     /// Ends the history.
     pub fn finish(mut self) -> Result<(Findings, Figures)> {
-        self.next_source = 0;
-        while !self.drain() {}
+        // The first round may have passed some nodes already.
+        for _ in 0..2 {
+            while !self.drain() {}
+        }
         let end = now();
         let mut owed = Vec::new();
         let mut remarks = Vec::new();
@@ -361,7 +389,7 @@ impl Collector {
         }
         owed.into_iter().chain([Fact::End]).for_each(|fact| self.record(end, fact));
         remarks.into_iter().for_each(|remark| self.figures.remark(remark));
-        self.sources.iter().for_each(|source| source.ring.sampling().store(0, Relaxed));
+        self.sources.iter().for_each(|source| source.reader.ring().sampling().store(0, Relaxed));
         for (node, _) in self.hosts() {
             std::fs::remove_file(tap::ring_path(&self.dir, &self.layout.nodes[node]))?;
         }

@@ -19,6 +19,7 @@ mod duty;
 mod flows;
 pub mod host;
 mod note;
+mod reading;
 mod ring;
 mod schedule;
 mod tap;
@@ -35,7 +36,7 @@ pub(crate) use content::HEADER as NUMBERED_FROM;
 pub use flows::{Endpoint, Flow, Flows, setup};
 pub(crate) use note::{Counted, Trail};
 pub use tap::Tap;
-use tessa_check::history::{Fact, Nanos};
+use tessa_check::history::{Fact, Nanos, SECOND};
 use tessa_clock::Wall;
 
 use crate::emulate::FaultTable;
@@ -96,6 +97,8 @@ pub struct Target {
     pub nodes: Vec<usize>,
 }
 
+/// A message's deadline, from when it is due.
+const DEADLINE: Nanos = 5 * SECOND;
 /// How often the collector drains the nodes' queues.
 const DRAIN_EVERY: Duration = Duration::from_millis(100);
 
@@ -138,8 +141,8 @@ impl Load {
             shared.clone(),
         )?;
         thread::Builder::new().name("collector".into()).spawn(move || {
-            while let Some(round_ended) = shared.with(Collector::drain) {
-                if round_ended {
+            while let Some(caught_up) = shared.with(Collector::drain) {
+                if caught_up {
                     thread::sleep(DRAIN_EVERY);
                 }
             }

@@ -120,7 +120,7 @@ impl Note {
             Note::Fact(Fact::Transmit { flow, seq, path, lost: Some(lost) }) => {
                 words.extend([head(RESEND, flow, seq), t, path.into(), lost.t, lost.path.into()]);
             }
-            Note::Fact(Fact::Deliver { flow, seq, due }) => {
+            Note::Fact(Fact::Deliver { flow, seq, due, asked: None }) => {
                 words.extend([head(DELIVER, flow, seq), t, due])
             }
             Note::Fact(Fact::Ack { flow, seq }) => words.extend([head(ACK, flow, seq), t]),
@@ -164,7 +164,7 @@ impl Note {
                     lost: Some(Attempt { t: next()?, path: next()? as u32 }),
                 }
             }
-            DELIVER => Fact::Deliver { flow, seq, due: next()? },
+            DELIVER => Fact::Deliver { flow, seq, due: next()?, asked: None },
             ACK => Fact::Ack { flow, seq },
             REFUSE => Fact::Refuse { flow, seq },
             UNKNOWN => Fact::Unknown { flow, seq },
@@ -222,7 +222,8 @@ mod tests {
             Fact::Send { flow, seq, due: 1, size: 2 },
             Fact::Transmit { flow, seq, path: 3, lost: None },
             Fact::Transmit { flow, seq, path: 3, lost: Some(Attempt { t: 4, path: 5 }) },
-            Fact::Deliver { flow, seq, due: 6 },
+            Fact::Deliver { flow, seq, due: 6, asked: None },
+            Fact::Deliver { flow, seq, due: 6, asked: Some(7) },
             Fact::Ack { flow, seq },
             Fact::Refuse { flow, seq },
             Fact::Unknown { flow, seq },

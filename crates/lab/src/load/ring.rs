@@ -69,11 +69,13 @@ impl Ring {
         }
     }
 
-    /// Moves all that has been written to the end of `words`.
+    /// Moves what has been written to the end of `words`, but at `most` so many words. Returns
+    /// whether that was all.
     #[inline]
-    pub fn drain(&self, words: &mut Vec<u64>) {
-        let written = self.0[WRITTEN].load(Acquire);
+    pub fn drain(&self, words: &mut Vec<u64>, most: usize) -> bool {
+        let all = self.0[WRITTEN].load(Acquire);
         let read = self.0[READ].load(Relaxed).max(self.0[REWOUND].load(Acquire));
+        let written = all.min(read + most as u64);
         if read < written {
             let slots = self.slots();
             words.extend(
@@ -81,6 +83,7 @@ impl Ring {
             );
             self.0[READ].store(written, Release);
         }
+        written == all
     }
 
     /// How many words it holds at most.
@@ -117,7 +120,7 @@ mod tests {
         for round in 0..3 {
             assert!(Ring::open(&path).unwrap().push(&[round; 3]));
             Ring::open(&path).unwrap().push_or_drop(&[9, 9]);
-            reader.drain(&mut words);
+            reader.drain(&mut words, 4);
             assert!(reader.take_dropped() && !reader.take_dropped());
         }
         assert_eq!(words, [0, 0, 0, 1, 1, 1, 2, 2, 2]);
@@ -137,7 +140,7 @@ mod tests {
                 }
             });
             while words.len() < 60_000 {
-                ring.drain(&mut words);
+                ring.drain(&mut words, 100);
                 std::thread::yield_now();
             }
         });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tessa_check::Name;
-use tessa_check::history::{Event, Fact, Harm, Nanos, Record, SECOND, Shelf};
+use tessa_check::history::{Event, Fact, Harm, Nanos, SECOND, Shelf};
 use tessa_path::set::{Breadth, SetKind, SetName};
 use tessa_wire::{IsdAs, LinkTo};
 
@@ -71,7 +71,7 @@ impl Watchlist {
 
     /// Takes in a line of the history.
     #[inline]
-    pub fn observe(&mut self, &Record { t, ref fact }: &Record) {
+    pub fn observe(&mut self, t: Nanos, fact: &Fact) {
         match fact {
             Fact::Start => self.start = Some(t),
             Fact::Saved(saved) => {

@@ -117,7 +117,7 @@ impl Figures {
     #[inline]
     pub(crate) fn observe(&mut self, &Record { t, ref fact }: &Record) {
         match *fact {
-            Fact::Deliver { flow, seq, due } => {
+            Fact::Deliver { flow, seq, due, .. } => {
                 let delay = t.saturating_sub(due).div_ceil(1000);
                 self.delays.add(delay);
                 self.listed.delivered(flow, delay);

@@ -27,7 +27,10 @@ fn part_with(machine: usize, seed: u64, name_len: usize) -> Part {
     facts.extend([(0, Fact::Start), (0, Fact::Event(Box::new(cut)))]);
     for n in 0..100_000u32 {
         let (flow, seq, due) = (n % 200, n / 200, u64::from(n) * 300_000);
-        facts.push((due + u64::from(n % 5000).pow(2) * 200, Fact::Deliver { flow, seq, due }));
+        facts.push((
+            due + u64::from(n % 5000).pow(2) * 200,
+            Fact::Deliver { flow, seq, due, asked: None },
+        ));
         facts.push((due, Fact::Send { flow, seq: 2 * seq + 1, due, size: 0 }));
         facts.push((due, Fact::Refuse { flow, seq: 2 * seq }));
     }

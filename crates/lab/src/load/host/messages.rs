@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use foldhash::HashMap;
-use tessa_check::history::{Attempt, Fact, Nanos, SECOND};
+use tessa_check::history::{Attempt, Fact, Nanos};
 use tessa_endpoint::{Address, Delivery, Driver, Event, Outcome, Settled, SharedPath, Submission};
 use tessa_underlay::prefetch;
 
@@ -14,8 +14,8 @@ use super::trails::Trails;
 use crate::load::content::{self, Arrival};
 use crate::load::duty::{Duty, Route};
 use crate::load::note::{Note, Trail, likely_delay};
-use crate::load::now;
 use crate::load::schedule::Due;
+use crate::load::{DEADLINE, now};
 
 /// One host's messages, out and in.
 pub struct Messages<'a> {
@@ -57,8 +57,6 @@ struct Flight {
     earlier: Vec<Attempt>,
 }
 
-/// A message's deadline, from when it is due.
-const DEADLINE: Nanos = 5 * SECOND;
 /// The most messages submitted between two looks at the socket.
 const BATCH: usize = 2048;
 /// A flow is fetched from memory so many messages before its turn.
@@ -224,27 +222,32 @@ impl<'a> Messages<'a> {
         }
     }
 
-    /// Checks a message and notes it, before it is acknowledged. Time 0 is `start`.
+    /// Checks a message and notes it, before it is acknowledged. The host asked for it at `t`, and
+    /// time 0 is `start`.
     #[inline]
-    pub fn delivered(&mut self, start: Nanos, delivery: &Delivery, pen: &mut Pen) {
+    pub fn delivered(&mut self, t: Nanos, start: Nanos, delivery: &Delivery, pen: &mut Pen) {
         let Delivery { to, from, body, .. } = delivery;
-        let after = now().saturating_sub(start);
+        let after = t.saturating_sub(start);
         let check = |flow| {
             (flow, content::check(&self.duty.schedule, flow, after, body, &mut self.scratch))
         };
         let first = self.incoming.get(&(*to, *from)).copied();
         let twins = self.twins.iter().filter(|(of, _)| Some(*of) == first).map(|(_, twin)| *twin);
         let mut checked = first.into_iter().chain(twins).map(check);
-        let note = match checked.find(|(_, arrival)| *arrival != Arrival::Damaged) {
+        let arrival = checked.find(|(_, arrival)| *arrival != Arrival::Damaged);
+        let checked_at = now();
+        let note = match arrival {
             Some((flow, Arrival::Numbered(Due { seq, after }))) => {
-                Note::Fact(Fact::Deliver { flow, seq, due: start + after })
+                let due = start + after;
+                let asked = (checked_at > due + DEADLINE).then_some(t);
+                Note::Fact(Fact::Deliver { flow, seq, due, asked })
             }
             Some((flow, Arrival::Unnumbered)) => Note::Unnumbered { flow, size: body.len() as u32 },
             Some((_, Arrival::Damaged)) | None => {
                 Note::Fact(Fact::Corrupt { host: pen.name.clone() })
             }
         };
-        pen.note(now(), &note);
+        pen.note(checked_at, &note);
     }
 
     /// Whether no message waits for its outcome.

@@ -168,7 +168,7 @@ impl Host<'_> {
                     messages.transmitted(t, tag, path, resend, pen)
                 }
                 Event::Delivered(delivery) => {
-                    messages.delivered(self.board.start().unwrap_or(t), &delivery, pen);
+                    messages.delivered(t, self.board.start().unwrap_or(t), &delivery, pen);
                     driver.acknowledge(delivery.token);
                 }
                 Event::Settled(settled) => messages.settle(t, &settled, pen),

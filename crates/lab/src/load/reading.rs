@@ -1,0 +1,148 @@
+//! Reads the nodes' queues in step with each other.
+//!
+//! The checker allows for lines that are a few seconds out of order, and no more. So a collector
+//! that has fallen behind does not empty one queue after another: each round reads all of them up to
+//! a common horizon. The backlog stays in the queues, and no node waits.
+
+use std::collections::VecDeque;
+
+use tessa_check::history::{Fact, Nanos, SECOND};
+
+use super::note::Note;
+use super::ring::Ring;
+
+/// The collector's end of one node's queue.
+pub struct Reader {
+    ring: Ring,
+    /// Taken from the queue. The last note may not be whole yet.
+    words: Vec<u64>,
+    /// How many of them have been read.
+    read: usize,
+    /// They are all that the queue held when this round came to it.
+    is_all: bool,
+}
+
+/// How far the rounds have come.
+pub struct Pace {
+    /// The latest round reads all up to this time.
+    reached: Nanos,
+    is_behind: bool,
+    in_round: bool,
+    /// The lab's own lines, while it is behind.
+    held: VecDeque<(Nanos, Fact)>,
+}
+
+/// The most time that one round covers.
+const STRIDE: Nanos = 2 * SECOND;
+/// So many words are taken from a queue at a time, which fit the processor's nearest cache.
+const PIECE: usize = 2048;
+
+impl Reader {
+    pub fn new(ring: Ring) -> Reader {
+        Reader { ring, words: Vec::new(), read: 0, is_all: false }
+    }
+
+    pub fn ring(&self) -> &Ring {
+        &self.ring
+    }
+
+    /// Adds notes up to the time `horizon` to `notes`, until it has `most`. False if that is all for
+    /// this round.
+    #[inline]
+    pub fn read(&mut self, horizon: Nanos, most: usize, notes: &mut Vec<(Nanos, Note)>) -> bool {
+        while notes.len() < most {
+            let mut rest = &self.words[self.read..];
+            match Note::unpack(&mut rest) {
+                Some(note) if note.0 <= horizon => {
+                    self.read = self.words.len() - rest.len();
+                    notes.push(note);
+                }
+                None if !self.is_all => {
+                    self.words.drain(..std::mem::take(&mut self.read));
+                    let piece = PIECE.max(self.words.len());
+                    self.is_all = self.ring.drain(&mut self.words, piece);
+                }
+                _ => {
+                    self.is_all = false;
+                    return false;
+                }
+            }
+        }
+        true
+    }
+}
+
+impl Pace {
+    pub fn new(now: Nanos) -> Pace {
+        Pace { reached: now, is_behind: false, in_round: false, held: VecDeque::new() }
+    }
+
+    /// Unless a round is under way, begins one, and returns the held lines that belong to it.
+    pub fn begin_round(&mut self, now: Nanos) -> Option<Vec<(Nanos, Fact)>> {
+        if std::mem::replace(&mut self.in_round, true) {
+            return None;
+        }
+        self.reached = now.min(self.reached + STRIDE);
+        self.is_behind = self.reached < now;
+        let horizon = self.horizon();
+        Some(std::iter::from_fn(|| self.held.pop_front_if(|(t, _)| *t <= horizon)).collect())
+    }
+
+    /// The latest time that this round reads.
+    #[inline]
+    pub fn horizon(&self) -> Nanos {
+        if self.is_behind { self.reached } else { self.reached + STRIDE }
+    }
+
+    /// Returns whether the round has caught up.
+    pub fn end_round(&mut self) -> bool {
+        self.in_round = false;
+        !self.is_behind
+    }
+
+    /// Returns one of the lab's own lines, unless it must wait for the nodes' lines before it.
+    pub fn pass_or_hold(&mut self, t: Nanos, fact: Fact) -> Option<Fact> {
+        // Time 0 is told ahead, and so has nothing to wait for.
+        if !self.is_behind && self.held.is_empty() || matches!(fact, Fact::Start) {
+            return Some(fact);
+        }
+        self.held.push_back((t, fact));
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_of_a_minute_is_read_whole_and_nearly_in_order() {
+        const STEP: Nanos = SECOND / 100;
+        let folder = tempfile::tempdir().unwrap();
+        let mut readers = ["a", "b"].map(|name| {
+            let ring = Ring::create(&folder.path().join(name), 1 << 16).unwrap();
+            let mut words = Vec::new();
+            let send = |seq| Note::Fact(Fact::Send { flow: 0, seq, due: 0, size: 0 });
+            Note::Paths(vec![(1, 2); 9000]).pack(0, &mut words);
+            (1..6000).for_each(|seq| send(seq).pack(Nanos::from(seq) * STEP, &mut words));
+            assert!(ring.push(&words));
+            Reader::new(ring)
+        });
+        let (mut pace, mut times, mut notes) = (Pace::new(0), Vec::new(), Vec::new());
+        loop {
+            times.extend(pace.begin_round(60 * SECOND).unwrap().into_iter().map(|(t, _)| t));
+            if times.is_empty() {
+                assert!(pace.pass_or_hold(50 * SECOND, Fact::End).is_none());
+            }
+            for reader in &mut readers {
+                while reader.read(pace.horizon(), notes.len() + 7, &mut notes) {}
+            }
+            times.extend(notes.drain(..).map(|(t, _)| t));
+            if pace.end_round() {
+                break;
+            }
+        }
+        assert_eq!(times.len(), 12_001);
+        assert!(times.windows(2).all(|pair| pair[0].abs_diff(pair[1]) <= STRIDE));
+    }
+}
