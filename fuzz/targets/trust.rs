@@ -1,4 +1,4 @@
-//! Certificates, chains, TRCs, bans, grants, rosters and private keys, and what a trust store makes of them.
+//! Certificates, chains, TRCs, decisions, grants, rosters and private keys, and what a trust store makes of them.
 #![no_main]
 
 use std::cell::LazyCell;
@@ -18,7 +18,7 @@ thread_local!(static BASE: LazyCell<Trc> = LazyCell::new(|| {
 }));
 
 libfuzzer_sys::fuzz_target!(init: BASE.with(|trc| _ = trc.id()), |bytes: &[u8]| {
-    _ = (Certificate::parse(bytes), Payload::parse(bytes), Ban::parse(bytes));
+    _ = (Certificate::parse(bytes), Payload::parse(bytes), Decision::parse(bytes));
     _ = (PrivateKey::from_der(bytes), Trc::unsigned(bytes), Grant::parse(bytes));
     for piece in [Material::decode(bytes), Trc::parse(bytes).map(Material::Trc), Roster::parse(bytes).map(Material::Roster)].into_iter().flatten() {
         BASE.with(|base| offer(base, piece));

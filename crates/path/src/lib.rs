@@ -6,6 +6,7 @@ mod policy;
 mod segment;
 pub mod set;
 mod statement;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod verify;
 mod withdrawal;

@@ -300,3 +300,17 @@ fn no_change_to_the_bytes_panics_or_verifies() {
         }
     });
 }
+
+#[test]
+fn no_link_state_has_a_number_that_none_can_follow() {
+    let net = net();
+    let verify = |number, now| {
+        let state = LinkState::sign(net.signer(LEAF), number, [1], net.now);
+        Verifier::new().verify(&net.trust, state, now).is_ok()
+    };
+    let highest = u64::MAX / 2 + net.now.0 / 1_000;
+    assert!(
+        verify(highest, net.now) && !verify(highest + 1, net.now) && !verify(u64::MAX, net.now)
+    );
+    assert!(verify(highest + 16, net.now + std::time::Duration::from_millis(1)));
+}

@@ -44,6 +44,7 @@ pub struct Store {
     /// What [`Store::mirror_trust`] saw last.
     trust_generation: u64,
     trust_losses: u64,
+    trust_dropped: u64,
     may_delete: bool,
     swept_at: Mono,
     sweep_at: Wall,
@@ -150,6 +151,7 @@ impl Store {
             counters: Counters::default(),
             trust_generation: 0,
             trust_losses: 0,
+            trust_dropped: 0,
             may_delete: false,
             swept_at: now.mono,
             sweep_at: now.wall,
@@ -325,13 +327,19 @@ impl Store {
     /// Stores what the trust store has gained, so that siblings and the next start can verify all
     /// that we did.
     fn mirror_trust(&mut self, trust: &TrustStore, now: Now) {
+        // At once, or a piece that comes back would not be news to this store or its siblings.
+        if mem::replace(&mut self.trust_dropped, trust.dropped()) != trust.dropped() {
+            self.table
+                .drop_untrusted(trust)
+                .into_iter()
+                .for_each(|it| self.emit(Event::Removed(it)));
+        }
         if trust.generation() != self.trust_generation {
             let gained = trust.since(mem::replace(&mut self.trust_generation, trust.generation()));
             self.share(gained.map(|(_, piece)| Record::Trust(piece.clone())), now);
             self.pulls.on_trust_changed();
         }
-        let losses = trust.losses() + trust.dropped();
-        if mem::replace(&mut self.trust_losses, losses) != losses {
+        if mem::replace(&mut self.trust_losses, trust.losses()) != trust.losses() {
             self.sweep_at = self.sweep_at.min(now.wall);
         }
     }

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Now, Wall};
-use tessa_path::{LinkStates, Segment, SegmentId, Verified, Version};
+use tessa_path::{LinkStates, Rejected, Segment, SegmentId, Verified, Version};
 use tessa_proto::tessa::store::Entry;
-use tessa_trust::TrustStore;
+use tessa_trust::{TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
 use crate::record::{Head, Key, Kind, Record, Shelf};
@@ -242,8 +242,18 @@ impl Table {
         Some(removed)
     }
 
+    /// Removes and returns what the trust store has dropped.
+    pub fn drop_untrusted(&mut self, trust: &TrustStore) -> Vec<Record> {
+        let pieces = self.slots.iter().map_while(|(key, slot)| match &slot.record {
+            Record::Trust(piece) => Some((*key, piece.id())),
+            _ => None,
+        });
+        let dropped: Vec<Key> = pieces.filter(|&(_, id)| !trust.holds(id)).map(|it| it.0).collect();
+        dropped.iter().filter_map(|key| self.remove(key)).collect()
+    }
+
     /// Removes and returns what has expired on every clock, segments that have stayed without trust,
-    /// and what the trust store has dropped. Also returns when the next record will have expired.
+    /// and a revoked key's withdrawals. Also returns when the next record will have expired.
     pub fn sweep(&mut self, trust: &TrustStore, now: Now) -> (Vec<Record>, Wall) {
         let (mut doomed, mut next) = (Vec::new(), Wall::NEVER);
         for (key, slot) in &self.slots {
@@ -259,7 +269,11 @@ impl Table {
                 self.untrusted_since.remove(key);
             }
             if end <= now.wall
-                || matches!(&slot.record, Record::Trust(piece) if !trust.holds(piece.id()))
+                // A thief's would keep the member's segments out for a day.
+                || matches!(&slot.record, Record::Withdrawal(it) if matches!(
+                    it.still_trusted(trust, now.wall),
+                    Err(Rejected::Untrusted(_, TrustError::Revoked(_)))
+                ))
             {
                 doomed.push(*key);
             } else {

@@ -6,8 +6,8 @@ use tessa_clock::Wall;
 use tessa_wire::IsdAs;
 
 use crate::{
-    Ban, Certificate, Chain, FormatError, Identity, Kind, PrivateKey, Register, Trc, TrcId,
-    Validity,
+    Certificate, Chain, Decision, FormatError, Identity, Kind, PrivateKey, Register, Subject, Trc,
+    TrcId, TrustStore, Validity,
 };
 
 /// No segment lives longer.
@@ -44,15 +44,18 @@ pub enum CannotIssue {
     /// The TRC holds none of this member's roots.
     #[error("none of this member's root keys is in TRC {0}, nor has it a CA certificate by one")]
     NoRoot(TrcId),
+    /// The key of this member's root in the TRC is elsewhere.
+    #[error("this folder has no key of a root in TRC {0}; use the one that the root was made in")]
+    NoRootKey(TrcId),
     /// The result would break a rule.
     #[error(transparent)]
     Format(#[from] FormatError),
 }
 
 impl Authority {
-    /// A CA with a new key and an empty register.
-    pub fn new(isd_as: IsdAs, root_key: PrivateKey) -> Authority {
-        let (key, register) = (PrivateKey::generate(), Register::new());
+    /// A CA with an empty register.
+    pub fn new(isd_as: IsdAs, root_key: PrivateKey, key: PrivateKey) -> Authority {
+        let register = Register::new();
         Authority { isd_as, key, certs: Vec::new(), root_keys: vec![root_key], register }
     }
 
@@ -69,16 +72,48 @@ impl Authority {
         Ok(Chain::new(cert, ca.cert)?)
     }
 
-    /// Signs a ban, or its lifting, with this member's root in `trc`.
-    pub fn ban(
+    /// Signs a decision, or its lifting, with this member's root in `trc`.
+    pub fn decide(
         &self,
-        member: IsdAs,
+        subject: &Subject,
         lifted: bool,
         at: Wall,
         trc: &Trc,
-    ) -> Result<Ban, CannotIssue> {
-        let root = self.root(trc).ok_or(CannotIssue::NoRoot(trc.id()))?;
-        Ok(Ban::sign(member, lifted, at, &root, trc.id())?)
+    ) -> Result<Decision, CannotIssue> {
+        let root = self.root(trc).ok_or(CannotIssue::NoRootKey(trc.id()))?;
+        Ok(Decision::sign(subject, lifted, at, &root, trc.id())?)
+    }
+
+    /// Signs again, under `trc`, those of the `earlier` decisions that still hold. A process that
+    /// starts later takes only what an active root has signed.
+    pub fn carry_over<'a>(
+        &self,
+        earlier: impl IntoIterator<Item = &'a Decision>,
+        trust: &TrustStore,
+        trc: &Trc,
+    ) -> Vec<Decision> {
+        let isd = self.isd_as.isd();
+        let still_holds = |it: &&Decision| {
+            let is_last =
+                |held: &Decision| held.trc() < trc.id() && held.decided_at <= it.decided_at;
+            (it.is_by_root() && it.trc().isd == isd && it.trc() < trc.id())
+                && trust.decision(isd, &it.subject).is_none_or(is_last)
+        };
+        let again = |it: &Decision| self.decide(&it.subject, it.lifted, it.decided_at, trc).ok();
+        earlier.into_iter().filter(still_holds).filter_map(again).collect()
+    }
+
+    /// When the CA's own certificates under `trc` run out. `None` if it has none, or renews them.
+    pub fn certified_until(&self, trc: &Trc) -> Option<Wall> {
+        let until = self.certs_under(trc).map(|cert| cert.validity().until).max();
+        until.filter(|_| self.root(trc).is_none())
+    }
+
+    fn certs_under(&self, trc: &Trc) -> impl Iterator<Item = &Certificate> {
+        self.certs.iter().filter(|cert| {
+            cert.key() == self.key.public()
+                && trc.payload().of_kind(Kind::Root).any(|root| cert.names_as_issuer(root))
+        })
     }
 
     /// This member's root in `trc`, if its key is at hand.
@@ -97,11 +132,7 @@ impl Authority {
         now: Wall,
     ) -> Result<Certificate, CannotIssue> {
         self.certs.retain(|cert| now < cert.validity().until);
-        let usable = self.certs.iter().filter(|cert| {
-            cert.key() == self.key.public()
-                && cert.validity().contains(now)
-                && trc.payload().of_kind(Kind::Root).any(|root| cert.names_as_issuer(root))
-        });
+        let usable = self.certs_under(trc).filter(|cert| cert.validity().contains(now));
         let best =
             usable.max_by_key(|cert| (cert.validity().covers(wanted), cert.validity().until));
         match (best, self.root(trc)) {

@@ -7,7 +7,7 @@ use tessa_clock::Wall;
 use tessa_wire::Isd;
 
 use crate::{
-    Ban, Chain, FormatError, Grant, PrivateKey, PublicKey, Signer, Trc, TrcId, TrustError,
+    Chain, Decision, FormatError, Grant, PrivateKey, PublicKey, Signer, Trc, TrcId, TrustError,
     TrustStore, Validity,
 };
 
@@ -16,8 +16,8 @@ use crate::{
 pub struct Credentials {
     /// The TRCs in `certs/`.
     pub trcs: Vec<Trc>,
-    /// The bans that this member signed.
-    pub bans: Vec<Ban>,
+    /// The bans, revocations and admissions in `certs/`.
+    pub decisions: Vec<Decision>,
     pub(crate) keys: Keys,
     /// Its installed chains and, for a CA, those that its operator issued.
     pub(crate) chains: Vec<Chain>,
@@ -64,12 +64,11 @@ impl Credentials {
         Ok(store)
     }
 
-    /// Adds the installed material. Chains and bans that are no longer trusted are passed over,
-    /// since newer ones will come.
+    /// Adds the installed material.
     pub fn add_to(&self, store: &mut TrustStore, now: Wall) -> Result<(), TrustError> {
+        store.set_home(self.installed.isd_as().isd());
         store.install(&self.trcs, now)?;
-        self.bans.iter().for_each(|ban| drop(store.add_ban(ban.clone(), now)));
-        self.chains.iter().for_each(|chain| drop(store.add_chain(chain.clone(), now)));
+        store.add_saved(&self.chains, &self.decisions, now);
         Ok(())
     }
 
@@ -113,13 +112,24 @@ impl Credentials {
 }
 
 impl TrustStore {
+    /// Adds a folder's chains and decisions. Those that are no longer trusted are passed over,
+    /// since newer ones will come.
+    pub fn add_saved(&mut self, chains: &[Chain], decisions: &[Decision], now: Wall) {
+        chains.iter().for_each(|chain| drop(self.add_chain(chain.clone(), now)));
+        decisions.iter().for_each(|decision| drop(self.add_decision(decision.clone(), now)));
+    }
+
     /// Adds an operator's TRCs. Of each domain's newest base, the oldest TRC is pinned and the rest
-    /// must verify as its updates.
+    /// must verify as its updates. Those that the own domain has overruled are passed over.
     pub fn install(&mut self, trcs: &[Trc], now: Wall) -> Result<(), TrustError> {
         let mut by_domain: BTreeMap<Isd, Vec<&Trc>> = BTreeMap::new();
         trcs.iter().for_each(|trc| by_domain.entry(trc.id().isd).or_default().push(trc));
-        for mut line in by_domain.into_values() {
+        for (isd, mut line) in by_domain {
             line.sort_by_key(|trc| trc.id());
+            if self.is_settled(isd) {
+                line.into_iter().for_each(|trc| drop(self.add_trc(trc.clone(), now)));
+                continue;
+            }
             let base = line.last().map(|trc| trc.id().base);
             let mut line = line.into_iter().filter(|trc| Some(trc.id().base) == base).cloned();
             line.next().map_or(Ok(()), |oldest| self.pin(oldest, now))?;

@@ -12,12 +12,15 @@ use tessa_wire::IsdAs;
 use crate::credentials::Keys;
 use crate::folder::{Folder, FolderError};
 use crate::{
-    Authority, Chain, Credentials, Draft, Enrolment, FormatError, Identity, Kind, Payload,
-    PlanError, PrivateKey, Signer, Trc, TrustError, TrustStore,
+    Authority, Chain, Credentials, Decision, Draft, Enrolment, FormatError, Identity, Kind,
+    Payload, PlanError, PrivateKey, Signer, Subject, Trc, TrustError, TrustStore,
 };
 
 /// How many CAs hold each member in their registers, where the domain has that many.
 const CAS_PER_MEMBER: usize = 3;
+
+/// Makes a key each time that it is called.
+pub type NewKey<'a> = &'a mut dyn FnMut() -> PrivateKey;
 
 /// One member's roles in its domain.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +66,7 @@ pub struct Domain {
     voters: Vec<Identity>,
     authorities: BTreeMap<IsdAs, Authority>,
     members: BTreeMap<IsdAs, Member>,
+    admissions: Vec<Decision>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,14 +87,25 @@ impl Domain {
 
     /// Makes the base TRC, the CAs and a chain for each member. All are in one domain.
     pub fn found(plans: &[MemberPlan], now: Wall) -> Result<Domain, PlanError> {
+        Domain::found_with(plans, &mut PrivateKey::generate, now)
+    }
+
+    /// The same, with every key from `new_key`.
+    pub fn found_with(
+        plans: &[MemberPlan],
+        new_key: NewKey,
+        now: Wall,
+    ) -> Result<Domain, PlanError> {
         let with = |role, has: fn(&MemberPlan) -> bool| {
             let list: Vec<_> = plans.iter().filter(|p| has(p)).map(|plan| plan.isd_as).collect();
             if list.is_empty() { Err(PlanError::Nobody(role)) } else { Ok(list) }
         };
         let (cores, voting) = (with("core", |p| p.core)?, with("voting", |p| p.voting)?);
         let issuers = with("issuing", |plan| plan.issuing)?;
-        let generate = |kind, list: &[IsdAs]| -> Result<Vec<_>, FormatError> {
-            list.iter().map(|&isd_as| Identity::standard(kind, isd_as, now)).collect()
+        let mut generate = |kind, list: &[IsdAs]| -> Result<Vec<_>, FormatError> {
+            list.iter()
+                .map(|&isd_as| Identity::standard_for(new_key(), kind, isd_as, now))
+                .collect()
         };
         let voters =
             [generate(Kind::Sensitive, &voting)?, generate(Kind::Regular, &voting)?].concat();
@@ -102,28 +117,38 @@ impl Domain {
             ..Draft::default()
         };
         let payload = draft.base(1, now)?;
-        let authorities =
-            issuers.iter().zip(roots).map(|(&ia, root)| (ia, Authority::new(ia, root.key)));
+        let authorities = issuers
+            .iter()
+            .zip(roots)
+            .map(|(&ia, root)| (ia, Authority::new(ia, root.key, new_key())));
         let mut domain = Domain {
             trcs: vec![sign(&payload, None, &voters, now)?],
             voters,
             authorities: authorities.collect(),
             members: BTreeMap::new(),
+            admissions: Vec::new(),
         };
-        plans.iter().try_for_each(|plan| domain.enrol(plan, &issuers, now))?;
+        plans.iter().try_for_each(|plan| domain.enrol(plan, &issuers, new_key, now))?;
         Ok(domain)
     }
 
-    fn enrol(&mut self, plan: &MemberPlan, issuers: &[IsdAs], now: Wall) -> Result<(), PlanError> {
+    fn enrol(
+        &mut self,
+        plan: &MemberPlan,
+        issuers: &[IsdAs],
+        new_key: NewKey,
+        now: Wall,
+    ) -> Result<(), PlanError> {
         let isd_as = plan.isd_as;
         let issuer = plan.issuer.unwrap_or(if plan.issuing { isd_as } else { issuers[0] });
         let first = issuers.iter().position(|&other| other == issuer);
         let first = first.ok_or(PlanError::NotAnIssuer(isd_as, issuer))?;
-        let keys: Vec<_> = (0..=plan.next_keys).map(|_| PrivateKey::generate()).collect();
+        let keys: Vec<_> = (0..=plan.next_keys).map(|_| new_key()).collect();
         let line = issuers.iter().cycle().skip(first).take(issuers.len().min(CAS_PER_MEMBER));
         for (&ca, rank) in line.zip(0..) {
             let keys = keys.iter().map(|key| key.public().clone()).collect();
-            let entry = Enrolment { keys, rank, lifetime_s: plan.lifetime_s };
+            let entry =
+                Enrolment { keys, former_keys: Vec::new(), rank, lifetime_s: plan.lifetime_s };
             self.authority_mut(ca).register.insert(isd_as, entry);
         }
         let trc = self.trc().clone();
@@ -140,13 +165,27 @@ impl Domain {
         new_keys: bool,
         now: Wall,
     ) -> Result<(), PlanError> {
+        self.roll_over_with(grace, new_keys, &mut PrivateKey::generate, now)
+    }
+
+    /// The same, with every key from `new_key`.
+    pub fn roll_over_with(
+        &mut self,
+        grace: Duration,
+        new_keys: bool,
+        new_key: NewKey,
+        now: Wall,
+    ) -> Result<(), PlanError> {
         let old_roots = self.authorities.values().filter_map(|ca| ca.root(self.trc()));
         let signers: Vec<_> = self.voters.iter().cloned().chain(old_roots).collect();
-        let roots = self.authorities.keys().map(|&ia| Identity::standard(Kind::Root, ia, now));
+        let roots = self
+            .authorities
+            .keys()
+            .map(|&ia| Identity::standard_for(new_key(), Kind::Root, ia, now));
         let roots = roots.collect::<Result<Vec<_>, _>>()?;
         let handover = Handover::vote(self.trc(), roots, &signers, grace, now)?;
         for authority in self.authorities.values_mut() {
-            handover.apply(authority, new_keys)?;
+            handover.apply(authority, new_key(), new_keys)?;
         }
         for (&isd_as, member) in &mut self.members {
             let authority = self.authorities.get_mut(&member.issuer).expect("checked on enrolment");
@@ -154,6 +193,14 @@ impl Domain {
         }
         self.trcs.push(handover.trc);
         Ok(())
+    }
+
+    /// Has the first root admit the domain that `trc` founds. Every issuing member keeps a copy.
+    pub fn admit(&mut self, trc: &Trc, now: Wall) -> Result<&Decision, PlanError> {
+        let authority = self.authorities.values().next().ok_or(PlanError::Nobody("issuing"))?;
+        let admission = authority.decide(&Subject::domain_of(trc), false, now, self.trc())?;
+        self.admissions.push(admission);
+        Ok(&self.admissions[self.admissions.len() - 1])
     }
 
     /// The latest TRC.
@@ -189,7 +236,7 @@ impl Domain {
         let chains = self.members.iter().filter(|(ia, m)| **ia == isd_as || m.issuer == isd_as);
         Credentials {
             trcs: self.trcs.clone(),
-            bans: Vec::new(),
+            decisions: self.authority(isd_as).map_or(Vec::new(), |_| self.admissions.clone()),
             keys: Keys::Member(self.members[&isd_as].keys.clone()),
             chains: chains.map(|(_, member)| member.chain.clone()).collect(),
             installed: self.signer(isd_as),
@@ -209,6 +256,7 @@ impl Domain {
     pub fn write(&self, isd_as: IsdAs, netdir: &Path) -> Result<(), FolderError> {
         let (folder, own) = (Folder::scratch(netdir), self.credentials(isd_as));
         own.trcs.iter().try_for_each(|trc| folder.save_trc(trc).map(drop))?;
+        own.decisions.iter().try_for_each(|it| folder.save_decision(it).map(drop))?;
         own.keys().iter().try_for_each(|key| folder.add_member_key(key).map(drop))?;
         for chain in &own.chains {
             match chain.isd_as() == isd_as {
@@ -246,12 +294,17 @@ impl Handover {
         Ok(Handover { trc: sign(&payload, Some(before), signers, now)?, roots })
     }
 
-    /// Gives an issuing member its new root and a new CA key. With `new_keys` its register moves
+    /// Gives an issuing member its new root and the new CA `key`. With `new_keys` its register moves
     /// on to every member's next key.
-    pub fn apply(&self, authority: &mut Authority, new_keys: bool) -> Result<(), PlanError> {
+    pub fn apply(
+        &self,
+        authority: &mut Authority,
+        key: PrivateKey,
+        new_keys: bool,
+    ) -> Result<(), PlanError> {
         let own = self.roots.iter().filter(|root| root.cert.isd_as() == Some(authority.isd_as));
         authority.root_keys.extend(own.map(|root| root.key.clone()));
-        authority.key = PrivateKey::generate();
+        authority.key = key;
         authority.certs.clear();
         for (&isd_as, entry) in &mut authority.register {
             if new_keys && !entry.retire_key() {

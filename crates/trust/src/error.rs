@@ -83,7 +83,7 @@ pub enum TrustError {
     #[error("no certificate is known for this key of {0}")]
     UnknownKey(IsdAs),
     /// No TRC of the domain has arrived yet.
-    #[error("no TRC is known for domain {0}")]
+    #[error("no TRC is known for domain {0}; see `tessa pki admit`")]
     UnknownDomain(Isd),
     /// None of the domain's known TRCs has the root.
     #[error("the root behind {0} is in no known TRC")]
@@ -100,6 +100,18 @@ pub enum TrustError {
     /// The member's domain has banned it.
     #[error("{0} is banned")]
     Banned(IsdAs),
+    /// The member's domain has revoked the key, or that of its CA.
+    #[error("the key of {0}, or of its CA, is revoked")]
+    Revoked(IsdAs),
+    /// The own domain has withdrawn its admission of this one.
+    #[error("the admission of domain {0} is withdrawn; see `tessa pki admit`")]
+    Withdrawn(Isd),
+    /// The own domain has admitted this one from another TRC.
+    #[error("TRC {0} conflicts with the one that this domain has admitted; see `tessa pki admit`")]
+    Overruled(TrcId),
+    /// A member has revoked its host's key.
+    #[error("the grant of the host at {0} is revoked")]
+    GrantRevoked(IpAddr),
     /// A signature is wrong.
     #[error("a signature by or for {0} does not verify")]
     BadSignature(IsdAs),

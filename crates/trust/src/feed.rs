@@ -1,11 +1,12 @@
 //! How a host gets trust material from its member's replicas.
 //!
 //! The host subscribes when it connects. The replica then sends all that the host lacks, and each
-//! new piece ahead of any answer that depends on it. The host verifies every piece itself.
+//! new piece ahead of any answer that depends on it. The host verifies every piece itself,
+//! and takes no domain on the replica's word.
 
 use tessa_clock::Wall;
-use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_proto::tessa::trust::{Batch, TrustMessage};
 
 use crate::{Material, MaterialId, TrustError, TrustStore};
 
@@ -20,9 +21,16 @@ pub fn is_complete(message: &TrustMessage) -> bool {
     matches!(message.kind, Some(Kind::Digest(_)))
 }
 
+/// Batches in which each piece verifies as it comes: the own domain's first, with its admissions.
+pub fn pack<'a>(store: &TrustStore, pieces: impl IntoIterator<Item = &'a Material>) -> Vec<Batch> {
+    let (own, foreign): (Vec<_>, Vec<_>) =
+        pieces.into_iter().partition(|piece| Some(piece.isd()) == store.home());
+    [own, foreign].into_iter().flat_map(Material::pack).collect()
+}
+
 /// Adds what a replica sent to `store`, and returns why pieces were refused.
 pub fn receive(store: &mut TrustStore, message: TrustMessage, now: Wall) -> Vec<TrustError> {
     let Some(Kind::Batch(batch)) = message.kind else { return Vec::new() };
-    let mut add = |piece: Result<Material, _>| store.add(piece?, now);
+    let mut add = |piece: Result<Material, _>| store.learn(piece?, now);
     Material::unpack(&batch).filter_map(|piece| add(piece).err()).collect()
 }

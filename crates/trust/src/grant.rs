@@ -14,7 +14,9 @@ use tessa_proto::tessa::trust::GrantBody;
 use tessa_wire::IsdAs;
 
 use crate::error::{FormatError, limit};
-use crate::{PrivateKey, PublicKey, Signed, TrcId, TrustError, TrustStore, Validity, signed};
+use crate::{
+    PrivateKey, PublicKey, Signed, Subject, TrcId, TrustError, TrustStore, Validity, signed,
+};
 
 /// Keeps a member's signature on a grant from meaning anything else, and carries the version.
 const CONTEXT: &[u8] = b"tessa host grant 1";
@@ -133,6 +135,10 @@ impl TrustStore {
         }
         let grant = Grant::parse(&signed.metadata)?;
         grant.covers(ip, now)?;
+        let host = Subject::Host(signed.isd_as, grant.key.clone());
+        if self.decision(signed.isd_as.isd(), &host).is_some() {
+            return Err(TrustError::GrantRevoked(grant.ip));
+        }
         Ok(Some(grant))
     }
 }

@@ -28,23 +28,6 @@ thread_local! {
     /// most of their signers.
     static PARSED: RefCell<[Option<(Hash, ParsedPublicKey)>; PARSED_KEYS]> = const { RefCell::new([const { None }; PARSED_KEYS]) };
     static GOOD_SIGNATURES: RefCell<Option<HashSet<Good>>> = const { RefCell::new(None) };
-    static KEY_MAKER: RefCell<Option<Box<dyn KeyMaker>>> = const { RefCell::new(None) };
-}
-
-/// Stands in for the system's randomness, so that a simulation can be repeated byte for byte.
-/// Verification is never replaced.
-pub trait KeyMaker {
-    /// A new P-256 key.
-    fn generate(&mut self) -> PrivateKey;
-
-    /// The DER signature of a digest.
-    fn sign(&mut self, key: &PrivateKey, digest: &[u8]) -> Vec<u8>;
-}
-
-/// Has `maker` make this thread's keys and signatures, and returns what made them before. `None`,
-/// as in every node, is the system's randomness.
-pub fn replace_key_maker(maker: Option<Box<dyn KeyMaker>>) -> Option<Box<dyn KeyMaker>> {
-    KEY_MAKER.replace(maker)
 }
 
 /// From now on, this thread checks each good signature once and then remembers it. No outcome
@@ -54,7 +37,7 @@ pub fn remember_signatures() {
 }
 
 /// A verification key. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PublicKey {
     curve: Curve,
     point: Bytes,
@@ -88,6 +71,11 @@ impl PublicKey {
     /// The subject key identifier that our certificates give this key. It only labels the key.
     pub fn id(&self) -> Vec<u8> {
         digest::digest(&digest::SHA1_FOR_LEGACY_USE_ONLY, &self.point).as_ref().to_vec()
+    }
+
+    /// How people name the key: the SHA-256 of its SubjectPublicKeyInfo, in hex.
+    pub fn digest(&self) -> String {
+        hex::encode(Hash::Sha256.of([&self.spki()[..]]))
     }
 
     /// Whether `signature` (DER) is this key's over the joined `parts`.
@@ -140,14 +128,14 @@ impl PublicKey {
 pub struct PrivateKey {
     pair: Arc<EcdsaKeyPair>,
     public: PublicKey,
+    signer: Option<Arc<SignDigest>>,
 }
+
+type SignDigest = dyn Fn(&[u8]) -> Vec<u8> + Send + Sync;
 
 impl PrivateKey {
     /// A new P-256 key.
     pub fn generate() -> PrivateKey {
-        if let Some(key) = KEY_MAKER.with_borrow_mut(|maker| Some(maker.as_mut()?.generate())) {
-            return key;
-        }
         let pair = EcdsaKeyPair::generate(Curve::P256.signing());
         PrivateKey::new(Curve::P256, pair.expect("the system supplies randomness"))
     }
@@ -164,7 +152,13 @@ impl PrivateKey {
 
     fn new(curve: Curve, pair: EcdsaKeyPair) -> PrivateKey {
         let point = Bytes::copy_from_slice(pair.public_key().as_ref());
-        PrivateKey { pair: Arc::new(pair), public: PublicKey { curve, point } }
+        PrivateKey { pair: Arc::new(pair), public: PublicKey { curve, point }, signer: None }
+    }
+
+    /// The same key, for which `signer` turns a digest into a DER signature. A simulation passes
+    /// one that needs no randomness. No other key is affected, nor is any verification.
+    pub fn with_signer(self, signer: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static) -> Self {
+        PrivateKey { signer: Some(Arc::new(signer)), ..self }
     }
 
     /// The key as DER PKCS#8.
@@ -189,12 +183,12 @@ impl PrivateKey {
     /// The DER signature over the joined `parts`.
     pub fn sign<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
         let digest = self.hash().of(parts);
-        KEY_MAKER.with_borrow_mut(|maker| match maker {
-            Some(maker) => maker.sign(self, digest.as_ref()),
+        match &self.signer {
+            Some(signer) => signer(digest.as_ref()),
             None => {
                 self.pair.sign_digest(&digest).expect("the hash suits the curve").as_ref().to_vec()
             }
-        })
+        }
     }
 }
 
@@ -256,7 +250,7 @@ impl Hash {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Curve {
     P256,
     P384,

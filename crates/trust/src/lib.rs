@@ -8,10 +8,10 @@
 
 mod asn1;
 mod authority;
-mod ban;
 mod cert;
 mod chain;
 mod credentials;
+mod decision;
 mod domain;
 mod error;
 pub mod feed;
@@ -28,14 +28,14 @@ mod trc;
 mod validity;
 
 pub use authority::{Authority, BACKDATE, CannotIssue, LONGEST_LIFE};
-pub use ban::Ban;
 pub use cert::{Certificate, Identity, Kind};
 pub use chain::Chain;
 pub use credentials::Credentials;
-pub use domain::{Domain, Handover, MemberPlan};
+pub use decision::{Decision, Subject};
+pub use domain::{Domain, Handover, MemberPlan, NewKey};
 pub use error::{FormatError, PlanError, TrcError, TrustError};
 pub use grant::Grant;
-pub use key::{Hash, KeyMaker, PrivateKey, PublicKey, remember_signatures, replace_key_maker};
+pub use key::{Hash, PrivateKey, PublicKey, remember_signatures};
 pub use material::{Material, MaterialId};
 pub use register::{Enrolment, Register};
 pub use roster::Roster;

@@ -5,20 +5,20 @@ use prost::Message;
 use tessa_proto::tessa::trust::{Batch, Issued};
 use tessa_wire::Isd;
 
-use crate::{Ban, Certificate, Chain, FormatError, Hash, Roster, Trc, TrustStore};
+use crate::{Certificate, Chain, Decision, FormatError, Hash, Roster, Trc, TrustStore};
 
 /// A batch is closed once it passes this size.
 const BATCH_BYTES: usize = 48 * 1024;
 
-/// A TRC, a chain, a ban or a roster. Cheap to clone.
+/// A TRC, a chain, a decision or a roster. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Material {
     /// A domain's roots.
     Trc(Trc),
     /// A member's certificates.
     Chain(Chain),
-    /// A ban or its lifting.
-    Ban(Ban),
+    /// A ban, a revocation or an admission.
+    Decision(Decision),
     /// What a CA has issued.
     Roster(Roster),
 }
@@ -29,7 +29,7 @@ impl Material {
         match self {
             Material::Trc(trc) => trc.material_id(),
             Material::Chain(chain) => chain.id(),
-            Material::Ban(ban) => ban.id(),
+            Material::Decision(decision) => decision.id(),
             Material::Roster(roster) => roster.id(),
         }
     }
@@ -39,18 +39,18 @@ impl Material {
         match self {
             Material::Trc(trc) => trc.id().isd,
             Material::Chain(chain) => chain.isd_as().isd(),
-            Material::Ban(ban) => ban.isd_as.isd(),
+            Material::Decision(decision) => decision.signed_by().isd(),
             Material::Roster(roster) => roster.signed_by().isd(),
         }
     }
 
     /// Material verifies when it is added in the order of this number: TRCs from the oldest on,
-    /// then rosters, then the rest.
+    /// then rosters, then the rest by their ids.
     pub fn rank(&self) -> u64 {
         match self {
             Material::Trc(trc) => trc.id().serial,
             Material::Roster(_) => u64::MAX - 1,
-            Material::Chain(_) | Material::Ban(_) => u64::MAX,
+            Material::Chain(_) | Material::Decision(_) => u64::MAX,
         }
     }
 
@@ -83,7 +83,9 @@ impl Material {
     pub fn pack<'a>(pieces: impl IntoIterator<Item = &'a Material>) -> Vec<Batch> {
         let (mut batches, mut open, mut bytes) = (Vec::new(), Batch::default(), 0);
         let mut pieces = Vec::from_iter(pieces);
-        pieces.sort_by_key(|piece| piece.rank());
+        let needs_chain =
+            |piece: &Material| matches!(piece, Material::Decision(it) if !it.is_by_root());
+        pieces.sort_by_key(|piece| (piece.rank(), needs_chain(piece)));
         for piece in pieces {
             bytes += piece.append_to(&mut open);
             if bytes >= BATCH_BYTES {
@@ -105,14 +107,15 @@ impl Material {
         read_ca: impl Fn(&[u8]) -> Result<Certificate, FormatError>,
     ) -> impl Iterator<Item = Result<Material, FormatError>> {
         let trcs = batch.trcs.iter().map(|raw| Trc::parse(raw).map(Material::Trc));
-        let bans = batch.bans.iter().map(|raw| Ban::parse(raw).map(Material::Ban));
+        let [decisions, revoked_hosts] = [&batch.decisions, &batch.revoked_hosts]
+            .map(|list| list.iter().map(|raw| Decision::parse(raw).map(Material::Decision)));
         let rosters = batch.rosters.iter().map(|raw| Roster::parse(raw).map(Material::Roster));
         let chains = batch.issued.iter().flat_map(move |issued| {
             let ca = read_ca(&issued.ca);
             let chain = move |raw: &Bytes| Chain::new(Certificate::parse(raw)?, ca.clone()?);
             issued.members.iter().map(chain).map(|chain| chain.map(Material::Chain))
         });
-        trcs.chain(bans).chain(rosters).chain(chains)
+        trcs.chain(decisions).chain(rosters).chain(chains).chain(revoked_hosts)
     }
 
     /// Returns the bytes added.
@@ -120,7 +123,8 @@ impl Material {
         let mut added = 0;
         let (list, raw) = match self {
             Material::Trc(trc) => (&mut batch.trcs, trc.raw().clone()),
-            Material::Ban(ban) => (&mut batch.bans, ban.encode()),
+            Material::Decision(it) if it.is_by_root() => (&mut batch.decisions, it.encode()),
+            Material::Decision(it) => (&mut batch.revoked_hosts, it.encode()),
             Material::Roster(roster) => (&mut batch.rosters, roster.encode()),
             Material::Chain(chain) => {
                 let ca = chain.ca().raw();

@@ -10,7 +10,7 @@ use tessa_path::{LinkState, Segment, Verified, Verifier, Withdrawal};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Checks, DiskWrite, Shelf, Store};
-use tessa_trust::{Signer, Trc, TrustStore};
+use tessa_trust::{Signer, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs};
 
 use super::rounds::Rounds;
@@ -170,7 +170,7 @@ pub enum Action {
     /// Carry out a write for the store, then call `on_written`.
     Disk(DiskWrite),
     /// Put these into the member's `certs/` unless they are there. Nothing waits for it.
-    SaveTrcs(Vec<Trc>),
+    SaveTrcs(Vec<crate::trust::Line>),
     /// From now on, prove our identity with this.
     Identity(Signer),
     /// These replicas have acknowledged this segment. For the record only.

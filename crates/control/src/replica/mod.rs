@@ -332,7 +332,13 @@ impl Replica {
         }
     }
 
-    fn welcome(&mut self, Proven { sender, proven, first_time, held }: Proven) {
+    fn welcome(&mut self, Proven { sender, proven, revoked, first_time, held }: Proven) {
+        if revoked {
+            // Whoever is there may be the thief. The member itself comes back with its next key.
+            self.cx.hang_up(sender.peer);
+            self.cx.sessions.close(sender.peer);
+            return self.cx.raise(Event::Gone(sender.peer));
+        }
         self.cx.act(Action::Proven(sender.peer, proven));
         if first_time {
             self.tell_modules(&Event::Connected(sender));

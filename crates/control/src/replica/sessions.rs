@@ -50,6 +50,8 @@ pub(super) enum Admission {
 pub(super) struct Proven {
     pub sender: Sender,
     pub proven: bool,
+    /// Whether that is because it is revoked.
+    pub revoked: bool,
     pub first_time: bool,
     pub held: Vec<Body>,
 }
@@ -136,7 +138,9 @@ impl Session {
             self.held_bytes = 0;
             let first_time = !std::mem::replace(&mut self.announced, true);
             let held = std::mem::take(&mut self.held);
-            Proven { sender: self.sender, proven: self.proven, first_time, held }
+            let revoked =
+                self.chain.as_ref().is_some_and(|c| trust.is_revoked(c.isd_as().isd(), c.key()));
+            Proven { sender: self.sender, proven: self.proven, revoked, first_time, held }
         })
     }
 }

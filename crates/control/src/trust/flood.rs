@@ -50,6 +50,9 @@ pub struct Flood {
     digest: (u64, [u8; 16]),
     /// By link. Hosts share the entry `None`.
     budgets: BTreeMap<Option<IfId>, Budget>,
+    /// Whether any neighbour has said what it holds, and whether all of that has since come.
+    offered: bool,
+    caught_up: bool,
     pub over_budget: u64,
 }
 
@@ -58,6 +61,8 @@ struct Neighbour {
     link_to: LinkTo,
     /// What it holds, among the pieces that we lack or have not yet offered around.
     holds: BTreeSet<MaterialId>,
+    /// What it has sent of domains that we do not trust. That is not asked for again.
+    declined: BTreeSet<MaterialId>,
     compare_at: Mono,
 }
 
@@ -73,6 +78,8 @@ impl Flood {
             next_compare: Mono::NEVER,
             digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
+            offered: false,
+            caught_up: false,
             over_budget: 0,
         }
     }
@@ -85,6 +92,7 @@ impl Flood {
             isd_as: sender.isd_as,
             link_to: link.link_to,
             holds: BTreeSet::new(),
+            declined: BTreeSet::new(),
             compare_at: Mono::NEVER,
         };
         self.neighbours.insert(sender.peer, neighbour);
@@ -122,7 +130,10 @@ impl Flood {
     pub fn on_have(&mut self, cx: &mut Cx, from: Sender, ids: &[u8]) {
         let Some(neighbour) = self.neighbours.get_mut(&from.peer) else { return };
         let unoffered: BTreeSet<_> = cx.trust.since(self.offered_up_to).map(|(id, _)| id).collect();
-        let relevant = |id: &MaterialId| !cx.trust.holds(*id) || unoffered.contains(id);
+        let relevant = |id: &MaterialId| {
+            (!cx.trust.holds(*id) || unoffered.contains(id)) && !neighbour.declined.contains(id)
+        };
+        self.offered = true;
         let room = MAX_OFFERS.saturating_sub(neighbour.holds.len());
         neighbour.holds.extend(MaterialId::split(ids).filter(relevant).take(room));
         self.ask(cx, from.peer);
@@ -181,9 +192,48 @@ impl Flood {
         }
     }
 
-    /// Has holdings compared with this neighbour's shortly.
-    pub fn compare_soon(&mut self, cx: &Cx, peer: Peer) {
-        self.compare_by(peer, cx.now.mono + COMPARE_SOON);
+    /// Whether, since the start, it has once held all that the neighbours offered.
+    pub fn has_caught_up(&mut self, cx: &Cx) -> bool {
+        self.caught_up =
+            self.caught_up || self.offered && self.asked.keys().all(|&id| cx.trust.holds(id));
+        self.caught_up
+    }
+
+    /// These pieces have waited in vain. Unless they are of domains that we do not trust, the
+    /// neighbour may have what they lack.
+    pub fn give_up(&mut self, cx: &Cx, peer: Peer, pieces: &[Material]) {
+        for piece in pieces {
+            match cx.trust.trcs(piece.isd()) {
+                [] => self.decline(peer, piece.id()),
+                _ => self.compare_by(peer, cx.now.mono + COMPARE_SOON),
+            }
+        }
+    }
+
+    /// Asks the neighbour for this piece no more, until [`Flood::reconsider`].
+    pub fn decline(&mut self, peer: Peer, id: MaterialId) {
+        let neighbour = self.neighbours.get_mut(&peer);
+        if let Some(neighbour) = neighbour.filter(|n| n.declined.len() < MAX_OFFERS) {
+            neighbour.holds.remove(&id);
+            neighbour.declined.insert(id);
+        }
+    }
+
+    /// The trusted domains have changed, so what was declined is asked for again.
+    pub fn reconsider(&mut self, cx: &mut Cx) {
+        for neighbour in self.neighbours.values_mut() {
+            let room = MAX_OFFERS.saturating_sub(neighbour.holds.len());
+            let declined = std::mem::take(&mut neighbour.declined).into_iter();
+            neighbour.holds.extend(declined.filter(|&id| !cx.trust.holds(id)).take(room));
+        }
+        self.ask_around(cx);
+    }
+
+    /// Has holdings compared with every neighbour's shortly.
+    pub fn compare_soon(&mut self, cx: &Cx) {
+        let peers: Vec<Peer> =
+            self.neighbours.keys().copied().filter(|&it| is_dialled(it)).collect();
+        peers.into_iter().for_each(|peer| self.compare_by(peer, cx.now.mono + COMPARE_SOON));
     }
 
     fn compare_by(&mut self, peer: Peer, time: Mono) {
@@ -222,8 +272,9 @@ impl Flood {
         self.next_offer = cx.now.mono + OFFER_GAP;
         let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
         let waits = cx.member.topology.core
-            && live(cx, since)
-                .all(|(_, piece)| piece.isd() != cx.me.isd() && !matches!(piece, Material::Ban(_)));
+            && live(cx, since).all(|(_, piece)| {
+                piece.isd() != cx.me.isd() && !matches!(piece, Material::Decision(_))
+            });
         if waits && !news.is_empty() {
             self.kept_back.0.extend(&news);
             self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);

@@ -1,16 +1,19 @@
 //! Warns while there is still time to renew a certificate or a TRC.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_ops::Snapshot;
-use tessa_trust::{BACKDATE, Validity};
+use tessa_trust::{
+    BACKDATE, CHANGEOVER, Credentials, Decision, Kind, Material, Subject, Trc, Validity,
+};
 
 use crate::replica::Cx;
 
-/// The longest notice that an expiring TRC gets.
-const TRC_NOTICE: Duration = Duration::from_secs(30 * 86_400);
+/// The longest notice that an expiring TRC or CA certificate gets.
+pub const NOTICE: Duration = Duration::from_secs(30 * 86_400);
 
-pub fn report(cx: &Cx, snapshot: &mut Snapshot) {
+pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
     let (now, me, chain) = (cx.now.wall, cx.me, cx.signer.chain());
     let until = cx.trust.trusted_until(chain).max(now).min(chain.validity().until);
     snapshot.status("certificate_until", until.to_string());
@@ -29,6 +32,16 @@ pub fn report(cx: &Cx, snapshot: &mut Snapshot) {
             "the certificate of {node} expires at {until}, and no CA has renewed it"
         ));
     }
+    let newest = cx.trust.chains(me).iter().filter(|chain| cx.trust.standing(chain, now).is_ok());
+    if let Some(newest) = newest.max_by_key(|chain| chain.validity().from)
+        && own.keys().iter().all(|key| key.public() != newest.key())
+        && (newest.validity().from > chain.validity().from || cx.trust.rests_on_revoked(chain))
+    {
+        snapshot.alarm(format!(
+            "a CA has certified key {} of {me}, which {node} lacks; see `tessa pki export --next`",
+            newest.key().digest()
+        ));
+    }
 
     let latest = cx.trust.domains().filter_map(|isd| cx.trust.latest(isd, now));
     snapshot.status("trcs", latest.map(|trc| trc.id().to_string()).collect::<Vec<_>>());
@@ -36,15 +49,50 @@ pub fn report(cx: &Cx, snapshot: &mut Snapshot) {
         let valid = trc.payload().validity;
         snapshot.gauge("tessa_trc_serial", &[], trc.id().serial as f64);
         snapshot.gauge("tessa_trc_seconds_left", &[], (valid.until - now).as_secs_f64());
-        if valid.until - now < notice(valid).min(TRC_NOTICE) {
+        if valid.until - now < notice(valid).min(NOTICE) {
             snapshot.alarm(format!("TRC {} expires at {}, with no update", trc.id(), valid.until));
         }
     }
     let members = cx.trust.domains().flat_map(|isd| cx.trust.members(isd));
     let banned = members.filter(|&member| cx.trust.is_banned(member));
     snapshot.status("banned", banned.map(|member| member.to_string()).collect::<Vec<_>>());
+    report_decisions(cx, snapshot);
     snapshot.gauge("tessa_trust_pieces", &[], cx.trust.since(0).count() as f64);
     snapshot.counter("tessa_trust_signatures_checked_total", &[], cx.trust.signatures_checked());
+}
+
+fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
+    let revoked = cx.trust.since(0).filter_map(|(_, piece)| match piece {
+        Material::Decision(Decision {
+            subject: Subject::Key(_, key) | Subject::Host(_, key),
+            ..
+        }) => Some(key.digest()),
+        _ => None,
+    });
+    snapshot.status("revoked_keys", Vec::from_iter(revoked.collect::<BTreeSet<_>>()));
+    let (isd, now) = (cx.me.isd(), cx.now.wall);
+    let Some(trc) = cx.trust.latest(isd, now).map(Trc::payload) else { return };
+    let has_root = |it: &&Decision| trc.of_kind(Kind::Root).any(|root| it.names(root));
+    if trc.validity.from + CHANGEOVER < now
+        && let Some(lapsed) = cx.trust.decisions(isd).find(|it| !has_root(it))
+    {
+        snapshot.alarm(format!(
+            "{} rests on a root that TRC {} has replaced, so processes that start will not heed \
+             it; run `tessa pki trc publish` with that TRC in a folder that has a root's key",
+            lapsed.subject, trc.id
+        ));
+    }
+    for link in cx.member.topology.interfaces() {
+        let other = link.isd_as.isd();
+        if cx.trust.trcs(other).is_empty()
+            && cx.trust.decision(isd, &Subject::Domain(other, [0; 32])).is_none()
+        {
+            snapshot.alarm(format!(
+                "interface {} leads to domain {other}, which is not admitted; see `tessa pki admit`",
+                link.id
+            ));
+        }
+    }
 }
 
 /// A quarter of the life that was ahead of it when it was issued. Every CA in line has had its

@@ -5,8 +5,12 @@ use std::time::Duration;
 
 use tessa_clock::{Now, Wall};
 use tessa_ops::Snapshot;
-use tessa_trust::{Authority, Ban, Certificate, Chain, Enrolment, Roster, Trc, TrcId, TrustStore};
+use tessa_trust::{
+    Authority, Certificate, Chain, Decision, Enrolment, Kind, Roster, Trc, TrcId, TrustStore,
+};
 use tessa_wire::IsdAs;
+
+use super::health::NOTICE;
 
 /// How long each CA in line gives the one before it, once a member's chain is outdated.
 const TURN: Duration = Duration::from_secs(1);
@@ -18,10 +22,14 @@ const WORTH_A_ROSTER: usize = 3;
 
 pub struct Issuer {
     authority: Authority,
-    /// The bans in this member's folder.
-    bans: Vec<Ban>,
-    /// The latest TRC, as of the last look.
+    /// The decisions in this member's folder.
+    decisions: Vec<Decision>,
+    /// The latest TRC, as of the last look, and since when it has been.
     trc: TrcId,
+    trc_since: Wall,
+    /// Chains with keys newer than the register. They are kept until a reload, since they lapse
+    /// if no other CA renews them.
+    outdated: BTreeMap<IsdAs, Chain>,
     /// Since when a member has had no chain under it.
     lacking_since: BTreeMap<IsdAs, Wall>,
     /// Until when a member that was just tried is left alone.
@@ -34,10 +42,12 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    pub fn new(authority: Authority, bans: Vec<Ban>) -> Issuer {
+    pub fn new(authority: Authority, decisions: Vec<Decision>) -> Issuer {
         Issuer {
             authority,
-            bans,
+            decisions,
+            trc_since: Wall(0),
+            outdated: BTreeMap::new(),
             trc: TrcId::default(),
             lacking_since: BTreeMap::new(),
             resting: BTreeMap::new(),
@@ -61,7 +71,13 @@ impl Issuer {
             self.trc = trc.id();
             self.lacking_since.clear();
             self.resting.clear();
-            self.carry_bans_over(trust, &trc, now);
+            self.trc_since = now;
+        }
+        let carry_at = self.carry_over(trust, &trc, now);
+        if trust.is_revoked(trc.id().isd, self.authority.key.public()) {
+            self.failure = Some("its key is revoked; see `tessa pki keys --replace ca`".into());
+            (self.next, self.looked_at) = (carry_at, trust.generation());
+            return carry_at;
         }
         let members: Vec<IsdAs> = self.authority.register.keys().copied().collect();
         let mut issued = Vec::new();
@@ -78,7 +94,7 @@ impl Issuer {
             self.failure = added.err().map(|error| error.to_string()).or(self.failure.take());
         }
         let dues = members.into_iter().map(|member| self.due(member, trust, now));
-        self.next = dues.min().unwrap_or(Wall::NEVER);
+        self.next = dues.fold(carry_at, Wall::min);
         self.looked_at = trust.generation();
         self.next
     }
@@ -86,13 +102,19 @@ impl Issuer {
     /// When this CA is to issue the member's next chain.
     fn due(&mut self, member: IsdAs, trust: &TrustStore, now: Wall) -> Wall {
         let Some(entry) = self.authority.register.get_mut(&member) else { return Wall::NEVER };
-        if trust.is_banned(member) {
+        let (chains, first) = (trust.chains(member), entry.keys.first().cloned());
+        entry.catch_up(chains, |key| trust.is_revoked(member.isd(), key));
+        if entry.keys.first() != first.as_ref() {
+            self.resting.remove(&member);
+        }
+        if let Some(newer) = self.outdated_by(member, trust).cloned() {
+            self.outdated.insert(member, newer);
             return Wall::NEVER;
         }
-        // Another CA may have moved on to a later key.
-        let chains = trust.chains(member);
-        let in_use = entry.keys.iter().rposition(|key| chains.iter().any(|c| c.key() == key));
-        entry.keys.drain(..in_use.unwrap_or(0));
+        let entry = &self.authority.register[&member];
+        if trust.is_banned(member) || entry.keys.is_empty() {
+            return Wall::NEVER;
+        }
 
         let current = chains.iter().filter(|chain| {
             entry.keys.first() == Some(chain.key()) && trust.standing(chain, now) == Ok(self.trc)
@@ -108,6 +130,19 @@ impl Issuer {
             }
         };
         due.max(self.resting.get(&member).copied().unwrap_or_default())
+    }
+
+    /// The chain that shows the member's entry to be out of date. A CA that has lost its key or its
+    /// place in the TRC holds nobody up.
+    fn outdated_by<'a>(&'a self, member: IsdAs, trust: &'a TrustStore) -> Option<&'a Chain> {
+        let roots =
+            || trust.trc(self.trc).into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
+        let counts = |chain: &&Chain| {
+            !trust.rests_on_revoked(chain)
+                && roots().any(|root| root.isd_as() == chain.ca().isd_as())
+        };
+        let chains = trust.chains(member).iter().chain(self.outdated.get(&member));
+        self.authority.register[&member].outdated_by(chains.filter(counts))
     }
 
     fn issue(&mut self, member: IsdAs, trc: &Trc, now: Wall) -> Option<Chain> {
@@ -143,27 +178,45 @@ impl Issuer {
         }
     }
 
-    /// Signs this member's bans again under a new TRC, for those who come to them later.
-    fn carry_bans_over(&mut self, trust: &mut TrustStore, trc: &Trc, now: Wall) {
-        let me = self.authority.isd_as;
-        let held = trust.members(me.isd()).filter_map(|member| trust.ban(member));
-        let mut ours: Vec<Ban> = held.chain(&self.bans).cloned().collect();
-        ours.retain(|ban| ban.signed_by() == me && ban.trc() < trc.id());
-        for ban in ours {
-            if trust.ban(ban.isd_as).is_none_or(|held| held.decided_at <= ban.decided_at)
-                && let Ok(again) = self.authority.ban(ban.isd_as, ban.lifted, ban.decided_at, trc)
-                && let Err(error) = trust.add_ban(again, now)
-            {
+    /// Signs the domain's decisions again under a new TRC: this member's at once, and after a
+    /// turn those that their own signers have left behind. Returns when to look again.
+    fn carry_over(&mut self, trust: &mut TrustStore, trc: &Trc, now: Wall) -> Wall {
+        let (me, turn) = (self.authority.isd_as, self.trc_since + TURN);
+        let known = trust.decisions(me.isd()).chain(&self.decisions);
+        let ours = known.filter(|it| it.signed_by() == me || turn <= now);
+        for again in self.authority.carry_over(ours, trust, trc) {
+            if let Err(error) = trust.add_decision(again, now) {
                 self.failure = Some(error.to_string());
             }
         }
+        if now < turn { turn } else { Wall::NEVER }
     }
 
-    pub fn report(&self, snapshot: &mut Snapshot) {
+    pub fn report(&self, trust: &TrustStore, now: Wall, snapshot: &mut Snapshot) {
         snapshot.counter("tessa_certificates_issued_total", &[], self.issued);
         snapshot.gauge("tessa_members_enrolled", &[], self.authority.register.len() as f64);
         if let Some(failure) = &self.failure {
             snapshot.alarm(format!("the CA cannot issue: {failure}"));
+        }
+        let isd = self.authority.isd_as.isd();
+        for (member, entry) in &self.authority.register {
+            if let Some(newer) = self.outdated_by(*member, trust) {
+                snapshot.alarm(format!(
+                    "the CA's register is out of date: it lacks key {} of {member}, and so renews \
+                     none; restore a later register.json, or see `tessa pki approve --replace`",
+                    newer.key().digest()
+                ));
+            } else if entry.keys.iter().all(|key| trust.is_revoked(isd, key)) {
+                snapshot.alarm(format!(
+                    "every enrolled key of {member} is revoked; see `tessa pki approve --replace`"
+                ));
+            }
+        }
+        let until = trust.latest(isd, now).and_then(|trc| self.authority.certified_until(trc));
+        if let Some(until) = until.filter(|&until| until - now < NOTICE) {
+            snapshot.alarm(format!(
+                "the CA's own certificate expires at {until}; see `tessa pki export ca`"
+            ));
         }
     }
 }

@@ -10,7 +10,7 @@ use tessa_proto::tessa::trust::Batch;
 use tessa_trust::{Material, TrustStore};
 use tessa_wire::Isd;
 
-use super::{admit, live};
+use super::live;
 use crate::replica::{Cx, Sender};
 
 /// The flood has until this long before a replaced TRC stops counting. With the changeover and
@@ -46,7 +46,9 @@ pub(crate) fn since(cx: &Cx, theirs: &Serials) -> Vec<Batch> {
 /// Verifies and adds what [`since`] gave.
 pub(crate) fn take(cx: &mut Cx, from: Sender, batches: &[Batch]) {
     for piece in batches.iter().flat_map(Material::unpack) {
-        if let Err(error) = piece.map_err(Into::into).and_then(|piece| admit(cx, from, &piece)) {
+        if let Err(error) =
+            piece.map_err(Into::into).and_then(|piece| cx.trust.learn(piece, cx.now.wall))
+        {
             return tracing::debug!(from = ?from.peer, %error, "trust material refused");
         }
     }

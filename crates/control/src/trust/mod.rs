@@ -1,4 +1,4 @@
-//! Spreads TRCs, chains and bans, and keeps this member's own chain current.
+//! Spreads TRCs, chains and decisions, and keeps this member's own chain current.
 //!
 //! Every replica and host ends up with all trust material: neighbours offer it to each other
 //! ([`flood`]), siblings share it through the store, and hosts subscribe. Renewal needs no request
@@ -24,8 +24,10 @@ use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
 use tessa_trust::folder::{Folder, FolderError};
-use tessa_trust::{Authority, Material, MaterialId, Signer, TrustError, TrustStore};
-use tessa_wire::{Isd, LinkTo};
+use tessa_trust::{
+    Authority, Decision, Material, MaterialId, Signer, Subject, Trc, TrustError, TrustStore, feed,
+};
+use tessa_wire::Isd;
 
 use self::flood::Flood;
 use self::issuer::Issuer;
@@ -35,6 +37,9 @@ use crate::replica::{Action, Cx, Event, Module, Sender};
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// How many pieces from one peer may wait. Further ones are dropped, and offered again later.
 const MAX_WAITING: usize = 4096;
+/// How long a CA that has just started waits for a neighbour's news. Its folder and disk may be
+/// from a backup, so it signs nothing on their word alone while a neighbour may know better.
+const FIRST_NEWS_WITHIN: Duration = Duration::from_secs(5);
 
 /// The trust material in a member's folder.
 #[derive(Clone, Debug)]
@@ -64,6 +69,15 @@ impl Credentials {
     }
 }
 
+/// One domain's TRCs, to be saved.
+#[derive(Clone, Debug)]
+pub struct Line {
+    /// Oldest first.
+    pub trcs: Vec<Trc>,
+    /// Whether the own domain has admitted these, so that they go before any in the folder.
+    pub admitted: bool,
+}
+
 /// The module's state.
 pub(crate) struct Trust {
     own: tessa_trust::Credentials,
@@ -76,11 +90,12 @@ pub(crate) struct Trust {
     /// Domains for which a neighbour has other TRCs than we do.
     disputed: BTreeSet<Isd>,
     refused: u64,
+    /// Until when the CA waits to hear from a neighbour, after a start.
+    deaf_until: Mono,
 }
 
 /// Pieces from one peer that cannot be verified yet.
 struct Waiting {
-    from: Sender,
     pieces: Vec<Material>,
     until: Mono,
 }
@@ -89,8 +104,8 @@ impl Trust {
     pub fn new(cx: &mut Cx, credentials: Credentials) -> Trust {
         let Credentials { member: own, authority } = credentials;
         cx.signer = own.signer(&cx.trust, cx.now.wall);
-        Trust {
-            issuer: authority.map(|authority| Issuer::new(authority, own.bans.clone())),
+        let mut trust = Trust {
+            issuer: authority.map(|authority| Issuer::new(authority, own.decisions.clone())),
             own,
             flood: Flood::new(cx),
             hosts: BTreeSet::new(),
@@ -98,7 +113,10 @@ impl Trust {
             passed_on: 0,
             disputed: BTreeSet::new(),
             refused: 0,
-        }
+            deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
+        };
+        trust.revoke_hosts_again(cx);
+        trust
     }
 
     /// Takes up a folder that was read again.
@@ -106,12 +124,13 @@ impl Trust {
         let before = cx.trust.generation();
         credentials.install(&mut cx.trust, cx.now.wall);
         self.own = credentials.member;
-        self.issuer = credentials.authority.map(|ca| Issuer::new(ca, self.own.bans.clone()));
+        self.issuer = credentials.authority.map(|ca| Issuer::new(ca, self.own.decisions.clone()));
         self.disputed.clear();
         // A new TRC leaves together with the chains under it.
         self.issue(cx);
         self.flood.push(cx, before);
         self.choose_signer(cx);
+        self.revoke_hosts_again(cx);
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: TrustMessage) {
@@ -134,7 +153,7 @@ impl Trust {
         if self.hosts.insert(host) {
             let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
             let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
-            let batches = Material::pack(lacking.map(|(_, piece)| piece));
+            let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
             send(cx, host, Kind::Digest(self.flood.digest(cx).to_vec().into()));
         }
@@ -148,17 +167,29 @@ impl Trust {
                 Err(error) => return self.refuse(from.peer, error.into()),
             };
             self.flood.on_piece(cx, from, piece.id());
-            match admit(cx, from, &piece) {
+            match cx.trust.learn(piece.clone(), cx.now.wall) {
                 Ok(_) => {}
                 Err(error) if error.is_unknown() => {
-                    let fresh = Waiting { from, pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
+                    let fresh = Waiting { pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
                     let pieces = &mut self.waiting.entry(from.peer).or_insert(fresh).pieces;
                     pieces.extend((pieces.len() < MAX_WAITING).then_some(piece));
+                }
+                Err(error @ (TrustError::Conflict(_) | TrustError::Withdrawn(_))) => {
+                    self.flood.decline(from.peer, piece.id());
+                    self.refuse(from.peer, error);
                 }
                 Err(error) => self.refuse(from.peer, error),
             }
         }
-        if cx.trust.since(before).any(|(_, piece)| matches!(piece, Material::Trc(_))) {
+        // A TRC may wait for an admission, that for a TRC, and a host's revocation for a chain.
+        let mut waiting = self.waiting.values().flat_map(|waiting| &waiting.pieces);
+        if cx
+            .trust
+            .since(before)
+            .any(|(_, piece)| matches!(piece, Material::Trc(_) | Material::Decision(_)))
+            || cx.trust.generation() != before
+                && waiting.any(|piece| matches!(piece, Material::Decision(it) if !it.is_by_root()))
+        {
             self.retry_waiting(cx);
         }
     }
@@ -166,8 +197,9 @@ impl Trust {
     fn retry_waiting(&mut self, cx: &mut Cx) {
         let mut tried_at = None;
         while tried_at.replace(cx.trust.generation()) != Some(cx.trust.generation()) {
-            self.waiting.retain(|_, Waiting { from, pieces, .. }| {
-                pieces.retain(|piece| admit(cx, *from, piece).is_err_and(|e| e.is_unknown()));
+            self.waiting.retain(|_, Waiting { pieces, .. }| {
+                let mut learn = |piece: &Material| cx.trust.learn(piece.clone(), cx.now.wall);
+                pieces.retain(|piece| learn(piece).is_err_and(|error| error.is_unknown()));
                 !pieces.is_empty()
             });
         }
@@ -188,6 +220,9 @@ impl Trust {
     /// Lets the CA do what is due, and returns when more will be.
     fn issue(&mut self, cx: &mut Cx) -> Wall {
         match &mut self.issuer {
+            Some(_) if cx.now.mono < self.deaf_until && !self.flood.has_caught_up(cx) => {
+                cx.now.wall + (self.deaf_until - cx.now.mono)
+            }
             Some(issuer) if cx.speaker => issuer.poll(&mut cx.trust, cx.now),
             _ => Wall::NEVER,
         }
@@ -199,20 +234,50 @@ impl Trust {
         if since == self.passed_on {
             return;
         }
+        let (mut decided, mut updated) = (BTreeSet::new(), BTreeSet::new());
+        for (_, piece) in cx.trust.since(since) {
+            match piece {
+                Material::Trc(trc) if !self.own.trcs.contains(trc) => updated.insert(piece.isd()),
+                Material::Decision(Decision { subject: Subject::Domain(isd, _), .. }) => {
+                    piece.isd() == cx.me.isd() && decided.insert(*isd)
+                }
+                _ => false,
+            };
+        }
         if !self.hosts.is_empty() {
-            let batches = Material::pack(cx.trust.since(since).map(|(_, piece)| piece));
+            // Until its admission, hosts refuse a domain that this replica has from its folder.
+            let whole =
+                decided.iter().flat_map(|&isd| live(cx, 0).filter(move |(_, it)| it.isd() == isd));
+            let news = cx.trust.since(since).filter(|(_, piece)| !decided.contains(&piece.isd()));
+            let batches = feed::pack(&cx.trust, news.chain(whole).map(|(_, piece)| piece));
             self.hosts.iter().for_each(|&host| send_batches(cx, host, &batches));
         }
-        let updated = cx.trust.since(since).filter_map(|(_, piece)| match piece {
-            Material::Trc(trc) if !self.own.trcs.contains(trc) => Some(trc.id().isd),
-            _ => None,
-        });
-        let lines = updated.collect::<BTreeSet<Isd>>().into_iter().map(|isd| cx.trust.trcs(isd));
-        let trcs: Vec<_> = lines.flatten().cloned().collect();
-        if !trcs.is_empty() {
-            cx.act(Action::SaveTrcs(trcs));
+        let line =
+            |isd| Line { trcs: cx.trust.trcs(isd).to_vec(), admitted: cx.trust.is_settled(isd) };
+        let lines: Vec<Line> = updated.into_iter().map(line).collect();
+        if !lines.is_empty() {
+            cx.act(Action::SaveTrcs(lines));
         }
+        self.follow_domains(cx, since, &decided);
         self.choose_signer(cx);
+    }
+
+    /// Fetches what we lack of domains that are trusted since the generation `since`. The own
+    /// domain has just `decided` on some.
+    fn follow_domains(&mut self, cx: &mut Cx, since: u64, decided: &BTreeSet<Isd>) {
+        self.disputed.retain(|isd| !decided.contains(isd));
+        let is_first = |(id, piece): (MaterialId, &Material)| {
+            cx.trust.trcs(piece.isd()).first().is_some_and(|trc| trc.material_id() == id)
+        };
+        if !decided.is_empty() || cx.trust.since(since).any(is_first) {
+            self.flood.reconsider(cx);
+        }
+        // What a withdrawal made us forget, no neighbour offers again by itself.
+        let is_empty =
+            |&isd: &Isd| !cx.trust.is_withdrawn(isd) && cx.trust.members(isd).next().is_none();
+        if decided.iter().any(is_empty) {
+            self.flood.compare_soon(cx);
+        }
     }
 
     fn choose_signer(&mut self, cx: &mut Cx) {
@@ -222,6 +287,29 @@ impl Trust {
             tracing::info!(new_key, %until, "signing under a new certificate or TRC");
             cx.signer = signer;
             cx.raise(Event::SignerChanged);
+            self.revoke_hosts_again(cx);
+        }
+    }
+
+    /// Signs the member's revocations of hosts with its present key, since each lasts only as long
+    /// as the key that signed it. What a revoked key has signed counts only from the folder.
+    fn revoke_hosts_again(&mut self, cx: &mut Cx) {
+        let is_sound = |held: &&Decision| {
+            let mut chains = cx.trust.chains(cx.me).iter();
+            chains.any(|c| c.key_id() == held.key_id() && !cx.trust.rests_on_revoked(c))
+        };
+        let held = cx.trust.revoked_hosts(cx.me).iter().filter(is_sound);
+        let again = held.chain(&self.own.decisions).filter_map(|it| match &it.subject {
+            Subject::Host(member, host)
+                if *member == cx.me && it.key_id() != cx.signer.key_id() =>
+            {
+                Decision::revoke_host(host, &cx.signer, it.decided_at).ok()
+            }
+            Subject::Host(..) => Some(it.clone()),
+            _ => None,
+        });
+        for revocation in again.collect::<Vec<_>>() {
+            drop(cx.trust.add_decision(revocation, cx.now.wall));
         }
     }
 }
@@ -231,9 +319,6 @@ impl Module for Trust {
         self.pass_on(cx);
         match *event {
             Event::Opened(sender) => self.flood.on_opened(cx, sender),
-            Event::Connected(sender) if self.waiting.contains_key(&sender.peer) => {
-                self.retry_waiting(cx);
-            }
             Event::Gone(peer) => {
                 self.hosts.remove(&peer);
                 self.waiting.remove(&peer);
@@ -261,8 +346,8 @@ impl Module for Trust {
             let overdue: Vec<Peer> = overdue.map(|(&peer, _)| peer).collect();
             self.retry_waiting(cx);
             for peer in overdue {
-                self.waiting.remove(&peer);
-                self.flood.compare_soon(cx, peer);
+                let pieces = self.waiting.remove(&peer).map(|waiting| waiting.pieces);
+                self.flood.give_up(cx, peer, &pieces.unwrap_or_default());
             }
         }
         self.pass_on(cx);
@@ -271,7 +356,7 @@ impl Module for Trust {
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
-        health::report(cx, snapshot);
+        health::report(cx, &self.own, snapshot);
         for isd in &self.disputed {
             snapshot.alarm(format!(
                 "a neighbour has a conflicting TRC for domain {isd}; compare `tessa pki trc digest`"
@@ -280,27 +365,9 @@ impl Module for Trust {
         snapshot.counter("tessa_trust_refused_total", &[], self.refused);
         snapshot.counter("tessa_trust_over_budget_total", &[], self.flood.over_budget);
         if let Some(issuer) = &self.issuer {
-            issuer.report(snapshot);
+            issuer.report(&cx.trust, cx.now.wall, snapshot);
         }
     }
-}
-
-/// Adds a piece that `from` sent.
-///
-/// Nothing vouches for a domain's first TRC but its sender. So that must be a parent or a core
-/// neighbour, and have proven who it is, unless the TRC is the very one that it needs for that.
-fn admit(cx: &mut Cx, from: Sender, piece: &Material) -> Result<bool, TrustError> {
-    if let Material::Trc(trc) = piece
-        && let isd = trc.id().isd
-        && cx.trust.trcs(isd).is_empty()
-    {
-        let link = from.interface.and_then(|id| cx.member.topology.interface(id));
-        let upstream = link.is_some_and(|l| matches!(l.link_to, LinkTo::Parent | LinkTo::Core));
-        if !(upstream && (cx.is_connected(from.peer) || from.isd_as.isd() == isd)) {
-            return Err(TrustError::UnknownDomain(isd));
-        }
-    }
-    cx.trust.add(piece.clone(), cx.now.wall)
 }
 
 /// The pieces added after `generation` that are worth passing on.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::{Now, Wall};
 use tessa_config::{Member, NetDir, Secret, Settings};
-use tessa_trust::{Chain, Domain, MemberPlan};
+use tessa_trust::{Chain, Domain, MemberPlan, PrivateKey, PublicKey};
 use tessa_wire::{IfId, IsdAs};
 
 use super::*;
@@ -94,20 +94,64 @@ fn a_piece_is_asked_of_one_neighbour_and_then_of_the_next() {
 }
 
 #[test]
-fn a_new_domain_is_learned_only_from_a_parent_that_has_proven_itself() {
+fn a_new_domain_is_learned_only_by_the_own_domains_admission() {
     let mut bench = Bench::new();
-    let [false_one, true_one] =
-        [(); 2].map(|()| Domain::with_members(&[IsdAs::new(2, 1)], &[], START).trc().clone());
-    bench.give(3, Material::Chain(bench.chain(NEIGHBOURS[2])));
-    bench.give(3, Material::Trc(false_one.clone()));
-    bench.give(1, Material::Trc(true_one.clone()));
+    let [false_one, mut true_one] =
+        [(); 2].map(|()| Domain::with_members(&[IsdAs::new(2, 1)], &[], START));
+    let third = Domain::with_members(&[IsdAs::new(3, 1)], &[], START).trc().clone();
+    bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[0])));
+    bench.give(1, Material::Trc(false_one.trc().clone()));
+    bench.give(3, Material::Trc(true_one.trc().clone()));
     assert_eq!(bench.replica.trust().trcs(2), []);
 
-    bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[0])));
-    bench.give(2, Material::Trc(false_one));
-    assert_eq!(bench.replica.trust().trcs(2), [true_one]);
+    let admission = bench.domain.admit(true_one.trc(), START).unwrap().clone();
+    bench.give(3, Material::Decision(admission));
+    assert_eq!(bench.replica.trust().trcs(2), [true_one.trc().clone()]);
+    bench.give(1, Material::Trc(false_one.trc().clone()));
     let snapshot = bench.replica.snapshot(bench.now);
     assert!(snapshot.alarms().iter().any(|alarm| alarm.contains("conflicting TRC for domain 2")));
+
+    // What an admitted domain admits counts for its own members alone.
+    bench.give(1, Material::Decision(true_one.admit(&third, START).unwrap().clone()));
+    bench.give(1, Material::Trc(third));
+    assert_eq!(bench.replica.trust().decisions(2).count(), 1);
+    assert_eq!(bench.replica.trust().trcs(3), []);
+}
+
+#[test]
+fn a_domain_that_is_not_admitted_is_fetched_once_and_again_on_its_admission() {
+    let mut bench = Bench::new();
+    let trc = Domain::with_members(&[IsdAs::new(2, 1)], &[], START).trc().clone();
+    let ids = MaterialId::join([trc.material_id()]);
+    let want = [(Peer::Caller(1), Kind::Want(ids.clone()))];
+    bench.hear(1, Kind::Have(ids.clone()));
+    assert_eq!(bench.sent_after(Duration::ZERO), want);
+    bench.give(1, Material::Trc(trc.clone()));
+    assert_eq!(bench.sent_after(MAX_WAIT), []);
+    bench.hear(1, Kind::Have(ids));
+    assert_eq!(bench.sent_after(5 * SECOND), []);
+
+    let admission = bench.domain.admit(&trc, START).unwrap().clone();
+    bench.give(2, Material::Decision(admission));
+    assert_eq!(bench.sent_after(Duration::ZERO), want);
+}
+
+#[test]
+fn a_connection_that_rests_on_a_revoked_key_is_ended() {
+    let mut bench = Bench::new();
+    let [child, parent] = [2, 0].map(|at| bench.chain(NEIGHBOURS[at]));
+    bench.give(3, Material::Chain(child.clone()));
+    bench.give(1, Material::Chain(parent));
+    let key = Subject::Key(NEIGHBOURS[2], child.key().clone());
+    let root = bench.domain.authority(NEIGHBOURS[0]).unwrap();
+    let revocation = root.decide(&key, false, START, bench.domain.trc()).unwrap();
+    bench.give(1, Material::Decision(revocation));
+    let actions = std::iter::from_fn(|| bench.replica.next_action());
+    let ended = actions.filter_map(|action| match action {
+        Action::HangUp(peer) => Some(peer),
+        _ => None,
+    });
+    assert_eq!(ended.collect::<Vec<_>>(), [Peer::Caller(3)]);
 }
 
 #[test]
@@ -187,7 +231,11 @@ fn the_second_ca_alone_keeps_everybody_certified() {
 #[test]
 fn a_ban_is_carried_over_to_the_next_trc_and_stops_renewals() {
     let (ca, mut domain) = (NEIGHBOURS[0], Domain::with_members(&NEIGHBOURS[..1], &[ME], START));
-    let ban = domain.authority(ca).unwrap().ban(ME, false, START, domain.trc()).unwrap();
+    let ban = domain
+        .authority(ca)
+        .unwrap()
+        .decide(&Subject::Member(ME), false, START, domain.trc())
+        .unwrap();
     domain.roll_over(Duration::ZERO, false, START).unwrap();
     // A replica that starts later, from its folder and an empty disk.
     let now = Now { mono: Mono::START, wall: START + 60 * SECOND };
@@ -196,4 +244,90 @@ fn a_ban_is_carried_over_to_the_next_trc_and_stops_renewals() {
     Issuer::new(domain.authority(ca).unwrap().clone(), vec![ban]).poll(&mut trust, now);
     assert!(trust.is_banned(ME) && trust.chains(ME).is_empty());
     assert_eq!(trust.chains(ca).len(), 1);
+}
+
+/// A domain with two CAs and `ME`, and a store that holds all of it.
+fn founded() -> (Domain, TrustStore) {
+    let (domain, mut trust) =
+        (Domain::with_members(&NEIGHBOURS[..2], &[ME], START), TrustStore::new());
+    domain.add_to(&mut trust, START).unwrap();
+    (domain, trust)
+}
+
+fn at(wall: Wall) -> Now {
+    Now { mono: Mono::START, wall }
+}
+
+/// The keys of `ME` that are trusted.
+fn trusted_keys(trust: &TrustStore, now: Wall) -> BTreeSet<PublicKey> {
+    let chains = trust.chains(ME).iter().filter(|chain| trust.vouches_for(chain, now));
+    chains.map(|chain| chain.key().clone()).collect()
+}
+
+#[test]
+fn a_register_from_a_backup_certifies_no_replaced_key_and_raises_an_alarm() {
+    let (domain, mut trust) = founded();
+    let backup = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+    let (mut present, new_key) = (backup.clone(), PrivateKey::generate().public().clone());
+    present.register.get_mut(&ME).unwrap().keys = vec![new_key.clone()];
+    let mut now = START + 73 * 3600 * SECOND;
+    trust.tick(now);
+    trust.add_chain(present.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+
+    let mut issuer = Issuer::new(backup, Vec::new());
+    issuer.poll(&mut trust, at(now));
+    assert_eq!(trusted_keys(&trust, now), [new_key].into());
+    // Nor once the new key's certificate has lapsed.
+    now += 73 * 3600 * SECOND;
+    trust.tick(now);
+    issuer.poll(&mut trust, at(now));
+    assert_eq!(trusted_keys(&trust, now), [].into());
+    let mut snapshot = Snapshot::default();
+    issuer.report(&trust, now, &mut snapshot);
+    assert!(snapshot.alarms().iter().any(|alarm| alarm.contains("register is out of date")));
+}
+
+#[test]
+fn a_ca_moves_on_from_a_revoked_key_at_once() {
+    let (domain, mut trust) = founded();
+    let ca = domain.authority(NEIGHBOURS[0]).unwrap();
+    let (keys, mut issuer) = (&ca.register[&ME].keys, Issuer::new(ca.clone(), Vec::new()));
+    for (key, next) in keys.iter().zip([Some(&keys[1]), Some(&keys[2]), None]) {
+        let revocation = ca.decide(&Subject::Key(ME, key.clone()), false, START, domain.trc());
+        trust.add_decision(revocation.unwrap(), START).unwrap();
+        issuer.poll(&mut trust, at(START));
+        assert_eq!(trusted_keys(&trust, START), next.cloned().into_iter().collect());
+    }
+}
+
+#[test]
+fn what_a_stolen_ca_key_certified_holds_nobody_up_once_it_is_revoked() {
+    let (domain, mut trust) = founded();
+    let (mut thief, now) = (domain.authority(NEIGHBOURS[0]).unwrap().clone(), START + SECOND);
+    let own = trusted_keys(&trust, now);
+    let mut issuer =
+        Issuer::new(Authority { key: PrivateKey::generate(), ..thief.clone() }, Vec::new());
+    thief.register.get_mut(&ME).unwrap().keys = vec![PrivateKey::generate().public().clone()];
+    trust.add_chain(thief.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+    issuer.poll(&mut trust, at(now));
+
+    let key = Subject::Key(NEIGHBOURS[0], thief.key.public().clone());
+    trust.add_decision(thief.decide(&key, false, now, domain.trc()).unwrap(), now).unwrap();
+    issuer.poll(&mut trust, at(now));
+    assert_eq!(trusted_keys(&trust, now), own);
+}
+
+#[test]
+fn another_root_carries_over_what_a_dead_one_decided() {
+    let (mut domain, mut trust) = founded();
+    let other = Domain::with_members(&[IsdAs::new(2, 1)], &[], START);
+    trust.add_decision(domain.admit(other.trc(), START).unwrap().clone(), START).unwrap();
+    domain.roll_over(Duration::ZERO, false, START).unwrap();
+    domain.add_to(&mut trust, START).unwrap();
+    let mut issuer = Issuer::new(domain.authority(NEIGHBOURS[1]).unwrap().clone(), Vec::new());
+    let next = issuer.poll(&mut trust, at(START));
+    assert!(next < START + tessa_trust::CHANGEOVER);
+    issuer.poll(&mut trust, at(next));
+    let signers = trust.decisions(1).map(|decision| (decision.signed_by(), decision.trc()));
+    assert_eq!(signers.collect::<Vec<_>>(), [(NEIGHBOURS[1], domain.trc().id())]);
 }

@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
-use tessa_trust::{Handover, Identity, Kind, Trc};
+use tessa_trust::{Handover, Identity, Kind, PrivateKey, Trc};
 use tessa_wire::{Isd, IsdAs};
 
 use crate::launch::Lab;
@@ -46,7 +46,7 @@ pub fn play(lab: &Lab, isd: Isd, grace_s: u32, new_keys: bool, starts: Wall) -> 
     let mut authorities = Vec::new();
     for &issuer in &issuers {
         let mut authority = folder(issuer).authority()?.context("an issuing member has no CA")?;
-        handover.apply(&mut authority, new_keys)?;
+        handover.apply(&mut authority, PrivateKey::generate(), new_keys)?;
         authorities.push(authority);
     }
     for authority in authorities {

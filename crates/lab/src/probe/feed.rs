@@ -10,7 +10,7 @@ use tessa_check::history::{Fact, Nanos, SECOND};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_rpc::HostLink;
-use tessa_trust::Ban;
+use tessa_trust::{Decision, Subject};
 
 use crate::Layout;
 use crate::layout::Role;
@@ -80,9 +80,13 @@ impl News {
                     .filter(&mut is_new)
                     .map(|der| (now(), Fact::Trc { der: der.to_vec() })),
             );
-            let bans = batch.bans.iter().filter(&mut is_new).filter_map(|raw| Ban::parse(raw).ok());
-            facts.extend(bans.map(|Ban { isd_as, decided_at, lifted, .. }| {
-                (now(), Fact::Ban { network: Name(isd_as.0), decided_at: decided_at.0, lifted })
+            let decisions = batch.decisions.iter().filter(&mut is_new);
+            facts.extend(decisions.filter_map(|raw| match Decision::parse(raw).ok()? {
+                Decision { subject: Subject::Member(member), decided_at, lifted, .. } => Some((
+                    now(),
+                    Fact::Ban { network: Name(member.0), decided_at: decided_at.0, lifted },
+                )),
+                _ => None,
             }));
             for issued in &batch.issued {
                 let chain = |member: &Bytes| {

@@ -13,6 +13,7 @@ use tessa_control::{Credentials, Setup};
 use tessa_trust::Domain;
 use tessa_wire::{IfId, Isd, IsdAs};
 
+use super::keys;
 use crate::layout::Underlay;
 use crate::{LabDir, Layout, Scenario, Topology, provision};
 
@@ -25,6 +26,8 @@ pub struct Blueprint {
     pub(super) domains: BTreeMap<Isd, Domain>,
     /// Stands for every forwarding key and internal key.
     pub(super) secret: Secret,
+    /// What its keys follow from, those of later rollovers too.
+    pub(super) seed: Option<u64>,
     slots: BTreeMap<(IsdAs, IfId), usize>,
 }
 
@@ -34,6 +37,16 @@ impl Blueprint {
 
     /// Configures the members as a lab would, and makes their keys.
     pub fn new(topology: Topology, segment_lifetime: Duration) -> Result<Arc<Blueprint>> {
+        Blueprint::with_keys(topology, segment_lifetime, None)
+    }
+
+    /// The same. With a `seed`, keys and signatures follow from it, so that a run can be repeated
+    /// byte for byte; signing is then slower.
+    pub fn with_keys(
+        topology: Topology,
+        segment_lifetime: Duration,
+        seed: Option<u64>,
+    ) -> Result<Arc<Blueprint>> {
         let scenario = Scenario {
             segment_lifetime_s: segment_lifetime.as_secs() as u32,
             ..Scenario::idle(topology)
@@ -44,12 +57,15 @@ impl Blueprint {
         layout.nodes.iter_mut().zip(&mut addresses).for_each(|(node, addr)| node.addr = addr);
         layout.end_addrs = addresses.take(2 * layout.topology.links.len()).collect();
 
-        let found = |isd| {
-            Ok((isd, provision::found(&scenario, isd, Blueprint::START - Duration::from_secs(10))?))
-        };
+        let new_key = &mut keys::maker(seed.map(|seed| ("network", seed)));
         Ok(Arc::new(Blueprint {
             members: provision::members(&LabDir::new(Path::new("/simulated"))?, &layout),
-            domains: scenario.topology.domains().into_iter().map(found).collect::<Result<_>>()?,
+            domains: provision::found(
+                &scenario,
+                new_key,
+                Blueprint::START - Duration::from_secs(10),
+            )?,
+            seed,
             secret: Secret::from_bytes(*b"simulated secret"),
             slots: layout.topology.ends().map(|(slot, end)| ((end.isd_as, end.id), slot)).collect(),
             topology: layout.topology,

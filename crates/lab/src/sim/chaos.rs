@@ -12,7 +12,6 @@ use fastrand::Rng;
 use tessa_endpoint::directory::Outcome;
 use tessa_endpoint::sim::{Trouble, trial_of};
 
-use super::keys::SeededKeys;
 use super::{
     Blueprint, Checker, DiskAfter, Fault, NodeId, Promise, Tally, Violation, World, amnesia,
 };
@@ -81,7 +80,6 @@ pub fn run_batch(
 
 /// Runs one seed.
 pub fn run_seed(seed: u64) -> Run {
-    let _keys = SeededKeys::install(("run", seed));
     let mut chaos = Chaos::new(seed);
     chaos.checker.run_for(&mut chaos.world, WARM_UP.mul_f64(chaos.rng.f64()));
     chaos.world.back_up();
@@ -342,7 +340,6 @@ fn network(number: usize) -> Arc<Blueprint> {
     static BUILT: LazyLock<Vec<OnceLock<Arc<Blueprint>>>> =
         LazyLock::new(|| vec![OnceLock::new(); NETWORKS]);
     let build = || {
-        let _keys = SeededKeys::install(("network", number));
         let mut rng = Rng::with_seed(number as u64);
         let shape =
             Shape { seed: rng.u64(..), ..Shape::new(rng.usize(3..=5), rng.usize(1..=2), 3) };
@@ -352,7 +349,8 @@ fn network(number: usize) -> Arc<Blueprint> {
             .iter_mut()
             .for_each(|network| network.replicas = [1, 3, 3, 3, 5][rng.usize(..5)]);
         let lifetime = Duration::from_secs([15, 20, 30, 21_600][rng.usize(..4)]);
-        Blueprint::new(topology, lifetime).expect("a generated topology is sound")
+        Blueprint::with_keys(topology, lifetime, Some(number as u64))
+            .expect("a generated topology is sound")
     };
     Arc::clone(BUILT[number].get_or_init(build))
 }

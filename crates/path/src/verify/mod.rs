@@ -183,6 +183,11 @@ impl sealed::Checks for LinkState {
         trust: &TrustStore,
         now: Wall,
     ) -> Result<(), Rejected> {
+        // A record outlives its key, so a thief must not sign one that none can follow. Numbers
+        // grow by 8 a millisecond; this bound is beyond any clock's, and always grows faster.
+        if self.number() > u64::MAX / 2 + now.0 / 1_000 {
+            return Err(Malformed::OutOfRange.into());
+        }
         verifier.check_statement(self.statement(), statement_key(self.statement(), trust, now)?)
     }
 }

@@ -133,3 +133,23 @@ fn the_log_is_compacted() {
     cluster.start(0);
     assert!(cluster.holds(0, &segment));
 }
+
+#[test]
+fn what_a_revoked_key_has_withdrawn_may_be_stored_again() {
+    let mut cluster = Cluster::new(3);
+    let (segment, now) = (cluster.segment(0), cluster.now);
+    let record = withdrawal(&mut cluster, 0, &segment);
+    cluster.store(0).put(vec![record], now).unwrap();
+    cluster.run_ms(200);
+    let is_withdrawn =
+        |cluster: &mut Cluster| cluster.store(2).withdrawn(leaf(0), segment.id()).is_some();
+    assert!(is_withdrawn(&mut cluster));
+
+    let domain = &cluster.net.domains[&1];
+    let key = tessa_trust::Subject::Key(leaf(0), domain.signer(leaf(0)).chain().key().clone());
+    let revocation = domain.authority(core()).unwrap().decide(&key, false, now.wall, domain.trc());
+    cluster.replicas[0].trust.add_decision(revocation.unwrap(), now.wall).unwrap();
+    cluster.store(2).set_clock_confirmed(true);
+    cluster.run_ms(11_000);
+    assert!(!is_withdrawn(&mut cluster));
+}

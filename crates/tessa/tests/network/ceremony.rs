@@ -124,6 +124,47 @@ fn a_ca_does_not_hand_a_members_name_to_other_keys() {
 }
 
 #[test]
+fn a_mistyped_name_is_not_banned_revoked_or_withdrawn() {
+    let desk = Desk::founded();
+    desk.all("approve m.csr --net a --out m.pem");
+    desk.refuses("ban 7-21 --net a", "7-21 is not enrolled");
+    desk.refuses("ban 7-20 --lift --net a", "7-20 is not banned");
+    desk.refuses("revoke 7-20 00ff --net a", "no key of 7-20 has the digest 00ff");
+    desk.refuses("withdraw 8 --net a", "domain 8 is not trusted");
+    desk.refuses("admit 1.trc --net a", "only another domain");
+    assert_eq!(fs::read_dir(desk.0.path().join("a/certs")).unwrap().count(), 1);
+    desk.refuses("ban 7-21 --force --net a", "no replica took it");
+}
+
+#[test]
+fn a_revoked_key_is_not_enrolled_again() {
+    let desk = Desk::founded();
+    desk.all("approve m.csr --net a --out m.pem");
+    let digests = desk.pki("digests --net m").succeeds();
+    let first = digests.split_whitespace().next().unwrap();
+    desk.refuses(&format!("revoke 7-20 {first} --net a"), "no replica took it");
+    desk.all("unenrol 7-20 --net a\n approve m.csr --net a --out next.pem");
+    let chain = tessa_trust::folder::read_chain(&desk.0.path().join("next.pem")).unwrap();
+    assert!(digests.lines().nth(1).unwrap().starts_with(&chain.key().digest()), "{digests}");
+}
+
+#[test]
+fn ten_trcs_may_be_given_as_a_shell_sorts_them() {
+    let desk = Desk::founded();
+    for serial in 2..=11 {
+        desk.all(&format!("trc build --after {}.trc --grace 1h --out {serial}.pld", serial - 1));
+        desk.vote(serial);
+    }
+    let mut names: Vec<_> =
+        (1..=11).map(|serial| format!("a/certs/ISD7-B1-S{serial}.trc")).collect();
+    names.sort();
+    let verified = desk.pki(&format!("trc verify {}", names.join(" "))).succeeds();
+    assert_eq!(verified.matches("is a valid").count(), 11, "{verified}");
+    desk.all(&format!("trc publish {} --net new", names.join(" ")));
+    assert_eq!(fs::read_dir(desk.0.path().join("new/certs")).unwrap().count(), 11);
+}
+
+#[test]
 fn a_file_that_is_cut_short_is_refused_although_its_first_blocks_are_whole() {
     let desk = Desk::founded();
     for name in ["b.crt", "m.csr"] {

@@ -6,25 +6,25 @@ use serde_json::Value;
 
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, assert_all_delivered, eventually, play};
 
-const FIRST_CA: &str = "1-ff00:0:110";
-const SECOND_CA: &str = "1-ff00:0:120";
+pub const FIRST_CA: &str = "1-ff00:0:110";
+pub const SECOND_CA: &str = "1-ff00:0:120";
 
-fn status(lab: &Lab, replica: &str) -> Value {
+pub fn status(lab: &Lab, replica: &str) -> Value {
     serde_json::from_str(&lab.page(replica, "/status").unwrap_or_default()).unwrap_or_default()
 }
 
 /// Whether every replica's status passes `test`.
-fn everywhere(lab: &Lab, test: impl Fn(&Value) -> bool) -> bool {
+pub fn everywhere(lab: &Lab, test: impl Fn(&Value) -> bool) -> bool {
     let nodes = lab.manifest["nodes"].as_array().unwrap().iter();
     let mut replicas = nodes.filter(|node| node["role"] == "control");
     replicas.all(|node| test(&status(lab, node["name"].as_str().unwrap())))
 }
 
-fn lists(status: &Value, key: &str, item: &str) -> bool {
+pub fn lists(status: &Value, key: &str, item: &str) -> bool {
     status[key].as_array().is_some_and(|list| list.contains(&item.into()))
 }
 
-fn start_replicas(lab: &Lab, network: &str) {
+pub fn start_replicas(lab: &Lab, network: &str) {
     (1..=3).for_each(|number| lab.start(&format!("{network}/control-{number}")));
 }
 

@@ -24,13 +24,32 @@ pub struct Identity {
 impl Identity {
     /// A new voting or root identity for five years, the most that SCION recommends.
     pub fn standard(kind: Kind, isd_as: IsdAs, now: Wall) -> Result<Identity, FormatError> {
+        Identity::standard_for(PrivateKey::generate(), kind, isd_as, now)
+    }
+
+    /// The same for a key that is given.
+    pub(crate) fn standard_for(
+        key: PrivateKey,
+        kind: Kind,
+        isd_as: IsdAs,
+        now: Wall,
+    ) -> Result<Identity, FormatError> {
         let lifetime = Duration::from_secs(5 * 365 * 86_400) - BACKDATE;
-        Identity::generate(kind, isd_as, Validity::around(now, BACKDATE, lifetime))
+        Identity::self_signed(key, kind, isd_as, Validity::around(now, BACKDATE, lifetime))
     }
 
     /// A new key with a self-signed voting or root certificate.
     pub fn generate(kind: Kind, isd_as: IsdAs, valid: Validity) -> Result<Identity, FormatError> {
-        let (key, name) = (PrivateKey::generate(), Name::encode(isd_as, kind));
+        Identity::self_signed(PrivateKey::generate(), kind, isd_as, valid)
+    }
+
+    fn self_signed(
+        key: PrivateKey,
+        kind: Kind,
+        isd_as: IsdAs,
+        valid: Validity,
+    ) -> Result<Identity, FormatError> {
+        let name = Name::encode(isd_as, kind);
         let extensions = kind.extensions(&key.public().id(), None);
         let cert = certify(&name, &key, &name, key.public(), valid, &extensions)?;
         Ok(Identity { cert, key })

@@ -11,11 +11,10 @@ use tessa_wire::{Isd, IsdAs};
 use super::roots::Ca;
 use super::{Member, Roots, TrustStore};
 use crate::{
-    Ban, Certificate, Chain, FormatError, Kind, Material, Roster, Trc, TrcError, TrustError,
+    Certificate, Chain, Decision, FormatError, Material, Roster, Trc, TrcError, TrustError,
     Validity,
 };
 
-const MAX_DOMAINS: usize = 256;
 const MAX_TRCS_PER_DOMAIN: usize = 1024;
 const MAX_CAS_PER_DOMAIN: usize = 1024;
 const MAX_MEMBERS_PER_DOMAIN: usize = 16_384;
@@ -26,20 +25,38 @@ const LINGER: Duration = Duration::from_secs(60);
 const MOMENT: Duration = Duration::from_nanos(1);
 
 impl TrustStore {
-    /// Verifies and adds a piece of any kind. Returns whether it was news.
+    /// Verifies and adds a piece from the network. A domain's first TRC counts only if the own
+    /// domain has admitted it. Returns whether it was news.
+    pub fn learn(&mut self, piece: Material, now: Wall) -> Result<bool, TrustError> {
+        match &piece {
+            Material::Trc(trc) if self.trcs(piece.isd()).is_empty() && !self.admits(trc) => {
+                Err(TrustError::UnknownDomain(piece.isd()))
+            }
+            _ => self.add(piece, now),
+        }
+    }
+
+    /// The same for a piece that this member has accepted before: from a replica's own disk, or
+    /// from its siblings.
     pub fn add(&mut self, piece: Material, now: Wall) -> Result<bool, TrustError> {
         match piece {
+            Material::Trc(trc) if !self.holds(trc.material_id()) && self.admits(&trc) => {
+                self.pin(trc, now).map(|()| true)
+            }
             Material::Trc(trc) => self.add_trc(trc, now),
             Material::Chain(chain) => self.add_chain(chain, now),
-            Material::Ban(ban) => self.add_ban(ban, now),
+            Material::Decision(decision) => self.add_decision(decision, now),
             Material::Roster(roster) => self.add_roster(roster, now),
         }
     }
 
-    /// Adds the next update of a known domain, or the base TRC of an unknown one. Nothing vouches
+    /// Adds the next update of a known domain, or the first TRC of an unknown one. Nothing vouches
     /// for the latter, so the caller must trust where it came from.
     pub fn add_trc(&mut self, trc: Trc, now: Wall) -> Result<bool, TrustError> {
         let (id, held) = (trc.id(), self.trcs(trc.id().isd));
+        if self.is_withdrawn(id.isd) {
+            return Err(TrustError::Withdrawn(id.isd));
+        }
         if let (Some(oldest), Some(newest)) = (held.first(), held.last()) {
             match self.trc(id) {
                 Some(same) if *same == trc => return Ok(false),
@@ -51,20 +68,23 @@ impl TrustStore {
         if held.len() >= MAX_TRCS_PER_DOMAIN {
             return Err(TrustError::Full("TRCs of one domain"));
         }
-        if held.is_empty() && self.domains.len() >= MAX_DOMAINS {
-            return Err(TrustError::Full("domains"));
-        }
         let update = trc.verify(held.last()).map_err(|error| TrustError::Trc(id, error))?;
         self.signatures_checked += update.signers.len() as u64;
         self.accept_trc(trc, now);
         Ok(true)
     }
 
-    /// Trusts `trc` on the operator's word, in place of whatever contradicts it.
+    /// Trusts `trc` on the operator's word, in place of whatever contradicts it. Only the own
+    /// domain's decision goes before that.
     pub fn pin(&mut self, trc: Trc, now: Wall) -> Result<(), TrustError> {
         let id = trc.id();
         if self.add_trc(trc.clone(), now).is_ok() && self.trc(id) == Some(&trc) {
             return Ok(());
+        }
+        if self.is_withdrawn(id.isd) {
+            return Err(TrustError::Withdrawn(id.isd));
+        } else if self.is_settled(id.isd) {
+            return Err(TrustError::Overruled(id));
         }
         match trc.verify(None) {
             Ok(_) | Err(TrcError::NeedsPredecessor(_)) => {}
@@ -86,15 +106,14 @@ impl TrustStore {
         self.schedule(now);
     }
 
-    fn forget_domain(&mut self, isd: Isd) {
-        let Some(roots) = self.domains.remove(&isd) else { return };
-        roots.trcs().iter().for_each(|trc| self.log.remove(trc.material_id()));
-        let rosters = roots.cas().iter().filter_map(|ca| ca.roster.as_ref());
-        rosters.for_each(|roster| self.log.remove(roster.id()));
-        for (_, member) in self.members.extract_if(.., |isd_as, _| isd_as.isd() == isd) {
-            let ids = member.chains.iter().map(Chain::id).chain(member.ban.as_ref().map(Ban::id));
-            ids.for_each(|id| self.log.remove(id));
+    pub(super) fn forget_domain(&mut self, isd: Isd) {
+        if self.domains.remove(&isd).is_none() {
+            return;
         }
+        self.members.retain(|member, _| member.isd() != isd);
+        let pieces = self.log.after(0).filter(|(_, piece)| piece.isd() == isd);
+        let ids: Vec<_> = pieces.map(|(id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.log.remove(id));
         self.count_loss(isd);
     }
 
@@ -116,6 +135,9 @@ impl TrustStore {
         }
         if chain.validity().until < now {
             return Err(TrustError::NotValidNow(isd_as, chain.validity(), now));
+        }
+        if self.rests_on_revoked(&chain) {
+            return Err(TrustError::Revoked(isd_as));
         }
         let ca = self.check_ca(chain.ca(), isd_as)?;
         if !restored && !ca.roster.as_ref().is_some_and(|roster| roster.lists(chain.member())) {
@@ -206,30 +228,6 @@ impl TrustStore {
         Ok(())
     }
 
-    /// Adds a ban, or its lifting, that an active root signed. It then stays until overridden.
-    pub fn add_ban(&mut self, ban: Ban, now: Wall) -> Result<bool, TrustError> {
-        let isd_as = ban.isd_as;
-        if self.ban(isd_as).is_some_and(|held| !ban.overrides(held)) {
-            return Ok(false);
-        }
-        let roots = self.roots(isd_as.isd())?;
-        let trc = self.trc(ban.trc()).map(Trc::payload);
-        let root = trc.and_then(|trc| trc.of_kind(Kind::Root).find(|root| ban.names(root)));
-        let root = root.ok_or(TrustError::UnknownRoot(isd_as))?;
-        if !roots.holding(root).iter().any(|(_, active)| now <= active.until) {
-            return Err(TrustError::NoActiveTrc(isd_as));
-        }
-        ban.verify(root)?;
-        self.signatures_checked += 1;
-        if let Some(overridden) = self.member(isd_as)?.ban.replace(ban.clone()) {
-            self.log.remove(overridden.id());
-        }
-        self.count_loss(isd_as.isd());
-        self.lifted_at = ban.lifted.then_some(now).or(self.lifted_at);
-        self.record(Material::Ban(ban));
-        Ok(true)
-    }
-
     /// Notices TRCs and chains that have started or ended, and drops dead chains. Returns whether
     /// anything may have changed. Costs nothing before [`TrustStore::next_change`].
     pub fn tick(&mut self, now: Wall) -> bool {
@@ -243,6 +241,11 @@ impl TrustStore {
             self.log.remove(chain.id());
             let member = self.members.entry(chain.isd_as());
             member.and_modify(|member| member.chains.retain(|held| *held != chain));
+        }
+        for Member { chains, revoked_hosts, .. } in self.members.values_mut() {
+            let signer_is_gone =
+                |it: &mut Decision| chains.iter().all(|c| c.key_id() != it.key_id());
+            revoked_hosts.extract_if(.., signer_is_gone).for_each(|it| self.log.remove(it.id()));
         }
         self.members.retain(|_, member| !member.chains.is_empty() || member.ban.is_some());
         let chains = self.members.values().flat_map(|member| &member.chains);
@@ -278,7 +281,7 @@ impl TrustStore {
         self.next_change = self.next_change.into_iter().chain(next_edge(span, now)).min();
     }
 
-    fn member(&mut self, isd_as: IsdAs) -> Result<&mut Member, TrustError> {
+    pub(super) fn member(&mut self, isd_as: IsdAs) -> Result<&mut Member, TrustError> {
         if self.members.len() >= MAX_MEMBERS_PER_DOMAIN
             && !self.members.contains_key(&isd_as)
             && self.members(isd_as.isd()).count() >= MAX_MEMBERS_PER_DOMAIN
@@ -288,7 +291,7 @@ impl TrustStore {
         Ok(self.members.entry(isd_as).or_default())
     }
 
-    fn record(&mut self, piece: Material) {
+    pub(super) fn record(&mut self, piece: Material) {
         self.generation += 1;
         self.log.insert(self.generation, piece);
     }

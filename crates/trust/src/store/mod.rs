@@ -1,6 +1,7 @@
 //! Everything that one process trusts.
 
 mod admit;
+mod decisions;
 mod log;
 mod roots;
 
@@ -14,8 +15,8 @@ use tessa_wire::{Isd, IsdAs};
 pub use roots::CHANGEOVER;
 
 use crate::{
-    Ban, Certificate, Chain, LONGEST_LIFE, Material, MaterialId, PublicKey, Roster, Signed, Trc,
-    TrcId, TrustError, Validity,
+    Certificate, Chain, Decision, LONGEST_LIFE, Material, MaterialId, PublicKey, Roster, Signed,
+    Trc, TrcId, TrustError, Validity,
 };
 use log::Log;
 use roots::Roots;
@@ -23,12 +24,13 @@ use roots::Roots;
 /// Far enough ahead to see past a root's replacement that has no grace period.
 const LOOKAHEAD: Duration = CHANGEOVER.saturating_add(Duration::from_secs(1));
 
-/// Verified TRCs, chains, bans and rosters.
+/// Verified TRCs, chains, decisions and rosters.
 ///
 /// Signatures on these are checked once, when they are added. Whether they are in force is
 /// judged at each question, for the time given.
 #[derive(Clone, Debug, Default)]
 pub struct TrustStore {
+    home: Option<Isd>,
     domains: BTreeMap<Isd, Roots>,
     members: BTreeMap<IsdAs, Member>,
     log: Log,
@@ -47,7 +49,8 @@ pub struct TrustStore {
 #[derive(Clone, Debug, Default)]
 struct Member {
     chains: Vec<Chain>,
-    ban: Option<Ban>,
+    ban: Option<Decision>,
+    revoked_hosts: Vec<Decision>,
     /// Whether its other keys were superseded as soon as its newest one came.
     warned: bool,
 }
@@ -69,15 +72,15 @@ impl TrustStore {
         if self.is_banned(isd_as) {
             return Err(TrustError::Banned(isd_as));
         }
-        let mut refusal = TrustError::UnknownKey(isd_as);
+        let mut refusal = None;
         for chain in self.chains(isd_as).iter().filter(|chain| chain.key_id() == key_id) {
             refusal = match self.standing(chain, now) {
                 Ok(_) if chain.validity().covers(covering) => return Ok(chain.key()),
-                Ok(_) => TrustError::NotCovered(isd_as, covering),
-                Err(error) => error,
+                Ok(_) => Some(TrustError::NotCovered(isd_as, covering)),
+                Err(error) => Some(error),
             };
         }
-        Err(refusal)
+        Err(refusal.unwrap_or_else(|| self.why_no_chain(isd_as, key_id)))
     }
 
     /// Checks a message whose signer's key must be trusted `now`.
@@ -103,7 +106,7 @@ impl TrustStore {
         if !self.chains(isd_as).contains(chain) && !chain.member().is_issued_by(&ca.cert) {
             return Err(TrustError::BadSignature(isd_as));
         }
-        in_force(chain, Some(&ca), now).map(drop)
+        self.in_force(chain, Some(&ca), now).map(drop)
     }
 
     /// Whether a held chain that is trusted `now` certifies the same key for the same member.
@@ -115,7 +118,7 @@ impl TrustStore {
 
     /// The newest active TRC that vouches for a held chain, bans aside.
     pub fn standing(&self, chain: &Chain, now: Wall) -> Result<TrcId, TrustError> {
-        in_force(chain, self.roots(chain.isd_as().isd())?.known_ca(chain.ca()), now)
+        self.in_force(chain, self.roots(chain.isd_as().isd())?.known_ca(chain.ca()), now)
     }
 
     /// The newest active TRC that vouches for the member's key.
@@ -127,7 +130,9 @@ impl TrustStore {
 
     /// The last moment at which a held chain can be trusted, as far as is known.
     pub fn trusted_until(&self, chain: &Chain) -> Wall {
-        self.ca(chain.ca()).map_or(Wall(0), |ca| ca.vouched_until().min(chain.validity().until))
+        let Some(roots) = self.domains.get(&chain.isd_as().isd()) else { return Wall(0) };
+        let vouched = roots.known_ca(chain.ca()).map_or(Wall(0), roots::Ca::vouched_until);
+        vouched.min(chain.validity().until).min(roots.revoked_at(chain.key()))
     }
 
     /// Whether the member has moved on from this key: within seconds, only another is trusted.
@@ -144,7 +149,7 @@ impl TrustStore {
         self.superseded_at.get(&isd).copied()
     }
 
-    /// When this store last took in the lifting of a ban.
+    /// When this store last took in the lifting of a ban, or the return of a domain.
     pub fn last_lifting(&self) -> Option<Wall> {
         self.lifted_at
     }
@@ -167,16 +172,6 @@ impl TrustStore {
     /// How many members, of all domains, have a chain or a ban.
     pub fn member_count(&self) -> usize {
         self.members.len()
-    }
-
-    /// The latest decision to ban the member or to let it back in.
-    pub fn ban(&self, isd_as: IsdAs) -> Option<&Ban> {
-        self.members.get(&isd_as)?.ban.as_ref()
-    }
-
-    /// Whether the member is banned.
-    pub fn is_banned(&self, isd_as: IsdAs) -> bool {
-        self.ban(isd_as).is_some_and(|ban| !ban.lifted)
     }
 
     /// The known domains.
@@ -305,11 +300,19 @@ impl TrustStore {
         self.warnings += 1;
         self.warned_of.insert(isd, self.warnings);
     }
-}
 
-fn in_force(chain: &Chain, ca: Option<&roots::Ca>, now: Wall) -> Result<TrcId, TrustError> {
-    if !chain.validity().contains(now) {
-        return Err(TrustError::NotValidNow(chain.isd_as(), chain.validity(), now));
+    fn in_force(
+        &self,
+        chain: &Chain,
+        ca: Option<&roots::Ca>,
+        now: Wall,
+    ) -> Result<TrcId, TrustError> {
+        if self.rests_on_revoked(chain) {
+            return Err(TrustError::Revoked(chain.isd_as()));
+        }
+        if !chain.validity().contains(now) {
+            return Err(TrustError::NotValidNow(chain.isd_as(), chain.validity(), now));
+        }
+        ca.and_then(|ca| ca.vouching_trc(now)).ok_or(TrustError::NoActiveTrc(chain.isd_as()))
     }
-    ca.and_then(|ca| ca.vouching_trc(now)).ok_or(TrustError::NoActiveTrc(chain.isd_as()))
 }

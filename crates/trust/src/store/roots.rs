@@ -1,11 +1,12 @@
-//! One domain's TRCs, and when each of its CAs is vouched for.
+//! One domain's TRCs, what its roots have decided, and when each of its CAs is vouched for.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Wall};
-use tessa_wire::IsdAs;
+use tessa_wire::{Isd, IsdAs};
 
-use crate::{Certificate, Kind, Roster, Trc, TrcId, TrustError, Validity};
+use crate::{Certificate, Decision, Kind, PublicKey, Roster, Trc, TrcId, TrustError, Validity};
 
 /// A replaced TRC stays active this long after its successor starts, even with no grace period.
 /// Start times are whole seconds and clocks differ by two, so a member could otherwise drop the
@@ -17,6 +18,9 @@ pub const CHANGEOVER: Duration = Duration::from_secs(3);
 pub struct Roots {
     trcs: Vec<Trc>,
     cas: Vec<Ca>,
+    pub revoked: BTreeMap<PublicKey, Decision>,
+    /// Its last word on each other domain.
+    pub admitted: BTreeMap<Isd, Decision>,
 }
 
 /// A CA certificate whose signature is checked.
@@ -28,6 +32,7 @@ pub struct Ca {
     root: Certificate,
     /// The TRCs that hold its root, oldest first, and when each is active.
     vouched: Vec<(TrcId, Validity)>,
+    revoked_at: Wall,
 }
 
 impl Ca {
@@ -39,13 +44,31 @@ impl Ca {
     /// The last moment at which it is valid and a known TRC vouches for it.
     pub fn vouched_until(&self) -> Wall {
         let vouched = self.vouched.iter().map(|(_, active)| active.until).max();
-        vouched.unwrap_or_default().min(self.cert.validity().until)
+        vouched.unwrap_or_default().min(self.cert.validity().until).min(self.revoked_at)
     }
 }
 
 impl Roots {
     pub fn new(anchor: Trc) -> Roots {
-        Roots { trcs: vec![anchor], cas: Vec::new() }
+        Roots {
+            trcs: vec![anchor],
+            cas: Vec::new(),
+            revoked: BTreeMap::new(),
+            admitted: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the revocation of the same key that this one replaces.
+    pub fn revoke(&mut self, key: PublicKey, revocation: Decision) -> Option<Decision> {
+        for ca in self.cas.iter_mut().filter(|ca| *ca.cert.key() == key) {
+            ca.revoked_at = revocation.decided_at;
+        }
+        self.revoked.insert(key, revocation)
+    }
+
+    /// When the key's revocation was decided. It holds at once, whatever that clock said.
+    pub fn revoked_at(&self, key: &PublicKey) -> Wall {
+        self.revoked.get(key).map_or(Wall::NEVER, |revocation| revocation.decided_at)
     }
 
     pub fn trcs(&self) -> &[Trc] {
@@ -96,6 +119,9 @@ impl Roots {
 
     /// Finds the root that signed a CA certificate, which came in the name of `member`.
     pub fn check_ca(&self, cert: &Certificate, member: IsdAs) -> Result<Ca, TrustError> {
+        if self.revoked.contains_key(cert.key()) {
+            return Err(TrustError::Revoked(member));
+        }
         if let Some(known) = self.known_ca(cert) {
             return Ok(known.clone());
         }
@@ -105,7 +131,13 @@ impl Roots {
         if !cert.is_issued_by(root) {
             return Err(TrustError::BadSignature(member));
         }
-        Ok(Ca { cert: cert.clone(), roster: None, root: root.clone(), vouched: self.holding(root) })
+        Ok(Ca {
+            cert: cert.clone(),
+            roster: None,
+            root: root.clone(),
+            vouched: self.holding(root),
+            revoked_at: Wall::NEVER,
+        })
     }
 
     /// Remembers a checked CA as it is now.

@@ -54,7 +54,7 @@ pub struct Payload {
     pub cores: Vec<IsdAs>,
     /// The cores that always know the latest TRC.
     pub authoritative: Vec<IsdAs>,
-    /// Free text.
+    /// Free text. In a TRC that has only translations, the first of them.
     pub description: String,
     /// The voting and root certificates.
     pub certificates: Vec<Certificate>,
@@ -77,7 +77,7 @@ impl Payload {
             Some(asn) => Ok(IsdAs::new(id.isd, asn)),
             None => Err(FormatError::Rule("the TRC lists a malformed AS number")),
         };
-        let payload = Payload {
+        let mut payload = Payload {
             id,
             validity: Validity { from: times.time()?, until: times.time()? },
             grace: Duration::from_secs(fields.read()?),
@@ -86,11 +86,17 @@ impl Payload {
             quorum: fields.read()?,
             cores: fields.list(SEQUENCE, member)?,
             authoritative: fields.list(SEQUENCE, member)?,
-            description: fields.text()?.to_owned(),
+            description: if fields.next_is(SEQUENCE) { "" } else { fields.text()? }.to_owned(),
             certificates: fields.list(SEQUENCE, |list| Certificate::parse(list.whole()?))?,
         };
-        // Translations of the description.
-        fields.optional(field(0))?;
+        if let Some(mut translations) = fields.optional(field(0))?
+            && payload.description.is_empty()
+        {
+            let mut first = translations.enter(SEQUENCE)?.enter(SEQUENCE)?;
+            let _language = first.text()?;
+            payload.description = first.text()?.to_owned();
+        }
+        // The description's language.
         fields.optional(field(1))?;
         fields.finish()?;
         payload.check()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
-use tessa_trust::{Credentials, Domain, Grant, PrivateKey, TrustError, Validity};
+use tessa_trust::{Credentials, Decision, Domain, Grant, PrivateKey, TrustError, Validity};
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
 
@@ -92,4 +92,25 @@ fn no_change_to_a_grant_panics_its_parser() {
         *at.get_mut(&mut raw) ^= by;
         prop_assert_ne!(Grant::parse(&raw), Ok(grant.clone()));
     });
+}
+
+#[test]
+fn only_its_member_revokes_a_host_and_other_hosts_carry_on() {
+    let (domain, mut store) = founded();
+    let [stolen, other] = [(); 2].map(|()| host(&domain).signer(&store, NOW));
+    let key = &stolen.grant().unwrap().key;
+    let [message, others] = [&stolen, &other].map(|signer| signer.sign(b"x", &[], NOW));
+    let signed = store.verify_for_host(IP, &message, &[], NOW).unwrap();
+    let revoke = |by| Decision::revoke_host(key, by, NOW).unwrap();
+    assert_eq!(store.add_decision(revoke(&other), NOW), Err(TrustError::BadSignature(LEAF)));
+    let (core, member) = (domain.signer(CORES[0]), domain.signer(LEAF));
+    store.add_decision(revoke(&core), NOW).unwrap();
+    assert_eq!(store.host_trusted_until(IP, &signed, NOW), Ok(TIME.until));
+
+    let losses = store.losses();
+    assert_eq!(store.add_decision(revoke(&member), NOW), Ok(true));
+    assert!(store.losses() > losses);
+    assert_eq!(store.host_trusted_until(IP, &signed, NOW), Err(TrustError::GrantRevoked(IP)));
+    assert_eq!(store.verify_for_host(IP, &message, &[], NOW), Err(TrustError::GrantRevoked(IP)));
+    assert!(store.verify_for_host(IP, &others, &[], NOW).is_ok());
 }

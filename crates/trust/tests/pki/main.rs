@@ -1,5 +1,6 @@
 //! The trust crate through its public interface.
 
+mod decisions;
 mod files;
 mod grants;
 mod parsing;

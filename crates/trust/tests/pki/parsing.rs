@@ -34,11 +34,11 @@ proptest! {
     #[test]
     fn damaged_material_is_refused_or_says_the_same(which in 0..4usize, damage in damage()) {
         let (domain, _) = &*DOMAIN;
-        let ban = domain.authority(CORES[0]).unwrap().ban(LEAF, false, NOW, domain.trc()).unwrap();
+        let ban = domain.authority(CORES[0]).unwrap().decide(&tessa_trust::Subject::Member(LEAF), false, NOW, domain.trc()).unwrap();
         let piece = &[
             Material::Trc(domain.trc().clone()),
             Material::Chain(domain.signer(LEAF).chain().clone()),
-            Material::Ban(ban),
+            Material::Decision(ban),
             Material::Roster(roster(domain, &[domain.signer(LEAF).chain()], NOW)),
         ][which];
         if let Ok(parsed) = Material::decode(&damaged(&piece.encode(), damage)) {

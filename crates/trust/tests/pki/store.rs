@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_trust::{
-    CHANGEOVER, Chain, Domain, Identity, Kind, Material, PrivateKey, Roster, Signer, TrustError,
-    TrustStore, Validity,
+    CHANGEOVER, Chain, Domain, Identity, Kind, Material, PrivateKey, Roster, Signer, Subject,
+    TrustError, TrustStore, Validity,
 };
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
@@ -120,19 +120,28 @@ fn the_latest_ban_by_an_active_root_holds() {
     let (mut domain, mut store) = founded();
     let (signer, old_ca, old_trc) =
         (domain.signer(LEAF), domain.authority(CORES[1]).unwrap().clone(), domain.trc().clone());
-    let ban = old_ca.ban(LEAF, false, NOW, &old_trc).unwrap();
-    assert_eq!(store.add_ban(ban.clone(), NOW), Ok(true));
+    let ban = old_ca.decide(&Subject::Member(LEAF), false, NOW, &old_trc).unwrap();
+    assert_eq!(store.add_decision(ban.clone(), NOW), Ok(true));
     assert_eq!(covers(&store, &signer, NOW, NOW), Err(TrustError::Banned(LEAF)));
     assert_eq!(store.verify_chain(signer.chain(), NOW), Err(TrustError::Banned(LEAF)));
 
-    store.add_ban(old_ca.ban(LEAF, true, NOW + SECOND, &old_trc).unwrap(), NOW).unwrap();
-    assert_eq!(store.add_ban(ban, NOW), Ok(false));
+    store
+        .add_decision(
+            old_ca.decide(&Subject::Member(LEAF), true, NOW + SECOND, &old_trc).unwrap(),
+            NOW,
+        )
+        .unwrap();
+    assert_eq!(store.add_decision(ban, NOW), Ok(false));
     assert_eq!(covers(&store, &signer, NOW, NOW), Ok(()));
 
     domain.roll_over(Duration::ZERO, false, NOW).unwrap();
     domain.add_to(&mut store, NOW).unwrap();
-    let by_removed_root = old_ca.ban(LEAF, false, NOW + HOUR, &old_trc).unwrap();
-    assert_eq!(store.add_ban(by_removed_root, NOW + HOUR), Err(TrustError::NoActiveTrc(LEAF)));
+    let by_removed_root =
+        old_ca.decide(&Subject::Member(LEAF), false, NOW + HOUR, &old_trc).unwrap();
+    assert_eq!(
+        store.add_decision(by_removed_root, NOW + HOUR),
+        Err(TrustError::NoActiveTrc(CORES[1]))
+    );
 }
 
 #[test]

@@ -108,3 +108,22 @@ fn a_signature_by_another_key_is_refused() {
     let refusal = signed(&payload, &signers).verify(Some(domain.trc())).unwrap_err();
     assert_eq!(refusal, TrcError::BadSignature(signers[3].cert.to_string()));
 }
+
+#[test]
+fn a_trc_may_have_only_translated_descriptions() {
+    use der::asn1::{AnyRef, PrintableStringRef};
+    use der::{Decode, Encode, Tag, TagNumber, Tagged};
+
+    let (domain, _) = founded();
+    let mut fields = Vec::<AnyRef>::from_der(domain.trc().raw_payload()).unwrap();
+    fields.retain(|field| field.tag() != Tag::Utf8String);
+    let (language, text) = (PrintableStringRef::new("de-CH").unwrap(), "Zürcher Abwicklung");
+    let text = AnyRef::new(Tag::Utf8String, text.as_bytes()).unwrap();
+    let list = vec![vec![AnyRef::from(language), text]].to_der().unwrap();
+    let tag = Tag::ContextSpecific { constructed: true, number: TagNumber::N0 };
+    fields.push(AnyRef::new(tag, &list).unwrap());
+    let trc = tessa_trust::Trc::unsigned(&fields.to_der().unwrap()).unwrap();
+    let trc = trc.signed_as_needed(None, domain.voters(), NOW).unwrap();
+    assert_eq!(trc.payload().description, "Zürcher Abwicklung");
+    assert_eq!(tessa_trust::TrustStore::new().add_trc(trc, NOW), Ok(true));
+}

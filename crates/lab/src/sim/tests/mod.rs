@@ -16,7 +16,6 @@ use tessa_endpoint::directory::{Attempt, Outcome};
 use tessa_path::testing::ia;
 use tessa_wire::IfId;
 
-use super::keys::SeededKeys;
 use super::{Blueprint, Checker, NodeId, Promise, Run, World, run_batch, run_seed};
 use crate::Topology;
 
@@ -93,7 +92,6 @@ struct Script {
     world: World,
     checker: Checker,
     hosts: Vec<NodeId>,
-    _keys: SeededKeys,
 }
 
 impl Script {
@@ -110,13 +108,14 @@ impl Script {
 
     /// The same for another network.
     fn of(topology: &str, lifetime_s: u64) -> Script {
-        let _keys = SeededKeys::install("script");
         let topology = Topology::parse("test", topology).unwrap();
-        let mut world =
-            World::new(&Blueprint::new(topology, Duration::from_secs(lifetime_s)).unwrap(), 1);
+        let mut world = World::new(
+            &Blueprint::with_keys(topology, Duration::from_secs(lifetime_s), Some(0)).unwrap(),
+            1,
+        );
         let blueprint = Arc::clone(&world.blueprint);
         let hosts = blueprint.members.iter().map(|it| world.add_host(it.topology.isd_as)).collect();
-        Script { world, checker: Checker::default(), hosts, _keys }
+        Script { world, checker: Checker::default(), hosts }
     }
 
     fn run_ms(&mut self, millis: u64) {

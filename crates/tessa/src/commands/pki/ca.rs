@@ -1,4 +1,4 @@
-//! What an issuing member does: keep its register, and ban.
+//! What an issuing member does: keep its register.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -7,13 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_config::write_public;
 use tessa_trust::folder::{chain_pem, read_blocks};
-use tessa_trust::{Authority, CannotIssue, Enrolment, Material, PublicKey, Trc, TrustStore};
+use tessa_trust::{Authority, CannotIssue, Enrolment, PublicKey, Trc, TrustStore};
 use tessa_wire::IsdAs;
 
 use super::member::{REQUEST_LABEL, request_digest};
-use super::{Net, check_digest, parse_member, replicas};
+use super::{Net, check_digest, parse_member};
 
-const RELOAD: &str = "send this member's running replicas SIGHUP to take it up";
+const RELOAD: &str = "the CA's replicas take it up on SIGHUP, once their folders have it";
 
 #[derive(clap::Args)]
 pub struct ApproveArgs {
@@ -47,15 +47,26 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
     let (mut authority, trust) = (authority(&args.net)?, args.net.current(now)?);
     let trc = own_trc(&authority, member, &trust, now)?;
     ensure!(!trust.is_banned(member), "{member} is banned; see `tessa pki ban --lift`");
-    if let Some(enrolled) = authority.register.get(&member) {
+    let is_revoked = |key: &PublicKey| trust.is_revoked(member.isd(), key);
+    keys.retain(|key| !is_revoked(key));
+    ensure!(!keys.is_empty(), "every key in {} is revoked", args.request.display());
+    let mut former_keys: Vec<_> = trust.chains(member).iter().map(|c| c.key().clone()).collect();
+    if let Some(enrolled) = authority.register.get_mut(&member) {
+        enrolled.catch_up(trust.chains(member), is_revoked);
         // The keys ahead of the current one are retired.
         keys.drain(..keys.iter().position(|key| enrolled.keys.first() == Some(key)).unwrap_or(0));
         ensure!(
             args.replace || keys.iter().all(|key| enrolled.keys.contains(key)),
             "{member} is enrolled with other keys; confirm digest {digest} with it, and add --replace"
         );
+        former_keys.extend(enrolled.former_keys.iter().chain(&enrolled.keys).cloned());
     }
-    authority.register.insert(member, Enrolment { keys, rank: args.rank, lifetime_s });
+    former_keys.retain(|key| !keys.contains(key));
+    former_keys.sort();
+    former_keys.dedup();
+    let mut entry = Enrolment { keys, former_keys, rank: args.rank, lifetime_s };
+    entry.catch_up(trust.chains(member), is_revoked);
+    authority.register.insert(member, entry);
     let chain = authority.issue(member, trc, now)?;
     trust.verify_chain(&chain, now)?;
     write_public(&args.out, chain_pem(&chain).as_bytes())?;
@@ -122,40 +133,13 @@ pub fn unenrol(args: UnenrolArgs) -> Result<()> {
     Ok(())
 }
 
-#[derive(clap::Args)]
-pub struct BanArgs {
-    /// The member.
-    #[arg(value_name = "ISD-AS", value_parser = parse_member)]
-    member: IsdAs,
-    #[command(flatten)]
-    net: Net,
-    /// Let the member back in.
-    #[arg(long)]
-    lift: bool,
-}
-
-pub fn ban(args: BanArgs, now: Wall) -> Result<()> {
-    let (member, authority, trust) = (args.member, authority(&args.net)?, args.net.current(now)?);
-    ensure!(member != authority.isd_as, "{member} cannot ban itself");
-    let trc = own_trc(&authority, member, &trust, now)?;
-    // This decision is the later one, whatever the clock of the last one said.
-    let earlier = trust.ban(member).filter(|ban| ban.trc() == trc.id());
-    let after = earlier.map_or(Wall(0), |ban| ban.decided_at + Duration::from_nanos(1));
-    let ban = authority.ban(member, args.lift, now.max(after), trc)?;
-    say!("saved {}", args.net.folder().save_ban(&ban)?.display());
-    let took = replicas::hand_over(&args.net, &[Material::Ban(ban)])?;
-    ensure!(took > 0, "no replica took it, so it has no effect until one starts or reloads");
-    say!("{member} is {}", if args.lift { "no longer banned" } else { "banned" });
-    Ok(())
-}
-
-fn authority(net: &Net) -> Result<Authority> {
+pub fn authority(net: &Net) -> Result<Authority> {
     let dir = net.dir.display();
     net.folder().authority()?.with_context(|| format!("{dir} has no CA; see `tessa pki cert root`"))
 }
 
 /// The TRC under which `authority` can act on `member`.
-fn own_trc<'a>(
+pub fn own_trc<'a>(
     authority: &Authority,
     member: IsdAs,
     trust: &'a TrustStore,

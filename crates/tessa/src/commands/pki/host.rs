@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir, write_public};
 use tessa_trust::folder::{Folder, read_one, to_pem};
-use tessa_trust::{Credentials, PublicKey, Validity};
+use tessa_trust::{Credentials, Decision, PublicKey, Subject, Validity};
 
-use super::{Net, check_digest, digest};
+use super::{Net, check_digest, decide, digest};
 
 const KEY_LABEL: &str = "PUBLIC KEY";
 
@@ -21,12 +21,15 @@ pub enum Command {
     /// As the member: let that key vouch for the endpoints at one IP address, and write all else
     /// that the host needs. Repeat it before the grant ends.
     Grant(GrantArgs),
+    /// As the member: end every grant to a host's key, for good.
+    Revoke(RevokeArgs),
 }
 
 pub fn run(command: Command, now: Wall) -> Result<()> {
     match command {
         Command::Key(args) => key(args),
         Command::Grant(args) => grant(args, now),
+        Command::Revoke(args) => revoke(args, now),
     }
 }
 
@@ -59,7 +62,7 @@ pub struct GrantArgs {
     /// The host's folder, or one to be copied over it. Nothing secret is written.
     #[arg(long, value_name = "HOSTDIR")]
     out: PathBuf,
-    /// How long the grant lasts. It cannot be taken back earlier.
+    /// How long the grant lasts.
     #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
     lifetime: Duration,
     /// Refuse a key with any other digest.
@@ -68,15 +71,23 @@ pub struct GrantArgs {
 }
 
 fn grant(args: GrantArgs, now: Wall) -> Result<()> {
-    let key = read_one(&args.key, KEY_LABEL, |der| PublicKey::from_spki(&der.to_vec().into()))?;
-    check_digest(&digest(&key.spki()), args.digest.as_deref())?;
+    let key = read_key(&args.key)?;
+    check_digest(&key.digest(), args.digest.as_deref())?;
     ensure!(!args.ip.is_unspecified(), "{} is no host's address", args.ip);
     let (mut member, own) = (Member::load(&args.net.dir)?, Credentials::load(&args.net.dir)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
+    let revocation = Subject::Host(member.topology.isd_as, key.clone());
+    ensure!(
+        own.decisions.iter().all(|decision| decision.subject != revocation),
+        "{} is revoked; have the host make a new key in an empty folder",
+        args.key.display()
+    );
     let time = Validity { from: now, until: now + args.lifetime };
     let (folder, grants) = (host_folder(&args.out)?, own.grant(&key, args.ip, time)?);
 
-    own.trcs.iter().try_for_each(|trc| folder.save_trc(trc).map(drop))?;
+    args.net.folder().save_granted(&key, args.ip)?;
+    let trust = own.trust_store(now)?;
+    trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
     folder.save_chain(own.installed_signer().chain())?;
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     member.save()?;
@@ -88,6 +99,29 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
         args.ip
     );
     Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    /// The host's public key. The member's folder has a copy in crypto/granted/.
+    key: PathBuf,
+    #[command(flatten)]
+    net: Net,
+}
+
+fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
+    let (key, own) = (read_key(&args.key)?, Credentials::load(&args.net.dir)?);
+    ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
+    let signer = own.signer(&args.net.current(now)?, now);
+    let revocation = Decision::revoke_host(&key, &signer, now)?;
+    say!("saved {}", args.net.folder().save_decision(&revocation)?.display());
+    decide::hand_over(&args.net, Vec::new(), revocation)?;
+    say!("host key {} is revoked", key.digest());
+    Ok(())
+}
+
+fn read_key(path: &Path) -> Result<PublicKey> {
+    Ok(read_one(path, KEY_LABEL, |der| PublicKey::from_spki(&der.to_vec().into()))?)
 }
 
 fn host_folder(dir: &Path) -> Result<Folder> {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{NetDir, Secret, write_public};
 use tessa_trust::folder::{read_chain, to_pem};
-use tessa_trust::{Credentials, PrivateKey, PublicKey};
+use tessa_trust::{Authority, Credentials, PrivateKey, PublicKey};
 use tessa_wire::IsdAs;
 
 use super::{Net, digest, parse_member, replicas};
@@ -20,16 +20,42 @@ pub struct KeysArgs {
     /// How many replacement signing keys to have in all, used ones included.
     #[arg(long, value_name = "N", default_value_t = 2)]
     next: u8,
+    /// Make these keys anew.
+    #[arg(long, value_name = "KEY,…", value_delimiter = ',')]
+    replace: Vec<Replace>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Replace {
+    /// The present forwarding key becomes master1.key, which routers still accept.
+    Forwarding,
+    /// The secret by which the member's routers and replicas know each other.
+    Internal,
+    /// The key with which the member's CA certifies. Its root stays.
+    Ca,
 }
 
 pub fn keys(args: KeysArgs) -> Result<()> {
     let (folder, dir) = (args.net.folder(), NetDir::new(&args.net.dir));
-    let mut made = Vec::new();
+    let (replaces, mut made) = (|key| args.replace.contains(&key), Vec::new());
+    if replaces(Replace::Ca) {
+        let key = PrivateKey::generate();
+        folder.save_authority(&Authority { key, ..super::ca::authority(&args.net)? })?;
+        made.push(folder.ca_key_path());
+    }
+    if replaces(Replace::Forwarding) {
+        dir.master0()?.write(&dir.master1_path())?;
+    }
     for _ in folder.member_keys()?.len()..=args.next.into() {
         made.push(folder.add_member_key(&PrivateKey::generate())?);
     }
-    for path in [dir.master0_path(), dir.master1_path(), dir.internal_key_path()] {
-        if !path.try_exists()? {
+    let secrets = [
+        (dir.master0_path(), replaces(Replace::Forwarding)),
+        (dir.master1_path(), false),
+        (dir.internal_key_path(), replaces(Replace::Internal)),
+    ];
+    for (path, is_replaced) in secrets {
+        if is_replaced || !path.try_exists()? {
             Secret::generate().write(&path)?;
             made.push(path);
         }
@@ -99,11 +125,16 @@ pub fn pull(net: Net, now: Wall) -> Result<()> {
     let (folder, own) = (net.folder(), Credentials::load(&net.dir)?);
     let mut trust = own.trust_store(now)?;
     ensure!(replicas::learn(&net, &mut trust, now)?, "no replica of {} answers", net.dir.display());
+    trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), trust.is_settled(isd)))?;
     let learned = trust.domains().flat_map(|isd| trust.trcs(isd));
     for trc in learned.filter(|trc| !own.trcs.contains(trc)) {
-        say!("saved {}, digest {}", folder.save_trc(trc)?.display(), digest(trc.raw_payload()));
+        say!("saved {}, digest {}", trc.id(), digest(trc.raw_payload()));
     }
     let signer = own.signer(&trust, now);
+    for decision in trust.decisions(signer.isd_as().isd()).filter(|it| !own.decisions.contains(it))
+    {
+        say!("saved {}", folder.save_decision(decision)?.display());
+    }
     say!("saved {}, valid {}", folder.save_chain(signer.chain())?.display(), signer.validity());
     Ok(())
 }

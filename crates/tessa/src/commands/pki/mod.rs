@@ -1,6 +1,8 @@
-//! `tessa pki`: joining and governing a domain. No private key ever leaves its folder.
+//! `tessa pki`: joining and governing a domain. No private key ever leaves its member.
 
 mod ca;
+mod decide;
+mod export;
 mod host;
 mod member;
 mod replicas;
@@ -11,6 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use tessa_clock::{Clock, Wall};
+use tessa_config::{Member, NetDir};
 use tessa_trust::folder::Folder;
 use tessa_trust::{Hash, TrustStore};
 use tessa_wire::IsdAs;
@@ -31,6 +34,10 @@ enum Command {
     Approve(ca::ApproveArgs),
     /// Install the chain that a CA issued.
     Accept(member::AcceptArgs),
+    /// Write a folder with only the secrets that a router or a replica needs.
+    Export(export::ExportArgs),
+    /// Show the digests of the signing keys, CA key and host key in a folder.
+    Digests(Net),
     /// Set up a host that holds none of the member's keys.
     #[command(subcommand)]
     Host(host::Command),
@@ -39,14 +46,20 @@ enum Command {
     /// Build, sign, verify and publish TRCs.
     #[command(subcommand)]
     Trc(trc::Command),
-    /// Save the TRCs and the chain that the member's replicas have now into its folder.
+    /// Save the TRCs, the decisions and the chain that the member's replicas have now into its folder.
     Pull(Net),
     /// As a CA: move members on to their next keys.
     Retire(ca::RetireArgs),
     /// As a CA: stop renewing a member's certificate.
     Unenrol(ca::UnenrolArgs),
     /// As a holder of a root: shut a member out of all lookups, or let it back in.
-    Ban(ca::BanArgs),
+    Ban(decide::BanArgs),
+    /// As a holder of a root: end all trust in one signing key or CA key, for good.
+    Revoke(decide::RevokeArgs),
+    /// As a holder of a root: have this domain's members trust another domain.
+    Admit(decide::AdmitArgs),
+    /// As a holder of a root: end this domain's trust in another.
+    Withdraw(decide::WithdrawArgs),
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -62,7 +75,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Pull(net) => member::pull(net, now),
         Command::Retire(args) => ca::retire(args),
         Command::Unenrol(args) => ca::unenrol(args),
-        Command::Ban(args) => ca::ban(args, now),
+        Command::Ban(args) => decide::ban(args, now),
+        Command::Revoke(args) => decide::revoke(args, now),
+        Command::Admit(args) => decide::admit(args, now),
+        Command::Withdraw(args) => decide::withdraw(args, now),
+        Command::Export(args) => export::export(args, now),
+        Command::Digests(net) => export::digests(net),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -79,10 +97,16 @@ impl Net {
         Folder::new(&self.dir)
     }
 
-    /// The TRCs in the folder.
+    /// The TRCs, chains and decisions in the folder.
     fn installed(&self, now: Wall) -> Result<TrustStore> {
-        let mut trust = TrustStore::new();
-        trust.install(&self.folder().trcs()?, now)?;
+        let (folder, mut trust) = (self.folder(), TrustStore::new());
+        let member = match NetDir::new(&self.dir).topology().try_exists()? {
+            true => Some(Member::load(&self.dir)?.topology.isd_as),
+            false => folder.authority()?.map(|ca| ca.isd_as),
+        };
+        member.inspect(|member| trust.set_home(member.isd()));
+        trust.install(&folder.trcs()?, now)?;
+        trust.add_saved(&folder.chains()?, &folder.decisions()?, now);
         Ok(trust)
     }
 

@@ -36,9 +36,8 @@ pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<usize> {
         batches.map(|b| TrustMessage { kind: Some(Kind::Batch(b)) }).collect();
     messages.push(feed::subscribe(&TrustStore::new()));
     let holds = |message: &TrustMessage| match &message.kind {
-        Some(Kind::Batch(batch)) => {
-            Material::unpack(batch).any(|piece| piece.ok().as_ref() == pieces.last())
-        }
+        Some(Kind::Batch(batch)) => Material::unpack(batch)
+            .any(|piece| piece.ok().map(|it| it.id()) == pieces.last().map(Material::id)),
         _ => false,
     };
     Ok(ask_all(net, &messages)?.iter().filter(|answer| answer.iter().any(holds)).count())

@@ -13,7 +13,7 @@ use tessa_trust::{
 };
 use tessa_wire::IsdAs;
 
-use super::{Net, check_digest, digest, parse_member, replicas};
+use super::{Net, check_digest, decide, digest, parse_member, replicas};
 
 const PAYLOAD_LABEL: &str = "TRC PAYLOAD";
 
@@ -59,7 +59,7 @@ pub fn cert(args: CertArgs, now: Wall) -> Result<()> {
         if kind == Kind::Root {
             folder.save_authority(&match existing.clone() {
                 Some(ca) => Authority { key: PrivateKey::generate(), ..ca },
-                None => Authority::new(member, identity.key),
+                None => Authority::new(member, identity.key, PrivateKey::generate()),
             })?;
         }
         certs.push(identity.cert.raw().clone());
@@ -89,7 +89,7 @@ pub enum Command {
     },
     /// Verify a base TRC, or each update against the one before it.
     Verify {
-        /// TRCs of one domain, oldest first.
+        /// TRCs, in any order.
         #[arg(required = true)]
         trcs: Vec<PathBuf>,
         /// Also verify this chain against them.
@@ -278,12 +278,21 @@ fn write_trc(path: &Path, trc: &Trc) -> Result<()> {
     Ok(write_public(path, to_pem("TRC", [trc.raw()]).as_bytes())?)
 }
 
+/// By domain and oldest first, since a shell puts S10 before S2.
+fn read_in_order(paths: &[PathBuf]) -> Result<Vec<Trc>> {
+    let mut trcs = paths.iter().map(|path| read_trc(path)).collect::<Result<Vec<_>, _>>()?;
+    trcs.sort_by_key(Trc::id);
+    Ok(trcs)
+}
+
 fn verify(paths: &[PathBuf], chain: Option<&Path>, now: Wall) -> Result<()> {
-    let trcs = paths.iter().map(|path| read_trc(path)).collect::<Result<Vec<_>, _>>()?;
+    let trcs = read_in_order(paths)?;
     let befores = [None].into_iter().chain(trcs.iter().map(Some));
     for (trc, before) in trcs.iter().zip(befores) {
         let id = trc.id();
-        if before.is_none() && id.predecessor().is_some() && (trcs.len() > 1 || chain.is_some()) {
+        let before = before.filter(|before| before.id().isd == id.isd);
+        let has_update = trcs.iter().any(|later| later.id().predecessor() == Some(id));
+        if before.is_none() && id.predecessor().is_some() && (has_update || chain.is_some()) {
             say!("{id} is taken on trust");
             continue;
         }
@@ -309,7 +318,7 @@ fn verify(paths: &[PathBuf], chain: Option<&Path>, now: Wall) -> Result<()> {
 
 #[derive(clap::Args)]
 pub struct PublishArgs {
-    /// TRCs, oldest first.
+    /// TRCs, in any order.
     #[arg(required = true)]
     trcs: Vec<PathBuf>,
     #[command(flatten)]
@@ -321,7 +330,7 @@ pub struct PublishArgs {
 
 fn publish(args: PublishArgs, now: Wall) -> Result<()> {
     let (folder, mut trust) = (args.net.folder(), args.net.current(now)?);
-    let trcs = args.trcs.iter().map(|path| read_trc(path)).collect::<Result<Vec<_>, _>>()?;
+    let trcs = read_in_order(&args.trcs)?;
     let installed = folder.trcs()?;
     for trc in &trcs {
         let id = trc.id();
@@ -353,7 +362,8 @@ fn publish(args: PublishArgs, now: Wall) -> Result<()> {
         let path = folder.save_trc(trc)?;
         say!("installed {}, digest {}", path.display(), digest(trc.raw_payload()));
     }
-    let pieces: Vec<Material> = lines.into_iter().cloned().map(Material::Trc).collect();
+    let lines: Vec<Material> = lines.into_iter().cloned().map(Material::Trc).collect();
+    let pieces = [decide::carry_over(&args.net, &mut trust, now)?, lines].concat();
     match replicas::hand_over(&args.net, &pieces)? {
         0 => say!("the replicas will take it up when they start, or on SIGHUP"),
         count => say!("{count} running replicas hold it"),

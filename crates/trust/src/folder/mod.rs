@@ -3,9 +3,11 @@
 //! ```text
 //! certs/ISD1-B1-S1.trc              trusted TRCs, DER or PEM
 //! certs/ISD1-AS….ban                bans that this member signed
+//! certs/*.decision                  the same for revocations and admissions
 //! crypto/as/cp-as.key, next-N.key   the signing key, and those that will replace it
 //! crypto/as/ISD1-AS….pem            the chain that it joined with
 //! crypto/host/host.key, grants.pem  in a host's folder, in place of the member's keys
+//! crypto/granted/*.pub              the hosts' keys that this member has granted
 //! crypto/voting/*.key, *.crt        a voter's keys and certificates
 //! crypto/ca/cp-ca.key, *.key, *.crt an issuer's CA key, root keys and certificates
 //! crypto/ca/register.json           whom the CA certifies
@@ -14,22 +16,30 @@
 //!
 //! A file is written beside its place and then renamed, so an error leaves the old one whole.
 
+mod export;
+mod files;
+
+use std::cmp::Reverse;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use pem::{EncodeConfig, LineEnding, Pem};
 use serde::{Deserialize, Serialize};
 use tessa_clock::Wall;
 pub use tessa_config::Error as FolderError;
 use tessa_config::{read_json, write_private, write_public};
 use tessa_wire::IsdAs;
 
+pub use self::export::Roles;
+use self::files::read_key;
+pub use self::files::{
+    chain_pem, read_blocks, read_certificate, read_chain, read_one, read_trc, to_pem,
+};
 use crate::credentials::Keys;
-use crate::error::limit;
 use crate::{
-    Authority, Ban, Certificate, Chain, Credentials, FormatError, Grant, Identity, Kind,
-    PrivateKey, Register, Trc, TrustStore,
+    Authority, Chain, Credentials, Decision, FormatError, Grant, Identity, Kind, PrivateKey,
+    PublicKey, Register, Subject, Trc, TrustStore,
 };
 
 const CERTS: &str = "certs";
@@ -37,13 +47,15 @@ const MEMBER: &str = "crypto/as";
 const HOST_KEY: &str = "crypto/host/host.key";
 const GRANTS: &str = "crypto/host/grants.pem";
 const GRANT_LABEL: &str = "TESSA HOST GRANT";
+/// The extension and the PEM label of a ban's file, and of any other decision's.
+const BAN: (&str, &str) = ("ban", "TESSA BAN");
+const DECISION: (&str, &str) = ("decision", "TESSA DECISION");
 const VOTING: &str = "crypto/voting";
 const CA: &str = "crypto/ca";
 const ISSUED: &str = "crypto/ca/issued";
 const CA_KEY: &str = "crypto/ca/cp-ca.key";
 const REGISTER: &str = "crypto/ca/register.json";
 const REGISTER_VERSION: u32 = 1;
-const MAX_FILE_BYTES: u64 = 1 << 20;
 
 fn at<T>(path: &Path, result: Result<T, impl ToString>) -> Result<T, FolderError> {
     let invalid = |problem| FolderError::Invalid { path: path.to_owned(), problem };
@@ -76,9 +88,8 @@ impl Credentials {
         let lacks = "holds no TRC (*.trc) of the member's own domain; see `tessa pki trc publish`";
         let installed = trc.and_then(|trc| keys.signer(chain, trc)).ok_or(lacks);
         let (_, installed) = at(&netdir.join(CERTS), installed)?;
-        chains.extend(folder.each(ISSUED, "pem", read_chain)?);
-        let bans = folder.each(CERTS, "ban", |path| read_one(path, "TESSA BAN", Ban::parse))?;
-        Ok(Credentials { trcs, bans, keys, chains, installed })
+        chains.extend(folder.issued()?);
+        Ok(Credentials { trcs, decisions: folder.decisions()?, keys, chains, installed })
     }
 }
 
@@ -105,9 +116,33 @@ impl Folder {
         self.each(CERTS, "trc", read_trc)
     }
 
+    /// The saved decisions, not yet verified.
+    pub fn decisions(&self) -> Result<Vec<Decision>, FolderError> {
+        let read = |(extension, label)| {
+            self.each(CERTS, extension, |path| read_one(path, label, Decision::parse))
+        };
+        Ok([read(BAN)?, read(DECISION)?].concat())
+    }
+
     /// The signing key and those that will replace it.
     pub fn member_keys(&self) -> Result<Vec<PrivateKey>, FolderError> {
         self.each(MEMBER, "key", read_key)
+    }
+
+    /// The signing keys, the CA's key and a host's key, each with the name of its file.
+    pub fn key_files(&self) -> Result<Vec<(String, PublicKey)>, FolderError> {
+        let single = [CA_KEY, HOST_KEY].map(|name| self.root.join(name));
+        let paths = self.list(MEMBER, "key")?.into_iter().chain(single).filter(|it| it.exists());
+        paths.map(|path| Ok((self.name_of(&path), read_key(&path)?.public().clone()))).collect()
+    }
+
+    /// The chain that the member has installed, if any, and those that its CA's operator approved.
+    pub fn chains(&self) -> Result<Vec<Chain>, FolderError> {
+        Ok([self.each(MEMBER, "pem", read_chain)?, self.issued()?].concat())
+    }
+
+    fn issued(&self) -> Result<Vec<Chain>, FolderError> {
+        self.each(ISSUED, "pem", read_chain)
     }
 
     /// The member's keys or, where there are none, a host's.
@@ -137,6 +172,17 @@ impl Folder {
     /// Installs a host's grants, in place of earlier ones.
     pub fn save_grants(&self, grants: &[Grant]) -> Result<PathBuf, FolderError> {
         self.write(GRANTS, &to_pem(GRANT_LABEL, grants.iter().map(Grant::encode)))
+    }
+
+    /// Keeps the key of a host that this member has granted `ip`, so that it can be revoked.
+    pub fn save_granted(&self, key: &PublicKey, ip: IpAddr) -> Result<PathBuf, FolderError> {
+        let name = format!("crypto/granted/{ip}-{}.pub", &key.digest()[..8]);
+        self.write(&name, &to_pem("PUBLIC KEY", [key.spki()]))
+    }
+
+    /// Where the CA's key is.
+    pub fn ca_key_path(&self) -> PathBuf {
+        self.root.join(CA_KEY)
     }
 
     /// Where a host's grants are.
@@ -179,7 +225,7 @@ impl Folder {
         let mut root_keys = self.each(CA, "key", read_key)?;
         root_keys.retain(|other| other.public() != key.public());
         let mut certs = self.each(CA, "crt", read_certificate)?;
-        certs.extend(self.each(ISSUED, "pem", read_chain)?.iter().map(|chain| chain.ca().clone()));
+        certs.extend(self.issued()?.iter().map(|chain| chain.ca().clone()));
         certs.retain(|cert| cert.kind() == Kind::Ca);
         certs.dedup();
         Ok(Some(Authority { isd_as: file.isd_as, key, certs, root_keys, register: file.members }))
@@ -190,9 +236,28 @@ impl Folder {
         self.write(&trc_name(trc), &to_pem("TRC", [trc.raw()]))
     }
 
-    /// Installs a TRC unless the folder has one of that name.
-    pub fn keep_trc(&self, trc: &Trc) -> Result<(), FolderError> {
-        if self.root.join(trc_name(trc)).exists() { Ok(()) } else { self.save_trc(trc).map(drop) }
+    /// Installs a domain's trusted TRCs, given oldest first. If the folder has others that
+    /// contradict them, nothing is done, unless the line is `admitted`: those are then renamed to
+    /// `*.replaced`.
+    pub fn keep_trcs(&self, line: &[Trc], admitted: bool) -> Result<(), FolderError> {
+        let Some(oldest) = line.first().map(Trc::id) else { return Ok(()) };
+        let mut saved = self.each(CERTS, "trc", |path| Ok((path.to_owned(), read_trc(path)?)))?;
+        saved.retain(|(_, trc)| trc.id().isd == oldest.isd && trc.id().base >= oldest.base);
+        saved.sort_by_key(|(_, trc)| Reverse(trc.id()));
+        let mut joined: Vec<Trc> = line.to_vec();
+        joined.extend(saved.iter().map(|(_, trc)| trc.clone()));
+        let mut trust = TrustStore::new();
+        if trust.install(&joined, Wall(0)).is_err() || trust.trc(oldest).is_none() {
+            if !admitted {
+                return Ok(());
+            }
+            // Newest first, and below oldest first, so that a crash leaves no gap.
+            for (path, _) in saved.drain(..) {
+                at(&path, fs::rename(&path, path.with_added_extension("replaced")))?;
+            }
+        }
+        let mut lacking = line.iter().filter(|trc| saved.iter().all(|(_, old)| old != *trc));
+        lacking.try_for_each(|trc| self.save_trc(trc).map(drop))
     }
 
     /// Removes the TRCs that `unwanted` picks.
@@ -204,10 +269,15 @@ impl Folder {
         self.each(CERTS, "trc", remove).map(drop)
     }
 
-    /// Installs a ban or its lifting, in place of an earlier one.
-    pub fn save_ban(&self, ban: &Ban) -> Result<PathBuf, FolderError> {
-        let name = format!("{CERTS}/{}.ban", file_stem(ban.isd_as));
-        self.write(&name, &to_pem("TESSA BAN", [ban.encode()]))
+    /// Installs a decision, in place of an earlier one on its subject.
+    pub fn save_decision(&self, decision: &Decision) -> Result<PathBuf, FolderError> {
+        let (stem, (extension, label)) = match &decision.subject {
+            Subject::Member(member) => (file_stem(*member), BAN),
+            Subject::Key(_, key) => (format!("key-{}", key.digest()), DECISION),
+            Subject::Domain(isd, _) => (format!("ISD{isd}"), DECISION),
+            Subject::Host(_, key) => (format!("host-{}", key.digest()), DECISION),
+        };
+        self.write(&format!("{CERTS}/{stem}.{extension}"), &to_pem(label, [decision.encode()]))
     }
 
     /// Installs the member's own chain.
@@ -248,6 +318,10 @@ impl Folder {
             }
         }
         self.write_key(CA_KEY, &authority.key)?;
+        self.save_register(authority)
+    }
+
+    fn save_register(&self, authority: &Authority) -> Result<(), FolderError> {
         let (isd_as, members) = (authority.isd_as, authority.register.clone());
         let file = RegisterFile { version: REGISTER_VERSION, isd_as, members };
         let json = at(&self.root.join(REGISTER), serde_json::to_string_pretty(&file))?;
@@ -272,6 +346,10 @@ impl Folder {
         at(&path, fs::rename(&draft, &path))?;
         path.parent().map_or(Ok(()), sync)?;
         Ok(path)
+    }
+
+    fn name_of(&self, path: &Path) -> String {
+        path.strip_prefix(&self.root).unwrap_or(path).to_string_lossy().into_owned()
     }
 
     /// Reads each file in `place` with this extension, in the order of their names.
@@ -306,85 +384,10 @@ fn trc_name(trc: &Trc) -> String {
 }
 
 fn identity_stem(kind: Kind, key: &PrivateKey) -> String {
-    let label: String = key.public().id()[..4].iter().map(|byte| format!("{byte:02x}")).collect();
-    format!("{}/{kind}-{label}", if kind.votes() { VOTING } else { CA })
+    format!("{}/{kind}-{}", if kind.votes() { VOTING } else { CA }, label(key))
 }
 
-/// Reads a signed TRC, DER or PEM.
-pub fn read_trc(path: &Path) -> Result<Trc, FolderError> {
-    read_one(path, "TRC", Trc::parse)
-}
-
-/// Reads one certificate, DER or PEM.
-pub fn read_certificate(path: &Path) -> Result<Certificate, FolderError> {
-    read_one(path, "CERTIFICATE", Certificate::parse)
-}
-
-/// Reads a PEM chain.
-pub fn read_chain(path: &Path) -> Result<Chain, FolderError> {
-    match &read_blocks(path, "CERTIFICATE")?[..] {
-        [member, ca] => at(path, Chain::parse(member, ca)),
-        _ => at(path, Err("is not a chain of exactly two PEM certificates")),
-    }
-}
-
-fn read_key(path: &Path) -> Result<PrivateKey, FolderError> {
-    read_one(path, "PRIVATE KEY", PrivateKey::from_der)
-}
-
-/// Reads a file that is DER, or PEM with one block whose label ends in `label`.
-pub fn read_one<T>(
-    path: &Path,
-    label: &'static str,
-    parse: impl Fn(&[u8]) -> Result<T, FormatError>,
-) -> Result<T, FolderError> {
-    match &read_blocks(path, label)?[..] {
-        [der] => at(path, parse(der)),
-        [] => at(path, Err(format!("holds no {label}, as PEM or as DER"))),
-        _ => at(path, Err(FormatError::Rule("it holds several PEM blocks, where one is expected"))),
-    }
-}
-
-/// The PEM blocks whose label ends in `label`, or the whole file if it is DER.
-pub fn read_blocks(path: &Path, label: &str) -> Result<Vec<Vec<u8>>, FolderError> {
-    let bytes = read(path)?;
-    // A SEQUENCE of over 127 bytes, which no text starts like.
-    if let [0x30, 0x81..=0x83, ..] = bytes[..] {
-        return Ok(vec![bytes]);
-    }
-    let blocks = at(path, pem::parse_many(&bytes))?;
-    // The parser passes over a block without an end, and with it a voter or a member's next key.
-    let text = String::from_utf8_lossy(&bytes);
-    if text.matches("-----BEGIN ").count() > blocks.len() {
-        return at(path, Err("is cut short: a PEM block has no END line"));
-    }
-    Ok(blocks
-        .into_iter()
-        .filter(|block| block.tag().ends_with(label))
-        .map(Pem::into_contents)
-        .collect())
-}
-
-fn read(path: &Path) -> Result<Vec<u8>, FolderError> {
-    let mut bytes = Vec::new();
-    at(
-        path,
-        File::open(path).and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)),
-    )?;
-    at(path, limit("file", &bytes, MAX_FILE_BYTES as usize))?;
-    Ok(bytes)
-}
-
-/// PEM with one block for each of `blocks`.
-pub fn to_pem(label: &str, blocks: impl IntoIterator<Item = impl AsRef<[u8]>>) -> String {
-    let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
-    blocks
-        .into_iter()
-        .map(|der| pem::encode_config(&Pem::new(label, der.as_ref()), config))
-        .collect()
-}
-
-/// A chain as PEM.
-pub fn chain_pem(chain: &Chain) -> String {
-    to_pem("CERTIFICATE", [chain.member().raw(), chain.ca().raw()])
+/// Tells the files of keys apart.
+fn label(key: &PrivateKey) -> String {
+    hex::encode(&key.public().id()[..4])
 }

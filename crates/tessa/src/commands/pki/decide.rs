@@ -1,0 +1,211 @@
+//! What the holder of a root decides for its domain: bans, revocations and admissions.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tessa_clock::Wall;
+use tessa_trust::folder::read_trc;
+use tessa_trust::{Authority, Decision, Material, PublicKey, Subject, TrustStore};
+use tessa_wire::{Isd, IsdAs};
+
+use super::ca::{authority, own_trc};
+use super::{Net, check_digest, digest, parse_member, replicas};
+
+#[derive(clap::Args)]
+pub struct BanArgs {
+    /// The member.
+    #[arg(value_name = "ISD-AS", value_parser = parse_member)]
+    member: IsdAs,
+    #[command(flatten)]
+    net: Net,
+    /// Let the member back in.
+    #[arg(long)]
+    lift: bool,
+    /// Go ahead although neither the folder nor the replicas know of the member, or of its ban.
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn ban(args: BanArgs, now: Wall) -> Result<()> {
+    let (member, mut root) = (args.member, Root::open(&args.net, now)?);
+    ensure!(member != root.ca.isd_as, "{member} cannot ban itself");
+    own_trc(&root.ca, member, &root.trust, now)?;
+    let subject = Subject::Member(member);
+    let was_decided = root.trust.decision(member.isd(), &subject).is_some()
+        || args.net.folder().decisions()?.iter().any(|it| it.subject == subject);
+    let is_enrolled = !root.keys_of(member)?.is_empty();
+    let unknown = if args.lift { "is not banned" } else { "is not enrolled" };
+    ensure!(
+        args.force || was_decided || is_enrolled && !args.lift,
+        "{member} {unknown}, as far as this folder and its replicas know; check the number, or add --force"
+    );
+    let ban = root.decide(&subject, args.lift)?;
+    hand_over(&args.net, Vec::new(), ban)?;
+    say!("{member} is {}", if args.lift { "no longer banned" } else { "banned" });
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    /// The member.
+    #[arg(value_name = "ISD-AS", value_parser = parse_member)]
+    member: IsdAs,
+    /// The digest of its signing key or CA key, as `tessa pki digests` shows it.
+    #[arg(value_name = "HEX")]
+    digest: String,
+    #[command(flatten)]
+    net: Net,
+}
+
+pub fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
+    let (member, mut root) = (args.member, Root::open(&args.net, now)?);
+    own_trc(&root.ca, member, &root.trust, now)?;
+    let known = root.keys_of(member)?;
+    let key = known.iter().find(|key| key.digest().eq_ignore_ascii_case(args.digest.trim()));
+    let key = key.with_context(|| {
+        let list: String = known.iter().map(|key| format!("\n  {}", key.digest())).collect();
+        format!(
+            "no key of {member} has the digest {}; {} are known here{list}",
+            args.digest,
+            known.len()
+        )
+    })?;
+    ensure!(
+        key != root.ca.key.public(),
+        "that is the CA's present key; first give its replicas another, with `tessa pki keys --replace ca`"
+    );
+    let revocation = root.decide(&Subject::Key(member, key.clone()), false)?;
+    if let Some(entry) = root.ca.register.get_mut(&member) {
+        entry.catch_up(&[], |enrolled| enrolled == key);
+        if entry.keys.is_empty() {
+            say!("{member} has no other key enrolled here; see `tessa pki approve --replace`");
+        }
+        args.net.folder().save_authority(&root.ca)?;
+    }
+    hand_over(&args.net, Vec::new(), revocation)?;
+    say!("key {} of {member} is revoked", key.digest());
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct AdmitArgs {
+    /// The other domain's base TRC.
+    trc: PathBuf,
+    #[command(flatten)]
+    net: Net,
+    /// Refuse unless the TRC has this digest, as that domain told it to you.
+    #[arg(long, value_name = "HEX")]
+    digest: Option<String>,
+}
+
+pub fn admit(args: AdmitArgs, now: Wall) -> Result<()> {
+    let (trc, mut root) = (read_trc(&args.trc)?, Root::open(&args.net, now)?);
+    let (id, digest) = (trc.id(), digest(trc.raw_payload()));
+    check_digest(&digest, args.digest.as_deref())?;
+    TrustStore::new().pin(trc.clone(), now)?;
+    let admission = root.decide(&Subject::domain_of(&trc), false)?;
+    root.trust.learn(Material::Trc(trc), now)?;
+    let line = root.trust.trcs(id.isd);
+    args.net.folder().keep_trcs(line, true)?;
+    hand_over(&args.net, line.iter().cloned().map(Material::Trc).collect(), admission)?;
+    say!("domain {} is admitted, from {id} with digest {digest}", id.isd);
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct WithdrawArgs {
+    /// The other domain's number.
+    #[arg(value_name = "ISD")]
+    isd: Isd,
+    #[command(flatten)]
+    net: Net,
+    /// Go ahead although neither the folder nor the replicas know of the domain.
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn withdraw(args: WithdrawArgs, now: Wall) -> Result<()> {
+    let (isd, mut root) = (args.isd, Root::open(&args.net, now)?);
+    let subject = Subject::Domain(isd, [0; 32]);
+    let was_decided = root.trust.decision(root.ca.isd_as.isd(), &subject).is_some();
+    ensure!(
+        args.force || was_decided || !root.trust.trcs(isd).is_empty(),
+        "domain {isd} is not trusted, as far as this folder and its replicas know; check the number, or add --force"
+    );
+    let withdrawal = root.decide(&subject, true)?;
+    hand_over(&args.net, Vec::new(), withdrawal)?;
+    say!("domain {isd} is no longer admitted");
+    Ok(())
+}
+
+/// Signs the domain's decisions again under its newest TRC, if the folder has one of its roots.
+/// They are saved, added to `trust` and returned.
+pub fn carry_over(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<Vec<Material>> {
+    let folder = net.folder();
+    let Some(ca) = folder.authority()? else { return Ok(Vec::new()) };
+    let (isd, saved, mut carried) = (ca.isd_as.isd(), folder.decisions()?, Vec::new());
+    let Some(newest) = trust.trcs(isd).last() else { return Ok(carried) };
+    for decision in ca.carry_over(trust.decisions(isd).chain(&saved), trust, newest) {
+        if trust.add_decision(decision.clone(), now)? {
+            folder.save_decision(&decision)?;
+            carried.push(Material::Decision(decision));
+        }
+    }
+    Ok(carried)
+}
+
+/// Gives the running replicas a saved `decision`, and the `pieces` that go with it.
+pub fn hand_over(net: &Net, mut pieces: Vec<Material>, decision: Decision) -> Result<()> {
+    pieces.push(Material::Decision(decision));
+    ensure!(
+        replicas::hand_over(net, &pieces)? > 0,
+        "no replica took it, so it has no effect until one has that file in its certs/, and starts or reloads"
+    );
+    Ok(())
+}
+
+/// A folder that has a root's key, and all that it and its replicas know.
+struct Root<'a> {
+    net: &'a Net,
+    ca: Authority,
+    trust: TrustStore,
+    now: Wall,
+}
+
+impl Root<'_> {
+    fn open(net: &Net, now: Wall) -> Result<Root<'_>> {
+        Ok(Root { net, ca: authority(net)?, trust: net.current(now)?, now })
+    }
+
+    /// Signs a decision and saves it.
+    fn decide(&mut self, subject: &Subject, lifted: bool) -> Result<Decision> {
+        let (ca, isd) = (&self.ca, self.ca.isd_as.isd());
+        let latest = own_trc(ca, ca.isd_as, &self.trust, self.now)?;
+        // Earlier decisions may already be signed again under a TRC that is yet to start.
+        let trc =
+            self.trust.trcs(isd).last().filter(|trc| ca.root(trc).is_some()).unwrap_or(latest);
+        // This decision is the later one, whatever the clock of the last one said.
+        let earlier = self.trust.decision(isd, subject);
+        let after = earlier.map_or(Wall(0), |it| it.decided_at + Duration::from_nanos(1));
+        let decision = ca.decide(subject, lifted, self.now.max(after), trc)?;
+        let holds = self.trust.add_decision(decision.clone(), self.now)?;
+        ensure!(holds, "{subject} was decided under a later TRC, whose root is not in this folder");
+        say!("saved {}", self.net.folder().save_decision(&decision)?.display());
+        Ok(decision)
+    }
+
+    /// Every signing key and CA key of the member that is known here.
+    fn keys_of(&self, member: IsdAs) -> Result<Vec<PublicKey>> {
+        let entry = self.ca.register.get(&member).into_iter();
+        let enrolled = entry.flat_map(|entry| entry.keys.iter().chain(&entry.former_keys));
+        let saved = self.net.folder().chains()?;
+        let held = self.trust.members(member.isd()).flat_map(|any| self.trust.chains(any));
+        let certs = held.chain(&saved).flat_map(|chain| [chain.member(), chain.ca()]);
+        let certs = certs.chain(&self.ca.certs).filter(|cert| cert.isd_as() == Some(member));
+        let mut keys: Vec<_> = enrolled.chain(certs.map(|cert| cert.key())).cloned().collect();
+        keys.sort();
+        keys.dedup();
+        Ok(keys)
+    }
+}

@@ -1,0 +1,55 @@
+//! Giving each machine a folder with only the secrets that it needs.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use tessa_clock::Wall;
+use tessa_config::Member;
+use tessa_trust::folder::{Folder, Roles};
+
+use super::{Net, decide};
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    /// What runs from the folder.
+    #[arg(required = true)]
+    roles: Vec<Role>,
+    #[command(flatten)]
+    net: Net,
+    /// The machine's folder. Secrets that its roles do not need are removed from it.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Give a replica the next signing key too, ahead of a change of keys.
+    #[arg(long)]
+    next: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Role {
+    /// The forwarding keys and the internal key.
+    Router,
+    /// One forwarding key, the internal key and the signing key in use.
+    Replica,
+    /// A replica that also has the CA's key and register, but no root's key.
+    Ca,
+}
+
+pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
+    let has = |role| args.roles.contains(&role);
+    let (router, ca, next_key) = (has(Role::Router), has(Role::Ca), args.next);
+    let roles = Roles { router, replica: ca || has(Role::Replica), next_key, ca };
+    ensure!(roles.replica || !next_key, "a router has no signing key, so --next does not apply");
+    Member::load(&args.net.dir)?;
+    let mut trust = args.net.current(now)?;
+    decide::carry_over(&args.net, &mut trust, now)?;
+    let secrets = args.net.folder().export(roles, &Folder::new(&args.out), &trust, now)?;
+    say!("{} has these secrets: {}", args.out.display(), secrets.join(", "));
+    Ok(())
+}
+
+pub fn digests(net: Net) -> Result<()> {
+    let keys = net.folder().key_files()?;
+    ensure!(!keys.is_empty(), "{} has no signing key, CA key or host key", net.dir.display());
+    keys.iter().for_each(|(name, key)| say!("{}  {name}", key.digest()));
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Revoked keys and hosts, and admitted domains, on a running network.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Instant;
+
+use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, tessa};
+use crate::trust::{FIRST_CA, SECOND_CA, everywhere, lists, start_replicas, status};
+
+fn from(folder: &Path, args: &[&str]) -> Command {
+    let mut command = tessa(args);
+    command.arg("--net").arg(folder);
+    command
+}
+
+fn first_digest(folder: &Path) -> String {
+    from(folder, &["pki", "digests"]).succeeds().split(' ').next().unwrap().to_owned()
+}
+
+/// Stops the members' replicas, calls `meanwhile`, and starts them with empty disks.
+fn with_empty_disks(lab: &Lab, members: &[&str], meanwhile: impl FnOnce()) {
+    for member in members {
+        lab.fault(&format!("{{do: kill, nodes: [\"{member}/control-*\"]}}"));
+        for number in 1..=3 {
+            let data = lab.node(&format!("{member}/control-{number}"), "data_dir");
+            fs::remove_dir_all(data).unwrap();
+        }
+    }
+    meanwhile();
+    members.iter().for_each(|member| start_replicas(lab, member));
+}
+
+/// Whether a payment sent from `folder` is acknowledged.
+fn pays(lab: &Lab, folder: &Path, address: &str) -> bool {
+    let mut send = from(folder, &["send", address, "--timeout", "2"]);
+    send.arg(lab.file("payment", "pay 100")).output().unwrap().status.success()
+}
+
+#[test]
+fn a_revoked_key_is_refused_everywhere_in_time_and_no_backup_brings_it_back() {
+    let lab = Lab::up(SMALL);
+    let (stolen, bob) = (lab.scratch("stolen"), lab.receiver(BOB));
+    lab.at(ALICE, &["pki", "export", "replica"]).arg("--out").arg(&stolen).succeeds();
+    let (digest, register) =
+        (first_digest(&stolen), lab.net(FIRST_CA).join("crypto/ca/register.json"));
+    let backup = fs::read(&register).unwrap();
+    assert!(pays(&lab, &stolen, &bob.address));
+
+    let start = Instant::now();
+    lab.at(FIRST_CA, &["pki", "revoke", ALICE, &digest]).succeeds();
+    let all_know = || {
+        everywhere(&lab, |s| lists(s, "revoked_keys", &digest) && s["certificate_trusted"] == true)
+    };
+    eventually(5, "every replica knows", all_know);
+    let known = start.elapsed();
+    eventually(5, "her next key gives paths", || {
+        !lab.paths(BOB, ALICE).is_empty() && pays(&lab, &lab.net(ALICE), &bob.address)
+    });
+    assert!(
+        start.elapsed().as_secs() < 5,
+        "{:?}; known everywhere after {known:?}",
+        start.elapsed()
+    );
+    assert!(!pays(&lab, &stolen, &bob.address));
+
+    with_empty_disks(&lab, &[FIRST_CA, SECOND_CA], || {
+        fs::write(&register, backup).unwrap();
+        fs::remove_file(lab.net(FIRST_CA).join(format!("certs/key-{digest}.decision"))).unwrap();
+    });
+    eventually(15, "the CAs have heard of it again", all_know);
+    lab.fault("{do: rollover, isd: 1, grace_s: 0}");
+    std::thread::sleep(tessa_trust::CHANGEOVER);
+    eventually(20, "she pays", || pays(&lab, &lab.net(ALICE), &bob.address));
+    assert!(all_know() && !pays(&lab, &stolen, &bob.address));
+    assert_eq!(bob.messages().len(), 3);
+}
+
+#[test]
+fn a_revoked_host_stays_out_when_its_member_moves_to_the_next_key() {
+    let lab = Lab::up(SMALL);
+    let ip = tessa_config::Member::load(lab.net(ALICE)).unwrap().settings.host_ip.unwrap();
+    let grant = |name: &str| {
+        let mut grant = lab.at(ALICE, &["pki", "host", "grant", "--ip", &ip.to_string()]);
+        grant.arg(lab.scratch(name).with_extension("pub")).arg("--out").arg(lab.scratch(name));
+        grant
+    };
+    let [stolen, other] = ["stolen", "other"].map(|name| {
+        let folder = lab.scratch(name);
+        let mut key = from(&folder, &["pki", "host", "key"]);
+        key.arg("--out").arg(folder.with_extension("pub")).succeeds();
+        grant(name).succeeds();
+        folder
+    });
+    let (bob, digest) = (lab.receiver(BOB), first_digest(&stolen));
+    assert!(pays(&lab, &stolen, &bob.address));
+
+    lab.at(ALICE, &["pki", "host", "revoke"]).arg(stolen.with_extension("pub")).succeeds();
+    eventually(5, "every replica knows", || {
+        everywhere(&lab, |s| lists(s, "revoked_keys", &digest))
+    });
+    assert!(!pays(&lab, &stolen, &bob.address) && pays(&lab, &other, &bob.address));
+    assert!(grant("stolen").fails(2).contains("is revoked"));
+
+    lab.fault("{do: rollover, isd: 1, grace_s: 0, new_keys: true}");
+    std::thread::sleep(tessa_trust::CHANGEOVER);
+    // A receiver that starts now has never trusted the key that signed the revocation.
+    let bob = lab.receiver(BOB);
+    eventually(15, "the other host pays", || pays(&lab, &other, &bob.address));
+    assert!(!pays(&lab, &stolen, &bob.address));
+}
+
+#[test]
+fn no_core_makes_others_trust_a_domain_and_an_admission_can_be_withdrawn() {
+    let lab = Lab::up(SMALL);
+    let junk = tessa_trust::Domain::with_members(
+        &["9-1".parse().unwrap()],
+        &[],
+        tessa_clock::Clock::system().now().wall,
+    );
+    let junk = tessa_trust::folder::Folder::new(&lab.scratch("junk")).save_trc(junk.trc()).unwrap();
+    let knows =
+        |member: &str, trc| lists(&status(&lab, &format!("{member}/control-1")), "trcs", trc);
+    lab.at(SECOND_CA, &["pki", "trc", "publish"]).arg(&junk).succeeds();
+    lab.reload(SECOND_CA);
+    eventually(5, "its operator's word counts there", || knows(SECOND_CA, "ISD9-B1-S1"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!([FIRST_CA, ALICE, BOB, "2-ff00:0:220"].iter().all(|it| !knows(it, "ISD9-B1-S1")));
+    lab.at(FIRST_CA, &["pki", "admit"]).arg(&junk).succeeds();
+    eventually(5, "the own domain follows", || knows(ALICE, "ISD9-B1-S1"));
+    assert!(!knows(BOB, "ISD9-B1-S1") && !knows("2-ff00:0:220", "ISD9-B1-S1"));
+
+    let (bob, saved) = (lab.receiver(BOB), lab.net(ALICE).join("certs/ISD2-B1-S1.trc"));
+    let alice = lab.receiver(ALICE);
+    assert!(pays(&lab, &lab.net(BOB), &alice.address));
+    lab.at(FIRST_CA, &["pki", "withdraw", "2"]).succeeds();
+    let is_out = || {
+        [ALICE, FIRST_CA, SECOND_CA]
+            .iter()
+            .all(|it| knows(it, "ISD1-B1-S1") && !knows(it, "ISD2-B1-S1"))
+    };
+    eventually(5, "nobody in the domain trusts it", is_out);
+    assert!(lab.paths(ALICE, BOB).is_empty() && !pays(&lab, &lab.net(BOB), &alice.address));
+    with_empty_disks(&lab, &[ALICE], || assert!(saved.exists()));
+    eventually(10, "nor does a member that has its TRC saved", is_out);
+
+    lab.at(FIRST_CA, &["pki", "admit"]).arg(&saved).succeeds();
+    eventually(10, "payments flow again", || pays(&lab, &lab.net(ALICE), &bob.address));
+}

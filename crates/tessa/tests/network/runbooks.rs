@@ -1,0 +1,79 @@
+//! Runs the commands of `docs/runbooks.md`, on the network that `docs/joining.md` sets up.
+
+use crate::joining::{PAGE as JOINING, commands, run};
+
+const PAGE: &str = include_str!("../../../../docs/runbooks.md");
+
+/// What the page leaves to the operator's tools, and what the tests check with.
+const TOOLS: &str = r#"
+pid() { echo "${1//-/_}"; }
+reload() { for dir; do name=$(pid $dir); kill -HUP ${!name}; done; }
+stop() { for dir; do name=$(pid $dir); kill ${!name} || true; wait ${!name} || true; done; }
+restart() {
+  stop "$@"
+  for dir; do
+    if [[ $dir = *-router ]]; then node='router router-A'; else node='control control-1'; fi
+    tessa $node --net $dir 2>> $dir.log &
+    declare -g $(pid $dir)=$!
+  done
+}
+pay() { tessa send "$(head -1 received)" payment --timeout 2 --net $1; }
+pays() { until pay $1; do sleep 0.2; done; }
+cannot_pay() { if pay $1; then exit 1; fi; }
+# Fails if the two folders have a secret in common.
+share_nothing() {
+  test -z "$(find $1 $2 -name '*.key' -exec sha256sum {} + | cut -c1-64 | sort | uniq -d)"
+}
+"#;
+
+/// The page's commands from this heading up to the next.
+fn section(heading: &str) -> String {
+    let (_, rest) = PAGE.split_once(&format!("# {heading}\n")).expect("the page has it");
+    commands(rest.split("\n#").next().unwrap())
+}
+
+fn run_after_joining(address: u8, steps: &[&str]) {
+    let (network, _) = JOINING.split_once("\n## Replace a root").unwrap();
+    run(&[TOOLS, &commands(network), &steps.join("\n")].concat(), address);
+}
+
+#[test]
+fn no_stolen_folder_survives_its_runbook() {
+    let steps = [
+        &section("A host"),
+        "sleep 1; cannot_pay teller
+         tessa pki host key --net clerk --out clerk.pub
+         tessa pki host grant clerk.pub --ip 127.0.0.1 --net bank --out clerk
+         cp -r bank-replica thief && pay thief",
+        &section("A replica"),
+        "pays clerk; cannot_pay thief; cannot_pay teller
+         share_nothing thief bank-replica; share_nothing thief bank-router
+         cp -r house-replica ca-thief",
+        &section("A CA replica"),
+        "pays clerk; cannot_pay teller
+         share_nothing ca-thief house-replica; share_nothing ca-thief house-router
+         # With the CA's key, the thief certifies a key of its own in the bank's name.
+         mkdir forger && cp -r bank/topology.json bank/certs forger && rm -f forger/certs/*.decision
+         tessa pki keys --net forger
+         tessa pki request 7-ff00:0:20 --net forger --out forged.csr
+         rm ca-thief/topology.json
+         tessa pki approve forged.csr --replace --net ca-thief --out forger/crypto/as/chain.pem
+         cannot_pay forger; pays clerk",
+    ];
+    run_after_joining(21, &steps);
+}
+
+#[test]
+fn a_restored_ca_serves_again_and_undoes_no_revocation() {
+    let backup = section("Back up and restore");
+    let (backup, restore) = backup.split_at(backup.find("tar -xzf").unwrap());
+    let steps = [
+        backup,
+        "cp -r bank-replica thief",
+        &section("A replica"),
+        "stop house-router house-replica; rm -r house house-router house-replica",
+        restore,
+        "pays teller; cannot_pay thief; ls house/certs/key-*.decision",
+    ];
+    run_after_joining(22, &steps);
+}

@@ -1,0 +1,206 @@
+//! What a domain or a member has decided about others: bans, revocations and admissions.
+
+use std::fmt;
+
+use bytes::Bytes;
+use prost::Message;
+use tessa_clock::Wall;
+use tessa_proto::proto::crypto::v1::SignedMessage;
+use tessa_proto::tessa::trust::DecisionBody;
+use tessa_wire::{Isd, IsdAs};
+
+use crate::error::{FormatError, limit, require};
+use crate::{
+    Certificate, Hash, Identity, MaterialId, PublicKey, Signed, Signer, Trc, TrcId, TrustError,
+    signed,
+};
+
+const MAX_BYTES: usize = 512;
+
+/// A signed decision. A root of the domain signs it, or for a [`Subject::Host`] the member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Decision {
+    /// What was decided.
+    pub subject: Subject,
+    /// When the operator decided.
+    pub decided_at: Wall,
+    /// Whether this lifts the ban or withdraws the admission. A revocation is final.
+    pub lifted: bool,
+    signed: Box<Signed>,
+}
+
+/// What a [`Decision`] is about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// Bans a member of the domain.
+    Member(IsdAs),
+    /// Revokes a member's signing key or CA key.
+    Key(IsdAs, PublicKey),
+    /// Admits another domain, from the TRC whose payload has this SHA-256.
+    Domain(Isd, [u8; 32]),
+    /// Revokes the member's grants to a host's key.
+    Host(IsdAs, PublicKey),
+}
+
+impl Subject {
+    /// The admission of the domain that `trc` founds.
+    pub fn domain_of(trc: &Trc) -> Subject {
+        let mut digest = [0; 32];
+        digest.copy_from_slice(Hash::Sha256.of([trc.raw_payload()]).as_ref());
+        Subject::Domain(trc.id().isd, digest)
+    }
+
+    /// Keeps the signature from meaning anything else, and carries the version.
+    fn context(&self) -> &'static [u8] {
+        match self {
+            Subject::Member(_) => b"tessa ban 1",
+            Subject::Key(..) => b"tessa key revocation 1",
+            Subject::Domain(..) => b"tessa admission 1",
+            Subject::Host(..) => b"tessa host revocation 1",
+        }
+    }
+
+    fn body(&self, lifted: bool, decided_at: Wall) -> Vec<u8> {
+        let mut body = DecisionBody { decided_at: decided_at.0, lifted, ..Default::default() };
+        match self {
+            Subject::Member(member) => body.isd_as = member.0,
+            Subject::Key(member, key) => (body.isd_as, body.key) = (member.0, key.spki().into()),
+            Subject::Domain(isd, digest) => {
+                (body.isd_as, body.trc) = (IsdAs::new(*isd, 0).0, Bytes::copy_from_slice(digest))
+            }
+            Subject::Host(member, key) => (body.isd_as, body.host) = (member.0, key.spki().into()),
+        }
+        body.encode_to_vec()
+    }
+
+    fn read(body: &DecisionBody, signer: IsdAs) -> Result<Subject, FormatError> {
+        let named = IsdAs(body.isd_as);
+        let subject = match [&body.key, &body.trc, &body.host].map(|field| !field.is_empty()) {
+            [false, false, false] => Subject::Member(named),
+            [true, false, false] => Subject::Key(named, PublicKey::from_spki(&body.key)?),
+            [false, true, false] => {
+                let digest = body.trc[..].try_into();
+                let digest = digest.map_err(|_| FormatError::Rule("a digest has 32 bytes"))?;
+                Subject::Domain(named.isd(), digest)
+            }
+            [false, false, true] => Subject::Host(named, PublicKey::from_spki(&body.host)?),
+            _ => return Err(FormatError::Rule("a decision has one subject")),
+        };
+        let is_own = named.isd() == signer.isd() && !named.is_wildcard();
+        match subject {
+            Subject::Member(_) => require(is_own, "a domain can ban only one of its own members"),
+            Subject::Key(..) => require(is_own, "a domain can revoke only its own members' keys"),
+            Subject::Domain(isd, _) => {
+                require(isd != 0 && isd != signer.isd(), "a domain can admit only another domain")
+            }
+            Subject::Host(..) => require(named == signer, "a member revokes only its own hosts"),
+        }?;
+        let is_final = matches!(subject, Subject::Key(..) | Subject::Host(..));
+        require(!(is_final && body.lifted), "a revocation cannot be lifted")?;
+        Ok(subject)
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Subject::Member(member) => write!(f, "the ban of {member}"),
+            Subject::Key(member, key) => {
+                write!(f, "the revocation of key {} of {member}", key.digest())
+            }
+            Subject::Domain(isd, _) => write!(f, "the admission of domain {isd}"),
+            Subject::Host(_, key) => write!(f, "the revocation of host key {}", key.digest()),
+        }
+    }
+}
+
+impl Decision {
+    /// Signs a decision with a `root` of `trc`.
+    pub fn sign(
+        subject: &Subject,
+        lifted: bool,
+        decided_at: Wall,
+        root: &Identity,
+        trc: TrcId,
+    ) -> Result<Decision, FormatError> {
+        let name =
+            signed::name_key(root.cert.isd_as().unwrap_or_default(), root.cert.key_id(), trc);
+        let (body, context) = (subject.body(lifted, decided_at), subject.context());
+        let message = signed::sign(&root.key, &name, None, &body, &[context], decided_at);
+        Decision::parse(&message.encode_to_vec())
+    }
+
+    /// Has a member revoke every grant to the `host`'s key.
+    pub fn revoke_host(host: &PublicKey, by: &Signer, at: Wall) -> Result<Decision, FormatError> {
+        let subject = Subject::Host(by.isd_as(), host.clone());
+        let message = by.sign(&subject.body(false, at), &[subject.context()], at);
+        Decision::parse(&message.encode_to_vec())
+    }
+
+    /// Reads what [`Decision::encode`] wrote.
+    pub fn parse(raw: &[u8]) -> Result<Decision, FormatError> {
+        limit("decision", raw, MAX_BYTES)?;
+        let signed = Box::new(Signed::parse(&SignedMessage::decode(raw)?)?);
+        let body = DecisionBody::decode(signed.body.clone())?;
+        let subject = Subject::read(&body, signed.isd_as)?;
+        Ok(Decision { subject, decided_at: Wall(body.decided_at), lifted: body.lifted, signed })
+    }
+
+    /// The signed message.
+    pub fn encode(&self) -> Bytes {
+        self.signed.message.encode_to_vec().into()
+    }
+
+    /// Its id as trust material.
+    pub fn id(&self) -> MaterialId {
+        let Subject::Host(member, host) = &self.subject else {
+            return MaterialId::of([&self.signed.message.header_and_body[..]]);
+        };
+        // The same whichever replica signs it, and in a store after the chain that verifies it.
+        let (context, member) = (self.subject.context(), member.0.to_be_bytes());
+        let mut id = MaterialId::of([context, &member, &host.spki(), self.key_id()]);
+        id.0[..4].fill(u8::MAX);
+        id
+    }
+
+    /// The TRC whose root signed it.
+    pub fn trc(&self) -> TrcId {
+        self.signed.trc
+    }
+
+    /// The member whose root or key signed it.
+    pub fn signed_by(&self) -> IsdAs {
+        self.signed.isd_as
+    }
+
+    /// How it names the key that signed it.
+    pub fn key_id(&self) -> &[u8] {
+        &self.signed.key_id
+    }
+
+    /// Whether a root signs it.
+    pub fn is_by_root(&self) -> bool {
+        !matches!(self.subject, Subject::Host(..))
+    }
+
+    /// Whether it takes trust away.
+    pub fn restricts(&self) -> bool {
+        self.lifted == matches!(self.subject, Subject::Domain(..))
+    }
+
+    /// Whether this overrides `other`. A later TRC comes first, so that a removed root cannot
+    /// outbid its successor. In a tie the stricter one holds, and any two have a winner.
+    pub fn overrides(&self, other: &Decision) -> bool {
+        let order = |it: &Decision| (it.trc(), it.decided_at, it.restricts(), it.id());
+        order(self) > order(other)
+    }
+
+    /// Whether it claims to be signed by this root.
+    pub fn names(&self, root: &Certificate) -> bool {
+        root.key_id() == self.key_id()
+    }
+
+    pub(crate) fn verify(&self, key: &PublicKey) -> Result<(), TrustError> {
+        self.signed.verify(key, &[self.subject.context()])
+    }
+}

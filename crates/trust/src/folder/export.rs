@@ -1,0 +1,147 @@
+//! Writes, from the folder that has all of a member's secrets, one with only those of a role.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tessa_clock::Wall;
+use tessa_config::{NetDir, read_text};
+
+use super::{CA, CA_KEY, Folder, FolderError, MEMBER, VOTING, at, label, read_certificate};
+use super::{read_key, to_pem};
+use crate::{Authority, BACKDATE, Credentials, Kind, PublicKey, TrustStore, Validity};
+
+/// How long a CA works without its root: as long as a TRC lasts by default, so that one ceremony
+/// renews both.
+const CA_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
+
+/// What runs from a folder.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Roles {
+    /// A router, which needs the forwarding keys and the internal key.
+    pub router: bool,
+    /// A replica, which needs one forwarding key, the internal key and the signing key in use.
+    pub replica: bool,
+    /// That replica also gets the signing key that is next.
+    pub next_key: bool,
+    /// That replica also issues, and needs the CA's key but no root's.
+    pub ca: bool,
+}
+
+impl Folder {
+    /// Writes into `out` what `roles` need, and removes every other secret from it. `trust` says
+    /// which signing key is in use. Returns the files of the secrets that `out` then has.
+    pub fn export(
+        &self,
+        roles: Roles,
+        out: &Folder,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Result<Vec<String>, FolderError> {
+        let (dir, out_dir) = (NetDir::new(&self.root), NetDir::new(&out.root));
+        if out.root.canonicalize().ok() == Some(at(&self.root, self.root.canonicalize())?) {
+            return at(&out.root, Err("is the folder that is exported from"));
+        }
+        let mut wanted = vec![dir.master0_path(), dir.internal_key_path()];
+        wanted.extend(Some(dir.master1_path()).filter(|path| roles.router && path.exists()));
+        let own = roles.replica.then(|| Credentials::load(&self.root)).transpose()?;
+        let signer = own.as_ref().map(|own| own.signer(trust, now));
+        if let Some(signer) = &signer {
+            let isd = signer.isd_as().isd();
+            let is_revoked = |key: &PublicKey| trust.is_revoked(isd, key);
+            wanted.extend(self.signing_keys(signer.chain().key(), roles, out, is_revoked)?);
+        }
+        let lacks = "has no CA; see `tessa pki cert root`";
+        let authority =
+            roles.ca.then(|| at(&self.root, self.authority()?.ok_or(lacks))).transpose()?;
+        wanted.extend(roles.ca.then(|| self.root.join(CA_KEY)));
+        let wanted = wanted.iter().map(|path| Ok((self.name_of(path), read_text(path)?)));
+        let wanted = wanted.collect::<Result<BTreeMap<_, _>, FolderError>>()?;
+
+        // A secret that is only there must not be lost. A former forwarding key is meant to be.
+        let kept = self.secrets()?.iter().map(read_text).collect::<Result<Vec<_>, _>>()?;
+        let mut surplus = Vec::new();
+        for path in out.secrets()? {
+            let is_wanted = wanted.contains_key(&out.name_of(&path));
+            let is_replaceable = path.parent() == out_dir.master0_path().parent()
+                || is_wanted && path == out.root.join(CA_KEY);
+            if !is_replaceable && !kept.contains(&read_text(&path)?) {
+                let from = self.root.display();
+                return at(
+                    &path,
+                    Err(format!("is a key that {from} lacks; move it there or away")),
+                );
+            }
+            surplus.extend((!is_wanted).then_some(path));
+        }
+
+        for path in [dir.topology(), dir.settings()].iter().filter(|path| path.exists()) {
+            out.write(&self.name_of(path), &read_text(path)?)?;
+        }
+        wanted.iter().try_for_each(|(name, text)| out.write(name, text).map(drop))?;
+        if let Some((own, signer)) = own.zip(signer) {
+            trust.domains().try_for_each(|isd| out.keep_trcs(trust.trcs(isd), true))?;
+            let mut decisions = own.decisions.iter().chain(trust.decisions(signer.isd_as().isd()));
+            decisions.try_for_each(|decision| out.save_decision(decision).map(drop))?;
+            out.save_chain(signer.chain())?;
+        }
+        match authority {
+            Some(authority) => self.export_ca(authority, out, now)?,
+            None => surplus.extend(Some(out.root.join(super::REGISTER)).filter(|it| it.exists())),
+        }
+        surplus.iter().rev().try_for_each(|path| at(path, fs::remove_file(path)))?;
+        Ok(wanted.into_keys().collect())
+    }
+
+    /// The files of the key `in_use`, of the next one if it is wanted or needed, and of later ones
+    /// that `out` has already: its replica may have moved on.
+    fn signing_keys(
+        &self,
+        in_use: &PublicKey,
+        roles: Roles,
+        out: &Folder,
+        is_revoked: impl Fn(&PublicKey) -> bool,
+    ) -> Result<Vec<PathBuf>, FolderError> {
+        let public = |path: &Path| Ok((path.to_owned(), read_key(path)?.public().clone()));
+        let (keys, given) = (self.each(MEMBER, "key", public)?, out.member_keys()?);
+        let mut keys = keys.into_iter().skip_while(|(_, key)| key != in_use);
+        let lacks = "holds none of the member's signing keys";
+        let mut paths = vec![at(&self.root, keys.next().ok_or(lacks))?.0];
+        let mut later = keys.filter(|(_, key)| !is_revoked(key));
+        if roles.next_key || is_revoked(in_use) {
+            let lacks = "holds no next signing key; see `tessa pki keys --next`";
+            paths.push(at(&self.root, later.next().ok_or(lacks))?.0);
+        }
+        let is_given = |key: &PublicKey| given.iter().any(|given| given.public() == key);
+        paths.extend(later.filter(|(_, key)| is_given(key)).map(|(path, _)| path));
+        Ok(paths)
+    }
+
+    /// Certifies the CA's key with each root that is here, also one that no TRC has yet, so that
+    /// its replicas follow a rollover unaided.
+    fn export_ca(&self, ca: Authority, out: &Folder, now: Wall) -> Result<(), FolderError> {
+        let mut roots = self.identities(None)?;
+        roots.retain(|root| root.cert.kind() == Kind::Root && root.cert.validity().contains(now));
+        for root in roots {
+            let valid = Validity::around(now, BACKDATE, CA_LIFETIME).within(root.cert.validity());
+            let cert = at(&self.root, root.certify(Kind::Ca, ca.isd_as, ca.key.public(), valid))?;
+            let name = format!("{CA}/cp-ca-{}-by-{}.crt", label(&ca.key), label(&root.key));
+            self.write(&name, &to_pem("CERTIFICATE", [cert.raw()]))?;
+        }
+        for path in self.list(CA, "crt")? {
+            let cert = read_certificate(&path)?;
+            if cert.key() == ca.key.public() {
+                out.write(&self.name_of(&path), &to_pem("CERTIFICATE", [cert.raw()]))?;
+            }
+        }
+        self.issued()?.iter().try_for_each(|chain| out.save_issued(chain).map(drop))?;
+        out.save_register(&ca)
+    }
+
+    /// The files of all keys but a host's.
+    fn secrets(&self) -> Result<Vec<PathBuf>, FolderError> {
+        let lists = ["keys", MEMBER, VOTING, CA].map(|place| self.list(place, "key"));
+        Ok(lists.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+    }
+}

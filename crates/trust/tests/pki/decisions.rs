@@ -1,0 +1,165 @@
+//! Revocations and admissions.
+
+use std::time::Duration;
+
+use tessa_clock::Wall;
+use tessa_proto::tessa::trust::{TrustMessage, trust_message};
+use tessa_trust::folder::Folder;
+use tessa_trust::{Credentials, Decision, Domain, Material, Subject, TrustError, TrustStore, feed};
+use tessa_wire::IsdAs;
+
+use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
+
+const ABROAD: IsdAs = IsdAs::new(2, 1);
+
+fn decide(domain: &Domain, subject: &Subject, lifted: bool, at: Wall) -> Decision {
+    domain.authority(CORES[1]).unwrap().decide(subject, lifted, at, domain.trc()).unwrap()
+}
+
+fn abroad() -> Domain {
+    Domain::with_members(&[ABROAD], &[], NOW)
+}
+
+/// What a host of `LEAF` makes of all that `replica` holds.
+fn host_fed_by(domain: &Domain, replica: &TrustStore, now: Wall) -> TrustStore {
+    let mut host = domain.credentials(LEAF).trust_store(now).unwrap();
+    for batch in feed::pack(replica, replica.since(0).map(|(_, piece)| piece)) {
+        let message = TrustMessage { kind: Some(trust_message::Kind::Batch(batch)) };
+        feed::receive(&mut host, message, now);
+    }
+    host
+}
+
+#[test]
+fn a_revoked_key_verifies_nothing_and_no_certificate_brings_it_back() {
+    let (domain, mut store) = founded();
+    let (signer, losses) = (domain.signer(LEAF), store.losses());
+    let (message, key) =
+        (signer.sign(b"x", &[], NOW), Subject::Key(LEAF, signer.chain().key().clone()));
+    // It holds at once, although the operator's clock is ahead.
+    store.add_decision(decide(&domain, &key, false, NOW + 2 * SECOND), NOW).unwrap();
+    assert!(store.losses() > losses);
+    let mut ca = domain.authority(CORES[0]).unwrap().clone();
+    for now in [NOW, NOW + HOUR] {
+        store.tick(now);
+        assert_eq!(store.verify(&message, &[], now), Err(TrustError::Revoked(LEAF)));
+        assert_eq!(store.verify_chain(signer.chain(), now), Err(TrustError::Revoked(LEAF)));
+        let again = ca.issue(LEAF, domain.trc(), now + SECOND).unwrap();
+        assert_eq!(store.add_chain(again, now), Err(TrustError::Revoked(LEAF)));
+        assert!(store.vouches_for(domain.signer(CORES[0]).chain(), now));
+    }
+    assert!(store.chains(LEAF).is_empty());
+    assert!(ca.decide(&key, true, NOW + HOUR, domain.trc()).is_err());
+}
+
+#[test]
+fn a_revoked_ca_key_takes_all_that_it_certified_with_it() {
+    let (domain, mut store) = founded();
+    let mut ca = domain.authority(CORES[0]).unwrap().clone();
+    let key = Subject::Key(CORES[0], ca.key.public().clone());
+    store.add_decision(decide(&domain, &key, false, NOW), NOW).unwrap();
+    let trusted =
+        [LEAF, CORES[0], CORES[1]].map(|it| store.vouches_for(domain.signer(it).chain(), NOW));
+    assert_eq!(trusted, [false, false, true]);
+    let again = ca.issue(LEAF, domain.trc(), NOW + SECOND).unwrap();
+    assert_eq!(store.add_chain(again, NOW), Err(TrustError::Revoked(LEAF)));
+}
+
+#[test]
+fn a_domain_decides_only_on_its_own_members() {
+    let ((domain, _), other) = (founded(), abroad());
+    let (root, key) = (other.authority(ABROAD).unwrap(), domain.signer(LEAF).chain().key().clone());
+    for subject in
+        [Subject::Member(LEAF), Subject::Key(LEAF, key.clone()), Subject::Host(LEAF, key.clone())]
+    {
+        assert!(root.decide(&subject, false, NOW, other.trc()).is_err(), "{subject}");
+    }
+    let mut store = TrustStore::new();
+    domain.add_to(&mut store, NOW).unwrap();
+    other.add_to(&mut store, NOW).unwrap();
+    let as_its_own = root.decide(&Subject::Key(ABROAD, key), false, NOW, other.trc()).unwrap();
+    store.add_decision(as_its_own, NOW).unwrap();
+    assert!(store.vouches_for(domain.signer(LEAF).chain(), NOW));
+}
+
+#[test]
+fn a_host_takes_no_domain_on_its_replicas_word() {
+    let ((mut domain, mut replica), mut other) = (founded(), abroad());
+    replica.set_home(1);
+    // Enough TRCs for several batches.
+    for _ in 0..30 {
+        domain.roll_over(Duration::ZERO, false, NOW).unwrap();
+        other.roll_over(Duration::ZERO, false, NOW).unwrap();
+    }
+    [&domain, &other].iter().for_each(|it| it.add_to(&mut replica, NOW).unwrap());
+    assert_eq!(host_fed_by(&domain, &replica, NOW).trcs(2), []);
+
+    let admission = decide(&domain, &Subject::domain_of(&replica.trcs(2)[0]), false, NOW);
+    replica.add_decision(admission, NOW).unwrap();
+    assert!(host_fed_by(&domain, &replica, NOW).vouches_for(other.signer(ABROAD).chain(), NOW));
+}
+
+#[test]
+fn a_withdrawal_goes_before_the_folder_and_an_earlier_admission() {
+    let ((domain, _), other) = (founded(), abroad());
+    let (mut own, subject) = (domain.credentials(LEAF), Subject::domain_of(other.trc()));
+    own.trcs.push(other.trc().clone());
+    let mut store = own.trust_store(NOW).unwrap();
+    other.add_to(&mut store, NOW).unwrap();
+    let message = other.signer(ABROAD).sign(b"x", &[], NOW);
+    assert!(store.verify(&message, &[], NOW).is_ok());
+
+    store.add_decision(decide(&domain, &subject, true, NOW + SECOND), NOW).unwrap();
+    own.decisions.push(decide(&domain, &subject, false, NOW));
+    own.add_to(&mut store, NOW).unwrap();
+    assert_eq!(store.verify(&message, &[], NOW), Err(TrustError::Withdrawn(2)));
+    assert!(store.since(0).all(|(_, piece)| piece.isd() == 1));
+
+    store.add_decision(decide(&domain, &subject, false, NOW + 2 * SECOND), NOW).unwrap();
+    assert_eq!(store.learn(Material::Trc(other.trc().clone()), NOW), Ok(true));
+}
+
+#[test]
+fn an_admitted_domain_displaces_junk_that_was_saved_earlier() {
+    let ((domain, _), real, dir) = (founded(), abroad(), tempfile::tempdir().unwrap());
+    let folder = Folder::scratch(dir.path());
+    domain.write(LEAF, dir.path()).unwrap();
+    for isd in 2..=300 {
+        let mut junk = Domain::with_members(&[IsdAs::new(isd, 1)], &[], NOW);
+        folder.save_trc(junk.trc()).unwrap();
+        if isd == 2 {
+            junk.roll_over(Duration::ZERO, false, NOW).unwrap();
+            folder.save_trc(junk.trc()).unwrap();
+        }
+    }
+    let own = Credentials::load(dir.path()).unwrap();
+    let mut store = own.trust_store(NOW).unwrap();
+    let newcomer = Domain::with_members(&[IsdAs::new(301, 1)], &[], NOW);
+    for trc in [real.trc(), newcomer.trc()] {
+        assert!(store.learn(Material::Trc(trc.clone()), NOW).is_err());
+        store.add_decision(decide(&domain, &Subject::domain_of(trc), false, NOW), NOW).unwrap();
+        assert_eq!(store.learn(Material::Trc(trc.clone()), NOW), Ok(true));
+    }
+    own.add_to(&mut store, NOW).unwrap();
+    assert_eq!((store.trcs(2), store.domains().count()), (&[real.trc().clone()][..], 301));
+
+    let saved = || Credentials::load(dir.path()).unwrap().trust_store(NOW).unwrap().trcs(2).len();
+    folder.keep_trcs(store.trcs(2), false).unwrap();
+    assert_eq!(saved(), 2);
+    folder.keep_trcs(store.trcs(2), true).unwrap();
+    assert_eq!(saved(), 1);
+    assert!(dir.path().join("certs/ISD2-B1-S2.trc.replaced").exists());
+}
+
+#[test]
+fn a_hosts_revocation_verifies_in_the_order_of_a_store_and_of_a_batch() {
+    let (domain, mut store) = founded();
+    let host = tessa_trust::PrivateKey::generate();
+    let revocation = Decision::revoke_host(host.public(), &domain.signer(CORES[2]), NOW).unwrap();
+    store.add_decision(revocation, NOW).unwrap();
+    assert_eq!(host_fed_by(&domain, &store, NOW).revoked_hosts(CORES[2]).len(), 1);
+    let mut pieces: Vec<_> = store.since(0).map(|(_, piece)| piece.clone()).collect();
+    pieces.sort_by_key(|piece| (piece.rank(), piece.id()));
+    let mut again = TrustStore::new();
+    pieces.into_iter().for_each(|piece| assert_eq!(again.add(piece, NOW), Ok(true)));
+}
