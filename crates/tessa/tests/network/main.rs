@@ -28,3 +28,4 @@ mod stock_router;
 mod trust;
 mod tunnels;
 mod underlay;
+mod units;
