@@ -72,7 +72,9 @@ pub enum NoPaths {
     )]
     Partial(IsdAs),
     /// The segments that a server sent are forged, expired or not covered by an active TRC.
-    #[error("the path server's segments for {0} do not verify")]
+    #[error(
+        "the path server's segments for {0} do not verify; is its domain admitted? See `tessa pki admit`"
+    )]
     Unverified(IsdAs),
     /// The path servers are overloaded, catching up or cut off.
     #[error("the path servers are busy")]
