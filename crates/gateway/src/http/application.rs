@@ -1,7 +1,9 @@
 //! Connections to the application that receives.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
+use std::pin::{Pin, pin};
 use std::str::FromStr;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -9,15 +11,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper::client::conn::http1::{Builder, SendRequest};
+use hyper::client::conn::http1::{self, Builder, SendRequest};
 use hyper::header::{HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::gate::Gate;
+use super::gate::{Gate, Gated};
 
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
 /// (gunicorn; Apache and Node after 5 s), and a POST that meets such a close ends as unknown.
@@ -44,12 +45,15 @@ pub struct Application {
 #[error("{0}; give one such as http://127.0.0.1:8080/payments")]
 pub struct BadUrl(&'static str);
 
-/// Dropping it closes it.
+/// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
 struct Connection {
     sender: SendRequest<Full<Bytes>>,
     gate: Gate,
-    _task: JoinSet<hyper::Result<()>>,
+    io: Io,
 }
+
+/// `None` once the connection has ended.
+type Io = Option<Box<http1::Connection<TokioIo<Gated>, Full<Bytes>>>>;
 
 /// The application's answer.
 pub(super) struct Answer {
@@ -117,23 +121,27 @@ impl Application {
                 Some((_, connection)) => connection,
                 None => self.connect(limit).await.map_err(Failure::Unseen)?,
             };
+            // This finds out whether the application has closed it meanwhile.
+            if drive(&mut connection.io, connection.sender.ready()).await.is_err() && !is_new {
+                continue;
+            }
             connection.gate.open_until(limit);
-            let mut error =
-                match timeout_at(limit, connection.sender.try_send_request(request)).await {
-                    Ok(Ok(reply)) => {
-                        return Ok(Answer {
-                            status: reply.status(),
-                            body: reply.into_body(),
-                            connection,
-                        });
-                    }
-                    Ok(Err(error)) => error,
-                    Err(_) => {
-                        return Err(Failure::Unanswered(
-                            "the application did not answer in time".into(),
-                        ));
-                    }
-                };
+            let sending = drive(&mut connection.io, connection.sender.try_send_request(request));
+            let mut error = match timeout_at(limit, sending).await {
+                Ok(Ok(reply)) => {
+                    return Ok(Answer {
+                        status: reply.status(),
+                        body: reply.into_body(),
+                        connection,
+                    });
+                }
+                Ok(Err(error)) => error,
+                Err(_) => {
+                    return Err(Failure::Unanswered(
+                        "the application did not answer in time".into(),
+                    ));
+                }
+            };
             // The request comes back only if none of it was written.
             let (unwritten, why) = (error.take_message(), error.into_error());
             let why = format!("the application gave no answer: {why}");
@@ -151,7 +159,8 @@ impl Application {
             Limited::new(body, MAX_REPLY_BYTES).collect().await.ok()?;
             connection.sender.ready().await.ok()
         };
-        if let Ok(Some(())) = timeout(KEEP_IDLE, rest).await {
+        if let Ok(Some(())) = timeout(KEEP_IDLE, drive(&mut connection.io, rest)).await {
+            connection.gate.close();
             lock(&self.idle).push_back((Instant::now(), connection));
         }
     }
@@ -171,14 +180,12 @@ impl Application {
         let connecting = async {
             let socket = timeout_at(limit, TcpStream::connect(&self.server)).await??;
             socket.set_nodelay(true)?;
-            // Bytes that the kernel still holds when a message is given up must not arrive later.
-            socket.set_zero_linger()?;
-            let (gate, socket) = Gate::before(socket);
-            let (sender, task) = (Builder::new().title_case_headers(true))
+            let (gate, socket) = Gate::before(socket)?;
+            let (sender, io) = (Builder::new().title_case_headers(true))
                 .handshake(TokioIo::new(socket))
                 .await
                 .map_err(io::Error::other)?;
-            io::Result::Ok(Connection { sender, gate, _task: JoinSet::from_iter([task]) })
+            io::Result::Ok(Connection { sender, gate, io: Some(Box::new(io)) })
         };
         let result = (connecting.await).map_err(|error| {
             format!("the application at {} cannot be reached: {error}", self.server)
@@ -186,6 +193,18 @@ impl Application {
         *lock(&self.failure) = result.as_ref().err().cloned();
         result
     }
+}
+
+/// Reads and writes a connection until `work` is done. If it ends first, `work` learns of that.
+async fn drive<T>(io: &mut Io, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    poll_fn(|cx| {
+        if io.as_mut().is_some_and(|io| Pin::new(io).poll(cx).is_ready()) {
+            *io = None;
+        }
+        work.as_mut().poll(cx)
+    })
+    .await
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -2,9 +2,10 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -14,7 +15,7 @@ use tokio::time::Instant;
 /// A timer would not do: after this process has been stalled, the timer and the write are both due,
 /// and either may run first.
 #[derive(Clone)]
-pub(super) struct Gate(Arc<Mutex<Instant>>);
+pub(super) struct Gate(Arc<Mutex<Option<Instant>>>);
 
 pub(super) struct Gated {
     socket: TcpStream,
@@ -22,19 +23,34 @@ pub(super) struct Gated {
 }
 
 impl Gate {
-    /// The gate starts closed.
-    pub fn before(socket: TcpStream) -> (Gate, Gated) {
-        let gate = Gate(Arc::new(Instant::now().into()));
-        (gate.clone(), Gated { socket, gate })
+    /// The gate starts closed. If the socket ends while it is not, the connection is reset, so that
+    /// bytes which the kernel still holds do not arrive later.
+    pub fn before(socket: TcpStream) -> io::Result<(Gate, Gated)> {
+        socket.set_zero_linger()?;
+        let gate = Gate(Arc::default());
+        Ok((gate.clone(), Gated { socket, gate }))
     }
 
     pub fn open_until(&self, limit: Instant) {
-        *self.0.lock().expect("nothing panics while it holds the gate") = limit;
+        *self.limit() = Some(limit);
     }
 
-    fn check(&self) -> io::Result<()> {
-        let limit = *self.0.lock().expect("nothing panics while it holds the gate");
-        if Instant::now() < limit { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) }
+    /// Call it once all that was written has been answered.
+    pub fn close(&self) {
+        *self.limit() = None;
+    }
+
+    fn limit(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.0.lock().expect("nothing panics while it holds the gate")
+    }
+}
+
+impl Drop for Gated {
+    fn drop(&mut self) {
+        if self.gate.limit().is_none() {
+            // Failing that, the application sees a reset of an idle connection.
+            let _ = SockRef::from(&self.socket).set_linger(None);
+        }
     }
 }
 
@@ -58,7 +74,9 @@ impl AsyncWrite for Gated {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.gate.check()?;
+        if self.gate.limit().is_none_or(|limit| Instant::now() >= limit) {
+            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        }
         Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
     }
 
@@ -87,12 +105,13 @@ mod tests {
     async fn nothing_is_written_after_a_stall() {
         let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(server.local_addr().unwrap()).await.unwrap();
-        let (gate, mut socket) = Gate::before(socket);
+        let (gate, mut socket) = Gate::before(socket).unwrap();
         gate.open_until(Instant::now() + Duration::from_secs(60));
         socket.write_all(b"in time").await.unwrap();
         gate.open_until(Instant::now() + Duration::from_millis(10));
         std::thread::sleep(Duration::from_millis(20));
         assert!(socket.write_all(b"late").await.is_err());
+        gate.close();
         drop(socket);
         assert_eq!(io::read_to_string(server.accept().unwrap().0).unwrap(), "in time");
     }

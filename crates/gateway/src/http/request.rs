@@ -88,15 +88,20 @@ async fn read_body(
     body: &mut Incoming,
     room: &Arc<Semaphore>,
 ) -> Result<(Bytes, Option<OwnedSemaphorePermit>), Refusal> {
-    let (mut bytes, mut held) = (BytesMut::new(), None::<OwnedSemaphorePermit>);
+    // A body that comes in one piece, as most do, is not copied.
+    let (mut first, mut whole, mut held) =
+        (Bytes::new(), BytesMut::new(), None::<OwnedSemaphorePermit>);
     loop {
-        if body.size_hint().lower().saturating_add(bytes.len() as u64) > MAX_MESSAGE as u64 {
+        let len = first.len() + whole.len();
+        if body.size_hint().lower().saturating_add(len as u64) > MAX_MESSAGE as u64 {
             let why = "the body is over the limit of 16 MiB for one message";
             return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, why));
         }
-        let Some(frame) = body.frame().await else { return Ok((bytes.freeze(), held)) };
+        let Some(frame) = body.frame().await else {
+            return Ok((if whole.is_empty() { first } else { whole.freeze() }, held));
+        };
         let frame = frame.map_err(|error| Refusal::bad(format!("the body is broken: {error}")))?;
-        let Some(data) = frame.data_ref() else { continue };
+        let Ok(data) = frame.into_data() else { continue };
         let more = Arc::clone(room).try_acquire_many_owned(data.len() as u32).map_err(|_| {
             Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "too much is waiting to be sent")
         })?;
@@ -104,7 +109,12 @@ async fn read_body(
             Some(held) => held.merge(more),
             None => held = Some(more),
         }
-        bytes.extend_from_slice(data);
+        if len == 0 {
+            first = data;
+        } else {
+            whole.extend_from_slice(&std::mem::take(&mut first));
+            whole.extend_from_slice(&data);
+        }
     }
 }
 

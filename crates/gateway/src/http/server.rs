@@ -18,7 +18,7 @@ use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tessa_ops::{Page, Snapshot};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, watch};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -52,11 +52,10 @@ pub(super) struct State {
     turned_away: AtomicU64,
 }
 
-/// One connection, as its task and the listener share it.
-#[derive(Default)]
+/// The listener's end of one connection. Dropping it closes the connection after its present reply.
 struct Client {
-    is_admitted: AtomicBool,
-    evict: Notify,
+    is_admitted: Arc<AtomicBool>,
+    _open: oneshot::Sender<Infallible>,
 }
 
 /// Counts a request as under way.
@@ -90,8 +89,9 @@ pub(super) async fn serve(
     stop: impl Future<Output = ()>,
 ) {
     let state = &gateway.server;
-    let (mut tasks, closing) = (JoinSet::new(), watch::Sender::new(false));
-    let (mut strangers, mut accepted) = (BTreeMap::<u64, Arc<Client>>::new(), 0);
+    let (mut tasks, mut clients) = (JoinSet::new(), BTreeMap::<u64, Client>::new());
+    // Clients are numbered as they come. All before `first_stranger` have had a request admitted.
+    let (mut accepted, mut first_stranger) = (0, 0);
     let drained = async {
         stop.await;
         state.is_stopping.store(true, SeqCst);
@@ -107,7 +107,7 @@ pub(super) async fn serve(
             biased;
             () = &mut drained => break,
             Some(ended) = tasks.join_next() => {
-                ended.ok().and_then(|number| strangers.remove(&number));
+                ended.ok().and_then(|number| clients.remove(&number));
                 continue;
             }
             socket = listener.accept() => socket,
@@ -117,36 +117,38 @@ pub(super) async fn serve(
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        if tasks.len() >= max_clients {
+        if clients.len() >= max_clients {
             state.turned_away.fetch_add(1, Relaxed);
-            let mut oldest = std::iter::from_fn(|| strangers.pop_first());
-            match oldest.find(|(_, client)| !client.is_admitted.load(Relaxed)) {
-                Some((_, client)) => client.evict.notify_one(),
-                None => continue,
+            let oldest =
+                clients.range(first_stranger..).find(|(_, it)| !it.is_admitted.load(Relaxed));
+            first_stranger = oldest.map_or(accepted, |(&number, _)| number);
+            if clients.remove(&first_stranger).is_none() {
+                continue;
             }
         }
+        let (number, is_admitted, (_open, closing)) =
+            (accepted, Arc::default(), oneshot::channel());
+        let talk = converse(Arc::clone(gateway), socket, Arc::clone(&is_admitted), closing);
+        clients.insert(number, Client { is_admitted, _open });
         accepted += 1;
-        let client = Arc::clone(strangers.entry(accepted).or_default());
-        let talk = converse(Arc::clone(gateway), socket, client, closing.subscribe());
         tasks.spawn(async move {
             talk.await;
-            accepted
+            number
         });
     }
-    drop(listener);
-    closing.send_replace(true);
+    drop((listener, clients));
     let _ = timeout(LAST_REPLIES, tasks.join_all()).await;
 }
 
 async fn converse(
     gateway: Arc<Gateway>,
     socket: TcpStream,
-    client: Arc<Client>,
-    mut closing: watch::Receiver<bool>,
+    is_admitted: Arc<AtomicBool>,
+    closing: oneshot::Receiver<Infallible>,
 ) {
     // It fails only if the client has gone already.
     let _ = socket.set_nodelay(true);
-    let service = service_fn(|request| answer(&gateway, &client, request));
+    let service = service_fn(|request| answer(&gateway, &is_admitted, request));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
@@ -155,27 +157,30 @@ async fn converse(
         .title_case_headers(true)
         .serve_connection(TokioIo::new(socket), service);
     let unwelcome = async {
-        let _ = timeout(FIRST_REQUEST_TIMEOUT, client.evict.notified()).await;
-        if client.is_admitted.load(Relaxed) {
+        sleep(FIRST_REQUEST_TIMEOUT).await;
+        if is_admitted.load(Relaxed) {
             std::future::pending().await
         }
     };
     tokio::pin!(connection);
     tokio::select! {
+        biased;
         _ = &mut connection => return,
         () = unwelcome => return,
-        _ = closing.changed() => connection.as_mut().graceful_shutdown(),
+        _ = closing => connection.as_mut().graceful_shutdown(),
     }
-    let _ = connection.await;
+    if is_admitted.load(Relaxed) {
+        let _ = connection.await;
+    }
 }
 
 async fn answer(
     gateway: &Arc<Gateway>,
-    client: &Client,
+    is_admitted: &AtomicBool,
     request: Request<Incoming>,
 ) -> Result<Reply, Infallible> {
     let (head, mut body) = request.into_parts();
-    let mut reply = match route(gateway, client, &head, &mut body).await {
+    let mut reply = match route(gateway, is_admitted, &head, &mut body).await {
         Ok(reply) => reply,
         Err(refusal) => {
             // Closing on unread bytes would reset the connection, and lose the reply.
@@ -194,12 +199,12 @@ async fn answer(
 
 async fn route(
     gateway: &Arc<Gateway>,
-    client: &Client,
+    is_admitted: &AtomicBool,
     head: &Parts,
     body: &mut Incoming,
 ) -> Result<Reply, Refusal> {
     guard::admit(&head.headers, gateway.options.token.as_ref())?;
-    client.is_admitted.store(true, Relaxed);
+    is_admitted.store(true, Relaxed);
     match (&head.method, head.uri.path(), Page::at(head.uri.path())) {
         (&Method::POST, "/v1/messages", _) => post(gateway, head, body).await,
         (_, "/v1/messages", _) => {
@@ -225,14 +230,16 @@ async fn post(gateway: &Arc<Gateway>, head: &Parts, body: &mut Incoming) -> Resu
         return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is stopping"));
     }
     let order = Order::read(head, body, &gateway.room).await?;
-    // A task of its own runs to the end, and so to the audit record, even if the client leaves.
-    let sending = tokio::spawn(async move {
+    let sending = async move {
         let under_way = under_way;
         send(&under_way.0, order).await
-    });
-    let failed =
-        |error: tokio::task::JoinError| Verdict::new(Outcome::Unknown, Some(error.to_string()));
-    let verdict = sending.await.unwrap_or_else(failed);
+    };
+    // A task of its own runs on to the audit record, even if the connection fails.
+    let verdict = match gateway.options.audit {
+        None => sending.await,
+        Some(_) => (tokio::spawn(sending).await)
+            .unwrap_or_else(|error| Verdict::new(Outcome::Unknown, Some(error.to_string()))),
+    };
     let status = match verdict.outcome {
         Outcome::Acknowledged => StatusCode::OK,
         Outcome::NotSent => StatusCode::SERVICE_UNAVAILABLE,

@@ -93,11 +93,13 @@ fn main() -> Result<()> {
         }
         let (before, after) = (cpu_before.unwrap_or_default(), cpu_s()?);
         payments.join_all().await.into_iter().for_each(note);
+        // A backlog that is worked off after the load has ended counts against the rate.
+        let took_s = began.elapsed().as_secs_f64() - RAMP_S;
         delays.sort();
         let cores = [0, 1].map(|it| (after[it] - before[it]) / args.seconds);
         println!("under load: {}", summary(&delays));
         println!("cores: {:.2} sending, {:.2} receiving; {failed} failed", cores[0], cores[1]);
-        println!("{:.0} payments/s acknowledged", delays.len() as f64 / args.seconds);
+        println!("{:.0} payments/s acknowledged", delays.len() as f64 / took_s);
         ledger.check(number)?;
         ensure!(failed == 0, "not every payment was acknowledged");
         Ok(())
