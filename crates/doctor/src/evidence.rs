@@ -1,17 +1,29 @@
 //! What the member's processes say of themselves.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr, TcpStream, UdpSocket};
 use std::thread;
+use std::time::Duration;
 
 use serde::Deserialize;
 use tessa_clock::Clock;
 use tessa_config::Member;
+use tessa_ops::metric_sum;
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
-/// The status of each router and replica that answered, by name.
+/// How long a replica's machine has to accept a connection.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
-pub(crate) struct Evidence(pub BTreeMap<String, Status>);
+pub(crate) struct Evidence {
+    /// Each router and replica that answered, by name.
+    pub nodes: BTreeMap<String, Status>,
+    /// Those that took the question and gave no answer.
+    pub frozen: BTreeSet<String>,
+    /// Replicas whose pages cannot be read from here, but that take hosts' connections.
+    pub listening: BTreeSet<String>,
+}
 
 /// The keys of `/status` that matter here. Routers and replicas each fill in their own.
 #[derive(Default, Deserialize)]
@@ -23,12 +35,25 @@ pub(crate) struct Status {
     pub neighbours: Vec<Neighbour>,
     pub silent_routers: Option<Vec<String>>,
     pub untrusted_peers: Vec<IsdAs>,
-    pub certificate_trusted: Option<bool>,
+    certificate_trusted: Option<bool>,
     pub clock_ok: Option<bool>,
+    pub links_down: Vec<IfId>,
+    pub links_answering_probes: Vec<IfId>,
+    pub neighbours_links_down: BTreeMap<IsdAs, Vec<IfId>>,
+    pub revoked_keys: Vec<String>,
+    pub version: Option<String>,
+    pub commit: Option<String>,
+    banned: Vec<IsdAs>,
+    has_segments: Option<bool>,
     wall_ns: Option<u64>,
     /// How far its clock is ahead of ours, less what the round trip could explain.
     #[serde(skip)]
     pub lead_s: f64,
+    /// These two are from `/metrics`, and 0 if it lacks them.
+    #[serde(skip)]
+    pub certificate_left_s: f64,
+    #[serde(skip)]
+    pub receive_buffer_bytes: f64,
 }
 
 /// A router's view of one of its interfaces.
@@ -43,12 +68,14 @@ pub(crate) struct InterfaceStatus {
     pub bfd_from_id: Option<IfId>,
 }
 
-/// A replica's view of another.
+/// A replica's view of another, or a router's.
 #[derive(Deserialize)]
 pub(crate) struct Sibling {
     pub name: String,
     /// Routers list their siblings too, without this key.
     pub connected: Option<bool>,
+    /// That of a router's BFD session with the sibling.
+    pub state: Option<String>,
 }
 
 /// A replica's view of a neighbour, with what that neighbour says of the link.
@@ -65,30 +92,77 @@ pub(crate) struct Neighbour {
 impl Evidence {
     /// Asks all processes at once, so that a frozen one costs one timeout.
     pub fn gather(member: &Member, clock: &Clock) -> Evidence {
-        let routers = member.topology.routers.iter().map(|router| &router.name);
-        let names = routers.chain(member.topology.replicas.iter().map(|replica| &replica.name));
+        let routers = member.topology.routers.iter().map(|it| (&it.name, it.internal_addr, false));
+        let replicas = member.topology.replicas.iter().map(|it| (&it.name, it.addr, true));
+        let examine = |(name, addr, is_replica): (&String, SocketAddr, bool)| {
+            let status = pages_of(member, name, addr.ip()).map(|pages| ask(pages, clock));
+            let is_listening = is_replica
+                && !matches!(status, Some(Ok(_)))
+                && TcpStream::connect_timeout(&addr, CONNECT_TIMEOUT).is_ok();
+            (name.clone(), status, is_listening)
+        };
+        let mut evidence = Evidence::default();
         thread::scope(|scope| {
-            let ask = |name| {
-                scope.spawn(move || {
-                    Some((String::clone(name), ask(member.metrics_addr(name)?, clock)?))
-                })
-            };
-            let asking: Vec<_> = names.map(ask).collect();
-            Evidence(asking.into_iter().filter_map(|thread| thread.join().ok()?).collect())
-        })
+            let asking: Vec<_> =
+                routers.chain(replicas).map(|it| scope.spawn(move || examine(it))).collect();
+            for (name, status, is_listening) in asking.into_iter().flat_map(|it| it.join()) {
+                match status {
+                    Some(Ok(status)) => evidence.nodes.extend([(name, status)]),
+                    Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {
+                        evidence.frozen.extend([name])
+                    }
+                    _ => evidence.listening.extend(is_listening.then_some(name)),
+                }
+            }
+        });
+        evidence
+    }
+
+    /// The replicas that answered.
+    pub fn replicas(&self) -> impl Iterator<Item = &Status> {
+        self.nodes.values().filter(|status| status.certificate_trusted.is_some())
     }
 
     /// What the replicas know of the neighbour at `id`.
     pub fn neighbour(&self, id: IfId) -> impl Iterator<Item = &Neighbour> {
-        self.0.values().flat_map(|status| &status.neighbours).filter(move |view| view.id == id)
+        self.replicas().flat_map(|status| &status.neighbours).filter(move |view| view.id == id)
+    }
+
+    pub fn is_banned(&self, member: IsdAs) -> bool {
+        self.replicas().any(|status| status.banned.contains(&member))
+    }
+
+    /// Whether the member's own link state lists the interface as down.
+    pub fn is_declared_down(&self, id: IfId) -> bool {
+        self.replicas().any(|status| status.links_down.contains(&id))
+    }
+
+    pub fn has_no_segments(&self) -> bool {
+        self.replicas().filter_map(|status| status.has_segments).max() == Some(false)
     }
 }
 
-fn ask(addr: SocketAddr, clock: &Clock) -> Option<Status> {
+/// Where this machine can read the pages of the node at `ip`. Another machine's loopback address
+/// would lead to a process of this one.
+pub(crate) fn pages_of(member: &Member, name: &str, ip: IpAddr) -> Option<SocketAddr> {
+    let pages = member.metrics_addr(name)?;
+    if UdpSocket::bind((ip, 0)).is_ok() {
+        Some(pages)
+    } else if pages.ip().is_unspecified() {
+        Some(SocketAddr::new(ip, pages.port()))
+    } else {
+        (!pages.ip().is_loopback()).then_some(pages)
+    }
+}
+
+fn ask(addr: SocketAddr, clock: &Clock) -> io::Result<Status> {
     let before = clock.now().wall.0;
-    let mut status: Status = serde_json::from_str(&tessa_ops::get(addr, "/status").ok()?).ok()?;
+    let mut status: Status = serde_json::from_str(&tessa_ops::get(addr, "/status")?)?;
     let after = clock.now().wall.0.max(before);
     status.lead_s =
         status.wall_ns.map_or(0.0, |at| (at as f64 - at.clamp(before, after) as f64) / 1e9);
-    Some(status)
+    let metrics = tessa_ops::get(addr, "/metrics")?;
+    status.certificate_left_s = metric_sum(&metrics, "tessa_certificate_seconds_left");
+    status.receive_buffer_bytes = metric_sum(&metrics, "tessa_receive_buffer_bytes");
+    Ok(status)
 }

@@ -1,11 +1,14 @@
 //! Names what is wrong with a member, from its folder and from what its processes report.
 //!
-//! It only reads: the member's folder, and `/status` of each router and replica.
+//! It only reads: a folder of the member, the pages of each router and replica, and this machine's limits.
 
+mod alarms;
+mod buffers;
 mod evidence;
 mod folder;
 mod links;
 mod nodes;
+mod standing;
 
 use std::fmt;
 use std::path::Path;
@@ -32,10 +35,16 @@ pub struct Finding {
 pub enum Cause {
     /// A file in the member's folder is missing, wrong or open to others.
     BadFolder,
+    /// The member is banned.
+    Banned,
+    /// This host's grant has ended, is for another address, or is revoked.
+    BadGrant,
     /// The member's certificate has expired or is not trusted.
     BadCertificate,
     /// The member's certificate is near its end and has not been renewed.
     ExpiringCertificate,
+    /// The member's certificates last too short a time to sign segments with.
+    ShortCertificate,
     /// A clock is further off than members allow.
     ClockSkew,
     /// A replica does not answer.
@@ -50,8 +59,16 @@ pub enum Cause {
     LinkTypeMismatch,
     /// A link carries nothing.
     DeadLink,
+    /// The member at the far end of a link is banned.
+    BannedNeighbour,
     /// A link is up, but the neighbour's replicas cannot be reached over it.
     SilentNeighbour,
+    /// The member has no segment, so no path leads to it or from it.
+    NoSegments,
+    /// A line drops packets that it should carry.
+    NarrowLine,
+    /// A kernel gives sockets less room than they ask for.
+    SmallBuffers,
     /// A process raises an alarm that no other finding explains.
     Alarm,
     /// No fault, but worth knowing.
@@ -63,16 +80,26 @@ pub fn examine(netdir: &Path) -> Result<Vec<Finding>, tessa_config::Error> {
     let member = Member::load(netdir)?;
     let clock = Clock::system();
     let evidence = Evidence::gather(&member, &clock);
-    let mut findings = folder::check(&member, &evidence, clock.now().wall);
+    let (mut findings, credentials) = folder::check(&member, &evidence);
+    findings.extend(standing::check(&member, credentials.as_ref(), &evidence, clock.now().wall));
     findings.extend(nodes::check(&member, &evidence));
-    findings.extend(links::check(&member, &evidence));
-    findings.extend(nodes::other_alarms(&evidence, &findings));
+    findings.extend(links::check(&member, &evidence, &findings));
+    findings.extend(alarms::check(&member, &evidence, &findings));
+    findings.extend(buffers::check(&evidence));
     findings.sort();
     findings.dedup();
     Ok(findings)
 }
 
+/// Whether any of `findings` has one of `causes`.
+fn found(findings: &[Finding], causes: &[Cause]) -> bool {
+    findings.iter().any(|finding| causes.contains(&finding.cause))
+}
+
 impl Cause {
+    /// Those for which other members turn this one away.
+    const DISTRUSTED: [Cause; 2] = [Cause::Banned, Cause::BadCertificate];
+
     fn finding(self, detail: impl Into<String>, fix: impl Into<String>) -> Finding {
         Finding { cause: self, detail: detail.into(), fix: fix.into() }
     }
@@ -82,8 +109,12 @@ impl fmt::Display for Cause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Cause::BadFolder => "bad file",
+            Cause::Banned => "banned",
+            Cause::BannedNeighbour => "banned neighbour",
+            Cause::BadGrant => "bad grant",
             Cause::BadCertificate => "bad certificate",
             Cause::ExpiringCertificate => "expiring certificate",
+            Cause::ShortCertificate => "short certificate",
             Cause::ClockSkew => "clock skew",
             Cause::MissingReplica => "missing replica",
             Cause::MissingRouter => "missing router",
@@ -92,6 +123,9 @@ impl fmt::Display for Cause {
             Cause::LinkTypeMismatch => "link-type mismatch",
             Cause::DeadLink => "dead link",
             Cause::SilentNeighbour => "silent neighbour",
+            Cause::NoSegments => "no segments",
+            Cause::NarrowLine => "narrow line",
+            Cause::SmallBuffers => "small buffers",
             Cause::Alarm => "alarm",
             Cause::Note => "note",
         })

@@ -5,36 +5,54 @@ use tessa_config::{Interface, Member};
 use tessa_wire::LinkTo;
 
 use crate::evidence::InterfaceStatus;
-use crate::{Cause, Evidence, Finding, nodes};
+use crate::{Cause, Evidence, Finding, found, nodes};
 
 const AGREE: &str = "correct topology.json at the end that is wrong, and reload there";
 
-pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
+/// `earlier` are the findings about the member itself, which may explain its neighbours' silence.
+pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -> Vec<Finding> {
     let mut findings = Vec::new();
     for router in &member.topology.routers {
-        let status = evidence.0.get(&router.name);
+        let status = evidence.nodes.get(&router.name);
+        let is_missing = |it: &Finding| {
+            it.cause == Cause::MissingRouter
+                && it.detail.starts_with(&format!("{} at ", router.name))
+        };
         for link in &router.interfaces {
-            let name = format!("interface {} to {}", link.id, link.isd_as);
+            let name = name_of(link);
             let view =
                 status.and_then(|status| status.interfaces.iter().find(|view| view.id == link.id));
-            findings.extend(match view {
+            let fault = match view {
                 Some(view) if view.state != "up" => Some(why_down(&name, link, view)),
-                Some(view) => disagreement(&name, link, Some(view), evidence),
                 None if status.is_some() => Some(Cause::DeadLink.finding(
                     format!("{name} is in topology.json, but {} does not run it", router.name),
                     "reload the router with SIGHUP, and see its log",
                 )),
-                None => disagreement(&name, link, None, evidence),
-            });
+                _ => disagreement(&name, link, view, evidence),
+            };
             if member.settings.drained.contains(&link.id) {
+                // Links are drained in order to be worked on.
+                findings.extend(fault.map(|fault| Finding { cause: Cause::Note, ..fault }));
                 findings.push(Cause::Note.finding(
                     format!("{name} is drained"),
                     "take it out of `drained` in tessa.json to use it again",
                 ));
+            } else if fault.is_some()
+                || found(earlier, &Cause::DISTRUSTED)
+                || earlier.iter().any(is_missing)
+            {
+                findings.extend(fault);
+            } else {
+                findings.extend(unused(&name, link, view, evidence));
             }
         }
     }
     findings
+}
+
+/// As routers name it in their alarms.
+pub(crate) fn name_of(link: &Interface) -> String {
+    format!("interface {} to {}", link.id, link.isd_as)
 }
 
 /// The router knows most about its own socket, and its words start with the kind of cause.
@@ -45,6 +63,9 @@ fn why_down(name: &str, link: &Interface, view: &InterfaceStatus) -> Finding {
         Cause::WrongNeighbour.finding(detail, AGREE)
     } else if cause.starts_with("wrong port") {
         Cause::WrongPort.finding(detail, format!("start the neighbour's router, or {AGREE}"))
+    } else if cause.starts_with("cannot use its local address") {
+        Cause::DeadLink
+            .finding(detail, "give the router's machine that address, or correct topology.json")
     } else {
         let fix = format!("check the line both ways, and run `tessa doctor` at {}", link.isd_as);
         Cause::DeadLink.finding(detail, fix)
@@ -83,33 +104,53 @@ fn disagreement(
         return Some(Cause::LinkTypeMismatch.finding(detail, AGREE));
     }
     // With our own clock off, every neighbour would seem to be.
-    let own_clock_ok = evidence.0.values().all(|status| status.clock_ok != Some(false));
+    let own_clock_ok = evidence.nodes.values().all(|status| status.clock_ok != Some(false));
     let lead_s = claims().find_map(|claim| claim.clock_offset_ms).unwrap_or(0.0) / 1e3;
-    if own_clock_ok && lead_s.abs() > MAX_SKEW.as_secs_f64() {
+    (own_clock_ok && lead_s.abs() > MAX_SKEW.as_secs_f64()).then(|| {
         let detail = format!("the clock of {neighbour} is {} ours", nodes::offset(lead_s));
-        return Some(Cause::ClockSkew.finding(detail, "tell its operator"));
+        Cause::ClockSkew.finding(detail, "tell its operator")
+    })
+}
+
+/// Why a link that is in order at this end carries no beacons.
+fn unused(
+    name: &str,
+    link: &Interface,
+    view: Option<&InterfaceStatus>,
+    evidence: &Evidence,
+) -> Option<Finding> {
+    let (neighbour, claims) = (link.isd_as, || evidence.neighbour(link.id));
+    let ask_there = format!("have its operator run `tessa doctor` at {neighbour}");
+    if evidence.is_banned(neighbour) {
+        let fix = "nothing here helps; drain the link until its domain lifts the ban";
+        return Some(
+            Cause::BannedNeighbour.finding(format!("{name} leads to a banned member"), fix),
+        );
     }
-    if evidence.0.values().any(|status| status.untrusted_peers.contains(&neighbour)) {
+    if evidence.replicas().any(|status| status.untrusted_peers.contains(&neighbour)) {
         let detail = format!("the neighbour {neighbour} shows no certificate that we trust");
-        return Some(Cause::BadCertificate.finding(detail, "have its operator run `tessa doctor`"));
+        return Some(Cause::BadCertificate.finding(detail, ask_there));
+    }
+    let Some(view) = view else {
+        let detail = format!("{name} is down: the replicas have declared it so");
+        let fix = "run `tessa doctor` on its router's machine, or see that router's log";
+        return evidence.is_declared_down(link.id).then(|| Cause::DeadLink.finding(detail, fix));
+    };
+    let theirs = evidence.replicas().filter_map(|it| it.neighbours_links_down.get(&neighbour));
+    if theirs.flatten().any(|&id| id == view.bfd_from_id.unwrap_or(link.remote_id)) {
+        let detail =
+            format!("{name} is up, but {neighbour} declares it down, as when it is drained there");
+        return Some(
+            Cause::Note.finding(detail, "nothing, unless its operator has not planned that"),
+        );
     }
     // Only one replica dials, and only over links that carry beacons.
-    let all_asked = claims().count() > claims().filter(|claim| claim.connected).count()
-        && evidence
-            .0
-            .values()
-            .flat_map(|status| &status.siblings)
-            .all(|s| s.connected != Some(true) || evidence.0.contains_key(&s.name));
-    (view.is_some()
-        && link.link_to != LinkTo::Peer
-        && all_asked
-        && !claims().any(|claim| claim.connected))
-    .then(|| {
-        Cause::SilentNeighbour.finding(
-            format!("{name} is up, but no replica of {neighbour} answers over it"),
-            format!("run `tessa doctor` at {neighbour}"),
-        )
-    })
+    let mut siblings = evidence.replicas().flat_map(|status| &status.siblings);
+    let all_asked = claims().next().is_some()
+        && siblings.all(|it| it.connected != Some(true) || evidence.nodes.contains_key(&it.name));
+    let is_silent = link.link_to != LinkTo::Peer && all_asked && !claims().any(|it| it.connected);
+    let detail = format!("{name} is up, but no replica of {neighbour} answers over it");
+    is_silent.then(|| Cause::SilentNeighbour.finding(detail, ask_there))
 }
 
 fn word(link_to: LinkTo) -> String {

@@ -1,41 +1,41 @@
-//! Missing processes, their clocks, and their alarms.
+//! Missing processes, their clocks and their builds.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use tessa_clock::MAX_SKEW;
-use tessa_config::Member;
+use tessa_config::{Member, Router};
 
+use crate::evidence::pages_of;
 use crate::{Cause, Evidence, Finding};
 
 pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
-    let mut findings = Vec::new();
+    let mut findings = Vec::from_iter(mixed_builds(evidence));
     for replica in &member.topology.replicas {
-        let views = evidence.0.values().flat_map(|status| &status.siblings);
-        let seen =
-            views.filter(|view| view.name == replica.name).filter_map(|view| view.connected).max();
-        let place = format!("{} at {}", replica.name, replica.addr);
-        findings.extend(presence(
-            member,
-            evidence,
-            &replica.name,
-            &place,
-            seen,
-            Cause::MissingReplica,
-        ));
+        let views = evidence.replicas().flat_map(|status| &status.siblings);
+        let seen = views.filter(|it| it.name == replica.name).filter_map(|it| it.connected).max();
+        let is_listening = evidence.listening.contains(&replica.name);
+        let seen = seen.or((!evidence.nodes.contains_key(&replica.name)).then_some(is_listening));
+        let node = (&*replica.name, replica.addr);
+        findings.extend(presence(member, evidence, node, seen, Cause::MissingReplica));
     }
     for router in &member.topology.routers {
-        let views = evidence.0.values().filter_map(|status| status.silent_routers.as_ref());
+        let views = evidence.replicas().filter_map(|status| status.silent_routers.as_ref());
         // Not every replica asks the routers.
         let seen = views.map(|silent| !silent.contains(&router.name)).min();
-        let place = format!("{} at {}", router.name, router.internal_addr);
-        findings.extend(presence(
-            member,
-            evidence,
-            &router.name,
-            &place,
-            seen,
-            Cause::MissingRouter,
-        ));
+        let node = (&*router.name, router.internal_addr);
+        findings.extend(match seen {
+            Some(false) if is_stock(router, evidence) => Some(Cause::Note.finding(
+                format!(
+                    "{} forwards but answers no question, as a stock SCION router does",
+                    node.0
+                ),
+                "if it is a Tessa router, give it the replicas' keys/internal.key",
+            )),
+            _ => presence(member, evidence, node, seen, Cause::MissingRouter),
+        });
     }
-    for (name, status) in &evidence.0 {
+    for (name, status) in &evidence.nodes {
         let detail = if status.lead_s.abs() > MAX_SKEW.as_secs_f64() {
             format!("the clock of {name} is {} this machine's", offset(status.lead_s))
         } else if status.clock_ok == Some(false) {
@@ -56,58 +56,62 @@ pub(crate) fn offset(lead_s: f64) -> String {
     format!("{:.1} s {}", lead_s.abs(), if lead_s > 0.0 { "ahead of" } else { "behind" })
 }
 
-/// `seen` is whether any replica hears from the node, if one could be asked.
+/// Whether a router that tells nobody its state is at work: its siblings have BFD with it, or the
+/// replicas reach a neighbour through it.
+fn is_stock(router: &Router, evidence: &Evidence) -> bool {
+    let views = evidence.nodes.values().flat_map(|status| &status.siblings);
+    let has_bfd = views
+        .filter(|view| view.name == router.name)
+        .map(|view| view.state.as_deref() == Some("up"))
+        .max();
+    let carries = |id| evidence.replicas().any(|it| it.links_answering_probes.contains(&id));
+    !evidence.nodes.contains_key(&router.name)
+        && !evidence.frozen.contains(&router.name)
+        && has_bfd.unwrap_or_else(|| router.interfaces.iter().any(|link| carries(link.id)))
+}
+
+/// `seen` is whether the node shows other signs of life than its pages, if that can be told.
 fn presence(
     member: &Member,
     evidence: &Evidence,
-    name: &str,
-    place: &str,
+    (name, addr): (&str, SocketAddr),
     seen: Option<bool>,
     missing: Cause,
 ) -> Option<Finding> {
-    let answered = evidence.0.contains_key(name);
-    Some(match (answered, seen, member.metrics_addr(name)) {
+    let unexamined =
+        |why: &str, fix: &str| Cause::Note.finding(format!("{name} was not examined: {why}"), fix);
+    let (answered, pages) = (evidence.nodes.contains_key(name), pages_of(member, name, addr.ip()));
+    Some(match (answered, seen, pages) {
         (true, Some(false), _) => missing.finding(
-            format!("{place} runs, but the replicas do not hear from it"),
+            format!("{name} at {addr} runs, but the replicas do not hear from it"),
             "check the network between them, and that all have the same keys/internal.key",
         ),
         (true, ..) => return None,
         (false, Some(false), _) | (false, None, Some(_)) => {
-            missing.finding(format!("{place} does not answer"), "start it, or see why it is frozen")
+            let is_frozen = evidence.frozen.contains(name);
+            let fix =
+                if is_frozen { "see why it is frozen" } else { "start it, or see to its machine" };
+            missing.finding(format!("{name} at {addr} does not answer"), fix)
         }
-        (false, _, None) => Cause::Note.finding(
-            format!("{name} was not examined: it has no metrics address"),
-            format!("set nodes.{name}.metrics in tessa.json"),
+        _ if member.metrics_addr(name).is_none() => unexamined(
+            "it has no metrics address",
+            &format!("set nodes.{name}.metrics in tessa.json"),
         ),
-        (false, Some(true), Some(addr)) => Cause::Note.finding(
-            format!("{name} was not examined: the replicas hear from it, but {addr} does not answer here"),
+        _ => unexamined(
+            "its pages cannot be read from here",
             "run `tessa doctor` on its machine too",
         ),
     })
 }
 
-/// The alarms about things that no finding covers yet.
-pub(crate) fn other_alarms(evidence: &Evidence, findings: &[Finding]) -> Vec<Finding> {
-    let found = |causes: &[Cause]| findings.iter().any(|finding| causes.contains(&finding.cause));
-    let links = [
-        Cause::DeadLink,
-        Cause::WrongPort,
-        Cause::WrongNeighbour,
-        Cause::LinkTypeMismatch,
-        Cause::MissingRouter,
-    ];
-    let explained = [
-        ("certificate", found(&[Cause::BadCertificate, Cause::ExpiringCertificate])),
-        ("clock", found(&[Cause::ClockSkew])),
-        ("does not answer", found(&[Cause::MissingReplica, Cause::MissingRouter])),
-        (" is down", found(&links)),
-    ];
-    let alarms = evidence
-        .0
-        .iter()
-        .flat_map(|(name, status)| status.alarms.iter().map(move |alarm| (name, alarm)));
-    alarms
-        .filter(|(_, alarm)| !explained.iter().any(|(word, found)| *found && alarm.contains(word)))
-        .map(|(name, alarm)| Cause::Alarm.finding(format!("{name}: {alarm}"), "see its log"))
-        .collect()
+fn mixed_builds(evidence: &Evidence) -> Option<Finding> {
+    let mut builds = BTreeMap::<_, Vec<&str>>::new();
+    for (name, status) in &evidence.nodes {
+        let [version, commit] =
+            [&status.version, &status.commit].map(|it| it.as_deref().unwrap_or("unknown"));
+        builds.entry(format!("{version} ({commit})")).or_default().push(name);
+    }
+    let each = builds.iter().map(|(build, names)| format!("{build} on {}", names.join(", ")));
+    let detail = format!("the builds differ: {}", each.collect::<Vec<_>>().join("; "));
+    (builds.len() > 1).then(|| Cause::Note.finding(detail, "finish the upgrade"))
 }

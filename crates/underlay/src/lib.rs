@@ -30,5 +30,5 @@ pub use outbox::{Outbox, Route};
 pub use pacer::Pacer;
 pub use prefetch::{prefetch, prefetch_at};
 pub use seam::{Arrival, Held, Release, Seam};
-pub use socket::Socket;
+pub use socket::{BUFFER_BYTES, Socket};
 pub use underlay::{Batch, Losses, Traffic, Underlay};

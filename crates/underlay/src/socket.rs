@@ -12,7 +12,7 @@ use socket2::{Domain, SockRef, Type};
 use crate::{overhead, sys};
 
 /// The kernel buffer that we ask for each way. It gives at most `net.core.rmem_max`.
-const BUFFER_BYTES: usize = 4 << 20;
+pub const BUFFER_BYTES: usize = 4 << 20;
 
 /// A non-blocking UDP socket with large buffers.
 #[derive(Debug)]

@@ -316,6 +316,10 @@ impl OwnLinks {
             .filter(|(_, router)| router.is_silent())
             .map(|(config, _)| config.name.as_str());
         snapshot.status("silent_routers", silent.collect::<Vec<_>>());
+        let is_recent =
+            |link: &Link| link.probed_at.is_some_and(|at| cx.now.mono < at + UP_COUNTS_FOR);
+        let answering = self.links.iter().filter(|(_, link)| is_recent(link)).map(|(&id, _)| id);
+        snapshot.status("links_answering_probes", answering.collect::<Vec<_>>());
     }
 }
 

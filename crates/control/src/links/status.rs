@@ -3,7 +3,7 @@
 use serde_json::json;
 use tessa_ops::Snapshot;
 use tessa_rpc::Peer;
-use tessa_store::State;
+use tessa_store::{Shelf, State};
 
 use super::clock::{ClockGuard, Witness};
 use crate::replica::Cx;
@@ -28,6 +28,10 @@ pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     snapshot.gauge("tessa_store_partial", &[], f64::from(state == State::Partial));
     snapshot.gauge("tessa_store_catch_up_seconds", &[], counters.catch_up.as_secs_f64());
     snapshot.gauge("tessa_segments_stored", &[], counters.segments as f64);
+    // A segment of one hop only lists a core's peers.
+    let mut own =
+        [Shelf::Up, Shelf::Core, Shelf::Down].into_iter().flat_map(|it| cx.store.segments(it));
+    snapshot.status("has_segments", own.any(|segment| segment.hops().len() > 1));
     snapshot.gauge("tessa_store_records", &[], counters.records as f64);
     snapshot.gauge("tessa_store_bytes", &[], counters.bytes as f64);
     snapshot.counter("tessa_store_commits_total", &[("outcome", "synced")], counters.commits);
@@ -72,4 +76,8 @@ pub(super) fn peers(cx: &Cx, clock: &ClockGuard, snapshot: &mut Snapshot) {
         })
     });
     snapshot.status("neighbours", neighbours.collect::<Vec<_>>());
+    let states = cx.member.topology.interfaces().filter_map(|link| {
+        Some((link.isd_as.to_string(), json!(cx.store.link_states().get(link.isd_as)?.down())))
+    });
+    snapshot.status("neighbours_links_down", states.collect::<serde_json::Map<_, _>>());
 }

@@ -22,7 +22,9 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
     let node = format!("{me}/{}", replica.map_or("", |replica| &replica.name));
     let untrusted = cx.trust.verify_chain(chain, now).err();
     snapshot.status("certificate_trusted", untrusted.is_none());
-    if let Some(error) = untrusted {
+    if cx.trust.is_banned(me) {
+        snapshot.alarm(format!("{me} is banned, until a CA of its domain lifts the ban"));
+    } else if let Some(error) = untrusted {
         snapshot.alarm(format!(
             "{node} has no trusted certificate: {error}. If none arrives once its links are up, \
              it must enrol again with `tessa pki request`"

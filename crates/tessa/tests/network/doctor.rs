@@ -1,25 +1,58 @@
 //! `tessa doctor` names each cause on a running network.
 
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, eventually};
+use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, tessa};
 
-/// Waits until the doctor at `network` names `cause` with `words` in the detail.
+/// Waits until the doctor's findings for `folder` are `wanted`. Each is given as one line of its
+/// cause, detail and fix.
+#[track_caller]
+fn finds(folder: &Path, wanted: impl Fn(&[String]) -> bool) {
+    // How the machine that runs the tests is set up is not their business.
+    let has_small_buffers = fs::read_to_string("/proc/sys/net/core/rmem_max")
+        .is_ok_and(|limit| limit.trim().parse::<usize>().unwrap() < tessa_underlay::BUFFER_BYTES);
+    let deadline = Instant::now() + Duration::from_secs(15);
+    loop {
+        let output = tessa(&["doctor", "--json", "--net"]).arg(folder).output().unwrap();
+        let json: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let line =
+            |it: &Value| ["cause", "detail", "fix"].map(|key| it[key].as_str().unwrap()).join(": ");
+        let mut lines: Vec<_> = json["findings"].as_array().unwrap().iter().map(line).collect();
+        assert_eq!(output.status.code(), Some(i32::from(!are_notes(&lines))), "{lines:#?}");
+        lines.retain(|it| {
+            !(has_small_buffers && it.starts_with("small_buffers") && !it.contains(" is 1000,"))
+        });
+        if wanted(&lines) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "{lines:#?}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+fn are_notes(lines: &[String]) -> bool {
+    lines.iter().all(|line| line.starts_with("note: "))
+}
+
+fn has(lines: &[String], cause: &str, words: &str) -> bool {
+    lines.iter().any(|line| line.starts_with(&format!("{cause}: ")) && line.contains(words))
+}
+
+/// Waits until the doctor at `network` names `cause` with `words`.
 #[track_caller]
 fn diagnoses(lab: &Lab, network: &str, cause: &str, words: &str) {
-    let mut seen = Value::Null;
-    let found = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-        eventually(15, cause, || {
-            let output = lab.at(network, &["doctor", "--json"]).output().unwrap();
-            seen = serde_json::from_slice(&output.stdout).unwrap();
-            let named =
-                |f: &Value| f["cause"] == cause && f["detail"].as_str().unwrap().contains(words);
-            seen["findings"].as_array().unwrap().iter().any(named)
-                && output.status.code() == Some(1)
-        })
-    }));
-    assert!(found.is_ok(), "{seen:#}");
+    finds(&lab.net(network), |lines| has(lines, cause, words));
+}
+
+/// The same, and until it names no other cause.
+#[track_caller]
+fn only_diagnoses(folder: &Path, cause: &str, words: &str) {
+    finds(folder, |lines| has(lines, cause, words) && lines.iter().all(|it| it.starts_with(cause)));
 }
 
 /// Changes interface 1 of router-A in a member's `topology.json`, and restarts the member.
@@ -33,7 +66,7 @@ fn misconfigure(lab: &Lab, network: &str, change: impl FnOnce(&mut Value)) {
 #[test]
 fn each_fault_is_named() {
     let lab = Lab::up(SMALL);
-    assert_eq!(lab.at(ALICE, &["doctor"]).succeeds(), "No fault found.\n");
+    finds(&lab.net(ALICE), <[String]>::is_empty);
 
     lab.fault("{do: cut, link: '1-ff00:0:120#1'}");
     lab.signal("2-ff00:0:220/control-3", Signal::SIGKILL);
@@ -69,4 +102,101 @@ fn a_certificate_near_or_past_its_end_is_named() {
     diagnoses(&lab, "1-2", "expiring_certificate", "1-2/control-1 expires at");
     lab.fault("{do: skew_clock, nodes: [1-2/control-1], offset_s: 300000}");
     diagnoses(&lab, "1-2", "bad_certificate", "1-2");
+}
+
+#[test]
+fn a_drained_link_is_no_fault_at_either_end() {
+    let lab = Lab::up(SMALL);
+    // One is drained by the parent, and one by the child.
+    for (network, id) in [("1-ff00:0:110", 3), (BOB, 1)] {
+        lab.edit(network, "tessa.json", |settings| settings["drained"] = json!([id]));
+        lab.reload(network);
+        // Its connection over the link ends too, as it does in time.
+        lab.fault(&format!("{{do: kill, nodes: ['{network}/control-*'], for_s: 0.01}}"));
+    }
+    std::thread::sleep(Duration::from_secs(5));
+    for network in ["1-ff00:0:110", ALICE, "2-ff00:0:210", BOB] {
+        finds(&lab.net(network), are_notes);
+    }
+    lab.fault("{do: cut, link: '1-ff00:0:110#3'}");
+    only_diagnoses(&lab.net("1-ff00:0:110"), "note", "interface 3 to 1-ff00:0:111 is down");
+}
+
+#[test]
+fn a_router_that_forwards_and_answers_no_question_is_not_missing() {
+    for (topology, network, router) in [(SMALL, ALICE, "router-A"), (PAIR, "1-2", "router-1")] {
+        let lab = Lab::up(topology);
+        let (ours, folder) = (lab.net(network), lab.scratch("stock"));
+        lab.signal(&format!("{network}/{router}"), Signal::SIGKILL);
+        diagnoses(&lab, network, "missing_router", router);
+        // Like a stock one, it has no pages and no internal key.
+        fs::create_dir_all(folder.join("keys")).unwrap();
+        for file in ["topology.json", "keys/master0.key"] {
+            fs::copy(ours.join(file), folder.join(file)).unwrap();
+        }
+        let stock = tessa(&["router", router, "--net"]).arg(&folder).background();
+        only_diagnoses(&ours, "note", "stock SCION router");
+        drop(stock);
+        diagnoses(&lab, network, "missing_router", router);
+    }
+}
+
+#[test]
+fn each_folder_is_asked_only_for_what_runs_from_it() {
+    let lab = Lab::up(PAIR);
+    for role in ["router", "replica"] {
+        lab.at("1-2", &["pki", "export", role]).arg("--out").arg(lab.scratch(role)).succeeds();
+        finds(&lab.scratch(role), <[String]>::is_empty);
+        fs::remove_file(lab.scratch(role).join("keys/master0.key")).unwrap();
+        only_diagnoses(&lab.scratch(role), "bad_folder", "master0.key");
+    }
+    let (host, key) = (lab.scratch("teller"), lab.scratch("teller.pub"));
+    let ip = tessa_config::Member::load(lab.net("1-2")).unwrap().settings.host_ip.unwrap();
+    tessa(&["pki", "host", "key", "--out", key.to_str().unwrap(), "--net"]).arg(&host).succeeds();
+    let grant = |lifetime| {
+        let args = ["pki", "host", "grant", "--ip", &ip.to_string(), "--lifetime", lifetime];
+        lab.at("1-2", &args).arg(&key).arg("--out").arg(&host).succeeds();
+    };
+    grant("1s");
+    only_diagnoses(&host, "bad_grant", "ended");
+    grant("30d");
+    finds(&host, <[String]>::is_empty);
+}
+
+#[test]
+fn a_ban_is_named_on_both_sides_and_nothing_else_is_blamed() {
+    let lab = Lab::up(SMALL);
+    lab.at("1-ff00:0:110", &["pki", "ban", ALICE]).succeeds();
+    only_diagnoses(&lab.net(ALICE), "banned", "--lift");
+    only_diagnoses(&lab.net("1-ff00:0:120"), "banned_neighbour", ALICE);
+}
+
+#[test]
+fn a_certificate_too_short_for_segments_is_named() {
+    let lab = Lab::up(PAIR);
+    let file = "crypto/ca/register.json";
+    lab.edit("1-1", file, |register| register["members"]["1-2"]["lifetime_s"] = 60.into());
+    lab.reload("1-1");
+    // This ends its long certificate.
+    lab.fault("{do: rollover, isd: 1, grace_s: 0}");
+    diagnoses(&lab, "1-2", "short_certificate", "--lifetime");
+}
+
+#[test]
+fn a_narrow_line_and_small_buffers_are_named() {
+    let lab = Lab::up(PAIR);
+    lab.fault("{do: degrade, link: '1-1#1', datagram_mtu: 1400}");
+    lab.send("1-2", &lab.receiver("1-1"), &[7; 100_000]);
+    diagnoses(&lab, "1-2", "narrow_line", "mend the line");
+
+    // The limit is the whole machine's, so this stands in for a router on another.
+    let pages = tessa_ops::serve("127.0.0.1:0".parse().unwrap(), || {
+        let mut snapshot = tessa_ops::Snapshot::default();
+        snapshot.gauge("tessa_receive_buffer_bytes", &[], 2000.0);
+        snapshot
+    });
+    let pages = json!(pages.unwrap());
+    lab.edit("1-2", "tessa.json", |settings| settings["nodes"]["router-1"]["metrics"] = pages);
+    diagnoses(&lab, "1-2", "small_buffers", "router-1, net.core.rmem_max is 1000,");
+    diagnoses(&lab, "1-2", "note", "the builds differ");
 }
