@@ -26,10 +26,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
     fastrand::fill(&mut noise);
     let noise = Bytes::from(noise);
     let expected = noise.clone();
-    tokio::spawn(async move {
-        while let Ok(message) = receiver.recv().await {
-            assert!(expected.starts_with(&message.body), "a message was damaged");
-        }
+    // The receiving application has a thread of its own, as it would in a process of its own.
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    std::thread::spawn(move || {
+        runtime.block_on(async move {
+            while let Ok(message) = receiver.recv().await {
+                assert!(expected.starts_with(&message.body), "a message was damaged");
+            }
+        })
     });
     sender.send(to, "").await?;
     println!("open, look up, shake hands and send: {:.1?}", began.elapsed());

@@ -28,8 +28,9 @@ use crate::{
 
 /// How long `connect` tries.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The longest that one turn reads before it answers and looks at its timers.
-const READ_FOR: Duration = Duration::from_millis(10);
+/// One turn reads about so many packets before it answers them. That is half a millisecond's work,
+/// and enough to make the system calls of a turn cheap.
+const PACKETS_PER_TURN: usize = 512;
 /// Timers wait for a backlog of packets to be read, but no longer than this.
 const TIMERS_WAIT: Duration = Duration::from_millis(200);
 
@@ -183,10 +184,18 @@ impl Driver {
 
     /// See [`Engine::submit`]. The packets leave at the start of the next turn.
     pub fn submit(&mut self, submission: Submission) {
+        self.submit_at(submission, self.clock.now());
+    }
+
+    /// The same as of `now`, which saves reading the clock for each of a batch.
+    pub fn submit_at(&mut self, submission: Submission, now: Now) {
         self.round.1 += Batch { packets: 1, bytes: submission.body.len(), more: false };
-        let now = self.clock.now();
         self.engine.follow_trust(self.directory.trust(), now);
         self.engine.submit(submission, now);
+    }
+
+    pub(crate) fn hold_receipts(&mut self, hold: Duration) {
+        self.engine.hold_receipts(hold);
     }
 
     /// See [`Engine::acknowledge`].
@@ -251,6 +260,11 @@ impl Driver {
         event.or_else(|| self.next_lookup().map(Event::Directory))
     }
 
+    /// The same, but judges deliveries as of `now`. Whoever hands them over must look again.
+    pub(crate) fn next_event_at(&mut self, now: Mono) -> Option<Event> {
+        self.engine.next_event(now).or_else(|| self.next_lookup().map(Event::Directory))
+    }
+
     /// Sends what is queued, sleeps until there is work or `until` has come, and does that work.
     ///
     /// A busy host lets work gather for a few milliseconds, and so may return that much late.
@@ -280,6 +294,7 @@ impl Driver {
         }
         // Timers are judged as of a moment at which everything earlier had been read, so that a
         // stall of this process is never taken for loss.
+        let mut packets = 0;
         let is_drained = loop {
             let (engine, trust) = (&mut self.engine, self.directory.trust());
             let batch = self.socket.receive_together(|via, packets| {
@@ -287,7 +302,8 @@ impl Driver {
             })?;
             self.round.1 += batch;
             self.round.1.more = batch.more;
-            if !batch.more || now.mono - self.round.0 > READ_FOR {
+            packets += batch.packets;
+            if !batch.more || packets >= PACKETS_PER_TURN {
                 break !batch.more;
             }
             now = self.clock.now();

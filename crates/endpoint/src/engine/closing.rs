@@ -19,6 +19,11 @@ pub(super) struct Closing {
 }
 
 impl Engine {
+    /// Lets receipts wait this long for answers that come from another thread.
+    pub(crate) fn hold_receipts(&mut self, hold: Duration) {
+        self.receiver.hold = hold;
+    }
+
     /// Sets how many incoming sessions it keeps, in place of 100,000. Past that, the member that
     /// has most loses its quietest.
     pub fn limit_sessions(&mut self, most: usize) {

@@ -1,5 +1,6 @@
 //! The async interface: a [`Host`] and its [`Endpoint`]s.
 
+mod mailbox;
 mod outcome;
 mod received;
 mod worker;

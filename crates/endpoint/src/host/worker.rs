@@ -3,29 +3,30 @@
 //! Its queues need no bound of their own: each command has a caller waiting for it or answers a
 //! delivery, and deliveries count against their endpoint's inbox until they are answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use foldhash::HashMap;
-use tessa_clock::{Clock, Mono};
+use slotmap::{DefaultKey, Key, KeyData, SlotMap};
+use tessa_clock::{Clock, Mono, Now};
 use tessa_path::Policy;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
 
+use super::mailbox::Mailbox;
 use crate::{
     Address, Delivery, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled,
-    Status, Submission, Token, Waker,
+    Status, Submission, Token,
 };
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
 const PROMPT: Duration = Duration::from_micros(500);
-/// The most commands between two turns.
-const COMMANDS_PER_TURN: usize = 1024;
+/// The most commands between two turns. Larger lumps would have the threads along a message's way
+/// take turns, and not work side by side.
+const COMMANDS_PER_TURN: usize = 256;
 
 type Connecting = oneshot::Sender<Result<(), NotSent>>;
 
@@ -45,41 +46,33 @@ pub(super) enum Command {
 
 pub(super) struct Worker {
     pub clock: Clock,
-    commands: mpsc::Sender<Command>,
-    waker: Waker,
-    /// Whether the thread will look at its commands without being woken again.
-    alerted: Arc<AtomicBool>,
+    mailbox: Arc<Mailbox<Command>>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Worker {
-    pub fn start(driver: Driver) -> io::Result<Worker> {
-        let (commands, queue) = mpsc::channel();
-        let (waker, alerted) = (driver.waker(), Arc::new(AtomicBool::new(false)));
-        let clock = driver.clock().clone();
+    pub fn start(mut driver: Driver) -> io::Result<Worker> {
+        driver.hold_receipts(PROMPT);
+        let (clock, mailbox) = (driver.clock().clone(), Arc::new(Mailbox::new(driver.waker())));
         let mut state = State {
             driver,
+            mailbox: Arc::clone(&mailbox),
             inboxes: BTreeMap::new(),
-            sends: HashMap::default(),
+            sends: SlotMap::new(),
             connecting: BTreeMap::new(),
             closing: BTreeMap::new(),
-            next_tag: 0,
-            unanswered: 0,
         };
-        let flag = Arc::clone(&alerted);
         let thread = std::thread::Builder::new().name("tessa-host".into()).spawn(move || {
-            if let Err(error) = state.run(&queue, &flag) {
+            if let Err(error) = state.run() {
                 tracing::error!(%error, "the host's socket failed");
             }
         })?;
-        Ok(Worker { clock, commands, waker, alerted, thread: Some(thread) })
+        Ok(Worker { clock, mailbox, thread: Some(thread) })
     }
 
     /// If the thread has ended, the command is dropped, and whoever waits for its reply sees that.
     pub fn tell(&self, command: Command) {
-        if self.commands.send(command).is_ok() && !self.alerted.swap(true, Ordering::SeqCst) {
-            self.waker.wake();
-        }
+        self.mailbox.post(command);
     }
 }
 
@@ -95,43 +88,45 @@ impl Drop for Worker {
 
 struct State {
     driver: Driver,
+    mailbox: Arc<Mailbox<Command>>,
     inboxes: BTreeMap<EndpointId, UnboundedSender<Delivery>>,
-    sends: HashMap<u64, (EndpointId, oneshot::Sender<Settled>)>,
+    sends: SlotMap<DefaultKey, (EndpointId, oneshot::Sender<Settled>)>,
     connecting: BTreeMap<(EndpointId, Address), Vec<Connecting>>,
     closing: BTreeMap<EndpointId, oneshot::Sender<()>>,
-    next_tag: u64,
-    /// Deliveries of this turn that the application has not answered yet.
-    unanswered: usize,
+}
+
+/// However the thread ends, nobody waits for it for ever.
+impl Drop for State {
+    fn drop(&mut self) {
+        self.mailbox.close();
+    }
 }
 
 impl State {
-    fn run(&mut self, commands: &mpsc::Receiver<Command>, alerted: &AtomicBool) -> io::Result<()> {
-        let mut until = Mono(0);
+    fn run(&mut self) -> io::Result<()> {
+        let (mut commands, mut until) = (VecDeque::new(), Mono(0));
         loop {
             self.driver.turn(until)?;
-            self.unanswered = 0;
-            while let Some(event) = self.driver.next_event() {
+            if until == Mono::NEVER {
+                self.mailbox.wake_up();
+            }
+            let now = self.driver.clock().mono();
+            while let Some(event) = self.driver.next_event_at(now) {
                 self.publish(event);
             }
             self.close();
-            alerted.store(false, Ordering::SeqCst);
-            let prompt_until = Instant::now() + PROMPT;
             until = Mono(0);
-            for _ in 0..COMMANDS_PER_TURN {
-                let command = match self.unanswered {
-                    0 => commands.try_recv().ok(),
-                    _ => commands.recv_timeout(prompt_until - Instant::now()).ok(),
-                };
-                let Some(command) = command else {
-                    until = Mono::NEVER;
-                    break;
-                };
-                if self.obey(command).is_break() {
+            if commands.is_empty() && !self.mailbox.take_or_doze(&mut commands) {
+                until = Mono::NEVER;
+                continue;
+            }
+            let now = self.driver.clock().now();
+            for command in commands.drain(..commands.len().min(COMMANDS_PER_TURN)) {
+                if self.obey(command, now).is_break() {
                     self.driver.flush();
                     return Ok(());
                 }
             }
-            self.close();
         }
     }
 
@@ -152,16 +147,13 @@ impl State {
     fn publish(&mut self, event: Event) {
         match event {
             Event::Delivered(delivery) => {
-                let token = delivery.token;
-                if self.inboxes.get(&delivery.to).is_some_and(|inbox| inbox.send(delivery).is_ok())
-                {
-                    self.unanswered += 1;
-                } else {
+                let (token, inbox) = (delivery.token, self.inboxes.get(&delivery.to));
+                if inbox.is_none_or(|inbox| inbox.send(delivery).is_err()) {
                     self.driver.give_back(token);
                 }
             }
             Event::Settled(settled) => {
-                if let Some((_, reply)) = self.sends.remove(&settled.tag) {
+                if let Some((_, reply)) = self.sends.remove(KeyData::from_ffi(settled.tag).into()) {
                     // The caller may have stopped waiting.
                     let _ = reply.send(settled);
                 }
@@ -175,7 +167,7 @@ impl State {
         }
     }
 
-    fn obey(&mut self, command: Command) -> ControlFlow<()> {
+    fn obey(&mut self, command: Command, now: Now) -> ControlFlow<()> {
         match command {
             Command::Open(options, inbox, reply) => {
                 let opened = self.driver.add_endpoint(options);
@@ -200,15 +192,11 @@ impl State {
                 self.driver.connect_within(from, to, timeout);
             }
             Command::Send(submission, deadline, reply) => {
-                self.next_tag += 1;
-                self.sends.insert(self.next_tag, (submission.from, reply));
-                let timeout = deadline - self.driver.clock().mono();
-                self.driver.submit(Submission { tag: self.next_tag, timeout, ..submission });
+                let tag = self.sends.insert((submission.from, reply)).data().as_ffi();
+                let timeout = deadline - now.mono;
+                self.driver.submit_at(Submission { tag, timeout, ..submission }, now);
             }
-            Command::Answer(token, with) => {
-                self.unanswered = self.unanswered.saturating_sub(1);
-                with(&mut self.driver, token);
-            }
+            Command::Answer(token, with) => with(&mut self.driver, token),
             Command::Status(reply) => drop(reply.send(self.driver.status())),
             Command::Stop => return ControlFlow::Break(()),
         }

@@ -51,6 +51,10 @@ pub(super) struct Receiver {
     handed: SlotMap<Token, Handed>,
     /// Sessions with notes to send.
     to_answer: Vec<u64>,
+    /// How long receipts may wait for the application's answers, so as to share their packet.
+    pub hold: Duration,
+    /// The deliveries since the last receipts that have no answer, and the end of the wait for them.
+    awaited: (usize, Mono),
     handshakes: Shares,
     refusals: Shares,
     warnings: Budget,
@@ -99,6 +103,8 @@ impl Receiver {
             searched: Default::default(),
             handed: SlotMap::default(),
             to_answer: Vec::new(),
+            hold: Duration::ZERO,
+            awaited: (0, Mono::NEVER),
             // About a quarter of a core at most goes to handshakes.
             handshakes: Shares::new(2000),
             refusals: Shares::new(5000),
@@ -205,6 +211,7 @@ impl Receiver {
         let label = if chunk.label > 0 { body.split_to(chunk.label.into()) } else { Bytes::new() };
         let token = self.handed.insert(Handed { name, endpoint: to, claim });
         let delivery = Delivery { to, from, body, label, limit, networks, token };
+        self.awaited = (self.awaited.0 + 1, self.awaited.1.min(now + self.hold));
         cx.out.stats.delivered += 1;
         cx.out.events.push_back(Event::Delivered(delivery));
         Some(true)
@@ -249,6 +256,7 @@ impl Receiver {
     /// Takes the application's answer to a delivery. Only the first one counts.
     pub fn settle(&mut self, token: Token, verdict: Verdict, cx: &mut Context) {
         if let Some(Handed { name, endpoint, claim }) = self.handed.remove(token) {
+            self.awaited.0 = self.awaited.0.saturating_sub(1);
             cx.rooms(endpoint).release(claim);
             self.end(name, verdict, cx);
         }
@@ -271,6 +279,10 @@ impl Receiver {
 
     /// Sends the receipts that have gathered.
     pub fn flush(&mut self, out: &mut Outbox, now: Mono) {
+        if self.awaited.0 > 0 && now < self.awaited.1 {
+            return;
+        }
+        self.awaited = (0, Mono::NEVER);
         for id in self.to_answer.drain(..) {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.answer(id, out, now);
@@ -279,6 +291,6 @@ impl Receiver {
     }
 
     pub fn deadline(&self) -> Mono {
-        self.sweep_at
+        self.sweep_at.min(self.awaited.1)
     }
 }
