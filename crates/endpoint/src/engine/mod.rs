@@ -23,7 +23,7 @@ use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
 
 use self::closing::Closing;
 use self::outbox::Outbox;
-use self::receive::{Arrival, Context, Receiver, Rooms};
+use self::receive::{Arrival, Context, Receiver};
 use self::send::Sender;
 pub(crate) use self::send::SessionKey;
 use crate::directory::NoPaths;
@@ -70,8 +70,6 @@ struct Endpoint {
     allow: Vec<IsdAs>,
     opened: Mono,
     is_receiving: bool,
-    /// What it holds of messages that its application has not answered.
-    rooms: Rooms,
 }
 
 impl Endpoint {
@@ -126,11 +124,8 @@ impl Engine {
         let address = Address { isd_as: self.isd_as, host: self.host, endpoint: number };
         let identity = Identity::new(address, &self.signer, now.wall);
         let EndpointOptions { policy, allow, .. } = options;
-        let (opened, rooms) = (now.mono, Rooms::default());
-        endpoints.insert(
-            number,
-            Endpoint { identity, policy, allow, opened, is_receiving: true, rooms },
-        );
+        let opened = now.mono;
+        endpoints.insert(number, Endpoint { identity, policy, allow, opened, is_receiving: true });
         self.certify_at = self.certify_at.min(now.mono + CERTIFY_EVERY);
         Ok(address)
     }
@@ -324,7 +319,7 @@ impl Engine {
         Status {
             stats: self.stats(),
             sessions_in: self.receiver.session_count(),
-            inbox_bytes: self.sender.cx.endpoints.values().map(|it| it.rooms.used()).sum(),
+            inbox_bytes: self.receiver.inbox_bytes(),
             ..self.sender.status(now.mono)
         }
     }

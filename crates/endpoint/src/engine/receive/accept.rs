@@ -135,7 +135,12 @@ impl Receiver {
     pub fn remove_endpoint(&mut self, endpoint: EndpointId, cx: &mut Context) {
         self.close_endpoint(endpoint, cx);
         self.ids(|it| it.to == endpoint).into_iter().for_each(|id| self.forget(id, cx));
-        self.handed.retain(|_, it| it.endpoint != endpoint);
+        self.handed.retain(|_, it| {
+            if it.claim.endpoint == endpoint {
+                self.rooms.release(it.claim);
+            }
+            it.claim.endpoint != endpoint
+        });
     }
 
     /// Closes the sessions whose senders have lost trust.
@@ -164,7 +169,7 @@ impl Receiver {
 
     /// Has a session take no more, and tells its sender what has become of each message.
     fn close(&mut self, id: u64, cx: &mut Context) {
-        self.drop_assemblies(id, u32::MAX, cx);
+        self.drop_assemblies(id, u32::MAX);
         if let Some(session) = self.sessions.get_mut(&id) {
             session.is_closed = true;
             session.note_goodbye();
@@ -173,7 +178,7 @@ impl Receiver {
     }
 
     fn forget(&mut self, id: u64, cx: &mut Context) {
-        self.drop_assemblies(id, u32::MAX, cx);
+        self.drop_assemblies(id, u32::MAX);
         if let Some(session) = self.sessions.remove(&id).filter(|it| it.welcome.is_none()) {
             let count = self.proven.get_mut(&session.from.isd_as).expect("it was counted");
             *count -= 1;

@@ -6,9 +6,9 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::room::{Claim, Rooms};
+use crate::Networks;
 use crate::packet::Chunk;
 use crate::ranges::Ranges;
-use crate::{EndpointId, Networks};
 
 /// The most separate ranges of one unfinished message.
 const MAX_PIECES: usize = 8192;
@@ -22,7 +22,6 @@ pub(super) type Name = (u64, u32);
 pub(super) type Assemblies = BTreeMap<Name, Assembly>;
 
 pub(super) struct Assembly {
-    pub endpoint: EndpointId,
     pub claim: Claim,
     pub label: u16,
     pub limit: Mono,
@@ -34,10 +33,10 @@ pub(super) struct Assembly {
 }
 
 impl Assembly {
-    pub fn new(endpoint: EndpointId, claim: Claim, label: u16, now: Mono) -> Assembly {
+    pub fn new(claim: Claim, label: u16, now: Mono) -> Assembly {
         let (bytes, networks, arrived) =
             (vec![0; claim.len as usize], Networks::new(), Ranges::default());
-        Assembly { endpoint, claim, label, limit: now, networks, bytes, arrived, grew: now }
+        Assembly { claim, label, limit: now, networks, bytes, arrived, grew: now }
     }
 
     /// Adds a chunk that came by `networks`. Returns whether it was kept.
@@ -71,13 +70,12 @@ impl Assembly {
 /// so long messages finish one after another, and do not displace each other for ever.
 pub(super) fn victims(
     assemblies: &Assemblies,
-    (endpoint, rooms): (EndpointId, &Rooms),
+    rooms: &Rooms,
     claim: Claim,
     now: Mono,
 ) -> Vec<Name> {
     let would_hold = rooms.held_beside(claim) + claim.bytes();
-    let rivals = assemblies.iter().filter(|(_, it)| it.endpoint == endpoint);
-    let mut ranked: Vec<_> = (rivals.filter(|(_, it)| it.claim.room() == claim.room()))
+    let mut ranked: Vec<_> = (assemblies.iter().filter(|(_, it)| it.claim.room() == claim.room()))
         .map(|(&name, it)| (now - it.grew >= STALLED, rooms.held_beside(it.claim), name))
         .filter(|&(is_stalled, holds, _)| is_stalled || holds > would_hold)
         .collect();

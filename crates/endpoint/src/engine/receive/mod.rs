@@ -22,8 +22,7 @@ use tessa_wire::{IsdAs, Packet, ScionAddr};
 use self::assembly::{Assemblies, Assembly, Name};
 use self::inbox::State;
 use self::incoming::Incoming;
-use self::room::Claim;
-pub(super) use self::room::Rooms;
+use self::room::{Claim, Rooms};
 use self::shares::Shares;
 use super::Endpoint;
 use super::outbox::Outbox;
@@ -44,6 +43,7 @@ pub(super) struct Receiver {
     pub max_sessions: usize,
     /// When it last forgot a session that may have taken messages.
     forgot_at: Mono,
+    rooms: Rooms,
     assemblies: Assemblies,
     /// The member whose search for room has failed last, and when.
     searched: (IsdAs, Mono),
@@ -63,7 +63,6 @@ pub(super) struct Receiver {
 
 struct Handed {
     name: Name,
-    endpoint: EndpointId,
     claim: Claim,
 }
 
@@ -85,12 +84,6 @@ pub(super) struct Context<'a> {
     pub authorities: &'a mut Authorities,
 }
 
-impl Context<'_> {
-    fn rooms(&mut self, endpoint: EndpointId) -> &mut Rooms {
-        &mut self.endpoints.get_mut(&endpoint).expect("messages end with their endpoint").rooms
-    }
-}
-
 impl Receiver {
     pub fn new() -> Receiver {
         Receiver {
@@ -99,6 +92,7 @@ impl Receiver {
             proven: BTreeMap::new(),
             max_sessions: accept::MAX_SESSIONS,
             forgot_at: Mono(0),
+            rooms: Rooms::default(),
             assemblies: Assemblies::new(),
             searched: Default::default(),
             handed: SlotMap::default(),
@@ -117,13 +111,17 @@ impl Receiver {
         self.sessions.contains_key(&session)
     }
 
+    pub fn inbox_bytes(&self) -> usize {
+        self.rooms.total()
+    }
+
     pub fn session_count(&self) -> usize {
         self.proven.values().sum()
     }
 
     /// Whether a delivery to `endpoint` waits for its application's answer.
     pub fn awaits_answer(&self, endpoint: EndpointId) -> bool {
-        self.handed.values().any(|it| it.endpoint == endpoint)
+        self.handed.values().any(|it| it.claim.endpoint == endpoint)
     }
 
     /// Starts loading what the data packets of these sessions will need.
@@ -164,7 +162,7 @@ impl Receiver {
     /// Takes an authenticated chunk. Returns whether its sender need not send it again.
     fn take(&mut self, id: u64, chunk: &Chunk<'_>, cx: &mut Context) -> Option<bool> {
         let (name, now) = ((id, chunk.message), cx.now.mono);
-        self.drop_assemblies(id, chunk.floor, cx);
+        self.drop_assemblies(id, chunk.floor);
         let session = self.sessions.get_mut(&id)?;
         session.inbox.raise_floor(chunk.floor);
         let knows_networks = session.learn_networks(chunk);
@@ -188,16 +186,16 @@ impl Receiver {
             return Some(true);
         }
         let (to, from) = (session.to, session.from);
-        let claim = Claim { member: from.isd_as, len: chunk.total };
+        let claim = Claim { endpoint: to, member: from.isd_as, len: chunk.total };
         let is_begun = self.assemblies.contains_key(&name);
-        if !is_begun && !cx.rooms(to).take(claim) && !self.make_room(to, claim, cx) {
+        if !is_begun && !self.claim(claim) && !self.make_room(claim, cx) {
             return Some(false);
         }
         let session = self.sessions.get_mut(&id)?;
         let (mut body, networks) = if !is_begun && chunk.bytes.len() == chunk.total as usize {
             (Bytes::copy_from_slice(chunk.bytes), session.networks.clone())
         } else {
-            let new = || Assembly::new(to, claim, chunk.label, now);
+            let new = || Assembly::new(claim, chunk.label, now);
             let assembly = self.assemblies.entry(name).or_insert_with(new);
             assembly.limit = assembly.limit.max(limit);
             let is_kept = assembly.add(chunk, &session.networks, now);
@@ -209,7 +207,7 @@ impl Receiver {
         };
         session.inbox.see(chunk.message);
         let label = if chunk.label > 0 { body.split_to(chunk.label.into()) } else { Bytes::new() };
-        let token = self.handed.insert(Handed { name, endpoint: to, claim });
+        let token = self.handed.insert(Handed { name, claim });
         let delivery = Delivery { to, from, body, label, limit, networks, token };
         self.awaited = (self.awaited.0 + 1, self.awaited.1.min(now + self.hold));
         cx.out.stats.delivered += 1;
@@ -217,17 +215,21 @@ impl Receiver {
         Some(true)
     }
 
+    fn claim(&mut self, claim: Claim) -> bool {
+        let unfinished = self.assemblies.values().map(|it| it.claim);
+        self.rooms.take(claim, unfinished.chain(self.handed.values().map(|it| it.claim)))
+    }
+
     /// Sends unfinished messages back until `claim` can be granted. Returns whether it was.
-    fn make_room(&mut self, endpoint: EndpointId, claim: Claim, cx: &mut Context) -> bool {
+    fn make_room(&mut self, claim: Claim, cx: &mut Context) -> bool {
         let now = cx.now.mono;
         if self.searched.0 == claim.member && now < self.searched.1 + SEARCH_PAUSE {
             return false;
         }
-        let mut victims =
-            assembly::victims(&self.assemblies, (endpoint, cx.rooms(endpoint)), claim, now);
+        let mut victims = assembly::victims(&self.assemblies, &self.rooms, claim, now);
         while let Some(name) = victims.pop() {
             self.give_back(name, cx);
-            if cx.rooms(endpoint).take(claim) {
+            if self.claim(claim) {
                 return true;
             }
         }
@@ -238,7 +240,7 @@ impl Receiver {
     /// Returns a message that has not arrived whole.
     fn give_back(&mut self, name @ (id, message): Name, cx: &mut Context) {
         if let Some(assembly) = self.assemblies.remove(&name) {
-            cx.rooms(assembly.endpoint).release(assembly.claim);
+            self.rooms.release(assembly.claim);
         }
         let session = self.sessions.get_mut(&id).expect("messages end with their session");
         session.inbox.see(message);
@@ -246,18 +248,18 @@ impl Receiver {
     }
 
     /// Drops a session's unfinished messages `below` a number.
-    fn drop_assemblies(&mut self, id: u64, below: u32, cx: &mut Context) {
+    fn drop_assemblies(&mut self, id: u64, below: u32) {
         while let Some((&name, _)) = self.assemblies.range((id, 0)..(id, below)).next() {
             let assembly = self.assemblies.remove(&name).expect("it was just found");
-            cx.rooms(assembly.endpoint).release(assembly.claim);
+            self.rooms.release(assembly.claim);
         }
     }
 
     /// Takes the application's answer to a delivery. Only the first one counts.
     pub fn settle(&mut self, token: Token, verdict: Verdict, cx: &mut Context) {
-        if let Some(Handed { name, endpoint, claim }) = self.handed.remove(token) {
+        if let Some(Handed { name, claim }) = self.handed.remove(token) {
             self.awaited.0 = self.awaited.0.saturating_sub(1);
-            cx.rooms(endpoint).release(claim);
+            self.rooms.release(claim);
             self.end(name, verdict, cx);
         }
     }
