@@ -52,7 +52,7 @@ impl Receiver {
         if !endpoint.admits(from.isd_as) {
             return Err(Some(Refusal::NotAllowed));
         }
-        let back = it.packet.reply_path().map_err(|_| None)?;
+        it.packet.reply_path().map_err(|_| None)?;
         if !self.handshakes.take(&it.packet, now.mono) {
             return Err(Some(Refusal::Busy));
         }
@@ -67,7 +67,7 @@ impl Receiver {
             tracing::debug!(%from, %error, "declined a hello");
             (!matches!(error, HandshakeError::Damaged)).then_some(Refusal::Untrusted)
         })?;
-        let session = Incoming::new((from, hello.to), keys, welcome, (back, it.via), now.mono);
+        let session = Incoming::new((from, hello.to), keys, welcome, it, now.mono);
         self.sessions.insert(it.prefix.session, Box::new(session));
         self.unproven.push_back(it.prefix.session);
         if self.unproven.len() > MAX_UNPROVEN

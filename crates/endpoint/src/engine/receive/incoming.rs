@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
-use tessa_wire::{IsdAs, RawPath};
+use tessa_wire::{IsdAs, PathType, RawPath};
 
 use super::Arrival;
 use super::inbox::Inbox;
@@ -21,6 +21,10 @@ const KNOWN_PATHS: usize = 8;
 /// The most verdicts in a goodbye. A sender that misses one asks.
 const GOODBYE_NOTES: usize = 4 * Note::PER_PACKET;
 
+/// A path's bytes. Those of three segments and nine hop fields need no pointer.
+type PathBytes = SmallVec<[u8; 136]>;
+
+/// One record, so that a packet waits for memory once.
 pub(super) struct Incoming {
     pub from: Address,
     pub to: EndpointId,
@@ -35,11 +39,11 @@ pub(super) struct Incoming {
     pub heard: Mono,
     /// When its clock showed 0.
     born: Mono,
-    /// The way back, the bytes of the path that it reverses, and that path's networks if known.
-    back: (RawPath, SocketAddr),
-    came_by: Vec<u8>,
+    /// The path that it came by, who handed it over, and that path's networks if known.
+    came_by: (PathType, PathBytes),
+    via: SocketAddr,
     pub networks: Networks,
-    earlier: Vec<(Vec<u8>, Networks)>,
+    earlier: Vec<(Box<[u8]>, Networks)>,
     notes: SmallVec<[Note; 2]>,
     receipts_sent: u32,
 }
@@ -49,7 +53,7 @@ impl Incoming {
         (from, to): (Address, EndpointId),
         (keys, authority): (Keys, Arc<Authority>),
         welcome: Vec<u8>,
-        back: (RawPath, SocketAddr),
+        hello: &Arrival,
         now: Mono,
     ) -> Incoming {
         Incoming {
@@ -62,19 +66,13 @@ impl Incoming {
             is_closed: false,
             heard: now,
             born: now,
-            back,
-            came_by: Vec::new(),
+            came_by: (hello.packet.path_type(), PathBytes::from_slice(hello.packet.path_bytes())),
+            via: hello.via,
             networks: Networks::new(),
             earlier: Vec::new(),
             notes: SmallVec::new(),
             receipts_sent: 0,
         }
-    }
-
-    /// Starts loading what its next packet will need.
-    pub fn prefetch(&self) {
-        tessa_underlay::prefetch(&self.came_by[..]);
-        tessa_underlay::prefetch(self.back.0.as_bytes());
     }
 
     /// The last moment at which the message of `chunk` may be handed over.
@@ -85,15 +83,16 @@ impl Incoming {
     /// Turns to the path that a genuine packet came by. What is owed on another goes out first.
     pub fn follow(&mut self, it: &Arrival, out: &mut Outbox, now: Mono) -> Option<()> {
         let path = it.packet.path_bytes();
-        if self.came_by != path || self.back.1 != it.via {
-            let back = it.packet.reply_path().ok()?;
+        if self.came_by.1[..] != *path || self.via != it.via {
+            it.packet.reply_path().ok()?;
             self.answer(it.prefix.session, out, now);
-            self.back = (back, it.via);
-            let left = std::mem::replace(&mut self.came_by, path.to_vec());
+            let came_by = (it.packet.path_type(), PathBytes::from_slice(path));
+            let left = std::mem::replace(&mut self.came_by, came_by).1.into_boxed_slice();
+            self.via = it.via;
             if !self.networks.is_empty() {
                 self.earlier.insert(0, (left, std::mem::take(&mut self.networks)));
             }
-            if let Some(place) = self.earlier.iter().position(|(known, _)| known == path) {
+            if let Some(place) = self.earlier.iter().position(|(known, _)| **known == *path) {
                 self.networks = self.earlier.remove(place).1;
             }
             self.earlier.truncate(KNOWN_PATHS);
@@ -139,7 +138,12 @@ impl Incoming {
 
     /// Sends the notes that have gathered.
     pub fn answer(&mut self, id: u64, out: &mut Outbox, now: Mono) {
-        let way = Way { dst: self.from.socket(), path: &self.back.0, next_hop: self.back.1 };
+        if self.notes.is_empty() {
+            return;
+        }
+        let back = RawPath::from_bytes(self.came_by.0, &self.came_by.1).and_then(RawPath::reversed);
+        let back = back.expect("it was reversed when it came");
+        let way = Way { dst: self.from.socket(), path: &back, next_hop: self.via };
         for notes in self.notes.chunks(Note::PER_PACKET) {
             // Numbers are nonces: a session that has used them all falls silent.
             let Some(number) = self.receipts_sent.checked_add(1) else { break };
@@ -158,5 +162,8 @@ impl Incoming {
             });
         }
         self.notes.clear();
+        if self.notes.spilled() {
+            self.notes.shrink_to_fit();
+        }
     }
 }

@@ -125,10 +125,8 @@ impl Receiver {
     }
 
     /// Starts loading what the data packets of these sessions will need.
-    pub fn prefetch(&self, ids: impl Iterator<Item = u64> + Clone) {
-        let sessions = ids.filter_map(|id| self.sessions.get(&id)).map(Box::as_ref);
-        sessions.clone().for_each(prefetch);
-        sessions.for_each(Incoming::prefetch);
+    pub fn prefetch(&self, ids: impl Iterator<Item = u64>) {
+        ids.filter_map(|id| self.sessions.get(&id)).for_each(|session| prefetch(&**session));
     }
 
     /// Takes a data packet. `None` means that it is not genuine.
