@@ -1,7 +1,7 @@
 //! Sessions end with the grant or the key that they rest on.
 
 use tessa_trust::folder::Folder;
-use tessa_trust::{CHANGEOVER, Credentials, Validity};
+use tessa_trust::{CHANGEOVER, Credentials, Decision, Validity};
 
 use super::*;
 
@@ -44,6 +44,22 @@ fn a_session_ends_with_the_grant_of_either_host() {
         net.start_as(granted(&net, member, SECOND));
         let tags = stream(&mut net, 2 * SECOND);
         assert_ended_at(&mut net, &tags, START.mono + SECOND);
+    }
+}
+
+#[test]
+fn a_session_ends_when_either_host_is_revoked() {
+    for member in [ALICE, BOB] {
+        let mut net = Net::new(&[ALICE, BOB]);
+        let signer = granted(&net, member, 60 * SECOND);
+        let key = signer.grant().unwrap().key.clone();
+        net.start_as(signer);
+        let mut tags = stream(&mut net, SECOND);
+        let now = net.now;
+        let revocation = Decision::revoke_host(&key, &net.domain.signer(member), now.wall);
+        net.trust.add_decision(revocation.unwrap(), now.wall).unwrap();
+        tags.extend(stream(&mut net, SECOND));
+        assert_ended_at(&mut net, &tags, now.mono);
     }
 }
 
