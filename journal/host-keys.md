@@ -25,6 +25,6 @@ host until an operator came. The price is that replacing the member's key does n
 
 ## Not solved
 
-A grant cannot be taken back, so a stolen host key is good for that one address for up to a week.
-A list of withdrawn grants could travel with the bans. The lab's own hosts still use the member's
+A grant could not be taken back at first; [revocation.md](revocation.md) adds that.
+The lab's own hosts still use the member's
 folder, so no run at full size has had grants.

@@ -1,9 +1,11 @@
 //! Revoked keys and hosts, and admitted domains, on a running network.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use tessa_endpoint::Host;
 
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, tessa};
 use crate::trust::{FIRST_CA, SECOND_CA, everywhere, lists, start_replicas, status};
@@ -16,6 +18,21 @@ fn from(folder: &Path, args: &[&str]) -> Command {
 
 fn first_digest(folder: &Path) -> String {
     from(folder, &["pki", "digests"]).succeeds().split(' ').next().unwrap().to_owned()
+}
+
+fn grant(lab: &Lab, host: &Path) -> Command {
+    let ip = tessa_config::Member::load(lab.net(ALICE)).unwrap().settings.host_ip.unwrap();
+    let mut grant = lab.at(ALICE, &["pki", "host", "grant", "--ip", &ip.to_string()]);
+    grant.arg(host.with_extension("pub")).arg("--out").arg(host);
+    grant
+}
+
+/// The folder of a new host of Alice's. Its public key lies beside it.
+fn new_host(lab: &Lab, name: &str) -> PathBuf {
+    let host = lab.scratch(name);
+    from(&host, &["pki", "host", "key"]).arg("--out").arg(host.with_extension("pub")).succeeds();
+    grant(lab, &host).succeeds();
+    host
 }
 
 /// Stops the members' replicas, calls `meanwhile`, and starts them with empty disks.
@@ -79,19 +96,7 @@ fn a_revoked_key_is_refused_everywhere_in_time_and_no_backup_brings_it_back() {
 #[test]
 fn a_revoked_host_stays_out_when_its_member_moves_to_the_next_key() {
     let lab = Lab::up(SMALL);
-    let ip = tessa_config::Member::load(lab.net(ALICE)).unwrap().settings.host_ip.unwrap();
-    let grant = |name: &str| {
-        let mut grant = lab.at(ALICE, &["pki", "host", "grant", "--ip", &ip.to_string()]);
-        grant.arg(lab.scratch(name).with_extension("pub")).arg("--out").arg(lab.scratch(name));
-        grant
-    };
-    let [stolen, other] = ["stolen", "other"].map(|name| {
-        let folder = lab.scratch(name);
-        let mut key = from(&folder, &["pki", "host", "key"]);
-        key.arg("--out").arg(folder.with_extension("pub")).succeeds();
-        grant(name).succeeds();
-        folder
-    });
+    let [stolen, other] = ["stolen", "other"].map(|name| new_host(&lab, name));
     let (bob, digest) = (lab.receiver(BOB), first_digest(&stolen));
     assert!(pays(&lab, &stolen, &bob.address));
 
@@ -100,7 +105,7 @@ fn a_revoked_host_stays_out_when_its_member_moves_to_the_next_key() {
         everywhere(&lab, |s| lists(s, "revoked_keys", &digest))
     });
     assert!(!pays(&lab, &stolen, &bob.address) && pays(&lab, &other, &bob.address));
-    assert!(grant("stolen").fails(2).contains("is revoked"));
+    assert!(grant(&lab, &stolen).fails(2).contains("is revoked"));
 
     lab.fault("{do: rollover, isd: 1, grace_s: 0, new_keys: true}");
     std::thread::sleep(tessa_trust::CHANGEOVER);
@@ -124,7 +129,7 @@ fn no_core_makes_others_trust_a_domain_and_an_admission_can_be_withdrawn() {
     lab.at(SECOND_CA, &["pki", "trc", "publish"]).arg(&junk).succeeds();
     lab.reload(SECOND_CA);
     eventually(5, "its operator's word counts there", || knows(SECOND_CA, "ISD9-B1-S1"));
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    std::thread::sleep(Duration::from_secs(3));
     assert!([FIRST_CA, ALICE, BOB, "2-ff00:0:220"].iter().all(|it| !knows(it, "ISD9-B1-S1")));
     lab.at(FIRST_CA, &["pki", "admit"]).arg(&junk).succeeds();
     eventually(5, "the own domain follows", || knows(ALICE, "ISD9-B1-S1"));
@@ -146,4 +151,35 @@ fn no_core_makes_others_trust_a_domain_and_an_admission_can_be_withdrawn() {
 
     lab.at(FIRST_CA, &["pki", "admit"]).arg(&saved).succeeds();
     eventually(10, "payments flow again", || pays(&lab, &lab.net(ALICE), &bob.address));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_sessions_end_with_the_grant_or_key_and_honest_ones_carry_on() {
+    let lab = Lab::up(SMALL);
+    let (teller, replica) = (new_host(&lab, "teller"), lab.scratch("replica"));
+    lab.at(ALICE, &["pki", "export", "replica"]).arg("--out").arg(&replica).succeeds();
+    let bob = lab.receiver(BOB);
+    let mut senders = Vec::new();
+    for folder in [&teller, &replica, &new_host(&lab, "honest")] {
+        senders.push(Host::open(folder).unwrap().endpoint(Default::default()).await.unwrap());
+    }
+    let who_pays = async || {
+        let mut paid = Vec::new();
+        for sender in &senders {
+            let sent =
+                sender.send_within(bob.address.parse().unwrap(), "pay", Duration::from_secs(2));
+            paid.push(sent.await.is_ok());
+        }
+        paid
+    };
+    assert_eq!(who_pays().await, [true, true, true]);
+
+    lab.at(ALICE, &["pki", "host", "revoke"]).arg(teller.with_extension("pub")).succeeds();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(who_pays().await, [false, true, true]);
+
+    lab.at(FIRST_CA, &["pki", "revoke", ALICE, &first_digest(&replica)]).succeeds();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(who_pays().await, [false, false, true]);
+    assert_eq!(bob.messages().len(), 6);
 }
