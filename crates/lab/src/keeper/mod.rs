@@ -56,6 +56,7 @@ pub struct Status {
     /// Which of the layout's machines this is.
     pub machine: usize,
     /// By node index.
+    #[serde(with = "sparse")]
     pub nodes: Vec<State>,
     /// What is in force besides the present run's own events.
     #[serde(default)]
@@ -204,6 +205,27 @@ impl Drop for Tether {
             // Waiting closes the keeper's standard input first.
             drop(keeper.wait());
         }
+    }
+}
+
+/// States without those that are `Stopped`, as nearly all are on one of many machines.
+mod sparse {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::State;
+
+    pub fn serialize<S: Serializer>(nodes: &[State], to: S) -> Result<S::Ok, S::Error> {
+        let others = nodes.iter().enumerate().filter(|(_, state)| **state != State::Stopped);
+        (nodes.len(), others.collect::<Vec<_>>()).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<State>, D::Error> {
+        let (count, others) = <(usize, Vec<(usize, State)>)>::deserialize(from)?;
+        let mut nodes = vec![State::Stopped; count];
+        for (index, state) in others {
+            *nodes.get_mut(index).ok_or(serde::de::Error::custom("no such node"))? = state;
+        }
+        Ok(nodes)
     }
 }
 

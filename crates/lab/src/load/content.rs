@@ -23,26 +23,29 @@ pub enum Arrival {
     Damaged,
 }
 
-/// Fills `body`, which has the message's length.
-pub fn fill(schedule: &Schedule, flow: u32, due: Due, body: &mut [u8]) {
-    let key = schedule.key(flow);
-    if body.len() < HEADER as usize {
-        return Rng::with_seed(key).fill(body);
-    }
-    let label = u64::from(due.seq) << 32 | u64::from((due.after / 1000) as u32);
-    let (head, rest) = body.split_at_mut(8);
-    head.copy_from_slice(&(label ^ key).to_le_bytes());
-    Rng::with_seed(mix(key, label)).fill(rest);
+/// The message of `size` bytes.
+#[inline]
+pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32) -> Vec<u8> {
+    let mut words = Vec::with_capacity(size.div_ceil(8) as usize);
+    let (first, mut rest) = contents(schedule, flow, Some(due).filter(|_| size >= HEADER));
+    words.push(first.to_le_bytes());
+    words.extend((1..size.div_ceil(8)).map(|_| rest.u64(..).to_le_bytes()));
+    let mut body = words.into_flattened();
+    body.truncate(size as usize);
+    body
 }
 
-/// Checks a message that arrived `after` time 0, with `scratch` to work in.
-pub fn check(
-    schedule: &Schedule,
-    flow: u32,
-    after: Nanos,
-    body: &[u8],
-    scratch: &mut Vec<u8>,
-) -> Arrival {
+/// A message's first eight bytes, and what draws the rest.
+#[inline]
+fn contents(schedule: &Schedule, flow: u32, due: Option<Due>) -> (u64, Rng) {
+    let label =
+        due.map_or(0, |due| u64::from(due.seq) << 32 | u64::from((due.after / 1000) as u32));
+    let key = schedule.key(flow);
+    (label ^ key, Rng::with_seed(mix(key, label)))
+}
+
+/// Checks a message that arrived `after` time 0.
+pub fn check(schedule: &Schedule, flow: u32, after: Nanos, body: &[u8]) -> Arrival {
     let head = body.first_chunk().filter(|_| body.len() >= HEADER as usize);
     let due = head.map(|head| {
         let label = u64::from_le_bytes(*head) ^ schedule.key(flow);
@@ -59,13 +62,14 @@ pub fn check(
     if !fits {
         return Arrival::Damaged;
     }
-    if scratch.len() < body.len() {
-        scratch.resize(body.len(), 0);
+    let (mut expected, mut rest) = contents(schedule, flow, due);
+    let (words, tail) = body.as_chunks();
+    let mut wrong = 0;
+    for word in words {
+        wrong |= u64::from_le_bytes(*word) ^ std::mem::replace(&mut expected, rest.u64(..));
     }
-    let expected = &mut scratch[..body.len()];
-    fill(schedule, flow, due.unwrap_or(Due { seq: 0, after: 0 }), expected);
     match due {
-        _ if expected != body => Arrival::Damaged,
+        _ if wrong != 0 || !expected.to_le_bytes().starts_with(tail) => Arrival::Damaged,
         Some(due) => Arrival::Numbered(due),
         None => Arrival::Unnumbered,
     }
@@ -78,21 +82,22 @@ mod tests {
 
     #[test]
     fn any_changed_missing_or_misdirected_byte_is_noticed() {
-        let schedule = Schedule::new(&Scenario::idle(Scenario::built_in().topology), []);
+        let mut scenario = Scenario::idle(Scenario::built_in().topology);
         let due = Due { seq: 7, after: 5_000_000_123_000 };
-        let mut body = vec![0; 256];
-        fill(&schedule, 1, due, &mut body);
-        let check = |flow, body: &[u8]| {
-            check(&schedule, flow, due.after + 80_000_000, body, &mut Vec::new())
-        };
-        assert_eq!(check(1, &body), Arrival::Numbered(due));
-        assert_eq!(check(2, &body), Arrival::Damaged);
-        assert_eq!(check(1, &body[..200]), Arrival::Damaged);
-        assert_eq!(check(1, &[]), Arrival::Damaged, "the flow has no message so short");
-        for at in 0..body.len() {
-            let mut damaged = body.clone();
-            damaged[at] ^= 1;
-            assert_eq!(check(1, &damaged), Arrival::Damaged);
+        for size in [1, 8, 11, 12, 256, 259] {
+            scenario.load.sizes = vec![(size, 1.0)];
+            let schedule = Schedule::new(&scenario, []);
+            let body = make(&schedule, 1, due, size);
+            let check = |flow, body: &[u8]| check(&schedule, flow, due.after + 80_000_000, body);
+            let intact = if size < HEADER { Arrival::Unnumbered } else { Arrival::Numbered(due) };
+            assert_eq!((body.len(), check(1, &body)), (size as usize, intact));
+            assert_eq!(check(2, &body), Arrival::Damaged);
+            assert_eq!(check(1, &body[..body.len() - 1]), Arrival::Damaged);
+            for at in 0..body.len() {
+                let mut damaged = body.clone();
+                damaged[at] ^= 1;
+                assert_eq!(check(1, &damaged), Arrival::Damaged);
+            }
         }
     }
 }

@@ -48,7 +48,8 @@ pub fn write(scenario: &Scenario, fleet: &Fleet, underlay: Underlay, dir: &Path)
     let mut outlook = Outlook::new(&flows);
     layout.choices = settle_events(scenario, &layout, &mut outlook)?;
     let traffic = outlook.heaviest(scenario, &layout)?;
-    let loads = place::place(&mut layout, &traffic, fleet);
+    let demands = work::demands(&layout, &traffic, &scenario.load);
+    let loads = place::place(&mut layout, demands, fleet);
     if scenario.hits_a_machine() {
         // Only now is it known who shares that machine.
         layout.choices = settle_events(scenario, &layout, &mut outlook)?;

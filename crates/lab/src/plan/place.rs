@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 
 use super::Fleet;
-use super::work::{self, Demand, Work};
+use super::work::{Demand, Work};
 use crate::Layout;
 use crate::forecast::Traffic;
 use crate::layout::Role;
@@ -26,8 +26,8 @@ const HEAT: f64 = 2.0;
 const HOT_PASSES: usize = 200;
 
 /// Sets each node's machine, and returns each machine's load.
-pub(super) fn place(layout: &mut Layout, traffic: &Traffic, fleet: &Fleet) -> Vec<Work> {
-    let mut search = Search::new(layout, traffic, fleet);
+pub(super) fn place(layout: &mut Layout, demands: Vec<Demand>, fleet: &Fleet) -> Vec<Work> {
+    let mut search = Search::new(layout, demands, fleet);
     let mut order: Vec<usize> = (0..layout.nodes.len()).collect();
     let cores = |node: &usize| search.demands[*node].alone.cores;
     order.sort_by(|a, b| cores(b).total_cmp(&cores(a)));
@@ -76,7 +76,7 @@ struct Search {
 }
 
 impl Search {
-    fn new(layout: &Layout, traffic: &Traffic, fleet: &Fleet) -> Search {
+    fn new(layout: &Layout, demands: Vec<Demand>, fleet: &Fleet) -> Search {
         let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
         for (index, node) in layout.nodes.iter().enumerate() {
             groups.entry((node.network, node.role)).or_default().push(index);
@@ -88,7 +88,7 @@ impl Search {
         let (machines, capacities) = (layout.machines.len(), fleet.capacities());
         Search {
             machine_of: vec![None; layout.nodes.len()],
-            demands: work::demands(layout, traffic),
+            demands,
             kin: kin.collect(),
             mean_cores: capacities.iter().map(|full| full.cores).sum::<f64>() / machines as f64,
             capacities,
@@ -226,7 +226,8 @@ mod tests {
             speeds: speeds.to_vec(),
             sites: sites.iter().map(|site| site.to_string()).collect(),
         };
-        let loads = place(&mut layout, &traffic, &fleet);
+        let demands = super::super::work::demands(&layout, &traffic, &scenario.load);
+        let loads = place(&mut layout, demands, &fleet);
         (layout, traffic, loads.iter().map(|load| load.cores).collect())
     }
 

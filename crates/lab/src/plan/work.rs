@@ -7,6 +7,7 @@ use std::ops::{Add, Mul};
 use crate::Layout;
 use crate::forecast::Traffic;
 use crate::layout::Role;
+use crate::scenario::LoadSpec;
 
 /// A load on one machine.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,9 +52,11 @@ const WAY: Price = Price { message: 15e-6, datagram: 120e-6 };
 /// The cores of a process with no traffic. A replica's stand for its work at the start and after events.
 const IDLE_CORES: f64 = 0.005;
 const CORE_REPLICA_CORES: f64 = 0.025;
+/// The bytes of a message's headers and its receipt, as measured at the peak.
+const OVERHEAD: f64 = 350.0;
 
 /// Each node's demand.
-pub(super) fn demands(layout: &Layout, traffic: &Traffic) -> Vec<Demand> {
+pub(super) fn demands(layout: &Layout, traffic: &Traffic, load: &LoadSpec) -> Vec<Demand> {
     let is_core = |network| layout.topology.network(network).is_some_and(|n| n.core);
     let mut demands = vec![Demand::default(); layout.nodes.len()];
     for (demand, node) in demands.iter_mut().zip(&layout.nodes) {
@@ -66,7 +69,10 @@ pub(super) fn demands(layout: &Layout, traffic: &Traffic) -> Vec<Demand> {
     for (&(a, b), &rate) in traffic {
         // Every message has a receipt going the other way. A round bundles all that it finds.
         let bundles = -rounds_per_s * (-rate / rounds_per_s).exp_m1();
-        let datagrams = if layout.underlay.plain { rate } else { bundles };
+        // Half of the bytes go each way, and a bundle's last datagram is half full.
+        let full = rate / 2.0 * (load.mean_size() + OVERHEAD) / f64::from(layout.underlay.mtu);
+        let bundled = bundles.max(full + bundles / 2.0);
+        let datagrams = if layout.underlay.plain { rate } else { bundled };
         let cost = |price: Price| rate * price.message + datagrams * price.datagram;
         let saving = Work { cores: cost(CROSSING), line: cost(LINE) };
         for (node, partner) in [(a, b), (b, a)] {
@@ -92,5 +98,24 @@ impl Mul<f64> for Work {
 
     fn mul(self, factor: f64) -> Work {
         Work { cores: self.cores * factor, line: self.line * factor }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scenario;
+    use crate::layout::Underlay;
+
+    #[test]
+    fn small_datagrams_cost_more_only_where_bundles_outgrow_them() {
+        let scenario = Scenario::built_in();
+        let line = |mtu, rate| {
+            let layout =
+                Layout::unplaced(&scenario, Vec::new(), Underlay { mtu, ..Underlay::default() });
+            demands(&layout, &Traffic::from([((0, 1), rate)]), &scenario.load)[0].alone.line
+        };
+        assert_eq!(line(1500, 10.0), line(9000, 10.0));
+        assert!(line(1500, 50_000.0) > 1.5 * line(9000, 50_000.0));
     }
 }

@@ -26,8 +26,7 @@ pub(super) fn touch(load: &LoadSpec, machines: usize) -> Option<MmapMut> {
 }
 
 fn bytes(load: &LoadSpec, machines: usize, free: usize) -> usize {
-    let mean: f64 = load.sizes.iter().map(|(size, share)| f64::from(*size) * share).sum();
-    let wanted = load.messages_per_s * mean * SECONDS / machines as f64;
+    let wanted = load.messages_per_s * load.mean_size() * SECONDS / machines as f64;
     (wanted as usize).min(MOST).min(free / PARTS_OF_FREE)
 }
 

@@ -95,6 +95,11 @@ pub struct PolicyRule {
 }
 
 impl LoadSpec {
+    /// In bytes, leaving aside flows that have a size of their own.
+    pub(crate) fn mean_size(&self) -> f64 {
+        self.sizes.iter().map(|(size, share)| f64::from(*size) * share).sum()
+    }
+
     /// The size of the shortest message that `flow` may have.
     pub(crate) fn shortest_of(&self, flow: &FlowSpec) -> u32 {
         flow.bytes.or(self.sizes.iter().map(|(size, _)| *size).min()).unwrap_or(0)

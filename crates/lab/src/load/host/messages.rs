@@ -1,9 +1,10 @@
 //! Sends each message when it is due, checks those that arrive, and notes what becomes of them.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use tessa_check::history::{Attempt, Fact, Nanos};
 use tessa_endpoint::{Address, Delivery, Driver, Event, Outcome, Settled, SharedPath, Submission};
 use tessa_underlay::prefetch;
@@ -26,11 +27,10 @@ pub struct Messages<'a> {
     /// By tag; `free` lists the tags that are not in use.
     flights: Vec<Flight>,
     free: Vec<usize>,
-    /// By the receiving endpoint and the sender: the first flow between them.
-    incoming: HashMap<(u16, Address), u32>,
+    /// By the [`pair`] of endpoints: the first flow between them.
+    incoming: HashMap<u64, u32>,
     /// Each further flow between two endpoints, after their first.
     twins: Vec<(u32, u32)>,
-    scratch: Vec<u8>,
     /// How many messages had a part sent again.
     pub resent: u64,
     pub trails: Trails,
@@ -67,7 +67,8 @@ impl<'a> Messages<'a> {
     pub fn new(duty: &'a Duty) -> Messages<'a> {
         let (mut incoming, mut twins) = (HashMap::default(), Vec::new());
         for route in &duty.incoming {
-            let first = *incoming.entry((route.local, route.peer_address())).or_insert(route.flow);
+            let first =
+                *incoming.entry(pair(route.local, &route.peer_address())).or_insert(route.flow);
             twins.extend((first != route.flow).then_some((first, route.flow)));
         }
         Messages {
@@ -83,7 +84,6 @@ impl<'a> Messages<'a> {
             free: Vec::new(),
             incoming,
             twins,
-            scratch: Vec::new(),
             resent: 0,
             trails: Trails::default(),
         }
@@ -120,8 +120,7 @@ impl<'a> Messages<'a> {
             let route = self.outgoing[place].route;
             let (flow, seq, due) = (route.flow, message.seq, self.start + message.after);
             let size = schedule.size(flow, seq);
-            let mut body = BytesMut::zeroed(size as usize);
-            content::fill(schedule, flow, message, &mut body);
+            let body = content::make(schedule, flow, message, size);
 
             let flight =
                 Flight { place, flow, seq, due, submitted: t, latest: None, earlier: Vec::new() };
@@ -134,7 +133,7 @@ impl<'a> Messages<'a> {
             driver.submit(Submission {
                 from: route.local,
                 to: route.peer_address(),
-                body: body.freeze(),
+                body: body.into(),
                 label: Default::default(),
                 protected: route.protected,
                 tag: tag as u64,
@@ -144,15 +143,23 @@ impl<'a> Messages<'a> {
         self.agenda.next_after().map_or(Nanos::MAX, |after| self.start + after)
     }
 
-    /// Starts loading what an event will need.
-    #[inline]
-    pub fn prefetch(&self, event: &Event) {
-        match event {
-            Event::Settled(settled) => prefetch(&self.flights[settled.tag as usize]),
-            Event::Delivered(Delivery { to, from, .. }) => {
-                self.incoming.get(&(*to, *from)).into_iter().for_each(prefetch)
+    /// Starts loading what these events will need. The second pass follows what the first loaded.
+    pub fn prefetch(&self, events: &[Event]) {
+        for event in events {
+            match event {
+                Event::Settled(Settled { tag, .. }) | Event::Transmitted { tag, .. } => {
+                    prefetch(&self.flights[*tag as usize])
+                }
+                Event::Delivered(Delivery { to, from, .. }) => {
+                    _ = std::hint::black_box(self.incoming.get(&pair(*to, from)))
+                }
+                _ => {}
             }
-            _ => {}
+        }
+        for event in events {
+            if let Event::Transmitted { tag, .. } = event {
+                prefetch(&self.outgoing[self.flights[*tag as usize].place].path);
+            }
         }
     }
 
@@ -228,10 +235,8 @@ impl<'a> Messages<'a> {
     pub fn delivered(&mut self, t: Nanos, start: Nanos, delivery: &Delivery, pen: &mut Pen) {
         let Delivery { to, from, body, .. } = delivery;
         let after = t.saturating_sub(start);
-        let check = |flow| {
-            (flow, content::check(&self.duty.schedule, flow, after, body, &mut self.scratch))
-        };
-        let first = self.incoming.get(&(*to, *from)).copied();
+        let check = |flow| (flow, content::check(&self.duty.schedule, flow, after, body));
+        let first = self.incoming.get(&pair(*to, from)).copied();
         let twins = self.twins.iter().filter(|(of, _)| Some(*of) == first).map(|(_, twin)| *twin);
         let mut checked = first.into_iter().chain(twins).map(check);
         let arrival = checked.find(|(_, arrival)| *arrival != Arrival::Damaged);
@@ -254,4 +259,11 @@ impl<'a> Messages<'a> {
     pub fn settled(&self) -> bool {
         self.free.len() == self.flights.len()
     }
+}
+
+/// Names a receiving endpoint and a sender in a quarter of the room. If a message from elsewhere had
+/// the same name, its contents would give it away.
+#[inline]
+fn pair(to: u16, from: &Address) -> u64 {
+    FixedState::default().hash_one((to, from))
 }

@@ -161,7 +161,7 @@ impl Host<'_> {
         let Host { driver, pen, messages, events, .. } = self;
         let t = now();
         events.extend(std::iter::from_fn(|| driver.next_event()));
-        events.iter().for_each(|event| messages.prefetch(event));
+        messages.prefetch(events);
         for event in events.drain(..) {
             match event {
                 Event::Transmitted { tag, path, resend } => {

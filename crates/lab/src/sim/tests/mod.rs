@@ -19,9 +19,11 @@ use tessa_wire::IfId;
 use super::{Blueprint, Checker, NodeId, Promise, Run, World, run_batch, run_seed};
 use crate::Topology;
 
+/// So many notice a failure in one seed of 200, nineteen times in twenty.
 #[test]
 fn a_quick_batch_of_seeds_keeps_every_promise() {
-    let batch = run_batch(0..60, 2, |_, _| ());
+    let threads = std::thread::available_parallelism().map_or(2, |cores| cores.get().min(8));
+    let batch = run_batch(0..600, threads, |_, _| ());
     assert!(batch.failures.is_empty(), "{:#?}", batch.failures);
     assert!(
         batch.checked[&Promise::RevokedExcluded5s] > 0
