@@ -30,7 +30,6 @@ mod engine;
 mod host;
 mod message;
 mod packet;
-mod paths;
 mod ranges;
 mod session;
 #[cfg(feature = "sim")]
@@ -39,7 +38,7 @@ mod status;
 
 pub use address::{Address, BadAddress, EndpointId};
 pub use driver::{Answer, Driver, HostOptions, OpenError, Pinger, Waker};
-pub use engine::{Engine, NumberTaken};
+pub use engine::{Engine, NumberTaken, Request, RouteKey};
 pub use host::{
     Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, SendError,
     SendOptions, Unsettled,
@@ -49,7 +48,6 @@ pub use message::{
     Outcome, Refusal, Settled, SharedPath, Submission, Token, Unknown,
 };
 pub use packet::{Kind, Prefix};
-pub use paths::{Request, RouteKey};
 pub use status::{AvoidedLink, RouteStatus, Stats, Status};
 pub use tessa_path::{Path, Policy};
 pub use tessa_wire::IsdAs;

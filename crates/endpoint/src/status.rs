@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tessa_wire::{IfId, IsdAs};
+use tessa_path::Link;
+use tessa_wire::IsdAs;
 
 /// A host at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,10 +36,8 @@ pub struct RouteStatus {
 /// A link that a host's messages keep off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AvoidedLink {
-    /// The network at one of its ends.
-    pub isd_as: IsdAs,
-    /// The link's interface there.
-    pub interface: IfId,
+    /// Its two ends.
+    pub link: Link,
     /// How long it has been avoided without a break.
     pub avoided_for: Duration,
     /// Whether an owner has signed that it is down. If not, this host suspects it.

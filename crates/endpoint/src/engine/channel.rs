@@ -156,6 +156,11 @@ pub(super) struct Channel {
 }
 
 impl Channel {
+    /// The session's name on the wire.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
     /// The bytes of a message that fit a packet of `size` on `path`.
     pub fn room(out: &Outbox, way: Way<'_>, path: &Path, size: u16) -> usize {
         let networks = path.hops().len().min(Chunk::MAX_NETWORKS);

@@ -2,12 +2,9 @@
 
 mod channel;
 mod closing;
-mod numbered;
 mod outbox;
-mod pace;
 mod receive;
-mod send;
-mod throttle;
+mod sender;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -24,19 +21,16 @@ use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
 use self::closing::Closing;
 use self::outbox::Outbox;
 use self::receive::{Arrival, Context, Receiver};
-use self::send::Sender;
-pub(crate) use self::send::SessionKey;
+use self::sender::Sender;
+pub use self::sender::{Request, RouteKey};
 use crate::directory::NoPaths;
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
-use crate::paths::{Request, RouteKey};
 use crate::session::{Authorities, Identity};
 use crate::{
     Address, EndpointId, EndpointOptions, Event, Refusal, Stats, Status, Submission, Token,
 };
 
-/// The most unsettled messages and bytes that one session holds.
-/// Past either, senders are told "busy".
-const MAX_OPEN_MESSAGES: usize = 16_384;
+/// The most that the unsettled messages of one session count for. Past it, senders are told "busy".
 const MAX_SESSION_BYTES: usize = 2 * crate::MAX_MESSAGE;
 /// A sender drops a session from which it has heard nothing for this long.
 const SENDER_IDLE: Duration = Duration::from_secs(600);
@@ -105,8 +99,7 @@ impl Engine {
 
     /// Names the router that owns each of the network's interfaces.
     pub fn set_routers(&mut self, routers: impl IntoIterator<Item = (IfId, SocketAddr)>) {
-        let cx = &mut self.sender.cx;
-        cx.paths.set_routers(routers.into_iter().collect(), cx.now.mono);
+        self.sender.set_routers(routers.into_iter().collect());
     }
 
     /// Opens an endpoint with a key of its own.
@@ -166,7 +159,7 @@ impl Engine {
     /// Says how much longer than usual the nodes of this machine let packets gather, so that the
     /// first receipts to come later for it are not taken for lost.
     pub fn set_extra_wait(&mut self, extra: Duration) {
-        self.sender.cx.extra_wait = extra;
+        self.sender.set_extra_wait(extra);
     }
 
     /// Starts sending a message, by the next [`flush`](Self::flush). Its end is an [`Event::Settled`].
@@ -306,7 +299,7 @@ impl Engine {
 
     /// The next thing to ask of the directory. A [`flush`](Self::flush) may add to these.
     pub fn next_request(&mut self) -> Option<Request> {
-        self.sender.cx.paths.requests.pop_front()
+        self.sender.next_request()
     }
 
     /// Counts since the start.
@@ -360,8 +353,7 @@ impl Engine {
         }
     }
 
-    /// A link-down notice counts only if it quotes a live session's packet, which nobody off that
-    /// session's paths can do.
+    /// A notice that quotes a receipt is ignored: the peer chose that path, and may have made it up.
     fn on_scmp(&mut self, message: Scmp<'_>) -> Option<()> {
         let Scmp::Error { error, quote } = message else { return Some(()) };
         let (isd_as, interface) = match error {
@@ -369,10 +361,8 @@ impl Engine {
             ScmpError::ConnectivityDown { isd_as, egress, .. } => (isd_as, egress),
             _ => return Some(()),
         };
-        let is_ours = |id| self.sender.knows(id) || self.receiver.knows(id);
-        if prefix_of(quote).is_some_and(|prefix| is_ours(prefix.session)) {
+        if prefix_of(quote).and_then(|it| self.sender.notice(it, isd_as, interface)).is_some() {
             self.sender.cx.out.stats.hints += 1;
-            self.sender.hint(isd_as, interface);
         } else {
             self.sender.cx.out.stats.hints_ignored += 1;
         }

@@ -3,11 +3,12 @@
 //! No router here sends a notice and no path server a link state, so senders have only their
 //! receipts to go by. A seed fixes everything but the keys.
 
+mod machine;
 mod network;
 mod tangle;
 mod trial;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -17,8 +18,10 @@ use tessa_path::Policy;
 use tessa_trust::{Domain, TrustStore};
 use tessa_wire::{IfId, IsdAs};
 
+use self::machine::Machine;
+pub use self::machine::Pace;
 use self::network::Network;
-pub use self::network::{Fault, Link};
+pub use self::network::{Fault, Line, Link};
 pub use self::trial::{Trial, Trouble, trial, trial_of};
 use crate::directory::NoPaths;
 use crate::{
@@ -52,7 +55,9 @@ pub struct World {
     pub pleas: Vec<Mono>,
     network: Network,
     domains: BTreeMap<u16, Domain>,
-    hosts: BTreeMap<IsdAs, Engine>,
+    hosts: BTreeMap<IsdAs, Machine>,
+    /// The newest message with each [`fingerprint`].
+    places: HashMap<Fingerprint, usize>,
     random: fastrand::Rng,
 }
 
@@ -121,6 +126,7 @@ impl World {
             network: Network::new(links.collect(), seed),
             domains,
             hosts: BTreeMap::new(),
+            places: HashMap::new(),
             random: fastrand::Rng::with_seed(!seed),
         }
     }
@@ -143,12 +149,33 @@ impl World {
         engine.set_routers((1..=self.network.links.len() as IfId).map(|id| (id, ROUTER)));
         engine.add_endpoint(options, self.now).expect("a new host has no endpoints");
         engine.trace(true);
-        self.hosts.insert(network, engine);
+        self.hosts.insert(network, Machine::new(engine));
+    }
+
+    /// Kills the host of `network`.
+    pub fn stop(&mut self, network: IsdAs) {
+        self.hosts.remove(&network);
+    }
+
+    /// Slows the host of `network` down.
+    pub fn set_pace(&mut self, network: IsdAs, pace: Pace) {
+        self.machine(network).pace = pace;
+    }
+
+    /// Has the host of `network` do nothing for `duration`.
+    pub fn stall(&mut self, network: IsdAs, duration: Duration) {
+        self.machine(network).busy_until = self.now.mono + duration;
+    }
+
+    fn machine(&mut self, network: IsdAs) -> &mut Machine {
+        let machine = self.hosts.get_mut(&network).expect("the host was started");
+        machine.due = Mono(0);
+        machine
     }
 
     /// The running host of `network`.
     pub fn host(&mut self, network: IsdAs) -> &mut Engine {
-        self.hosts.get_mut(&network).expect("the host was started")
+        &mut self.machine(network).engine
     }
 
     /// The link with this number, counted from 1.
@@ -164,12 +191,24 @@ impl World {
     /// Hands a host a packet.
     pub fn inject(&mut self, network: IsdAs, packet: &[u8]) {
         if let Some(host) = self.hosts.get_mut(&network) {
-            host.receive(ROUTER, packet, &self.trust, self.now);
+            host.due = Mono(0);
+            host.engine.receive(ROUTER, packet, &self.trust, self.now);
         }
     }
 
     /// Submits `len` random bytes, with 5 s to get there. Returns the message's place.
     pub fn send(&mut self, from: IsdAs, to: IsdAs, len: usize) -> usize {
+        self.send_as(from, to, len, |_| {})
+    }
+
+    /// The same, with what `amend` changes in the submission.
+    pub fn send_as(
+        &mut self,
+        from: IsdAs,
+        to: IsdAs,
+        len: usize,
+        amend: impl FnOnce(&mut Submission),
+    ) -> usize {
         let mut body = vec![0; len];
         self.random.fill(&mut body);
         let (body, tag, now) = (Bytes::from(body), self.messages.len(), self.now);
@@ -182,7 +221,9 @@ impl World {
             resent_at: None,
             body: body.clone(),
         });
-        let submission = Submission::new(0, World::address(to), body);
+        self.places.insert(fingerprint([from, to], &body), tag);
+        let mut submission = Submission::new(0, World::address(to), body);
+        amend(&mut submission);
         self.host(from).submit(Submission { tag: tag as u64, ..submission }, now);
         tag
     }
@@ -192,10 +233,18 @@ impl World {
         let end = self.now.mono + duration;
         loop {
             while let Some((network, packet)) = self.network.next_arrival(self.now.mono) {
-                self.inject(network, &packet);
+                if let Some(machine) = self.hosts.get_mut(&network) {
+                    machine.deliver(packet);
+                }
             }
             let mut hosts = std::mem::take(&mut self.hosts);
-            let due = hosts.iter_mut().map(|(&network, host)| self.serve(network, host)).min();
+            for (&network, machine) in &mut hosts {
+                if machine.next_round() <= self.now.mono {
+                    machine.begin_round(&self.trust, self.now);
+                    machine.due = self.serve(network, &mut machine.engine);
+                }
+            }
+            let due = hosts.values().map(Machine::next_round).min();
             self.hosts = hosts;
             if self.now.mono >= end {
                 return;
@@ -208,12 +257,8 @@ impl World {
     /// Plays directory, application and socket to one host. Returns its next deadline.
     fn serve(&mut self, network: IsdAs, host: &mut Engine) -> Mono {
         let now = self.now;
-        host.advance(now);
         while let Some(request) = host.next_request() {
-            self.pleas.extend(
-                matches!(&request, Request::More { avoid, .. } if avoid.is_empty())
-                    .then_some(now.mono),
-            );
+            self.pleas.extend(matches!(request, Request::More { .. }).then_some(now.mono));
             let Request::Want { route, dst, policy } = request else { continue };
             let found = match (policy.check_ends(network, dst), self.paths(network, dst, &policy)) {
                 (Err(rejection), _) => Err(NoPaths::Policy(rejection)),
@@ -236,9 +281,9 @@ impl World {
         while let Some(event) = host.next_event(self.now.mono) {
             match event {
                 Event::Delivered(delivery) => {
-                    let ends = [delivery.from.isd_as, network];
-                    let mut newest_first = self.messages.iter_mut().rev();
-                    match newest_first.find(|it| it.ends == ends && it.body == delivery.body) {
+                    let print = fingerprint([delivery.from.isd_as, network], &delivery.body);
+                    let record = self.places.get(&print).map(|&place| &mut self.messages[place]);
+                    match record.filter(|it| it.body == delivery.body) {
                         Some(record) => record.delivered.push(self.now.mono),
                         None => self.strays += 1,
                     }
@@ -261,4 +306,11 @@ impl World {
             }
         }
     }
+}
+
+type Fingerprint = ([IsdAs; 2], usize, Bytes);
+
+/// Tells messages apart, whose bodies are random.
+fn fingerprint(ends: [IsdAs; 2], body: &Bytes) -> Fingerprint {
+    (ends, body.len(), body.slice(..body.len().min(16)))
 }

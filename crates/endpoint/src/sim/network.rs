@@ -27,10 +27,14 @@ pub struct Link {
     pub packets: u64,
     /// The time that each packet takes to send, and the longest queue. By default none.
     pub capacity: Option<(Duration, Duration)>,
+    /// Its rate and its queue, each way. By default it has no limit.
+    pub line: Option<Line>,
     /// Packets gather for up to this long and cross together, as between busy routers. No path
     /// announces it.
     pub wait: Duration,
     free_at: Mono,
+    /// For each end, when its line will have sent what it has queued.
+    line_free_at: [Mono; 2],
     /// For each end, when its latest bundle leaves, and a draw that all its packets share.
     bundles: [(Mono, f64); 2],
 }
@@ -43,11 +47,22 @@ impl Link {
             faults: Default::default(),
             packets: 0,
             capacity: None,
+            line: None,
+            line_free_at: [Mono(0); 2],
             wait: Duration::ZERO,
             free_at: Mono(0),
             bundles: Default::default(),
         }
     }
+}
+
+/// A leased line, whose queue drops what would wait too long.
+#[derive(Clone, Copy, Debug)]
+pub struct Line {
+    /// Megabits a second.
+    pub mbit: u64,
+    /// The longest wait.
+    pub queue: Duration,
 }
 
 /// What a link silently does to packets in one direction.
@@ -157,14 +172,24 @@ impl Network {
             return;
         }
         link.free_at = link.free_at.max(now) + each;
+        let mut sent = link.free_at;
+        if let Some(line) = link.line {
+            let free_at = &mut link.line_free_at[side];
+            if *free_at - now > line.queue {
+                return;
+            }
+            *free_at =
+                sent.max(*free_at) + Duration::from_nanos(packet.len() as u64 * 8000 / line.mbit);
+            sent = *free_at;
+        }
         let bundle = &mut link.bundles[side];
-        if !link.wait.is_zero() && bundle.0 < link.free_at {
-            *bundle = (link.free_at + link.wait.mul_f64(self.random.f64()), self.random.f64());
+        if !link.wait.is_zero() && bundle.0 < sent {
+            *bundle = (sent + link.wait.mul_f64(self.random.f64()), self.random.f64());
         }
         if bundle.1 < fault.bundle_loss {
             return;
         }
-        let when = link.free_at.max(bundle.0) + link.latency + fault.delay;
+        let when = sent.max(bundle.0) + link.latency + fault.delay;
         if self.random.f64() < fault.loss || fault.mtu.is_some_and(|mtu| packet.len() > mtu) {
             return;
         }

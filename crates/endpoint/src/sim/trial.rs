@@ -46,6 +46,8 @@ pub struct Trial {
     pub messages: usize,
     /// See `messages`.
     pub resent: usize,
+    /// Probes sent.
+    pub probes: usize,
     /// The longest delay of any message.
     pub worst_delay: Duration,
 }
@@ -57,7 +59,8 @@ impl Trial {
         worst_delay: Duration,
     ) -> Trial {
         let resent = world.messages.iter().filter(|it| it.resent_at.is_some()).count();
-        Trial { faults, messages: world.messages.len(), resent, worst_delay }
+        let probes = world.hosts.values().map(|it| it.engine.stats().probes as usize).sum();
+        Trial { faults, messages: world.messages.len(), resent, probes, worst_delay }
     }
 }
 

@@ -33,7 +33,9 @@ pub struct Original<'a> {
     pub route: Route,
 }
 
-/// Tells one sending socket from another: network, host and first port.
+/// Tells one sender from another: network, host, first port, and the first byte that it sends.
+///
+/// That byte tells a host's messages from its receipts. It acts only on a notice that quotes a message.
 #[inline]
 pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
     let port =
@@ -44,7 +46,9 @@ pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
         _ => 0,
     };
     let port = port.map_or(0, |port| u16::from_ne_bytes(*port));
-    FixedState::with_seed(0).hash_one((packet.src_isd_as().0, port, host))
+    let kind = packet.payload().get(8).filter(|_| port != 0).copied().unwrap_or(0);
+    let socket = u32::from(port) << 8 | u32::from(kind);
+    FixedState::with_seed(0).hash_one((packet.src_isd_as().0, socket, host))
 }
 
 impl Replier {

@@ -1,0 +1,143 @@
+//! The packets that a peer has yet to answer.
+//!
+//! All sessions with a peer draw their packet numbers from one counter, so one log holds them all in
+//! the order in which they left, and one timer serves it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+use super::SessionKey;
+use super::backlog::Piece;
+use super::route::PathKey;
+
+/// How long an overdue packet is remembered, so that a very slow path can still be measured.
+pub(super) const REMEMBER: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy)]
+pub(super) struct Sent {
+    pub session: SessionKey,
+    pub path: PathKey,
+    pub at: Mono,
+    pub size: u16,
+    pub cargo: Cargo,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Cargo {
+    Hello,
+    Probe,
+    /// It counts against the window, and goes again if it is lost.
+    Lead(Piece),
+    /// Another packet answers for its piece.
+    Copy(Piece),
+}
+
+impl Sent {
+    /// Its bytes in the window.
+    pub fn charge(&self) -> usize {
+        if matches!(self.cargo, Cargo::Lead(_)) { self.size.into() } else { 0 }
+    }
+
+    /// Stops it from leading. Returns its piece, if it did lead.
+    fn demote(&mut self) -> Option<Piece> {
+        let Cargo::Lead(piece) = self.cargo else { return None };
+        self.cargo = Cargo::Copy(piece);
+        Some(piece)
+    }
+}
+
+pub(super) struct Flight {
+    awaited: VecDeque<Option<Sent>>,
+    /// The number of the first of `awaited`.
+    floor: u64,
+    overdue: BTreeMap<u64, Sent>,
+    /// The bytes of the leading packets.
+    pub bytes: usize,
+    /// No packet is overdue before this time.
+    pub due: Mono,
+}
+
+impl Flight {
+    pub fn new() -> Flight {
+        let (awaited, overdue) = Default::default();
+        Flight { awaited, floor: 0, overdue, bytes: 0, due: Mono::NEVER }
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.floor + self.awaited.len() as u64
+    }
+
+    pub fn push(&mut self, sent: Sent, due: Mono) {
+        self.bytes += sent.charge();
+        self.due = self.due.min(due);
+        self.awaited.push_back(Some(sent));
+    }
+
+    /// Starts loading the oldest packet or, if there is none, the place of the next.
+    pub fn prefetch(&self) {
+        tessa_underlay::prefetch_at(self.awaited.as_slices().0.as_ptr());
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Sent> {
+        let awaited = number.checked_sub(self.floor).and_then(|at| self.awaited.get(at as usize));
+        awaited.and_then(Option::as_ref).or_else(|| self.overdue.get(&number))
+    }
+
+    /// Takes out a packet that `session` has had answered. Also says whether it was overdue.
+    pub fn answer(&mut self, number: u64, session: SessionKey) -> Option<(Sent, bool)> {
+        self.get(number).filter(|sent| sent.session == session)?;
+        match self.take(number) {
+            Some(sent) => Some((sent, false)),
+            None => self.overdue.remove(&number).map(|sent| (sent, true)),
+        }
+    }
+
+    fn take(&mut self, number: u64) -> Option<Sent> {
+        let sent = self.awaited.get_mut(number.checked_sub(self.floor)? as usize)?.take()?;
+        self.bytes -= sent.charge();
+        while self.awaited.pop_front_if(|it| it.is_none()).is_some() {
+            self.floor += 1;
+        }
+        if self.awaited.is_empty() {
+            // Clearing goes back to the start of the buffer, so that few of its lines are used.
+            self.awaited.clear();
+            self.awaited.shrink_to(64);
+            self.due = Mono::NEVER;
+        }
+        Some(sent)
+    }
+
+    /// Returns the packets that have become overdue, the oldest first. `due` gives each one's time.
+    pub fn expire(&mut self, now: Mono, mut due: impl FnMut(&Sent) -> Mono) -> Vec<Sent> {
+        while let Some(first) = self.overdue.first_entry().filter(|it| now - it.get().at > REMEMBER)
+        {
+            first.remove();
+        }
+        let (mut numbers, mut next) = (Vec::new(), Mono::NEVER);
+        for (number, sent) in (self.floor..).zip(&self.awaited) {
+            match sent.as_ref().map_or(Mono::NEVER, &mut due) {
+                at if at <= now => numbers.push(number),
+                at => next = next.min(at),
+            }
+        }
+        self.due = next;
+        let expire = |number| {
+            let sent = self.take(number)?;
+            self.overdue.entry(number).insert_entry(sent).get_mut().demote();
+            Some(sent)
+        };
+        numbers.into_iter().filter_map(expire).collect()
+    }
+
+    /// Gives up waiting for the leading packets that `is_lost` picks, and returns their pieces.
+    pub fn recall(&mut self, is_lost: impl Fn(&Sent) -> bool) -> Vec<Piece> {
+        let lost = self.awaited.iter_mut().flatten().filter(|sent| is_lost(sent));
+        let recall = |sent: &mut Sent| {
+            self.bytes -= sent.charge();
+            sent.demote()
+        };
+        lost.filter_map(recall).collect()
+    }
+}

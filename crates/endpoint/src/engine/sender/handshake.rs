@@ -1,0 +1,322 @@
+//! How outgoing sessions begin and end.
+//!
+//! A refusal is unsigned, so it credits no path and ends nothing. A refused hello goes again as if it
+//! had been lost, on a cover and then on every path. "I do not know this session" only makes the
+//! sender open another, whose authenticated welcome says whether the old one is really gone.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_trust::TrustStore;
+
+use super::backlog::Piece;
+use super::flight::Cargo;
+use super::ladder::{FEW, RETRY};
+use super::peer::Peer;
+use super::session::{Session, Stage};
+use super::{Sender, SessionKey};
+use crate::engine::channel::{Greeting, Replaced};
+use crate::packet::Prefix;
+use crate::session::{Authorities, HandshakeError};
+use crate::{Address, EndpointId, Event, NotSent, Refusal, Unknown};
+
+/// The wait for a welcome while no message needs it. Sessions are opened ahead of need by the
+/// hundred, and their handshakes queue at both ends.
+const LEISURE: Duration = Duration::from_millis(500);
+
+/// A session's attempts to open.
+#[derive(Default)]
+pub(super) struct Hello {
+    /// Made when there is a path to send it on.
+    pub greeting: Option<Greeting>,
+    /// Why it has not succeeded, if the peer has given a sign.
+    pub obstacle: Option<NotSent>,
+    /// Until when the application waits to hear that the session is open.
+    pub connect_until: Option<Mono>,
+    /// The older session that the peer seems to have forgotten.
+    replaces: Option<SessionKey>,
+    attempts: u8,
+    first_at: Mono,
+    /// When the last attempt counts as lost, and when the next is due if no message waits.
+    overdue_at: Mono,
+    leisure_at: Mono,
+}
+
+impl Hello {
+    /// When the next attempt is due, if a message waits.
+    pub fn hurry(&self) -> Mono {
+        self.overdue_at
+    }
+}
+
+impl Sender {
+    /// The session that takes a pair's new messages.
+    pub(super) fn flow(&mut self, from: EndpointId, to: Address) -> SessionKey {
+        match self.flows.get(&(from, to)) {
+            Some(&key) if self.cx.sessions[key].is_worn(self.cx.now.mono) => self.succeed(key),
+            Some(&key) => key,
+            None => self.start(from, to),
+        }
+    }
+
+    fn start(&mut self, from: EndpointId, to: Address) -> SessionKey {
+        let key = self.cx.sessions.insert(Session::new(from, to, self.cx.now.mono));
+        self.flows.insert((from, to), key);
+        self.join(key);
+        self.cx.wake_by(key, self.cx.now.mono);
+        key
+    }
+
+    /// Puts a session with the peer that its endpoint's present policy calls for.
+    fn join(&mut self, key: SessionKey) {
+        let cx = &mut self.cx;
+        let session = &mut cx.sessions[key];
+        let (host, policy) = (session.to.host, &cx.endpoints[&session.from].policy);
+        let route = cx.routes.find_or_want(session.to.isd_as, policy);
+        let salt = self.random.u32(..);
+        let new = || self.peers.insert_with_key(|key| Peer::new(key, route, host, salt));
+        let joined = *cx.routes.all[route].peers.entry(host).or_insert_with(new);
+        let left = std::mem::replace(&mut session.peer, joined);
+        if left != joined {
+            let peer = &mut self.peers[joined];
+            session.offset = peer.flight.next_number().wrapping_sub(session.next_number);
+            peer.sessions.push(key);
+            peer.held += session.held;
+            let held = session.held;
+            self.leave(left, key, held);
+        }
+    }
+
+    /// Takes a session from a peer, and forgets the peer with its last one.
+    fn leave(&mut self, key: super::PeerKey, session: SessionKey, held: usize) {
+        let (cx, Some(peer)) = (&mut self.cx, self.peers.get_mut(key)) else { return };
+        peer.sessions.retain(|&other| other != session);
+        peer.held -= held;
+        if peer.sessions.is_empty() {
+            peer.rate.charge(0, &mut cx.rate);
+            cx.timers.set(&mut peer.timer, key, Mono::NEVER);
+            peer.choice.known.iter().for_each(|&path| _ = cx.paths.remove(path));
+            cx.routes.leave(peer.choice.route, peer.host);
+            self.peers.remove(key);
+        }
+    }
+
+    /// Moves an endpoint's sessions to the paths of its present policy. What was under way goes again.
+    pub fn reroute(&mut self, from: EndpointId) {
+        for key in self.sessions_where(|session| session.from == from) {
+            let before = self.cx.sessions[key].peer;
+            self.join(key);
+            let session = &mut self.cx.sessions[key];
+            if session.peer != before {
+                let whole = |&key| Piece::whole(key, self.cx.messages[key].len());
+                session.parked = session.messages.values().map(whole).collect();
+                self.cx.wake_by(key, self.cx.now.mono);
+            }
+        }
+    }
+
+    /// Retires a session, and starts another for its messages that have not left.
+    fn succeed(&mut self, old: SessionKey) -> SessionKey {
+        let session = &mut self.cx.sessions[old];
+        session.is_retired = true;
+        let (from, to) = (session.from, session.to);
+        self.cx.wake_by(old, self.cx.now.mono);
+        let (key, unsent) = (self.start(from, to), self.select(old, |it| !it.has_left()));
+        self.take_back(unsent).into_iter().for_each(|message| self.add(key, message));
+        key
+    }
+
+    pub(super) fn end(&mut self, key: SessionKey, why: NotSent) {
+        self.give_up(self.select(key, |_| true), &why, Unknown::SessionEnded);
+        self.report_connection(key, Err(why));
+        let Some(session) = self.cx.sessions.remove(key) else { return };
+        self.cx.chores.remove(&(session.wake, key));
+        session.id().and_then(|id| self.cx.by_id.remove(&id));
+        self.leave(session.peer, key, 0);
+        if !session.is_retired {
+            self.flows.remove(&(session.from, session.to));
+        }
+    }
+
+    pub(super) fn report_connection(&mut self, key: SessionKey, result: Result<u64, NotSent>) {
+        let Session { from, to, stage, .. } = &mut self.cx.sessions[key];
+        if let Stage::Greeting(hello) = stage
+            && hello.connect_until.take().is_some()
+        {
+            self.cx.out.events.push_back(Event::Connected { from: *from, to: *to, result });
+        }
+    }
+
+    fn hello(&mut self, key: SessionKey) -> Option<&mut Hello> {
+        let Stage::Greeting(hello) = &mut self.cx.sessions[key].stage else { return None };
+        Some(hello)
+    }
+
+    /// Sends a session's hello, if that is due. Returns whether anything still waits for the session.
+    pub(super) fn greet(&mut self, key: SessionKey) -> bool {
+        let now = self.cx.now.mono;
+        if self.hello(key).is_some_and(|it| it.connect_until.is_some_and(|until| until <= now)) {
+            let why = self.hindrance(key);
+            self.report_connection(key, Err(why));
+        }
+        let session = &self.cx.sessions[key];
+        let Stage::Greeting(hello) = &session.stage else { return true };
+        let replaced = hello.replaces.and_then(|old| self.cx.sessions.get(old));
+        let is_urgent = !session.messages.is_empty() || replaced.is_some_and(|it| it.held > 0);
+        if !is_urgent && hello.connect_until.is_none() {
+            return false;
+        }
+        let deadlines = session.messages.values().map(|&it| self.cx.messages[it].deadline);
+        let deadline = deadlines.chain(hello.connect_until).min().unwrap_or(Mono::NEVER);
+        let due = |hello: &Hello| if is_urgent { hello.overdue_at } else { hello.leisure_at };
+        if due(hello) <= now {
+            self.send_hellos(key, is_urgent, replaced.and_then(Session::id));
+        }
+        // With no path to send on, it is woken when one comes.
+        let next =
+            self.hello(key).map(|it| due(it)).filter(|&at| at > now).unwrap_or(now + LEISURE);
+        self.cx.wake_by(key, next.min(deadline));
+        true
+    }
+
+    /// Climbs the ladder with hellos in place of probes.
+    fn send_hellos(&mut self, key: SessionKey, is_urgent: bool, replaces: Option<u64>) {
+        let (now, cx) = (self.cx.now.mono, &mut self.cx);
+        let peer = &mut self.peers[cx.sessions[key].peer];
+        let Some(current) = peer.choice.path(cx) else { return peer.ask_for_more(cx) };
+        let Session { from, to, stage: Stage::Greeting(hello), .. } = &mut cx.sessions[key] else {
+            return;
+        };
+        if hello.greeting.is_none() {
+            let greeting =
+                Greeting::new(&cx.endpoints[from].identity, *from, to.endpoint, replaces);
+            cx.by_id.insert(greeting.id(), key);
+            hello.greeting = Some(greeting);
+        }
+        let (rung, is_refused) = (hello.attempts, hello.obstacle.is_some());
+        let rto = cx.paths[current].rtt.rto(&cx.rtt, now);
+        hello.overdue_at = now + if rung < 2 { rto } else { rto.max(RETRY) };
+        hello.leisure_at = now + rto.max(LEISURE);
+        hello.first_at = if rung == 0 { now } else { hello.first_at };
+        hello.attempts = rung.saturating_add(1);
+        peer.transmit(key, current, Cargo::Hello, 0, cx);
+        if rung > 0 {
+            let mut ranked = peer.choice.rank(cx);
+            if let Some(base) = cx.paths[current].place.filter(|_| rung == 1) {
+                ranked = peer.choice.cover(base, &ranked, cx).into_vec();
+            } else if rung > 2 || !is_urgent {
+                ranked.sort_by_key(|it| it.key.map(|key| cx.paths[key].used_at));
+                ranked.truncate(FEW - 1);
+            }
+            for ranked in ranked.iter().filter(|it| it.key != Some(current)) {
+                if cx.searches.take_spare(now) {
+                    let path = peer.choice.state(ranked, cx);
+                    peer.transmit(key, path, Cargo::Hello, 0, cx);
+                }
+            }
+        }
+        if rung > 2 && is_urgent && !is_refused {
+            peer.ask_for_more(cx);
+        }
+        peer.settle(cx);
+    }
+
+    /// Takes a welcome. `None` means that it is not genuine.
+    pub fn on_welcome(
+        &mut self,
+        prefix: Prefix,
+        body: &[u8],
+        trust: &TrustStore,
+        authorities: &mut Authorities,
+    ) -> Option<()> {
+        let (key, now) = (*self.cx.by_id.get(&prefix.session)?, self.cx.now);
+        let to = self.cx.sessions[key].to;
+        let Some(hello) = self.hello(key) else { return Some(()) };
+        let (channel, replaced) =
+            match hello.greeting.as_mut()?.finish(body, to, trust, authorities, now) {
+                Ok(welcome) => welcome,
+                Err(HandshakeError::Damaged) => return None,
+                Err(error) => {
+                    (hello.greeting, hello.obstacle) =
+                        (None, Some(NotSent::Unverified(error.to_string())));
+                    self.cx.by_id.remove(&prefix.session);
+                    return None;
+                }
+            };
+        let (old, first_at, attempts) = (hello.replaces, hello.first_at, hello.attempts);
+        self.report_connection(key, Ok(channel.id()));
+        let cx = &mut self.cx;
+        cx.out.stats.sessions_opened += 1;
+        let session = &mut cx.sessions[key];
+        (session.stage, session.heard) = (Stage::Open(channel), now.mono);
+        let (peer, number) = (&mut self.peers[session.peer], session.at_peer(prefix.number));
+        let path = peer.on_answer((key, number), Duration::ZERO, cx).map(|sent| sent.path);
+        if let Some(current) =
+            peer.choice.current.filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
+            && cx.paths[current].answered < first_at
+        {
+            peer.choice.miss(current, (first_at, 0), false, cx);
+            (peer.choice.current, peer.ladder.has_news) =
+                (path.filter(|&it| cx.paths[it].place.is_some()), true);
+            peer.review_at = now.mono;
+        }
+        if cx.sessions[key].messages.is_empty()
+            && let Some(path) = peer.choice.path(cx)
+        {
+            // Proves to the peer that the hello was ours, so that it keeps the session.
+            peer.prober = key;
+            peer.probe(path, 0, cx);
+        }
+        peer.settle(cx);
+        cx.wake_by(key, now.mono);
+        if let Some(old) = old.filter(|&old| self.cx.sessions.contains_key(old)) {
+            self.hear_of(old, replaced);
+        }
+        Some(())
+    }
+
+    /// Acts on what a successor's welcome says of session `old`.
+    fn hear_of(&mut self, old: SessionKey, replaced: Replaced) {
+        let (session, now) = (&mut self.cx.sessions[old], self.cx.now.mono);
+        if let (Replaced::Gone(since), Stage::Open(channel)) = (replaced, &session.stage) {
+            let safe = channel.never_arrived_from(since);
+            let never_arrived =
+                self.select(old, |it| it.first_sent >= safe || !it.has_left_whole());
+            let never_arrived = self.take_back(never_arrived);
+            self.start_again(old, never_arrived, now);
+            self.end(old, NotSent::NoAnswer);
+        } else {
+            session.is_disowned = false;
+            self.cx.wake_by(old, now);
+        }
+    }
+
+    /// Takes a refusal. `None` means that it matches no packet in flight.
+    pub fn on_refusal(&mut self, prefix: Prefix, refusal: Refusal) -> Option<()> {
+        let key = *self.cx.by_id.get(&prefix.session)?;
+        let session = &mut self.cx.sessions[key];
+        let flight = &self.peers[session.peer].flight;
+        flight.get(session.at_peer(prefix.number)).filter(|sent| sent.session == key)?;
+        let is_forgotten = matches!(refusal, Refusal::UnknownSession | Refusal::OtherVersion(_));
+        match &mut session.stage {
+            Stage::Greeting(_) if refusal == Refusal::UnknownSession => return None,
+            Stage::Greeting(hello) => {
+                hello.obstacle = Some(NotSent::Declined(refusal));
+                // A later hello must carry the endpoint's credential as it is by then. The first rungs
+                // keep theirs, so that a forged refusal cannot void every welcome.
+                if refusal == Refusal::Untrusted && hello.attempts > 3 && hello.attempts % 2 == 1 {
+                    hello.greeting = None;
+                    self.cx.by_id.remove(&prefix.session);
+                }
+            }
+            Stage::Open(_) if !is_forgotten => return None,
+            Stage::Open(_) if session.is_retired => {}
+            Stage::Open(_) => {
+                session.is_disowned = true;
+                let successor = self.succeed(key);
+                self.hello(successor)?.replaces = Some(key);
+            }
+        }
+        Some(())
+    }
+}

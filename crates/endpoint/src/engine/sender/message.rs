@@ -1,0 +1,117 @@
+//! One message, from submission to outcome.
+
+use smallvec::SmallVec;
+use tessa_clock::Mono;
+
+use super::SessionKey;
+use super::backlog::Piece;
+use crate::SharedPath;
+use crate::engine::channel::Content;
+use crate::ranges::Ranges;
+
+/// What a message counts for besides its bytes: its state, here and in the queues.
+const OVERHEAD: usize = 256;
+
+pub(super) struct Message {
+    pub session: SessionKey,
+    pub number: u32,
+    pub content: Content,
+    pub tag: u64,
+    pub deadline: Mono,
+    pub is_protected: bool,
+    /// Its bytes up to here have left under this number, the first of them at `first_sent`.
+    pub sent: u32,
+    pub first_sent: Mono,
+    pub arrived: Ranges,
+    /// Once all of it has arrived: when to ask for the acknowledgement.
+    pub ask_at: Mono,
+    /// The peer had no room for it, so it waits until then.
+    pub hold_until: Mono,
+    pub resent: bool,
+    pub paths: SmallVec<[SharedPath; 1]>,
+}
+
+/// What a message of `len` bytes counts for against the limits on memory.
+pub(super) fn charge(len: usize) -> usize {
+    len + OVERHEAD
+}
+
+impl Message {
+    /// One that has yet to join a session.
+    pub fn new(content: Content, tag: u64, deadline: Mono, is_protected: bool) -> Message {
+        Message {
+            session: SessionKey::default(),
+            number: 0,
+            content,
+            tag,
+            deadline,
+            is_protected,
+            sent: 0,
+            first_sent: Mono::NEVER,
+            arrived: Ranges::default(),
+            ask_at: Mono::NEVER,
+            hold_until: Mono(0),
+            resent: false,
+            paths: SmallVec::new(),
+        }
+    }
+
+    /// The same, for a new start: the peer does not have it, and never will under its old number.
+    pub fn afresh(self) -> Message {
+        let (resent, paths) = (self.resent || self.has_left(), self.paths);
+        Message {
+            resent,
+            paths,
+            ..Message::new(self.content, self.tag, self.deadline, self.is_protected)
+        }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.content.len() as u32
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.first_sent != Mono::NEVER
+    }
+
+    /// Whether the peer may have all of it.
+    pub fn has_left_whole(&self) -> bool {
+        self.has_left() && self.sent == self.len()
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        self.ask_at != Mono::NEVER
+    }
+
+    /// Whether `piece` is still worth sending.
+    pub fn needs(&self, piece: &Piece) -> bool {
+        let range = piece.offset..piece.offset + piece.len;
+        piece.is_ask || !self.has_arrived() && (range.is_empty() || !self.arrived.covers(range))
+    }
+
+    /// Notes that `piece` takes `path`. Returns whether its bytes have left before.
+    pub fn note_sent(&mut self, piece: &Piece, path: &SharedPath, now: Mono) -> bool {
+        if piece.is_ask {
+            return false;
+        }
+        let is_resend = self.has_left() && (piece.offset < self.sent || piece.len == 0);
+        assert!(piece.offset <= self.sent, "new bytes leave in order");
+        self.sent = self.sent.max(piece.offset + piece.len);
+        self.first_sent = self.first_sent.min(now);
+        self.resent |= is_resend;
+        if !self.paths.iter().rev().any(|used| used.hops() == path.hops()) {
+            self.paths.push(path.clone());
+        }
+        is_resend
+    }
+
+    /// Notes that `piece` has arrived. Returns whether that completes the message.
+    pub fn note_arrived(&mut self, piece: &Piece, ask_at: Mono) -> bool {
+        self.arrived.insert(piece.offset..piece.offset + piece.len);
+        let completes = !self.has_arrived() && self.arrived.covers(0..self.len());
+        if completes {
+            self.ask_at = ask_at;
+        }
+        completes
+    }
+}

@@ -1,0 +1,317 @@
+//! The sending half of a host. It has three jobs, which are kept apart:
+//!
+//! | Job | Modules |
+//! | --- | --- |
+//! | When to resend | [`ladder`], timed by [`rtt`] over the packets in [`flight`] |
+//! | Where to send | [`choice`] and [`trial`], from a peer's [`losses`] and the host's [`links`] |
+//! | How much to send | [`rate`] and [`window`], from the [`backlog`] |
+//!
+//! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
+//! its messages and enforces their deadlines. `docs/failover.md` describes the behaviour.
+
+mod backlog;
+mod choice;
+mod flight;
+mod handshake;
+mod ladder;
+mod links;
+mod losses;
+mod message;
+mod peer;
+mod rate;
+mod reports;
+mod route;
+mod rtt;
+mod session;
+mod timers;
+mod transmit;
+mod trial;
+mod warm;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use slotmap::{SlotMap, new_key_type};
+use tessa_clock::{Budget, Mono, Now};
+use tessa_path::Path;
+
+use self::links::Links;
+use self::message::{Message, charge};
+use self::peer::Peer;
+use self::rate::HostRate;
+use self::route::{PathKey, PathState, Routes};
+pub use self::route::{Request, RouteKey};
+use self::rtt::HostRtt;
+use self::session::{Session, Stage};
+use self::timers::Timers;
+use super::channel::Content;
+use super::outbox::Outbox;
+use super::{Endpoint, FETCHED_TOGETHER, MAX_SESSION_BYTES};
+use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, Submission};
+
+new_key_type! {
+    struct SessionKey;
+    struct PeerKey;
+    struct MessageKey;
+}
+
+/// The most that the unsettled messages of one host count for. No peer gets more than is left for
+/// the others. Past either, senders are told "busy".
+const MAX_HOST_BYTES: usize = 256 << 20;
+/// The most outgoing sessions of one host, at about 2 KB each. Past it, likewise.
+const MAX_SESSIONS: usize = 100_000;
+/// Copies and probes that look for a path: enough for 40 peers to probe all of theirs at once. Answers
+/// earn more, so that this floor matters only when few come.
+const SEARCHES: Budget = Budget::new(200, 2048);
+/// Probes that prove a path: enough for 14 proofs at once. Answers earn more of these too.
+const TRIALS: Budget = Budget::new(40, 1024);
+
+pub(super) struct Sender {
+    pub cx: Context,
+    peers: SlotMap<PeerKey, Peer>,
+    /// The session that takes each pair's new messages.
+    flows: HashMap<(EndpointId, Address), SessionKey>,
+    /// Messages that wait to be started together.
+    submitted: Vec<Submission>,
+    /// A link has been reported down since the last flush.
+    has_reports: bool,
+    random: fastrand::Rng,
+}
+
+/// Everything of a host that a peer works with.
+pub(super) struct Context {
+    pub now: Now,
+    pub out: Outbox,
+    pub endpoints: BTreeMap<EndpointId, Endpoint>,
+    pub trace: bool,
+    sessions: SlotMap<SessionKey, Session>,
+    by_id: HashMap<u64, SessionKey>,
+    messages: SlotMap<MessageKey, Message>,
+    /// What all messages count for.
+    held: usize,
+    routes: Routes,
+    paths: SlotMap<PathKey, PathState>,
+    links: Links,
+    rtt: HostRtt,
+    rate: HostRate,
+    searches: Budget,
+    trials: Budget,
+    timers: Timers,
+    chores: BTreeSet<(Mono, SessionKey)>,
+    /// The peers that the next flush serves.
+    listed: Vec<PeerKey>,
+}
+
+impl Sender {
+    pub fn new(out: Outbox, seed: u64) -> Sender {
+        let cx = Context {
+            now: Now::default(),
+            out,
+            endpoints: BTreeMap::new(),
+            trace: false,
+            sessions: SlotMap::default(),
+            by_id: HashMap::default(),
+            messages: SlotMap::default(),
+            held: 0,
+            routes: Routes::default(),
+            paths: SlotMap::default(),
+            links: Links::default(),
+            rtt: HostRtt::new(),
+            rate: HostRate::new(MAX_HOST_BYTES),
+            searches: SEARCHES,
+            trials: TRIALS,
+            timers: Timers::new(),
+            chores: BTreeSet::new(),
+            listed: Vec::new(),
+        };
+        let (peers, flows, submitted) = Default::default();
+        Sender {
+            cx,
+            peers,
+            flows,
+            submitted,
+            has_reports: false,
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn set_extra_wait(&mut self, extra: Duration) {
+        self.cx.rtt.set_extra_wait(extra);
+    }
+
+    pub fn submit(&mut self, submission: Submission) {
+        self.submitted.push(submission);
+        if self.submitted.len() >= FETCHED_TOGETHER {
+            self.start_submitted();
+        }
+    }
+
+    /// Must precede anything that is to find the submitted messages under way.
+    pub fn start_submitted(&mut self) {
+        if !self.submitted.is_empty() {
+            self.act_on_reports();
+            let mut submitted = std::mem::take(&mut self.submitted);
+            self.prefetch_flows(&submitted);
+            submitted.drain(..).for_each(|submission| self.start_message(submission));
+            self.submitted = submitted;
+        }
+    }
+
+    fn start_message(&mut self, submission: Submission) {
+        let Submission { from, to, body, label, tag, timeout, protected } = submission;
+        let deadline = self.cx.now.mono + timeout;
+        let admit = |content: Content| Ok((self.admit(from, to, Some(content.len()))?, content));
+        match Content::new(&label, body).and_then(admit) {
+            Ok((key, content)) => self.add(key, Message::new(content, tag, deadline, protected)),
+            Err(why) => {
+                let (outcome, paths) = (Outcome::NotSent(why), Default::default());
+                let settled = Settled { tag, from, to, outcome, deadline, resent: false, paths };
+                self.cx.out.events.push_back(Event::Settled(settled));
+            }
+        }
+    }
+
+    pub fn connect(&mut self, from: EndpointId, to: Address, timeout: Duration) {
+        let now = self.cx.now.mono;
+        let result = match self.admit(from, to, None) {
+            Ok(key) => match &mut self.cx.sessions[key].stage {
+                Stage::Open(channel) => Ok(channel.id()),
+                Stage::Greeting(hello) => {
+                    hello.connect_until = Some(now + timeout);
+                    return self.cx.wake_by(key, now);
+                }
+            },
+            Err(why) => Err(why),
+        };
+        self.cx.out.events.push_back(Event::Connected { from, to, result });
+    }
+
+    /// The session that a new message of `len` bytes joins.
+    fn admit(
+        &mut self,
+        from: EndpointId,
+        to: Address,
+        len: Option<usize>,
+    ) -> Result<SessionKey, NotSent> {
+        let now = self.cx.now.mono;
+        let key = match self.flows.get(&(from, to)) {
+            Some(&key) if !self.cx.sessions[key].is_worn(now) => key,
+            None if !self.cx.endpoints.contains_key(&from) => return Err(NotSent::Closed),
+            None if self.cx.sessions.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
+            _ => self.flow(from, to),
+        };
+        let (cx, session) = (&self.cx, &self.cx.sessions[key]);
+        let peer = &mut self.peers[session.peer];
+        if peer.choice.current.is_none()
+            && let Some(lack) =
+                cx.routes.all[peer.choice.route].lack.as_ref().filter(|it| !it.is_transient())
+        {
+            return Err(NotSent::NoPaths(lack.clone()));
+        }
+        let Some(len) = len else { return Ok(key) };
+        let is_backed_up =
+            peer.choice.current.filter(|_| !peer.backlog.is_empty()).is_some_and(|path| {
+                let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
+                peer.rate.is_backed_up(peer.backlog.small_bytes, rtt, &cx.rate, now)
+            });
+        // A session holds two of the largest messages, whose parts the receiver has room for.
+        let is_full = session.held + len > charge(MAX_SESSION_BYTES)
+            || peer.held + cx.held + charge(len) > MAX_HOST_BYTES;
+        if is_full || is_backed_up {
+            return Err(NotSent::Busy);
+        }
+        Ok(key)
+    }
+
+    pub fn paths(&self, from: EndpointId, to: Address) -> Option<&Arc<[Path]>> {
+        let peer = &self.peers[self.cx.sessions[*self.flows.get(&(from, to))?].peer];
+        Some(&self.cx.routes.all[peer.choice.route].paths)
+    }
+
+    pub fn next_request(&mut self) -> Option<Request> {
+        self.cx.routes.requests.pop_front()
+    }
+
+    fn sessions_where(&self, wanted: impl Fn(&Session) -> bool) -> Vec<SessionKey> {
+        self.cx.sessions.iter().filter(|(_, session)| wanted(session)).map(|(key, _)| key).collect()
+    }
+
+    /// Ends the sessions of the pairs that `doomed` picks.
+    pub fn end_where(&mut self, why: NotSent, doomed: impl Fn(EndpointId, Address) -> bool) {
+        for key in self.sessions_where(|session| doomed(session.from, session.to)) {
+            self.end(key, why.clone());
+        }
+    }
+
+    /// Ends the sessions whose peers have lost trust.
+    pub fn end_revoked(&mut self) {
+        for key in self.sessions_where(Session::is_open) {
+            if let Stage::Open(channel) = &self.cx.sessions[key].stage
+                && let Some(why) = channel.revoked(self.cx.now.mono)
+            {
+                self.end(key, why);
+            }
+        }
+    }
+
+    /// Acts on the deadlines that have passed.
+    pub fn advance(&mut self) {
+        self.act_on_reports();
+        self.cx.links.expire_notices(self.cx.now.mono);
+        for key in self.cx.timers.take_due(self.cx.now.mono) {
+            self.peers[key].timer = None;
+            self.peers[key].on_timer(&mut self.cx);
+        }
+        self.do_chores();
+    }
+
+    fn do_chores(&mut self) {
+        while let Some(&(_, key)) = self.cx.chores.first().filter(|it| it.0 <= self.cx.now.mono) {
+            self.cx.chores.pop_first();
+            self.cx.sessions[key].wake = Mono::NEVER;
+            if !self.tend(key) {
+                self.end(key, NotSent::NoAnswer);
+            }
+        }
+    }
+
+    fn act_on_reports(&mut self) {
+        if std::mem::take(&mut self.has_reports) {
+            for peer in self.peers.values_mut() {
+                peer.on_report(&mut self.cx);
+                peer.settle(&mut self.cx);
+            }
+        }
+    }
+
+    /// Sends whatever has become possible or necessary.
+    pub fn flush(&mut self) {
+        self.act_on_reports();
+        self.do_chores();
+        let mut listed = std::mem::take(&mut self.cx.listed);
+        for key in listed.drain(..) {
+            if let Some(peer) = self.peers.get_mut(key) {
+                peer.serve(&mut self.cx);
+            }
+        }
+        if self.cx.listed.is_empty() {
+            self.cx.listed = listed;
+        }
+        while self.cx.rate.is_open()
+            && let Some(key) = self.cx.rate.waiting.pop_front()
+        {
+            if let Some(peer) = self.peers.get_mut(key) {
+                peer.rate.is_waiting = false;
+                peer.pump(true, &mut self.cx);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Mono {
+        let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
+        self.cx.timers.deadline().min(chore)
+    }
+}

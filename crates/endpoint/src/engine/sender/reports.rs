@@ -1,0 +1,115 @@
+//! What others tell the sender of paths and links, and what it tells its operator.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tessa_clock::Mono;
+use tessa_path::{Link, Path};
+use tessa_wire::{IfId, IsdAs};
+
+use super::Sender;
+use super::links::Name;
+use super::route::RouteKey;
+use crate::directory::NoPaths;
+use crate::packet::Prefix;
+use crate::{AvoidedLink, NotSent, RouteStatus, Status, Unknown};
+
+impl Sender {
+    /// Takes the network's routers, and looks at every path again.
+    pub fn set_routers(&mut self, routers: BTreeMap<IfId, SocketAddr>) {
+        if routers != self.cx.routes.routers {
+            self.cx.routes.routers = routers;
+            for key in self.cx.routes.all.keys().collect::<Vec<_>>() {
+                self.replace(key, self.cx.routes.all[key].paths.clone());
+            }
+        }
+    }
+
+    pub fn set_paths(&mut self, key: RouteKey, found: Result<Arc<[Path]>, NoPaths>) {
+        let Some(route) = self.cx.routes.all.get_mut(key) else { return };
+        route.lack = found.as_ref().err().cloned();
+        let lack = route.lack.clone().filter(|lack| !lack.is_transient());
+        self.replace(key, found.unwrap_or_default());
+        let peers = self.cx.routes.all[key].peers.values();
+        let sessions = peers.flat_map(|&peer| self.peers[peer].sessions.iter().copied());
+        for key in sessions.collect::<Vec<_>>() {
+            if let Some(why) = lack.clone().map(NotSent::NoPaths) {
+                self.give_up(self.select(key, |it| !it.has_left_whole()), &why, Unknown::TimedOut);
+                self.report_connection(key, Err(why));
+            } else if !self.cx.sessions[key].is_open() {
+                self.cx.wake_by(key, self.cx.now.mono);
+            }
+        }
+    }
+
+    fn replace(&mut self, key: RouteKey, paths: Arc<[Path]>) {
+        let (now, cx) = (self.cx.now.mono, &mut self.cx);
+        cx.routes.replace(key, paths, &mut cx.links, now);
+        for peer in cx.routes.all[key].peers.values().copied().collect::<Vec<_>>() {
+            let peer = &mut self.peers[peer];
+            peer.choice.known.iter().for_each(|&it| cx.routes.renew(key, &mut cx.paths[it], now));
+            peer.choice.drop_withdrawn(cx);
+            peer.review_at = now;
+            peer.probe_new_paths(cx);
+            peer.settle(cx);
+        }
+    }
+
+    /// Takes a signed link state.
+    pub fn set_link(&mut self, isd_as: IsdAs, interface: IfId, down: bool) {
+        let now = self.cx.now.mono;
+        if !self.cx.links.set_down((isd_as, interface), down, now) {
+            return;
+        }
+        self.has_reports |= down;
+        if !down {
+            for key in self.sessions_where(|session| !session.is_open()) {
+                self.cx.wake_by(key, now);
+            }
+            for peer in self.peers.values_mut().filter(|peer| !peer.backlog.is_empty()) {
+                peer.list(&mut self.cx);
+            }
+        }
+    }
+
+    /// Takes a router's unsigned word that a link is down. It counts only if it quotes a packet of
+    /// ours that took a path over that link, which nobody off that path can do.
+    pub fn notice(&mut self, quoted: Prefix, isd_as: IsdAs, interface: IfId) -> Option<()> {
+        let cx = &mut self.cx;
+        let key = cx.by_id.get(&quoted.session).filter(|_| !quoted.kind.is_returning())?;
+        let (session, link) = (&cx.sessions[*key], cx.links.find((isd_as, interface))?);
+        let (peer, number) = (&self.peers[session.peer], session.at_peer(quoted.number));
+        // A router warns those who have just used a link too, whose packets have been answered.
+        let may_have_taken = |&&path: &&_| match peer.flight.get(number) {
+            Some(sent) => sent.path == path,
+            None => cx.paths[path].numbers.contains(&number),
+        };
+        let mut paths = peer.choice.known.iter().filter(may_have_taken);
+        paths.find(|&&path| cx.paths[path].links.contains(&link))?;
+        self.has_reports |= cx.links.notice(link, cx.now.mono);
+        Some(())
+    }
+
+    /// The sender's part of a host's status.
+    pub fn status(&self, now: Mono) -> Status {
+        let links = &self.cx.links;
+        let routes = self.cx.routes.all.values().map(|route| {
+            let is_sound =
+                |&it: &usize| !route.links(it).iter().any(|&id| links[id].is_avoided(now));
+            let sound = (0..route.candidates.len()).filter(is_sound).count();
+            RouteStatus {
+                dst: route.dst,
+                paths: route.candidates.len(),
+                spares: sound.saturating_sub(1),
+            }
+        });
+        let avoided = links.iter().filter(|part| part.is_avoided(now)).filter_map(|part| {
+            let Name::Link(ends) = part.name else { return None };
+            let (avoided_for, declared_down) = (now - part.avoided_since, part.down);
+            Some(AvoidedLink { link: Link(ends), avoided_for, declared_down })
+        });
+        let (routes, avoided) = (routes.collect(), avoided.collect());
+        Status { sessions_out: self.cx.sessions.len(), routes, avoided, ..Status::default() }
+    }
+}

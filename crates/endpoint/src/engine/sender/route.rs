@@ -1,0 +1,226 @@
+//! The paths to one network under one policy, and the state of those that a peer has used.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotmap::{SlotMap, new_key_type};
+use smallvec::SmallVec;
+use tessa_clock::{Mono, Wall};
+use tessa_path::{Path, Policy};
+use tessa_wire::{IfId, IsdAs};
+
+use super::PeerKey;
+use super::links::{Links, Name, PartId};
+use super::rtt::PathRtt;
+use super::trial::Run;
+use crate::SharedPath;
+use crate::directory::NoPaths;
+
+/// Every SCION network carries packets of this size.
+pub(super) const SAFE_MTU: u16 = 1232;
+
+new_key_type! {
+    /// Names the paths to one network under one policy.
+    pub struct RouteKey;
+    pub(super) struct PathKey;
+}
+
+/// What an engine needs from the directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Find these paths, and keep them current until the route is released.
+    Want {
+        /// The name to answer under.
+        route: RouteKey,
+        /// Where the paths lead.
+        dst: IsdAs,
+        /// What they must satisfy.
+        policy: Policy,
+    },
+    /// None of the route's paths works. Add others: from the segments at hand if they allow it, and
+    /// else from a lookup. The directory rations those, so repeat this while the trouble lasts.
+    More {
+        /// The route.
+        route: RouteKey,
+        /// One end of each link that the new paths should keep off, the likeliest culprit first.
+        avoid: Vec<(IsdAs, IfId)>,
+    },
+    /// No session uses the route any more.
+    Release(RouteKey),
+}
+
+#[derive(Default)]
+pub(super) struct Routes {
+    pub all: SlotMap<RouteKey, Route>,
+    pub requests: VecDeque<Request>,
+    /// The router that owns each of this network's interfaces.
+    pub routers: BTreeMap<IfId, SocketAddr>,
+    by_purpose: BTreeMap<(IsdAs, Policy), RouteKey>,
+}
+
+#[derive(Default)]
+pub(super) struct Route {
+    pub dst: IsdAs,
+    pub policy: Policy,
+    /// As the directory gave them, fastest first.
+    pub paths: Arc<[Path]>,
+    /// Why there are no paths, once the directory has said.
+    pub lack: Option<NoPaths>,
+    /// When the directory may next be asked for more.
+    pub ask_at: Mono,
+    pub peers: BTreeMap<SocketAddr, PeerKey>,
+    /// Those of `paths` that can be used, laid out so that all can be compared in one sweep.
+    pub candidates: Vec<Candidate>,
+    parts: Vec<PartId>,
+}
+
+pub(super) struct Candidate {
+    pub expiry: Wall,
+    /// Twice the announced latency.
+    pub announced: Duration,
+    /// The networks on it. Each delays a packet about as much, whether by a host or a router.
+    pub nodes: u8,
+    index: u32,
+    /// Where its parts are: first the router and the links, so many, and then the transit networks.
+    parts: Range<u32>,
+    links: u8,
+}
+
+/// A path that one peer has used or probed.
+pub(super) struct PathState {
+    pub path: SharedPath,
+    pub router: Option<SocketAddr>,
+    pub expiry: Wall,
+    pub mtu: u16,
+    /// Its place among the route's candidates, until the directory withdraws it.
+    pub place: Option<usize>,
+    /// Its first router and its links.
+    pub links: SmallVec<[PartId; 8]>,
+    pub rtt: PathRtt,
+    /// How many of its packets are neither answered nor overdue.
+    pub awaited: u32,
+    /// From the first to the last packet number that took it.
+    pub numbers: Range<u64>,
+    pub used_at: Mono,
+    /// When the latest packet that it delivered had left, and the latest that was large enough to
+    /// end a search.
+    pub answered: Mono,
+    pub passed: Mono,
+    pub run: Run,
+}
+
+impl Routes {
+    pub fn find_or_want(&mut self, dst: IsdAs, policy: &Policy) -> RouteKey {
+        *self.by_purpose.entry((dst, policy.clone())).or_insert_with(|| {
+            let route = self.all.insert(Route { dst, policy: policy.clone(), ..Route::default() });
+            self.requests.push_back(Request::Want { route, dst, policy: policy.clone() });
+            route
+        })
+    }
+
+    /// Forgets a peer, and the route with its last one.
+    pub fn leave(&mut self, key: RouteKey, host: SocketAddr) {
+        self.all[key].peers.remove(&host);
+        if self.all[key].peers.is_empty()
+            && let Some(route) = self.all.remove(key)
+        {
+            self.by_purpose.remove(&(route.dst, route.policy));
+            self.requests.push_back(Request::Release(key));
+        }
+    }
+
+    /// Gives a route new paths. Only those that its policy permits become candidates, whatever the
+    /// directory handed over.
+    pub fn replace(&mut self, key: RouteKey, paths: Arc<[Path]>, known: &mut Links, now: Mono) {
+        let route = &mut self.all[key];
+        (route.candidates, route.parts) = (Vec::with_capacity(paths.len()), Vec::new());
+        for (index, path) in (0..).zip(paths.iter()) {
+            let router = path.raw().first_egress().map(|egress| self.routers.get(&egress));
+            if router == Some(None) || route.policy.check(path.hops()).is_err() || !has_room(path) {
+                continue;
+            }
+            let (first, hops) = (route.parts.len(), path.hops());
+            let links = hops.array_windows().map(|[near, far]| {
+                let mut ends = [(near.isd_as, near.egress), (far.isd_as, far.ingress)];
+                ends.sort_unstable();
+                Name::Link(ends)
+            });
+            let names = router.flatten().map(|&addr| Name::Router(addr)).into_iter().chain(links);
+            route.parts.extend(names.map(|name| known.id(name, now)));
+            let links = (route.parts.len() - first) as u8;
+            let transit = hops.iter().filter(|hop| hop.ingress != 0 && hop.egress != 0);
+            route.parts.extend(transit.map(|hop| known.id(Name::Network(hop.isd_as), now)));
+            route.candidates.push(Candidate {
+                expiry: path.expiry(),
+                announced: path.latency() * 2,
+                nodes: hops.len() as u8,
+                index,
+                parts: first as u32..route.parts.len() as u32,
+                links,
+            });
+        }
+        route.parts.shrink_to_fit();
+        route.paths = paths;
+    }
+
+    /// A fresh state for a route's candidate.
+    pub fn state(&self, key: RouteKey, place: usize, now: Mono) -> PathState {
+        let route = &self.all[key];
+        let candidate = &route.candidates[place];
+        let path = SharedPath::new(&route.paths, candidate.index as usize);
+        PathState {
+            router: path.raw().first_egress().and_then(|egress| self.routers.get(&egress).copied()),
+            expiry: candidate.expiry,
+            mtu: path.mtu(),
+            place: Some(place),
+            links: route.links(place).into(),
+            rtt: PathRtt::new(candidate.announced, candidate.nodes),
+            awaited: 0,
+            numbers: 0..0,
+            used_at: now,
+            answered: Mono(0),
+            passed: Mono(0),
+            run: Run::default(),
+            path,
+        }
+    }
+
+    /// Follows a path into the route's new set. What was learned about it outlives its renewal.
+    pub fn renew(&self, key: RouteKey, state: &mut PathState, now: Mono) {
+        let route = &self.all[key];
+        let is_same = |it: &Candidate| route.paths[it.index as usize].hops() == state.path.hops();
+        state.place = route.candidates.iter().position(is_same);
+        if let Some(place) = state.place {
+            let PathState { path, router, expiry, mtu, links, .. } = self.state(key, place, now);
+            (state.path, state.router, state.links) = (path, router, links);
+            (state.expiry, state.mtu) = (expiry, mtu);
+        }
+    }
+}
+
+impl Route {
+    /// A candidate's first router and its links.
+    pub fn links(&self, place: usize) -> &[PartId] {
+        &self.parts(place)[..self.candidates[place].links.into()]
+    }
+
+    /// Those, and the networks that it crosses. Paths do not say which links share a router or a
+    /// machine, but two through one network may.
+    pub fn parts(&self, place: usize) -> &[PartId] {
+        let range = &self.candidates[place].parts;
+        &self.parts[range.start as usize..range.end as usize]
+    }
+
+    /// Whether some candidate does without `part`.
+    pub fn can_avoid(&self, part: PartId) -> bool {
+        (0..self.candidates.len()).any(|place| !self.parts(place).contains(&part))
+    }
+}
+
+/// Whether the path leaves room for the longest addresses and a receipt.
+fn has_room(path: &Path) -> bool {
+    usize::from(path.mtu().min(SAFE_MTU)) >= path.raw().as_bytes().len() + 400
+}

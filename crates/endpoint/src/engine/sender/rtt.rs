@@ -1,0 +1,149 @@
+//! Round trips, and the retransmission timeout (RTO) that follows from them.
+//!
+//! The estimator is that of RFC 9002, section 5, with one change. Most paths carry a packet now and
+//! then, so their own samples are old. What routers and hosts add by batching is therefore measured
+//! over all of a host's paths, and a path keeps only how it differs from that.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+/// The RTO exceeds the smoothed round trip by four mean deviations (RFC 9002, 6.2.1), within these
+/// limits. The least is what a busy scheduler may cost; the most leaves time for two more rungs.
+const MARGIN_MS: (f32, f32) = (30.0, 250.0);
+/// What a node is taken to add to a round trip before anything is measured, and at most.
+const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
+/// A path's samples are believed for this long, or for two round trips. After that only a delay that
+/// has lasted counts, so that one stall does not slow down the next failover of a quiet flow.
+const FRESH: Duration = Duration::from_millis(500);
+
+fn ms(duration: Duration) -> f32 {
+    duration.as_nanos() as u64 as f32 * 1e-6
+}
+
+fn from_ms(ms: f32) -> Duration {
+    Duration::from_micros((ms * 1e3) as u64)
+}
+
+/// What a host has measured over all its paths, in milliseconds.
+pub(super) struct HostRtt {
+    /// What each node adds to a round trip, which no path announces.
+    node_delay: f32,
+    deviation: f32,
+    /// How much longer than usual the nodes of this machine let packets gather.
+    extra_wait: f32,
+    samples: u8,
+}
+
+impl HostRtt {
+    pub fn new() -> HostRtt {
+        let node_delay = NODE_DELAY_MS.0;
+        HostRtt { node_delay, deviation: 2.0 * node_delay, extra_wait: 0.0, samples: 0 }
+    }
+
+    pub fn set_extra_wait(&mut self, extra: Duration) {
+        self.extra_wait = ms(extra);
+    }
+
+    /// The round trip of a path that has never been measured.
+    pub fn estimate(&self, announced: Duration, nodes: u8) -> Duration {
+        announced + self.batching(nodes)
+    }
+
+    /// What so many nodes add to a round trip when nothing is congested.
+    pub fn batching(&self, nodes: u8) -> Duration {
+        from_ms(self.node_delay.max(self.extra_wait) * f32::from(nodes))
+    }
+
+    /// The most that the longer batching wait of this machine adds. It is known before any receipt
+    /// shows it.
+    pub fn foreseen(&self, nodes: u8) -> Duration {
+        from_ms(1.5 * self.extra_wait * f32::from(nodes))
+    }
+
+    /// Takes a sample that its own sender cannot have queued. No single one moves the estimate far,
+    /// so that one slow link does not slow down the timers of all paths.
+    pub fn observe(&mut self, path: &PathRtt, rtt: Duration) {
+        self.samples = (self.samples + 1).min(32);
+        let gain = 1.0 / f32::from(self.samples + 1);
+        let each = (ms(rtt) - path.announced).max(0.0) / f32::from(path.nodes);
+        let each = each.min(2.0 * self.node_delay + 1.0).min(NODE_DELAY_MS.1);
+        let error = (ms(rtt) - path.smoothed_ms(self)).abs().min(3.0 * self.deviation + 5.0);
+        self.node_delay += gain * (each - self.node_delay);
+        self.deviation += gain * (error - self.deviation);
+    }
+}
+
+/// What is known of one path, in milliseconds.
+#[derive(Clone, Copy)]
+pub(super) struct PathRtt {
+    announced: f32,
+    pub nodes: u8,
+    /// The smoothed round trip, less the host's estimate.
+    offset: f32,
+    deviation: f32,
+    least: f32,
+    sampled_at: Mono,
+    /// The least sample of the last period that had any, and of the present one, which began then.
+    lasting: ([f32; 2], Mono),
+}
+
+impl PathRtt {
+    pub fn new(announced: Duration, nodes: u8) -> PathRtt {
+        let (announced, sampled_at) = (ms(announced), Mono(0));
+        PathRtt {
+            announced,
+            nodes,
+            offset: 0.0,
+            deviation: 0.0,
+            least: f32::MAX,
+            sampled_at,
+            lasting: ([f32::MAX; 2], sampled_at),
+        }
+    }
+
+    /// Takes a sample. One that came after the RTO `is_late`, and replaces the estimate.
+    pub fn observe(&mut self, rtt: Duration, is_late: bool, host: &HostRtt, now: Mono) {
+        let error = ms(rtt) - self.smoothed_ms(host);
+        // An estimate that is far off says nothing of the noise, and should not linger.
+        let is_step = is_late || self.least == f32::MAX || error < -MARGIN_MS.0;
+        self.offset += if is_step { error } else { error / 8.0 };
+        self.deviation += (error.abs().min(MARGIN_MS.1 / 4.0) - self.deviation) / 8.0;
+        self.least = self.least.min(ms(rtt));
+        self.sampled_at = now;
+        let ([before, present], began) = &mut self.lasting;
+        if now - *began > FRESH {
+            (*before, *present, *began) = (*present, f32::MAX, now);
+        }
+        *present = present.min(ms(rtt));
+    }
+
+    fn smoothed_ms(&self, host: &HostRtt) -> f32 {
+        (self.announced + host.node_delay * f32::from(self.nodes) + self.offset).max(0.0)
+    }
+
+    pub fn smoothed(&self, host: &HostRtt) -> Duration {
+        from_ms(self.smoothed_ms(host))
+    }
+
+    /// How much of a sample was spent waiting somewhere.
+    pub fn queued(&self, rtt: Duration) -> Duration {
+        from_ms(ms(rtt) - self.least)
+    }
+
+    /// How much slower than a path of its kind it is, beyond the usual noise.
+    pub fn surplus(&self) -> Duration {
+        from_ms(self.offset - MARGIN_MS.0)
+    }
+
+    pub fn rto(&self, host: &HostRtt, now: Mono) -> Duration {
+        let (mut smoothed, mut own) = (self.smoothed_ms(host), self.deviation);
+        if ms(now - self.sampled_at) > ms(FRESH).max(2.0 * smoothed) {
+            let lasting = self.lasting.0[0].min(self.lasting.0[1]).max(smoothed - self.offset);
+            (smoothed, own) = (smoothed.min(lasting + MARGIN_MS.0), 0.0);
+        }
+        let margin = (4.0 * own.max(host.deviation)).clamp(MARGIN_MS.0, MARGIN_MS.1);
+        let foreseen = from_ms(self.announced) + host.foreseen(self.nodes);
+        from_ms(smoothed + margin).max(foreseen)
+    }
+}

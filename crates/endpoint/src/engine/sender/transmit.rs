@@ -1,0 +1,236 @@
+//! Turns a peer's backlog into packets. Every packet that a sender originates leaves through
+//! [`Peer::transmit`], which is where the policy is judged.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+use super::backlog::Piece;
+use super::flight::{Cargo, Sent};
+use super::peer::{Peer, TIMER_GRAIN};
+use super::route::{PathKey, PathState, SAFE_MTU};
+use super::session::{Session, Stage};
+use super::{Context, SessionKey};
+use crate::engine::channel::{Channel, Part};
+use crate::engine::outbox::Way;
+use crate::{Event, NotSent, Outcome};
+
+/// What may leave now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Clearance {
+    Nothing,
+    SmallMessages,
+    Anything,
+}
+
+impl Peer {
+    /// Sends a new piece at once if nothing is in its way, and queues it otherwise.
+    #[inline]
+    pub fn offer(&mut self, piece: Piece, cx: &mut Context) {
+        let mut rest = Some(piece);
+        while let Some(piece) = rest.filter(|it| !it.is_large && self.backlog.is_empty())
+            && let Some((path, rtt, Clearance::Anything)) = self.clearance(false, cx)
+        {
+            rest = self.send_piece(piece, path, rtt, cx);
+        }
+        if let Some(piece) = rest {
+            self.backlog.push(piece);
+        }
+        self.settle(cx);
+    }
+
+    /// Sends what the windows allow. If it `has_turn` at the host's, that is one packet.
+    pub fn pump(&mut self, mut has_turn: bool, cx: &mut Context) {
+        self.resume_at = Mono::NEVER;
+        while !self.backlog.is_empty()
+            && let Some((path, rtt, clearance)) = self.clearance(has_turn, cx)
+            && clearance != Clearance::Nothing
+            && let Some(piece) = self.backlog.pop(clearance == Clearance::Anything)
+        {
+            let before = self.flight.bytes;
+            if let Some(rest) = self.send_piece(piece, path, rtt, cx) {
+                self.backlog.put_back(rest);
+            }
+            self.backlog.served(piece.is_large, self.flight.bytes - before);
+            has_turn &= self.flight.bytes == before;
+        }
+        self.rate.paused_at = if self.resume_at == Mono::NEVER { Mono::NEVER } else { cx.now.mono };
+        self.arm(cx);
+    }
+
+    /// The path, its round trip, and what may take it. Whatever lifts a limit serves the peer again.
+    #[inline]
+    fn clearance(
+        &mut self,
+        has_turn: bool,
+        cx: &mut Context,
+    ) -> Option<(PathKey, Duration, Clearance)> {
+        let now = cx.now.mono;
+        if let Some(search) =
+            self.ladder.search.as_mut().filter(|it| it.next_at == Mono::NEVER && self.held > 0)
+        {
+            search.next_at = now;
+        }
+        let Some(path) = self.choice.path(cx) else {
+            self.ask_for_more(cx);
+            return None;
+        };
+        if self.review_at <= now {
+            self.review(cx);
+        }
+        let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
+        let clearance = if self.ladder.is_silent(now) {
+            Clearance::Nothing
+        } else if self.rate.next_at(rtt, now) > now {
+            self.resume_at = self.rate.next_at(rtt, now).max(now + TIMER_GRAIN / 2);
+            Clearance::Nothing
+        } else if self.rate.is_open(self.flight.bytes) {
+            Clearance::Anything
+        } else if self.ladder.is_unheard() {
+            // What waits for the search may only be on a longer way.
+            Clearance::SmallMessages
+        } else {
+            Clearance::Nothing
+        };
+        if clearance != Clearance::Nothing
+            && !(cx.rate.is_open() && (has_turn || cx.rate.waiting.is_empty()))
+        {
+            if !std::mem::replace(&mut self.rate.is_waiting, true) {
+                cx.rate.waiting.push_back(self.key);
+            }
+            return None;
+        }
+        Some((path, rtt, clearance))
+    }
+
+    /// Sends as much of `piece` as fits one packet, with its copies. Returns the rest.
+    fn send_piece(
+        &mut self,
+        piece: Piece,
+        path: PathKey,
+        rtt: Duration,
+        cx: &mut Context,
+    ) -> Option<Piece> {
+        let now = cx.now.mono;
+        let message = cx.messages.get(piece.message).filter(|it| it.needs(&piece))?;
+        let (key, is_protected) = (message.session, message.is_protected && !piece.is_ask);
+        let session = cx.sessions.get_mut(key).filter(|it| it.peer == self.key)?;
+        if session.is_disowned || now < message.hold_until {
+            session.parked.push(piece);
+            let at = if session.is_disowned { Mono::NEVER } else { message.hold_until };
+            cx.wake_by(key, at);
+            return None;
+        }
+        if message.sent == 0 && !piece.is_ask {
+            let needed = self.rate.time_for(piece.len as usize, rtt, &cx.rate, now);
+            if !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline {
+                self.held -= cx.settle(piece.message, Outcome::NotSent(NotSent::Busy));
+                return None;
+            }
+        }
+        let is_searching = self.ladder.search.is_some() || piece.losses > 0;
+        let copies = if is_searching && self.ladder.copies > 0 && self.choice.has_spares(now) {
+            self.ladder.copies -= 1;
+            self.choice.spares.iter().take_while(|_| cx.searches.take(now)).count()
+        } else {
+            0
+        };
+        if is_protected {
+            self.choice.find_spares(cx);
+        }
+        let copies = copies.max(is_protected.into()).min(self.choice.spares.len());
+        let paths = || [path].into_iter().chain(self.choice.spares[..copies].iter().copied());
+        let room = |path| {
+            let (state, mtu) = (&cx.paths[path], self.mtu(path, cx).unwrap_or(SAFE_MTU));
+            Channel::room(&cx.out, way(&cx.sessions[key], state), &state.path, mtu) as u32
+        };
+        let head = Piece { len: paths().map(room).fold(piece.len, u32::min), ..piece };
+        let size = self.transmit(key, path, Cargo::Lead(head), 0, cx)?;
+        self.rate.on_sent(size.into(), self.flight.bytes, rtt, now);
+        self.rate.charge(self.flight.bytes, &mut cx.rate);
+        for place in 0..copies {
+            self.transmit(key, self.choice.spares[place], Cargo::Copy(head), 0, cx);
+        }
+        let rest = Piece { offset: piece.offset + head.len, len: piece.len - head.len, ..piece };
+        (rest.len > 0).then_some(rest)
+    }
+
+    /// The largest packet for `path`, unless that has been forgotten.
+    pub fn mtu(&self, path: PathKey, cx: &Context) -> Option<u16> {
+        let limit = if cx.now.mono < self.ladder.narrow_until { SAFE_MTU } else { u16::MAX };
+        Some(cx.paths.get(path)?.mtu.min(limit))
+    }
+
+    /// Sends a probe of up to `size` bytes, if some session can.
+    pub fn probe(&mut self, path: PathKey, size: u16, cx: &mut Context) -> bool {
+        let can_probe = |key: &SessionKey| {
+            let session = cx.sessions.get(*key).filter(|it| it.peer == self.key);
+            session.is_some_and(|it| it.is_open() && !it.is_disowned)
+        };
+        let mut sessions = [self.prober].into_iter().chain(self.sessions.iter().copied());
+        let Some(session) = sessions.find(can_probe) else { return false };
+        let size = size.min(self.mtu(path, cx).unwrap_or(SAFE_MTU));
+        let is_sent = self.transmit(session, path, Cargo::Probe, size, cx).is_some();
+        cx.out.stats.probes += u64::from(is_sent);
+        is_sent
+    }
+
+    /// Writes one packet and starts waiting for its answer. Returns its size.
+    ///
+    /// A session belongs to the peer of its endpoint's present policy, and a peer's paths have a
+    /// place only while that policy permits them. Nothing leaves unless both hold.
+    pub fn transmit(
+        &mut self,
+        key: SessionKey,
+        path: PathKey,
+        cargo: Cargo,
+        probe_size: u16,
+        cx: &mut Context,
+    ) -> Option<u16> {
+        let (session, state, now) = (&mut cx.sessions[key], &mut cx.paths[path], cx.now.mono);
+        if session.peer != self.key || state.place.is_none() {
+            return None;
+        }
+        let own = self.flight.next_number();
+        // Numbers are nonces. A session is retired long before they run out.
+        let number = u32::try_from(own.wrapping_sub(session.offset)).ok()?;
+        assert!(u64::from(number) >= session.next_number, "a nonce would be used twice");
+        session.next_number = u64::from(number) + 1;
+        let (way, floor) = (way(session, state), session.floor());
+        let size = match (&mut session.stage, cargo) {
+            (Stage::Greeting(hello), Cargo::Hello) => {
+                hello.greeting.as_mut()?.send(&mut cx.out, way, number)
+            }
+            (Stage::Open(channel), Cargo::Probe) => {
+                channel.send_probe(&mut cx.out, way, number, probe_size)
+            }
+            (Stage::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece)) => {
+                let message = &mut cx.messages[piece.message];
+                let resend = message.note_sent(&piece, &state.path, now);
+                if cx.trace && !piece.is_ask {
+                    let (tag, path) = (message.tag, state.path.clone());
+                    cx.out.events.push_back(Event::Transmitted { tag, path, resend });
+                }
+                let (content, deadline) = (&message.content, message.deadline);
+                let range = piece.offset..piece.offset + piece.len;
+                let part = Part { message: message.number, floor, content, range, deadline };
+                channel.send_chunk(&mut cx.out, way, &state.path, number, part)
+            }
+            _ => {
+                unreachable!("only a greeting sends hellos, and only an open session anything else")
+            }
+        };
+        if state.numbers.is_empty() {
+            state.numbers.start = own;
+        }
+        (state.numbers.end, state.used_at, state.awaited) = (own + 1, now, state.awaited + 1);
+        let sent = Sent { session: key, path, at: now, size, cargo };
+        self.flight.push(sent, now + state.rtt.rto(&cx.rtt, now));
+        Some(size)
+    }
+}
+
+fn way<'a>(session: &Session, state: &'a PathState) -> Way<'a> {
+    let next_hop = state.router.unwrap_or(session.to.host);
+    Way { dst: session.to.socket(), path: state.path.raw(), next_hop }
+}

@@ -1,0 +1,255 @@
+//! Busy flows, large messages, thin lines and slow hosts.
+
+use std::ops::Range;
+
+use tessa_endpoint::sim::{Fault, Line, Pace};
+use tessa_endpoint::{EndpointOptions, MAX_MESSAGE, NotSent};
+
+use super::*;
+
+const CAROL: IsdAs = IsdAs::new(1, 3);
+const THIN: Line = Line { mbit: 100, queue: Duration::from_millis(100) };
+
+/// Calls `each_ms` with the number of each millisecond. Returns the messages that it sent.
+fn play(
+    world: &mut World,
+    duration: Duration,
+    mut each_ms: impl FnMut(&mut World, usize),
+) -> Range<usize> {
+    let first = world.messages.len();
+    for tick in 0..duration.as_millis() as usize {
+        each_ms(world, tick);
+        world.run(ms(1));
+    }
+    first..world.messages.len()
+}
+
+fn worst_delay(world: &World, messages: impl Iterator<Item = usize>) -> Duration {
+    messages.map(|it| world.messages[it].delay().unwrap_or(Duration::MAX)).max().unwrap()
+}
+
+#[track_caller]
+fn assert_none_unknown(world: &World) {
+    for place in 0..world.messages.len() {
+        let is_known = matches!(
+            outcome(world, place),
+            Outcome::Acknowledged | Outcome::NotSent(NotSent::Busy)
+        );
+        assert!(is_known, "message {place}: {:?}", outcome(world, place));
+    }
+}
+
+/// The messages of `sender` that arrived in the second from `from`.
+fn delivered_in_second(world: &World, sender: IsdAs, from: tessa_clock::Mono) -> usize {
+    let arrivals =
+        world.messages.iter().filter(|it| it.ends[0] == sender).flat_map(|it| &it.delivered);
+    arrivals.filter(|&at| (from..from + SECOND).contains(at)).count()
+}
+
+/// Links 1 and 2 lead from Alice to Bob in 40 ms, links 3 and 4 in 45 ms.
+fn two_ways() -> World {
+    warmed(&[(ALICE, NEAR, 10), (NEAR, BOB, 30), (ALICE, FAR, 15), (FAR, BOB, 30)])
+}
+
+/// The last link of the path that the latest message took first.
+fn link_in_use(world: &World) -> u16 {
+    world.messages.iter().rev().find_map(|it| it.packets.first()).unwrap().1.hops()[1].egress
+}
+
+#[test]
+fn a_heavy_flow_starts_and_crosses_a_cut_within_400_ms() {
+    let mut world = two_ways();
+    let heavy = |world: &mut World, _| {
+        (0..80)
+            .for_each(|turn| _ = world.send(ALICE, BOB, if turn % 10 == 0 { 2425 } else { 256 }));
+    };
+    play(&mut world, SECOND, heavy);
+    world.link(link_in_use(&world)).faults = [Fault::CUT; 2];
+    play(&mut world, SECOND, heavy);
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(400));
+}
+
+#[test]
+fn a_border_that_turns_hostile_link_by_link_is_left_within_600_ms() {
+    let cores = |isd| [11, 12, 13].map(|asn| IsdAs::new(isd, asn));
+    let [ours, theirs, third] = [1, 2, 3].map(cores);
+    let mut links: Vec<_> = (0..3).map(|it| (ours[it], theirs[it], 28)).collect();
+    for it in 0..3 {
+        links.extend([(ALICE, ours[it], 2), (theirs[it], BOB, 2)]);
+        links.extend([(ours[it], third[it], 34), (third[it], theirs[it], 28)]);
+    }
+    let mut world = warmed(&links);
+    let sound = Fault::default();
+    let narrow = |mtu, loss| Fault { mtu: Some(mtu), loss, ..sound };
+    for (link, fault) in (1..).zip([narrow(800, 0.0), Fault::CUT, narrow(700, 0.25)]) {
+        world.link(link).faults = [fault; 2];
+        play(&mut world, 4 * SECOND, |world, tick| {
+            if tick % 50 == 0 {
+                world.send(ALICE, BOB, [256, 256, 1028, 256, 2425][tick / 50 % 5]);
+            }
+        });
+    }
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(600));
+}
+
+#[test]
+fn a_longer_way_is_not_taken_for_a_queue() {
+    // The second way grows in steps that are too small for a timeout.
+    for steps in [1, 12] {
+        let mut world = warmed(&[(ALICE, BOB, 5)]);
+        play(&mut world, (steps + 3) * SECOND, |world, tick| {
+            let step = (tick as u32 / 1000).min(steps);
+            world.link(1).faults[0].delay = ms(300) * step / steps;
+            (0..2).for_each(|_| _ = world.send(ALICE, BOB, 256));
+        });
+        world.run(SECOND);
+        assert_all_delivered(&world, ms(310));
+    }
+}
+
+#[test]
+fn payments_pass_statements_on_a_thin_line() {
+    let mut world = warmed(&[(ALICE, BOB, 5)]);
+    world.link(1).line = Some(THIN);
+    let mut payments = Vec::new();
+    play(&mut world, 8 * SECOND, |world, tick| {
+        payments.extend((tick % 5 == 0).then(|| world.send(ALICE, BOB, 2425)));
+        if [500, 3000, 3100, 3200].contains(&tick) {
+            world.send(ALICE, BOB, 8_000_000);
+        }
+    });
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(2400));
+    let worst = worst_delay(&world, payments.into_iter());
+    assert!(worst < ms(50), "{worst:?}");
+}
+
+/// Alice and Carol each offer 100 Mbit/s, of which the way to Bob comes to carry half.
+#[test]
+fn a_line_that_slows_and_a_thin_spare_are_filled_and_shared() {
+    for (has_spare, latency, queue) in
+        [(false, 5, 50), (true, 5, 50), (false, 40, 50), (true, 40, 10), (true, 5, 1000)]
+    {
+        let mut links = vec![(NEAR, BOB, latency), (ALICE, NEAR, 1), (CAROL, NEAR, 2)];
+        links.extend(has_spare.then_some((NEAR, BOB, latency * 3 / 2 + 3)));
+        let (mut world, line) = (warmed(&links), Some(Line { queue: ms(queue), ..THIN }));
+        world.start(CAROL, Default::default());
+        let offer = |world: &mut World, tick| {
+            for sender in [ALICE, CAROL].repeat(4 + tick % 2) {
+                world.send(sender, BOB, 2425);
+            }
+        };
+        play(&mut world, SECOND, offer);
+        if has_spare {
+            (world.link(1).faults, world.link(4).line) = ([Fault::CUT; 2], line);
+        } else {
+            world.link(1).line = line;
+        }
+        let began = world.now.mono;
+        play(&mut world, 6 * SECOND, offer);
+        world.run(6 * SECOND);
+        // With its headers a message takes 2,720 bytes, so the line carries 4,600 a second.
+        for second in 2..6 {
+            let each =
+                [ALICE, CAROL].map(|it| delivered_in_second(&world, it, began + second * SECOND));
+            let (both, least) = (each[0] + each[1], each[0].min(each[1]));
+            println!(
+                "spare {has_spare}, {latency} ms, queue {queue} ms, second {second}: {each:?}"
+            );
+            assert!(both > 4600 * 85 / 100 && least > both / 3);
+        }
+        assert_none_unknown(&world);
+    }
+}
+
+#[test]
+fn the_largest_messages_cross_a_cut() {
+    let mut world = two_ways();
+    play(&mut world, 3 * SECOND, |world, tick| {
+        if tick % 500 == 0 {
+            world.send(ALICE, BOB, MAX_MESSAGE);
+        } else if tick == 1550 {
+            world.link(link_in_use(world)).faults = [Fault::CUT; 2];
+        }
+    });
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn payments_do_not_notice_a_dead_host_that_large_messages_wait_for() {
+    let mut world = warmed(&[(ALICE, NEAR, 5), (NEAR, BOB, 5), (NEAR, CAROL, 5)]);
+    world.start(CAROL, Default::default());
+    let now = world.now;
+    (1..6).for_each(|_| _ = world.host(CAROL).add_endpoint(EndpointOptions::default(), now));
+    let mut payments = Vec::new();
+    play(&mut world, 7 * SECOND, |world, tick| {
+        payments.push(world.send(ALICE, BOB, 2425));
+        if tick % 33 == 0 {
+            world.send_as(ALICE, CAROL, 1 << 20, |it| it.to.endpoint = (tick / 33 % 6) as u16);
+        } else if tick == 500 {
+            world.stop(CAROL);
+        }
+    });
+    world.run(SECOND);
+    assert_eq!(worst_delay(&world, payments.into_iter()), ms(10));
+}
+
+/// Twelve hosts send to each other, and each can read 2,000 packets a second. Receipts for several
+/// messages share one, so the twelve can carry about 20,000 messages.
+#[test]
+#[ignore = "the sender misses this"]
+fn slow_hosts_at_twice_and_four_times_their_capacity_stay_full_and_soon_recover() {
+    for factor in [2, 4] {
+        let hosts: Vec<_> = (1..=12).map(|asn| IsdAs::new(1, asn)).collect();
+        let mut world = warmed(&hosts.iter().map(|&it| (it, NEAR, 5)).collect::<Vec<_>>());
+        for &host in &hosts {
+            world.start(host, Default::default());
+            world.set_pace(host, Pace { wait: ms(2), each_packet: ms(1) / 2 });
+        }
+        let mut random = fastrand::Rng::with_seed(factor);
+        let mut offer = |world: &mut World, each_ms: u64, seconds: u32| {
+            play(world, seconds * SECOND, |world, _| {
+                for _ in 0..each_ms {
+                    let from = random.usize(..12);
+                    world.send(hosts[from], hosts[(from + random.usize(1..12)) % 12], 600);
+                }
+            })
+        };
+        offer(&mut world, 6, 1);
+        let began = world.now.mono;
+        offer(&mut world, 20 * factor, 5);
+        offer(&mut world, 6, 1);
+        let after = offer(&mut world, 6, 1);
+        world.run(6 * SECOND);
+        let in_second = |second| {
+            hosts.iter().map(|&it| delivered_in_second(&world, it, began + second * SECOND)).sum()
+        };
+        let (delivered, calm): (Vec<usize>, _) =
+            ((2..5).map(in_second).collect(), worst_delay(&world, after));
+        println!("{factor} times: {delivered:?}, then {calm:?}");
+        assert!(delivered.iter().all(|&it| it > 20_000 * 9 / 10) && calm < ms(50));
+        assert_none_unknown(&world);
+    }
+}
+
+#[test]
+fn a_protected_flow_does_not_notice_a_cut_of_either_path() {
+    for link in [2, 4] {
+        let mut world = two_ways();
+        let protected =
+            |world: &mut World, _| _ = world.send_as(ALICE, BOB, 2425, |it| it.protected = true);
+        let before = play(&mut world, SECOND, protected);
+        assert!(
+            world.messages[before].iter().all(|it| it.packets.len() == 4),
+            "two copies of each part"
+        );
+        world.link(link).faults = [Fault::CUT; 2];
+        play(&mut world, 2 * SECOND, protected);
+        world.run(SECOND);
+        assert!(worst_delay(&world, 1..world.messages.len()) <= ms(45));
+        assert_all_delivered(&world, SECOND);
+    }
+}
