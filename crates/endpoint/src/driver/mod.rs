@@ -21,6 +21,7 @@ use tessa_underlay::{Batch, HostSocket, Pacer};
 
 use self::membership::Membership;
 use crate::directory::{self, Client, RouteId};
+use crate::engine::Recalled;
 use crate::{
     Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Request, RouteKey, Stats,
     Status, Submission, Token,
@@ -194,8 +195,9 @@ impl Driver {
         self.engine.submit(submission, now);
     }
 
-    pub(crate) fn hold_receipts(&mut self, hold: Duration) {
-        self.engine.hold_receipts(hold);
+    /// See [`Engine::serve_another_thread`].
+    pub(crate) fn serve_another_thread(&mut self, hold: Duration) -> Recalled {
+        self.engine.serve_another_thread(hold)
     }
 
     /// See [`Engine::acknowledge`].

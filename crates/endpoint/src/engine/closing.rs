@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 
-use super::{Engine, context};
+use super::{Engine, Recalled, context};
 use crate::{DEFAULT_TIMEOUT, EndpointId, NotSent};
 
 /// Goodbyes are not answered, so there are several, further apart than a burst of loss lasts.
@@ -19,9 +19,11 @@ pub(super) struct Closing {
 }
 
 impl Engine {
-    /// Lets receipts wait this long for answers that come from another thread.
-    pub(crate) fn hold_receipts(&mut self, hold: Duration) {
+    /// Prepares for an application on another thread. Receipts wait up to `hold` for its answers,
+    /// and it must not take deliveries that have been recalled.
+    pub(crate) fn serve_another_thread(&mut self, hold: Duration) -> Recalled {
         self.receiver.hold = hold;
+        self.receiver.recalled.clone()
     }
 
     /// Sets how many incoming sessions it keeps, in place of 100,000. Past that, the member that

@@ -20,6 +20,7 @@ use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
 
 use self::closing::Closing;
 use self::outbox::Outbox;
+pub(crate) use self::receive::Recalled;
 use self::receive::{Arrival, Context, Receiver};
 use self::sender::Sender;
 pub use self::sender::{Request, RouteKey};
@@ -276,8 +277,8 @@ impl Engine {
             .min(self.certify_at)
     }
 
-    /// The next thing for the application to know. A delivery whose limit has passed by `now` goes
-    /// back to its sender instead.
+    /// The next thing for the application to know. A delivery whose limit has passed by `now`, or
+    /// whose sender has lost trust, goes back instead.
     pub fn next_event(&mut self, now: Mono) -> Option<Event> {
         self.next_event_by(|| now)
     }
@@ -286,7 +287,11 @@ impl Engine {
     pub(crate) fn next_event_by(&mut self, now: impl Fn() -> Mono) -> Option<Event> {
         loop {
             match self.sender.cx.out.events.pop_front()? {
-                Event::Delivered(late) if now() > late.limit => self.give_back(late.token),
+                Event::Delivered(late)
+                    if now() > late.limit || self.receiver.recalled.contains(late.token) =>
+                {
+                    self.give_back(late.token)
+                }
                 event => return Some(event),
             }
         }

@@ -195,7 +195,8 @@ impl Endpoint {
     pub async fn recv_pending(&self) -> Result<Pending, HostError> {
         let mut deliveries = self.deliveries.lock().await;
         while let Some(delivery) = deliveries.recv().await {
-            if self.worker.clock.mono() <= delivery.limit {
+            let Worker { clock, recalled, .. } = &*self.worker;
+            if !recalled.contains(delivery.token) && clock.mono() <= delivery.limit {
                 return Ok(Pending::new(delivery, &self.worker));
             }
             self.worker.tell(Command::Answer(delivery.token, Driver::give_back));

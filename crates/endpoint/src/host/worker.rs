@@ -17,6 +17,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
 
 use super::mailbox::Mailbox;
+use crate::engine::Recalled;
 use crate::{
     Address, Delivery, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled,
     Status, Submission, Token,
@@ -46,13 +47,14 @@ pub(super) enum Command {
 
 pub(super) struct Worker {
     pub clock: Clock,
+    pub recalled: Recalled,
     mailbox: Arc<Mailbox<Command>>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Worker {
     pub fn start(mut driver: Driver) -> io::Result<Worker> {
-        driver.hold_receipts(PROMPT);
+        let recalled = driver.serve_another_thread(PROMPT);
         let (clock, mailbox) = (driver.clock().clone(), Arc::new(Mailbox::new(driver.waker())));
         let mut state = State {
             driver,
@@ -67,7 +69,7 @@ impl Worker {
                 tracing::error!(%error, "the host's socket failed");
             }
         })?;
-        Ok(Worker { clock, mailbox, thread: Some(thread) })
+        Ok(Worker { clock, recalled, mailbox, thread: Some(thread) })
     }
 
     /// If the thread has ended, the command is dropped, and whoever waits for its reply sees that.

@@ -6,10 +6,10 @@ use tessa_clock::Mono;
 use tessa_trust::TrustStore;
 
 use super::incoming::Incoming;
-use super::{Arrival, Context, Receiver};
+use super::{Arrival, Context, Handed, Receiver};
 use crate::engine::SENDER_IDLE;
 use crate::engine::outbox::{Outbox, Way};
-use crate::packet::{Kind, Prefix, VERSION};
+use crate::packet::{Kind, Prefix, VERSION, Verdict};
 use crate::session::{HandshakeError, Hello};
 use crate::{Address, EndpointId, Refusal};
 
@@ -135,18 +135,21 @@ impl Receiver {
     pub fn remove_endpoint(&mut self, endpoint: EndpointId, cx: &mut Context) {
         self.close_endpoint(endpoint, cx);
         self.ids(|it| it.to == endpoint).into_iter().for_each(|id| self.forget(id, cx));
-        self.handed.retain(|_, it| {
-            if it.claim.endpoint == endpoint {
-                self.rooms.release(it.claim);
-            }
-            it.claim.endpoint != endpoint
-        });
+        let its = self.handed.iter().filter(|(_, it)| it.claim.endpoint == endpoint);
+        for token in its.map(|(token, _)| token).collect::<Vec<_>>() {
+            self.settle(token, Verdict::Dropped, cx);
+        }
     }
 
-    /// Closes the sessions whose senders have lost trust.
+    /// Closes the sessions whose senders have lost trust, and recalls their queued deliveries.
     pub fn close_untrusted(&mut self, cx: &mut Context) {
         let ids = self.ids(|it| !it.is_closed && it.authority.ended().is_some());
         ids.into_iter().for_each(|id| self.close(id, cx));
+        for (token, Handed { name: (id, _), .. }) in &self.handed {
+            if self.sessions.get(id).is_none_or(|it| it.authority.ended().is_some()) {
+                self.recalled.insert(token);
+            }
+        }
     }
 
     /// Returns unfinished messages that have expired, and forgets senders that have fallen silent.

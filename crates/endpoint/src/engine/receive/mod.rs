@@ -5,6 +5,7 @@ mod accept;
 mod assembly;
 mod inbox;
 mod incoming;
+mod recalled;
 mod room;
 mod shares;
 
@@ -22,6 +23,7 @@ use tessa_wire::{IsdAs, Packet, ScionAddr};
 use self::assembly::{Assemblies, Assembly, Name};
 use self::inbox::State;
 use self::incoming::Incoming;
+pub(crate) use self::recalled::Recalled;
 use self::room::{Claim, Rooms};
 use self::shares::Shares;
 use super::Endpoint;
@@ -49,6 +51,8 @@ pub(super) struct Receiver {
     searched: (IsdAs, Mono),
     /// Deliveries that wait for their application's answer.
     handed: SlotMap<Token, Handed>,
+    /// Those whose senders have lost trust since, for an application that queues deliveries.
+    pub recalled: Recalled,
     /// Sessions with notes to send.
     to_answer: Vec<u64>,
     /// How long receipts may wait for the application's answers, so as to share their packet.
@@ -96,6 +100,7 @@ impl Receiver {
             assemblies: Assemblies::new(),
             searched: Default::default(),
             handed: SlotMap::default(),
+            recalled: Recalled::default(),
             to_answer: Vec::new(),
             hold: Duration::ZERO,
             awaited: (0, Mono::NEVER),
@@ -256,6 +261,7 @@ impl Receiver {
     /// Takes the application's answer to a delivery. Only the first one counts.
     pub fn settle(&mut self, token: Token, verdict: Verdict, cx: &mut Context) {
         if let Some(Handed { name, claim }) = self.handed.remove(token) {
+            self.recalled.remove(token);
             self.awaited.0 = self.awaited.0.saturating_sub(1);
             self.rooms.release(claim);
             self.end(name, verdict, cx);
