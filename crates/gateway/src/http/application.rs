@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::gate::{Gate, Gated};
+use super::threads::MAX_THREADS;
 
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
 /// (gunicorn; Apache and Node after 5 s), and a POST that meets such a close ends as unknown.
@@ -34,8 +35,8 @@ pub struct Application {
     server: String,
     host_header: HeaderValue,
     path: Uri,
-    /// Oldest first.
-    idle: Mutex<VecDeque<(Instant, Connection)>>,
+    /// By the thread that opened them, and oldest first.
+    idle: [Mutex<VecDeque<(Instant, Connection)>>; MAX_THREADS],
     /// Why the last attempt to connect failed, if it did.
     failure: Mutex<Option<String>>,
 }
@@ -91,7 +92,7 @@ impl FromStr for Application {
             path: format!("{}{query}", url.path())
                 .parse()
                 .map_err(|_| BadUrl("its path is bad"))?,
-            idle: Mutex::default(),
+            idle: Default::default(),
             failure: Mutex::default(),
         })
     }
@@ -101,6 +102,7 @@ impl Application {
     /// POSTs a message once, and writes none of it after `limit`.
     pub(super) async fn post(
         &self,
+        thread: usize,
         headers: HeaderMap,
         body: Bytes,
         limit: Instant,
@@ -115,7 +117,9 @@ impl Application {
                     "its time ran out before the application was free".into(),
                 ));
             }
-            let kept = lock(&self.idle).pop_back().filter(|(since, _)| since.elapsed() < KEEP_IDLE);
+            let kept = lock(&self.idle[thread])
+                .pop_back()
+                .filter(|(since, _)| since.elapsed() < KEEP_IDLE);
             let is_new = kept.is_none();
             let mut connection = match kept {
                 Some((_, connection)) => connection,
@@ -154,20 +158,22 @@ impl Application {
     }
 
     /// Reads the rest of an answer, and keeps its connection for the next message.
-    pub(super) async fn finish(&self, Answer { body, mut connection, .. }: Answer) {
+    pub(super) async fn finish(&self, thread: usize, Answer { body, mut connection, .. }: Answer) {
         let rest = async {
             Limited::new(body, MAX_REPLY_BYTES).collect().await.ok()?;
             connection.sender.ready().await.ok()
         };
         if let Ok(Some(())) = timeout(KEEP_IDLE, drive(&mut connection.io, rest)).await {
             connection.gate.close();
-            lock(&self.idle).push_back((Instant::now(), connection));
+            lock(&self.idle[thread]).push_back((Instant::now(), connection));
         }
     }
 
     /// Closes the connections that have been idle for too long.
     pub(super) fn tidy(&self) {
-        lock(&self.idle).retain(|(since, _)| since.elapsed() < KEEP_IDLE);
+        for idle in &self.idle {
+            lock(idle).retain(|(since, _)| since.elapsed() < KEEP_IDLE);
+        }
     }
 
     /// Why it cannot be reached. It is tried again here, so that the alarm ends without a message.

@@ -30,12 +30,14 @@ const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
 /// A member's share of the POSTs, and all of them.
 type Slots = [Arc<Semaphore>; 2];
 
-/// Delivers until the endpoint stops receiving, and until every delivery has ended.
+/// Delivers until the endpoint stops receiving, and until every delivery has ended. It runs on the
+/// first of the gateway's threads.
 pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
     let (mut tasks, posts) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_POSTS)));
     let mut shares = HashMap::<IsdAs, Arc<Semaphore>>::new();
     let mut tidying = interval(KEEP_IDLE);
     tidying.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut turn = 0;
     let end = loop {
         let pending = tokio::select! {
             pending = gateway.endpoint.recv_pending() => pending,
@@ -52,13 +54,17 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
         while tasks.try_join_next().is_some() {}
         let share = shares.entry(pending.message.from.isd_as);
         let share = share.or_insert_with(|| Arc::new(Semaphore::new(MAX_POSTS_A_MEMBER)));
-        tasks.spawn(one(Arc::clone(&gateway), pending, [Arc::clone(share), Arc::clone(&posts)]));
+        let slots = [Arc::clone(share), Arc::clone(&posts)];
+        // A message that is alone stays on this thread, which is awake.
+        turn = if tasks.is_empty() { 0 } else { turn + 1 };
+        let (thread, runtime) = gateway.threads.pick(turn);
+        tasks.spawn_on(one(Arc::clone(&gateway), thread, pending, slots), runtime);
     };
     while tasks.join_next().await.is_some() {}
     if end == HostError::Closed { Ok(()) } else { Err(end) }
 }
 
-async fn one(gateway: Arc<Gateway>, pending: Pending, slots: Slots) {
+async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slots) {
     let (began, message) = (Instant::now(), &pending.message);
     let (limit, label) = (Instant::from_std(message.limit), Label::parse(&message.label));
     let application = gateway.options.application.as_ref();
@@ -71,7 +77,7 @@ async fn one(gateway: Arc<Gateway>, pending: Pending, slots: Slots) {
             let label = label.as_ref().map_err(|why| unseen(why))?;
             let turn = async { (slots[0].acquire().await, slots[1].acquire().await) };
             _permits = timeout_at(limit, turn).await.ok();
-            application.post(headers(message, label), message.body.clone(), limit).await
+            application.post(thread, headers(message, label), message.body.clone(), limit).await
         };
         let outcome = outcome.await;
         let verdict = verdict(message, &outcome);
@@ -98,7 +104,7 @@ async fn one(gateway: Arc<Gateway>, pending: Pending, slots: Slots) {
         Outcome::Unknown => drop(pending),
     }
     if let Some((application, answer)) = application.zip(answer) {
-        application.finish(answer).await;
+        application.finish(thread, answer).await;
     }
 }
 

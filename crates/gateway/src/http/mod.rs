@@ -15,6 +15,7 @@ mod label;
 mod request;
 mod send;
 mod server;
+mod threads;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -28,6 +29,7 @@ use tokio::sync::Semaphore;
 pub use self::application::{Application, BadUrl};
 pub use self::audit::Audit;
 pub use self::guard::Token;
+use self::threads::Threads;
 use crate::meter::{self, Meter};
 
 /// The most bytes of messages to send that are held at once, as in a host. Past it: "not sent".
@@ -58,12 +60,13 @@ pub struct Gateway {
     received: Meter,
     bad_requests: AtomicU64,
     server: server::State,
+    threads: Threads,
 }
 
 impl Gateway {
     /// A gateway at `endpoint`, which is one of `host`'s.
-    pub fn new(host: Host, endpoint: Endpoint, options: Options) -> Arc<Gateway> {
-        Arc::new(Gateway {
+    pub fn new(host: Host, endpoint: Endpoint, options: Options) -> std::io::Result<Arc<Gateway>> {
+        Ok(Arc::new(Gateway {
             host,
             endpoint,
             options,
@@ -72,7 +75,8 @@ impl Gateway {
             received: Meter::default(),
             bad_requests: AtomicU64::new(0),
             server: server::State::default(),
-        })
+            threads: Threads::start()?,
+        }))
     }
 
     /// Its endpoint.
@@ -94,7 +98,7 @@ impl Gateway {
     ) -> Result<(), HostError> {
         // Clients are served until the last delivery is over, since it may be waiting for a reply
         // that its application sends through this gateway.
-        let mut deliveries = tokio::spawn(deliver::all(Arc::clone(self)));
+        let mut deliveries = self.threads.pick(0).1.spawn(deliver::all(Arc::clone(self)));
         let mut result = Ok(());
         let delivered = async {
             let ended = tokio::select! {

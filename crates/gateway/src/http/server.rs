@@ -110,10 +110,9 @@ pub(super) async fn serve(
                 ended.ok().and_then(|number| clients.remove(&number));
                 continue;
             }
-            socket = listener.accept() => socket,
+            socket = listener.accept() => socket.and_then(|(socket, _)| socket.into_std()),
         };
-        let Ok((socket, _)) = socket.inspect_err(|error| tracing::warn!(%error, "cannot accept"))
-        else {
+        let Ok(socket) = socket.inspect_err(|error| tracing::warn!(%error, "cannot accept")) else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
@@ -131,10 +130,11 @@ pub(super) async fn serve(
         let talk = converse(Arc::clone(gateway), socket, Arc::clone(&is_admitted), closing);
         clients.insert(number, Client { is_admitted, _open });
         accepted += 1;
-        tasks.spawn(async move {
+        let talk = async move {
             talk.await;
             number
-        });
+        };
+        tasks.spawn_on(talk, gateway.threads.pick(number).1);
     }
     drop((listener, clients));
     let _ = timeout(LAST_REPLIES, tasks.join_all()).await;
@@ -142,12 +142,14 @@ pub(super) async fn serve(
 
 async fn converse(
     gateway: Arc<Gateway>,
-    socket: TcpStream,
+    socket: std::net::TcpStream,
     is_admitted: Arc<AtomicBool>,
     closing: oneshot::Receiver<Infallible>,
 ) {
-    // It fails only if the client has gone already.
-    let _ = socket.set_nodelay(true);
+    let socket = match socket.set_nodelay(true).and_then(|()| TcpStream::from_std(socket)) {
+        Ok(socket) => socket,
+        Err(error) => return tracing::warn!(%error, "cannot serve a connection"),
+    };
     let service = service_fn(|request| answer(&gateway, &is_admitted, request));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -11,10 +11,9 @@ use tessa_endpoint::IsdAs;
 use tessa_gateway::{Audit, Gateway, Options, Token};
 use tokio::net::{TcpListener, TcpSocket};
 
+use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
 
-/// The most threads for HTTP. They feed one thread that runs the host.
-const MAX_THREADS: usize = 4;
 /// Connections that may wait to be accepted: Linux's usual `somaxconn`.
 const BACKLOG: u32 = 4096;
 
@@ -53,13 +52,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     tessa_ops::init_logs();
     let descriptors = tessa_ops::raise_file_limit()?;
-    let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS);
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(threads).enable_all().build()?.block_on(async {
+    block_on(async {
         let signals = Signals::catch()?;
         let listener = bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let (host, endpoint) = service.open(allow).await?;
-        let gateway = Gateway::new(host, endpoint, options);
+        let gateway = Gateway::new(host, endpoint, options)?;
         let watched = Arc::clone(&gateway);
         let addresses =
             [gateway.endpoint().address().to_string(), listener.local_addr()?.to_string()];
