@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
+use hyper::{HeaderMap, StatusCode};
 use tessa_endpoint::{HostError, IsdAs, Message, Pending};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 
-use super::application::{Answer, Failure, KEEP_IDLE};
+use super::application::{Failure, KEEP_IDLE};
 use super::audit::{Direction, Record};
 use super::label::Label;
 use super::send::Verdict;
@@ -65,46 +65,58 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
 }
 
 async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slots) {
-    let (began, message) = (Instant::now(), &pending.message);
-    let (limit, label) = (Instant::from_std(message.limit), Label::parse(&message.label));
+    let label = Label::parse(&pending.message.label);
     let application = gateway.options.application.as_ref();
-    let (mut answer, mut _permits) = (None, None);
-    let attempt = async {
-        let outcome = async {
+    let (answered, answer) = oneshot::channel();
+    let settle = async {
+        let (began, message) = (Instant::now(), &pending.message);
+        let limit = Instant::from_std(message.limit);
+        let post = async {
             let unseen = |why: &str| Failure::Unseen(why.to_owned());
             let application =
                 application.ok_or_else(|| unseen("the gateway has no --deliver-to"))?;
             let label = label.as_ref().map_err(|why| unseen(why))?;
             let turn = async { (slots[0].acquire().await, slots[1].acquire().await) };
-            _permits = timeout_at(limit, turn).await.ok();
-            application.post(thread, headers(message, label), message.body.clone(), limit).await
+            // If its time runs out first, the POST is refused for that.
+            let turn = timeout_at(limit, turn).await;
+            let answer = application
+                .post(thread, headers(message, label), message.body.clone(), limit)
+                .await?;
+            let status = answer.status;
+            let _ = answered.send((application, answer, turn));
+            Ok(status)
         };
-        let outcome = outcome.await;
-        let verdict = verdict(message, &outcome);
-        answer = outcome.ok();
-        verdict
+        let attempt = async { verdict(message, post.await) };
+        let verdict = match &gateway.options.audit {
+            None => attempt.await,
+            Some(audit) => {
+                let (to, label) = (gateway.endpoint.address(), label.clone().unwrap_or_default());
+                let unsettled = came_by(message, Verdict::new(Outcome::Unknown, None));
+                let (from, body) = (message.from, &message.body);
+                let record = Record::new(Direction::Received, from, &[to], &label, body, unsettled);
+                audit.around(record, limit, attempt).await
+            }
+        };
+        gateway.received.record(verdict.outcome, began.elapsed());
+        tell(pending, verdict);
     };
-    let verdict = match &gateway.options.audit {
-        None => attempt.await,
-        Some(audit) => {
-            let (to, label) = (gateway.endpoint.address(), label.clone().unwrap_or_default());
-            let unsettled = came_by(message, Verdict::new(Outcome::Unknown, None));
-            let (from, body) = (message.from, &message.body);
-            let record = Record::new(Direction::Received, from, &[to], &label, body, unsettled);
-            audit.around(record, limit, attempt).await
+    // Neither waits for the other: the sender for a reply's body, or the next POST for the disk.
+    let release = async {
+        if let Ok((application, answer, _turn)) = answer.await {
+            application.finish(thread, answer).await;
         }
     };
-    gateway.received.record(verdict.outcome, began.elapsed());
+    tokio::join!(settle, release);
+}
+
+fn tell(pending: Pending, verdict: Verdict) {
     if let Some(reason) = verdict.reason {
-        tracing::warn!(from = %message.from, reason, "a message was not acknowledged");
+        tracing::warn!(from = %pending.message.from, reason, "a message was not acknowledged");
     }
     match verdict.outcome {
         Outcome::Acknowledged => drop(pending.acknowledge()),
         Outcome::NotSent => pending.decline(),
         Outcome::Unknown => drop(pending),
-    }
-    if let Some((application, answer)) = application.zip(answer) {
-        application.finish(thread, answer).await;
     }
 }
 
@@ -117,14 +129,12 @@ fn headers(message: &Message, label: &Label) -> HeaderMap {
 }
 
 /// Any answer but a 2xx is "unknown": the application has seen the message, and may have acted.
-fn verdict(message: &Message, outcome: &Result<Answer, Failure>) -> Verdict {
-    let (outcome, reason) = match outcome {
-        Ok(answer) if answer.status.is_success() => (Outcome::Acknowledged, None),
-        Ok(answer) => {
-            (Outcome::Unknown, Some(format!("the application answered {}", answer.status)))
-        }
-        Err(Failure::Unanswered(why)) => (Outcome::Unknown, Some(why.clone())),
-        Err(Failure::Unseen(why)) => (Outcome::NotSent, Some(why.clone())),
+fn verdict(message: &Message, answer: Result<StatusCode, Failure>) -> Verdict {
+    let (outcome, reason) = match answer {
+        Ok(status) if status.is_success() => (Outcome::Acknowledged, None),
+        Ok(status) => (Outcome::Unknown, Some(format!("the application answered {status}"))),
+        Err(Failure::Unanswered(why)) => (Outcome::Unknown, Some(why)),
+        Err(Failure::Unseen(why)) => (Outcome::NotSent, Some(why)),
     };
     came_by(message, Verdict::new(outcome, reason))
 }

@@ -128,3 +128,19 @@ fn recv_repeats_no_name_after_its_inbox_was_emptied() {
     });
     assert!(names[0] < names[1], "{names:?}");
 }
+
+#[test]
+fn a_connection_goes_on_soon_after_a_ban_is_lifted() {
+    let lab = Lab::up(SMALL);
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
+    let mut sockets = connection(&listening, &server);
+    lab.at("1-ff00:0:110", &["pki", "ban", ALICE]).succeeds();
+    thread::sleep(Duration::from_secs(1));
+    sockets.iter_mut().for_each(|socket| socket.write_all(b"held").unwrap());
+    thread::sleep(Duration::from_secs(5));
+    lab.at("1-ff00:0:110", &["pki", "ban", ALICE, "--lift"]).succeeds();
+    let lifted = Instant::now();
+    sockets.iter_mut().for_each(|socket| socket.read_exact(&mut [0; 4]).unwrap());
+    assert!(lifted.elapsed() < Duration::from_secs(8), "{:?}", lifted.elapsed());
+}

@@ -1,5 +1,8 @@
 //! What gets through, and what is refused.
 
+use std::net::TcpStream;
+use std::process::Command;
+
 use serde_json::json;
 
 use super::bob;
@@ -89,4 +92,17 @@ fn bad_input_web_pages_and_strangers_send_nothing() {
     let right = ["Authorization: bearer 0123456789abcdef", "Host: gateway.bank.example"];
     assert_eq!(guarded.post(&to, &right, b"with the token").0, 200);
     assert_eq!(application.texts(), ["in!", "with the token"]);
+}
+
+#[test]
+fn idle_connections_do_not_lock_a_client_out() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let (_bob, to) = bob(&lab, &application, &[]);
+    let gateway = lab.at(ALICE, &["gateway", "--listen", "127.0.0.1:0"]);
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "ulimit -n 200 && exec \"$@\"", "sh"]).arg(gateway.get_program());
+    let alice = Gateway::of(limited.args(gateway.get_args()).background());
+    let _idle = [(); 300].map(|()| TcpStream::connect(alice.listen).unwrap());
+    assert_eq!(alice.post(&to, &[], b"let in").0, 200);
+    assert!(alice.metric("tessa_gateway_turned_away_total") >= 200.0);
 }

@@ -42,7 +42,11 @@ impl Gateway {
     pub fn start(lab: &Lab, network: &str, args: &[&str]) -> Gateway {
         let listen: &[_] =
             if args.contains(&"--listen") { &[] } else { &["--listen", "127.0.0.1:0"] };
-        let mut process = lab.at(network, &[&["gateway"], listen, args].concat()).background();
+        Gateway::of(lab.at(network, &[&["gateway"], listen, args].concat()).background())
+    }
+
+    /// Waits until a gateway that has just been started says where it is.
+    pub fn of(mut process: Background) -> Gateway {
         Gateway { address: process.line(), listen: process.line().parse().unwrap(), process }
     }
 
