@@ -51,6 +51,9 @@ pub struct Submission {
     pub tag: u64,
     /// How long to keep trying.
     pub timeout: Duration,
+    /// If none of it has left when only so much of the timeout remains, it ends as not sent. That
+    /// leaves time to try another receiver.
+    pub reserve: Duration,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
     pub protected: bool,
 }
@@ -59,7 +62,16 @@ impl Submission {
     /// One with no label, a tag of 0, the default timeout and no protection.
     pub fn new(from: EndpointId, to: Address, body: impl Into<Bytes>) -> Submission {
         let (body, label, timeout) = (body.into(), Bytes::new(), crate::DEFAULT_TIMEOUT);
-        Submission { from, to, body, label, tag: 0, timeout, protected: false }
+        Submission {
+            from,
+            to,
+            body,
+            label,
+            tag: 0,
+            timeout,
+            reserve: Duration::ZERO,
+            protected: false,
+        }
     }
 }
 

@@ -98,14 +98,14 @@ fn report(status: &Status, snapshot: &mut Snapshot) {
 }
 
 fn report_link(link: &AvoidedLink, snapshot: &mut Snapshot) {
-    let [(near, interface), (far, _)] = link.link.0;
-    let name = format!("{near}#{interface}");
+    let [(near, near_id), (far, far_id)] = link.link.0;
+    let name = format!("{near}#{near_id} to {far}#{far_id}");
     let why = if link.declared_down { "declared_down" } else { "losing_packets" };
     let seconds = link.avoided_for.as_secs_f64();
     snapshot.gauge("tessa_link_avoided_seconds", &[("link", &name), ("why", why)], seconds);
     if !link.declared_down && link.avoided_for >= AVOIDED_TOO_LONG {
         snapshot.alarm(format!(
-            "link {name} has been avoided for {seconds:.0} s, since messages get lost on it, but \
+            "the link from {name} has been avoided for {seconds:.0} s, since messages get lost on it, but \
              is not declared down; tell its owners, {near} and {far}"
         ));
     }

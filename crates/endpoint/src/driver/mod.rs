@@ -167,6 +167,11 @@ impl Driver {
         self.engine.set_policy(number, policy, self.clock.now());
     }
 
+    /// See [`Engine::diagnose`].
+    pub fn diagnose(&mut self, on: bool) {
+        self.engine.diagnose(on);
+    }
+
     /// See [`Engine::trace`].
     pub fn trace(&mut self, on: bool) {
         self.engine.trace(on);

@@ -152,6 +152,13 @@ impl Engine {
         }
     }
 
+    /// Has probes find out which link keeps losing packets, so that the status names that one alone.
+    /// It is off because that costs about 70 probes for each suspect and loss; turn it on if somebody
+    /// reads the status, as [`Host`](crate::Host) does. See `journal/naming-a-bad-link.md`.
+    pub fn diagnose(&mut self, on: bool) {
+        self.sender.cx.diagnose = on;
+    }
+
     /// Turns [`Event::Transmitted`] on or off.
     pub fn trace(&mut self, on: bool) {
         self.sender.cx.trace = on;

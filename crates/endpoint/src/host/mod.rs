@@ -52,6 +52,9 @@ pub struct Endpoint {
 pub struct SendOptions {
     /// How long to keep trying, any wait for room included. By default, [`DEFAULT_TIMEOUT`].
     pub timeout: Duration,
+    /// If none of it has left when only so much of the timeout remains, it ends as not sent. That
+    /// leaves time to try another receiver.
+    pub reserve: Duration,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
     pub protected: bool,
     /// At most [`MAX_LABEL`](crate::MAX_LABEL) bytes that travel with the body, such as its type.
@@ -60,7 +63,12 @@ pub struct SendOptions {
 
 impl Default for SendOptions {
     fn default() -> SendOptions {
-        SendOptions { timeout: DEFAULT_TIMEOUT, protected: false, label: Bytes::new() }
+        SendOptions {
+            timeout: DEFAULT_TIMEOUT,
+            reserve: Duration::ZERO,
+            protected: false,
+            label: Bytes::new(),
+        }
     }
 }
 
@@ -86,7 +94,9 @@ impl Host {
 
     /// Joins the network whose folder is `netdir`.
     pub fn open_with(netdir: impl AsRef<Path>, options: HostOptions) -> Result<Host, OpenError> {
-        Ok(Host { worker: Arc::new(Worker::start(Driver::open(netdir, options)?)?) })
+        let mut driver = Driver::open(netdir, options)?;
+        driver.diagnose(true);
+        Ok(Host { worker: Arc::new(Worker::start(driver)?) })
     }
 
     /// Opens an endpoint.
@@ -151,11 +161,11 @@ impl Endpoint {
         &self,
         to: Address,
         body: impl Into<Bytes>,
-        SendOptions { timeout, protected, label }: SendOptions,
+        SendOptions { timeout, reserve, protected, label }: SendOptions,
     ) -> Result<Acknowledged, SendError> {
         let (from, clock) = (self.address.endpoint, &self.worker.clock);
         let submission =
-            Submission { from, to, body: body.into(), label, tag: 0, timeout, protected };
+            Submission { from, to, body: body.into(), label, tag: 0, timeout, reserve, protected };
         let (deadline, mut pause) = (clock.mono() + timeout, BUSY_PAUSE.0);
         loop {
             if self.is_closed.load(Ordering::Relaxed) {
@@ -165,7 +175,7 @@ impl Endpoint {
             self.worker.tell(Command::Send(submission.clone(), deadline, reply));
             let settled = answer.await.map_err(|_| SendError::host_stopped(deadline, clock))?;
             if settled.outcome != Outcome::NotSent(NotSent::Busy)
-                || clock.mono() + pause >= deadline
+                || clock.mono() + pause >= deadline - reserve
             {
                 return outcome::of(settled, clock);
             }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use tessa_endpoint::{
-    Acknowledged, Address, Endpoint, IsdAs, MAX_LATENESS, NotSent, SendError, SendOptions,
+    Acknowledged, Address, Endpoint, IsdAs, MAX_LATENESS, NotSent, Refusal, SendError, SendOptions,
     SharedPath,
 };
 use tokio::time::Instant;
@@ -80,20 +80,15 @@ async fn to_one_instance(endpoint: &Endpoint, order: &Order) -> Verdict {
     let mut turns: VecDeque<_> = (0..order.to.len()).map(|at| (at, FIRST_PATIENCE)).collect();
     let mut reasons = vec![None; order.to.len()];
     while let Some((at, patience)) = turns.pop_front().filter(|_| !left().is_zero()) {
-        let to = order.to[at];
+        let (to, timeout) = (order.to[at], left());
         // A silent instance must not use up the time of those after it.
-        if !turns.is_empty() {
-            let share = patience.min(left() / (turns.len() as u32 + 1));
-            if let Err(why) = endpoint.connect(to, share).await {
-                if share == patience && !matches!(why, NotSent::NoPaths(_) | NotSent::Closed) {
-                    turns.push_back((at, 2 * patience));
-                }
-                reasons[at] = Some(why);
-                continue;
-            }
-        }
+        let share = if turns.is_empty() {
+            timeout
+        } else {
+            patience.min(timeout / (turns.len() as u32 + 1))
+        };
         let (protected, label) = (order.protected, order.label.to_bytes());
-        let options = SendOptions { timeout: left(), protected, label };
+        let options = SendOptions { timeout, reserve: timeout - share, protected, label };
         match endpoint.send_with(to, order.body.clone(), options).await {
             Ok(Acknowledged { paths, .. }) => {
                 return Verdict::new(Outcome::Acknowledged, None).by(to, &paths);
@@ -105,7 +100,16 @@ async fn to_one_instance(endpoint: &Endpoint, order: &Order) -> Verdict {
                     ..verdict.by(to, &unknown.paths)
                 };
             }
-            Err(SendError::NotSent(why)) => reasons[at] = Some(why),
+            Err(SendError::NotSent(why)) => {
+                let is_final = matches!(
+                    why,
+                    NotSent::NoPaths(_)
+                        | NotSent::Closed
+                        | NotSent::Declined(Refusal::ByApplication)
+                );
+                turns.extend((share == patience && !is_final).then_some((at, 2 * patience)));
+                reasons[at] = Some(why);
+            }
         }
     }
     let reasons = order.to.iter().zip(reasons).map(|(to, why)| match why {

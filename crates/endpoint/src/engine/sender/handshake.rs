@@ -166,7 +166,7 @@ impl Sender {
         if !is_urgent && hello.connect_until.is_none() {
             return false;
         }
-        let deadlines = session.messages.values().map(|&it| self.cx.messages[it].deadline);
+        let deadlines = session.messages.values().map(|&it| self.cx.messages[it].due());
         let deadline = deadlines.chain(hello.connect_until).min().unwrap_or(Mono::NEVER);
         let due = |hello: &Hello| if is_urgent { hello.overdue_at } else { hello.leisure_at };
         if due(hello) <= now {

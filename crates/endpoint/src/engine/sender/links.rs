@@ -58,11 +58,6 @@ impl Part {
         self.score * (-(now - self.blamed_at).div_duration_f32(HALF_LIFE)).exp2()
     }
 
-    /// Whether it is reported down, or has taken most of the blame for a recent loss.
-    pub fn is_avoided(&self, now: Mono) -> bool {
-        self.is_reported() || self.score(now) > 0.5
-    }
-
     fn avoid(&mut self, now: Mono) {
         if !self.is_reported() && self.score(now) < 0.01 {
             self.avoided_since = now;

@@ -15,8 +15,10 @@ use super::route::PathKey;
 /// A flow may cross a suspect link for this long after the loss. Promise 4 allows a second.
 pub(super) const GRACE: Duration = Duration::from_millis(700);
 /// How long a path is left alone after its first loss. It doubles with each further one, up to the
-/// second value. A loss is forgotten after twice that.
+/// second value.
 const HOLD_DOWN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(32));
+/// A loss is forgotten after twice the longest hold-down.
+pub(super) const FORGOTTEN: Duration = HOLD_DOWN.1.saturating_mul(2);
 /// Links fail together, and this is about twice the time that their link states take to come.
 const AFTERMATH: Duration = Duration::from_secs(3);
 
@@ -26,13 +28,13 @@ pub(super) struct Loss {
     pub path: PathKey,
     pub suspects: Suspects,
     /// When its first lost packet left, and when the latest was missed.
-    since: Mono,
-    missed_at: Mono,
+    pub since: Mono,
+    pub missed_at: Mono,
     size: u16,
     /// Overdue packets that may yet be answered. With none, the loss is confirmed.
     overdue: u32,
     /// How many separate times the path has lost packets.
-    strikes: u8,
+    pub strikes: u8,
 }
 
 #[derive(Default)]
@@ -76,7 +78,7 @@ impl Loss {
         self.overdue == 0
     }
 
-    fn overlap(&self, links: &[PartId]) -> usize {
+    pub fn overlap(&self, links: &[PartId]) -> usize {
         self.suspects.iter().filter(|it| links.contains(it)).count()
     }
 }
@@ -88,6 +90,10 @@ impl Losses {
 
     pub fn count(&self) -> usize {
         self.all.len()
+    }
+
+    pub fn confirmed(&self) -> impl Iterator<Item = &Loss> {
+        self.all.iter().filter(|it| it.is_confirmed())
     }
 
     pub fn on(&self, path: PathKey) -> impl Iterator<Item = &Loss> {
@@ -160,8 +166,7 @@ impl Losses {
         self.all.retain_mut(|loss| {
             explain(loss, links, now);
             loss.suspects.retain(|&mut id| links[id].cleared_at <= loss.missed_at);
-            now - loss.missed_at < 2 * HOLD_DOWN.1
-                && (loss.overdue > 0 || !loss.suspects.is_empty())
+            now - loss.missed_at < FORGOTTEN && (loss.overdue > 0 || !loss.suspects.is_empty())
         });
     }
 

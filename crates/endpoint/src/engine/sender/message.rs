@@ -18,6 +18,8 @@ pub(super) struct Message {
     pub content: Content,
     pub tag: u64,
     pub deadline: Mono,
+    /// It is given up then, if none of it has left.
+    pub leave_by: Mono,
     pub is_protected: bool,
     /// Its bytes up to here have left under this number, the first of them at `first_sent`.
     pub sent: u32,
@@ -45,6 +47,7 @@ impl Message {
             content,
             tag,
             deadline,
+            leave_by: deadline,
             is_protected,
             sent: 0,
             first_sent: Mono::NEVER,
@@ -62,12 +65,18 @@ impl Message {
         Message {
             resent,
             paths,
+            leave_by: self.leave_by,
             ..Message::new(self.content, self.tag, self.deadline, self.is_protected)
         }
     }
 
     pub fn len(&self) -> u32 {
         self.content.len() as u32
+    }
+
+    /// When it is given up, as things stand.
+    pub fn due(&self) -> Mono {
+        if self.has_left() { self.deadline } else { self.leave_by }
     }
 
     pub fn has_left(&self) -> bool {

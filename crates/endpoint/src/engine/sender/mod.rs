@@ -11,6 +11,7 @@
 
 mod backlog;
 mod choice;
+mod diagnosis;
 mod flight;
 mod handshake;
 mod ladder;
@@ -87,6 +88,7 @@ pub(super) struct Context {
     pub out: Outbox,
     pub endpoints: BTreeMap<EndpointId, Endpoint>,
     pub trace: bool,
+    pub diagnose: bool,
     sessions: SlotMap<SessionKey, Session>,
     by_id: HashMap<u64, SessionKey>,
     messages: SlotMap<MessageKey, Message>,
@@ -112,6 +114,7 @@ impl Sender {
             out,
             endpoints: BTreeMap::new(),
             trace: false,
+            diagnose: false,
             sessions: SlotMap::default(),
             by_id: HashMap::default(),
             messages: SlotMap::default(),
@@ -161,11 +164,14 @@ impl Sender {
     }
 
     fn start_message(&mut self, submission: Submission) {
-        let Submission { from, to, body, label, tag, timeout, protected } = submission;
+        let Submission { from, to, body, label, tag, timeout, reserve, protected } = submission;
         let deadline = self.cx.now.mono + timeout;
         let admit = |content: Content| Ok((self.admit(from, to, Some(content.len()))?, content));
         match Content::new(&label, body).and_then(admit) {
-            Ok((key, content)) => self.add(key, Message::new(content, tag, deadline, protected)),
+            Ok((key, content)) => {
+                let message = Message::new(content, tag, deadline, protected);
+                self.add(key, Message { leave_by: deadline - reserve, ..message });
+            }
             Err(why) => {
                 let (outcome, paths) = (Outcome::NotSent(why), Default::default());
                 let settled = Settled { tag, from, to, outcome, deadline, resent: false, paths };

@@ -9,7 +9,7 @@ use tessa_path::{Link, Path};
 use tessa_wire::{IfId, IsdAs};
 
 use super::Sender;
-use super::links::Name;
+use super::links::{Name, PartId};
 use super::route::RouteKey;
 use crate::directory::NoPaths;
 use crate::packet::Prefix;
@@ -93,10 +93,10 @@ impl Sender {
 
     /// The sender's part of a host's status.
     pub fn status(&self, now: Mono) -> Status {
-        let links = &self.cx.links;
+        let (links, culprits) = (&self.cx.links, self.culprits(now));
+        let is_avoided = |id: PartId| links[id].is_reported() || culprits.contains_key(&id);
         let routes = self.cx.routes.all.values().map(|route| {
-            let is_sound =
-                |&it: &usize| !route.links(it).iter().any(|&id| links[id].is_avoided(now));
+            let is_sound = |&it: &usize| !route.links(it).iter().any(|&id| is_avoided(id));
             let sound = (0..route.candidates.len()).filter(is_sound).count();
             RouteStatus {
                 dst: route.dst,
@@ -104,11 +104,13 @@ impl Sender {
                 spares: sound.saturating_sub(1),
             }
         });
-        let avoided = links.iter().filter(|part| part.is_avoided(now)).filter_map(|part| {
-            let Name::Link(ends) = part.name else { return None };
-            let (avoided_for, declared_down) = (now - part.avoided_since, part.down);
-            Some(AvoidedLink { link: Link(ends), avoided_for, declared_down })
-        });
+        let avoided =
+            (0..).zip(links.iter()).filter(|&(id, _)| is_avoided(id)).filter_map(|(id, part)| {
+                let Name::Link(ends) = part.name else { return None };
+                let since = culprits.get(&id).copied().unwrap_or(part.avoided_since);
+                let (avoided_for, declared_down) = (now - since, part.down);
+                Some(AvoidedLink { link: Link(ends), avoided_for, declared_down })
+            });
         let (routes, avoided) = (routes.collect(), avoided.collect());
         Status { sessions_out: self.cx.sessions.len(), routes, avoided, ..Status::default() }
     }

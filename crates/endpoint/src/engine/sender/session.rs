@@ -136,7 +136,7 @@ impl Sender {
     pub(super) fn add(&mut self, key: SessionKey, message: Message) {
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
-        let (number, len, deadline) = (session.next_message, message.len(), message.deadline);
+        let (number, len, deadline) = (session.next_message, message.len(), message.due());
         let (peer, hold_until) = (&mut self.peers[session.peer], message.hold_until);
         let message = cx.messages.insert(Message { session: key, number, ..message });
         session.next_message += 1;
@@ -285,7 +285,7 @@ impl Sender {
     /// session still has a use.
     pub(super) fn tend(&mut self, key: SessionKey) -> bool {
         let now = self.cx.now.mono;
-        let expired = self.select(key, |message| message.deadline <= now);
+        let expired = self.select(key, |message| message.due() <= now);
         if !expired.is_empty() {
             let why = self.hindrance(key);
             self.give_up(expired, &why, Unknown::TimedOut);
@@ -314,7 +314,7 @@ impl Sender {
                 session.parked.push(Piece::ask(key));
             }
             let hold = Some(message.hold_until).filter(|&it| it > now).unwrap_or(Mono::NEVER);
-            next = next.min(message.deadline).min(message.ask_at).min(hold);
+            next = next.min(message.due()).min(message.ask_at).min(hold);
         }
         if !session.is_disowned {
             std::mem::take(&mut session.parked).into_iter().for_each(|it| peer.backlog.push(it));

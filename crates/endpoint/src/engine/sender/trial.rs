@@ -91,7 +91,8 @@ impl Peer {
             return;
         } else {
             let free = faster().filter(|it| !losses.hold_down(route.links(it.place), now));
-            free.min_by_key(|it| (it.is_noticed, it.delay + it.risk / 8))
+            let best = free.min_by_key(|it| (it.is_noticed, it.delay + it.risk / 8));
+            self.sifting(&ranked, cx).or(best).or_else(|| self.retrying(&ranked, cx))
         };
         let is_contested = wanted.is_some_and(|it| it.place == own.place) && losses.count() > 1;
         let is_rival = |it: &&Ranked| {

@@ -135,6 +135,7 @@ impl<'a> Messages<'a> {
                 to: route.peer_address(),
                 body: body.into(),
                 label: Default::default(),
+                reserve: Duration::ZERO,
                 protected: route.protected,
                 tag: tag as u64,
                 timeout: Duration::from_nanos((due + DEADLINE).saturating_sub(t)),

@@ -36,7 +36,6 @@ fn the_next_instance_is_tried_only_after_not_sent() {
 }
 
 #[test]
-#[ignore = "the sender does not yet hold messages back from a silent peer"]
 fn a_crashed_first_instance_costs_only_the_messages_that_were_sent_to_it() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let [(first, first_to), (second, second_to)] = [(); 2].map(|()| bob(&lab, &application, &[]));
@@ -47,6 +46,20 @@ fn a_crashed_first_instance_costs_only_the_messages_that_were_sent_to_it() {
     alice.post(&query, &[], b"in doubt");
     let (status, reply) = alice.post(&query, &[], b"after");
     assert_eq!((status, reply["to"].as_str()), (200, Some(&*second.address)), "{reply}");
+}
+
+#[test]
+fn a_planned_stop_of_the_first_instance_costs_no_message() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let [(mut first, first_to), (second, second_to)] =
+        [(); 2].map(|()| bob(&lab, &application, &[]));
+    let (alice, query) = (Gateway::start(&lab, ALICE, &[]), format!("{first_to}&{second_to}"));
+    assert_eq!(alice.post(&query, &[], b"before").1["to"], first.address);
+    first.process.signal(Signal::SIGTERM);
+    assert_eq!(alice.post(&query, &[], b"during").0, 200);
+    assert!(first.process.finish().0.success());
+    assert_eq!(alice.post(&query, &[], b"after").1["to"], second.address);
+    assert_eq!(application.texts(), ["before", "during", "after"]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What operators see.
 
+use std::time::{Duration, Instant};
+
 use serde_json::Value;
 
 use super::bob;
@@ -7,13 +9,28 @@ use crate::harness::http::{Application, Gateway};
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, own_address, tessa};
 
 #[test]
-#[ignore = "a host does not yet name a link's far end"]
 fn a_link_that_drops_large_packets_raises_an_alarm_that_names_its_owners() {
-    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    only_the_bad_link_is_named(SMALL);
+}
+
+#[test]
+fn so_does_one_whose_spare_is_about_as_fast() {
+    only_the_bad_link_is_named(&SMALL.replace("latency_ms: 15", "latency_ms: 6"));
+}
+
+fn only_the_bad_link_is_named(topology: &str) {
+    let (lab, application) = (Lab::up(topology), Application::willing());
     let (bob, to) = bob(&lab, &application, &[]);
     let alice = Gateway::start(&lab, ALICE, &[]);
-    let pay = || assert_eq!(alice.post(&to, &[], &[7; 2425]).0, 200);
-    pay();
+    let pay = || {
+        let (status, reply) = alice.post(&to, &[], &[7; 2425]);
+        assert_eq!(status, 200, "{reply}");
+        reply["paths"][0].as_str().unwrap().to_owned()
+    };
+    let ends = match pay().contains("1-ff00:0:110 1>") {
+        true => ["1-ff00:0:110#1", "2-ff00:0:210#1"],
+        false => ["1-ff00:0:120#1", "2-ff00:0:220#1"],
+    };
     assert_eq!(alice.page("/health"), (200, "ok\n".to_owned()));
     assert_eq!(alice.metric("tessa_messages_sent_total{outcome=\"acknowledged\"}"), 1.0);
     assert_eq!(alice.metric("tessa_send_delay_seconds_bucket{le=\"0.01\"}"), 0.0);
@@ -21,15 +38,22 @@ fn a_link_that_drops_large_packets_raises_an_alarm_that_names_its_owners() {
     assert_eq!(bob.metric("tessa_messages_received_total{outcome=\"acknowledged\"}"), 1.0);
     assert!(alice.metric(&format!("tessa_spare_paths{{to=\"{BOB}\"}}")) >= 1.0);
 
-    lab.fault("{do: degrade, link: '1-ff00:0:110#1', mtu: 400, hostile: true}");
+    lab.fault(&format!("{{do: degrade, link: '{}', mtu: 400, hostile: true}}", ends[0]));
     eventually(30, "an alarm", || {
         pay();
         alice.page("/health").0 == 503
     });
-    let alarms = alice.page("/health").1;
-    assert_eq!(alarms.lines().count(), 1, "{alarms}");
-    assert!(alarms.contains("1-ff00:0:110#1") && alarms.contains("2-ff00:0:210#1"), "{alarms}");
-    assert!(alice.metric("tessa_link_avoided_seconds") >= 10.0);
+    // It stands while the link is tried again, at ever longer intervals.
+    let raised = Instant::now();
+    while raised.elapsed() < Duration::from_secs(10) {
+        pay();
+        let alarms = alice.page("/health").1;
+        assert!(
+            alarms.lines().count() == 1 && ends.iter().all(|end| alarms.contains(end)),
+            "{alarms}"
+        );
+    }
+    assert!(alice.metric("tessa_link_avoided_seconds") >= 20.0);
 }
 
 #[test]
