@@ -18,10 +18,15 @@ use super::{Context, Sender};
 const REPEATED: u8 = 2;
 
 impl Peer {
+    /// During and just after congestion, probes would lengthen the queue, and their losses would prove nothing.
+    fn may_diagnose(&self, cx: &Context) -> bool {
+        cx.diagnose && !self.rate.is_wary(&cx.rate, cx.now.mono)
+    }
+
     /// A path that tells the suspects of a repeated loss apart.
     pub(super) fn sifting<'a>(&self, ranked: &'a [Ranked], cx: &Context) -> Option<&'a Ranked> {
         let losses = || self.choice.losses.confirmed();
-        if !cx.diagnose || losses().all(|it| it.strikes < REPEATED) {
+        if !self.may_diagnose(cx) || losses().all(|it| it.strikes < REPEATED) {
             return None;
         }
         let links = |it: &Ranked| cx.routes.all[self.choice.route].links(it.place);
@@ -41,7 +46,7 @@ impl Peer {
         let links = |it: &Ranked| cx.routes.all[self.choice.route].links(it.place);
         (ranked.iter().filter(has_lost))
             .find(|it| !it.is_noticed && !losses.hold_down(links(it), cx.now.mono))
-            .filter(|_| cx.diagnose)
+            .filter(|_| self.may_diagnose(cx))
     }
 }
 

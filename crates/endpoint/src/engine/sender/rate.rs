@@ -78,6 +78,11 @@ impl Rate {
         self.window.is_congested(now)
     }
 
+    /// Whether it or its host has been congested in the last few seconds.
+    pub fn is_wary(&self, host: &HostRate, now: Mono) -> bool {
+        self.window.is_wary(now) || host.window.is_wary(now)
+    }
+
     pub fn is_open(&self, in_flight: usize) -> bool {
         in_flight < self.window.limit()
     }
