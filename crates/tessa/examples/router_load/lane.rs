@@ -13,7 +13,7 @@ use tessa_wire::{Header, RawPath, ScionAddr};
 use crate::{Args, Neighbours};
 
 /// Packets in flight. They fit the router's socket, so none is lost to the load itself.
-const WINDOW: usize = 1024;
+pub const WINDOW: usize = 1024;
 const BURST: usize = 64;
 /// After so many milliseconds of silence, what is in flight is given up.
 const PATIENCE_MS: u8 = 200;
@@ -43,7 +43,7 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(neighbours: Neighbours) -> Result<Lane> {
-        let bundling = Bundling { enabled: neighbours == Neighbours::Bundles, mtu: u16::MAX };
+        let bundling = Bundling { enabled: neighbours == Neighbours::Bundles, mtu: 1500 };
         let bind = || HostSocket::bind((Ipv4Addr::LOCALHOST, 0).into(), bundling);
         let (source, sink) = (bind()?, bind()?);
         setsockopt(&sink, sockopt::UdpGroSegment, &(neighbours != Neighbours::Single))?;

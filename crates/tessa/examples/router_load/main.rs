@@ -53,7 +53,7 @@ enum Neighbours {
     Single,
     /// Plain SCION, with GSO and GRO.
     Offload,
-    /// Bundles.
+    /// Bundles, in datagrams of 1,500 bytes.
     Bundles,
 }
 

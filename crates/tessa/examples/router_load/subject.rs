@@ -13,7 +13,7 @@ use tessa_clock::Clock;
 use tessa_config::*;
 use tessa_wire::{HopField, HopKey, InfoField, IsdAs, LinkTo, RawPath, ScionAddr};
 
-use crate::lane::{Lane, Transit};
+use crate::lane::{Lane, Transit, WINDOW};
 use crate::{Args, Neighbours};
 
 const NAME: &str = "router-1";
@@ -57,7 +57,6 @@ impl Subject {
             },
             settings: Settings {
                 bundles: args.neighbours == Neighbours::Bundles,
-                underlay_mtu: u16::MAX,
                 nodes: [(NAME.into(), node)].into(),
                 ..Settings::default()
             },
@@ -105,12 +104,13 @@ fn ours(folder: &Path) -> Result<Command> {
     Ok(command)
 }
 
-/// With socket buffers as large as ours.
+/// With socket buffers as large as ours, and queues that hold a lane's window. Its default of 256
+/// would drop packets that it had already paid for.
 fn stock(folder: &Path) -> Result<Command> {
     let binaries = PathBuf::from(env::var_os("TESSA_SCION_BIN").context("set TESSA_SCION_BIN")?);
     let config = format!(
         "[general]\nid = {NAME:?}\nconfig_dir = {folder:?}\n[log.console]\nlevel = \"error\"\n\
-         [router]\nreceive_buffer_size = 4194304\nsend_buffer_size = 4194304\n"
+         [router]\nreceive_buffer_size = 4194304\nsend_buffer_size = 4194304\nbatch_size = {WINDOW}\n"
     );
     fs::write(folder.join("router.toml"), config)?;
     let mut command = Command::new(binaries.join("router"));
