@@ -81,7 +81,10 @@ impl<'a> Datagrams<'a> {
             let Plan { parts, transmits, ends } = &plan;
             let segment_len = transmits[0].segment_len;
             let (end, sent) = match sys::send(socket.as_fd(), to, parts, transmits) {
-                Ok(count) => (ends[count.max(1) - 1], true),
+                Ok(count) => {
+                    traffic.trains_sent += count as u64;
+                    (ends[count.max(1) - 1], true)
+                }
                 Err(error) if socket.is_stale_error(&error) && !retried => {
                     retried = true;
                     continue;

@@ -75,6 +75,8 @@ pub struct Traffic {
     pub bundles_broken: u64,
     /// Datagrams sent.
     pub datagrams_sent: u64,
+    /// The buffers that the kernel was given them in. Each costs it about the same, whatever it holds.
+    pub trains_sent: u64,
     /// Packets in them.
     pub packets_sent: u64,
     /// Their bytes, without UDP and IP headers.

@@ -200,6 +200,7 @@ impl Board {
                 ("tessa_scmp_limited_total", forwarding.scmp_limited),
                 ("tessa_datagrams_received_total", traffic.datagrams_received),
                 ("tessa_datagrams_sent_total", traffic.datagrams_sent),
+                ("tessa_trains_sent_total", traffic.trains_sent),
                 ("tessa_packets_sent_total", traffic.packets_sent),
                 ("tessa_bytes_sent_total", traffic.bytes_sent),
                 ("tessa_rounds_total", *rounds),
