@@ -56,8 +56,7 @@ impl HostSocket {
         &mut self,
         mut each: impl FnMut(SocketAddr, &mut [&mut [u8]]),
     ) -> io::Result<Batch> {
-        let batch = self.underlay.receive(0, |route, packets, _| each(route.remote, packets))?;
-        Ok(batch.unwrap_or_default())
+        self.underlay.receive(0, |route, packets, _| each(route.remote, packets))
     }
 
     /// Running totals.

@@ -148,16 +148,15 @@ impl Underlay {
     }
 
     /// Hands `each` a bounded share of the packets that wait at one socket, a train's at a
-    /// time. Never blocks. Returns `None` if the socket held no datagram.
+    /// time. Never blocks.
     pub fn receive(
         &mut self,
         socket: usize,
         mut each: impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
-    ) -> io::Result<Option<Batch>> {
+    ) -> io::Result<Batch> {
         let source = self.packets.sockets[socket].clone();
         let local = source.local_addr();
         let mut batch = Batch { more: true, ..Batch::default() };
-        let mut datagrams = 0;
         for slots in [FIRST_READ].into_iter().chain([sys::SLOTS; READS_PER_TURN]) {
             let Underlay { inbox, seam, packets } = self;
             let mut clocks = None;
@@ -183,7 +182,7 @@ impl Underlay {
             });
             self.flush_if_full();
             match read {
-                Ok(count) => (batch.more, datagrams) = (count == slots, datagrams + count),
+                Ok(count) => batch.more = count == slots,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => batch.more = false,
                 // What a connected socket reports is about an earlier datagram, never fatal.
                 Err(error) if source.is_stale_error(&error) || source.peer_addr().is_some() => {}
@@ -193,7 +192,7 @@ impl Underlay {
                 break;
             }
         }
-        Ok((datagrams > 0 || batch.more).then_some(batch))
+        Ok(batch)
     }
 
     /// Hands `each` the packets that the seam has held until now.

@@ -58,7 +58,7 @@ impl Worker<'_> {
     fn work(&self, underlay: &mut Underlay) -> io::Result<()> {
         let listens = |socket| socket % self.threads == self.index;
         let sockets = self.sockets.iter().map(|socket| socket.as_fd());
-        let mut listener = Listener::new(sockets, listens, self.stop)?;
+        let mut listener = Listener::new(sockets, listens, self.stop);
         let mut forwarder = Forwarder::new(self.table.clone());
         let mut pacer = Pacer::new(self.batch_wait, self.batch_wait_grows);
         let (mut planned, mut rounds) = (self.clock.mono(), 0);
@@ -79,15 +79,14 @@ impl Worker<'_> {
             };
             batch += underlay.receive_held(&mut handle);
             let is_stopped = listener.round(|socket| {
-                let read = underlay.receive(socket, &mut handle)?;
-                batch += read.unwrap_or_default();
+                batch += underlay.receive(socket, &mut handle)?;
                 if self.clock.mono() - last_sent > LONG_ROUND {
                     batch += underlay.receive_held(&mut handle);
                     lock(self.board).watch.keep_alive(self.clock.now(), underlay.outbox());
                     underlay.flush();
                     last_sent = self.clock.mono();
                 }
-                Ok(read.is_some())
+                Ok(())
             })?;
             rounds += 1;
 
