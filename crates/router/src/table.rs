@@ -144,6 +144,11 @@ impl Table {
         })
     }
 
+    pub(crate) fn warm(&self) {
+        tessa_underlay::prefetch_each(self.links.iter());
+        tessa_underlay::prefetch(&self.exits[..self.exits.len().min(128)]);
+    }
+
     #[inline]
     pub(crate) fn exit(&self, interface: IfId) -> Option<Exit> {
         *self.exits.get(usize::from(interface))?

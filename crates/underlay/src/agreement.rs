@@ -235,6 +235,10 @@ impl Agreements {
         }
     }
 
+    pub(crate) fn warm(&self) {
+        crate::prefetch_each(self.table().peers.values());
+    }
+
     fn table(&self) -> MutexGuard<'_, Table> {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }

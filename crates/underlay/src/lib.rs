@@ -28,7 +28,7 @@ pub use host::HostSocket;
 pub use join::{Joiner, Packets, Train};
 pub use outbox::{Outbox, Route};
 pub use pacer::Pacer;
-pub use prefetch::{prefetch, prefetch_at};
+pub use prefetch::{prefetch, prefetch_at, prefetch_each};
 pub use seam::{Arrival, Held, Release, Seam};
 pub use socket::{BUFFER_BYTES, Socket};
 pub use underlay::{Batch, Losses, Traffic, Underlay};

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use foldhash::HashMap;
 
-use crate::bundle;
+use crate::{bundle, prefetch, prefetch_at, prefetch_each};
 
 /// A queue keeps at most so much memory between flushes.
 const KEPT_BYTES: usize = 256 << 10;
@@ -67,6 +67,17 @@ impl Outbox {
     /// Bytes waiting.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub(crate) fn warm(&self) {
+        prefetch_each(self.queues.iter());
+        prefetch(&self.latest[..]);
+        prefetch_at(self.filled.as_ptr());
+        prefetch_each(self.index.values());
+        self.queues
+            .iter()
+            .take(64)
+            .for_each(|queue| prefetch_at(queue.body.as_ptr().cast::<[u8; 128]>()));
     }
 
     /// Empties every queue through `send`.

@@ -9,6 +9,14 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// The same for a table's entries, unless they are too many to be all wanted.
+#[inline]
+pub fn prefetch_each<'a, T: 'a>(entries: impl ExactSizeIterator<Item = &'a T>) {
+    if entries.len() <= 64 {
+        entries.for_each(prefetch);
+    }
+}
+
 /// The same for a place that may hold no value yet. Any address is harmless.
 #[inline]
 pub fn prefetch_at<T>(place: *const T) {

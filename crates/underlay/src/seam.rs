@@ -45,6 +45,9 @@ pub trait Seam: Send {
     /// that it drops or keeps a copy of.
     fn sift(&mut self, arrival: Arrival, packets: &mut Packets<'_>);
 
+    /// See [`Underlay::warm`](crate::Underlay::warm).
+    fn warm(&self);
+
     /// Hands over what is due.
     fn release(&mut self, now: Instant, deliver: Release<'_>);
 

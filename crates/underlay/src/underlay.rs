@@ -14,6 +14,7 @@ use crate::line::Questions;
 use crate::sys::{self, Inbox};
 use crate::transmit::Datagrams;
 use crate::{Agreements, Arrival, Held, Joiner, Outbox, Packets, Route, Seam, Socket, Train};
+use crate::{prefetch, prefetch_each};
 
 /// Most sockets hold one bundle, so a turn's first read makes room for only so many datagrams.
 const FIRST_READ: usize = 4;
@@ -130,6 +131,15 @@ impl Underlay {
     /// The sockets that a [`Route`] counts in.
     pub fn sockets(&self) -> &[Arc<Socket>] {
         &self.packets.sockets
+    }
+
+    /// Starts loading what a round will touch, for a thread that has slept on a crowded machine.
+    pub fn warm(&self) {
+        prefetch(self);
+        prefetch_each(self.packets.sockets.iter().map(|socket| &**socket));
+        self.packets.outbox.warm();
+        self.packets.agreements.warm();
+        self.seam.iter().for_each(|seam| seam.warm());
     }
 
     /// Where to queue packets.

@@ -117,6 +117,9 @@ impl Worker<'_> {
                 Some(next) => {
                     planned = next;
                     pacer.nap(next, self.clock);
+                    forwarder.warm();
+                    underlay.warm();
+                    lock(self.board).watch.warm();
                 }
                 None => {
                     planned = deadline;

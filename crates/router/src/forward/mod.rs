@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessa_clock::{Budget, Now};
-use tessa_underlay::{Outbox, Route};
+use tessa_underlay::{Outbox, Route, prefetch};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::status::{Status, is_status};
 use tessa_wire::{CONTROL_CLASS, IfId, OneHopPath, Packet, PathType, Scmp, bfd, protocol};
@@ -73,6 +73,15 @@ impl Forwarder {
             replier: Replier::new(),
             counters: Counters::default(),
         }
+    }
+
+    /// Starts loading what a round will touch.
+    pub(crate) fn warm(&self) {
+        prefetch(self);
+        prefetch(&*self.table);
+        prefetch(&self.conditions[..]);
+        prefetch(&self.activity[..]);
+        self.table.warm();
     }
 
     /// Handles one packet that came by `route`.

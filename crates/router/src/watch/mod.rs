@@ -180,6 +180,10 @@ impl Watch {
         })
     }
 
+    pub(crate) fn warm(&self) {
+        tessa_underlay::prefetch_each(self.links.iter());
+    }
+
     pub(crate) fn table(&self) -> &Table {
         &self.table
     }

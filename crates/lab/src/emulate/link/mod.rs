@@ -215,6 +215,11 @@ impl Seam for Links {
         });
     }
 
+    fn warm(&self) {
+        prefetch(self);
+        tessa_underlay::prefetch_each(self.ends.values());
+    }
+
     fn release(&mut self, now: Instant, deliver: Release<'_>) {
         let has_fault = self.has_fault();
         while let Some((due, Flying { route, sender_slot, step, mut bytes })) = self.held.take(now)
