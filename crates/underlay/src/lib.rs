@@ -16,8 +16,6 @@ mod pacer;
 #[allow(unsafe_code)]
 mod prefetch;
 mod regroup;
-#[allow(unsafe_code)]
-mod ring;
 mod seam;
 mod socket;
 #[allow(unsafe_code)]

@@ -80,17 +80,6 @@ impl Outbox {
             .for_each(|queue| prefetch_at(queue.body.as_ptr().cast::<[u8; 128]>()));
     }
 
-    pub(crate) fn filled(&mut self) -> impl Iterator<Item = &Queue> {
-        for &at in &self.filled {
-            let queue = &mut self.queues[at];
-            if !queue.urgent.is_empty() {
-                queue.urgent.append(&mut queue.body);
-                std::mem::swap(&mut queue.urgent, &mut queue.body);
-            }
-        }
-        self.filled.iter().map(|at| &self.queues[*at])
-    }
-
     /// Empties every queue through `send`.
     pub(crate) fn drain(&mut self, mut send: impl FnMut(&Queue)) {
         for at in self.filled.drain(..) {

@@ -14,13 +14,13 @@ pub const SLOTS: usize = 32;
 /// Datagrams per `sendmmsg`.
 pub const SEND_BATCH: usize = 64;
 /// Holds any datagram. The odd size keeps the slots' first bytes in different cache sets.
-pub const SLOT_BYTES: usize = 65_536 + 320;
+const SLOT_BYTES: usize = 65_536 + 320;
 
 /// Room for two control messages, aligned for `cmsghdr`.
 type Ancillary = [usize; 64 / size_of::<usize>()];
 
 /// What the header of one datagram to receive points at.
-pub struct Details {
+struct Details {
     vector: libc::iovec,
     name: libc::sockaddr_in6,
     ancillary: Ancillary,
@@ -28,7 +28,7 @@ pub struct Details {
 
 /// Receive buffers. Only the pages that datagrams reach take up memory.
 pub struct Inbox {
-    pub bytes: Box<[u8]>,
+    bytes: Box<[u8]>,
 }
 
 /// What the kernel says about one filled slot.
@@ -72,9 +72,14 @@ impl Inbox {
         let buffers = self.bytes.chunks_mut(SLOT_BYTES).take(slots);
         for ((header, details), buffer) in headers.iter_mut().zip(&mut details).zip(buffers) {
             // SAFETY: both are plain C structures, for which zero bytes are valid.
-            let (header, details) =
+            let (header, Details { vector, name, ancillary }) =
                 unsafe { (&mut header.write(mem::zeroed()).msg_hdr, details.write(mem::zeroed())) };
-            point(header, details, buffer);
+            *vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
+            (header.msg_iov, header.msg_iovlen) = (vector, 1);
+            (header.msg_namelen, header.msg_name) =
+                (size_of_val(name) as _, (&raw mut *name).cast());
+            header.msg_controllen = size_of::<Ancillary>() as _;
+            header.msg_control = ancillary.as_mut_ptr().cast();
         }
         // SAFETY: the first `slots` headers are initialised, and point at live buffers of the stated
         // sizes, which no one else uses.
@@ -150,6 +155,11 @@ pub fn send(
     parts: &[IoSlice<'_>],
     transmits: &[Transmit],
 ) -> io::Result<usize> {
+    #[repr(C)]
+    struct Segmenting {
+        header: libc::cmsghdr,
+        len: u16,
+    }
     let to = to.map(SockAddr::from);
     let count = transmits.len().min(SEND_BATCH);
     let mut headers = [const { mem::MaybeUninit::<libc::mmsghdr>::uninit() }; SEND_BATCH];
@@ -158,7 +168,20 @@ pub fn send(
         // SAFETY: both are plain C structures, for which zero bytes are valid.
         let (header, option) =
             unsafe { (header.write(mem::zeroed()), option.write(mem::zeroed())) };
-        describe(&mut header.msg_hdr, option, to.as_ref(), parts, transmit);
+        let (header, parts) = (&mut header.msg_hdr, &parts[transmit.parts.clone()]);
+        // `IoSlice` is guaranteed to have the layout of `iovec`.
+        (header.msg_iov, header.msg_iovlen) = (parts.as_ptr().cast_mut().cast(), parts.len() as _);
+        if let Some(to) = &to {
+            (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
+        }
+        if transmit.segment_len > 0 {
+            option.len = transmit.segment_len;
+            (option.header.cmsg_level, option.header.cmsg_type) =
+                (libc::SOL_UDP, libc::UDP_SEGMENT);
+            option.header.cmsg_len = (mem::offset_of!(Segmenting, len) + size_of::<u16>()) as _;
+            header.msg_controllen = size_of::<Segmenting>() as _;
+            header.msg_control = (&raw mut *option).cast();
+        }
     }
     // SAFETY: the first `count` headers are initialised, and point at live buffers of the stated
     // sizes. The kernel only reads those.
@@ -189,46 +212,4 @@ fn option<const N: usize>(socket: BorrowedFd<'_>, level: i32, name: i32) -> io::
         libc::getsockopt(socket.as_raw_fd(), level, name, words.as_mut_ptr().cast(), &mut len)
     };
     if result == 0 { Ok(words) } else { Err(io::Error::last_os_error()) }
-}
-
-pub fn point(header: &mut libc::msghdr, details: &mut Details, buffer: &mut [u8]) {
-    let Details { vector, name, ancillary } = details;
-    *vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
-    (header.msg_iov, header.msg_iovlen) = (vector, 1);
-    (header.msg_namelen, header.msg_name) = (size_of_val(name) as _, (&raw mut *name).cast());
-    header.msg_controllen = size_of::<Ancillary>() as _;
-    header.msg_control = ancillary.as_mut_ptr().cast();
-}
-
-pub fn received<'a>(header: &libc::msghdr, details: &Details, bytes: &'a mut [u8]) -> Received<'a> {
-    let (segment_len, arrived) = read_ancillary(header);
-    Received { from: read_name(&details.name), bytes, segment_len, arrived }
-}
-
-#[repr(C)]
-pub struct Segmenting {
-    header: libc::cmsghdr,
-    len: u16,
-}
-
-pub fn describe(
-    header: &mut libc::msghdr,
-    option: &mut Segmenting,
-    to: Option<&SockAddr>,
-    parts: &[IoSlice<'_>],
-    transmit: &Transmit,
-) {
-    let parts = &parts[transmit.parts.clone()];
-    // `IoSlice` is guaranteed to have the layout of `iovec`.
-    (header.msg_iov, header.msg_iovlen) = (parts.as_ptr().cast_mut().cast(), parts.len() as _);
-    if let Some(to) = to {
-        (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
-    }
-    if transmit.segment_len > 0 {
-        option.len = transmit.segment_len;
-        (option.header.cmsg_level, option.header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
-        option.header.cmsg_len = (mem::offset_of!(Segmenting, len) + size_of::<u16>()) as _;
-        header.msg_controllen = size_of::<Segmenting>() as _;
-        header.msg_control = (&raw mut *option).cast();
-    }
 }

@@ -77,7 +77,7 @@ impl<'a> Datagrams<'a> {
         let (mut done, mut retried, mut route_limit) = (0, false, None);
         while done < self.each.len() {
             let mut plan = Plan::default();
-            self.plan(done, self.each.len(), segment_up_to, &mut plan);
+            self.plan(done, segment_up_to, &mut plan);
             let Plan { parts, transmits, ends } = &plan;
             let segment_len = transmits[0].segment_len;
             let (end, sent) = match sys::send(socket.as_fd(), to, parts, transmits) {
@@ -112,48 +112,14 @@ impl<'a> Datagrams<'a> {
         route_limit
     }
 
-    /// How many there are.
-    pub fn count(&self) -> usize {
-        self.each.len()
-    }
-
-    /// Sends the datagrams of many peers, each up to its `end`, in one call.
-    pub fn send_together(
-        &self,
-        ring: &mut crate::ring::Ring,
-        peers: &[(usize, Option<SocketAddr>, usize)],
-        traffic: &mut Traffic,
-    ) {
-        let (mut plan, mut all, mut start) = (Plan::default(), SmallVec::<[_; 32]>::new(), 0);
-        for &(socket, to, end) in peers {
-            while start < end {
-                self.plan(start, end, usize::MAX, &mut plan);
-                all.extend(plan.transmits.drain(..).map(|transmit| (socket, to, transmit)));
-                start = plan.ends.drain(..).next_back().unwrap_or(end);
-            }
-        }
-        if ring.send(&plan.parts, &all).is_ok() {
-            traffic.trains_sent += all.len() as u64;
-            traffic.packets_sent += self.each.iter().map(|it| u64::from(it.packets)).sum::<u64>();
-        }
-    }
-
     /// Groups the next datagrams into buffers. The kernel can split a run of equal datagrams and
     /// one shorter one.
-    fn plan<'s>(
-        &'s self,
-        mut start: usize,
-        upto: usize,
-        segment_up_to: usize,
-        plan: &mut Plan<'s>,
-    ) {
-        while let Some(first) =
-            self.each[..upto].get(start).filter(|_| plan.ends.len() < sys::SEND_BATCH)
-        {
+    fn plan<'s>(&'s self, mut start: usize, segment_up_to: usize, plan: &mut Plan<'s>) {
+        while let Some(first) = self.each.get(start).filter(|_| plan.ends.len() < sys::SEND_BATCH) {
             let len = first.len();
             let most =
                 if len <= segment_up_to { MAX_SEGMENTS.min(MAX_SEGMENTED_BYTES / len) } else { 1 };
-            let run = self.each[start..upto].windows(2).take(most.saturating_sub(1));
+            let run = self.each[start..].windows(2).take(most.saturating_sub(1));
             let end = start
                 + 1
                 + run.take_while(|two| two[0].len() == len && two[1].len() <= len).count();

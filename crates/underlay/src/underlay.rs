@@ -28,7 +28,6 @@ const MAX_TALK: usize = 256;
 /// One thread's access to a set of sockets.
 pub struct Underlay {
     inbox: Inbox,
-    ring: Option<crate::ring::Ring>,
     seam: Option<Box<dyn Seam>>,
     packets: PacketLayer,
 }
@@ -104,9 +103,6 @@ impl Underlay {
         agreements: Arc<Agreements>,
         may_ask: impl Fn(Route) -> bool + Send + 'static,
     ) -> Underlay {
-        let fds: Vec<_> =
-            sockets.iter().map(|it| std::os::fd::AsRawFd::as_raw_fd(&it.as_fd())).collect();
-        let ring = (fds.len() > 1).then(|| crate::ring::Ring::if_asked_for(&fds)).flatten();
         let packets = PacketLayer {
             traffic: Traffic::default(),
             losses: BTreeMap::new(),
@@ -118,7 +114,7 @@ impl Underlay {
             talk: Vec::new(),
             number: fastrand::u32(..),
         };
-        Underlay { inbox: Inbox::new(), ring, seam: None, packets }
+        Underlay { inbox: Inbox::new(), seam: None, packets }
     }
 
     /// Puts `seam` under the sockets.
@@ -172,7 +168,7 @@ impl Underlay {
         let local = source.local_addr();
         let mut batch = Batch { more: true, ..Batch::default() };
         for slots in [FIRST_READ].into_iter().chain([sys::SLOTS; READS_PER_TURN]) {
-            let Underlay { inbox, seam, packets, .. } = self;
+            let Underlay { inbox, seam, packets } = self;
             let mut clocks = None;
             let read = inbox.receive(source.as_fd(), slots, |received| {
                 if !leads_to(&source, received.from) {
@@ -206,42 +202,6 @@ impl Underlay {
                 break;
             }
         }
-        Ok(batch)
-    }
-
-    /// With a ring, reads a little from all the `ready` sockets at once. Leaves those that may hold more.
-    pub fn receive_together(
-        &mut self,
-        ready: &mut Vec<usize>,
-        mut each: impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
-    ) -> io::Result<Batch> {
-        let (Underlay { inbox, ring: Some(ring), seam, packets }, mut batch) =
-            (self, Batch::default())
-        else {
-            return Ok(Batch::default());
-        };
-        const EACH: usize = 3;
-        let reads: smallvec::SmallVec<[_; sys::SLOTS]> =
-            ready.drain(..ready.len().min(sys::SLOTS / EACH)).flat_map(|at| [at; EACH]).collect();
-        let mut clocks = None;
-        ring.receive(&mut inbox.bytes, &reads, |at, received| {
-            let route = Route { socket: reads[at], remote: received.from };
-            ready.extend((at % EACH == EACH - 1).then_some(route.socket));
-            let (now, unix) = *clocks.get_or_insert_with(|| {
-                (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
-            });
-            let age = received.arrived.map(|at| unix.saturating_sub(at)).unwrap_or_default();
-            let local = packets.sockets[route.socket].local_addr();
-            let arrival = Arrival { route, local, at: now.checked_sub(age).unwrap_or(now) };
-            let step = received.segment_len.unwrap_or(received.bytes.len()).max(1);
-            let train = Train { bytes: received.bytes, step };
-            if leads_to(&packets.sockets[route.socket], route.remote)
-                && seam.as_mut().is_none_or(|seam| seam.admit(arrival, &train))
-            {
-                let seam = seam.as_mut().map(|seam| &mut **seam as &mut dyn Seam);
-                batch += packets.unpack(arrival, train, seam, now, &mut each);
-            }
-        })?;
         Ok(batch)
     }
 
@@ -312,45 +272,6 @@ impl Underlay {
             return;
         }
         let now = Instant::now();
-        if let Some(ring) = &mut self.ring {
-            let (mut datagrams, mut peers) =
-                (Datagrams::default(), smallvec::SmallVec::<[_; 32]>::new());
-            for queue in outbox.filled() {
-                let (Route { socket: at, remote }, terms) =
-                    (queue.route, agreements.terms(queue, || may_ask(queue.route), now));
-                if self
-                    .seam
-                    .as_mut()
-                    .is_some_and(|seam| !seam.passes(sockets[at].local_addr(), remote))
-                {
-                    continue;
-                }
-                match terms.bundles {
-                    Some((size, header)) => {
-                        datagrams.add_bundles(&queue.body, size, header, number)
-                    }
-                    None => datagrams.add_plain(&queue.body),
-                }
-                peers.push((
-                    at,
-                    (!sockets[at].is_connected()).then_some(remote),
-                    datagrams.count(),
-                ));
-                if let Some(Questions { lengths, number }) = terms.questions {
-                    let question = Header {
-                        kind: Kind::Question,
-                        limit: terms.ours,
-                        longest: 0,
-                        length: 0,
-                        number,
-                    };
-                    talk.extend(lengths.into_iter().map(|len| (queue.route, question, len)));
-                }
-            }
-            datagrams.send_together(ring, &peers, traffic);
-            drop(datagrams);
-            outbox.drain(|_| {});
-        }
         let mut send = |Route { socket: at, remote }, datagrams: &Datagrams<'_>, segment| {
             let socket = &sockets[at];
             if socket.why_unbound().is_some()

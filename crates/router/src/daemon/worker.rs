@@ -65,7 +65,7 @@ impl Worker<'_> {
         let mut trimmer = Trimmer::new(planned);
         let mut unbound: Vec<_> =
             self.sockets.iter().skip(self.index).step_by(self.threads).collect();
-        let (mut bind_at, mut ready) = (planned, Vec::new());
+        let mut bind_at = planned;
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
@@ -79,11 +79,6 @@ impl Worker<'_> {
             };
             batch += underlay.receive_held(&mut handle);
             let is_stopped = listener.round(|socket| {
-                ready.push(socket);
-                Ok(())
-            })?;
-            batch += underlay.receive_together(&mut ready, &mut handle)?;
-            for socket in ready.drain(..) {
                 batch += underlay.receive(socket, &mut handle)?;
                 if self.clock.mono() - last_sent > LONG_ROUND {
                     batch += underlay.receive_held(&mut handle);
@@ -91,7 +86,8 @@ impl Worker<'_> {
                     underlay.flush();
                     last_sent = self.clock.mono();
                 }
-            }
+                Ok(())
+            })?;
             rounds += 1;
 
             let mut board = lock(self.board);
