@@ -8,7 +8,7 @@
 //! which takes the first router of each member of domain 1.
 //!
 //! Senders are a model: every 100 ms they learn of the first dead link of each path that they have,
-//! and they ask for lookups about as often as an engine may.
+//! and ask for paths that avoid all that they know of.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -29,10 +29,8 @@ const WATCH_MS: u64 = 10_000;
 struct Sender {
     host: NodeId,
     suspects: BTreeSet<(IsdAs, IfId)>,
-    /// How often it has asked for a wider set, and for more.
-    asked: [u64; 2],
-    /// The routes that wait: when each may next ask for a lookup, and whether it has a way at all.
-    routes: Vec<(RouteId, u64, bool)>,
+    /// The routes that wait, and whether each has a way at all.
+    routes: Vec<(RouteId, bool)>,
 }
 
 fn main() -> Result<()> {
@@ -94,10 +92,10 @@ fn episode(
             .into_iter();
         let peers = peers.filter(|&to| to != from);
         let routes = peers.map(|to| {
-            (directory.want(networks[to].isd_as, &policy, now), 0, reach.has_path(from, to))
+            (directory.want(networks[to].isd_as, &policy, now), reach.has_path(from, to))
         });
         let routes = routes.collect();
-        senders.push(Sender { host, suspects: BTreeSet::new(), asked: [0; 2], routes });
+        senders.push(Sender { host, suspects: BTreeSet::new(), routes });
     }
     world.run_for(Duration::from_secs(20));
     let before = cost(&mut world, &senders);
@@ -108,8 +106,8 @@ fn episode(
     };
     let mut waits = Vec::new();
     for ms in (0..WATCH_MS).step_by(STEP_MS as usize) {
-        for Sender { host, suspects, asked, routes } in &mut senders {
-            routes.retain_mut(|(route, ask_at, has_way)| {
+        for Sender { host, suspects, routes } in &mut senders {
+            routes.retain_mut(|(route, has_way)| {
                 let (directory, now) = world.directory(*host);
                 let first_dead = |path: &tessa_path::Path| {
                     path.hops().iter().map(|hop| (hop.isd_as, hop.egress)).find(is_dead)
@@ -122,14 +120,7 @@ fn episode(
                 };
                 if !paths.is_empty() && ms > 0 && ms % LEARN_EVERY_MS == 0 {
                     suspects.extend(culprits);
-                    directory.around(*route, suspects.iter().copied().collect(), now);
-                    if *ask_at <= ms && asked[0] < 2 {
-                        directory.wider(*route, now);
-                        (asked[0], *ask_at) = (asked[0] + 1, 2 * ms + 900);
-                    } else if *ask_at <= ms && asked[1] < 3 + ms / 2_000 {
-                        directory.more(*route, now);
-                        (asked[1], *ask_at) = (asked[1] + 1, 2 * ms + 900);
-                    }
+                    directory.more(*route, suspects.iter().copied().collect(), now);
                 }
                 true
             });
@@ -137,7 +128,7 @@ fn episode(
         world.run_for(Duration::from_millis(STEP_MS));
     }
     waits.extend(
-        senders.iter().flat_map(|sender| &sender.routes).filter(|it| it.2).map(|_| WATCH_MS),
+        senders.iter().flat_map(|sender| &sender.routes).filter(|it| it.1).map(|_| WATCH_MS),
     );
     let after = cost(&mut world, &senders);
     Ok((waits, [0, 1, 2].map(|kind| after[kind] - before[kind])))

@@ -11,9 +11,7 @@ pub mod testing;
 mod verify;
 mod withdrawal;
 
-pub use combine::{
-    Link, Path, PathHop, Query, all_fall_to, are_apart, combine, diverse_subset, fewest_apart,
-};
+pub use combine::{Approaches, Link, Path, PathHop, Query, Risk, Risks, all_fall_to, combine};
 pub use link_state::{LinkState, LinkStates};
 pub use policy::{Policy, PolicyError, Rejection};
 pub use segment::{

@@ -40,6 +40,9 @@ fn question(bytes: &[u8]) -> Option<Question> {
             (5, Value::Number(local)) => question.local = local != 0,
             (6, Value::Fixed64(held)) => question.held = held,
             (7, Value::Number(max_age_ms)) => question.max_age_ms = max_age_ms as u32,
+            (8, Value::Number(need)) => question.need = need as u32,
+            (9, Value::Number(park)) => question.park = park != 0,
+            (10, Value::Number(gaps)) => question.held_gaps = gaps as u32,
             _ => return None,
         }
     }
@@ -55,15 +58,21 @@ mod tests {
     use super::*;
 
     fn envelope() -> impl Strategy<Value = Envelope> {
-        let question = any::<(u64, i32, u64, u32, bool, u64, u32)>().prop_map(
-            |(id, kind, network, breadth, local, held, max_age_ms)| Question {
-                id,
-                kind,
-                network,
-                breadth,
-                local,
-                held,
-                max_age_ms,
+        let question = any::<(u64, i32, u64, u32, bool, u64, u32, u32, bool, u32)>().prop_map(
+            |(id, kind, network, breadth, local, held, max_age_ms, need, park, held_gaps)| {
+                Question {
+                    id,
+                    kind,
+                    network,
+                    breadth,
+                    local,
+                    held,
+                    max_age_ms,
+                    need,
+                    park,
+                    held_gaps,
+                    avoid: Vec::new(),
+                }
             },
         );
         prop::collection::vec(question, 0..4).prop_map(|questions| Envelope {

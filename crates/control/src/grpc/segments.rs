@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tessa_path::Segment;
-use tessa_path::set::{Breadth, SetKind, SetName, digest_of, each_answer};
+use tessa_path::set::{Breadth, Gaps, SetKind, SetName, digest_of, each_answer};
 use tessa_proto::proto::control_plane::v1 as api;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
@@ -88,7 +88,9 @@ impl Place {
                 Some((SetName::UP, (dst, src)))
             }
             (true, true) if src.isd() == self.me.isd() => {
-                Some((name(SetKind::Core(dst.isd())), (dst, src)))
+                let kind =
+                    if dst.asn() == 0 { SetKind::Core(dst.isd()) } else { SetKind::Origin(dst) };
+                Some((name(kind), (dst, src)))
             }
             (true, false) if src.isd() == dst.isd() => Some((name(SetKind::Down(dst)), (src, dst))),
             _ => None,
@@ -204,9 +206,10 @@ impl Set {
 
     /// Whether the response for these ends is marked partial, given the replica's `answer`.
     fn may_lack(&self, answer: &Segments, ends: Ends) -> bool {
-        answer.partial
-            || answer.truncated
-            || answer.detouring && self.between(ends).next().is_none()
+        let gaps = Gaps::from_bits(answer.gaps);
+        gaps.partial
+            || gaps.truncated
+            || (gaps.detouring || gaps.unheard) && self.between(ends).next().is_none()
     }
 
     fn encode(&self, kind: SetKind, ends: Ends) -> Bytes {
@@ -214,7 +217,7 @@ impl Set {
         let segments = api::segments_response::Segments { segments: segments.collect() };
         let kind = match kind {
             SetKind::Up => api::SegmentType::Up,
-            SetKind::Core(_) => api::SegmentType::Core,
+            SetKind::Core(_) | SetKind::Origin(_) => api::SegmentType::Core,
             SetKind::Down(_) => api::SegmentType::Down,
         };
         let by_kind = (!segments.segments.is_empty()).then_some((kind.into(), segments));
@@ -233,7 +236,10 @@ mod tests {
         let mut net = Net::new(&[Link::child(ia("1-1"), ia("1-9"))]);
         let set = Set::decode(&[net.segments(ia("1-9"))[0].bytes().clone()]);
         let marks = |detouring| {
-            let answer = Segments { reduced: true, detouring, ..Segments::default() };
+            let answer = Segments {
+                gaps: Gaps { reduced: true, detouring, ..Gaps::default() }.bits(),
+                ..Segments::default()
+            };
             ["1-1", "1-2"].map(|core| set.may_lack(&answer, (ia(core), ia("1-9"))))
         };
         assert_eq!([false, true].map(marks), [[false, false], [false, true]]);

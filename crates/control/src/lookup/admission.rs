@@ -4,28 +4,54 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::SetName;
+use tessa_path::set::{BadQuestion, Gaps, MAX_AVOIDED, Need, SetName};
+use tessa_proto::tessa::lookup::{Interface, Question};
 use tessa_rpc::Peer;
+use tessa_wire::{IfId, IsdAs};
 
 /// Questions that one client may have open. Past it, the client is told "busy".
 const PER_CLIENT: usize = 2_048;
 
 /// Past this many open questions, a client may only have its equal share of them open. So at
-/// most a few times as many are ever open, at about 100 bytes each.
+/// most a few times as many are ever open, at about 100 bytes each, and 1 KiB for what they avoid.
 const CROWDED: usize = 8_192;
 
 /// A question that was let in.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct Request {
     pub client: Peer,
     pub id: u64,
     pub name: SetName,
-    /// The client asked for more of the set than `name` says.
-    pub narrowed: bool,
+    pub need: Need,
     /// The digest of the set that the client holds.
     pub held: u64,
+    /// The client waits for anything but that set with these gaps.
+    pub park: Option<Gaps>,
+    /// It would have been answered, but for that.
+    pub is_parked: bool,
+    pub avoid: Vec<(IsdAs, IfId)>,
     pub max_age: Duration,
     pub arrived: Mono,
+}
+
+impl Request {
+    pub fn of(client: Peer, question: &Question, arrived: Mono) -> Result<Request, BadQuestion> {
+        let end = |it: &Interface| Some((IsdAs(it.network), IfId::try_from(it.id).ok()?));
+        let avoid: Option<Vec<_>> = question.avoid.iter().take(MAX_AVOIDED + 1).map(end).collect();
+        let avoid = avoid.filter(|avoid| avoid.len() <= MAX_AVOIDED).ok_or(BadQuestion::Avoid)?;
+        Ok(Request {
+            client,
+            id: question.id,
+            name: SetName::of(question)?,
+            need: Need::from_number(question.need),
+            held: question.held,
+            park: (question.park && avoid.is_empty()).then(|| Gaps::from_bits(question.held_gaps)),
+            is_parked: false,
+            avoid,
+            max_age: Duration::from_millis(question.max_age_ms.into()),
+            arrived,
+        })
+    }
 }
 
 #[derive(Default)]
@@ -115,16 +141,7 @@ mod tests {
     use super::*;
 
     fn request(host: u64) -> Request {
-        let (client, name) = (Peer::Host(host), SetName::UP);
-        Request {
-            client,
-            id: 0,
-            name,
-            narrowed: false,
-            held: 0,
-            max_age: Duration::ZERO,
-            arrived: Mono(0),
-        }
+        Request::of(Peer::Host(host), &SetName::UP.question(0, 0, Duration::ZERO), Mono(0)).unwrap()
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::SetName;
+use tessa_path::set::{Breadth, SetKind, SetName};
 
 use super::entry::Entry;
 
@@ -37,6 +37,13 @@ impl Cache {
 
     pub fn get(&mut self, name: SetName) -> Option<&mut Entry> {
         self.entries.get_mut(&name)
+    }
+
+    /// The entries of one kind, at any breadth.
+    pub fn of_kind(&mut self, kind: SetKind) -> impl Iterator<Item = (SetName, &mut Entry)> {
+        let entries =
+            self.entries.range_mut(SetName { kind, breadth: Breadth::Few, local: false }..);
+        entries.take_while(move |(name, _)| name.kind == kind).map(|(&name, entry)| (name, entry))
     }
 
     /// For changes to the segments that an entry holds.

@@ -1,19 +1,19 @@
-//! One cached set: its parts, their ages, and the requests that wait for them.
+//! One cached set: its parts, and the requests that wait for them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Breadth, Fetched, Gaps, SegmentSet, SetKind, SetName};
+use tessa_path::set::{Ask, Breadth, Fetched, Gaps, Need, PARK_FOR, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::lookup::Segments;
-use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
 use super::admission::Request;
-use super::owed;
+use super::conditions::{Conditions, DETOURS_WITHIN};
+use super::part::Part;
 use super::sources::{self, Source};
-use super::upstream::{Ask, Upstreams};
-use super::view::{Versions, View, is_few_downs};
+use super::upstream::Upstreams;
+use super::view::View;
 use crate::replica::Cx;
 
 /// The oldest that a served part may be, counted from its source through every cache. Age can
@@ -23,15 +23,15 @@ const MAX_AGE: Duration = Duration::from_secs(3_600);
 /// The same for a set that claims to hold every segment.
 const MAX_AGE_OF_ALL: Duration = Duration::from_secs(60);
 
-/// A part that is used after this long is compared with its source, without making anybody wait,
-/// as far as the budget for that goes.
+/// A part that is used after this long is compared with its source, without making anybody wait.
 const RECHECK_AFTER: Duration = Duration::from_secs(30);
 
 /// The same, while a link that is down keeps segments out of the set, or a lifted ban may have.
 const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 
-/// A part that is in doubt serves only the requests that arrive within this time of asking for it.
-const DOUBTFUL_FOR: Duration = Duration::from_millis(300);
+/// A part that is in doubt, and not watched, serves only the requests that arrive within about one
+/// round trip of asking for it. So does a round with a majority, for sets that do not claim to be whole.
+pub(super) const JUST_READ: Duration = Duration::from_millis(300);
 
 /// After this long, a request is answered with the parts that there are, marked partial.
 const PARTIAL_AFTER: Duration = Duration::from_millis(800);
@@ -39,7 +39,7 @@ const PARTIAL_AFTER: Duration = Duration::from_millis(800);
 /// How long a set is held back when one of its links has just lost its fresh report.
 const REPORT_WAIT: Duration = Duration::from_millis(400);
 
-/// Hosts ask for wide sets when failures have taken their paths, and those may have taken the
+/// Hosts ask for whole sets when failures have taken their paths, and those may have taken the
 /// nearest core too. So such a question goes to up to so many others, before patience runs out.
 const HEDGES: u8 = 2;
 
@@ -48,40 +48,11 @@ pub(super) struct Entry {
     parts: BTreeMap<Source, Part>,
     pub waiting: Vec<Request>,
     view: View,
-    /// Of the trust store, when the sources were listed.
-    generation: Option<u64>,
+    /// What the list of sources was made of.
+    sources_of: Option<(u64, u64, Option<IsdAs>)>,
+    /// Its gatherer fell silent or had nothing, so this replica gathers it by itself from then on.
+    gathers: bool,
     pub used: Mono,
-}
-
-#[derive(Default)]
-struct Part {
-    fetched: Fetched,
-    /// When the question was made that `fetched` answers.
-    asked: Option<Mono>,
-    settling: bool,
-    asking: bool,
-    /// The last question failed; the next may follow then.
-    retry_at: Option<Mono>,
-    /// There was nobody to ask.
-    unreachable: bool,
-    /// The core that last had nothing, and could not tell why. It may be parted from the others.
-    not_at: Option<IsdAs>,
-}
-
-/// What an entry needs to know of the replica's other affairs.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Conditions {
-    /// How often the shelves and the link states have changed.
-    pub shelf_changes: u64,
-    pub link_changes: u64,
-    /// Until then, the replica may not have heard of everybody.
-    pub starting_until: Mono,
-    /// When a link state last changed.
-    pub links_changed: Mono,
-    /// Until then, segments are being replaced because keys were.
-    pub rekeyed_by: Mono,
-    /// When the last completed round with a majority began, and whether a replica was missing.
-    pub synced: Option<(Mono, bool)>,
 }
 
 impl Entry {
@@ -90,135 +61,197 @@ impl Entry {
         &mut self,
         cx: &Cx,
         name: SetName,
-        conditions: Conditions,
+        conditions: &Conditions,
         upstreams: &mut Upstreams,
-        mut reply: impl FnMut(Request, Segments),
+        mut reply: impl FnMut(&Request, Segments),
     ) {
-        let shelves = if sources::uses_shelf(cx, name) { conditions.shelf_changes } else { 0 };
-        let versions = Versions {
-            trust: cx.trust.generation(),
-            shelves,
-            links: conditions.link_changes,
-            starting: cx.now.mono < conditions.starting_until,
-        };
+        self.list_sources(cx, name, upstreams);
+        self.parts.values_mut().for_each(|part| part.judge(cx));
         // Making a view is the costly step. It can wait while the outcome is "wait" anyway.
-        let asking = self.parts.values().any(|part| part.asking);
+        let asking = self.parts.values().any(|part| part.open[0].is_some());
         let verdict = |request| self.verdict(cx, request, conditions, upstreams);
-        if !asking
-            || is_few_downs(name)
+        let is_worth_it = !asking
             || self.view.gaps.partial
-            || self.waiting.iter().any(|request| verdict(request).is_some())
-        {
-            self.renew(cx, name, versions, upstreams);
+            || self.waiting.iter().any(|it| verdict(it).is_some());
+        if is_worth_it {
+            let parts = self.parts.values().filter_map(|part| part.fetched.as_ref());
+            let fetched = parts.flat_map(|fetched| fetched.set.segments());
+            let candidates = || sources::on_shelf(cx, name).into_iter().chain(fetched);
+            self.view.renew(cx, name, conditions, &upstreams.near, candidates);
         }
         self.ask(cx, name, conditions, upstreams);
         let mut waiting = std::mem::take(&mut self.waiting);
-        waiting.retain(|request| {
-            let current = self.view.is_current(versions, cx.now.mono);
-            let gaps = self.verdict(cx, request, conditions, upstreams).filter(|_| current);
-            gaps.map(|gaps| reply(*request, self.answer(request, gaps))).is_none()
+        waiting.retain_mut(|request| {
+            let gaps = self.verdict(cx, request, conditions, upstreams).filter(|_| is_worth_it);
+            let Some(gaps) = gaps else { return true };
+            let is_known = request.park == Some(gaps) && request.held == self.view.set.digest();
+            if is_known && cx.now.mono < request.arrived + PARK_FOR {
+                request.is_parked = true;
+                return true;
+            }
+            reply(request, self.answer(cx, request, gaps, upstreams));
+            false
         });
         self.waiting = waiting;
     }
 
-    /// Whether an answer from this source could add anything that is wanted.
-    pub fn has_use_for(&self, source: Source) -> bool {
-        !(self.view.suffices && self.held(source).segments().is_empty())
-    }
-
-    /// What is held of a source's part.
-    pub fn held(&self, source: Source) -> SegmentSet {
-        self.parts.get(&source).map(|part| part.fetched.set.clone()).unwrap_or_default()
-    }
-
-    pub fn on_fetched(
-        &mut self,
-        cx: &Cx,
-        (member, ask): (IsdAs, Ask),
-        mut fetched: Fetched,
-        conditions: Conditions,
-    ) {
-        let Some(part) = self.parts.get_mut(&ask.source) else { return };
-        // An older set comes marked partial, and asking again at once would not make it newer.
-        fetched.age = fetched.age.min(ask.max_age);
-        // Those who ask for few come in a crowd, and any replacement will do for them.
-        let settling = ask.name.breadth != Breadth::Few && fetched.set.is_settling(cx.now.wall);
-        // While beaconing is at work, every core has nothing, and each would gather that anew.
-        let is_calm = cx.now.mono >= conditions.starting_until.max(conditions.rekeyed_by);
-        let has_nothing = fetched.set.segments().is_empty() && (fetched.gaps.reduced || is_calm);
-        let not_at = has_nothing.then_some(member).or(part.not_at).filter(|_| fetched.gaps.partial);
-        *part = Part { fetched, asked: Some(ask.made), settling, not_at, ..Part::default() };
+    /// The member's own part has changed.
+    pub fn on_shelf_changed(&mut self) {
         self.view.invalidate();
     }
 
-    pub fn on_failed(&mut self, source: Source, retry_at: Mono) {
+    /// `member` has answered for `source`.
+    pub fn on_fetched(
+        &mut self,
+        cx: &Cx,
+        (source, member, ask): (Source, IsdAs, &Ask),
+        mut fetched: Fetched,
+        conditions: &Conditions,
+    ) {
+        let Some(part) = self.parts.get_mut(&source) else { return };
+        (part.open[usize::from(ask.park.is_some())], part.hedges) = (None, 0);
+        part.has_failed = false;
+        let was_unconfirmed = std::mem::take(&mut part.unconfirmed);
+        // One core's word that there is nothing is not enough.
+        self.gathers |= matches!(source, Source::Gatherer(_))
+            && fetched.set.segments().is_empty()
+            && (!fetched.gaps.partial || fetched.gaps.reduced || conditions.is_calm(cx.now.mono))
+            && !is_of_a_core(cx, ask.name);
+        if let Source::AnyCore(isd) = source
+            && fetched.set.segments().is_empty()
+            && !is_of_a_core(cx, ask.name)
+        {
+            // While beaconing is at work, every core has nothing, and each would gather that anew.
+            let is_explained = fetched.gaps.reduced || conditions.is_calm(cx.now.mono);
+            let has_news = ask.park != Some(fetched.gaps) || ask.held.digest() != 0;
+            if !fetched.gaps.partial && has_news && sources::has_other_core(cx, isd, member) {
+                part.unconfirmed = !was_unconfirmed;
+                // No other core has answered.
+                fetched.gaps.partial = was_unconfirmed && part.not_at == Some(member);
+            }
+            if !fetched.gaps.partial || is_explained {
+                part.not_at = Some(member);
+            }
+        }
+        // Those who ask for few come in a crowd, and any replacement will do for them.
+        part.settling = ask.name.breadth != Breadth::Few && fetched.set.is_settling(cx.now.wall);
+        if part.fetched.as_ref().is_none_or(|old| old.set.digest() != fetched.set.digest()) {
+            self.view.invalidate();
+        }
+        // A parked question would bring back at once what was not taken as it came.
+        if fetched.forged + fetched.lapsed > 0 || was_unconfirmed && fetched.gaps.partial {
+            part.retry_at = cx.now.mono + JUST_READ;
+        }
+        part.replace(fetched);
+    }
+
+    /// A question for `source` has failed.
+    pub fn on_failed(&mut self, source: Source, ask: &Ask, retry_at: Mono) {
         if let Some(part) = self.parts.get_mut(&source) {
-            (part.asking, part.retry_at) = (false, Some(retry_at));
+            (part.open[usize::from(ask.park.is_some())], part.retry_at) = (None, retry_at);
+            part.has_failed = true;
         }
     }
 
     /// The size of the segments that it holds for other members.
     pub fn bytes(&self) -> usize {
-        let segments = self.parts.values().flat_map(|part| part.fetched.set.segments());
-        segments.map(|segment| segment.bytes().len()).sum()
+        let parts = self.parts.values().filter_map(|part| part.fetched.as_ref());
+        parts.flat_map(|fetched| fetched.set.segments()).map(|segment| segment.bytes().len()).sum()
     }
 
-    fn renew(&mut self, cx: &Cx, name: SetName, versions: Versions, upstreams: &Upstreams) {
-        let is_silent = |source| upstreams.is_silent(source, cx.now.mono);
-        let needs_others = sources::are_chosen(cx, name)
-            && (self.parts.is_empty() || self.parts.keys().copied().any(is_silent));
-        if self.generation.replace(versions.trust) != Some(versions.trust) || needs_others {
+    fn list_sources(&mut self, cx: &Cx, name: SetName, upstreams: &mut Upstreams) {
+        let near = if sources::are_near(cx, name) { upstreams.renew_near(cx) } else { 0 };
+        let gatherer = sources::gatherer(cx, name).filter(|_| !self.gathers);
+        // What it has given stays good for as long as nothing more is asked of it.
+        let is_asked =
+            |core| self.parts.get(&Source::Gatherer(core)).is_none_or(|it| it.has_failed);
+        self.gathers |= gatherer.is_some_and(|core| {
+            upstreams.is_silent(Source::Gatherer(core), cx.now.mono) && is_asked(core)
+        });
+        let gatherer = gatherer.filter(|_| !self.gathers);
+        let of = Some((cx.trust.generation(), near, gatherer));
+        if std::mem::replace(&mut self.sources_of, of) != of {
             let mut old = std::mem::take(&mut self.parts);
-            let sources = sources::of(cx, name, is_silent).into_iter();
+            let sources = match gatherer {
+                Some(core) => vec![Source::Gatherer(core)],
+                None => sources::of(cx, name, &upstreams.near),
+            };
+            let sources = sources.into_iter();
             self.parts = sources.map(|s| (s, old.remove(&s).unwrap_or_default())).collect();
-            if !old.is_empty() {
-                self.view.invalidate();
-            }
-        }
-        if !self.view.is_current(versions, cx.now.mono) {
-            let fetched = self.parts.values().flat_map(|part| part.fetched.set.segments());
-            let candidates = || sources::on_shelf(cx, name).into_iter().chain(fetched);
-            self.view.renew(cx, name, versions, candidates);
+            self.view.invalidate();
         }
     }
 
-    fn ask(&mut self, cx: &Cx, name: SetName, conditions: Conditions, upstreams: &mut Upstreams) {
+    fn ask(&mut self, cx: &Cx, name: SetName, conditions: &Conditions, upstreams: &mut Upstreams) {
         let now = cx.now.mono;
-        let mut asks = Vec::new();
-        for (&source, part) in &self.parts {
-            if part.asking || part.retry_at.is_some_and(|at| now < at) {
+        let sources = Vec::from_iter(self.parts.keys().copied());
+        for source in sources {
+            let Some((need, max_age, park)) =
+                self.question(cx, name, source, conditions, upstreams)
+            else {
                 continue;
-            }
-            let unserved = self.waiting.iter().filter(|r| !self.serves(cx, part, r, conditions));
-            let needed = unserved.map(|r| max_age(r) + (now - r.arrived)).min();
-            let reduced = self.view.gaps.reduced || part.fetched.gaps.reduced;
-            let read_at = cx.now.wall - part.age_at(now);
-            let is_outdated =
-                cx.trust.last_lifting().is_some_and(|at| read_at < at + owed::DETOURS_WITHIN);
-            let after = if reduced || is_outdated { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
-            let due = part.asked.is_some_and(|at| now - at >= after);
-            let recheck = || (due && upstreams.may_recheck(now)).then_some(after);
-            if let Some(max_age) = needed.or_else(recheck) {
-                let is_urgent = needed.is_some()
-                    && name.breadth > Breadth::Usual
-                    && matches!(source, Source::AnyCore(_));
-                asks.push(Ask {
-                    name,
-                    source,
-                    held: part.fetched.set.digest(),
-                    max_age,
-                    made: now,
-                    hedges: if is_urgent { HEDGES } else { 0 },
-                    not_at: part.not_at,
-                });
-            }
+            };
+            let Some(part) = self.parts.get_mut(&source) else { continue };
+            let (held, gaps) = part.fetched.clone().map(|it| (it.set, it.gaps)).unwrap_or_default();
+            let (name_there, avoid) = (source.name(name), Default::default());
+            let ask = Ask {
+                name: name_there,
+                need,
+                max_age,
+                made: now,
+                held,
+                park: park.then_some(gaps),
+                avoid,
+            };
+            part.hedges += u8::from(!park && part.open[0] == Some(need));
+            part.asked_of = upstreams.ask(cx, (name, source), part.not_at, ask);
+            part.unreachable = part.asked_of.is_none();
+            part.open[usize::from(park)] = part.asked_of.map(|_| need);
         }
-        for ask in asks {
-            let asking = upstreams.ask(cx, ask);
-            if let Some(part) = self.parts.get_mut(&ask.source) {
-                (part.asking, part.unreachable) = (asking, !asking);
-            }
+    }
+
+    /// The need and the greatest age of the question that is due for a part, and whether it is parked.
+    fn question(
+        &self,
+        cx: &Cx,
+        name: SetName,
+        source: Source,
+        conditions: &Conditions,
+        upstreams: &mut Upstreams,
+    ) -> Option<(Need, Duration, bool)> {
+        let now = cx.now.mono;
+        let part = self.parts.get(&source).filter(|part| part.retry_at <= now)?;
+        let is_new =
+            |need: &Need, park: bool| part.open[usize::from(park)].is_none_or(|it| *need < it);
+
+        let unserved = self.waiting.iter().filter(|it| !self.serves(cx, part, it, conditions));
+        if let Some(need) = unserved.clone().map(|request| request.need).min() {
+            let max_age = unserved.map(|it| max_age(it) + (now - it.arrived)).min()?;
+            let may_hedge = need == Need::NoPath
+                && name.breadth == Breadth::All
+                && part.hedges < HEDGES
+                && part.asked_of.is_some_and(|core| upstreams.leave_if_slow(cx, source, core));
+            return (is_new(&need, false) || may_hedge).then_some((need, max_age, false));
         }
+
+        let fetched = part.fetched.as_ref().filter(|_| part.open[0].is_none())?;
+        let reduced = self.view.gaps.reduced || fetched.gaps.reduced;
+        let parking = self.waiting.iter().filter(|request| request.park.is_some());
+        if let Some(need) = parking.map(|request| request.need).min() {
+            // Time alone ends the wait for a detour, and only a new reading shows that none came.
+            let calm_from = conditions.calm_from(reduced);
+            if now - part.age_at(now) < calm_from && calm_from <= now - JUST_READ {
+                let is_just_asked = now - fetched.asked < JUST_READ;
+                return (!is_just_asked).then_some((need, now - calm_from, false));
+            }
+            return is_new(&need, true).then_some((need, MAX_AGE, true));
+        }
+
+        let read_at = cx.now.wall - part.age_at(now);
+        let is_outdated = cx.trust.last_lifting().is_some_and(|at| read_at < at + DETOURS_WITHIN);
+        let after = if reduced || is_outdated { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
+        let is_due = now - fetched.asked >= after && !part.is_watched();
+        (is_due && upstreams.may_recheck(now)).then_some((Need::Refresh, after, false))
     }
 
     /// What an answer to this request would lack, or `None` if it must wait.
@@ -226,13 +259,12 @@ impl Entry {
         &self,
         cx: &Cx,
         request: &Request,
-        conditions: Conditions,
+        conditions: &Conditions,
         upstreams: &Upstreams,
     ) -> Option<Gaps> {
         let (mut gaps, uses_shelf) = (self.view.gaps, sources::uses_shelf(cx, request.name));
         if uses_shelf {
-            let (_, partial) = conditions.synced.filter(|(began, _)| *began >= request.arrived)?;
-            gaps.partial |= partial;
+            gaps.partial |= conditions.synced_for(request)?;
         }
         let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
         let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
@@ -242,77 +274,77 @@ impl Entry {
             return None;
         }
         for (&source, part) in &self.parts {
-            gaps |= part.fetched.gaps;
+            gaps |= part.fetched.as_ref().map(|fetched| fetched.gaps).unwrap_or_default();
             if !self.serves(cx, part, request, conditions) {
                 let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);
-                if !(part.unreachable || can_do_without && hopeless) {
+                if !(part.unreachable || can_do_without && hopeless || part.unconfirmed && overdue)
+                {
                     return None;
                 }
                 gaps.partial = true;
             }
         }
-        // What is left out then is left out by choice.
-        gaps.partial &= !self.view.suffices;
-        gaps.truncated |= self.view.suffices;
-        let read_at = request.arrived - self.age_at(request.arrived);
-        gaps.detouring |= read_at < conditions.rekeyed_by
-            || gaps.reduced
-                && (self.view.lapsed || read_at < conditions.links_changed + owed::DETOURS_WITHIN);
+        gaps.truncated |= sources::are_near(cx, request.name) && upstreams.near.leaves_some_out();
+        let then = if request.is_parked { cx.now.mono } else { request.arrived };
+        gaps.detouring |= then - self.age_at(then) < conditions.calm_from(gaps.reduced)
+            || gaps.reduced && self.view.lapsed;
         gaps.partial |= self.view.owed && !(gaps.reduced && self.view.set.segments().is_empty());
         Some(gaps)
     }
 
     /// Whether a part is recent enough for a request.
-    fn serves(&self, cx: &Cx, part: &Part, request: &Request, conditions: Conditions) -> bool {
-        if self.view.suffices {
-            return part.fetched.set.segments().is_empty()
-                || part.age_at(request.arrived) <= max_age(request);
-        }
-        let Some(asked) = part.asked else { return false };
-        // A core has no down segments; any other empty set may be about to fill.
-        let is_core = |dst: IsdAs| cx.trust.cores(dst.isd(), cx.now.wall).contains(&dst);
-        let empty = self.view.set.segments().is_empty()
-            && !matches!(request.name.kind, SetKind::Down(dst) if is_core(dst));
+    fn serves(&self, cx: &Cx, part: &Part, request: &Request, conditions: &Conditions) -> bool {
+        let Some(fetched) = part.fetched.as_ref().filter(|_| !part.unconfirmed) else {
+            return false;
+        };
+        let empty = self.view.set.segments().is_empty() && !is_of_a_core(cx, request.name);
         // An asker that takes any age does not wait for the segments of a link that is up again.
-        let restorable = part.fetched.gaps.reduced
-            && asked < conditions.links_changed
+        let restorable = fetched.gaps.reduced
+            && fetched.asked < conditions.links_changed
             && request.max_age < MAX_AGE;
-        let doubtful =
-            empty || restorable || part.settling || part.fetched.gaps.partial || self.view.lapsed;
+        let doubtful = empty || restorable || part.is_doubtful() || self.view.expired;
         part.age_at(request.arrived) <= max_age(request)
-            && !(doubtful && request.arrived - asked > DOUBTFUL_FOR)
+            && (!doubtful || part.is_watched() || request.arrived - fetched.asked <= JUST_READ)
     }
 
-    /// That of the oldest part which an answer rests on.
+    /// That of the oldest part.
     fn age_at(&self, then: Mono) -> Duration {
-        let counts = |part: &&Part| !(self.view.suffices && part.fetched.set.segments().is_empty());
-        self.parts.values().filter(counts).map(|part| part.age_at(then)).max().unwrap_or_default()
+        self.parts.values().map(|part| part.age_at(then)).max().unwrap_or_default()
     }
 
-    fn answer(&self, request: &Request, gaps: Gaps) -> Segments {
-        let set = self.view.for_hosts.as_ref().filter(|_| matches!(request.client, Peer::Host(_)));
-        let set = set.unwrap_or(&self.view.set);
+    fn answer(
+        &self,
+        cx: &Cx,
+        request: &Request,
+        mut gaps: Gaps,
+        upstreams: &Upstreams,
+    ) -> Segments {
+        let mut set = self.view.set.clone();
+        if !request.avoid.is_empty() {
+            let approaches = &upstreams.near.approaches;
+            set =
+                SegmentSet::new(request.name.select(&self.view.whole, approaches, &request.avoid));
+            gaps.truncated = true;
+        }
         let unchanged = request.held == set.digest();
         let segments = if unchanged { &[] } else { set.segments() };
+        let then = if request.is_parked { cx.now.mono } else { request.arrived };
+        let millis = |time: Duration| u32::try_from(time.as_millis()).unwrap_or(u32::MAX);
         Segments {
             segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
             unchanged,
-            partial: gaps.partial || request.narrowed,
-            truncated: gaps.truncated || request.narrowed,
-            reduced: gaps.reduced,
-            detouring: gaps.detouring,
-            age_ms: u32::try_from(self.age_at(request.arrived).as_millis()).unwrap_or(u32::MAX),
+            gaps: gaps.bits(),
+            parked_ms: millis(then - request.arrived),
+            age_ms: millis(self.age_at(then)),
         }
     }
+}
+
+/// A core has no down segments; any other empty set may be about to fill.
+fn is_of_a_core(cx: &Cx, name: SetName) -> bool {
+    matches!(name.kind, SetKind::Down(dst) if cx.trust.cores(dst.isd(), cx.now.wall).contains(&dst))
 }
 
 fn max_age(request: &Request) -> Duration {
     request.max_age.min(if request.name.breadth == Breadth::All { MAX_AGE_OF_ALL } else { MAX_AGE })
-}
-
-impl Part {
-    /// How long before `then` its segments were read at their source; zero if after.
-    fn age_at(&self, then: Mono) -> Duration {
-        self.asked.map_or(Duration::ZERO, |asked| then + self.fetched.age - asked)
-    }
 }

@@ -4,7 +4,6 @@
 //! heard of everybody, and then takes nothing for absent.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use tessa_path::set::{SetKind, SetName};
 use tessa_path::{Segment, Verified};
@@ -12,13 +11,6 @@ use tessa_wire::IsdAs;
 
 use super::sources;
 use crate::replica::Cx;
-
-/// How long after a replica's start news of the whole network may still be on its way.
-pub(super) const START_UP: Duration = Duration::from_secs(60);
-
-/// How long after a link state the segments that lead around it may still be on their way. Members
-/// look at it within 3 s; then each on the way chooses and signs, and the last registers.
-pub(super) const DETOURS_WITHIN: Duration = Duration::from_secs(6);
 
 /// The first and the last network of a segment.
 pub(super) type Ends = (IsdAs, IsdAs);
@@ -31,8 +23,8 @@ pub(super) fn any_segment(cx: &Cx, name: SetName, starting: bool) -> bool {
         SetKind::Up => !cx.member.topology.core,
         _ if !cx.member.topology.core => false,
         SetKind::Core(isd) if cores(isd).is_empty() => starting,
-        SetKind::Down(dst) if cores(dst.isd()).is_empty() => starting,
-        SetKind::Core(isd) => cores(isd).iter().any(|&core| is_origin(cx, core)),
+        SetKind::Down(dst) | SetKind::Origin(dst) if cores(dst.isd()).is_empty() => starting,
+        SetKind::Core(_) | SetKind::Origin(_) => origins(cx, name).next().is_some(),
         // A member registers only with the cores above it, so any one core may have nothing.
         SetKind::Down(_) if name.local || !sources::uses_shelf(cx, name) => false,
         SetKind::Down(dst) if cores(dst.isd()).contains(&dst) || cx.trust.is_banned(dst) => false,
@@ -49,10 +41,11 @@ pub(super) fn pair_of_cores<'a>(
     mut lapsed: BTreeSet<Ends>,
     starting: bool,
 ) -> bool {
-    let SetKind::Core(isd) = name.kind else { return false };
-    if starting && cx.member.topology.core {
-        let origins = cx.trust.cores(isd, cx.now.wall).iter().filter(|&&core| is_origin(cx, core));
-        lapsed.extend(origins.map(|&origin| (origin, cx.me)));
+    if matches!(name.kind, SetKind::Up | SetKind::Down(_)) {
+        return false;
+    }
+    if starting {
+        lapsed.extend(origins(cx, name).map(|origin| (origin, cx.me)));
     }
     let mut good = good.into_iter();
     while !lapsed.is_empty()
@@ -63,6 +56,8 @@ pub(super) fn pair_of_cores<'a>(
     !lapsed.is_empty()
 }
 
-fn is_origin(cx: &Cx, core: IsdAs) -> bool {
-    core != cx.me && !cx.trust.is_banned(core)
+/// The cores from which this member, if it is a core, should have segments in the set.
+pub(super) fn origins(cx: &Cx, name: SetName) -> impl Iterator<Item = IsdAs> {
+    let named = sources::origins(cx, name.kind);
+    named.filter(|&core| cx.member.topology.core && core != cx.me && !cx.trust.is_banned(core))
 }

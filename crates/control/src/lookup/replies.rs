@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
+use tessa_path::set::Gaps;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Answer, Busy, Cause, LookupMessage};
@@ -32,7 +33,7 @@ pub(super) struct Replies {
 impl Replies {
     pub fn push(&mut self, client: Peer, id: u64, outcome: Outcome) {
         let label = match &outcome {
-            Outcome::Segments(segments) if segments.partial => "partial",
+            Outcome::Segments(segments) if Gaps::from_bits(segments.gaps).partial => "partial",
             Outcome::Segments(_) => "answered",
             Outcome::Refused(_) => "refused",
             Outcome::Busy(busy) => match busy.cause() {

@@ -4,26 +4,37 @@
 //! host -> own replica -> a near core above it -> a near core of the far domain -> each core there
 //! ```
 //!
-//! A core gathers a set of its own domain from its shelves and from the domain's other cores.
-//! Everybody else asks one server that is a step closer.
+//! A core gathers a set of its own domain from its shelves and from the domain's other cores. A
+//! member's bounded down sets are gathered once for the whole domain, by their [`gatherer`].
+//! Everybody else asks one server that is a step closer, or for core segments its [`Near`] cores.
 
 use tessa_path::set::{Breadth, SetKind, SetName};
 use tessa_path::{Segment, Verified};
 use tessa_store::Shelf;
 use tessa_wire::{Isd, IsdAs};
 
+use super::near::Near;
 use crate::replica::Cx;
-
-/// How many cores a member asks for the few core segments that end at each.
-const NEAR_CORES: usize = 2;
 
 /// Another member that holds a set, or a part of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     /// Any core of this domain has all of the set, or will fetch it.
     AnyCore(Isd),
-    /// This core has the part that is registered with it.
-    Core(IsdAs),
+    /// This core of our own domain gathers the set for the others.
+    Gatherer(IsdAs),
+    /// This core has the part that is registered with it, and is asked for so much of it.
+    Core(IsdAs, Breadth),
+}
+
+impl Source {
+    /// What it is asked for, as its part of the set `name`.
+    pub fn name(self, name: SetName) -> SetName {
+        match self {
+            Source::AnyCore(_) | Source::Gatherer(_) => name,
+            Source::Core(_, breadth) => SetName { breadth, local: true, ..name },
+        }
+    }
 }
 
 /// Whether this member's own shelves hold a part of the set.
@@ -31,31 +42,39 @@ pub(super) fn uses_shelf(cx: &Cx, name: SetName) -> bool {
     name.local || cx.member.topology.core && domain_of(cx, name) == cx.me.isd()
 }
 
-/// Whether the set comes from a few near cores of this member's choosing. Their own core segments
-/// are far fewer than those between all pairs of cores, and nobody has to gather them.
-pub(super) fn are_chosen(cx: &Cx, name: SetName) -> bool {
-    name.breadth == Breadth::Few
-        && matches!(name.kind, SetKind::Core(_))
+/// Whether the set comes from this member's [`Near`] cores, so that nobody has to gather it.
+pub(super) fn are_near(cx: &Cx, name: SetName) -> bool {
+    name.breadth < Breadth::All
+        && matches!(name.kind, SetKind::Core(_) | SetKind::Origin(_))
         && !(name.local || cx.member.topology.core)
 }
 
+/// The other core that gathers this set for our domain, if there is one. If every core gathered every
+/// set, the questions would grow with the square of the cores.
+pub(super) fn gatherer(cx: &Cx, name: SetName) -> Option<IsdAs> {
+    let SetKind::Down(dst) = name.kind else { return None };
+    let cores = cx.trust.cores(cx.me.isd(), cx.now.wall);
+    let is_shared = !name.local && name.breadth < Breadth::All && uses_shelf(cx, name);
+    let chosen = cores.get(dst.asn() as usize % cores.len().max(1)).copied();
+    chosen.filter(|&core| is_shared && cores.len() > 2 && core != cx.me)
+}
+
 /// Who else holds parts of the set.
-pub(super) fn of(cx: &Cx, name: SetName, is_silent: impl Fn(Source) -> bool) -> Vec<Source> {
+pub(super) fn of(cx: &Cx, name: SetName, near: &Near) -> Vec<Source> {
     if name.local {
         Vec::new()
     } else if uses_shelf(cx, name) {
         let others = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().filter(|&&core| core != cx.me);
-        others.map(|&core| Source::Core(core)).collect()
+        others.map(|&core| Source::Core(core, name.breadth)).collect()
     } else if cx.member.topology.core {
         // A domain without a TRC has nobody to ask.
         let isd = domain_of(cx, name);
         Vec::from_iter(cx.trust.latest(isd, cx.now.wall).map(|_| Source::AnyCore(isd)))
-    } else if are_chosen(cx, name) {
-        let mut cores =
-            Vec::from_iter(nearest_cores(cx, cx.me.isd()).into_iter().map(Source::Core));
-        cores.sort_by_key(|&core| is_silent(core));
-        cores.truncate(NEAR_CORES);
-        cores
+    } else if are_near(cx, name) && !near.cores.is_empty() {
+        // One core fills the answer. The others add their fastest segments and the spares.
+        let filler = near.cores.iter().find(|&&core| name.kind != SetKind::Origin(core));
+        let breadth = |core| if Some(core) == filler { name.breadth } else { Breadth::Few };
+        near.cores.iter().map(|core| Source::Core(*core, breadth(core))).collect()
     } else {
         vec![Source::AnyCore(cx.me.isd())]
     }
@@ -67,17 +86,40 @@ pub(super) fn on_shelf(cx: &Cx, name: SetName) -> Vec<&Verified<Segment>> {
         _ if !uses_shelf(cx, name) => Vec::new(),
         SetKind::Up => cx.store.segments(Shelf::Up).collect(),
         SetKind::Down(network) => cx.store.ending_at(Shelf::Down, network).collect(),
-        SetKind::Core(isd) => {
-            let origins = cx.trust.cores(isd, cx.now.wall).iter();
-            origins.flat_map(|&origin| cx.store.starting_at(Shelf::Core, origin)).collect()
+        SetKind::Core(_) | SetKind::Origin(_) => {
+            origins(cx, name.kind).flat_map(|at| cx.store.starting_at(Shelf::Core, at)).collect()
         }
     }
+}
+
+/// The cores at which the segments of a core set start.
+pub(super) fn origins(cx: &Cx, kind: SetKind) -> impl Iterator<Item = IsdAs> {
+    let (isd, only) = match kind {
+        SetKind::Core(isd) => (Some(isd), None),
+        SetKind::Origin(core) => (Some(core.isd()), Some(core)),
+        SetKind::Up | SetKind::Down(_) => (None, None),
+    };
+    let cores = isd.into_iter().flat_map(|isd| cx.trust.cores(isd, cx.now.wall)).copied();
+    cores.filter(move |&core| only.is_none_or(|only| only == core))
+}
+
+/// Whether this member has a way to a core of the domain other than `core`.
+pub(super) fn has_other_core(cx: &Cx, isd: Isd, core: IsdAs) -> bool {
+    let is_way =
+        |s: &Verified<Segment>| s.servable(cx.now.wall) && !cx.store.link_states().blocks(s);
+    let mut others = cx.trust.cores(isd, cx.now.wall).iter().filter(|&&other| other != core);
+    others.any(|&other| cx.store.starting_at(own_shelf(cx), other).any(is_way))
+}
+
+/// Where the segments are that lead from cores to this member.
+fn own_shelf(cx: &Cx) -> Shelf {
+    if cx.member.topology.core { Shelf::Core } else { Shelf::Up }
 }
 
 /// The cores of a domain that this member has a segment to, nearest first. Those whose segments
 /// are all cut come last: a link state may be out of date.
 pub(super) fn nearest_cores(cx: &Cx, isd: Isd) -> Vec<IsdAs> {
-    let shelf = if cx.member.topology.core { Shelf::Core } else { Shelf::Up };
+    let shelf = own_shelf(cx);
     let distance = |core: IsdAs| {
         let mut best = None;
         for segment in cx.store.starting_at(shelf, core).filter(|s| s.servable(cx.now.wall)) {
@@ -99,6 +141,6 @@ pub(super) fn nearest_cores(cx: &Cx, isd: Isd) -> Vec<IsdAs> {
 fn domain_of(cx: &Cx, name: SetName) -> Isd {
     match name.kind {
         SetKind::Down(network) => network.isd(),
-        SetKind::Up | SetKind::Core(_) => cx.me.isd(),
+        SetKind::Up | SetKind::Core(_) | SetKind::Origin(_) => cx.me.isd(),
     }
 }

@@ -54,8 +54,6 @@ pub(crate) struct Cx {
     /// Whether it keeps the member's link state current. The speaker does; so does a replica with a
     /// wrong clock when no sibling can, although it must date no segment.
     pub watches_links: bool,
-    /// Whether it or a sibling has lately had to wait long for a processor.
-    pub starved: bool,
     pub(super) rounds: Rounds,
     pub(super) sessions: Sessions,
     pub(super) events: VecDeque<Event>,

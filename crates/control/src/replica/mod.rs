@@ -43,9 +43,6 @@ const SWEEP_GAP: Duration = Duration::from_secs(5);
 /// A sweep waits this long for a wake-up that happens anyway.
 const SWEEP_SLACK: Duration = Duration::from_secs(1);
 
-/// For this long it is still opening the connections that lookups need, and counts as starved.
-const STARTING: Duration = Duration::from_secs(5);
-
 /// Threads for a large batch of segments, as in a catch-up. They last only as long as the batch.
 const VERIFIER_THREADS: usize = 6;
 
@@ -70,7 +67,6 @@ pub struct Replica {
     trust_generation: u64,
     routes_generation: u64,
     next_sweep: Mono,
-    started: Mono,
     /// When it last asked to be polled.
     due_at: Mono,
 }
@@ -129,7 +125,6 @@ impl Replica {
             rng,
             speaker: false,
             watches_links: false,
-            starved: false,
             sessions: Sessions::default(),
             events: VecDeque::new(),
             actions: VecDeque::new(),
@@ -150,7 +145,6 @@ impl Replica {
             neighbours,
             routes_generation: 0,
             next_sweep: now.mono + SWEEP_GAP,
-            started: now.mono,
             due_at: Mono::NEVER,
         }
     }
@@ -374,7 +368,6 @@ impl Replica {
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         let (able, speaking) =
             (caught_up && clock_ok, self.speaker.speaks(caught_up, clock_ok, now));
-        self.cx.starved = self.speaker.is_starved(now) || now < self.started + STARTING;
         if (speaking, speaking && clock_ok) != (self.cx.watches_links, self.cx.speaker) {
             tracing::info!(speaking, clock_ok, "the speaker changed");
             (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);

@@ -104,11 +104,6 @@ impl Speaker {
         self.speaking
     }
 
-    /// Whether this replica or a sibling has lately been kept from running.
-    pub fn is_starved(&self, now: Mono) -> bool {
-        now < self.starved_until
-    }
-
     /// Whether `beat` is due to be sent. If so, it counts as sent.
     pub fn beat_due(&mut self, beat: Beat, now: Now) -> bool {
         let (early, next) = match beat.speaking {

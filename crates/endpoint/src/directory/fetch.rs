@@ -1,45 +1,38 @@
-//! Fetches the three sets that paths to one destination need, and verifies them.
+//! Fetches the sets that paths to one destination need.
 //!
 //! Fetches that run together share their questions where they may, and every question names the
 //! set that the host holds, so that a set crosses the connection only when it has changed.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tessa_clock::{Mono, Now, Wall};
-use tessa_path::set::{Breadth, Fetched, Gaps, Intake, SegmentSet, SetKind, SetName};
-use tessa_path::{Segment, Verified, Verifier};
+use tessa_path::set::{Ask, Client, Ended, Fetched, Need, Reply, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::envelope::Body;
-use tessa_proto::tessa::lookup::{Answer, Cause, LookupMessage, answer};
+use tessa_proto::tessa::lookup::{Answer, Cause, answer};
 use tessa_trust::TrustStore;
-use tessa_wire::IsdAs;
+use tessa_wire::{IfId, IsdAs};
 
+use super::held::Sets;
 use super::replicas::Replicas;
-use super::route::Lane;
 use super::{LookupId, Outcome, Output, RouteId};
 
 /// A replica that owes a reply and sends none for this long is left.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
-/// So is one that keeps a single reply back for this long.
-const LOST_AFTER: Duration = Duration::from_secs(10);
+pub(super) type Names = SmallVec<[SetName; 3]>;
 
-/// A set that no fetch asked for in this time is dropped. Paths keep their own segments.
-const UNUSED_FOR: Duration = Duration::from_secs(7_200);
-
-/// How many segments a set keeps from earlier answers.
-const MAX_SPARES: usize = 256;
-
-/// The longest retry time that is obeyed.
-const MAX_RETRY: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Fetch {
     pub owner: Owner,
-    /// Up, core and down.
-    pub names: [SetName; 3],
+    pub names: Names,
+    pub need: Need,
     pub max_age: Duration,
+    /// It ends when one of the sets has changed, or else when all of its questions have come back.
+    pub park: bool,
+    pub avoid: Arc<[(IsdAs, IfId)]>,
     pub replica: usize,
     pub started: Now,
     /// [`TrustStore::losses`] then.
@@ -48,292 +41,214 @@ pub(super) struct Fetch {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Owner {
-    Route(RouteId, Lane),
+    /// With the number of the route's lookup.
+    Route(RouteId, u32),
+    Detour(RouteId),
     Uncached(LookupId),
 }
 
-/// The sets in the order of their names, or any [`Outcome`] but "answered".
-pub(super) type Ending = Result<[Fetched; 3], Outcome>;
+/// The answers, or any [`Outcome`] but "answered".
+pub(super) type Ending = Result<Answers, Outcome>;
+
+#[derive(Default)]
+pub(super) struct Answers {
+    /// In the order of their names. A parked fetch may end without some.
+    pub sets: SmallVec<[Option<Fetched>; 3]>,
+    /// One of them is not what the host held.
+    pub has_news: bool,
+}
 
 pub(super) struct Fetcher {
-    me: IsdAs,
+    pub client: Client<usize, u64>,
     pub replicas: Replicas,
-    fetches: BTreeMap<u64, (Fetch, [Option<Fetched>; 3])>,
-    /// Questions without a reply, by replica and number.
-    questions: BTreeMap<(usize, u64), Question>,
-    /// The newest question for each set that has not ended.
-    newest: BTreeMap<(usize, SetName), u64>,
-    unsent: BTreeMap<usize, LookupMessage>,
-    intakes: VecDeque<(usize, u64, Question, Intake)>,
-    /// When each replica last replied.
-    heard: BTreeMap<usize, Mono>,
-    held: BTreeMap<SetName, Held>,
+    pub sets: Sets,
+    fetches: BTreeMap<u64, (Fetch, Answers)>,
+    questions: BTreeMap<u64, Question>,
+    /// The newest open question for each set, by replica and by whether it is parked.
+    newest: BTreeMap<(usize, SetName, bool), u64>,
     next_number: u64,
     /// Questions from this number on have not left yet.
     first_unsent: u64,
     pub ended: VecDeque<(Fetch, Ending)>,
-    pub rejected_segments: u64,
-    /// How many answers have changed a set.
-    pub arrivals: u64,
 }
 
 struct Question {
-    name: SetName,
+    need: Need,
     max_age: Duration,
-    held: Held,
-    asked: Mono,
-    fetches: Waiting,
-}
-
-/// The numbers of the fetches that wait for a question.
-type Waiting = SmallVec<[u64; 1]>;
-
-#[derive(Clone, Default)]
-struct Held {
-    set: SegmentSet,
-    /// Segments of earlier answers that the last one lacked, since it had gaps.
-    spares: SegmentSet,
-    /// [`TrustStore::losses`] when its signers were last judged.
+    /// [`TrustStore::losses`] when the held set that it names was judged.
     losses: u64,
-    partial: bool,
-    used: Mono,
-}
-
-impl Held {
-    fn segments(&self) -> impl Iterator<Item = &Verified<Segment>> {
-        self.set.segments().iter().chain(self.spares.segments())
-    }
-
-    fn replace(&mut self, Fetched { set, gaps, .. }: &Fetched, now: Wall) {
-        let is_missing = |old: &&Verified<Segment>| {
-            old.servable(now) && set.segments().binary_search_by_key(&old.id(), |s| s.id()).is_err()
-        };
-        let room = if gaps.partial || gaps.reduced { MAX_SPARES } else { 0 };
-        let spares = self.segments().filter(is_missing).take(room).cloned().collect();
-        (self.set, self.spares, self.partial) =
-            (set.clone(), SegmentSet::new(spares), gaps.partial);
-    }
+    /// The numbers of the fetches that wait for it.
+    fetches: SmallVec<[u64; 1]>,
 }
 
 impl Fetcher {
     pub fn new(me: IsdAs, replicas: Replicas) -> Fetcher {
         Fetcher {
-            me,
+            // A replica says "busy" to what is too much, which is better than waiting here.
+            client: Client::new(me, usize::MAX, PATIENCE),
             replicas,
+            sets: Sets::default(),
             fetches: BTreeMap::new(),
             questions: BTreeMap::new(),
             newest: BTreeMap::new(),
-            unsent: BTreeMap::new(),
-            intakes: VecDeque::new(),
-            heard: BTreeMap::new(),
-            held: BTreeMap::new(),
             next_number: 0,
             first_unsent: 0,
             ended: VecDeque::new(),
-            rejected_segments: 0,
-            arrivals: 0,
         }
     }
 
-    /// Asks for the fetch's sets, but for those that are `known` and stand in for them.
-    pub fn start(&mut self, fetch: Fetch, known: [Option<SegmentSet>; 3]) {
-        let gaps = Gaps { truncated: true, ..Gaps::default() };
-        let mut sets = known.map(|set| Some(Fetched { set: set?, gaps, ..Fetched::default() }));
-        if sets.iter().all(Option::is_some) {
-            // They have not been enough.
-            sets = Default::default();
+    /// Asks for the fetch's sets. With none, it ends at once.
+    pub fn start(&mut self, fetch: Fetch) {
+        let number = self.number();
+        for &name in &fetch.names {
+            let question = self.joinable(&fetch, name).unwrap_or_else(|| self.ask(&fetch, name));
+            self.questions.entry(question).and_modify(|question| question.fetches.push(number));
         }
-        let (number, lacking) = (self.number(), sets.each_ref().map(Option::is_none));
-        self.fetches.insert(number, (fetch, sets));
-        for (name, _) in fetch.names.into_iter().zip(lacking).filter(|(_, lacking)| *lacking) {
-            match self.joinable(&fetch, name) {
-                Some(question) => question.fetches.push(number),
-                None => self.ask(
-                    fetch.replica,
-                    name,
-                    fetch.max_age,
-                    fetch.started.mono,
-                    smallvec![number],
-                ),
-            }
+        let answers = Answers { sets: fetch.names.iter().map(|_| None).collect(), has_news: false };
+        if fetch.names.is_empty() {
+            return self.ended.push_back((fetch, Ok(answers)));
         }
+        self.fetches.insert(number, (fetch, answers));
     }
 
-    /// The held set of this name, if it has segments and none was missing from it.
-    pub fn whole(&self, name: SetName) -> Option<&SegmentSet> {
-        let held = self.held.get(&name).filter(|held| !held.partial)?;
-        Some(&held.set).filter(|set| !set.segments().is_empty())
-    }
-
-    /// Every held segment of this kind, whatever breadth it came in. Some may have lapsed.
-    pub fn stock(&self, kind: SetKind) -> impl Iterator<Item = &Verified<Segment>> {
-        self.held_of(kind).flat_map(Held::segments)
-    }
-
-    /// Changes when the [`Fetcher::stock`] gains a segment.
-    pub fn stock_digest(&self, kind: SetKind) -> u64 {
-        self.held_of(kind).fold(0, |sum, held| sum.wrapping_add(held.set.digest()))
-    }
-
-    fn held_of(&self, kind: SetKind) -> impl Iterator<Item = &Held> {
-        let first = SetName { kind, breadth: Breadth::Few, local: false };
-        let sets = self.held.range(first..).take_while(move |(name, _)| name.kind == kind);
-        sets.map(|(_, held)| held)
-    }
-
-    pub fn on_answer(&mut self, replica: usize, answer: Answer, now: Mono) {
-        let Some(question) = self.questions.remove(&(replica, answer.id)) else { return };
-        self.heard.insert(replica, now);
-        let outcome = match answer.outcome {
-            Some(answer::Outcome::Segments(segments)) => {
-                self.replicas.on_answered(replica);
-                let intake =
-                    Intake::new(question.name, self.me, question.held.set.clone(), segments);
-                return self.intakes.push_back((replica, answer.id, question, intake));
-            }
-            Some(answer::Outcome::Busy(busy)) => {
-                if busy.cause() == Cause::Stale
-                    && let Some(other) = self.replicas.on_stale(replica, now)
-                {
-                    self.ask(other, SetName::UP, Duration::MAX, now, SmallVec::new());
-                }
-                Outcome::Busy { retry: Duration::from_millis(busy.retry_ms.into()).min(MAX_RETRY) }
-            }
-            Some(answer::Outcome::Refused(reason)) => {
-                self.replicas.pass_over(replica);
-                Outcome::Refused(reason.chars().filter(|c| !c.is_control()).take(200).collect())
-            }
-            None => {
-                self.replicas.pass_over(replica);
-                Outcome::NoReply
-            }
-        };
-        self.end(replica, answer.id, question, Err(outcome));
+    pub fn on_answers(&mut self, replica: usize, answers: Vec<Answer>, now: Mono) {
+        if answers.iter().any(|it| matches!(it.outcome, Some(answer::Outcome::Segments(_)))) {
+            self.replicas.on_answered(replica);
+        }
+        self.client.on_answers(replica, answers, now);
     }
 
     pub fn on_closed(&mut self, replica: usize, now: Mono) {
         self.replicas.on_closed(replica, now);
-        self.unsent.remove(&replica);
-        let lost = self.questions.extract_if((replica, 0)..(replica + 1, 0), |_, _| true);
-        for ((_, number), question) in lost.collect::<Vec<_>>() {
-            self.end(replica, number, question, Err(Outcome::NoReply));
-        }
+        self.client.give_up(replica);
     }
 
-    /// Verifies answers until `budget` signatures are checked, and says whether some are left.
-    pub fn verify(
-        &mut self,
-        verifier: &mut Verifier,
-        trust: &TrustStore,
-        now: Wall,
-        mut budget: u64,
-    ) -> bool {
-        while let Some((.., intake)) = self.intakes.front_mut()
-            && let Some(mut fetched) = intake.advance(verifier, trust, now, &mut budget)
-            && let Some((replica, number, question, _)) = self.intakes.pop_front()
-        {
-            self.rejected_segments += u64::from(fetched.forged + fetched.lapsed);
-            // In a rollover, segments may well lapse on their way.
-            if fetched.forged > 0 || fetched.lapsed > 0 && fetched.set.segments().is_empty() {
-                self.replicas.pass_over(replica);
+    /// Hands the questions that have ended to their fetches.
+    pub fn take_replies(&mut self, trust: &TrustStore, now: Now) {
+        while let Some(Ended { server, ask, tag, reply }) = self.client.next_ended() {
+            let Some(question) = self.questions.remove(&tag) else { continue };
+            let key = (server, ask.name, ask.park.is_some());
+            if self.newest.get(&key) == Some(&tag) {
+                self.newest.remove(&key);
             }
-            // "Unchanged" is only the server's word that the held segments are still good.
-            let judged = question.held.losses == trust.losses();
-            fetched.set = still_good(fetched.set, judged, trust, now);
-            let held = self.held.entry(question.name).or_default();
-            self.arrivals += u64::from(held.set.digest() != fetched.set.digest());
-            held.replace(&fetched, now);
-            (held.losses, held.used) = (trust.losses(), question.asked);
-            self.end(replica, number, question, Ok(fetched));
+            let result = match reply {
+                Reply::Fetched(mut fetched) => {
+                    // In a rollover, segments may well lapse on their way.
+                    if fetched.forged > 0 || fetched.lapsed > 0 && fetched.set.segments().is_empty()
+                    {
+                        self.replicas.pass_over(server);
+                    }
+                    let has_news = fetched.set.digest() != ask.held.digest()
+                        || ask.park.is_some_and(|gaps| gaps != fetched.gaps);
+                    // "Unchanged" is only the server's word that the held segments are still good.
+                    let judged = question.losses == trust.losses();
+                    fetched.set = still_good(fetched.set, judged, trust, now.wall);
+                    match ask.avoid.is_empty() {
+                        true => self.sets.replace(ask.name, &fetched, trust.losses(), now.wall),
+                        false => self.sets.add(ask.name, &fetched, now.wall),
+                    }
+                    Ok((fetched, has_news))
+                }
+                Reply::Busy(cause, retry) => {
+                    if cause == Cause::Stale {
+                        self.on_stale(server, now.mono);
+                    }
+                    Err(Outcome::Busy { retry })
+                }
+                Reply::Refused(reason) => {
+                    self.replicas.pass_over(server);
+                    Err(Outcome::Refused(reason))
+                }
+                Reply::Silence => {
+                    self.replicas.pass_over(server);
+                    Err(Outcome::NoReply)
+                }
+            };
+            question.fetches.into_iter().for_each(|fetch| self.fill(fetch, ask.name, &result));
         }
-        !self.intakes.is_empty()
     }
 
     /// Leaves silent replicas, and returns when the next one may become so.
     pub fn check_patience(&mut self, now: Mono) -> Mono {
-        let mut deadline = Mono::NEVER;
-        for replica in 0..self.replicas.count() {
-            let mut owed = self.questions.range((replica, 0)..(replica + 1, 0));
-            let Some((_, oldest)) = owed.next() else { continue };
-            let heard = self.heard.get(&replica).copied().unwrap_or_default();
-            let due = (oldest.asked.max(heard) + PATIENCE).min(oldest.asked + LOST_AFTER);
-            if due <= now {
-                self.replicas.outputs.push_back(Output::Close(replica));
-                self.on_closed(replica, now);
-            }
-            deadline = deadline.min(due);
+        let Some((due, replica)) = self.client.next_timeout() else { return Mono::NEVER };
+        if due <= now {
+            self.replicas.outputs.push_back(Output::Close(replica));
+            self.on_closed(replica, now);
         }
-        deadline
+        due
     }
 
     /// Sends the questions of all fetches that started since the last call.
-    pub fn flush(&mut self, trust: &TrustStore) {
+    pub fn flush(&mut self, trust: &TrustStore, now: Mono) {
         self.first_unsent = self.next_number;
-        for (replica, message) in std::mem::take(&mut self.unsent) {
-            self.replicas.send(replica, Body::Lookup(message), trust);
+        for replica in 0..self.replicas.count() {
+            if let Some(message) = self.client.flush(replica, now) {
+                self.replicas.send(replica, Body::Lookup(message), trust);
+            }
         }
     }
 
-    pub fn forget_unused(&mut self, now: Mono) {
-        self.held.retain(|_, held| now - held.used < UNUSED_FOR);
+    /// Asks another replica whether it is any better, if it is time.
+    fn on_stale(&mut self, replica: usize, now: Mono) {
+        let Some(other) = self.replicas.on_stale(replica, now) else { return };
+        let held = self.sets.fetched(SetName::UP).map(|it| it.set.clone()).unwrap_or_default();
+        let (name, need, max_age) = (SetName::UP, Need::Refresh, Duration::MAX);
+        let ask = Ask { name, need, max_age, made: now, held, park: None, avoid: Arc::default() };
+        let number = self.number();
+        self.client.ask(other, ask, number, now);
     }
 
     /// A question whose answer will do for this fetch too. An uncached lookup makes its own for
     /// the destination, and takes no answer to a question that left before it started.
-    fn joinable(&mut self, fetch: &Fetch, name: SetName) -> Option<&mut Question> {
-        let number = *self.newest.get(&(fetch.replica, name))?;
-        let uncached = matches!(fetch.owner, Owner::Uncached(_));
-        if uncached && (number < self.first_unsent || matches!(name.kind, SetKind::Down(_))) {
-            return None;
-        }
-        let mut verifying = self.intakes.iter_mut().filter(|(_, other, ..)| *other == number);
-        let question = self.questions.get_mut(&(fetch.replica, number));
-        let question = question.or_else(|| verifying.next().map(|(_, _, question, _)| question))?;
-        (question.max_age <= fetch.max_age).then_some(question)
+    fn joinable(&self, fetch: &Fetch, name: SetName) -> Option<u64> {
+        let number = *self.newest.get(&(fetch.replica, name, fetch.park))?;
+        let is_own = match fetch.owner {
+            Owner::Route(..) => false,
+            Owner::Detour(_) => true,
+            Owner::Uncached(_) => {
+                number < self.first_unsent || matches!(name.kind, SetKind::Down(_))
+            }
+        };
+        let question = self.questions.get(&number)?;
+        (!is_own && question.max_age <= fetch.max_age && question.need <= fetch.need)
+            .then_some(number)
     }
 
-    fn ask(
-        &mut self,
-        replica: usize,
-        name: SetName,
-        max_age: Duration,
-        asked: Mono,
-        fetches: Waiting,
-    ) {
-        let (number, held) = (self.number(), self.held.get(&name).cloned().unwrap_or_default());
-        let message = self.unsent.entry(replica).or_default();
-        message.questions.push(name.question(number, held.set.digest(), max_age));
-        self.questions.insert((replica, number), Question { name, max_age, held, asked, fetches });
-        self.newest.insert((replica, name), number);
+    fn ask(&mut self, fetch: &Fetch, name: SetName) -> u64 {
+        let (number, &Fetch { need, max_age, replica, .. }) = (self.number(), fetch);
+        let held = self.sets.get(name).filter(|_| fetch.avoid.is_empty());
+        let (fetched, losses) = held.map_or((None, 0), |it| (it.fetched.as_ref(), it.losses));
+        let ask = Ask {
+            name,
+            need,
+            max_age,
+            made: fetch.started.mono,
+            held: fetched.map(|it| it.set.clone()).unwrap_or_default(),
+            park: fetched.map(|it| it.gaps).filter(|_| fetch.park),
+            avoid: Arc::clone(&fetch.avoid),
+        };
+        if fetch.avoid.is_empty() {
+            self.newest.insert((replica, name, ask.park.is_some()), number);
+        }
+        self.client.ask(replica, ask, number, fetch.started.mono);
+        self.questions.insert(number, Question { need, max_age, losses, fetches: SmallVec::new() });
+        number
     }
 
-    fn end(
-        &mut self,
-        replica: usize,
-        number: u64,
-        question: Question,
-        result: Result<Fetched, Outcome>,
-    ) {
-        if self.newest.get(&(replica, question.name)) == Some(&number) {
-            self.newest.remove(&(replica, question.name));
+    fn fill(&mut self, number: u64, name: SetName, result: &Result<(Fetched, bool), Outcome>) {
+        let Some((fetch, mut answers)) = self.fetches.remove(&number) else { return };
+        let (fetched, has_news) = match result {
+            Ok(answer) => answer,
+            Err(outcome) => return self.ended.push_back((fetch, Err(outcome.clone()))),
+        };
+        for (_, slot) in fetch.names.iter().zip(&mut answers.sets).filter(|(it, _)| **it == name) {
+            *slot = Some(fetched.clone());
         }
-        for number in question.fetches {
-            let Some((fetch, mut sets)) = self.fetches.remove(&number) else { continue };
-            let slot = fetch.names.iter().zip(&mut sets).find(|(name, _)| **name == question.name);
-            match (&result, slot) {
-                (Ok(fetched), Some((_, slot))) => *slot = Some(fetched.clone()),
-                (Ok(_), None) => {}
-                (Err(outcome), _) => {
-                    self.ended.push_back((fetch, Err(outcome.clone())));
-                    continue;
-                }
-            }
-            match sets {
-                [Some(up), Some(core), Some(down)] => {
-                    self.ended.push_back((fetch, Ok([up, core, down])))
-                }
-                sets => drop(self.fetches.insert(number, (fetch, sets))),
-            }
+        answers.has_news |= has_news;
+        if fetch.park && answers.has_news || answers.sets.iter().all(Option::is_some) {
+            self.ended.push_back((fetch, Ok(answers)));
+        } else {
+            self.fetches.insert(number, (fetch, answers));
         }
     }
 

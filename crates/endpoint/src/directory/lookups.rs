@@ -1,92 +1,114 @@
-//! Starting the lookups that are due, and handing their outcomes to those that wait.
+//! Starting the lookups that are due, most needed first, and handing their outcomes to those that wait.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
-use tessa_path::set::{Breadth, SegmentSet, SetKind, SetName};
-use tessa_path::{Segment, Verified};
+use tessa_path::set::{Breadth, Need, SetKind, SetName};
 use tessa_wire::IsdAs;
 
-use super::fetch::{Ending, Fetch, Owner};
-use super::recovery::is_new;
-use super::route::{FEW_PATHS, Host, Lane};
-use super::verdicts::{Verdict, Verdicts};
+use super::fetch::{Ending, Fetch, Names, Owner};
+use super::route::{Plan, Step};
+use super::verdicts::Verdicts;
 use super::{Directory, Event, Outcome};
 
 /// Uncached lookups that one poll starts, so that messages are not kept waiting.
 const UNCACHED_PER_POLL: usize = 1_024;
 
+/// How many of the cores above a destination [`Step::Wide`] asks about.
+pub(super) const WIDE_ORIGINS: usize = 3;
+
+/// How often sets and verdicts that nobody uses are dropped.
+const SWEEP_GAP: Duration = Duration::from_secs(60);
+
 impl Directory {
     pub(super) fn on_ended(&mut self, fetch: Fetch, ending: Ending, now: Now) {
-        let (id, lane) = match fetch.owner {
-            Owner::Route(id, lane) => (id, lane),
+        let (sets, host) = (&self.fetcher.sets, &mut self.host);
+        match fetch.owner {
             Owner::Uncached(id) => {
-                let attempt = self.uncached.on_ended(id, &fetch, ending, self.host.me, now);
+                let attempt = self.uncached.on_ended(id, &fetch, ending, host, now);
                 let attempt = self.hand_over(attempt, now);
-                return self.events.push_back(Event::Lookup(attempt));
+                self.events.push_back(Event::Lookup(attempt));
             }
-        };
-        let busy = if let Err(Outcome::Busy { retry }) = ending { Some(retry) } else { None };
-        let replicas = self.fetcher.replicas.count() as u32;
-        self.routes.update(id, &mut self.events, now, |route| {
-            route.fetching = false;
-            let is_whole = ending.as_ref().is_ok_and(|sets| sets.iter().all(|s| !s.gaps.partial));
-            match ending {
-                Ok(sets) => {
-                    self.stats.route_answers += 1;
-                    route.on_answer(sets, &mut self.host, now);
-                    // Servers hand out superseded segments for as long as they are trusted.
-                    let doubted = Vec::from_iter(self.host.trust.warned_of(0));
-                    route.review(&doubted, &mut self.host, now);
+            Owner::Detour(id) => self.routes.update(id, &mut self.events, now, |route| {
+                self.stats.route_answers += u64::from(ending.is_ok());
+                route.patch(sets, host, now);
+            }),
+            Owner::Route(id, number) => {
+                let window = &mut self.windows[fetch.need as usize];
+                match &ending {
+                    _ if fetch.park => {}
+                    Ok(answers) => {
+                        window.on_answer(answers.sets.iter().flatten().all(|it| !it.gaps.partial))
+                    }
+                    Err(Outcome::Busy { retry }) => {
+                        window.on_failure(fetch.started.mono, now.mono + *retry, now.mono)
+                    }
+                    Err(_) => window.on_failure(fetch.started.mono, now.mono, now.mono),
                 }
-                Err(outcome) => route.on_failure(outcome, replicas, &mut self.host, now),
+                self.stats.route_answers += u64::from(ending.is_ok() && !fetch.names.is_empty());
+                let replicas = self.fetcher.replicas.count() as u32;
+                self.routes.update(id, &mut self.events, now, |route| {
+                    if route.lookups == number && std::mem::take(&mut route.fetching) {
+                        match ending {
+                            Ok(answers) => route.on_answer(sets, answers.has_news, host, now),
+                            Err(outcome) => route.on_failure(outcome, replicas, host, now),
+                        }
+                    }
+                });
             }
-            let wanted = if is_whole || lane == Lane::Recovery { 1 } else { FEW_PATHS };
-            route.patches.spent = None;
-            route.patch(wanted, &self.fetcher, &mut self.host, now);
-        });
-        let took = now.mono - fetch.started.mono;
-        match self.paces.get_mut(lane as usize) {
-            Some(pace) => pace.on_end(took, busy, &mut self.host.rng, now.mono),
-            None => self.batches.on_end(),
         }
         if self.next_sweep <= now.mono {
-            self.next_sweep = now.mono + Duration::from_secs(60);
-            self.fetcher.forget_unused(now.mono);
+            self.next_sweep = now.mono + SWEEP_GAP;
+            self.fetcher.sets.forget_unused(now.mono);
             self.host.verdicts = Verdicts::default();
         }
     }
 
-    pub(super) fn start_routes(&mut self, lane: Lane, now: Now) -> Mono {
-        while let Some((due, id)) = self.routes.next_lookup(lane) {
-            let due = match self.paces.get(lane as usize) {
-                Some(pace) => due.max(pace.next_start()),
-                None => due.max(self.batches.next_start()),
-            };
+    /// Starts a batch of the lookups that have this need.
+    pub(super) fn start_routes(&mut self, need: Need, now: Now) -> Mono {
+        let Some((due, _)) = self.routes.next_lookup(need) else { return Mono::NEVER };
+        let window = &self.windows[need as usize];
+        if !window.has_room_for_batch() {
+            return Mono::NEVER;
+        } else if now.mono < due.max(window.closed_until) {
+            return due.max(window.closed_until);
+        }
+        let go = match need {
+            Need::NoPath => self.fetcher.replicas.await_primary(&self.host.trust, now.mono),
+            _ => self.host.work.allows(need, now.mono),
+        };
+        if let Err(at) = go {
+            return at;
+        }
+        while let Some((due, id)) = self.routes.next_lookup(need) {
+            if self.windows[need as usize].is_full() {
+                break;
+            }
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
-            let (mut names, max_age) = (self.names(route.dst, route.breadth), route.max_age);
-            if route.all_downs && route.breadth > Breadth::Few {
-                names[2].breadth = Breadth::All;
+            let (dst, number, Plan { step, max_age, park, .. }) =
+                (route.dst, route.lookups + 1, route.plan);
+            let all = self.names(dst, step, now);
+            let is_wanted = |name: &SetName| park || !self.is_intact(*name, max_age, now);
+            let names = Names::from_iter(all.iter().copied().filter(is_wanted));
+            self.stats.route_lookups += u64::from(!names.is_empty());
+            if !park {
+                self.windows[need as usize].on_start();
             }
-            if route.recovery.as_ref().is_some_and(|recovery| recovery.is_second_step) {
-                for name in &mut names[if self.host.core { 1 } else { 2 }..] {
-                    name.breadth = name.breadth.max(Breadth::Usual);
-                }
-            }
-            let (owner, replica) = (Owner::Route(id, lane), self.fetcher.replicas.primary());
-            let intact = match route.breadth {
-                Breadth::Few => self.intact_sets(route.dst, now),
-                _ => Default::default(),
-            };
-            let losses = self.host.trust.losses();
-            self.fetcher
-                .start(Fetch { owner, names, max_age, replica, started: now, losses }, intact);
-            self.routes.update(id, &mut self.events, now, |route| route.fetching = true);
-            match self.paces.get_mut(lane as usize) {
-                Some(pace) => pace.on_start(),
-                None => self.batches.on_start(self.routes.waiting(lane), &self.host.beat, now.mono),
-            }
-            self.stats.route_lookups += 1;
+            self.fetcher.start(Fetch {
+                owner: Owner::Route(id, number),
+                names,
+                need,
+                max_age,
+                park,
+                avoid: Arc::default(),
+                replica: self.fetcher.replicas.primary(),
+                started: now,
+                losses: self.host.trust.losses(),
+            });
+            self.routes.update(id, &mut self.events, now, |route| {
+                (route.lookups, route.fetching, route.names) = (number, true, all);
+            });
         }
         Mono::NEVER
     }
@@ -94,49 +116,67 @@ impl Directory {
     pub(super) fn start_uncached(&mut self, now: Now) -> Mono {
         for _ in 0..UNCACHED_PER_POLL {
             let Some((id, lookup)) = self.uncached.take_due(now.mono) else { break };
-            let replicas = &self.fetcher.replicas;
-            let fetch = Fetch {
+            let (replicas, dst) = (&self.fetcher.replicas, lookup.dst);
+            let breadth = if lookup.wide { Breadth::All } else { Breadth::Usual };
+            let kinds = [SetKind::Up, SetKind::Core(dst.isd()), SetKind::Down(dst)];
+            self.fetcher.start(Fetch {
                 owner: Owner::Uncached(id),
-                names: self
-                    .names(lookup.dst, if lookup.wide { Breadth::All } else { Breadth::Usual }),
+                names: kinds.map(|kind| self.host.name(kind, breadth)).into(),
+                need: Need::NoPath,
                 max_age: if lookup.fresh { Duration::ZERO } else { Duration::MAX },
-                replica: lookup
-                    .replica
-                    .map_or(replicas.primary(), |index| index % replicas.count()),
+                park: false,
+                avoid: Arc::default(),
+                replica: lookup.replica.map_or(replicas.primary(), |at| at % replicas.count()),
                 started: now,
                 losses: self.host.trust.losses(),
-            };
-            self.fetcher.start(fetch, Default::default());
+            });
             self.stats.uncached_lookups += 1;
         }
         self.uncached.next_due()
     }
 
-    /// A core's paths start with one of its own core segments, so it needs more of those.
-    fn names(&self, dst: IsdAs, breadth: Breadth) -> [SetName; 3] {
-        let core_breadth =
-            if self.host.core && breadth > Breadth::Few { breadth.wider() } else { breadth };
-        [
-            SetName::UP,
-            SetName {
-                kind: SetKind::Core(dst.isd()),
-                breadth: core_breadth,
-                local: self.host.core,
-            },
-            SetName { kind: SetKind::Down(dst), breadth, local: false },
-        ]
+    /// The sets that a route to `dst` makes its paths of at this step.
+    fn names(&mut self, dst: IsdAs, step: Step, now: Now) -> Names {
+        let (core, down) = (SetKind::Core(dst.isd()), SetKind::Down(dst));
+        let mut names = Names::from_iter([SetName::UP]);
+        if step == Step::Few {
+            // A change of keys leaves most of a host's sets alone.
+            for kind in [core, down] {
+                let is_intact =
+                    self.is_intact(self.host.name(kind, Breadth::Usual), Duration::MAX, now);
+                names.push(
+                    self.host.name(kind, if is_intact { Breadth::Usual } else { Breadth::Few }),
+                );
+            }
+            return names;
+        }
+        let (downs, origins, count) = match step {
+            Step::Few | Step::Usual => (Breadth::Usual, Breadth::Usual, 0),
+            Step::Wide => (Breadth::All, Breadth::Usual, WIDE_ORIGINS),
+            Step::All => (Breadth::All, Breadth::All, usize::MAX),
+        };
+        let host = &self.host;
+        // A core has no down segments to speak of.
+        let downs = if host.is_core(dst, now.wall) { Breadth::Usual } else { downs };
+        names.extend([host.name(core, Breadth::Usual), host.name(down, downs)]);
+        let cores = host.origins(&self.fetcher.sets, dst, &[], now.wall).into_iter().take(count);
+        names.extend(cores.map(|core| host.name(SetKind::Origin(core), origins)));
+        names
     }
 
-    /// The held sets for `dst` that no change of keys has touched. A route that is replacing its
-    /// paths does not ask for those, and so needs no majority at home for a change elsewhere.
-    fn intact_sets(&mut self, dst: IsdAs, now: Now) -> [Option<SegmentSet>; 3] {
-        self.names(dst, self.host.options.breadth).map(|name| {
-            let Host { verdicts, trust, .. } = &mut self.host;
-            let is_intact = |segment: &Verified<Segment>| {
-                !is_new(segment, now.wall) && verdicts.of(segment, trust, now.wall) == Verdict::Good
-            };
-            let set = self.fetcher.whole(name)?;
-            set.segments().iter().all(is_intact).then(|| set.clone())
+    /// Whether the host holds the set, no older than `max_age`, and has no reason to doubt it.
+    fn is_intact(&mut self, name: SetName, max_age: Duration, now: Now) -> bool {
+        self.fetcher.sets.fetched(name).is_some_and(|fetched| {
+            let (segments, gaps) = (fetched.set.segments(), fetched.gaps);
+            let host = &mut self.host;
+            now.mono + fetched.age - fetched.asked <= max_age
+                && !(gaps.partial || gaps.reduced || gaps.detouring || gaps.unheard)
+                && (!segments.is_empty() || name == SetName::UP && host.core)
+                && segments.iter().all(|it| {
+                    it.servable(now.wall)
+                        && host.is_good(it, now.wall)
+                        && !host.link_states.blocks(it)
+                })
         })
     }
 }

@@ -4,22 +4,23 @@
 //! believes no replica: segments, link states and trust material are verified here. Paths that it
 //! has handed out stay usable until they expire, whether or not a replica can be reached.
 
+mod answer;
 mod client;
+mod detour;
 mod doubts;
 mod fetch;
+mod held;
+mod host;
 mod lookups;
 mod news;
-mod pace;
-mod patch;
-mod recovery;
 mod replicas;
 mod route;
 mod routes;
 #[cfg(test)]
 mod tests;
-mod trouble;
 mod uncached;
 mod verdicts;
+mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_config::Topology;
-use tessa_path::set::{Breadth, each_answer};
+use tessa_path::set::{Breadth, Need, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
@@ -38,18 +39,16 @@ use tessa_wire::{IfId, IsdAs};
 pub use self::client::Client;
 use self::doubts::Doubts;
 use self::fetch::{Fetcher, Owner};
+use self::host::Host;
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
-use self::pace::Pace;
-use self::patch::Stranded;
-use self::recovery::{Batches, Beat};
 use self::replicas::Replicas;
-use self::route::{Host, Lane, Route};
+use self::route::RouteState;
 use self::routes::Routes;
 use self::uncached::Uncached;
 use self::verdicts::Verdicts;
+use self::window::Window;
 
-/// The work of one poll, about a millisecond each, so that messages are not kept waiting.
-const SIGNATURES_PER_POLL: u64 = 24;
+/// The routes that one poll makes paths for, in about a millisecond, so that messages are not kept waiting.
 const ROUTES_PER_POLL: usize = 4;
 
 /// Past this, paths are judged whatever that takes: a starved host gets too few polls to keep the
@@ -85,12 +84,11 @@ pub struct Directory {
     verifier: Verifier,
     fetcher: Fetcher,
     routes: Routes,
-    stranded: Stranded,
     uncached: Uncached,
     events: VecDeque<Event>,
-    /// Of first lookups and of retries.
-    paces: [Pace; 2],
-    batches: Batches,
+    windows: [Window; Need::ALL.len()],
+    /// When it last asked to be polled.
+    deadline: Mono,
     next_sweep: Mono,
     /// The trust store's generation, when it was last acted on.
     generation: u64,
@@ -124,20 +122,19 @@ impl Directory {
                 routers,
                 trust,
                 verdicts: Verdicts::default(),
-                beat: Beat::new(&mut rng),
                 link_states,
                 rng,
-                more_from: [now.mono; 2],
+                work: Work::new(),
+                pleas: detour::PLEAS,
             },
             mtu: topology.mtu,
             verifier: Verifier::new(),
             fetcher: Fetcher::new(me, replicas),
             routes: Routes::default(),
-            stranded: Stranded::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
-            paces: Default::default(),
-            batches: Batches::default(),
+            windows: Need::ALL.map(Window::new),
+            deadline: Mono::NEVER,
             next_sweep: now.mono,
             generation,
             doubts,
@@ -156,7 +153,7 @@ impl Directory {
     /// [`Event::Paths`] or [`Event::NoPaths`] follows, also for a route that exists already.
     pub fn want(&mut self, dst: IsdAs, policy: &Policy, now: Now) -> RouteId {
         let id = self.routes.acquire(dst, policy, || {
-            let mut route = Route::new(dst, policy.clone(), &self.host, now.mono);
+            let mut route = RouteState::new(dst, policy.clone(), &self.host, now.mono);
             let local = (dst == self.host.me).then(|| Path::local(dst, self.mtu));
             let verdict = match &local {
                 Some(path) => policy.check(path.hops()),
@@ -165,7 +162,7 @@ impl Directory {
             route.why = verdict.err().map(NoPaths::Policy);
             route.paths = local.filter(|_| route.why.is_none()).into_iter().collect();
             if route.why.is_some() || !route.paths.is_empty() {
-                (route.due, route.settled) = (Mono::NEVER, true);
+                (route.plan.due, route.settled) = (Mono::NEVER, true);
             }
             route
         });
@@ -182,21 +179,6 @@ impl Directory {
     /// The route's present paths, fastest first.
     pub fn paths(&self, route: RouteId) -> Arc<[Path]> {
         self.routes.get(route).map(|route| Arc::clone(&route.paths)).unwrap_or_default()
-    }
-
-    /// Looks for more paths, because none of the present ones works. Calls are rationed for the
-    /// whole host, so repeat them while that lasts.
-    pub fn more(&mut self, route: RouteId, now: Now) {
-        self.routes.update(route, &mut self.events, now, |route| {
-            route.want_more(&mut self.host, now.mono)
-        });
-    }
-
-    /// Links have failed under most of the route's paths. Asks for a wider set at once, so the
-    /// caller must limit how often it does this.
-    pub fn wider(&mut self, route: RouteId, now: Now) {
-        self.routes
-            .update(route, &mut self.events, now, |route| route.want_wider(&self.host, now.mono));
     }
 
     /// Asks a replica, and again as it tells, for 30 s at most. Each try ends in [`Event::Lookup`].
@@ -230,7 +212,7 @@ impl Directory {
     /// Running counts.
     pub fn stats(&self) -> Stats {
         Stats {
-            rejected_segments: self.fetcher.rejected_segments,
+            rejected_segments: self.fetcher.client.rejected_segments,
             signatures_checked: self.verifier.signatures_checked()
                 + self.trust().signatures_checked(),
             ..self.stats
@@ -239,13 +221,9 @@ impl Directory {
 
     /// A message has arrived from a replica.
     pub fn on_message(&mut self, replica: usize, body: Body, now: Now) {
-        self.fetcher.replicas.on_heard(replica);
+        self.fetcher.replicas.on_heard(replica, now.mono);
         match body {
-            Body::Lookup(message) => {
-                for answer in each_answer(message.answers) {
-                    self.fetcher.on_answer(replica, answer, now.mono);
-                }
-            }
+            Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
             Body::Trust(message) => {
                 for error in feed::receive(&mut self.host.trust, message, now.wall) {
                     tracing::debug!(replica, %error, "trust material was refused");
@@ -265,18 +243,18 @@ impl Directory {
 
     /// Does a few milliseconds of what is due, and returns when to be polled again at the latest.
     pub fn poll(&mut self, now: Now) -> Mono {
+        self.host.work.on_late(now.mono - self.deadline, now.mono);
         let mut deadline = self.follow_trust(now).min(self.follow_links(now));
-        let trust = &self.host.trust;
-        let verifying =
-            self.fetcher.verify(&mut self.verifier, trust, now.wall, SIGNATURES_PER_POLL);
+        let Host { trust, work, .. } = &mut self.host;
+        deadline = deadline.min(self.fetcher.client.verify(&mut self.verifier, trust, work, now));
+        self.fetcher.take_replies(trust, now);
         let mut routes = 0;
         while routes < ROUTES_PER_POLL
             && let Some((fetch, ending)) = self.fetcher.ended.pop_front()
         {
-            routes += usize::from(matches!(fetch.owner, Owner::Route(..)));
+            routes += usize::from(!matches!(fetch.owner, Owner::Uncached(_)));
             self.on_ended(fetch, ending, now);
         }
-        deadline = deadline.min(self.patch_stranded(now));
         while let Some((due, id)) = self.routes.next_review() {
             if due <= now.mono {
                 let host = &mut self.host;
@@ -287,14 +265,20 @@ impl Directory {
                 break;
             }
         }
-        for lane in [Lane::Recovery, Lane::First, Lane::Retry] {
-            deadline = deadline.min(self.start_routes(lane, now));
+        for need in Need::ALL {
+            deadline = deadline.min(self.start_routes(need, now));
         }
         deadline = deadline.min(self.start_uncached(now));
-        self.fetcher.flush(&self.host.trust);
+        self.fetcher.flush(&self.host.trust, now.mono);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));
         deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));
-        if verifying || !self.fetcher.ended.is_empty() { now.mono } else { deadline }
+        if !self.fetcher.ended.is_empty() || deadline <= now.mono {
+            // Time spent on its own work is no sign of a starved machine.
+            self.deadline = Mono::NEVER;
+            return now.mono;
+        }
+        self.deadline = deadline;
+        deadline
     }
 
     /// The next thing for the driver to do.
@@ -328,19 +312,22 @@ impl Directory {
 
     fn follow_links(&mut self, now: Now) -> Mono {
         if let Some((_, went_down, came_up)) = self.links_news.take_if(|news| news.0 <= now.mono) {
-            let is_concerned = |(id, route): (_, &Route)| {
-                route.pause_after_links(went_down, came_up, &self.host).map(|_| id)
-            };
-            let concerned = self.routes.iter().filter_map(is_concerned);
-            self.concerned.extend(concerned.map(|id| (id, went_down, came_up)));
+            let ids = self.routes.iter().map(|(id, _)| (id, went_down, came_up));
+            self.concerned.extend(ids);
         }
-        for (id, went_down, came_up) in
-            std::iter::from_fn(|| self.concerned.pop_first()).take(ROUTES_PER_POLL)
+        let mut routes = 0;
+        while routes < ROUTES_PER_POLL
+            && let Some((id, went_down, came_up)) = self.concerned.pop_first()
         {
+            let (sets, host) = (&self.fetcher.sets, &mut self.host);
             self.routes.update(id, &mut self.events, now, |route| {
-                route.patch(1, &self.fetcher, &mut self.host, now);
-                if let Some(pause) = route.pause_after_links(went_down, came_up, &self.host) {
-                    route.hurry(pause, &mut self.host, now.mono);
+                if went_down && !route.paths.iter().all(|path| host.is_up(path)) {
+                    routes += 1;
+                    route.on_links_down(sets, host, now);
+                }
+                if came_up && route.reduced && !route.plan.park {
+                    routes += 1;
+                    route.on_links_up(host, now);
                 }
             });
         }

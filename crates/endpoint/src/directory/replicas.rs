@@ -21,15 +21,33 @@ const RECONNECT_GAP: Duration = Duration::from_millis(500);
 /// is any better.
 const PROBE_GAP: Duration = Duration::from_millis(400);
 
+/// Before a sender is made to wait for a replica that has been quiet for this long, the replica
+/// must show that it runs.
+const QUIET_FOR: Duration = Duration::from_secs(1);
+
+/// One that has not done so in this time has the next one called too, as in RFC 8305. Replicas are
+/// in the host's own network, so that is many round trips.
+const CALL_GAP: Duration = Duration::from_millis(50);
+
+/// A primary that has been quiet for this long is called. If it then stays so for [`QUIET_FOR`], news
+/// is followed from every replica, well before paths under replaced keys end.
+const IDLE_CALL_GAP: Duration = Duration::from_secs(4);
+
 pub(super) struct Replicas {
     /// For each: `None` if it is connected or connecting, otherwise when it may be again.
     closed_until: Vec<Option<Mono>>,
+    /// When each last sent anything.
+    heard: Vec<Option<Mono>>,
+    /// Those that have been called since the primary was last heard, and when the next one is.
+    called: (Vec<usize>, Mono),
     primary: usize,
     standing: Standing,
     /// A primary that had answered when its connection ended. It remembers the signatures of what
     /// this host asks for, even after a restart.
     home: Option<usize>,
     standby_from: Mono,
+    /// When the primary was last called because it was quiet.
+    idle_call: Mono,
     pub outputs: VecDeque<Output>,
 }
 
@@ -48,10 +66,13 @@ impl Replicas {
     pub fn new(count: usize, rng: &mut fastrand::Rng, now: Mono) -> Replicas {
         Replicas {
             closed_until: vec![Some(now); count.max(1)],
+            heard: vec![None; count.max(1)],
+            called: Default::default(),
             primary: if count > 1 { rng.usize(1..count) } else { 0 },
             standing: Standing::default(),
             home: None,
             standby_from: now + STANDBY_AFTER,
+            idle_call: now,
             outputs: VecDeque::new(),
         }
     }
@@ -73,10 +94,40 @@ impl Replicas {
     }
 
     /// Returns to the former primary if it is back before another has answered.
-    pub fn on_heard(&mut self, replica: usize) {
+    pub fn on_heard(&mut self, replica: usize, now: Mono) {
+        if let Some(heard) = self.heard.get_mut(replica) {
+            *heard = Some(now);
+        }
         if self.home.take_if(|home| *home == replica).is_some() {
             self.settle_on(replica);
         }
+    }
+
+    /// Makes sure that the primary runs, or else turns to a replica that does. A machine that is dead
+    /// refuses nothing, so a question would wait for all of its patience. No question is asked twice
+    /// for this. Returns when to call again, if there is no telling yet.
+    pub fn await_primary(&mut self, trust: &TrustStore, now: Mono) -> Result<(), Mono> {
+        let runs = |replica: &usize| self.heard[*replica].is_some_and(|at| now - at < QUIET_FOR);
+        if let Some(running) =
+            std::iter::once(&self.primary).chain(&self.called.0).copied().find(runs)
+        {
+            if running != self.primary {
+                self.home = self.standing.has_answered.then_some(self.primary);
+                (self.primary, self.standing) = (running, Standing::default());
+            }
+            self.called = Default::default();
+            return Ok(());
+        }
+        if now < self.called.1 {
+            return Err(self.called.1);
+        }
+        let mut in_turn = (0..self.count()).map(|turn| (self.primary + turn) % self.count());
+        // If all are silent, the questions' own patience takes over.
+        let Some(next) = in_turn.find(|it| !self.called.0.contains(it)) else { return Ok(()) };
+        self.send(next, Body::Lookup(Default::default()), trust);
+        self.called.0.push(next);
+        self.called.1 = now + CALL_GAP;
+        Err(self.called.1)
     }
 
     fn settle_on(&mut self, replica: usize) {
@@ -123,7 +174,7 @@ impl Replicas {
 
     pub fn on_closed(&mut self, replica: usize, now: Mono) {
         if let Some(state) = self.closed_until.get_mut(replica) {
-            *state = Some(now + RECONNECT_GAP);
+            (*state, self.heard[replica], self.called.1) = (Some(now + RECONNECT_GAP), None, now);
         }
         if replica == self.primary && self.standing.has_answered {
             self.home = Some(replica);
@@ -143,7 +194,26 @@ impl Replicas {
                 None => {}
             }
         }
-        deadline
+        deadline.min(self.watch_primary(trust, now))
+    }
+
+    fn watch_primary(&mut self, trust: &TrustStore, now: Mono) -> Mono {
+        let Some(heard) = self.heard[self.primary] else { return Mono::NEVER };
+        if heard.max(self.idle_call) + IDLE_CALL_GAP <= now {
+            self.idle_call = now;
+            self.send(self.primary, Body::Lookup(Default::default()), trust);
+        }
+        if heard + IDLE_CALL_GAP <= self.idle_call {
+            if now < self.idle_call + QUIET_FOR {
+                return self.idle_call + QUIET_FOR;
+            }
+            for replica in 0..self.count() {
+                if self.closed_until[replica].is_some_and(|until| until <= self.idle_call) {
+                    self.connect(replica, trust);
+                }
+            }
+        }
+        heard.max(self.idle_call) + IDLE_CALL_GAP
     }
 
     /// Subscribes first, so that keys and link states arrive ahead of the answers that need them.
@@ -177,7 +247,7 @@ mod tests {
     fn after_an_outage_of_all_the_former_primary_is_asked() {
         let (mut replicas, home) = bereft();
         replicas.on_closed(replicas.primary(), Mono(0));
-        (0..3).for_each(|replica| replicas.on_heard(replica));
+        (0..3).for_each(|replica| replicas.on_heard(replica, Mono(0)));
         replicas.on_stale(home, Mono(0));
         assert_eq!(replicas.primary(), home);
     }
@@ -187,7 +257,7 @@ mod tests {
         let (mut replicas, home) = bereft();
         let successor = replicas.primary();
         replicas.on_answered(successor);
-        replicas.on_heard(home);
+        replicas.on_heard(home, Mono(0));
         assert_eq!(replicas.primary(), successor);
     }
 }

@@ -1,41 +1,47 @@
-//! All routes of a host, and their timers.
+//! All routes of a host, their timers, and the one queue in which they wait for lookups.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tessa_clock::{Mono, Now};
+use tessa_path::set::Need;
 use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
 
-use super::route::{Lane, Route};
+use super::route::RouteState;
 use super::{Event, RouteId};
 
 #[derive(Default)]
 pub(super) struct Routes {
     by_key: BTreeMap<(IsdAs, Policy), RouteId>,
     slots: BTreeMap<RouteId, Slot>,
-    /// When each route that is not being looked up will be, and when each is next reviewed.
-    lookups: [BTreeSet<(Mono, RouteId)>; 3],
+    /// When each route that is not being looked up will be, by its need, and when each is next reviewed.
+    lookups: [BTreeSet<(Mono, RouteId)>; Need::ALL.len()],
     reviews: BTreeSet<(Mono, RouteId)>,
     next_id: u32,
 }
 
 struct Slot {
-    route: Route,
-    lane: Lane,
+    route: RouteState,
+    need: Need,
     lookup: Mono,
     review: Mono,
 }
 
 impl Routes {
     /// The route for this destination and policy, with one user more.
-    pub fn acquire(&mut self, dst: IsdAs, policy: &Policy, new: impl FnOnce() -> Route) -> RouteId {
+    pub fn acquire(
+        &mut self,
+        dst: IsdAs,
+        policy: &Policy,
+        new: impl FnOnce() -> RouteState,
+    ) -> RouteId {
         let id = *self.by_key.entry((dst, policy.clone())).or_insert_with(|| {
             self.next_id += 1;
             RouteId(self.next_id)
         });
         let slot =
-            || Slot { route: new(), lane: Lane::First, lookup: Mono::NEVER, review: Mono::NEVER };
+            || Slot { route: new(), need: Need::NoPath, lookup: Mono::NEVER, review: Mono::NEVER };
         self.slots.entry(id).or_insert_with(slot).route.users += 1;
         id
     }
@@ -44,18 +50,18 @@ impl Routes {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         slot.route.users -= 1;
         if slot.route.users == 0 {
-            self.lookups[slot.lane as usize].remove(&(slot.lookup, id));
+            self.lookups[slot.need as usize].remove(&(slot.lookup, id));
             self.reviews.remove(&(slot.review, id));
             self.by_key.remove(&(slot.route.dst, slot.route.policy.clone()));
             self.slots.remove(&id);
         }
     }
 
-    pub fn get(&self, id: RouteId) -> Option<&Route> {
+    pub fn get(&self, id: RouteId) -> Option<&RouteState> {
         self.slots.get(&id).map(|slot| &slot.route)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (RouteId, &Route)> {
+    pub fn iter(&self) -> impl Iterator<Item = (RouteId, &RouteState)> {
         self.slots.iter().map(|(&id, slot)| (id, &slot.route))
     }
 
@@ -65,9 +71,9 @@ impl Routes {
         id: RouteId,
         events: &mut VecDeque<Event>,
         now: Now,
-        change: impl FnOnce(&mut Route),
+        change: impl FnOnce(&mut RouteState),
     ) {
-        let Some(Slot { route, lane, lookup, review }) = self.slots.get_mut(&id) else { return };
+        let Some(Slot { route, need, lookup, review }) = self.slots.get_mut(&id) else { return };
         let (paths, why, settled) = (Arc::clone(&route.paths), route.why.clone(), route.settled);
         change(route);
         if !Arc::ptr_eq(&paths, &route.paths) && are_same(&paths, &route.paths) {
@@ -77,21 +83,16 @@ impl Routes {
         if new_paths || why != route.why || settled != route.settled {
             events.extend(news(id, route));
         }
-        let due = if route.fetching { Mono::NEVER } else { route.due };
-        reschedule(&mut self.lookups[*lane as usize], lookup, Mono::NEVER, id);
-        *lane = route.lane();
-        reschedule(&mut self.lookups[*lane as usize], lookup, due, id);
+        let due = if route.fetching { Mono::NEVER } else { route.plan.due };
+        reschedule(&mut self.lookups[*need as usize], lookup, Mono::NEVER, id);
+        *need = route.plan.need;
+        reschedule(&mut self.lookups[*need as usize], lookup, due, id);
         reschedule(&mut self.reviews, review, route.review_due(now), id);
     }
 
     /// The route that is next to be looked up, and when.
-    pub fn next_lookup(&self, lane: Lane) -> Option<(Mono, RouteId)> {
-        self.lookups[lane as usize].first().copied()
-    }
-
-    /// How many routes wait in this lane.
-    pub fn waiting(&self, lane: Lane) -> usize {
-        self.lookups[lane as usize].len()
+    pub fn next_lookup(&self, need: Need) -> Option<(Mono, RouteId)> {
+        self.lookups[need as usize].first().copied()
     }
 
     /// The route that is next to be reviewed, and when.
@@ -101,7 +102,7 @@ impl Routes {
 }
 
 /// The route's state as an event, unless there is nothing to tell yet.
-pub(super) fn news(id: RouteId, route: &Route) -> Option<Event> {
+pub(super) fn news(id: RouteId, route: &RouteState) -> Option<Event> {
     if route.paths.is_empty() {
         return route.why.clone().map(|why| Event::NoPaths { route: id, why });
     }

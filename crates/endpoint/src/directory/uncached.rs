@@ -5,11 +5,11 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
-use tessa_path::set::Fetched;
-use tessa_path::{Policy, Query, combine};
+use tessa_path::set::{Fetched, Gaps};
 use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, PATIENCE, still_good};
+use super::host::Host;
 use super::{Attempt, Directory, Lookup, LookupId, Outcome};
 
 /// Lookups that may be open at once. A further one ends at once, as busy.
@@ -57,15 +57,14 @@ impl Uncached {
         id: LookupId,
         fetch: &Fetch,
         ending: Ending,
-        me: IsdAs,
+        host: &Host,
         now: Now,
     ) -> Attempt {
         let wish = self.open.remove(&id).unwrap_or_default();
         let (outcome, sets) = match ending {
-            Ok(sets) => {
-                let partial = sets.iter().any(|it| it.gaps.partial)
-                    || sets.iter().any(|it| it.gaps.detouring)
-                        && !make_a_path(&sets, [me, wish.0.dst], now.wall);
+            Ok(mut answers) => {
+                let sets = std::array::from_fn(|at| answers.sets[at].take().unwrap_or_default());
+                let partial = may_lack(&sets, host, wish.0.dst, now.wall);
                 (Outcome::Answered { partial }, sets.map(|fetched| fetched.set))
             }
             Err(outcome) => (outcome, Default::default()),
@@ -93,12 +92,21 @@ impl Uncached {
     }
 }
 
-/// A set can have segments and still lack the one that these two networks need.
-fn make_a_path(sets: &[Fetched; 3], [src, dst]: [IsdAs; 2], now: Wall) -> bool {
+/// Sets can have segments and still lack the one that these two networks need.
+fn may_lack(sets: &[Fetched; 3], host: &Host, dst: IsdAs, now: Wall) -> bool {
+    let mut gaps = Gaps::default();
+    sets.iter().for_each(|fetched| gaps |= fetched.gaps);
     let [ups, cores, downs] = sets.each_ref().map(|fetched| fetched.set.segments());
-    let (policy, is_down, router_of) = (&Policy::default(), &|_, _| false, &|_| 0);
-    let query = Query { src, dst, ups, cores, downs, policy, is_down, router_of, now, limit: 1 };
-    src == dst || !combine(&query).is_empty()
+    let is_above_us = |core| core == host.me || ups.iter().any(|up| up.first() == core);
+    let is_above_dst = |core| core == dst || downs.iter().any(|down| down.first() == core);
+    let are_joined = || {
+        cores.iter().any(|core| is_above_dst(core.first()) && is_above_us(core.last()))
+            || downs.iter().map(|down| down.first()).chain([dst]).any(is_above_us)
+    };
+    let has_both_ends =
+        (host.core || !ups.is_empty()) && (!downs.is_empty() || host.is_core(dst, now));
+    let may_gain = gaps.detouring || has_both_ends && (gaps.truncated || gaps.unheard);
+    gaps.partial || may_gain && !are_joined()
 }
 
 impl Directory {

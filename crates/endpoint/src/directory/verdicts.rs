@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tessa_clock::Wall;
+use tessa_clock::{Mono, Wall};
 use tessa_path::set::Standing;
 use tessa_path::{Path, Segment, SegmentId, Verified, Version};
 use tessa_trust::TrustStore;
@@ -61,4 +61,15 @@ impl Verdicts {
         }
         *verdict
     }
+}
+
+/// How many paths with these verdicts are losing trust and still allowed, and when they are next judged.
+pub(super) fn next_review(mut verdicts: Vec<Verdict>, now: Mono) -> (usize, Mono) {
+    verdicts.retain(|verdict| matches!(verdict, Verdict::Superseded | Verdict::InGrace));
+    let due = match verdicts.iter().max() {
+        None => Mono::NEVER,
+        Some(Verdict::Superseded) => now + DISTRUST_GRACE,
+        Some(_) => now + 2 * LIFE,
+    };
+    (verdicts.len(), due)
 }

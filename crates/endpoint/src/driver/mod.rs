@@ -375,11 +375,7 @@ impl Driver {
             }
             Request::More { route, avoid } => {
                 if let Some(&id) = self.routes.get(&route) {
-                    if !avoid.is_empty() {
-                        self.directory.around(id, avoid, now);
-                        return;
-                    }
-                    self.directory.wider(id, now);
+                    self.directory.more(id, avoid, now);
                 }
             }
             Request::Release(route) => {

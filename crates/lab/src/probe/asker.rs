@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tessa_check::history::{self, Fact, Lookup, Nanos, Outcome, SECOND};
 use tessa_check::{End, Name, Segment};
 use tessa_path::LinkState;
-use tessa_path::set::digest_of;
+use tessa_path::set::{Gaps, digest_of};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
 use tessa_proto::tessa::lookup::{LookupMessage, answer};
@@ -133,10 +133,11 @@ impl Asker {
             let Body::Lookup(mut message) = body else { continue };
             return Ok(match message.answers.pop().and_then(|answer| answer.outcome) {
                 Some(answer::Outcome::Segments(set)) => {
+                    let gaps = Gaps::from_bits(set.gaps);
                     if !set.unchanged {
                         self.answer = Answer::new(set.segments);
                     }
-                    Some((Outcome::Answered, !set.partial && !set.truncated))
+                    Some((Outcome::Answered, !gaps.partial && !gaps.truncated))
                 }
                 Some(answer::Outcome::Busy(_)) => Some((Outcome::Busy, false)),
                 Some(answer::Outcome::Refused(_)) => Some((Outcome::Refused, false)),

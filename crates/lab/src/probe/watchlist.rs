@@ -278,6 +278,7 @@ impl Watch {
         let shelf = match self.set.kind {
             SetKind::Up => Shelf::Up,
             SetKind::Core(domain) => Shelf::Core(domain),
+            SetKind::Origin(_) => return None,
             SetKind::Down(network) => Shelf::Down(Name(network.0)),
         };
         (whole(shelf) == self.set).then_some(shelf)

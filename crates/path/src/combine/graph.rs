@@ -4,11 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use smallvec::SmallVec;
 use tessa_wire::{IfId, IsdAs};
 
-use super::sharing::{LINK_COST_US, Resource, Sharing};
-use super::{Link, Query};
+use super::sharing::{LINK_COST_US, Sharing};
+use super::{Link, Query, Risk, Risks};
 use crate::policy::Direction;
 use crate::segment::{Hop, PeerHop};
 use crate::{Segment, Verified};
@@ -84,7 +83,7 @@ impl<'a> Graph<'a> {
             graph.add_peerings(query, *network, up, &downs);
         }
         graph.add_cores(query, &ups, &downs);
-        graph.sharing.price(query.limit, &mut graph.costs);
+        graph.sharing.price(false, &mut graph.costs);
         graph
     }
 
@@ -103,11 +102,12 @@ impl<'a> Graph<'a> {
         (ups.start + pair / downs.len(), downs.start + pair % downs.len())
     }
 
-    /// Makes everything that shares with this path dearer.
+    /// Makes everything that shares with this path dearer. Once half of `limit` paths are taken,
+    /// the spares come first.
     pub fn take(&mut self, crossing: usize, pair: usize, limit: usize) {
         let (up, down) = self.pair(crossing, pair);
         self.sharing.take(&[up, self.crossings[crossing].cost, down]);
-        self.sharing.price(limit, &mut self.costs);
+        self.sharing.price(2 * self.sharing.picks() >= limit, &mut self.costs);
     }
 
     /// Adds one side's pieces, and returns the junction at each network that they reach.
@@ -165,7 +165,8 @@ impl<'a> Graph<'a> {
             if link.ingress != 0 && link.remote != 0 && is_usable(query, ends) {
                 let latency_us = segment.peer_latency_us(cut, link.ingress);
                 let cost_us = u64::from(latency_us) + LINK_COST_US;
-                let cost = self.sharing.add(cost_us, link_resources(query, ends));
+                let risks = Risk::of_link(Link::between(ends[0], ends[1]));
+                let cost = self.sharing.add(cost_us, as_seen_by(query, ends[0], risks));
                 let by = By::Peering { link, latency_us };
                 self.crossings.push(Crossing { ups, downs, cost, by });
             }
@@ -199,17 +200,17 @@ impl<'a> Graph<'a> {
     /// Prices a run of entries. Its last network is an end of the path or a junction, and so
     /// are its first `skip`; those are not counted here.
     fn add_item(&mut self, query: &Query<'_>, hops: &[Hop], travel: Travel, skip: usize) -> usize {
-        let mut resources = SmallVec::<[Resource; 12]>::new();
+        let mut risks = Risks::new();
         let mut cost_us = 0;
         for (index, pair) in hops.array_windows().enumerate() {
             cost_us += u64::from(pair[0].latency_us) + LINK_COST_US;
-            resources.extend(link_resources(query, ends(pair, travel)));
+            risks.extend(as_seen_by(query, ends(pair, travel)[0], Risk::between(pair)));
             let network = pair[0].isd_as;
             if index >= skip && network != query.src && network != query.dst {
-                resources.push(Resource::Network(network));
+                risks.push(Risk::Network(network));
             }
         }
-        self.sharing.add(cost_us, resources)
+        self.sharing.add(cost_us, risks)
     }
 }
 
@@ -239,7 +240,19 @@ fn is_usable(query: &Query<'_>, [from, to]: [End; 2]) -> bool {
     })
 }
 
-fn link_resources(query: &Query<'_>, [from, to]: [End; 2]) -> impl Iterator<Item = Resource> {
-    let router = (from.0 == query.src).then(|| Resource::LocalRouter((query.router_of)(from.1)));
-    std::iter::once(Resource::Link(Link::between(from, to))).chain(router)
+/// The risks of a link that packets leave `from`, less what no path can avoid. The source knows its
+/// own routers better than entries do.
+fn as_seen_by(
+    query: &Query<'_>,
+    from: End,
+    risks: impl Iterator<Item = Risk>,
+) -> impl Iterator<Item = Risk> {
+    let (src, dst) = (query.src, query.dst);
+    let counts = move |risk: &Risk| match *risk {
+        Risk::Router(isd_as, _) => isd_as != src,
+        Risk::Domain(isd) => isd != src.isd() && isd != dst.isd(),
+        _ => true,
+    };
+    let router = (from.0 == src).then(|| Risk::LocalRouter((query.router_of)(from.1)));
+    risks.filter(counts).chain(router)
 }

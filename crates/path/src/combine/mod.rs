@@ -12,6 +12,7 @@
 mod assemble;
 mod graph;
 mod path;
+mod risk;
 mod sharing;
 mod subset;
 #[cfg(test)]
@@ -24,8 +25,9 @@ use tessa_wire::{IfId, IsdAs};
 use self::assemble::Legs;
 use self::graph::{Crossing, Graph, Piece};
 pub use self::path::{Link, Path, PathHop};
-pub(crate) use self::subset::with_every_way_in;
-pub use self::subset::{are_apart, diverse_subset, fewest_apart};
+pub use self::risk::{Risk, Risks};
+pub use self::subset::Approaches;
+pub(crate) use self::subset::{Quota, pick_cores, pick_downs};
 pub use self::weakness::all_fall_to;
 use crate::{Policy, Segment, Verified};
 
@@ -60,7 +62,8 @@ pub struct Query<'a> {
 
 /// Up to `limit` permitted paths between two different networks, fastest first.
 ///
-/// The fastest path is always among them. None visits a network twice, or returns to a trust
+/// The fastest path is always among them, and a way round each [`Risk`] that the segments allow a
+/// way round, as far as half of `limit` goes. None visits a network twice, or returns to a trust
 /// domain that it left.
 pub fn combine(query: &Query<'_>) -> Vec<Path> {
     let mut search = Search { query, graph: Graph::of(query), hops: Vec::new(), examined: 0 };

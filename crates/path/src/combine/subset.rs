@@ -1,87 +1,149 @@
-//! Picks the segments for a bounded reply.
+//! Picks the segments for an answer of a fixed size.
+//!
+//! Segments that can stand in for each other are ranked: the fastest; its *spares*, as few as leave
+//! nothing avoidable that all depend on; then the rest, by latency and by what they share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tessa_wire::IsdAs;
 
-use super::Link;
-use super::sharing::{LINK_COST_US, Resource, Sharing};
+use super::Risk;
+use super::sharing::{LINK_COST_US, Sharing};
 use crate::{Segment, Verified};
 
-/// The fastest segment between each pair of ends, and then, up to `limit` in all, those that
-/// share least with the ones before. The order of `segments` is kept.
-pub fn diverse_subset(segments: &[Verified<Segment>], limit: usize) -> Vec<Verified<Segment>> {
-    if segments.len() <= limit {
-        return segments.to_vec();
+/// How a member gets to each of its cores: how fast, and what all ways there depend on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Approaches(BTreeMap<IsdAs, (u64, Vec<Risk>)>);
+
+/// How many segments are picked.
+#[derive(Clone, Copy, Debug)]
+pub struct Quota {
+    /// At most so many.
+    pub limit: usize,
+    /// Only the fastest and its spares.
+    pub only_spares: bool,
+}
+
+impl Approaches {
+    /// From the member's usable up segments.
+    pub fn of(ups: &[Verified<Segment>]) -> Approaches {
+        let approach = |(core, ups): (IsdAs, Vec<&Verified<Segment>>)| {
+            let fastest = ups.iter().map(|up| cost_us(up)).min().unwrap_or(0);
+            (core, (fastest, Risk::common(ups.iter().map(|up| up.risks()))))
+        };
+        Approaches(by_origin(ups).into_iter().map(approach).collect())
     }
+
+    /// The nearest core, then those that it takes for one to be left whatever fails on the way, and
+    /// then the next nearest, up to `count` in all.
+    pub fn near_cores(&self, count: usize) -> Vec<IsdAs> {
+        let cores = Vec::from_iter(&self.0);
+        let mut sharing = Sharing::with_capacity(cores.len());
+        for (_, (cost_us, risks)) in &cores {
+            sharing.add(*cost_us, risks.iter().copied());
+        }
+        let (ranked, spares) = rank(sharing, cores.len(), count, false);
+        ranked.into_iter().take(count.max(spares)).map(|place| *cores[place].0).collect()
+    }
+
+    /// How many cores the member has a way to.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// Picks among segments that all end at one network, from whichever cores.
+pub fn pick_downs(whole: &[Verified<Segment>], quota: Quota) -> Vec<Verified<Segment>> {
+    let all = Vec::from_iter(whole);
+    let (ranked, _) = rank_segments(&all, &Approaches::default(), quota.limit, quota.only_spares);
+    ranked.into_iter().take(quota.limit).cloned().collect()
+}
+
+/// Picks among core segments, whichever of the member's cores they end at, by what they give the
+/// member together with its `approaches`. Every origin gets its fastest, then every origin its
+/// first spare, and so on. The nearest origin gets its spares in any case.
+pub fn pick_cores(
+    whole: &[Verified<Segment>],
+    approaches: &Approaches,
+    quota: Quota,
+) -> Vec<Verified<Segment>> {
+    let mut origins = Vec::from_iter(by_origin(whole).into_values());
+    origins.sort_by_cached_key(|own| own.iter().map(|segment| cost_us(segment)).min());
+    let mut turns = Vec::new();
+    let mut room = quota.limit;
+    // Those with the fewest segments go first, so that the others are ranked for the room left.
+    let mut places = Vec::from_iter(0..origins.len());
+    places.sort_by_key(|&place| origins[place].len());
+    for (done, &place) in places.iter().enumerate() {
+        let share = room.div_ceil(places.len() - done);
+        let (ranked, spares) = rank_segments(&origins[place], approaches, share, quota.only_spares);
+        room = room.saturating_sub(ranked.len().min(share));
+        turns.extend(ranked.into_iter().enumerate().map(|(turn, segment)| {
+            let is_spare = turn < spares;
+            ((!is_spare, if is_spare && place == 0 { 0 } else { turn }, place), segment)
+        }));
+    }
+    turns.sort_by_key(|(turn, _)| *turn);
+    turns.into_iter().take(quota.limit).map(|(_, segment)| segment.clone()).collect()
+}
+
+fn rank_segments<'a>(
+    segments: &[&'a Verified<Segment>],
+    approaches: &Approaches,
+    count: usize,
+    only_spares: bool,
+) -> (Vec<&'a Verified<Segment>>, usize) {
     let mut sharing = Sharing::with_capacity(segments.len());
     for segment in segments {
-        let hops = segment.hops();
-        let links = links(segment).map(Resource::Link);
-        let networks = hops.iter().map(|hop| Resource::Network(hop.isd_as));
-        let cost_us = u64::from(segment.latency_us()) + LINK_COST_US * hops.len() as u64;
-        sharing.add(cost_us, links.chain(networks));
+        let (before_us, before) = match approaches.0.get(&segment.last()) {
+            Some((cost_us, risks)) => (*cost_us, &risks[..]),
+            None => (0, &[][..]),
+        };
+        let risks = segment.risks().into_iter().chain(before.iter().copied());
+        sharing.add(before_us + cost_us(segment), risks);
     }
-    let mut costs = Vec::new();
-    sharing.price(limit, &mut costs);
-    let mut by_cost: Vec<usize> = (0..segments.len()).collect();
-    by_cost.sort_by_key(|&index| costs[index]);
-    let mut fastest = BTreeMap::<(IsdAs, IsdAs), usize>::new();
-    let mut taken = vec![false; segments.len()];
-    for index in by_cost {
-        let ends = (segments[index].first(), segments[index].last());
-        if fastest.len() < limit && *fastest.entry(ends).or_insert(index) == index {
-            taken[index] = true;
-            sharing.take(&[index]);
-        }
-    }
-    for _ in fastest.len()..limit {
-        sharing.price(limit, &mut costs);
-        let left = (0..segments.len()).filter(|&index| !taken[index]);
-        let Some(index) = left.min_by_key(|&index| costs[index]) else { break };
-        taken[index] = true;
-        sharing.take(&[index]);
-    }
-    segments.iter().zip(taken).filter(|(_, taken)| *taken).map(|(kept, _)| kept.clone()).collect()
+    let (ranked, spares) = rank(sharing, segments.len(), count, only_spares);
+    (ranked.into_iter().map(|place| segments[place]).collect(), spares)
 }
 
-/// [`diverse_subset`] of the segments that end at one network, and beyond `limit` the fastest over
-/// each link into it that those leave out, up to `limit` more. Nothing says which of its links share
-/// a router, so only all of them together are sure to outlast one.
-pub fn with_every_way_in(segments: &[Verified<Segment>], limit: usize) -> Vec<Verified<Segment>> {
-    let mut taken = diverse_subset(segments, limit);
-    let mut ways_in: BTreeSet<_> = taken.iter().map(|s| s.last_hop().ingress).collect();
-    let mut by_latency: Vec<_> = segments.iter().collect();
-    by_latency.sort_by_key(|segment| segment.latency_us());
-    let others = by_latency.into_iter().filter(|s| ways_in.insert(s.last_hop().ingress));
-    taken.extend(others.take(limit).cloned());
-    taken
-}
-
-/// The fastest segment, and as few others as it takes for one to be left after any link fails that
-/// not all of `segments` cross.
-pub fn fewest_apart(segments: &[Verified<Segment>]) -> Vec<Verified<Segment>> {
-    let Some(fastest) = segments.iter().min_by_key(|segment| segment.latency_us()) else {
-        return Vec::new();
+/// The best `count` of so many `items`, or more if the spares take that, and how many of those are
+/// the fastest and its spares.
+fn rank(
+    mut sharing: Sharing,
+    items: usize,
+    count: usize,
+    only_spares: bool,
+) -> (Vec<usize>, usize) {
+    let (mut ranked, mut costs) = (Vec::new(), Vec::new());
+    let mut cheapest = |sharing: &Sharing, ranked: &[usize], spares_first| {
+        sharing.price(spares_first, &mut costs);
+        (0..items).filter(|item| !ranked.contains(item)).min_by_key(|&item| costs[item])
     };
-    let (mut taken, mut common) = (vec![fastest.clone()], Vec::from_iter(links(fastest)));
-    loop {
-        let shared =
-            |segment: &Segment| links(segment).filter(|link| common.contains(link)).count();
-        let next = segments.iter().min_by_key(|segment| (shared(segment), segment.latency_us()));
-        let Some(next) = next.filter(|next| shared(next) < common.len()) else { return taken };
-        common.retain(|common| links(next).any(|link| link == *common));
-        taken.push(next.clone());
+    while let Some(next) = cheapest(&sharing, &ranked, true)
+        && (ranked.is_empty() || sharing.is_spare(next))
+    {
+        sharing.take(&[next]);
+        ranked.push(next);
     }
+    let spares = ranked.len();
+    while !only_spares
+        && ranked.len() < count
+        && let Some(next) = cheapest(&sharing, &ranked, false)
+    {
+        sharing.take(&[next]);
+        ranked.push(next);
+    }
+    (ranked, spares)
 }
 
-/// Whether one of `segments` is left whichever link fails.
-pub fn are_apart(segments: &[Verified<Segment>]) -> bool {
-    let Some((first, others)) = segments.split_first() else { return false };
-    links(first).all(|link| others.iter().any(|other| links(other).all(|own| own != link)))
+fn by_origin(segments: &[Verified<Segment>]) -> BTreeMap<IsdAs, Vec<&Verified<Segment>>> {
+    let mut origins = BTreeMap::<_, Vec<_>>::new();
+    for segment in segments {
+        origins.entry(segment.first()).or_default().push(segment);
+    }
+    origins
 }
 
-fn links(segment: &Segment) -> impl Iterator<Item = Link> {
-    let pairs = segment.hops().array_windows();
-    pairs.map(|[from, to]| Link::between((from.isd_as, from.egress), (to.isd_as, to.ingress)))
+fn cost_us(segment: &Segment) -> u64 {
+    u64::from(segment.latency_us()) + LINK_COST_US * segment.hops().len() as u64
 }

@@ -206,7 +206,10 @@ fn the_usual_down_segments_give_a_path_over_each_link_into_the_destination() {
     let (mut shelves, policy) =
         (Shelves::of(&mut net(&format!("{fast} {slow}"))), Policy::default());
     let name = SetName { kind: SetKind::Down(ia("2-99")), breadth: Breadth::Usual, local: false };
-    shelves.by_leaf.entry(ia("2-99")).and_modify(|downs| *downs = name.select(downs));
+    shelves
+        .by_leaf
+        .entry(ia("2-99"))
+        .and_modify(|downs| *downs = name.select(downs, &Approaches::default(), &[]));
     let paths = combine(&Query { limit: 32, ..shelves.query("1-1", "2-99", &policy) });
     let ways_in: BTreeSet<_> = paths.iter().map(|p| p.hops()[p.hops().len() - 1].ingress).collect();
     assert_eq!(ways_in.len(), 3);
@@ -249,7 +252,8 @@ fn a_policy_applies_before_the_limit() {
 
 #[test]
 fn a_subset_keeps_the_fastest_and_the_one_way_around_a_shared_link() {
-    let kept = diverse_subset(&forty_thousand_combinations().cores, 3);
+    let quota = Quota { limit: 3, only_spares: false };
+    let kept = pick_cores(&forty_thousand_combinations().cores, &Approaches::default(), quota);
     let mut latencies: Vec<_> = kept.iter().map(|segment| segment.latency_us() / 1000).collect();
     latencies.sort();
     assert_eq!(latencies, [2, 2, 400]);

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::Wall;
+use tessa_clock::{Mono, Wall};
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Answer, Segments};
 use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
-use super::{SegmentSet, SetName};
+use super::name::MAX_SEGMENTS;
+use super::{Ask, Breadth, SegmentSet, SetName};
 use crate::{Rejected, Segment, Verified, Verifier};
 
 /// After so many forgeries, the rest of an answer is not worth its signature checks.
@@ -17,7 +18,7 @@ const MAX_FORGED: u32 = 16;
 
 /// An answer on its way to becoming a [`Fetched`] set.
 #[derive(Debug)]
-pub struct Intake {
+pub(super) struct Intake {
     name: SetName,
     asker: IsdAs,
     unchecked: Vec<Bytes>,
@@ -33,7 +34,9 @@ pub struct Fetched {
     pub set: SegmentSet,
     /// What may be missing.
     pub gaps: Gaps,
-    /// How long before the question the set was read at its source.
+    /// When it was asked for, or a parked question's wait ended. Never later than is true.
+    pub asked: Mono,
+    /// How long before that the set was read at its source.
     pub age: Duration,
     /// Segments that no honest server sends: malformed, wrongly signed or of another set.
     pub forged: u32,
@@ -52,14 +55,29 @@ pub struct Gaps {
     pub reduced: bool,
     /// It was read so soon after links failed, or keys were replaced, that other ways may yet come.
     pub detouring: bool,
+    /// A core that the TRC names has no segment in it, not even one that was left out. That core may
+    /// be gone for good, so this matters only to those who find no path.
+    pub unheard: bool,
+}
+
+impl Gaps {
+    /// As the protocol writes them.
+    pub fn bits(self) -> u32 {
+        let flags = [self.partial, self.truncated, self.reduced, self.detouring, self.unheard];
+        (0..).zip(flags).map(|(bit, flag)| u32::from(flag) << bit).sum()
+    }
+
+    /// The inverse of [`Gaps::bits`].
+    pub fn from_bits(bits: u32) -> Gaps {
+        let [partial, truncated, reduced, detouring, unheard] =
+            std::array::from_fn(|bit| bits >> bit & 1 == 1);
+        Gaps { partial, truncated, reduced, detouring, unheard }
+    }
 }
 
 impl std::ops::BitOrAssign for Gaps {
     fn bitor_assign(&mut self, other: Gaps) {
-        self.partial |= other.partial;
-        self.truncated |= other.truncated;
-        self.reduced |= other.reduced;
-        self.detouring |= other.detouring;
+        *self = Gaps::from_bits(self.bits() | other.bits());
     }
 }
 
@@ -76,35 +94,53 @@ pub fn each_answer(answers: Vec<Answer>) -> impl Iterator<Item = Answer> {
 }
 
 impl Intake {
-    /// Starts on the answer to a question for `name`, which `asker` sent while holding `held`.
-    pub fn new(name: SetName, asker: IsdAs, held: SegmentSet, answer: Segments) -> Intake {
-        let Segments { segments, unchanged, partial, truncated, reduced, detouring, age_ms } =
-            answer;
-        let gaps = Gaps { partial, truncated, reduced, detouring };
-        let age = Duration::from_millis(age_ms.into());
+    /// Starts on the answer to a question of `asker`. Segments past the protocol's limit are not
+    /// looked at, and count as one forgery.
+    pub fn new(ask: &Ask, asker: IsdAs, answer: Segments, now: Mono) -> Intake {
+        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms } = answer;
+        let (gaps, held) = (Gaps::from_bits(gaps), ask.held.clone());
+        let is_whole = ask.name.breadth == Breadth::All && ask.avoid.is_empty();
+        let surplus = if is_whole { 0 } else { segments.len().saturating_sub(MAX_SEGMENTS) };
+        segments.truncate(segments.len() - surplus);
+        let asked = (ask.made + Duration::from_millis(parked_ms.into())).min(now);
+        // An older set comes marked partial, and asking again at once would not make it newer.
+        let age = Duration::from_millis(age_ms.into()).min(ask.max_age);
         Intake {
-            name,
+            name: ask.name,
             asker,
             unchecked: if unchanged { Vec::new() } else { segments },
             good: (!unchanged).then(Vec::new),
-            fetched: Fetched { set: held, gaps, age, forged: 0, lapsed: 0 },
+            fetched: Fetched {
+                set: held,
+                gaps,
+                asked,
+                age,
+                forged: surplus.min(1) as u32,
+                lapsed: 0,
+            },
         }
     }
 
+    /// Whether it has no signature to check.
+    pub fn is_free(&self) -> bool {
+        self.unchecked.is_empty()
+    }
+
     /// Verifies segments until `budget` is spent: one unit for each signature check, and at least
-    /// one for each segment. Returns the set once all are done.
+    /// one for each segment. Says whether all are done.
     pub fn advance(
         &mut self,
         verifier: &mut Verifier,
         trust: &TrustStore,
         now: Wall,
         budget: &mut u64,
-    ) -> Option<Fetched> {
+    ) -> bool {
         while self.fetched.forged < MAX_FORGED && !self.unchecked.is_empty() {
             if *budget == 0 {
-                return None;
+                return false;
             }
-            let (bytes, before) = (self.unchecked.pop()?, verifier.signatures_checked());
+            let (bytes, before) =
+                (self.unchecked.pop().unwrap_or_default(), verifier.signatures_checked());
             let segment = Segment::decode(&bytes).ok().filter(|s| self.name.admits(self.asker, s));
             match segment.map(|segment| verifier.verify(trust, self.share(segment), now)) {
                 Some(Ok(segment)) => self.good.get_or_insert_default().push(segment),
@@ -113,10 +149,15 @@ impl Intake {
             }
             *budget = budget.saturating_sub((verifier.signatures_checked() - before).max(1));
         }
-        let mut fetched = std::mem::take(&mut self.fetched);
-        fetched.set = self.good.take().map_or(fetched.set, SegmentSet::new);
+        true
+    }
+
+    /// The set, once all is verified.
+    pub fn finish(self) -> Fetched {
+        let mut fetched = self.fetched;
+        fetched.set = self.good.map_or(fetched.set, SegmentSet::new);
         fetched.gaps.partial |= fetched.forged + fetched.lapsed > 0;
-        Some(fetched)
+        fetched
     }
 
     /// The copy that is already held, if there is one, so that memory holds it once.

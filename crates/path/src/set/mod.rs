@@ -4,10 +4,10 @@
 //! the destination's domain, and the destination's down segments. The first two serve many
 //! destinations, so each set is asked for, cached and compared by digest on its own.
 
+mod client;
 mod intake;
 mod name;
 mod need;
-mod pause;
 mod standing;
 mod work;
 
@@ -17,10 +17,10 @@ use std::time::Duration;
 use aws_lc_rs::digest::{Context, SHA256};
 use tessa_clock::Wall;
 
-pub use self::intake::{Fetched, Gaps, Intake, each_answer};
+pub use self::client::{Ask, Client, Ended, MAX_AVOIDED, PARK_FOR, Reply};
+pub use self::intake::{Fetched, Gaps, each_answer};
 pub use self::name::{BadQuestion, Breadth, SetKind, SetName};
 pub use self::need::Need;
-pub use self::pause::pause_by_size;
 pub use self::standing::Standing;
 pub use self::work::{HANDSHAKE, Work};
 use crate::segment::truncated;

@@ -16,4 +16,9 @@ pub enum Need {
 impl Need {
     /// Most urgent first.
     pub const ALL: [Need; 4] = [Need::NoPath, Need::NoSpare, Need::TooFew, Need::Refresh];
+
+    /// The need with this number in a question. Unknown ones are the least urgent.
+    pub fn from_number(number: u32) -> Need {
+        Need::ALL.get(number as usize).copied().unwrap_or(Need::Refresh)
+    }
 }

@@ -6,7 +6,7 @@ mod rollover;
 use std::collections::BTreeMap;
 
 use tessa_config::{Router, Service};
-use tessa_path::set::{SegmentSet, SetName};
+use tessa_path::set::{Gaps, PARK_FOR, SegmentSet, SetName};
 use tessa_path::testing::{Link, Net, ia};
 use tessa_proto::tessa::links::States;
 use tessa_proto::tessa::lookup::{self as pb, answer};
@@ -40,6 +40,10 @@ struct Bench {
     shelf: Vec<tessa_path::Verified<tessa_path::Segment>>,
     events: Vec<Event>,
     segments_sent: usize,
+    /// The questions that are parked, at which replica and until when.
+    parked: Vec<(usize, pb::Question, Mono)>,
+    /// Every question so far.
+    asked: Vec<pb::Question>,
 }
 
 impl Bench {
@@ -63,8 +67,18 @@ impl Bench {
         let directory = Directory::new(&topology(&net), trust(&net), Options::default(), 1, now);
         let (manners, first) = ([Manner::Honest; 3], directory.fetcher.replicas.primary());
         let (shelf, events) = (Vec::new(), Vec::new());
-        let mut bench =
-            Bench { net, now, directory, manners, first, shelf, events, segments_sent: 0 };
+        let mut bench = Bench {
+            net,
+            now,
+            directory,
+            manners,
+            first,
+            shelf,
+            events,
+            segments_sent: 0,
+            parked: Vec::new(),
+            asked: Vec::new(),
+        };
         bench.beacon();
         bench
     }
@@ -81,7 +95,13 @@ impl Bench {
     fn run(&mut self, time: Duration) {
         let until = self.now.mono + time;
         while self.now.mono < until {
+            for (replica, question, until) in std::mem::take(&mut self.parked) {
+                self.reply(replica, vec![question], until);
+            }
             let mut deadline = self.directory.poll(self.now);
+            if !self.parked.is_empty() {
+                deadline = deadline.min(self.now.mono + SECOND / 10);
+            }
             while let Some(output) = self.directory.next_output() {
                 deadline = self.now.mono;
                 self.carry_out(output);
@@ -99,11 +119,34 @@ impl Bench {
                 self.directory.on_closed(replica, self.now)
             }
             (Output::Send(_, Body::Lookup(message)), manner) if manner != Manner::Hangs => {
-                let answers = message.questions.iter().map(|q| self.answer(q, manner)).collect();
-                let message = pb::LookupMessage { answers, ..Default::default() };
-                self.directory.on_message(replica, Body::Lookup(message), self.now);
+                self.asked.extend_from_slice(&message.questions);
+                self.reply(replica, message.questions, self.now.mono + PARK_FOR);
             }
             _ => {}
+        }
+    }
+
+    /// Answers those that are not parked, or no longer. With no questions, shows that it runs.
+    fn reply(&mut self, replica: usize, questions: Vec<pb::Question>, parked_until: Mono) {
+        let manner = self.manners[(replica + 3 - self.first) % 3];
+        let mut message = pb::LookupMessage::default();
+        for question in questions.into_iter().filter(|_| manner != Manner::Hangs) {
+            let answer = self.answer(&question, manner);
+            match &answer.outcome {
+                Some(answer::Outcome::Segments(set))
+                    if question.park
+                        && (set.unchanged, set.gaps) == (true, question.held_gaps)
+                        && self.now.mono < parked_until =>
+                {
+                    self.parked.push((replica, question, parked_until))
+                }
+                _ => message.answers.push(answer),
+            }
+        }
+        match manner {
+            Manner::Hangs => {}
+            Manner::Dead => self.directory.on_closed(replica, self.now),
+            _ => self.directory.on_message(replica, Body::Lookup(message), self.now),
         }
     }
 
@@ -112,7 +155,9 @@ impl Bench {
         let whole =
             self.shelf.iter().filter(|s| name.admits(ia(ALICE), s) && s.servable(self.now.wall));
         let whole: Vec<_> = whole.cloned().collect();
-        let set = SegmentSet::new(name.select(&whole));
+        let avoid =
+            Vec::from_iter(question.avoid.iter().map(|it| (IsdAs(it.network), it.id as IfId)));
+        let set = SegmentSet::new(name.select(&whole, &Default::default(), &avoid));
         let (unchanged, truncated) =
             (set.digest() == question.held, set.segments().len() < whole.len());
         let mut segments: Vec<_> = set.segments().iter().map(|s| s.bytes().to_vec()).collect();
@@ -133,8 +178,8 @@ impl Bench {
             _ => answer::Outcome::Segments(pb::Segments {
                 segments,
                 unchanged,
-                truncated,
-                partial: manner == Manner::CutOff,
+                gaps: Gaps { truncated, partial: manner == Manner::CutOff, ..Gaps::default() }
+                    .bits(),
                 ..Default::default()
             }),
         };
@@ -198,50 +243,91 @@ fn trust(net: &Net) -> TrustStore {
 }
 
 #[test]
-fn a_narrow_answer_is_widened_until_there_are_enough_paths() {
-    let mut bench = Bench::new(6);
-    let route = bench.want();
-    bench.run(SECOND);
-    let settled = bench.events.iter().filter_map(|event| match event {
-        Event::Paths { paths, settled, .. } => Some((paths.len(), *settled)),
-        _ => None,
+fn an_answer_has_a_fixed_size_and_one_lookup_is_enough() {
+    let sent = [20, 40].map(|width| {
+        let mut bench = Bench::new(width);
+        let route = bench.want();
+        bench.run(SECOND * 600);
+        assert_eq!((bench.directory.paths(route).len(), bench.lookups()), (32, 1));
+        assert_eq!((bench.want(), bench.directory.unsettled()), (route, 0));
+        bench.segments_sent
     });
-    assert_eq!(settled.collect::<Vec<_>>(), [(12, false), (24, true)]);
-    assert_eq!((bench.want(), bench.directory.unsettled()), (route, 0));
-    bench.run(SECOND * 600);
-    assert_eq!(bench.lookups(), 2);
+    assert_eq!(sent, [2 + 64 + 2; 2]);
 }
 
 #[test]
-fn an_answer_is_widened_if_two_core_links_carry_all_that_the_policy_leaves() {
-    let mut bench = Bench::among(6, 60);
-    bench.directory.host.options.enough = 2;
-    let mut paths_under = |acl: &[&str]| {
-        let route = bench.directory.want(ia(BOB), &Policy::new(acl, None).unwrap(), bench.now);
-        bench.run(SECOND);
-        bench.directory.paths(route)
-    };
-    let three = paths_under(&["- 1-2", "- 2-2", "+"]);
-    let one_less = format!("- 1-1#{}", three[0].hops()[1].egress);
-    let widened = paths_under(&[&one_less, "- 1-2", "- 2-2", "+"]);
-    assert_eq!((three.len(), widened.len()), (3, 5));
-}
-
-#[test]
-fn in_a_small_network_it_is_widened_if_three_do() {
-    let mut bench = Bench::new(6);
-    bench.directory.host.options.enough = 2;
+fn an_answer_is_widened_until_the_policy_leaves_enough_paths_and_no_further() {
+    let mut bench = Bench::new(40);
     let policy = Policy::new(&["- 1-2", "- 2-2", "+"], None).unwrap();
     let route = bench.directory.want(ia(BOB), &policy, bench.now);
     bench.run(SECOND);
-    assert_eq!(bench.directory.paths(route).len(), 6);
+    let settled = bench.events.iter().filter_map(|event| match event {
+        Event::Paths { paths, settled, .. } => Some((paths.len() >= 20, *settled)),
+        _ => None,
+    });
+    let settled = Vec::from_iter(settled);
+    assert_eq!((settled[0], settled[settled.len() - 1]), ((false, false), (true, true)));
+    let lookups = bench.lookups();
+    bench.run(SECOND * 600);
+    assert_eq!((bench.directory.paths(route).len(), bench.lookups()), (32, lookups));
+}
+
+#[test]
+fn an_answer_is_widened_if_the_policy_leaves_it_no_spare() {
+    let mut bench = Bench::new(40);
+    bench.directory.host.options.enough = 1;
+    bench.want();
+    bench.run(SECOND);
+    // Of the links between 1-1 and 2-1, it allows one that the host has a segment for and one other.
+    let held = bench.directory.fetcher.sets.of_kind(tessa_path::set::SetKind::Core(2));
+    let link = |s: &tessa_path::Verified<tessa_path::Segment>| {
+        ((s.first(), s.last(), s.hops().len()) == (ia("2-1"), ia("1-1"), 2))
+            .then(|| s.last_hop().ingress)
+    };
+    let held = Vec::from_iter(held.filter_map(link));
+    let other = bench.shelf.iter().filter_map(link).rfind(|id| !held.contains(id)).unwrap();
+    let sequence = format!("0 (1-1#0,{} | 1-1#0,{other}) 2-1 0", held[0]);
+    let policy = Policy::new::<&str>(&[], Some(&sequence)).unwrap();
+    let route = bench.directory.want(ia(BOB), &policy, bench.now);
+    bench.run(SECOND * 2);
+    assert_eq!(bench.directory.paths(route).len(), 2);
+}
+
+#[test]
+fn a_new_sender_does_not_wait_for_a_replica_whose_machine_is_dead() {
+    let mut bench = Bench::new(1);
+    bench.manners[0] = Manner::Hangs;
+    let route = bench.want();
+    bench.run(SECOND / 10);
+    assert!(!bench.directory.paths(route).is_empty());
+    assert_eq!(bench.asked.len(), 3, "nothing is asked twice");
+
+    // The same when it dies later, and the connection stays open.
+    bench.manners = [Manner::Honest, Manner::Hangs, Manner::Honest];
+    bench.run(SECOND * 5);
+    let route = bench.directory.want(ia("2-1"), &Policy::default(), bench.now);
+    bench.run(SECOND / 10);
+    assert!(!bench.directory.paths(route).is_empty());
+}
+
+#[test]
+fn a_lookup_that_finds_nothing_is_parked_and_hears_of_the_first_segment_at_once() {
+    let mut bench = Bench::new(1);
+    bench.shelf.retain(|segment| segment.last() != ia(BOB));
+    let route = bench.want();
+    bench.run(SECOND * 31);
+    assert!(bench.asked[3..].iter().all(|question| question.park));
+    assert!(bench.lookups() <= 12, "{}", bench.lookups());
+    bench.beacon();
+    bench.run(SECOND / 5);
+    assert!(!bench.directory.paths(route).is_empty());
 }
 
 #[test]
 fn the_third_replica_answers_when_the_first_two_fail() {
     use Manner::*;
     for (manners, within) in [
-        ([Hangs, Refuses, Honest], 2_100),
+        ([Hangs, Refuses, Honest], 200),
         ([Dead, Dead, Honest], 100),
         ([Tampers, Dead, Honest], 500),
     ] {
@@ -395,30 +481,20 @@ fn a_stale_replica_is_left_only_for_one_that_answers() {
 }
 
 #[test]
-fn a_stranded_sender_gets_a_wider_lookup_although_it_has_just_asked_for_more() {
-    let mut bench = Bench::new(20);
-    let route = bench.want();
-    bench.run(SECOND);
-    bench.directory.more(route, bench.now);
-    bench.run(SECOND);
-    let lookups = bench.lookups();
-    bench.directory.wider(route, bench.now);
-    bench.run(SECOND / 10);
-    assert_eq!(bench.lookups() - lookups, 1);
-}
-
-#[test]
-fn a_sender_that_keeps_asking_for_more_than_plenty_causes_few_lookups() {
-    let mut bench = Bench::new(20);
-    let route = bench.want();
-    bench.run(SECOND);
+fn senders_that_keep_asking_for_more_than_plenty_cause_few_lookups() {
+    let mut bench = Bench::among(20, 40);
+    let policy = |n| Policy::new(&[&format!("- 2-{}", 100 + n), "+"], None).unwrap();
+    let routes =
+        Vec::from_iter((0..40).map(|n| bench.directory.want(ia(BOB), &policy(n), bench.now)));
+    bench.run(SECOND * 5);
     let (lookups, sent) = (bench.lookups(), bench.segments_sent);
     for _ in 0..100 {
-        bench.directory.more(route, bench.now);
+        routes.iter().for_each(|&route| bench.directory.more(route, Vec::new(), bench.now));
         bench.run(SECOND / 10);
     }
-    assert_eq!((bench.lookups() - lookups, bench.segments_sent - sent), (1, 0));
-    assert_eq!(bench.directory.paths(route).len(), 40);
+    assert!(bench.lookups() - lookups <= 13, "{}", bench.lookups() - lookups);
+    assert_eq!(bench.segments_sent, sent);
+    assert!(bench.directory.paths(routes[0]).len() > 50);
 }
 
 #[test]

@@ -22,16 +22,16 @@ fn a_sender_gets_paths_around_its_suspects_with_every_server_dead() {
     let (mut bench, route) = narrow_route();
     bench.manners = [Manner::Dead; 3];
     let failed = crossings(&bench, route);
-    bench.directory.around(route, failed.clone(), bench.now);
+    bench.directory.more(route, failed.clone(), bench.now);
     let others = crossings(&bench, route).into_iter().filter(|end| !failed.contains(end));
-    assert_eq!(others.count(), 8);
+    assert_eq!((others.count(), bench.lookups()), (8, 1));
 }
 
 #[test]
 fn a_later_answer_does_not_take_those_paths_away() {
     let (mut bench, route) = narrow_route();
     let failed = crossings(&bench, route);
-    bench.directory.around(route, failed.clone(), bench.now);
+    bench.directory.more(route, failed.clone(), bench.now);
     let lookups = bench.lookups();
     bench.run(SECOND * 6_000);
     assert!(bench.lookups() > lookups);
@@ -57,17 +57,20 @@ fn a_partial_answer_is_combined_with_the_segments_that_it_lacks() {
 }
 
 #[test]
-fn a_stranded_route_profits_from_the_lookup_of_another() {
-    let mut bench = Bench::new(5);
-    bench.directory.host.options.enough = 4;
+fn a_stranded_sender_gets_a_few_segments_that_avoid_its_suspects() {
+    let mut bench = Bench::new(40);
     let route = bench.want();
     bench.run(SECOND);
-    let failed = crossings(&bench, route);
-    bench.directory.around(route, failed.clone(), bench.now);
-    assert_eq!(crossings(&bench, route), failed);
-    bench.directory.lookup(Lookup { dst: ia("2-1"), wide: true, ..Lookup::default() }, bench.now);
-    bench.run(SECOND / 10);
+    let held = bench.directory.fetcher.sets.of_kind(tessa_path::set::SetKind::Core(2));
+    let failed = Vec::from_iter(held.map(|core| (core.last(), core.last_hop().ingress)));
+    let (sent, lookups) = (bench.segments_sent, bench.lookups());
+    for _ in 0..60 {
+        bench.directory.more(route, failed.clone(), bench.now);
+        bench.run(SECOND / 20);
+    }
     assert!(crossings(&bench, route).iter().any(|end| !failed.contains(end)));
+    assert!(bench.asked.last().is_some_and(|question| question.avoid.len() == failed.len()));
+    assert!(bench.lookups() - lookups <= 2 && bench.segments_sent - sent <= 2 * (2 + 2 * 8));
 }
 
 #[test]
@@ -80,8 +83,7 @@ fn a_peer_whose_own_links_are_down_causes_no_wide_lookup_and_no_hurry_at_further
     bench.shelf.retain(|segment| segment.last() != ia(BOB));
     bench.link_state(BOB, 1, &[1, 2]);
     bench.run(SECOND * 10);
-    bench.directory.around(route, Vec::new(), bench.now);
-    bench.directory.wider(route, bench.now);
+    bench.directory.more(route, Vec::new(), bench.now);
     bench.run(SECOND);
     let lookups = bench.lookups();
     for number in 1..10 {

@@ -10,6 +10,7 @@ use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_rpc::frame;
 use tessa_trust::Material;
 
+use super::super::answer::FEW_PATHS;
 use super::*;
 
 impl Bench {
@@ -25,7 +26,8 @@ impl Bench {
         domain.add_to(&mut self.directory.host.trust, self.now.wall).unwrap();
     }
 
-    /// A route that has just got its first paths under new keys, and how many it had before.
+    /// A route that has just got its first paths under new keys, and how many it had before. Its
+    /// replicas are busy from then on.
     fn with_first_new_paths() -> (Bench, RouteId, usize) {
         let mut bench = Bench::new(6);
         let route = bench.want();
@@ -34,8 +36,14 @@ impl Bench {
         bench.roll_over(true);
         bench.net.renew_signers();
         bench.beacon();
-        bench.run(SECOND);
-        assert_eq!(bench.old_and_new(route), (before - recovery::PATHS, recovery::PATHS));
+        bench.asked.clear();
+        while bench.asked.is_empty() {
+            bench.run(Duration::from_millis(1));
+        }
+        bench.manners = [Manner::Busy; 3];
+        bench.run(SECOND / 2);
+        let (old, new) = bench.old_and_new(route);
+        assert!(old + new == before && (2..=FEW_PATHS).contains(&new), "{old} {new}");
         (bench, route, before)
     }
 
@@ -47,6 +55,7 @@ impl Bench {
 
     /// Takes the questions that are due.
     fn questions(&mut self) -> (usize, Vec<pb::Question>) {
+        self.directory.on_message(self.first, Body::Lookup(Default::default()), self.now);
         self.directory.poll(self.now);
         let asked = std::iter::from_fn(|| self.directory.next_output()).find_map(|out| match out {
             Output::Send(replica, Body::Lookup(message)) => Some((replica, message.questions)),
@@ -88,26 +97,22 @@ fn paths_survive_a_rollover_and_with_new_keys_ten_seconds_at_most() {
 #[test]
 fn old_paths_stay_beside_the_first_new_ones_and_a_full_set_follows() {
     let (mut bench, route, before) = Bench::with_first_new_paths();
-    bench.run(SECOND * 6);
+    bench.manners = [Manner::Honest; 3];
+    bench.run(SECOND);
     assert_eq!(bench.old_and_new(route), (0, before));
+    // The first questions were for few segments, and only those could not wait.
+    let kinds = BTreeSet::from_iter(bench.asked.iter().map(|it| (it.breadth, it.need)));
+    assert_eq!(kinds, [(0, Need::NoPath as u32), (1, Need::TooFew as u32)].into());
 }
 
 #[test]
 fn while_the_full_set_is_late_old_paths_stay_for_as_long_as_they_may() {
     let (mut bench, route, before) = Bench::with_first_new_paths();
-    bench.manners = [Manner::Busy; 3];
+    let (_, new) = bench.old_and_new(route);
     bench.run(SECOND * 7);
-    assert_eq!(bench.old_and_new(route), (before - recovery::PATHS, recovery::PATHS));
+    assert_eq!(bench.old_and_new(route), (before - new, new));
     bench.run(SECOND * 2);
-    assert_eq!(bench.old_and_new(route), (0, recovery::PATHS));
-}
-
-#[test]
-fn a_stranded_sender_does_not_wait_for_its_turn_and_asks_for_no_more_than_usual() {
-    let (mut bench, route, _) = Bench::with_first_new_paths();
-    bench.directory.wider(route, bench.now);
-    let route = bench.directory.routes.get(route).unwrap();
-    assert_eq!((route.due, route.breadth), (bench.now.mono, Breadth::Usual));
+    assert_eq!(bench.old_and_new(route), (0, new));
 }
 
 #[test]

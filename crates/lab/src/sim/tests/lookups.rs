@@ -57,23 +57,6 @@ fn lookups_for_a_detached_member_are_merged_and_it_is_found_as_soon_as_it_return
 }
 
 #[test]
-fn a_replica_that_was_kept_from_running_says_busy_sooner() {
-    let busy_within_a_second = |stall_ms| {
-        let mut script = Script::new();
-        let stall: Vec<_> = script.world.replicas_of(ia(D)).map(Fault::Pause).collect();
-        stall.iter().for_each(|&pause| script.world.begin(pause));
-        script.run_ms(stall_ms);
-        stall.iter().for_each(|&pause| script.world.end(pause));
-        script.run_ms(2_000);
-        script.world.replicas_of(ia(X)).for_each(|node| script.world.begin(Fault::Pause(node)));
-        script.ask(D, None, Y);
-        script.run_ms(1_100);
-        script.world.metric_sum("tessa_lookup_replies_total{outcome=\"busy_fetching\"}") > 0.0
-    };
-    assert_eq!([0, 1_200].map(busy_within_a_second), [false, true]);
-}
-
-#[test]
 fn a_restarted_replica_that_waits_for_its_cores_does_not_send_hosts_away() {
     let mut script = Script::new();
     script.world.replicas_of(ia(A)).for_each(|node| script.world.begin(Fault::Pause(node)));
@@ -83,7 +66,7 @@ fn a_restarted_replica_that_waits_for_its_cores_does_not_send_hosts_away() {
     }
     script.run_ms(200);
     script.ask(D, Some(1), Y);
-    script.run_ms(1_100);
+    script.run_ms(1_250);
     let mut replies = |outcome| {
         script.world.metric_sum(&format!("tessa_lookup_replies_total{{outcome=\"{outcome}\"}}"))
     };
@@ -142,7 +125,7 @@ fn a_sender_finds_a_segment_registered_after_its_lookup_without_waiting_for_a_ca
     assert_eq!(script.paths(D, route), 1);
     script.world.begin(Fault::Cut(script.slot(A, 2)));
     let (directory, now) = script.world.directory(script.host(D));
-    directory.more(route, now);
+    directory.more(route, Vec::new(), now);
     script.run_ms(3_000);
     assert_eq!(script.paths(D, route), 2);
 }

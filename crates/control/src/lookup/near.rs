@@ -1,0 +1,54 @@
+//! The few cores that a member asks for core segments.
+//!
+//! Segments between all pairs of cores grow with the square of the cores. A member needs only those
+//! that end near it, at cores enough for one to be left whatever fails on the way there.
+
+use tessa_clock::Mono;
+use tessa_path::set::Standing;
+use tessa_path::{Approaches, Segment, Verified};
+use tessa_store::Shelf;
+use tessa_wire::IsdAs;
+
+use crate::replica::Cx;
+
+/// With fewer, the fastest path is missed too often (`journal/bounded-answers.md`).
+const NEAR_CORES: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Near {
+    pub approaches: Approaches,
+    /// Nearest first.
+    pub cores: Vec<IsdAs>,
+    /// How many it has any segment from.
+    cores_above: usize,
+    /// Grows when either of those changes.
+    pub generation: u64,
+    /// The choice stands until then.
+    pub until: Mono,
+}
+
+impl Near {
+    /// Chooses again, among the cores that are not `silent` if there are any.
+    pub fn choose(&mut self, cx: &Cx, silent: &[IsdAs]) {
+        let mut ups = Vec::from_iter(cx.store.segments(Shelf::Up).cloned());
+        let all = Approaches::of(&ups).count();
+        let mut prefer = |test: &dyn Fn(&Verified<Segment>) -> bool| {
+            if ups.iter().any(test) {
+                ups.retain(test);
+            }
+        };
+        prefer(&|up| up.servable(cx.now.wall));
+        prefer(&|up| !cx.store.link_states().blocks(up));
+        prefer(&|up| Standing::of(up, &cx.trust, cx.now.wall) == Standing::Good);
+        prefer(&|up| !silent.contains(&up.first()));
+        let approaches = Approaches::of(&ups);
+        let cores = approaches.near_cores(NEAR_CORES);
+        self.generation += u64::from((&approaches, &cores) != (&self.approaches, &self.cores));
+        (self.approaches, self.cores, self.cores_above) = (approaches, cores, all);
+    }
+
+    /// Whether other cores could add to what these give.
+    pub fn leaves_some_out(&self) -> bool {
+        self.cores.len() < self.cores_above
+    }
+}

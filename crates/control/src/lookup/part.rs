@@ -1,0 +1,71 @@
+//! One source's part of a cached set, and the questions that are open for it.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::set::{Fetched, Need, Standing};
+use tessa_wire::IsdAs;
+
+use crate::replica::Cx;
+
+#[derive(Default)]
+pub(super) struct Part {
+    /// `None` until the source has answered.
+    pub fetched: Option<Fetched>,
+    /// The greatest need of the open questions: of those that are answered at once, and of the
+    /// parked ones.
+    pub open: [Option<Need>; 2],
+    /// Who was last asked.
+    pub asked_of: Option<IsdAs>,
+    /// How many cores have been asked beside a silent one.
+    pub hedges: u8,
+    /// The last question failed, and when the next may follow.
+    pub has_failed: bool,
+    pub retry_at: Mono,
+    /// There was nobody to ask.
+    pub unreachable: bool,
+    /// The core that last had nothing. It may be parted from the others, or lie.
+    pub not_at: Option<IsdAs>,
+    /// That core alone has said so, and a second one is asked.
+    pub unconfirmed: bool,
+    /// Beaconing was at work on it when it was read.
+    pub settling: bool,
+    /// Some of its segments are losing trust, as of this generation of the trust store.
+    distrusted: (Option<u64>, bool),
+}
+
+impl Part {
+    /// Takes an answer, unless a later question was answered first.
+    pub fn replace(&mut self, fetched: Fetched) {
+        if self.fetched.as_ref().is_none_or(|old| old.asked <= fetched.asked) {
+            (self.fetched, self.distrusted) = (Some(fetched), (None, false));
+        }
+    }
+
+    /// Judges its signers, if trust has changed since that was last done.
+    pub fn judge(&mut self, cx: &Cx) {
+        let generation = Some(cx.trust.generation());
+        if let Some(fetched) = self.fetched.as_ref().filter(|_| self.distrusted.0 != generation) {
+            let mut segments = fetched.set.segments().iter();
+            let is_bad = |segment| Standing::of(segment, &cx.trust, cx.now.wall) != Standing::Good;
+            self.distrusted = (generation, segments.any(is_bad));
+        }
+    }
+
+    /// Whether its source may well have more by now.
+    pub fn is_doubtful(&self) -> bool {
+        self.settling
+            || self.distrusted.1
+            || self.fetched.as_ref().is_some_and(|fetched| fetched.gaps.partial)
+    }
+
+    /// Whether a parked question will bring any change at once.
+    pub fn is_watched(&self) -> bool {
+        self.open[1].is_some()
+    }
+
+    /// How long before `then` its segments were read at their source; zero if after.
+    pub fn age_at(&self, then: Mono) -> Duration {
+        self.fetched.as_ref().map_or(Duration::ZERO, |fetched| then + fetched.age - fetched.asked)
+    }
+}

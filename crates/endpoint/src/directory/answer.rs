@@ -1,0 +1,264 @@
+//! What a route makes of an answer: its paths, and then one of three things.
+//!
+//! | It | When |
+//! | --- | --- |
+//! | Parks its questions | It has no path or no spare, and beaconing may still bring one |
+//! | Takes the next [`Step`] | It lacks something, and the servers have more |
+//! | Rests | Otherwise: until its segments near their end, or for a growing pause if it lacks something |
+
+use std::time::Duration;
+
+use tessa_clock::{MAX_SKEW, Now, Wall};
+use tessa_path::set::{Fetched, Gaps, Need, SetKind};
+use tessa_path::{Path, Policy, Rejection, Risk, Segment, Verified};
+
+use super::NoPaths;
+use super::detour::MOST_PATHS;
+use super::held::Sets;
+use super::host::{Host, Stock};
+use super::route::{ANY_AGE, Plan, RECENT, RouteState, SECOND, Step, backoff, is_current, spread};
+use super::verdicts::{Verdict, next_review};
+
+/// How many paths a route makes of [`Step::Few`], or around failures: as many spares as fast ones.
+pub(super) const FEW_PATHS: usize = 8;
+
+/// The least pause between two parked lookups of a route, whatever its server does.
+const PARK_GAP: Duration = Duration::from_millis(50);
+
+/// A route that has a path and its spares asks for the rest after about this long, if beaconing is
+/// still making those. It then has them before its old paths end.
+const REFILL_AFTER: Duration = Duration::from_secs(4);
+
+/// A route that has a path asks for a partial set so many more times before it asks for a wider one.
+const PARTIAL_TRIES: u32 = 1;
+
+/// The longest pauses between lookups: of a route that lacks something, and of one that does not.
+const LONGEST_RETRY: Duration = Duration::from_secs(300);
+const LONGEST_REST: Duration = Duration::from_secs(3_600);
+
+/// What the sets of a route's lookup say.
+struct Reading {
+    stock: Stock,
+    gaps: Gaps,
+    /// Some segments did not verify.
+    rejected: bool,
+    /// Beaconing was at work on one of the sets.
+    settling: bool,
+    /// Some are of no use, as the host knows and its server did not. One that has yet to hear of a
+    /// dead link may have chosen its few segments over it. One whose clock is behind takes segments
+    /// for current whose successors are owed.
+    is_outdated: bool,
+    /// Both ends have a way to a core, so core segments may help.
+    has_both_ends: bool,
+    has_more_downs: bool,
+}
+
+impl RouteState {
+    /// The sets of its lookup are in. Unless it `has_news`, they are the ones that the host held.
+    pub fn on_answer(&mut self, sets: &Sets, has_news: bool, host: &mut Host, now: Now) {
+        let mut reading = self.read(sets, host, now.wall);
+        let Plan { step, park: was_parked, .. } = self.plan;
+        let limit = if step == Step::Few { FEW_PATHS } else { host.options.paths };
+        let found = host.combine(&reading.stock, (self.dst, &self.policy), &[], limit, now);
+        let forbidden = found.is_empty().then(|| self.rejection(&reading, host, now)).flatten();
+        if found.is_empty() {
+            reading.gaps.partial |=
+                self.may_be_misled(&reading, forbidden.is_some(), host, now.wall);
+        }
+        let Reading { gaps, rejected, .. } = reading;
+        let in_flux = gaps.partial || gaps.detouring;
+        let mut excused = self.unavoidable.clone();
+        if !in_flux {
+            // An answer holds a way round whatever its server knows a way round.
+            let common =
+                |set: &Vec<Verified<Segment>>| Risk::common(set.iter().map(|it| it.risks()));
+            excused.extend(reading.stock.0.iter().flat_map(common));
+        }
+        let mut need = RouteState::need_with(found.iter(), &excused, host);
+
+        // A parked lookup that ends with no news has waited for beaconing long enough.
+        let is_owed = need <= Need::NoSpare
+            && forbidden.is_none()
+            && (gaps.partial || gaps.detouring && self.is_rekeyed)
+            && (has_news || !was_parked);
+        let is_waiting = is_owed && (need == Need::NoPath || step == Step::Few);
+        let next = self.next_step(need, &reading, forbidden.is_some()).filter(|_| !is_waiting);
+        // Servers that are overloaded give partial answers, which wider questions would make worse.
+        let is_put_off = gaps.partial
+            && need > Need::NoPath
+            && step > Step::Few
+            && self.shortfalls < PARTIAL_TRIES;
+        let is_unsettled = next.is_some();
+        let next = next.filter(|_| !is_put_off);
+        let is_final = !is_unsettled && !is_owed;
+        if is_final && need != Need::NoPath {
+            self.unavoidable = Risk::common(found.iter().map(Path::risks));
+            need = RouteState::need_with(found.iter(), &self.unavoidable, host);
+        }
+        let renew_in = renew_in(&found, &mut host.rng, now.wall);
+        let is_replaced = is_final && need > Need::NoPath && !in_flux;
+        self.take_paths(found, is_replaced, host, now);
+
+        let is_first = !std::mem::replace(&mut self.settled, !is_unsettled);
+        let why = self.paths.is_empty().then(|| self.why_none(gaps, rejected, forbidden));
+        self.why = why.filter(|_| next.is_none());
+        self.failures = 0;
+        let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
+        self.reduced = gaps.reduced || reading.stock.0.iter().flatten().any(is_blocked);
+
+        if let Some(step) = next {
+            let is_doubted = gaps.partial && step == Step::All;
+            let need =
+                need.clamp(if is_doubted { Need::NoSpare } else { Need::NoPath }, Need::TooFew);
+            let can_wait = self.plan.step == Step::Few && need == Need::TooFew && gaps.detouring;
+            let pause = spread(REFILL_AFTER, &mut host.rng) * u32::from(can_wait);
+            self.shortfalls = self.shortfalls.max(can_wait.into());
+            self.plan = Plan { due: now.mono + pause, need, step, park: false, ..self.plan };
+        } else if is_owed && !is_unsettled
+            || need == Need::NoPath && !matches!(self.why, Some(NoPaths::Policy(_)))
+        {
+            // A server that sends what does not verify would send it again at once.
+            self.shortfalls = if rejected { self.shortfalls.saturating_add(1) } else { 0 };
+            let gap = backoff(PARK_GAP, 4, self.shortfalls, SECOND * 8);
+            self.plan = Plan { due: now.mono + gap, need, step, max_age: ANY_AGE, park: true };
+        } else {
+            let is_filling = reading.settling || self.is_rekeyed && (gaps.detouring || has_news);
+            let is_short = need < Need::Refresh && !self.is_cut;
+            let amiss = gaps.partial || is_short || is_filling && (is_first || self.shortfalls > 0);
+            let factor = if gaps.partial { 2 } else { 4 };
+            let pause = match amiss {
+                true => backoff(SECOND, factor, self.shortfalls, LONGEST_RETRY),
+                false => LONGEST_REST,
+            };
+            self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
+            (self.is_rekeyed, self.is_cut) =
+                (self.is_rekeyed && amiss, self.is_cut && self.reduced);
+            let pause = spread(pause, &mut host.rng).min(renew_in);
+            // Servers fetch the missing part of a partial set again without being told to.
+            let only_partial = gaps.partial && need == Need::Refresh && pause < renew_in;
+            let max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
+            let need = need.max(Need::TooFew);
+            self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
+        }
+    }
+
+    fn read(&self, sets: &Sets, host: &mut Host, now: Wall) -> Reading {
+        let held = || self.names.iter().filter_map(|&name| Some((name.kind, sets.get(name)?)));
+        let segments = held().flat_map(|(kind, held)| held.segments().map(move |it| (kind, it)));
+        let stock = host.stock(segments, now);
+        let answers = || held().filter_map(|(kind, held)| Some((kind, held.fetched.as_ref()?)));
+        let any = |test: &dyn Fn(&Fetched) -> bool| answers().any(|(_, fetched)| test(fetched));
+        let mut gaps = Gaps::default();
+        answers().for_each(|(_, fetched)| gaps |= fetched.gaps);
+        let are_cores = [host.core, host.is_core(self.dst, now)];
+        let mut answered = answers().flat_map(|(_, fetched)| fetched.set.segments());
+        let is_outdated = answered
+            .any(|it| host.link_states.blocks(it) || !it.servable(now) || !host.is_good(it, now));
+        Reading {
+            is_outdated,
+            has_both_ends: stock.has_both_ends(are_cores, |it| !host.link_states.blocks(it)),
+            has_more_downs: answers()
+                .any(|(kind, fetched)| matches!(kind, SetKind::Down(_)) && fetched.gaps.truncated),
+            rejected: any(&|fetched| fetched.forged + fetched.lapsed > 0),
+            settling: any(&|fetched| fetched.set.is_settling(now)),
+            stock,
+            gaps,
+        }
+    }
+
+    /// The step that may give what the route lacks.
+    fn next_step(&self, need: Need, reading: &Reading, is_forbidden: bool) -> Option<Step> {
+        let next = match self.plan.step {
+            Step::Few => return Some(Step::Usual),
+            Step::Usual => Step::Wide,
+            Step::Wide => Step::All,
+            Step::All => return None,
+        };
+        // While keys are being replaced, everybody lacks what nobody has yet.
+        let is_early = self.is_rekeyed && reading.gaps.detouring && !is_forbidden;
+        let helps = match need {
+            _ if is_early => false,
+            // Only whole sets show that there is no path.
+            Need::NoPath => reading.has_both_ends || reading.has_more_downs,
+            // Everybody looks up at once after a cut, so a route that it hit makes do with a spare.
+            Need::NoSpare => reading.gaps.truncated && !(self.is_cut && next == Step::All),
+            Need::TooFew => reading.gaps.truncated && !self.is_cut,
+            Need::Refresh => false,
+        };
+        helps.then_some(next)
+    }
+
+    /// Whether sets that give no path, and claim to be complete, may yet be short of segments.
+    fn may_be_misled(&self, reading: &Reading, is_forbidden: bool, host: &Host, now: Wall) -> bool {
+        let [_, cores, downs] = &reading.stock.0;
+        // A core that has no segment from another may have lost the last one a moment ago.
+        let origins = downs
+            .iter()
+            .map(|down| down.first())
+            .chain(host.is_core(self.dst, now).then_some(self.dst));
+        let mut lacking =
+            origins.filter(|&it| it != host.me && cores.iter().all(|core| core.first() != it));
+        reading.is_outdated
+            || reading.gaps.unheard
+                && reading.has_both_ends
+                && (!is_forbidden || lacking.next().is_some())
+    }
+
+    /// Takes the paths that were `found`. Earlier ones fill the places left: their segments may be
+    /// cut above the part that they use, or only for now. Those that are losing trust stay as spares
+    /// until all `is_replaced`, and the last few that avoid the sender's suspects in any case.
+    fn take_paths(&mut self, mut paths: Vec<Path>, is_replaced: bool, host: &mut Host, now: Now) {
+        let mut clear = paths.iter().filter(|path| self.detour.is_clear(path, host)).count();
+        let mut verdicts = Vec::new();
+        for old in self.detour.clear_first(&self.paths, host) {
+            if !is_current(old, now.wall) || paths.iter().any(|it| it.hops() == old.hops()) {
+                continue;
+            }
+            let verdict = host.verdicts.of_path(old, &host.trust, now.wall);
+            let is_wanted = match verdict {
+                Verdict::Good => {
+                    paths.len() < host.options.paths
+                        || clear < FEW_PATHS / 2 && self.detour.is_clear(old, host)
+                }
+                Verdict::Superseded | Verdict::InGrace => !is_replaced && paths.len() < MOST_PATHS,
+                Verdict::Unusable => false,
+            };
+            if is_wanted {
+                clear += 1;
+                verdicts.push(verdict);
+                paths.push(old.clone());
+            }
+        }
+        paths.sort_by_key(Path::latency);
+        (self.paths, self.doubted) = (paths.into(), next_review(verdicts, now.mono));
+    }
+
+    fn why_none(&self, gaps: Gaps, rejected: bool, forbidden: Option<Rejection>) -> NoPaths {
+        match forbidden {
+            _ if rejected => NoPaths::Unverified(self.dst),
+            _ if gaps.partial => NoPaths::Partial(self.dst),
+            Some(why) if gaps.detouring => NoPaths::PolicyForNow(why),
+            Some(why) => NoPaths::Policy(why),
+            None if gaps.detouring => NoPaths::NoneForNow(self.dst),
+            None => NoPaths::NoneExists(self.dst),
+        }
+    }
+
+    /// Why the policy rejects the fastest path, if there is one.
+    fn rejection(&self, reading: &Reading, host: &mut Host, now: Now) -> Option<Rejection> {
+        let fastest = host.combine(&reading.stock, (self.dst, &Policy::default()), &[], 1, now);
+        self.policy.check(fastest.first()?.hops()).err()
+    }
+}
+
+/// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%
+/// of the time that it can be served; if that has not happened, each try waits a part of what life is left.
+fn renew_in(paths: &[Path], rng: &mut fastrand::Rng, now: Wall) -> Duration {
+    let share = 0.74 + 0.06 * rng.f32();
+    let segments = paths.iter().flat_map(Path::segments);
+    let waits = segments.map(|segment| {
+        let (born, end) = (segment.originated_at(), segment.expiry() - MAX_SKEW);
+        ((born + (end - born).mul_f32(share)) - now).max((end - now) / 3)
+    });
+    waits.min().map_or(Duration::MAX, |wait| wait.max(RECENT))
+}

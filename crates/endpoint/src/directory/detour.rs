@@ -1,0 +1,240 @@
+//! Paths around failures: made at once of the segments at hand, and asked for only if those give none.
+//!
+//! A route keeps a few dozen of the combinations that its sets allow. When failures take nearly all
+//! of those, others are often left, and finding them takes no server.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use tessa_clock::{Budget, Mono, Now};
+use tessa_path::set::{Breadth, MAX_AVOIDED, Need, SetKind};
+use tessa_path::{Path, Risk};
+use tessa_wire::{IfId, IsdAs};
+
+use super::answer::FEW_PATHS;
+use super::fetch::{Fetch, Names, Owner};
+use super::held::Sets;
+use super::host::{Host, Stock};
+use super::lookups::WIDE_ORIGINS;
+use super::route::{ANY_AGE, RECENT, RouteState, SECOND, Step, backoff, spread};
+use super::{Directory, RouteId};
+
+/// The most paths that a route has after failures.
+pub(super) const MOST_PATHS: usize = 64;
+
+/// The lookups that all senders of a host may cause. To a sender, overload and a dead peer look the
+/// same as failed links, and lookups would make those worse. The burst is for real failures.
+pub(super) const PLEAS: Budget = Budget::one_in(Duration::from_secs(2), 16);
+
+/// The longest pause between the lookups that one route's sender causes, while its trouble lasts.
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+/// Every host hears at the same moment that a link is down or up again. Those that can wait
+/// spread their lookups over about this long.
+const RESTORE_AFTER: Duration = Duration::from_secs(20);
+
+/// What a route knows of the failures, and of its tries to get around them.
+#[derive(Default)]
+pub(super) struct Detour {
+    /// The interfaces that its sender last suspected. It keeps a few paths that avoid them.
+    avoid: Arc<[(IsdAs, IfId)]>,
+    /// A hash of the suspects, segments and paths that last gave nothing.
+    spent: u64,
+    /// The lookups that its sender has caused in the present trouble, and when the next may follow.
+    tries: u32,
+    ask_from: Mono,
+}
+
+impl Directory {
+    /// The route's sender does not get through, and suspects these interfaces, the likeliest first.
+    /// Adds paths that avoid them, if the segments at hand allow it. If not, it adds what avoids the
+    /// likeliest, and asks for a few segments that avoid all. Lookups are rationed, so repeat the
+    /// call while the trouble lasts.
+    pub fn more(&mut self, id: RouteId, mut avoid: Vec<(IsdAs, IfId)>, now: Now) {
+        avoid.truncate(MAX_AVOIDED);
+        let mut wanted = None;
+        self.routes.update(id, &mut self.events, now, |route| {
+            let (sets, host) = (&self.fetcher.sets, &mut self.host);
+            route.detour.avoid = avoid.into();
+            let has_suspects = !route.detour.avoid.is_empty();
+            let is_helped =
+                route.patch(sets, host, now) || has_suspects && route.has_clear_path(host);
+            let detour = &mut route.detour;
+            if is_helped || now.mono < detour.ask_from || route.plan.due == Mono::NEVER {
+                return;
+            }
+            // When plenty of diverse paths fail for no known cause, that is nearly always overload.
+            let is_plain = has_suspects || route.paths.len() < host.options.enough;
+            if if is_plain { host.pleas.take(now.mono) } else { host.pleas.take_spare(now.mono) } {
+                let is_same_trouble = now.mono - detour.ask_from < LONGEST_PAUSE;
+                detour.tries = if is_same_trouble { detour.tries.saturating_add(1) } else { 0 };
+                detour.ask_from = now.mono + backoff(SECOND / 2, 2, detour.tries, LONGEST_PAUSE);
+                if has_suspects {
+                    wanted = Some(if detour.tries == 0 { Breadth::Usual } else { Breadth::All });
+                } else {
+                    let need = if is_plain { Need::TooFew } else { Need::Refresh };
+                    route.hurry(need, route.plan.step.max(Step::Usual), RECENT, now.mono);
+                }
+            }
+        });
+        if let Some(breadth) = wanted {
+            self.ask_around(id, breadth, now);
+        }
+    }
+
+    /// Asks for segments that avoid the route's suspects: from the near cores, or with
+    /// [`Breadth::All`] from every core.
+    fn ask_around(&mut self, id: RouteId, breadth: Breadth, now: Now) {
+        let (Some(route), host) = (self.routes.get(id), &self.host) else { return };
+        let avoid = Arc::clone(&route.detour.avoid);
+        let mut names = Names::from_iter([host.name(SetKind::Down(route.dst), Breadth::All)]);
+        let origins = host.origins(&self.fetcher.sets, route.dst, &avoid, now.wall).into_iter();
+        names.extend(
+            origins.take(WIDE_ORIGINS).map(|core| host.name(SetKind::Origin(core), breadth)),
+        );
+        // What the caches hold is tried first, since many hosts may ask at once.
+        let (need, max_age) =
+            if breadth == Breadth::All { (Need::NoSpare, RECENT) } else { (Need::NoPath, ANY_AGE) };
+        let (replica, losses) = (self.fetcher.replicas.primary(), host.trust.losses());
+        let (owner, park) = (Owner::Detour(id), false);
+        self.fetcher.start(Fetch {
+            owner,
+            names,
+            need,
+            max_age,
+            park,
+            avoid,
+            replica,
+            started: now,
+            losses,
+        });
+        self.stats.route_lookups += 1;
+    }
+}
+
+impl RouteState {
+    /// Link states have taken some of its paths. It is looked up only if it is left without a spare.
+    pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
+        self.is_cut = true;
+        if self.need(host, now.wall) <= Need::NoSpare {
+            let stock = self.all_segments(sets, host, now);
+            let paths = host.combine(&stock, (self.dst, &self.policy), &[], FEW_PATHS, now);
+            self.add(paths, host);
+            // Where the host holds a whole set, only beaconing can add a spare, and that takes time.
+            for fetched in self
+                .names
+                .iter()
+                .filter_map(|&name| sets.fetched(name))
+                .filter(|it| !it.gaps.truncated)
+            {
+                let left = fetched.set.segments().iter().filter(|it| !host.link_states.blocks(it));
+                self.unavoidable.extend(Risk::common(left.map(|segment| segment.risks())));
+            }
+            self.reduced = true;
+            self.look_again_later(host, now);
+        }
+        let need = self.need(host, now.wall);
+        // A lookup that is parked hears of whatever comes.
+        if need <= Need::NoSpare && !(self.plan.park && self.plan.need <= need) {
+            self.hurry(need, self.plan.step.min(Step::Usual), RECENT, now.mono);
+        }
+    }
+
+    /// A link is up again, which may be one that kept paths out.
+    pub fn on_links_up(&mut self, host: &mut Host, now: Now) {
+        let need = self.need(host, now.wall);
+        if need == Need::NoPath {
+            self.hurry(need, Step::Usual, RECENT, now.mono);
+        } else {
+            self.look_again_later(host, now);
+        }
+    }
+
+    fn look_again_later(&mut self, host: &mut Host, now: Now) {
+        if !self.fetching {
+            let due = self.plan.due.min(now.mono + spread(RESTORE_AFTER, &mut host.rng));
+            (self.plan.due, self.plan.max_age) = (due, self.plan.max_age.min(RESTORE_AFTER / 8));
+        }
+    }
+
+    /// Adds paths that avoid the suspects, or failing that the likeliest of them. Says whether it has
+    /// added any that avoid all.
+    pub fn patch(&mut self, sets: &Sets, host: &mut Host, now: Now) -> bool {
+        let avoid = Arc::clone(&self.detour.avoid);
+        let clear = self.paths.iter().filter(|path| self.detour.is_clear(path, host)).count();
+        if self.plan.due == Mono::NEVER
+            || clear >= if avoid.is_empty() { MOST_PATHS } else { FEW_PATHS / 2 }
+        {
+            return false;
+        }
+        let stock = self.all_segments(sets, host, now);
+        let segments = Vec::from_iter(stock.0.iter().flatten().map(|it| (it.id(), it.version())));
+        let hash = |route: &RouteState| {
+            let paths =
+                Vec::from_iter(route.paths.iter().map(|path| (path.hops(), host.is_up(path))));
+            FixedState::default().hash_one((&avoid, &segments, paths))
+        };
+        if hash(self) == self.detour.spent {
+            return false;
+        }
+        let spent = hash(self);
+        let limit = if avoid.is_empty() { MOST_PATHS } else { FEW_PATHS };
+        let mut counts =
+            std::iter::successors(Some(avoid.len()), |count| (*count > 1).then(|| count / 2));
+        let found = counts.find_map(|count| {
+            let paths = host.combine(&stock, (self.dst, &self.policy), &avoid[..count], limit, now);
+            (!paths.is_empty()).then_some((count, paths))
+        });
+        let is_helped = found.map(|(count, paths)| (self.add(paths, host), count == avoid.len()));
+        if is_helped.is_none_or(|(has_added, _)| !has_added) {
+            self.detour.spent = spent;
+        }
+        is_helped == Some((true, true))
+    }
+
+    fn has_clear_path(&self, host: &Host) -> bool {
+        self.paths.iter().any(|path| self.detour.is_clear(path, host))
+    }
+
+    /// Every held segment that may lead to the destination, whoever asked for it.
+    fn all_segments(&self, sets: &Sets, host: &mut Host, now: Now) -> Stock {
+        let origins = host.origins(sets, self.dst, &[], now.wall).into_iter().map(SetKind::Origin);
+        let kinds = [SetKind::Up, SetKind::Core(self.dst.isd()), SetKind::Down(self.dst)];
+        let kinds = kinds.into_iter().chain(origins);
+        host.stock(kinds.flat_map(|kind| sets.of_kind(kind).map(move |it| (kind, it))), now.wall)
+    }
+
+    /// Adds those of `paths` that it lacks, and says whether there were any.
+    fn add(&mut self, mut paths: Vec<Path>, host: &Host) -> bool {
+        paths.retain(|new| self.paths.iter().all(|old| old.hops() != new.hops()));
+        paths.truncate(MOST_PATHS - FEW_PATHS);
+        if paths.is_empty() {
+            return false;
+        }
+        paths.extend(self.detour.clear_first(&self.paths, host).cloned());
+        paths.truncate(MOST_PATHS.max(host.options.paths));
+        paths.sort_by_key(Path::latency);
+        (self.paths, self.why) = (paths.into(), None);
+        true
+    }
+}
+
+impl Detour {
+    /// Whether no link of the path is down or suspected.
+    pub fn is_clear(&self, path: &Path, host: &Host) -> bool {
+        host.is_up(path)
+            && !path.links().flat_map(|link| link.0).any(|end| self.avoid.contains(&end))
+    }
+
+    /// Those of `paths` that are clear, and then the others.
+    pub fn clear_first<'a>(
+        &self,
+        paths: &'a [Path],
+        host: &Host,
+    ) -> impl Iterator<Item = &'a Path> + use<'a> {
+        let (clear, others): (Vec<_>, Vec<_>) = paths.iter().partition(|p| self.is_clear(p, host));
+        clear.into_iter().chain(others)
+    }
+}

@@ -1,0 +1,300 @@
+//! The asking side of the lookup protocol, for hosts and for replicas.
+//!
+//! Questions leave, and answers are verified, in the order of their [`Need`]. Each question ends in
+//! exactly one [`Reply`]. Whom to ask, and what to do next, is the owner's business.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now};
+use tessa_proto::tessa::lookup::answer::Outcome;
+use tessa_proto::tessa::lookup::{Answer, Cause, Interface, LookupMessage, Question};
+use tessa_trust::TrustStore;
+use tessa_wire::{IfId, IsdAs};
+
+use super::intake::Intake;
+use super::{Fetched, Gaps, Need, SegmentSet, SetName, Work, each_answer};
+use crate::Verifier;
+
+/// The longest that a server keeps a parked question. Its reply then shows that it still runs, soon
+/// enough to turn to another while paths under replaced keys last.
+pub const PARK_FOR: Duration = Duration::from_secs(3);
+
+/// The most interfaces that a question may name.
+pub const MAX_AVOIDED: usize = 64;
+
+/// A server that replies to other questions has lost one that is this late.
+const LOST_AFTER: Duration = Duration::from_secs(10);
+
+/// The longest retry time that is obeyed.
+const MAX_RETRY: Duration = Duration::from_secs(5);
+
+/// Signature checks in one call of [`Client::verify`]: about 2 ms, so that nothing else waits long.
+const CHECKS_PER_TURN: u64 = 32;
+
+/// A question.
+#[derive(Clone, Debug)]
+pub struct Ask {
+    /// Which set.
+    pub name: SetName,
+    /// How badly it is wanted.
+    pub need: Need,
+    /// How long before `made` the set may have been read at its source.
+    pub max_age: Duration,
+    /// When it was made.
+    pub made: Mono,
+    /// What the asker holds of the set. It is not sent again.
+    pub held: SegmentSet,
+    /// Has the question parked for as long as the answer would be `held` with these gaps.
+    pub park: Option<Gaps>,
+    /// Asks for a few segments that cross none of these interfaces.
+    pub avoid: Arc<[(IsdAs, IfId)]>,
+}
+
+/// What came of a question.
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// The set, verified.
+    Fetched(Fetched),
+    /// Not now; again after this long.
+    Busy(Cause, Duration),
+    /// Never, for this reason.
+    Refused(String),
+    /// The server said nothing in time, or nothing that can be understood.
+    Silence,
+}
+
+/// A question that has ended, with the `tag` that its owner gave it.
+#[derive(Debug)]
+pub struct Ended<S, T> {
+    /// Who was asked.
+    pub server: S,
+    /// The question.
+    pub ask: Ask,
+    /// The owner's note.
+    pub tag: T,
+    /// The outcome.
+    pub reply: Reply,
+}
+
+/// Questions to servers that are named by `S`. It holds as many as its owner makes.
+pub struct Client<S, T> {
+    asker: IsdAs,
+    window: usize,
+    patience: Duration,
+    servers: BTreeMap<S, Server<T>>,
+    intakes: BTreeMap<(Need, u64), (S, Open<T>, Intake)>,
+    ended: VecDeque<Ended<S, T>>,
+    next_id: u64,
+    /// How many questions were sent.
+    pub sent: u64,
+    /// How many segments in answers did not verify.
+    pub rejected_segments: u64,
+}
+
+struct Server<T> {
+    queued: BTreeMap<(Need, u64), Open<T>>,
+    /// By number: those that are answered at once, and the parked ones.
+    sent: [BTreeMap<u64, Open<T>>; 2],
+    /// Since when `queued` has not been empty.
+    queued_since: Mono,
+    /// Its last reply.
+    heard: Mono,
+}
+
+struct Open<T> {
+    ask: Ask,
+    tag: T,
+    /// From when a reply is owed.
+    owed_from: Mono,
+}
+
+impl<S: Copy + Ord, T> Client<S, T> {
+    /// For a host or replica of the member `asker`. A server may owe `window` replies, parked ones
+    /// aside, and is given up when it has owed one and sent none for `patience`.
+    pub fn new(asker: IsdAs, window: usize, patience: Duration) -> Self {
+        Client {
+            asker,
+            window,
+            patience,
+            servers: BTreeMap::new(),
+            intakes: BTreeMap::new(),
+            ended: VecDeque::new(),
+            next_id: 0,
+            sent: 0,
+            rejected_segments: 0,
+        }
+    }
+
+    /// Queues a question for the next [`Client::flush`].
+    pub fn ask(&mut self, server: S, ask: Ask, tag: T, now: Mono) {
+        self.next_id += 1;
+        let new = || Server {
+            queued: BTreeMap::new(),
+            sent: Default::default(),
+            queued_since: now,
+            heard: now,
+        };
+        let server = self.servers.entry(server).or_insert_with(new);
+        if server.queued.is_empty() {
+            server.queued_since = now;
+        }
+        server.queued.insert((ask.need, self.next_id), Open { ask, tag, owed_from: now });
+    }
+
+    /// The servers that questions wait to be sent to.
+    pub fn wanted(&self) -> impl Iterator<Item = S> {
+        self.servers.iter().filter(|(_, server)| !server.queued.is_empty()).map(|(&name, _)| name)
+    }
+
+    /// The questions that may go to `server` now, as one message.
+    pub fn flush(&mut self, server: S, now: Mono) -> Option<LookupMessage> {
+        let (server, mut message) = (self.servers.get_mut(&server)?, LookupMessage::default());
+        while server.sent[0].len() < self.window
+            && let Some(((_, id), mut open)) = server.queued.pop_first()
+        {
+            let is_parked = open.ask.park.is_some();
+            open.owed_from = if is_parked { now + PARK_FOR } else { now };
+            message.questions.push(open.ask.question(id));
+            server.sent[usize::from(is_parked)].insert(id, open);
+        }
+        self.sent += message.questions.len() as u64;
+        (!message.questions.is_empty()).then_some(message)
+    }
+
+    /// Takes in a server's answers. Only those with new segments wait for [`Client::verify`].
+    pub fn on_answers(&mut self, name: S, answers: Vec<Answer>, now: Mono) {
+        let Some(server) = self.servers.get_mut(&name) else { return };
+        for Answer { id, outcome } in each_answer(answers) {
+            let Some(open) = server.sent.iter_mut().find_map(|sent| sent.remove(&id)) else {
+                continue;
+            };
+            server.heard = now;
+            let reply = match outcome {
+                Some(Outcome::Segments(segments)) => {
+                    let intake = Intake::new(&open.ask, self.asker, segments, now);
+                    if !intake.is_free() {
+                        self.intakes.insert((open.ask.need, id), (name, open, intake));
+                        continue;
+                    }
+                    Reply::Fetched(intake.finish())
+                }
+                Some(Outcome::Busy(busy)) => {
+                    let retry = Duration::from_millis(busy.retry_ms.into()).min(MAX_RETRY);
+                    Reply::Busy(busy.cause(), retry)
+                }
+                Some(Outcome::Refused(reason)) => {
+                    Reply::Refused(reason.chars().filter(|c| !c.is_control()).take(200).collect())
+                }
+                None => Reply::Silence,
+            };
+            self.ended.push_back(open.end(name, reply));
+        }
+    }
+
+    /// Verifies answers for one turn, as far as `work` allows. Returns when to be called again,
+    /// and to look for questions that have ended.
+    pub fn verify(
+        &mut self,
+        verifier: &mut Verifier,
+        trust: &TrustStore,
+        work: &mut Work,
+        now: Now,
+    ) -> Mono {
+        let Some(&(need, _)) = self.intakes.keys().next() else { return Mono::NEVER };
+        if let Err(at) = work.allows(need, now.mono) {
+            return at;
+        }
+        let (mut left, before) = (CHECKS_PER_TURN, verifier.signatures_checked());
+        while let Some(mut first) = self.intakes.first_entry().filter(|it| it.key().0 == need)
+            && first.get_mut().2.advance(verifier, trust, now.wall, &mut left)
+        {
+            let (server, open, intake) = first.remove();
+            let fetched = intake.finish();
+            self.rejected_segments += u64::from(fetched.forged + fetched.lapsed);
+            self.ended.push_back(open.end(server, Reply::Fetched(fetched)));
+        }
+        work.spend((verifier.signatures_checked() - before) as usize, now.mono);
+        now.mono
+    }
+
+    /// The connection to `server` has ended. What was sent on it is sent again on the next.
+    pub fn resend(&mut self, server: S, now: Mono) {
+        let Some(server) = self.servers.get_mut(&server) else { return };
+        server.queued_since = server.silent_since().min(now);
+        for (id, open) in std::mem::take(&mut server.sent).into_iter().flatten() {
+            server.queued.insert((open.ask.need, id), open);
+        }
+    }
+
+    /// Ends every question that `name` has not answered in [`Reply::Silence`].
+    pub fn give_up(&mut self, name: S) {
+        let Some(Server { queued, sent, .. }) = self.servers.remove(&name) else { return };
+        let all = sent.into_iter().flat_map(BTreeMap::into_values).chain(queued.into_values());
+        self.ended.extend(all.map(|open| open.end(name, Reply::Silence)));
+    }
+
+    /// Since when `server` has owed a reply and sent none; never, if it owes none.
+    pub fn silent_since(&self, server: S) -> Mono {
+        self.servers.get(&server).map_or(Mono::NEVER, Server::silent_since)
+    }
+
+    /// The server whose patience runs out first, and when. [Give it up](Client::give_up) then.
+    pub fn next_timeout(&self) -> Option<(Mono, S)> {
+        let due = |server: &Server<T>| {
+            (server.silent_since() + self.patience).min(server.owed_from() + LOST_AFTER)
+        };
+        let open = self.servers.iter().filter(|(_, server)| !server.is_idle());
+        open.map(|(&name, server)| (due(server), name)).min()
+    }
+
+    /// The next question that has ended.
+    pub fn next_ended(&mut self) -> Option<Ended<S, T>> {
+        self.ended.pop_front()
+    }
+
+    /// Whether every question has ended, and its end was taken.
+    pub fn is_idle(&self) -> bool {
+        self.intakes.is_empty()
+            && self.ended.is_empty()
+            && self.servers.values().all(Server::is_idle)
+    }
+}
+
+impl Ask {
+    fn question(&self, id: u64) -> Question {
+        let avoid = self.avoid.iter().take(MAX_AVOIDED);
+        Question {
+            need: self.need as u32,
+            park: self.park.is_some(),
+            held_gaps: self.park.map_or(0, Gaps::bits),
+            avoid: avoid.map(|&(at, id)| Interface { network: at.0, id: id.into() }).collect(),
+            ..self.name.question(id, self.held.digest(), self.max_age)
+        }
+    }
+}
+
+impl<T> Server<T> {
+    fn is_idle(&self) -> bool {
+        self.queued.is_empty() && self.sent.iter().all(BTreeMap::is_empty)
+    }
+
+    /// From when its oldest question that was sent has been owed a reply.
+    fn owed_from(&self) -> Mono {
+        let oldest = self.sent.iter().filter_map(|sent| sent.values().next());
+        oldest.map(|open| open.owed_from).min().unwrap_or(Mono::NEVER)
+    }
+
+    /// One that cannot be connected to is silent too.
+    fn silent_since(&self) -> Mono {
+        let queued_since = if self.queued.is_empty() { Mono::NEVER } else { self.queued_since };
+        self.owed_from().min(queued_since).max(self.heard)
+    }
+}
+
+impl<T> Open<T> {
+    fn end<S>(self, server: S, reply: Reply) -> Ended<S, T> {
+        Ended { server, ask: self.ask, tag: self.tag, reply }
+    }
+}
