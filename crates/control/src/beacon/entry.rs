@@ -101,6 +101,11 @@ impl Entry {
         }
     }
 
+    /// Whether what is held has to be fetched again, since another signer has a new key.
+    pub fn awaits_upstream(&self, cx: &Cx) -> bool {
+        self.held.as_deref().is_some_and(|held| held.awaits_upstream(cx))
+    }
+
     /// What is held, if all that may be wrong with it is our own entry.
     fn sound_beacon(&self, cx: &Cx) -> Option<&Held> {
         self.held.as_deref().filter(|held| held.has_sound_beacon(cx) && !held.awaits_upstream(cx))

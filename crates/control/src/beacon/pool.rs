@@ -211,11 +211,11 @@ impl Pool {
         }
     }
 
-    /// The choice stands unless what is usable of it is too little or has a new weak point, or it
-    /// was made around something that may have passed.
+    /// The choice stands unless what is usable of it is too little or has a new weak point, some
+    /// of it will never return, or it was made around something that may have passed.
     fn reconsider(&mut self, cx: &Cx, is_hindered: impl Fn(&Entry) -> bool) {
-        let chosen = self.chosen.iter().filter_map(|id| self.entries.get(id));
-        let usable: Vec<_> = chosen.filter(|entry| !is_hindered(entry)).collect();
+        let mut chosen = self.chosen.iter().filter_map(|id| self.entries.get(id));
+        let usable: Vec<_> = chosen.clone().filter(|entry| !is_hindered(entry)).collect();
         if usable.len() == self.chosen.len() && !self.hindered {
             return;
         }
@@ -223,7 +223,9 @@ impl Pool {
             Need::NoPath
         } else if cover_of(usable.iter().copied()).weak_points() > self.cover.weak_points() {
             Need::NoSpare
-        } else if usable.len() < self.chosen.len().min(self.floor()) {
+        } else if usable.len() < self.chosen.len().min(self.floor())
+            || chosen.any(|entry| entry.awaits_upstream(cx) && is_hindered(entry))
+        {
             Need::TooFew
         } else if self.hindered {
             if usable.len() < self.floor() { Need::NoSpare } else { Need::Refresh }
@@ -363,17 +365,17 @@ impl Pool {
             let chosen = select(&candidates.collect::<Vec<_>>(), count);
             chosen.into_iter().map(|index| entries[index].0).collect::<Vec<_>>()
         };
-        let mut parked: Vec<_> =
-            with(Standing::Hindered).filter(|(_, entry, _)| entry.held.is_some()).collect();
+        let hindered = with(Standing::Hindered).filter(|(_, entry, _)| entry.held.is_some());
+        let (superseded, mut parked): (Vec<_>, Vec<_>) =
+            hindered.partition(|(_, entry, _)| entry.awaits_upstream(cx));
         parked.sort_by_key(|(_, entry, _)| std::cmp::Reverse(entry.stale_at()));
-        let may_return = |entry: &Entry| {
-            cx.now.wall < entry.stale_at() && !entry.held.iter().any(|held| held.has_old_key(cx))
-        };
-        let waiting = parked.iter().filter(|(_, entry, _)| may_return(entry)).count();
+        let waiting = parked.iter().filter(|(_, entry, _)| cx.now.wall < entry.stale_at()).count();
         let places = self.share.saturating_sub(waiting);
         let mut chosen = choose(Standing::Usable, places.max(self.floor()));
         chosen.extend(choose(Standing::Stale, places.saturating_sub(chosen.len())));
 
+        // One that no neighbour will replace gives way, or those downstream would wait for it.
+        parked.extend(superseded.into_iter().take(places.saturating_sub(chosen.len())));
         let room = MAX_HELD.min(2 * self.share).saturating_sub(chosen.len());
         self.parked = parked.iter().take(room).map(|(id, ..)| *id).collect();
         let held = judged.iter().filter(|(_, entry, _)| entry.held.is_some()).map(|(id, ..)| *id);

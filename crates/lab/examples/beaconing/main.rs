@@ -10,12 +10,13 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail};
 use tessa_lab::Topology;
-use tessa_lab::sim::{Blueprint, Census, World};
-use tessa_wire::IsdAs;
+use tessa_lab::sim::{Blueprint, Census, Shortfall, Spares, World};
+use tessa_wire::{Isd, IsdAs};
 
 const USAGE: &str = "usage: beaconing STUDY TOPOLOGY [NUMBER]
   start     what a cold start costs each member
   failures  how many of NUMBER pairs (20,000) keep a cached path after up to three link failures
+  new-keys  how soon the stores recover after domain NUMBER (1) has replaced its keys
   day       how signing spreads over 24 hours, and whether there is ever a gap; NUMBER (1) divides
             the segments' lifetime and all reported times alike, to finish sooner
   catch-up  how fast one replica verifies the network's segments on NUMBER threads (6)";
@@ -35,6 +36,7 @@ fn main() -> Result<()> {
     match study.as_str() {
         "start" => drop(started()?),
         "failures" => failures(&Census::of(&started()?), &topology, number.unwrap_or(20_000)),
+        "new-keys" => new_keys(started()?, number.unwrap_or(1).try_into()?),
         "day" => {
             let speed = number.unwrap_or(1).clamp(1, 60) as u32;
             day(cold_start(&topology, LIFETIME / speed)?, MINUTE / speed);
@@ -129,6 +131,18 @@ fn failures(census: &Census, topology: &Topology, count: usize) {
                 pairs.len()
             );
         }
+    }
+}
+
+fn new_keys(mut world: World, isd: Isd) {
+    let (before, made, start) = (Spares::of(&world), world.metric_sum(MADE), world.elapsed());
+    world.roll_over(isd, true);
+    println!("     ms  signed  no path  no spare  too few");
+    for ms in [200, 300, 400, 600, 800, 1_000, 1_500, 2_000, 3_000, 5_000, 10_000, 20_000, 30_000] {
+        world.run_for(start + Duration::from_millis(ms) - world.elapsed());
+        let Shortfall { no_path, no_spare, too_few } = Spares::of(&world).shortfall_since(&before);
+        let signed = world.metric_sum(MADE) - made;
+        println!("{ms:>7} {signed:>7} {no_path:>8} {no_spare:>9} {too_few:>8}");
     }
 }
 

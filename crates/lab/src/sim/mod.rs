@@ -29,7 +29,7 @@ mod world;
 #[cfg(test)]
 mod tests;
 
-pub use beaconing::Census;
+pub use beaconing::{Census, Shortfall, Spares};
 pub use blueprint::Blueprint;
 pub use chaos::{Batch, Run, run_batch, run_seed};
 pub use check::{Checker, Promise, Tally, Violation};

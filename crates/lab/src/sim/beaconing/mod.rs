@@ -5,6 +5,7 @@
 mod link_types;
 #[cfg(test)]
 mod needs;
+mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use tessa_path::{Path, Policy, Query, Segment, SegmentId, Verified, combine};
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
+pub use self::spares::{Shortfall, Spares};
 use super::World;
 use crate::Topology;
 
