@@ -2,10 +2,18 @@
 //!
 //! [`Replica`] holds all protocol logic and touches no socket, disk or clock. The daemon drives it
 //! with real ones, and the simulator with virtual ones.
+//!
+//! Imports point one way:
+//!
+//! ```text
+//! daemon ─► grpc ─► handle ─► replica ─► lookup, register ─► beacon, links ─► trust ─► context
+//! ```
 
 mod beacon;
+mod context;
 mod daemon;
 mod grpc;
+mod handle;
 mod links;
 mod lookup;
 mod register;
@@ -13,6 +21,7 @@ mod replica;
 mod trust;
 
 pub use beacon::port;
+pub use context::{Action, Sender};
 pub use daemon::{Error, Hooks, NoHooks, run};
-pub use replica::{Action, Replica, Sender, Setup, routes};
+pub use replica::{Replica, Setup, routes};
 pub use trust::Credentials;

@@ -22,7 +22,7 @@ use super::share::share;
 use super::shelve::{self, is_stored};
 use super::upstream::{Asked, PoolId, Upstream};
 use super::{Counters, Refusal, queue};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// One neighbour's offers in one pool, and the pools that it may offer in. Others are ignored.
 const MAX_OFFERS: usize = 2 * MAX_HELD;

@@ -10,7 +10,7 @@ use tessa_wire::IfId;
 use super::held::Held;
 use super::local::Local;
 use super::route::{Route, Step, Terms};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// A route is replaced at most this often, whatever its neighbour offers.
 pub(super) const REPLACE_GAP: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use tessa_path::{Rejected, Segment, Verified};
 
 use super::local::{Local, moved_on};
 use super::route::Terms;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 pub(super) struct Held {
     pub segment: Verified<Segment>,

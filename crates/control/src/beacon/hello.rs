@@ -14,7 +14,7 @@ use tessa_rpc::Peer;
 use tessa_wire::{IfId, LinkTo};
 
 use super::send;
-use crate::replica::{Cx, Event, Sender};
+use crate::context::{Cx, Event, Sender};
 
 const RELATIONS: [(LinkTo, Relation); 4] = [
     (LinkTo::Core, Relation::Core),

@@ -11,7 +11,7 @@ use tessa_store::Shelf;
 use tessa_trust::Validity;
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// How often to look again while [`can_sign`] says no. A clock may be set right unannounced.
 pub(super) const UNSIGNED_RETRY: Duration = Duration::from_secs(5);

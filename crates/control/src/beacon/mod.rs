@@ -43,7 +43,7 @@ use self::local::Local;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
 use self::supply::Supply;
-use crate::replica::{Cx, Event, Module, Sender};
+use crate::context::{Cx, Event, Module, Sender};
 
 /// One replica's part in beaconing.
 pub(crate) struct Beaconing {

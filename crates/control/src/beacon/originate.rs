@@ -14,7 +14,7 @@ use super::Counters;
 use super::local::{Local, UNSIGNED_RETRY, can_sign, wake_for};
 use super::route::point_in_life;
 use super::shelve;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// A beacon is refreshed at a random point between these shares of its life.
 const REFRESH: [f64; 2] = [0.4, 0.7];

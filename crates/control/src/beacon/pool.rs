@@ -20,7 +20,7 @@ use super::local::{Local, wake_for};
 use super::parts::Cover;
 use super::route::{Route, Terms};
 use super::select::{Candidate, select};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// The most segments that a pool holds, those that wait for a link or a key included.
 pub(crate) const MAX_HELD: usize = 64;

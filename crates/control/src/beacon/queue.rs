@@ -11,7 +11,7 @@ use tessa_wire::IfId;
 use super::local::Local;
 use super::pool::Pool;
 use super::upstream::{PoolId, Upstream};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// Tasks that start together on one link, and so share their packets and disk writes.
 const BATCH: usize = 16;

@@ -3,7 +3,7 @@
 use tessa_store::Shelf;
 
 use super::local::Local;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// A core's segments from all origins together.
 const CORE_SEGMENTS: usize = 1_700;

@@ -4,7 +4,7 @@ use tessa_path::{Segment, Withdrawal};
 use tessa_store::{Record, Shelf};
 
 use super::Counters;
-use crate::replica::{Action, Cx};
+use crate::context::{Action, Cx};
 
 /// Whoever needs to know whether it worked asks [`is_stored`].
 pub(super) fn put(cx: &mut Cx, records: Vec<Record>) {

@@ -17,7 +17,7 @@ use tessa_wire::{IfId, LinkTo};
 use super::local::{Local, UNSIGNED_RETRY, can_sign, moved_on};
 use super::route::{Route, Terms};
 use super::{Counters, send};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// Changes wait this long for others to travel with.
 const BATCH: Duration = Duration::from_millis(10);

@@ -14,7 +14,7 @@ use tessa_wire::{IfId, IsdAs};
 use super::entry::Job;
 use super::route::Route;
 use super::send;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// Beacons that one neighbour has been asked for and has not sent. Half is kept for first paths
 /// and spares.

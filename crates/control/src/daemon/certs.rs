@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 use tessa_config::NetDir;
 use tessa_trust::folder::Folder;
 
-use crate::trust::Line;
+use crate::context::Line;
 
 /// Writes on a thread of its own, since each file waits for the disk.
 pub fn save(dir: &NetDir, lines: Vec<Line>) {

@@ -20,11 +20,12 @@ use tokio::task::yield_now;
 
 use super::alarm::Alarm;
 use super::edge::Edge;
-use super::handle::{Handle, Input, Outbox};
 use super::listen::{Front, listen};
 use super::silence::Silence;
 use super::{Error, Hooks, load};
-use crate::{Action, Replica, Sender};
+use crate::context::{Action, Sender};
+use crate::handle::{Handle, Input, Outbox};
+use crate::replica::Replica;
 
 struct Driver {
     replica: Replica,

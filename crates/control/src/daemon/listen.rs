@@ -20,7 +20,8 @@ use super::complaints::Complaints;
 use super::seats::{Seat, Seats};
 use super::siblings::Siblings;
 use super::stream::{Terms, pump};
-use super::{Error, Handle, Hooks};
+use super::{Error, Hooks};
+use crate::handle::Handle;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const MAX_HOST_FRAME_BYTES: usize = 512 << 10;

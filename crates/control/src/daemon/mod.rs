@@ -10,7 +10,6 @@ mod certs;
 mod complaints;
 mod driver;
 mod edge;
-mod handle;
 mod listen;
 mod seats;
 mod siblings;
@@ -29,8 +28,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
 
-pub(crate) use self::handle::Handle;
-use crate::Setup;
+use crate::replica::Setup;
 use crate::trust::Credentials;
 
 /// Where the lab looks into a replica, or breaks it. A real one runs with [`NoHooks`].

@@ -7,7 +7,7 @@ use tessa_rpc::frame::{self, Decoder};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use super::handle::{Inlet, Outlet};
+use crate::handle::{Inlet, Outlet};
 
 /// Small frames are gathered into writes of about this size.
 const WRITE_BYTES: usize = 64 << 10;

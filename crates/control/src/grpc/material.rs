@@ -8,7 +8,7 @@ use tessa_trust::{TrcId, TrustStore};
 use tessa_wire::{Isd, IsdAs};
 
 use super::call::{Call, Code, Status, frame};
-use crate::daemon::Handle;
+use crate::handle::Handle;
 
 /// Reads a call's request, and runs `method` on the replica's trust store.
 pub(super) async fn answer<R: Message + Default + 'static>(

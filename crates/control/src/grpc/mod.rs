@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 
 use self::call::{Call, Code, Status};
-use crate::daemon::Handle;
+use crate::handle::Handle;
 
 /// Calls that one connection may have open. HTTP/2 makes the client hold back further ones.
 const MAX_CALLS: u32 = 256;

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 
 use super::MAX_CALLS;
 use super::call::{Call, Code, Status, frame};
-use crate::daemon::Handle;
+use crate::handle::Handle;
 
 /// Past this much, a connection forgets the sets and responses that it keeps.
 const MAX_KEPT_BYTES: usize = 64 << 20;

@@ -13,7 +13,7 @@ use tessa_rpc::Peer;
 use tessa_wire::{IfId, IsdAs};
 
 use super::{send, siblings};
-use crate::replica::{Cx, Sender};
+use crate::context::{Cx, Sender};
 
 /// Longer than the gap between rounds.
 const RECENT: Duration = Duration::from_secs(30);

@@ -7,7 +7,7 @@ use tessa_path::{Segment, Verified};
 use tessa_store::Shelf;
 use tessa_wire::{IfId, LinkTo};
 
-use crate::replica::Cx;
+use crate::context::Cx;
 
 const FIRST_HOLD: Duration = Duration::from_millis(500);
 const LONGEST_HOLD: Duration = Duration::from_secs(32);

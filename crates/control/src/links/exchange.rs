@@ -14,7 +14,7 @@ use tessa_store::Shelf;
 use tessa_wire::{Isd, IsdAs};
 
 use super::round::{Pace, Round, ms};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// An answer is good until patience with the next runs out, so one dead core holds up no lookup.
 pub(super) const CORES: Pace = Pace {

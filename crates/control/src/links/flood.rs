@@ -14,7 +14,7 @@ use tessa_store::Record;
 use tessa_wire::{IsdAs, LinkTo};
 
 use super::send;
-use crate::replica::{Cx, Event, Sender};
+use crate::context::{Cx, Event, Sender};
 
 /// The time between two floods doubles while changes keep coming, so that one cut spreads at once
 /// and a storm shares messages.

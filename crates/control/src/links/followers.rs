@@ -13,7 +13,7 @@ use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
 use super::flood;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// The turns are spread over this much time for each follower, up to a limit.
 const SPREAD_PER_FOLLOWER: Duration = Duration::from_millis(100);

@@ -17,7 +17,7 @@ use tessa_wire::IsdAs;
 use super::exchange::{CORES, Exchange};
 use super::round::{Pace, Round, ms};
 use super::{reports, send, siblings};
-use crate::replica::{Cx, Sender};
+use crate::context::{Cx, Sender};
 use crate::trust::missed;
 
 const SIBLINGS: Pace = Pace {

@@ -21,7 +21,6 @@ mod reports;
 mod round;
 mod routers;
 mod status;
-mod view;
 
 use std::time::Duration;
 
@@ -39,8 +38,7 @@ use self::followers::Followers;
 use self::gather::Gather;
 use self::own::OwnLinks;
 use self::reports::Reports;
-pub(crate) use self::view::{Freshness, LinkView, Verdict};
-use crate::replica::{Cx, Event, Module, Sender};
+use crate::context::{Cx, Event, Module, Sender};
 
 pub(crate) struct Links {
     own: OwnLinks,

@@ -17,7 +17,7 @@ use tessa_wire::status::InterfaceState;
 use super::clock;
 use super::damping::{Damping, is_needed};
 use super::routers::{Router, Routers};
-use crate::replica::{Cx, Event};
+use crate::context::{Cx, Event};
 
 /// How long a link may be in an unknown state before it counts as down.
 const UNKNOWN_FOR: Duration = Duration::from_millis(1_500);

@@ -14,9 +14,9 @@ use tessa_rpc::Peer;
 use tessa_store::{Shelf, Store};
 use tessa_wire::{IsdAs, LinkTo};
 
-use super::view::FRESH_FOR;
 use super::{flood, send};
-use crate::replica::{Cx, Sender};
+use crate::context::links::{Distance, FRESH_FOR};
+use crate::context::{Cx, Sender};
 
 /// With two, one core's failure leaves no gap.
 const CORES: usize = 2;
@@ -156,9 +156,6 @@ pub(super) fn nearby_cores(cx: &mut Cx) -> Vec<IsdAs> {
     });
     cores.into_iter().map(|(core, _)| core).collect()
 }
-
-/// Whether a core is behind a dead link, and how many microseconds away it is.
-pub(super) type Distance = (bool, u32);
 
 fn rank_cores(store: &Store) -> Vec<(IsdAs, Distance)> {
     let mut distances = BTreeMap::new();

@@ -9,7 +9,7 @@ use tessa_proto::tessa::links::{Question, Scope, links_message::Kind};
 use tessa_rpc::Peer;
 
 use super::send;
-use crate::replica::Cx;
+use crate::context::Cx;
 use crate::trust::missed;
 
 /// Questions would only pile up at a silent source, so it is asked this rarely.

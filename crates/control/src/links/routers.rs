@@ -7,7 +7,7 @@ use tessa_clock::{Mono, TICK};
 use tessa_wire::IfId;
 use tessa_wire::status::{InterfaceState, Status, StatusKey};
 
-use crate::replica::{Action, Cx};
+use crate::context::{Action, Cx};
 
 /// On the wall clock, when the routers are awake for their keepalives.
 const ASK_EVERY: Duration = TICK.saturating_mul(2);

@@ -6,7 +6,7 @@ use tessa_rpc::Peer;
 use tessa_store::{Shelf, State};
 
 use super::clock::{ClockGuard, Witness};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     let (state, counters) = (cx.store.state(), cx.store.counters());

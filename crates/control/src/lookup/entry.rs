@@ -14,7 +14,7 @@ use super::part::Part;
 use super::sources::{self, Source};
 use super::upstream::Upstreams;
 use super::view::View;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// The oldest that a served part may be, counted from its source through every cache. Age can
 /// only hide newer segments: expiry, trust and links are judged at each answer.

@@ -36,8 +36,8 @@ use self::cache::Cache;
 use self::conditions::Conditions;
 use self::replies::{Replies, busy};
 use self::upstream::Upstreams;
-use crate::links::Freshness;
-use crate::replica::{Cx, Event, Module, Sender};
+use crate::context::links::Freshness;
+use crate::context::{Cx, Event, Module, Sender};
 
 /// A question that has waited this long is told "busy". What was asked for it is still cached. Of
 /// the 2 s in which a reply is promised, the rest is left for a starved machine to read and to send.

@@ -9,7 +9,7 @@ use tessa_path::{Approaches, Segment, Verified};
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// With fewer, the fastest path is missed too often (`journal/bounded-answers.md`).
 const NEAR_CORES: usize = 3;

@@ -10,7 +10,7 @@ use tessa_path::{Segment, Verified};
 use tessa_wire::IsdAs;
 
 use super::sources;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// The first and the last network of a segment.
 pub(super) type Ends = (IsdAs, IsdAs);

@@ -6,7 +6,7 @@ use tessa_clock::Mono;
 use tessa_path::set::{Fetched, Need, Standing};
 use tessa_wire::IsdAs;
 
-use crate::replica::Cx;
+use crate::context::Cx;
 
 #[derive(Default)]
 pub(super) struct Part {

@@ -11,7 +11,7 @@ use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Answer, Busy, Cause, LookupMessage};
 use tessa_rpc::Peer;
 
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// A message takes no further answer once it is this large.
 const MESSAGE_BYTES: usize = 64 << 10;

@@ -14,7 +14,7 @@ use tessa_store::Shelf;
 use tessa_wire::{Isd, IsdAs};
 
 use super::near::Near;
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// Another member that holds a set, or a part of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -11,7 +11,7 @@ use tessa_wire::{Isd, IsdAs};
 
 use super::near::Near;
 use super::sources::{self, Source};
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// Replies that one member may owe us. Other questions wait their turn.
 const WINDOW: usize = 128;

@@ -13,8 +13,8 @@ use tessa_path::{Segment, Verified};
 use super::conditions::Conditions;
 use super::near::Near;
 use super::owed;
-use crate::links::Verdict;
-use crate::replica::Cx;
+use crate::context::Cx;
+use crate::context::links::Verdict;
 
 /// How long the verdicts on links and expiry serve, unless a link state changes first.
 const LIFE: Duration = Duration::from_millis(100);

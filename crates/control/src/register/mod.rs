@@ -18,7 +18,7 @@ use tessa_rpc::Peer;
 use self::registrant::Registrant;
 use self::registrar::Registrar;
 use crate::beacon::MAX_HELD;
-use crate::replica::{Cx, Event, Module, Sender};
+use crate::context::{Cx, Event, Module, Sender};
 
 /// The most down segments that a core keeps for one member: all that the member can hold, and
 /// room for some that it has lost track of.

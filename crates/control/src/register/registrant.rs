@@ -15,7 +15,7 @@ use tessa_store::{Event as StoreEvent, Record, Shelf};
 use tessa_wire::IsdAs;
 
 use super::{Held, QUOTA, digest, send};
-use crate::replica::{Action, Cx, Event};
+use crate::context::{Action, Cx, Event};
 
 /// Changes wait this long for others to travel with.
 const BATCH: Duration = Duration::from_millis(20);

@@ -15,7 +15,7 @@ use tessa_store::{Event as StoreEvent, Record, Refused, Shelf, State, Ticket};
 use tessa_wire::IsdAs;
 
 use super::{Held, QUOTA, digest, send};
-use crate::replica::{Cx, Event, Sender};
+use crate::context::{Cx, Event, Sender};
 
 /// Requests, segments and withdrawals from one member. Past it, the answer is busy.
 const BUDGET: Budget = Budget::new(200, 2 * QUOTA as u64);

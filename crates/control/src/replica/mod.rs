@@ -3,11 +3,8 @@
 //! The driver reports what happened through the `on_*` methods, then calls [`Replica::poll`] and
 //! carries out every [`Replica::next_action`].
 
-mod context;
 mod neighbours;
-mod rounds;
 pub mod routes;
-mod sessions;
 mod speaker;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -26,14 +23,14 @@ use tessa_store::{Checks, Output, Record, Shelf, State, Store};
 use tessa_trust::{Chain, TrustStore};
 use tessa_wire::{HopKey, IsdAs};
 
-pub use self::context::{Action, Sender};
-pub(crate) use self::context::{Cx, Event, Module};
 use self::neighbours::Neighbours;
-use self::rounds::Rounds;
-use self::sessions::{Admission, Proven, Sessions};
 use self::speaker::{Beat, Speaker};
 use crate::beacon::Beaconing;
-use crate::links::{LinkView, Links};
+use crate::context::links::LinkView;
+use crate::context::rounds::Rounds;
+use crate::context::sessions::{Admission, Proven, Sessions};
+use crate::context::{Action, Cx, Event, Module, Sender};
+use crate::links::Links;
 use crate::lookup::Lookup;
 use crate::register::Registration;
 use crate::trust::{Credentials, Trust};

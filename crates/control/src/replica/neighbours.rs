@@ -9,7 +9,7 @@ use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
-use super::{Action, Cx};
+use crate::context::{Action, Cx};
 
 /// The neighbours that are always dialled at once. It takes two to outvote a clock that all of a
 /// member's replicas have wrong.

@@ -8,7 +8,8 @@ use tessa_rpc::{Peer, Route, Routes};
 use tessa_store::{Record, Shelf};
 use tessa_wire::{HopKey, IfId, IsdAs, RawPath};
 
-use super::{Event, Replica};
+use super::Replica;
+use crate::context::Event;
 
 impl Routes for Replica {
     fn routes(&self, peer: Peer) -> Vec<Route> {

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, TICK};
+use tessa_clock::{Mono, Now};
 
-/// The speaker beats on every multiple of this, when it wakes for its routers anyway.
-pub(super) const SPEAKER_GAP: Duration = TICK.saturating_mul(2);
+use crate::context::rounds::SPEAKER_GAP;
+
 /// The others beat this often at least, and [`STANDBY_EARLY`] sooner if they are awake, as they
 /// are for every second beat of the speaker's.
 const STANDBY_GAP: Duration = Duration::from_millis(1_850);

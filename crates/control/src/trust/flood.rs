@@ -16,7 +16,7 @@ use tessa_trust::{Material, MaterialId};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::{live, send, send_batches};
-use crate::replica::{Cx, Sender};
+use crate::context::{Cx, Sender};
 
 /// The least time between two rounds of offers.
 const OFFER_GAP: Duration = Duration::from_millis(50);

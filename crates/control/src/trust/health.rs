@@ -8,7 +8,7 @@ use tessa_trust::{
     BACKDATE, CHANGEOVER, Credentials, Decision, Kind, Material, Subject, Trc, Validity,
 };
 
-use crate::replica::Cx;
+use crate::context::Cx;
 
 /// The longest notice that an expiring TRC or CA certificate gets.
 pub const NOTICE: Duration = Duration::from_secs(30 * 86_400);

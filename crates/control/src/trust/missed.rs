@@ -11,7 +11,7 @@ use tessa_trust::{Material, TrustStore};
 use tessa_wire::Isd;
 
 use super::live;
-use crate::replica::{Cx, Sender};
+use crate::context::{Cx, Sender};
 
 /// The flood has until this long before a replaced TRC stops counting. With the changeover and
 /// the 3.3 s for which earlier reports vouch, no server counts it 5 s after its grace period.

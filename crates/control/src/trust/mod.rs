@@ -25,13 +25,13 @@ use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
-    Authority, Decision, Material, MaterialId, Signer, Subject, Trc, TrustError, TrustStore, feed,
+    Authority, Decision, Material, MaterialId, Signer, Subject, TrustError, TrustStore, feed,
 };
 use tessa_wire::Isd;
 
 use self::flood::Flood;
 use self::issuer::Issuer;
-use crate::replica::{Action, Cx, Event, Module, Sender};
+use crate::context::{Action, Cx, Event, Line, Module, Sender};
 
 /// How long a piece waits for the TRC that it needs, which another neighbour may be sending.
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -67,15 +67,6 @@ impl Credentials {
     pub(crate) fn signer(&self) -> Signer {
         self.member.installed_signer().clone()
     }
-}
-
-/// One domain's TRCs, to be saved.
-#[derive(Clone, Debug)]
-pub struct Line {
-    /// Oldest first.
-    pub trcs: Vec<Trc>,
-    /// Whether the own domain has admitted these, so that they go before any in the folder.
-    pub admitted: bool,
 }
 
 /// The module's state.

@@ -5,17 +5,18 @@
 
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, TICK};
 use tessa_path::Segment;
 
-use super::speaker::SPEAKER_GAP;
+/// The speaker beats on every multiple of this, when it wakes for its routers anyway.
+pub(crate) const SPEAKER_GAP: Duration = TICK.saturating_mul(2);
 
 /// The gap between rounds in heartbeats, whose wake-ups they share: from 1.7 to 25 s. Within that,
 /// six fit a segment's life, so that a dead upstream replica is noticed before it is missed.
 const ROUND_BEATS: [u32; 2] = [2, 29];
 const ROUNDS_PER_LIFE: u32 = 6;
 
-pub(super) struct Rounds {
+pub(crate) struct Rounds {
     beats: u32,
     /// Keeps members' rounds apart.
     phase: Duration,

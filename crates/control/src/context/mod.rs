@@ -1,5 +1,9 @@
 //! What a replica's modules share, and how they act.
 
+pub mod links;
+pub mod rounds;
+pub mod sessions;
+
 use std::collections::VecDeque;
 
 use tessa_clock::{Mono, Now};
@@ -10,12 +14,12 @@ use tessa_path::{LinkState, Segment, Verified, Verifier, Withdrawal};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Checks, DiskWrite, Shelf, Store};
-use tessa_trust::{Signer, TrustStore};
+use tessa_trust::{Signer, Trc, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs};
 
-use super::rounds::Rounds;
-use super::sessions::Sessions;
-use crate::links::LinkView;
+use self::links::LinkView;
+use self::rounds::Rounds;
+use self::sessions::Sessions;
 
 /// One part of the protocol. After every batch of input, each module is polled.
 pub(crate) trait Module {
@@ -54,10 +58,11 @@ pub(crate) struct Cx {
     /// Whether it keeps the member's link state current. The speaker does; so does a replica with a
     /// wrong clock when no sibling can, although it must date no segment.
     pub watches_links: bool,
-    pub(super) rounds: Rounds,
-    pub(super) sessions: Sessions,
-    pub(super) events: VecDeque<Event>,
-    pub(super) actions: VecDeque<Action>,
+    // The rest is for the replica itself. Modules use the methods.
+    pub rounds: Rounds,
+    pub sessions: Sessions,
+    pub events: VecDeque<Event>,
+    pub actions: VecDeque<Action>,
 }
 
 impl Cx {
@@ -168,7 +173,7 @@ pub enum Action {
     /// Carry out a write for the store, then call `on_written`.
     Disk(DiskWrite),
     /// Put these into the member's `certs/` unless they are there. Nothing waits for it.
-    SaveTrcs(Vec<crate::trust::Line>),
+    SaveTrcs(Vec<Line>),
     /// From now on, prove our identity with this.
     Identity(Signer),
     /// These replicas have acknowledged this segment. For the record only.
@@ -177,4 +182,13 @@ pub enum Action {
     Withdrawn(Verified<Withdrawal>),
     /// The same for a link state.
     LinkState(Verified<LinkState>),
+}
+
+/// One domain's TRCs, to be saved.
+#[derive(Clone, Debug)]
+pub struct Line {
+    /// Oldest first.
+    pub trcs: Vec<Trc>,
+    /// Whether the own domain has admitted these, so that they go before any in the folder.
+    pub admitted: bool,
 }

@@ -9,38 +9,39 @@ use tessa_path::{LinkStates, Segment};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
-use super::reports::Distance;
+/// Whether a core is behind a dead link, and how many microseconds away it is.
+pub(crate) type Distance = (bool, u32);
 
 /// How long a report vouches for a member's links. With the 1.5 s in which a router notices a dead
 /// link and the 0.1 s for which lookup reuses a verdict, this stays under the 5 s in which lookups must exclude it.
-pub(super) const FRESH_FOR: Duration = Duration::from_millis(3_300);
+pub(crate) const FRESH_FOR: Duration = Duration::from_millis(3_300);
 
 /// The state of our own links, and how recently each member's link state was known to be current.
 #[derive(Default)]
 pub(crate) struct LinkView {
-    pub(super) up: BTreeSet<IfId>,
-    pub(super) probed: BTreeSet<IfId>,
+    pub up: BTreeSet<IfId>,
+    pub probed: BTreeSet<IfId>,
     /// Links whose far end declares another type than ours. They count as down.
     pub disputed: BTreeSet<IfId>,
-    pub(super) clock_is_off: bool,
+    pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
-    pub(super) clock_was_off: bool,
+    pub clock_was_off: bool,
     /// Others may hold a link state of ours that we cannot take back, as one under a replaced key.
-    pub(super) has_stray_state: bool,
+    pub has_stray_state: bool,
     /// When the link state that we hold was last known to match the member's routers. Sorted,
     /// since every answer passes over all of it.
     as_of: Vec<(IsdAs, Mono)>,
     /// Reports that name a link state which has yet to reach us.
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
     /// The cores above us; `None` once an up segment or a link state has changed.
-    pub(super) cores: Option<Vec<(IsdAs, Distance)>>,
+    pub cores: Option<Vec<(IsdAs, Distance)>>,
     /// How often a link was left out for want of a fresh report.
-    pub(super) unknown_verdicts: Cell<u64>,
-    pub(super) wanted: bool,
+    pub unknown_verdicts: Cell<u64>,
+    pub wanted: bool,
     /// Until then, asking for reports again is not worth waiting for.
-    pub(super) gathered_until: Mono,
+    pub gathered_until: Mono,
     /// No other member's report is fresh after this.
-    pub(super) in_touch_until: Mono,
+    pub in_touch_until: Mono,
 }
 
 /// Whether this server may answer lookups.
@@ -137,17 +138,17 @@ impl LinkView {
     }
 
     /// The time of a member's newest report; long ago if there is none.
-    pub(super) fn as_of(&self, member: IsdAs) -> Mono {
+    pub fn as_of(&self, member: IsdAs) -> Mono {
         self.place(member).map_or(Mono(0), |place| self.as_of[place].1)
     }
 
-    pub(super) fn fresh_members(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono)> + '_ {
+    pub fn fresh_members(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono)> + '_ {
         self.as_of.iter().copied().filter(move |&(_, as_of)| now < as_of + FRESH_FOR)
     }
 
     /// Takes the report that `member`'s link state `number` was current at `as_of`. Returns false
     /// if we lack that link state; the report then counts once it arrives.
-    pub(super) fn on_report(
+    pub fn on_report(
         &mut self,
         (states, trust): (&LinkStates, &TrustStore),
         member: IsdAs,
@@ -172,7 +173,7 @@ impl LinkView {
         held
     }
 
-    pub(super) fn on_record(&mut self, member: IsdAs, number: u64) {
+    pub fn on_record(&mut self, member: IsdAs, number: u64) {
         if let Some(&(reported, as_of)) = self.ahead.get(&member)
             && reported <= number
             && let Ok(place) = self.place(member)

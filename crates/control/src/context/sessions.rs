@@ -15,7 +15,7 @@ use tessa_rpc::Peer;
 use tessa_trust::{Chain, TrustStore};
 use tessa_wire::IsdAs;
 
-use super::context::Sender;
+use super::Sender;
 
 /// How long a connection to a member is kept after it was last asked for.
 const DIAL_LIFETIME: Duration = Duration::from_secs(60);
@@ -23,7 +23,7 @@ const DIAL_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_HELD_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub(super) struct Sessions {
+pub(crate) struct Sessions {
     open: BTreeMap<Peer, Session>,
     wanted_until: BTreeMap<IsdAs, Mono>,
 }
@@ -39,7 +39,7 @@ struct Session {
 }
 
 /// What becomes of a message.
-pub(super) enum Admission {
+pub(crate) enum Admission {
     Deliver(Sender, Body),
     /// Kept until its sender is proven, or dropped because its connection has ended.
     NotNow,
@@ -47,7 +47,7 @@ pub(super) enum Admission {
 }
 
 /// A peer whose key has just become trusted, or ceased to be.
-pub(super) struct Proven {
+pub(crate) struct Proven {
     pub sender: Sender,
     pub proven: bool,
     /// Whether that is because it is revoked.

@@ -13,7 +13,7 @@ use tessa_rpc::Peer;
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Replica;
+use crate::replica::Replica;
 
 /// When this many inputs wait, connections are not read. They take turns as room comes.
 const INPUT_QUEUE: usize = 256;
@@ -21,7 +21,7 @@ const INPUT_QUEUE: usize = 256;
 type Call = Box<dyn FnOnce(&mut Replica, Now) + Send>;
 
 /// Something for the driver. `u64`s number the connections.
-pub(super) enum Input {
+pub(crate) enum Input {
     Opened(Peer, Outbox),
     Message(Peer, u64, Body),
     Closed(Peer, u64),
@@ -40,7 +40,7 @@ pub(crate) struct Handle {
 }
 
 impl Handle {
-    pub(super) fn new() -> (Handle, mpsc::Receiver<Input>) {
+    pub fn new() -> (Handle, mpsc::Receiver<Input>) {
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE);
         (Handle { inputs, last_connection: Arc::default() }, receiver)
     }
@@ -57,19 +57,19 @@ impl Handle {
     }
 
     /// For the operator's thread.
-    pub(super) fn snapshot(&self) -> Snapshot {
+    pub fn snapshot(&self) -> Snapshot {
         let (reply, result) = oneshot::channel();
         self.send_blocking(Input::Snapshot(reply));
         result.blocking_recv().unwrap_or_default()
     }
 
-    pub(super) fn send_blocking(&self, input: Input) {
+    pub fn send_blocking(&self, input: Input) {
         // This fails only during shutdown.
         let _ = self.inputs.blocking_send(input);
     }
 
     /// From now on, turns `signal` into an input.
-    pub(super) fn pass_on(&self, mut signal: Signal, input: fn() -> Input) {
+    pub fn pass_on(&self, mut signal: Signal, input: fn() -> Input) {
         let inputs = self.inputs.clone();
         tokio::task::spawn_local(async move {
             while signal.recv().await.is_some() && inputs.send(input()).await.is_ok() {}
@@ -82,7 +82,7 @@ impl Handle {
     }
 
     /// Joins as the peer that `name` makes of the connection's number.
-    pub(super) async fn open(&self, name: impl FnOnce(u64) -> Peer) -> (Inlet, Outlet) {
+    pub async fn open(&self, name: impl FnOnce(u64) -> Peer) -> (Inlet, Outlet) {
         let connection = self.last_connection.fetch_add(1, Ordering::Relaxed);
         let peer = name(connection);
         let (messages, receiver) = mpsc::unbounded_channel();
@@ -131,17 +131,17 @@ impl Outlet {
         Some(body)
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.receiver.is_empty()
     }
 
-    pub(super) fn is_hung_up(&self) -> bool {
+    pub fn is_hung_up(&self) -> bool {
         self.receiver.is_closed()
     }
 }
 
 /// The driver's end of an [`Outlet`]. Dropping it hangs up.
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     pub connection: u64,
     messages: mpsc::UnboundedSender<(Body, usize)>,
     bytes: Arc<AtomicUsize>,
