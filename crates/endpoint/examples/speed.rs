@@ -1,7 +1,7 @@
 //! Times one sender: its round trip, its rate, and a 16 MiB message.
 //!
 //! ```sh
-//! cargo run --release -p tessa-endpoint --example speed -- FROM_NETDIR TO_NETDIR
+//! cargo run --release -p tessa-endpoint --example speed -- FROM_NETDIR TO_NETDIR [BYTES AT_ONCE]
 //! ```
 
 use std::error::Error;
@@ -12,10 +12,17 @@ use bytes::Bytes;
 use tessa_endpoint::{Address, Endpoint, EndpointOptions, Host, MAX_MESSAGE, SendError};
 use tokio::task::JoinSet;
 
+/// The length of the messages, and how many are under way at once.
+const CASES: [(usize, usize); 5] =
+    [(256, 1), (256, 64), (256, 4096), (2425, 4096), (MAX_MESSAGE, 1)];
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let [_, from, to] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("usage: speed FROM_NETDIR TO_NETDIR".into());
+    let args: Vec<_> = std::env::args().collect();
+    let (from, to, cases) = match &args[..] {
+        [_, from, to] => (from, to, CASES.to_vec()),
+        [_, from, to, len, at_once] => (from, to, vec![(len.parse()?, at_once.parse()?)]),
+        _ => return Err("usage: speed FROM_NETDIR TO_NETDIR [BYTES AT_ONCE]".into()),
     };
     let began = Instant::now();
     let host = Host::open(from)?;
@@ -38,7 +45,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     sender.send(to, "").await?;
     println!("open, look up, shake hands and send: {:.1?}", began.elapsed());
 
-    for (len, at_once) in [(256, 1), (256, 64), (256, 4096), (2425, 4096), (MAX_MESSAGE, 1)] {
+    for (len, at_once) in cases {
         let (mut senders, began) = (JoinSet::new(), Instant::now());
         for _ in 0..at_once {
             senders.spawn(repeat(Arc::clone(&sender), to, noise.slice(..len), began));
