@@ -1,5 +1,6 @@
 //! The async interface: a [`Host`] and its [`Endpoint`]s.
 
+mod arrivals;
 mod mailbox;
 mod outcome;
 mod received;
@@ -12,14 +13,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_path::Policy;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, oneshot};
 
+use self::arrivals::Arrivals;
 pub use self::outcome::{Acknowledged, SendError, Unsettled};
 pub use self::received::{Message, Pending};
 use self::worker::{Command, Worker};
 use crate::{
-    Address, Delivery, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError,
-    Outcome, Stats, Status, Submission,
+    Address, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError, Outcome, Stats,
+    Status, Submission,
 };
 
 /// How long [`Endpoint::send`] keeps trying.
@@ -41,7 +43,7 @@ pub struct Host {
 pub struct Endpoint {
     worker: Arc<Worker>,
     address: Address,
-    deliveries: Mutex<mpsc::UnboundedReceiver<Delivery>>,
+    deliveries: Mutex<Arrivals>,
     is_stopped: AtomicBool,
     /// Its number may be another endpoint's by now.
     is_closed: AtomicBool,
@@ -101,7 +103,7 @@ impl Host {
 
     /// Opens an endpoint.
     pub async fn endpoint(&self, options: EndpointOptions) -> Result<Endpoint, HostError> {
-        let (inbox, deliveries) = mpsc::unbounded_channel();
+        let (inbox, deliveries) = arrivals::channel();
         let (reply, answer) = oneshot::channel();
         self.worker.tell(Command::Open(options, inbox, reply));
         let address = answer.await.map_err(|_| HostError::Stopped)??;
@@ -204,7 +206,7 @@ impl Endpoint {
     /// it. Safe to cancel.
     pub async fn recv_pending(&self) -> Result<Pending, HostError> {
         let mut deliveries = self.deliveries.lock().await;
-        while let Some(delivery) = deliveries.recv().await {
+        while let Some(delivery) = deliveries.next().await {
             let Worker { clock, recalled, .. } = &*self.worker;
             if !recalled.contains(delivery.token) && clock.mono() <= delivery.limit {
                 return Ok(Pending::new(delivery, &self.worker));
@@ -230,7 +232,7 @@ impl Endpoint {
             self.worker.tell(Command::StopReceiving(self.address.endpoint));
         }
         let mut deliveries = self.deliveries.lock().await;
-        while let Some(delivery) = deliveries.recv().await {
+        while let Some(delivery) = deliveries.next().await {
             self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
         }
     }
@@ -250,9 +252,7 @@ impl Endpoint {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        let deliveries = self.deliveries.get_mut();
-        deliveries.close();
-        while let Ok(delivery) = deliveries.try_recv() {
+        for delivery in self.deliveries.get_mut().close() {
             self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
         }
         if !*self.is_closed.get_mut() {

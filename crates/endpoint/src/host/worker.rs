@@ -13,14 +13,14 @@ use std::time::Duration;
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_path::Policy;
-use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
 
+use super::arrivals::Inbox;
 use super::mailbox::Mailbox;
 use crate::engine::Recalled;
 use crate::{
-    Address, Delivery, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled,
-    Status, Submission, Token,
+    Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled, Status,
+    Submission, Token,
 };
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
@@ -32,7 +32,7 @@ const COMMANDS_PER_TURN: usize = 256;
 type Connecting = oneshot::Sender<Result<(), NotSent>>;
 
 pub(super) enum Command {
-    Open(EndpointOptions, UnboundedSender<Delivery>, oneshot::Sender<Result<Address, NumberTaken>>),
+    Open(EndpointOptions, Inbox, oneshot::Sender<Result<Address, NumberTaken>>),
     StopReceiving(EndpointId),
     Close(EndpointId, oneshot::Sender<()>),
     Remove(EndpointId),
@@ -60,6 +60,7 @@ impl Worker {
             driver,
             mailbox: Arc::clone(&mailbox),
             inboxes: BTreeMap::new(),
+            filled: Vec::new(),
             sends: SlotMap::new(),
             connecting: BTreeMap::new(),
             closing: BTreeMap::new(),
@@ -91,7 +92,9 @@ impl Drop for Worker {
 struct State {
     driver: Driver,
     mailbox: Arc<Mailbox<Command>>,
-    inboxes: BTreeMap<EndpointId, UnboundedSender<Delivery>>,
+    inboxes: BTreeMap<EndpointId, Inbox>,
+    /// The endpoints for which this turn has gathered deliveries.
+    filled: Vec<EndpointId>,
     sends: SlotMap<DefaultKey, (EndpointId, oneshot::Sender<Settled>)>,
     connecting: BTreeMap<(EndpointId, Address), Vec<Connecting>>,
     closing: BTreeMap<EndpointId, oneshot::Sender<()>>,
@@ -115,6 +118,10 @@ impl State {
             let now = self.driver.clock().mono();
             while let Some(event) = self.driver.next_event_at(now) {
                 self.publish(event);
+            }
+            for number in self.filled.drain(..) {
+                let unsent = self.inboxes.get_mut(&number).map(Inbox::flush).unwrap_or_default();
+                unsent.into_iter().for_each(|delivery| self.driver.give_back(delivery.token));
             }
             self.close();
             until = Mono(0);
@@ -148,12 +155,13 @@ impl State {
 
     fn publish(&mut self, event: Event) {
         match event {
-            Event::Delivered(delivery) => {
-                let (token, inbox) = (delivery.token, self.inboxes.get(&delivery.to));
-                if inbox.is_none_or(|inbox| inbox.send(delivery).is_err()) {
-                    self.driver.give_back(token);
+            Event::Delivered(delivery) => match self.inboxes.get_mut(&delivery.to) {
+                Some(inbox) => {
+                    self.filled.extend(inbox.gathered.is_empty().then_some(delivery.to));
+                    inbox.gathered.push(delivery);
                 }
-            }
+                None => self.driver.give_back(delivery.token),
+            },
             Event::Settled(settled) => {
                 if let Some((_, reply)) = self.sends.remove(KeyData::from_ffi(settled.tag).into()) {
                     // The caller may have stopped waiting.
