@@ -2,6 +2,7 @@
 //! its authority, and no member crowded out. Engines exchange packets directly, in virtual time.
 
 mod authority;
+mod chaos;
 mod lateness;
 mod sharing;
 mod stopping;
