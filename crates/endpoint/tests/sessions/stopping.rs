@@ -15,6 +15,23 @@ fn a_quiet_flows_first_message_after_a_restart_is_delivered() {
 }
 
 #[test]
+fn a_hello_that_arrives_again_after_a_restart_does_not_strand_its_flow() {
+    let mut net = Net::new(&[ALICE, BOB]);
+    net.host(ALICE).held = Some(Vec::new());
+    net.send(ALICE, BOB, 256, SECOND);
+    net.run(ms(3));
+    let hello = net.host(ALICE).held.clone().unwrap().remove(0);
+    net.release(ALICE);
+    net.run(SECOND);
+    net.start(BOB);
+    net.travelling.push_back((net.now.mono, hello));
+    net.run(ms(50));
+    net.send(ALICE, BOB, 256, SECOND);
+    net.run(ms(100));
+    net.pay(ALICE, BOB);
+}
+
+#[test]
 fn what_the_predecessor_may_have_had_is_never_delivered_again() {
     // However late the successor's answers come, and so however young it seems.
     for held_ms in [0, 300, 2000] {

@@ -141,8 +141,15 @@ impl Receiver {
             return self.refuse(it, Refusal::UnknownSession, cx);
         };
         let clear = it.prefix.to_bytes();
-        let frame =
-            Frame::parse(session.keys.opening.open(number.into(), &clear, it.body, scratch)?)?;
+        let Some(plain) = session.keys.opening.open(number.into(), &clear, it.body, scratch) else {
+            // A hello that arrives again after a restart makes a session of the same name, with
+            // other keys. Its sender must learn that its own is gone.
+            if session.welcome.is_some() {
+                self.refuse(it, Refusal::UnknownSession, cx);
+            }
+            return None;
+        };
+        let frame = Frame::parse(plain)?;
         if session.welcome.is_some() {
             self.prove(id, cx);
             session = self.sessions.get_mut(&id)?;
