@@ -61,6 +61,10 @@ left within that time go again.
   other machine took. If the old session was answered within the claimed time, the sender believes none of it.
   A standby that starts between the last receipt and the message still passes, so the promise states the assumption.
 - **"The successor saw this very packet" proves nothing,** since a link can deliver a packet twice.
+- **A session's name is no proof that it lives.** A test of random links, restarts and applications left a flow
+  dead in 5 of about 2,400 seeds. A delayed hello had reached the successor, which made a session of the same name
+  with other keys, and dropped the sender's packets in silence. Version 1 had the same hole. Such packets now
+  draw a refusal, and the sender tells a successor by its new key.
 
 What was sent between a crash and the restart stays unknown. Only a disk could tell.
 

@@ -84,11 +84,11 @@ pub(super) struct Greeting {
 
 /// What a welcome says of the session that its hello `replaces`.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Replaced {
-    /// The peer still has it.
-    Alive,
-    /// No host at the peer's address has had it since this time, at the latest.
-    Gone(Mono),
+pub(super) struct Replaced {
+    is_known: bool,
+    incarnation: u64,
+    /// Since this time at the latest, the peer has forgotten nothing.
+    since: Mono,
 }
 
 impl Greeting {
@@ -131,6 +131,7 @@ impl Greeting {
         let channel = Channel {
             id: self.id,
             keys: welcome.keys,
+            incarnation: welcome.incarnation,
             authority: authorities.admit(peer.host.ip(), welcome.credential, trust, now.wall)?,
             clock: PeerClock { at: now.mono, showed_ms: 0 },
             retire_at: now.mono + RETIRE_AGE,
@@ -138,8 +139,9 @@ impl Greeting {
             next_number: 0,
             told: Told::default(),
         };
-        let gone = welcome.replaced_gone_for.map(|time| now.mono - slow(time));
-        Ok((channel, gone.map_or(Replaced::Alive, Replaced::Gone)))
+        let (memory, incarnation) = (welcome.memory, welcome.incarnation);
+        let since = now.mono - slow(memory.unbroken_for);
+        Ok((channel, Replaced { is_known: memory.knows_replaced, incarnation, since }))
     }
 }
 
@@ -147,6 +149,7 @@ impl Greeting {
 pub(super) struct Channel {
     id: u64,
     keys: Keys,
+    incarnation: u64,
     authority: Arc<Authority>,
     clock: PeerClock,
     retire_at: Mono,
@@ -251,13 +254,15 @@ impl Channel {
         Some(NotSent::Unverified(why.to_string()))
     }
 
-    /// A successor's welcome has said that this session is gone `since` then. Returns the time from
-    /// which what was first sent in it cannot have been received.
-    ///
-    /// If this session was answered well after that, two hosts have shared the address, and neither
-    /// can speak for the other.
-    pub fn never_arrived_from(&self, since: Mono) -> Mono {
-        if since + GRACE < self.clock.at { Mono::NEVER } else { since }
+    /// If a successor's welcome shows that this session is gone: the time from which what was first
+    /// sent in it cannot have been received.
+    pub fn never_arrived_from(&self, replaced: Replaced) -> Option<Mono> {
+        // A restarted peer may know the name, from a hello that came again, but not the keys.
+        let is_gone = !replaced.is_known || replaced.incarnation != self.incarnation;
+        // If this session was answered well after, two hosts have shared the address, and neither
+        // can speak for the other.
+        let is_shared = replaced.since + GRACE < self.clock.at;
+        is_gone.then_some(if is_shared { Mono::NEVER } else { replaced.since })
     }
 }
 

@@ -59,13 +59,21 @@ pub(crate) struct Opening {
     hello: Vec<u8>,
 }
 
+/// What a receiver can say of the session that a hello asks about.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Memory {
+    pub knows_replaced: bool,
+    /// For so long at least, it has been the only host at its address and has forgotten no session.
+    pub unbroken_for: Duration,
+}
+
 /// A verified welcome.
 pub(crate) struct Welcome {
     pub keys: Keys,
     pub credential: Signed,
-    /// For how long at least no host at the peer's address has had the session that the hello
-    /// asked about, unless the peer still has it.
-    pub replaced_gone_for: Option<Duration>,
+    /// The start of the peer's public key, which is new each time that its endpoint opens.
+    pub incarnation: u64,
+    pub memory: Memory,
 }
 
 impl Opening {
@@ -101,13 +109,15 @@ impl Opening {
         let mut payload = [0; MAX_LEN];
         let len = self.state.read_message(welcome, &mut payload)?;
         let (mut head, credential) = payload[..len].split_at_checked(5).unwrap_or((&[0; 5], &[]));
-        let (knows_replaced, gone_ms) = (head.get_u8() & 1 == 1, head.get_u32());
-        let replaced_gone_for = (!knows_replaced).then(|| Duration::from_millis(gone_ms.into()));
+        let knows_replaced = head.get_u8() & 1 == 1;
+        let memory =
+            Memory { knows_replaced, unbroken_for: Duration::from_millis(head.get_u32().into()) };
         let key = self.state.get_remote_static().unwrap_or_default();
         let credential = identity::check(credential, peer, key, trust, now)?;
+        let incarnation = key.first_chunk().map_or(0, |&start| u64::from_be_bytes(start));
         let (sealing, opening) = self.state.dangerously_get_raw_split();
         let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
-        Ok(Welcome { keys, credential, replaced_gone_for })
+        Ok(Welcome { keys, credential, incarnation, memory })
     }
 }
 
@@ -135,7 +145,7 @@ impl<'a> Hello<'a> {
         &self,
         own: &Identity,
         peer: Address,
-        replaced_gone_for: Option<Duration>,
+        memory: Memory,
         trust: &TrustStore,
         now: Wall,
     ) -> Result<(Signed, Keys, Vec<u8>), HandshakeError> {
@@ -145,8 +155,8 @@ impl<'a> Hello<'a> {
         let len = state.read_message(message, &mut credential)?;
         let key = state.get_remote_static().unwrap_or_default();
         let credential = identity::check(&credential[..len], peer, key, trust, now)?;
-        let (mut payload, mut welcome) = (vec![replaced_gone_for.is_none().into()], Vec::new());
-        payload.put_u32(millis(replaced_gone_for.unwrap_or_default()));
+        let (mut payload, mut welcome) = (vec![memory.knows_replaced.into()], Vec::new());
+        payload.put_u32(millis(memory.unbroken_for));
         payload.put_slice(own.credential());
         write(&mut state, &payload, &mut welcome)?;
         let (opening, sealing) = state.dangerously_get_raw_split();

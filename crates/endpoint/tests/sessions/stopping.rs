@@ -26,8 +26,6 @@ fn a_hello_that_arrives_again_after_a_restart_does_not_strand_its_flow() {
     net.start(BOB);
     net.travelling.push_back((net.now.mono, hello));
     net.run(ms(50));
-    net.send(ALICE, BOB, 256, SECOND);
-    net.run(ms(100));
     net.pay(ALICE, BOB);
 }
 

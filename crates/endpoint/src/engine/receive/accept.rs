@@ -10,7 +10,7 @@ use super::{Arrival, Context, Handed, Receiver};
 use crate::engine::SENDER_IDLE;
 use crate::engine::outbox::{Outbox, Way};
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
-use crate::session::{HandshakeError, Hello};
+use crate::session::{HandshakeError, Hello, Memory};
 use crate::{Address, EndpointId, Refusal};
 
 /// The most proven incoming sessions of one host, at under 1 KB each. Past it, the member that has
@@ -56,11 +56,11 @@ impl Receiver {
         if !self.handshakes.take(&it.packet, now.mono) {
             return Err(Some(Refusal::Busy));
         }
-        let gone_for = now.mono - endpoint.opened.max(self.forgot_at);
-        let gone_for = Some(gone_for).filter(|_| !self.knows(hello.replaces));
+        let unbroken_for = now.mono - endpoint.opened.max(self.forgot_at);
+        let memory = Memory { knows_replaced: self.knows(hello.replaces), unbroken_for };
         let mut answer = || {
             let (credential, keys, welcome) =
-                hello.answer(&endpoint.identity, from, gone_for, trust, now.wall)?;
+                hello.answer(&endpoint.identity, from, memory, trust, now.wall)?;
             Ok(((keys, cx.authorities.admit(host.ip(), credential, trust, now.wall)?), welcome))
         };
         let (keys, welcome) = answer().map_err(|error: HandshakeError| {

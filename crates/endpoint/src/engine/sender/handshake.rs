@@ -278,8 +278,9 @@ impl Sender {
     /// Acts on what a successor's welcome says of session `old`.
     fn hear_of(&mut self, old: SessionKey, replaced: Replaced) {
         let (session, now) = (&mut self.cx.sessions[old], self.cx.now.mono);
-        if let (Replaced::Gone(since), Stage::Open(channel)) = (replaced, &session.stage) {
-            let safe = channel.never_arrived_from(since);
+        if let Stage::Open(channel) = &session.stage
+            && let Some(safe) = channel.never_arrived_from(replaced)
+        {
             let never_arrived =
                 self.select(old, |it| it.first_sent >= safe || !it.has_left_whole());
             let never_arrived = self.take_back(never_arrived);
