@@ -105,7 +105,7 @@ pub struct NodeSpec {
     pub node: Node,
     /// Whether its network is a core.
     pub core: bool,
-    /// See [`Layout::is_small`].
+    /// Whether the nodes on its machine are too few to crowd each other.
     #[serde(default)]
     pub is_among_few: bool,
     /// A router's link ends.
@@ -133,6 +133,9 @@ pub struct EndSpec {
     #[serde(default)]
     pub capacity: Capacity,
 }
+
+/// From so many nodes on, they compete for a machine.
+const CROWD: usize = 64;
 
 impl Layout {
     /// Lays a scenario's topology out on this machine's loopback, at addresses that are free now.
@@ -176,7 +179,7 @@ impl Layout {
 
     /// Whether it has so few nodes that they hardly queue for a core.
     pub fn is_small(&self) -> bool {
-        self.nodes.len() < 64
+        self.nodes.len() < CROWD
     }
 
     /// How long busy nodes let packets gather. Processes that share a machine can afford fewer
@@ -202,11 +205,13 @@ impl Layout {
     /// Every node's own view, by index.
     pub fn specs(&self) -> Vec<NodeSpec> {
         let is_core = |network| self.topology.network(network).is_some_and(|n| n.core);
+        let mut crowds = vec![0; self.machines.len()];
+        self.nodes.iter().for_each(|node| crowds[node.machine] += 1);
         let mut specs: Vec<NodeSpec> = (self.nodes.iter().cloned().enumerate())
             .map(|(index, node)| NodeSpec {
                 index,
                 core: is_core(node.network),
-                is_among_few: self.is_small(),
+                is_among_few: crowds[node.machine] < CROWD,
                 node,
                 ends: Vec::new(),
             })

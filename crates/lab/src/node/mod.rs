@@ -61,7 +61,8 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
 /// With equal shares the busiest routers starve first, their links are taken for dead, and the
 /// news of that starves more. Hosts come after routers, since a message that has not left yet sets
 /// off no timeout. All yield to the lab itself, which must play events on time.
-/// Where the nodes are few, a low rank would only hand a replica's share to other programs.
+/// Where the nodes are few, a low rank would only hand a replica's share to other programs, and
+/// leave a host waiting for seconds beside a few busy routers.
 fn niceness(spec: &NodeSpec) -> i32 {
     match (spec.node.role, spec.core) {
         _ if spec.is_among_few => 2,

@@ -17,6 +17,8 @@ const FORECAST_MARGIN: f64 = 1.1;
 const SHUNNED_S: f64 = 5.0;
 /// The placement leaves room for the detours of so many of the first link and router faults.
 const MOST_FAULTS: usize = 8;
+/// At first a detour carries what was lost on top of what is new.
+const SURGE: f64 = 2.0;
 
 /// Forecasts, by the links that are out.
 pub(super) struct Outlook<'a> {
@@ -41,16 +43,18 @@ impl<'a> Outlook<'a> {
         })
     }
 
-    /// The most that each two nodes exchange, with no fault or during one of `layout.choices`.
+    /// The most that each two nodes exchange, with no fault or just after one of `layout.choices`.
     pub fn heaviest(&mut self, scenario: &Scenario, layout: &Layout) -> Result<Traffic> {
-        let mut heaviest = self.without(Vec::new())?.traffic(layout);
+        let usual = self.without(Vec::new())?.traffic(layout);
+        let mut heaviest = usual.clone();
         let faults = events::in_order(scenario)
             .into_iter()
             .map(|index| layout.choices[index].links_out(&scenario.events[index].action, layout));
         for down in faults.filter(|down| !down.is_empty()).take(MOST_FAULTS) {
             for (nodes, rate) in self.without(down)?.traffic(layout) {
                 let most = heaviest.entry(nodes).or_default();
-                *most = most.max(rate);
+                let usual = usual.get(&nodes).copied().unwrap_or(0.0);
+                *most = most.max(usual + SURGE * (rate - usual));
             }
         }
         Ok(heaviest)

@@ -120,7 +120,14 @@ impl<'a> Messages<'a> {
             let route = self.outgoing[place].route;
             let (flow, seq, due) = (route.flow, message.seq, self.start + message.after);
             let size = schedule.size(flow, seq);
+            pen.fact(t, Fact::Send { flow, seq, due, size });
             let body = content::make(schedule, flow, message, size);
+            // A host may be kept from its core for seconds since `t`, and the deadline must not move.
+            let Some(left) = (due + DEADLINE).checked_sub(now()) else {
+                self.trails.failed("not sent: its host was too far behind");
+                pen.fact(t, Fact::Refuse { flow, seq });
+                continue;
+            };
 
             let flight =
                 Flight { place, flow, seq, due, submitted: t, latest: None, earlier: Vec::new() };
@@ -129,7 +136,6 @@ impl<'a> Messages<'a> {
                 Some(slot) => *slot = flight,
                 None => self.flights.push(flight),
             }
-            pen.fact(t, Fact::Send { flow, seq, due, size });
             driver.submit(Submission {
                 from: route.local,
                 to: route.peer_address(),
@@ -138,7 +144,7 @@ impl<'a> Messages<'a> {
                 reserve: Duration::ZERO,
                 protected: route.protected,
                 tag: tag as u64,
-                timeout: Duration::from_nanos((due + DEADLINE).saturating_sub(t)),
+                timeout: Duration::from_nanos(left),
             });
         }
         self.agenda.next_after().map_or(Nanos::MAX, |after| self.start + after)
