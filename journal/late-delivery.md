@@ -30,8 +30,11 @@ Delay only makes that bound lower, so the error is on the safe side whatever a l
 | Drift of 0.1% over the 10 minutes that a session may be silent | 0.6 s |
 | Left for the application between the check and its use | 0.9 s |
 
-Two things that were easy to get wrong:
+Three things that were easy to get wrong:
 
+- **The sender has queues too.** Our tests held packets and stalled receivers, and all passed. Then a starved
+  full-size lab handed 35,056 of 442,969 messages over too late. A timeout was counted from when the
+  host came to a message, and one with no time left still went out. A deadline is now fixed at submission.
 - **The driver read its clock before its socket,** on purpose, so that a stall is not taken for loss.
   For this bound that is the wrong side: a process that is stopped between the two dates new receipts
   too early, and so overrates the peer's clock by the length of the stop. Packets now get a reading taken after them.

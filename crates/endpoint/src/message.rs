@@ -198,6 +198,9 @@ pub enum NotSent {
     /// The peer's key does not check out.
     #[error("the peer is not who the address names: {0}")]
     Unverified(String),
+    /// Its deadline passed before the host came to it.
+    #[error("its deadline passed before it could leave")]
+    Late,
     /// More is waiting than the network or the peer takes. Slow down and try again.
     #[error("too much is waiting to be sent")]
     Busy,

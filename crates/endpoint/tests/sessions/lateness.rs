@@ -39,6 +39,18 @@ fn a_message_that_waited_for_a_stalled_application_is_not_delivered_late() {
 }
 
 #[test]
+fn a_sender_that_stalls_with_a_message_in_hand_does_not_move_its_deadline() {
+    for (timeout, stall) in [(SECOND, 4 * SECOND), (Duration::ZERO, Duration::ZERO)] {
+        let mut net = Net::pair();
+        let tag = net.send(ALICE, BOB, 256, timeout);
+        net.now = net.now + stall;
+        net.run(SECOND);
+        assert_eq!(net.outcome(tag), Outcome::NotSent(NotSent::Late));
+        assert!(net.host(BOB).received.is_empty());
+    }
+}
+
+#[test]
 fn a_welcome_that_was_held_back_costs_a_round_trip_and_no_message() {
     let mut net = Net::new(&[ALICE, BOB]);
     net.host(BOB).held = Some(Vec::new());

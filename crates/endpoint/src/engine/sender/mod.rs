@@ -75,8 +75,8 @@ pub(super) struct Sender {
     peers: SlotMap<PeerKey, Peer>,
     /// The session that takes each pair's new messages.
     flows: HashMap<(EndpointId, Address), SessionKey>,
-    /// Messages that wait to be started together.
-    submitted: Vec<Submission>,
+    /// Messages that wait to be started together, with their deadlines.
+    submitted: Vec<(Submission, Mono)>,
     /// A link has been reported down since the last flush.
     has_reports: bool,
     random: fastrand::Rng,
@@ -146,7 +146,8 @@ impl Sender {
     }
 
     pub fn submit(&mut self, submission: Submission) {
-        self.submitted.push(submission);
+        let deadline = self.cx.now.mono + submission.timeout;
+        self.submitted.push((submission, deadline));
         if self.submitted.len() >= FETCHED_TOGETHER {
             self.start_submitted();
         }
@@ -158,15 +159,19 @@ impl Sender {
             self.act_on_reports();
             let mut submitted = std::mem::take(&mut self.submitted);
             self.prefetch_flows(&submitted);
-            submitted.drain(..).for_each(|submission| self.start_message(submission));
+            submitted
+                .drain(..)
+                .for_each(|(submission, deadline)| self.start_message(submission, deadline));
             self.submitted = submitted;
         }
     }
 
-    fn start_message(&mut self, submission: Submission) {
-        let Submission { from, to, body, label, tag, timeout, reserve, protected } = submission;
-        let deadline = self.cx.now.mono + timeout;
-        let admit = |content: Content| Ok((self.admit(from, to, Some(content.len()))?, content));
+    fn start_message(&mut self, submission: Submission, deadline: Mono) {
+        let Submission { from, to, body, label, tag, reserve, protected, .. } = submission;
+        let admit = |content: Content| match deadline > self.cx.now.mono {
+            true => Ok((self.admit(from, to, Some(content.len()))?, content)),
+            false => Err(NotSent::Late),
+        };
         match Content::new(&label, body).and_then(admit) {
             Ok((key, content)) => {
                 let message = Message::new(content, tag, deadline, protected);

@@ -4,6 +4,7 @@
 //! Followed one message after another, every pointer is a wait; side by side, the waits overlap.
 
 use smallvec::SmallVec;
+use tessa_clock::Mono;
 use tessa_underlay::{prefetch, prefetch_at};
 
 use super::route::PathState;
@@ -30,8 +31,8 @@ impl Sender {
     }
 
     /// Starts loading what sending these messages will need.
-    pub(super) fn prefetch_flows(&self, messages: &[Submission]) {
-        let keys = messages.iter().filter_map(|it| self.flows.get(&(it.from, it.to)).copied());
+    pub(super) fn prefetch_flows(&self, messages: &[(Submission, Mono)]) {
+        let keys = messages.iter().filter_map(|(it, _)| self.flows.get(&(it.from, it.to)).copied());
         let (_, paths) = self.warm(keys);
         paths.iter().for_each(|state| state.path.prefetch());
         for state in paths {
