@@ -200,7 +200,6 @@ fn payments_do_not_notice_a_dead_host_that_large_messages_wait_for() {
 /// Twelve hosts send to each other, and each can read 2,000 packets a second. Receipts for several
 /// messages share one, so the twelve can carry about 20,000 messages.
 #[test]
-#[ignore = "the sender misses this"]
 fn slow_hosts_at_twice_and_four_times_their_capacity_stay_full_and_soon_recover() {
     for factor in [2, 4] {
         let hosts: Vec<_> = (1..=12).map(|asn| IsdAs::new(1, asn)).collect();

@@ -121,7 +121,6 @@ fn a_second_at_half_speed_costs_few_resends_and_is_made_up_at_once() {
 }
 
 #[test]
-#[ignore = "the sender misses this"]
 fn past_capacity_the_network_stays_full_and_senders_soon_hear_of_it() {
     let mut crowd = Crowd::new();
     let began = crowd.world.now.mono;
@@ -143,7 +142,6 @@ fn past_capacity_the_network_stays_full_and_senders_soon_hear_of_it() {
 
 /// Twenty peers, each with a fast way and one three times as long. Every link loses a little.
 #[test]
-#[ignore = "the sender misses this"]
 fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
     let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
     let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];
@@ -163,7 +161,6 @@ fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
 }
 
 #[test]
-#[ignore = "the sender misses this"]
 fn a_lossy_link_stands_out_from_loss_on_all_sides() {
     let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
     let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];

@@ -8,7 +8,7 @@ use tessa_clock::Mono;
 use super::Context;
 use super::links::PartId;
 use super::losses::{GRACE, Losses, Suspects};
-use super::route::{PathKey, RouteKey};
+use super::route::{PathKey, PathState, RouteKey};
 
 /// What it costs to pick a path that turns out to be bad: about two more rungs of the ladder.
 const PENALTY: Duration = Duration::from_millis(500);
@@ -117,12 +117,20 @@ impl Choice {
         ranked
     }
 
-    /// The current path, picked now if there is none.
+    /// The current path. It is picked anew if it has expired, or if it has lain idle while other peers
+    /// lost packets on its links.
     #[inline]
     pub fn path(&mut self, cx: &mut Context) -> Option<PathKey> {
-        if self.current.is_none_or(|key| cx.now.wall >= cx.paths[key].expiry) {
+        let now = cx.now.mono;
+        let is_stale = |it: &PathState| {
+            cx.now.wall >= it.expiry
+                || now - it.used_at > GRACE && cx.links.has_worsened(&it.links, it.used_at, now)
+        };
+        if self.current.is_none_or(|key| is_stale(&cx.paths[key])) {
             let ranked = self.rank(cx);
-            let best = ranked.iter().find(|it| it.is_trusted).or(ranked.first());
+            let is_usable =
+                |it: &&Ranked| it.is_trusted || it.key.is_some() && it.key == self.current;
+            let best = ranked.iter().find(is_usable).or(ranked.first());
             self.current = best.map(|best| self.state(best, cx));
             self.spares.clear();
         }
@@ -178,7 +186,8 @@ impl Choice {
     /// Notes that a packet on `path` is overdue. One that only explored another path than the one in
     /// use says nothing against the links that are known to work.
     pub fn miss(&mut self, path: PathKey, packet: (Mono, u16), explored: bool, cx: &mut Context) {
-        cx.paths[path].run.miss(cx.now.mono);
+        cx.paths[path].run.miss(packet.0);
+        cx.paths[path].passed = Mono(0);
         let (route, links, now) = (&cx.routes.all[self.route], &cx.paths[path].links, cx.now.mono);
         let working = self.current.filter(|_| explored).map_or(&[][..], |it| &cx.paths[it].links);
         let suspects = || {

@@ -17,8 +17,10 @@ use super::Context;
 use super::choice::{Ranked, is_gain};
 use super::flight::{Cargo, Sent};
 use super::links::Name;
+use super::losses::GRACE;
 use super::peer::Peer;
 use super::route::{PathKey, Request, SAFE_MTU};
+use super::trial::PROOF;
 
 /// The time between rungs from the second on, unless the RTO is longer: a few tries in the second
 /// that promise 4 allows, and no burden to a peer that is only stalled.
@@ -37,8 +39,9 @@ pub(super) struct Ladder {
     pub search: Option<Search>,
     /// Answers to packets that left in this time can still decide the last search.
     searched: RangeInclusive<Mono>,
-    /// When the last search began.
+    /// When the last search began, and when every path was last probed.
     pub began: Mono,
+    widened: Mono,
     /// How many more packets may go with copies.
     pub copies: u8,
     pub narrow_until: Mono,
@@ -61,7 +64,15 @@ impl Ladder {
     pub fn new() -> Ladder {
         let never = Mono(0);
         let (searched, began, narrow_until) = (never..=never, never, never);
-        Ladder { search: None, searched, began, copies: 0, narrow_until, has_news: false }
+        Ladder {
+            search: None,
+            searched,
+            began,
+            widened: never,
+            copies: 0,
+            narrow_until,
+            has_news: false,
+        }
     }
 
     pub fn rung(&self) -> u8 {
@@ -91,20 +102,31 @@ impl Ladder {
 }
 
 impl Peer {
-    /// A packet on the current path is overdue.
-    pub fn on_miss(&mut self, sent: &Sent, cx: &mut Context) {
+    /// A packet on the current path is overdue. It `is_repeat` if it was a resend.
+    pub fn on_miss(&mut self, sent: &Sent, is_repeat: bool, cx: &mut Context) {
         if let Some(search) = &mut self.ladder.search {
             search.size = search.size.max(sent.size);
-        } else if sent.at >= self.ladder.began || cx.paths[sent.path].answered < sent.at {
-            let ranked = self.choice.rank(cx);
-            let base = cx.paths[sent.path].place;
-            let cover = base.map(|base| self.choice.cover(base, &ranked, cx)).unwrap_or_default();
-            self.begin(sent.at, sent.size, &cover, cx);
-            // The rung belongs to the piece too: others' answers must not keep it at the foot.
-            if matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 0) {
-                self.ladder.search.iter_mut().for_each(|search| search.is_heard = true);
-                return self.climb(cx);
-            }
+            return;
+        }
+        // A lossy path answers now and then. That must not keep a search at the foot of the ladder.
+        let (now, is_new) = (cx.now.mono, sent.at >= self.ladder.began);
+        let is_relapse = is_new
+            && now - self.ladder.began < SILENCE
+            && self.choice.losses.any_since(self.ladder.began);
+        let widens = (is_repeat || is_relapse) && now - self.ladder.widened > RETRY;
+        if !is_new && !widens && cx.paths[sent.path].answered > sent.at {
+            return;
+        }
+        let ranked = self.choice.rank(cx);
+        let base = cx.paths[sent.path].place;
+        let cover = base.map(|base| self.choice.cover(base, &ranked, cx)).unwrap_or_default();
+        // On long paths there is no time for one rung after the other.
+        let is_late = now + 3 * cx.paths[sent.path].rtt.rto(&cx.rtt, now) > sent.at + SILENCE;
+        self.begin(sent.at, sent.size.max(self.choice.losses.size()), &cover, cx);
+        if widens || is_late && now - self.ladder.widened > SILENCE {
+            self.ladder.search.iter_mut().for_each(|search| search.is_heard = widens);
+            self.climb(cx);
+        } else {
             let covering = cover.iter().map(|it| self.choice.state(it, cx)).collect();
             self.probe_round(covering, cx);
         }
@@ -182,6 +204,7 @@ impl Peer {
             now + rto.unwrap_or(RETRY).max(RETRY),
         );
         let rung = search.rung;
+        self.ladder.widened = now;
         if search.size > SAFE_MTU {
             self.ladder.narrow_until = now + NARROW_FOR;
         }
@@ -272,7 +295,12 @@ impl Peer {
             let Some(key) = it.key else { return false };
             let (passed, is_in_doubt) = (cx.paths[key].passed, choice.losses.is_in_doubt(key));
             match search {
-                Some(search) => passed >= search.since && (!is_in_doubt || is_current(it)),
+                Some(search) if is_current(it) => passed >= search.since,
+                // A doubtful path waits for a round trip, by when a late answer would have come.
+                Some(search) => {
+                    !is_in_doubt
+                        && passed >= if it.is_trusted { search.since } else { self.ladder.began }
+                }
                 None if is_in_doubt || it.is_noticed || now - passed > SILENCE => false,
                 None if self.ladder.searched.contains(&passed) => true,
                 None => it.is_trusted && !choice.losses.suspect(&cx.paths[key].links),
@@ -280,16 +308,21 @@ impl Peer {
         };
         let passed: Vec<_> = ranked.iter().filter(has_passed).copied().collect();
         let Some(mut best) = passed.first() else { return };
-        // One loss is no reason to go back to a path that has lost packets too.
-        let is_fair =
-            |it: &&Ranked| is_current(it) && it.key.is_some_and(|key| cx.paths[key].run.is_fair());
-        if !best.is_trusted && best.key.is_some_and(|key| choice.losses.strikes(key) > 0) {
-            best = passed.iter().find(is_fair).unwrap_or(best);
+        // One loss is no reason to take a path that may well be worse.
+        let run = |it: &Ranked| it.key.map(|key| cx.paths[key].run).unwrap_or_default();
+        if !best.is_trusted && run(best).passes < PROOF / 3 {
+            best = passed.iter().find(|it| is_current(it) && run(it).is_fair()).unwrap_or(best);
         }
         if let Some(search) = search {
             // A path that may be lossy is taken only once the better ones have had their chance.
             let is_lossy = best.key.is_some_and(|key| choice.losses.on(key).next().is_some());
-            let is_untold = |key| cx.paths[key].awaited > 0 && !choice.losses.is_in_doubt(key);
+            let is_untold = |key| {
+                let state = &cx.paths[key];
+                let is_in_time = state.used_at + state.rtt.rto(&cx.rtt, now) < search.since + GRACE;
+                state.awaited > 0
+                    && (is_in_time || Some(key) == choice.current)
+                    && !choice.losses.is_in_doubt(key)
+            };
             let mut better = ranked.iter().take_while(|it| it.place != best.place);
             let may_wait = !is_current(best) && search.rung < 3 && (is_lossy || !best.is_trusted);
             if may_wait && better.any(|it| it.key.is_some_and(is_untold)) {
@@ -304,9 +337,18 @@ impl Peer {
             .iter()
             .any(|it| is_current(it) && !it.is_noticed && !is_gain(best.cost(), it.cost()))
         {
-            return;
+            return self.choice.set_spares(&passed[..passed.len().min(3)], cx);
         }
-        self.choice.current = best.key;
+        let left = std::mem::replace(&mut self.choice.current, best.key);
+        if let Some((left, taken)) = left.zip(best.key) {
+            // What is under way on a path that is far slower arrives sooner if it is sent again.
+            let [slow, fast] = [left, taken].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
+            if slow > fast + RETRY {
+                let pieces =
+                    self.flight.recall(|sent| sent.path == left && sent.at + slow > now + fast);
+                pieces.into_iter().for_each(|piece| self.send_again(piece, cx));
+            }
+        }
         self.log("a path is chosen", best.key, cx);
         self.choice.set_spares(&passed[..passed.len().min(3)], cx);
         self.review(cx);

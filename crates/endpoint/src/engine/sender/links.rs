@@ -77,6 +77,8 @@ pub(super) struct Links {
     by_end: HashMap<End, PartId>,
     down: BTreeSet<End>,
     noticed: Vec<PartId>,
+    /// When any part was last blamed.
+    blamed_at: Mono,
 }
 
 impl Links {
@@ -156,12 +158,13 @@ impl Links {
         }
     }
 
-    /// One of these parts has lost a packet of `size`. Each takes an equal share.
-    pub fn blame(&mut self, ids: &[PartId], size: u16, now: Mono) {
+    /// One of these parts has had so many more `losses`, of up to `size`. Each takes an equal share.
+    pub fn blame(&mut self, ids: &[PartId], losses: f32, size: u16, now: Mono) {
+        self.blamed_at = now;
         for &id in ids {
             let part = &mut self.parts[id as usize];
             part.avoid(now);
-            part.score = (part.score(now) + 1.0 / ids.len() as f32).min(1.0);
+            part.score = (part.score(now) + losses / ids.len() as f32).clamp(0.0, 1.0);
             (part.blamed_at, part.lost_size) = (now, part.lost_size.max(size));
         }
     }
@@ -174,6 +177,13 @@ impl Links {
                 part.clear(now);
             }
         }
+    }
+
+    /// Whether one of these parts has come to be avoided for losses since `time`.
+    #[inline]
+    pub fn has_worsened(&self, ids: &[PartId], time: Mono, now: Mono) -> bool {
+        self.blamed_at > time
+            && ids.iter().any(|&id| self[id].blamed_at > time && self[id].is_avoided(now))
     }
 
     /// The packet size that a proof of these parts needs.

@@ -31,8 +31,10 @@ pub(super) struct Loss {
     pub since: Mono,
     pub missed_at: Mono,
     size: u16,
-    /// Overdue packets that may yet be answered. With none, the loss is confirmed.
+    /// Its packets that have not been answered after all.
     overdue: u32,
+    /// The peer has answered a later packet.
+    is_confirmed: bool,
     /// How many separate times the path has lost packets.
     pub strikes: u8,
 }
@@ -69,15 +71,13 @@ impl Weights {
     /// Whether a message may take a path untested, given when that path last `answered`.
     pub fn permit(&self, links: &[PartId], answered: Mono) -> bool {
         self.failed_at.is_none_or(|at| answered > at)
-            && !links.iter().any(|id| self.links.get(id).is_some_and(|it| it.is_barred))
+            && !links
+                .iter()
+                .any(|id| self.links.get(id).is_some_and(|it| it.is_barred && it.losses > 0.05))
     }
 }
 
 impl Loss {
-    fn is_confirmed(&self) -> bool {
-        self.overdue == 0
-    }
-
     pub fn overlap(&self, links: &[PartId]) -> usize {
         self.suspects.iter().filter(|it| links.contains(it)).count()
     }
@@ -93,7 +93,7 @@ impl Losses {
     }
 
     pub fn confirmed(&self) -> impl Iterator<Item = &Loss> {
-        self.all.iter().filter(|it| it.is_confirmed())
+        self.all.iter().filter(|it| it.is_confirmed)
     }
 
     pub fn on(&self, path: PathKey) -> impl Iterator<Item = &Loss> {
@@ -102,7 +102,7 @@ impl Losses {
 
     /// Whether a packet on `path` is overdue, and may be late or lost.
     pub fn is_in_doubt(&self, path: PathKey) -> bool {
-        self.any_unconfirmed && self.on(path).any(|it| !it.is_confirmed())
+        self.any_unconfirmed && self.on(path).any(|it| !it.is_confirmed)
     }
 
     /// A packet that left at `sent` is overdue.
@@ -113,52 +113,72 @@ impl Losses {
         suspects: impl FnOnce() -> Suspects,
         now: Mono,
     ) {
-        let is_same = |it: &&mut Loss| it.path == path && (it.overdue > 0 || sent <= it.missed_at);
+        let is_same =
+            |it: &&mut Loss| it.path == path && (!it.is_confirmed || sent <= it.missed_at);
         if let Some(loss) = self.all.iter_mut().find(is_same) {
-            loss.size = loss.size.max(size);
-            if loss.overdue > 0 {
-                (loss.overdue, loss.missed_at) = (loss.overdue + 1, now);
+            (loss.size, loss.overdue) = (loss.size.max(size), loss.overdue + 1);
+            if !loss.is_confirmed {
+                loss.missed_at = now;
             }
             return;
         }
         self.any_unconfirmed = true;
         let (suspects, since, missed_at) = (suspects(), sent, now);
-        let (overdue, strikes) = (1, 1);
-        self.all.push(Loss { path, suspects, since, missed_at, size, overdue, strikes });
+        let (overdue, is_confirmed, strikes) = (1, false, 1);
+        self.all.push(Loss {
+            path,
+            suspects,
+            since,
+            missed_at,
+            size,
+            overdue,
+            is_confirmed,
+            strikes,
+        });
     }
 
     /// An overdue packet was only late.
-    pub fn withdraw(&mut self, path: PathKey, sent: Mono) {
-        self.all.retain_mut(|loss| {
-            let is_its = loss.path == path && loss.overdue > 0 && loss.since <= sent;
-            loss.overdue -= u32::from(is_its);
-            !is_its || loss.overdue > 0
-        });
+    pub fn withdraw(&mut self, path: PathKey, sent: Mono, links: &mut Links, now: Mono) {
+        let its = self.all.iter().enumerate().filter(|(_, it)| it.path == path && it.since <= sent);
+        let Some((at, _)) = its.max_by_key(|(_, it)| it.since) else { return };
+        self.all[at].overdue = self.all[at].overdue.saturating_sub(1);
+        if self.all[at].overdue == 0 {
+            let loss = self.all.swap_remove(at);
+            if loss.is_confirmed {
+                links.blame(&loss.suspects, -1.0, 0, now);
+            }
+        }
+    }
+
+    /// Whether a loss has been confirmed since `time`.
+    pub fn any_since(&self, time: Mono) -> bool {
+        self.all.iter().any(|it| it.is_confirmed && it.missed_at >= time)
     }
 
     /// The peer was away, which says nothing against any path.
     pub fn withdraw_all(&mut self) {
-        self.all.retain(Loss::is_confirmed);
+        self.all.retain(|it| it.is_confirmed);
     }
 
     pub fn can_confirm(&self, sent: Mono) -> bool {
-        self.any_unconfirmed && self.all.iter().any(|it| it.overdue > 0 && it.since < sent)
+        self.any_unconfirmed && self.all.iter().any(|it| !it.is_confirmed && it.since < sent)
     }
 
     /// A packet that left at `sent` has been answered, so the peer is alive, and those overdue from
     /// before it are lost (as in RACK, RFC 8985).
     pub fn confirm(&mut self, sent: Mono, links: &mut Links, now: Mono) {
-        while let Some(at) = self.all.iter().position(|it| it.overdue > 0 && it.since < sent) {
+        while let Some(at) = self.all.iter().position(|it| !it.is_confirmed && it.since < sent) {
             let mut loss = self.all.swap_remove(at);
             explain(&mut loss, links, now);
-            links.blame(&loss.suspects, loss.size, now);
+            links.blame(&loss.suspects, 1.0, loss.size, now);
             if let Some(at) = self.all.iter().position(|it| it.path == loss.path) {
                 let earlier = self.all.swap_remove(at);
                 (loss.since, loss.strikes) = (earlier.since, earlier.strikes.saturating_add(1));
+                loss.overdue += earlier.overdue;
             }
-            self.all.push(Loss { overdue: 0, missed_at: now, ..loss });
+            self.all.push(Loss { is_confirmed: true, missed_at: now, ..loss });
         }
-        self.any_unconfirmed = !self.all.iter().all(Loss::is_confirmed);
+        self.any_unconfirmed = !self.all.iter().all(|it| it.is_confirmed);
     }
 
     /// Drops the suspects that have been cleared since, and the losses that have none left.
@@ -166,7 +186,7 @@ impl Losses {
         self.all.retain_mut(|loss| {
             explain(loss, links, now);
             loss.suspects.retain(|&mut id| links[id].cleared_at <= loss.missed_at);
-            now - loss.missed_at < FORGOTTEN && (loss.overdue > 0 || !loss.suspects.is_empty())
+            now - loss.missed_at < FORGOTTEN && (!loss.is_confirmed || !loss.suspects.is_empty())
         });
     }
 
@@ -190,9 +210,14 @@ impl Losses {
             }
         }
         let is_recent =
-            |it: &&Loss| it.is_confirmed() && (GRACE..AFTERMATH).contains(&(now - it.since));
+            |it: &&Loss| it.is_confirmed && (GRACE..AFTERMATH).contains(&(now - it.since));
         let failed_at = self.all.iter().filter(is_recent).map(|it| it.since).max();
-        Weights { links, failed_at, size: self.all.iter().map(|it| it.size).max().unwrap_or(0) }
+        Weights { links, failed_at, size: self.size() }
+    }
+
+    /// The largest lost packet.
+    pub fn size(&self) -> u16 {
+        self.all.iter().map(|it| it.size).max().unwrap_or(0)
     }
 
     /// How often `path` itself has lost packets.
@@ -210,7 +235,7 @@ impl Losses {
 
     /// Whether a confirmed loss still counts against one of `links`.
     pub fn suspect(&self, links: &[PartId]) -> bool {
-        self.all.iter().any(|it| it.is_confirmed() && it.overlap(links) > 0)
+        self.all.iter().any(|it| it.is_confirmed && it.overlap(links) > 0)
     }
 }
 

@@ -82,12 +82,16 @@ impl Peer {
         self.prober = session;
         let is_overtaken = is_late && state.answered > sent.at;
         state.answered = state.answered.max(sent.at);
-        if is_hello || self.ladder.search.is_none_or(|it| sent.size >= it.size.min(mtu)) {
+        let needed = self
+            .ladder
+            .search
+            .map_or_else(|| if is_usual { 0 } else { self.choice.losses.size() }, |it| it.size);
+        if is_hello || sent.size >= needed.min(mtu) {
             state.passed = state.passed.max(sent.at);
         }
         if is_late {
             cx.out.stats.false_alarms += u64::from(!is_hello);
-            self.choice.losses.withdraw(sent.path, sent.at);
+            self.choice.losses.withdraw(sent.path, sent.at, &mut cx.links, now);
         } else {
             state.awaited -= 1;
             self.answered_in_time = self.answered_in_time.max(sent.at);
@@ -102,7 +106,7 @@ impl Peer {
             if is_usual && 4 * state.rtt.surplus() > rtt {
                 self.review_at = self.review_at.min(now + RETRY / 2);
             }
-            if is_late && self.ladder.is_unheard() {
+            if is_late && 2 * (now - state.run.last_at) > state.rtt.queued(rtt) {
                 self.rate.resume(state.rtt.queued(rtt), self.flight.bytes, now);
             }
         }
@@ -125,6 +129,7 @@ impl Peer {
         if is_proven {
             cx.links.prove(&state.links, run.largest, now);
             (run.passes, run.largest) = (0, 0);
+            self.log("a path is proven", Some(sent.path), cx);
         }
         self.ladder.has_news |= self.choice.losses.can_confirm(self.answered_in_time)
             || match self.trial.as_mut().filter(|trial| trial.path == sent.path) {
@@ -166,7 +171,7 @@ impl Peer {
             if is_held { Mono::NEVER } else { sent.at + last.1 }
         });
         self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
-        let mut missed: Option<Sent> = None;
+        let (mut missed, mut is_repeat) = (None::<Sent>, false);
         for sent in overdue {
             cx.paths[sent.path].awaited -= 1;
             if let Cargo::Lead(piece) = sent.cargo {
@@ -197,10 +202,11 @@ impl Peer {
             if is_current {
                 let first = missed.get_or_insert(sent);
                 first.size = first.size.max(sent.size);
+                is_repeat |= matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 0);
             }
         }
         if let Some(sent) = missed {
-            self.on_miss(&sent, cx);
+            self.on_miss(&sent, is_repeat, cx);
         }
     }
 

@@ -29,6 +29,7 @@ fn from_ms(ms: f32) -> Duration {
 pub(super) struct HostRtt {
     /// What each node adds to a round trip, which no path announces.
     node_delay: f32,
+    /// The mean deviation of a round trip, over the square root of its nodes.
     deviation: f32,
     /// How much longer than usual the nodes of this machine let packets gather.
     extra_wait: f32,
@@ -38,7 +39,7 @@ pub(super) struct HostRtt {
 impl HostRtt {
     pub fn new() -> HostRtt {
         let node_delay = NODE_DELAY_MS.0;
-        HostRtt { node_delay, deviation: 2.0 * node_delay, extra_wait: 0.0, samples: 0 }
+        HostRtt { node_delay, deviation: node_delay, extra_wait: 0.0, samples: 0 }
     }
 
     pub fn set_extra_wait(&mut self, extra: Duration) {
@@ -68,8 +69,9 @@ impl HostRtt {
         let gain = 1.0 / f32::from(self.samples + 1);
         let each = (ms(rtt) - path.announced).max(0.0) / f32::from(path.nodes);
         let each = each.min(2.0 * self.node_delay + 1.0).min(NODE_DELAY_MS.1);
-        let error = (ms(rtt) - path.smoothed_ms(self)).abs().min(3.0 * self.deviation + 5.0);
-        self.node_delay += gain * (each - self.node_delay);
+        let error = (ms(rtt) - path.smoothed_ms(self)).abs() / f32::from(path.nodes).sqrt();
+        let error = error.min(3.0 * self.deviation + 2.0);
+        self.node_delay += (each - self.node_delay) / f32::from(self.samples);
         self.deviation += gain * (error - self.deviation);
     }
 }
@@ -106,7 +108,8 @@ impl PathRtt {
     pub fn observe(&mut self, rtt: Duration, is_late: bool, host: &HostRtt, now: Mono) {
         let error = ms(rtt) - self.smoothed_ms(host);
         // An estimate that is far off says nothing of the noise, and should not linger.
-        let is_step = is_late || self.least == f32::MAX || error < -MARGIN_MS.0;
+        let is_far = error.abs() > self.margin(0.0, host) / 2.0 + MARGIN_MS.0 / 2.0;
+        let is_step = is_far && (is_late || self.least == f32::MAX || error < 0.0);
         self.offset += if is_step { error } else { error / 8.0 };
         self.deviation += (error.abs().min(MARGIN_MS.1 / 4.0) - self.deviation) / 8.0;
         self.least = self.least.min(ms(rtt));
@@ -120,6 +123,11 @@ impl PathRtt {
 
     fn smoothed_ms(&self, host: &HostRtt) -> f32 {
         (self.announced + host.node_delay * f32::from(self.nodes) + self.offset).max(0.0)
+    }
+
+    fn margin(&self, own_deviation: f32, host: &HostRtt) -> f32 {
+        let usual = host.deviation * f32::from(self.nodes).sqrt();
+        (4.0 * own_deviation.max(usual)).clamp(MARGIN_MS.0, MARGIN_MS.1)
     }
 
     pub fn smoothed(&self, host: &HostRtt) -> Duration {
@@ -142,8 +150,8 @@ impl PathRtt {
             let lasting = self.lasting.0[0].min(self.lasting.0[1]).max(smoothed - self.offset);
             (smoothed, own) = (smoothed.min(lasting + MARGIN_MS.0), 0.0);
         }
-        let margin = (4.0 * own.max(host.deviation)).clamp(MARGIN_MS.0, MARGIN_MS.1);
+
         let foreseen = from_ms(self.announced) + host.foreseen(self.nodes);
-        from_ms(smoothed + margin).max(foreseen)
+        from_ms(smoothed + self.margin(own, host)).max(foreseen)
     }
 }

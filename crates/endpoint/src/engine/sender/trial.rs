@@ -8,6 +8,7 @@ use tessa_clock::Mono;
 use super::Context;
 use super::choice::{Ranked, is_gain};
 use super::flight::REMEMBER;
+use super::ladder::RETRY;
 use super::peer::Peer;
 use super::route::PathKey;
 
@@ -32,7 +33,8 @@ pub(super) struct Run {
     pub last_at: Mono,
     /// Its losses less its answers, by weight (a CUSUM).
     debt: u8,
-    missed_at: Mono,
+    /// When its latest overdue packet left. Those that leave together count as one.
+    missed: Mono,
 }
 
 impl Run {
@@ -44,8 +46,8 @@ impl Run {
         self.largest = self.largest.max(size);
     }
 
-    pub fn miss(&mut self, now: Mono) {
-        let counts = std::mem::replace(&mut self.missed_at, now) < now;
+    pub fn miss(&mut self, sent: Mono) {
+        let counts = std::mem::replace(&mut self.missed, sent) != sent;
         self.debt = (self.debt + LOSS_WEIGHT * u8::from(counts)).min(PROOF);
         (self.passes, self.largest) = (0, 0);
     }
@@ -146,8 +148,9 @@ impl Peer {
             return false;
         }
         // One packet of the lost size shows that such packets fit. The rest may be small.
-        let needed = cx.links.lost_size(&state.links);
-        let size = if state.run.largest < needed { needed } else { 0 };
+        let needed = cx.links.lost_size(&state.links).max(self.choice.losses.size());
+        let size =
+            if state.run.largest < needed || now - state.passed > RETRY { needed } else { 0 };
         let is_paid = if self.choice.current == Some(path) {
             cx.trials.take(now)
         } else {

@@ -222,6 +222,7 @@ impl Window {
             self.limit = ((used as f32 * kept) as usize).max(least);
             (self.step, self.steady, self.spell) = (LEAST_WINDOW, None, Some((since, now)));
             self.round.is_void = true;
+            tracing::trace!(at_ms = now.0 / 1_000_000, used, self.limit, ?rtt, ?queued, ?target, ?self.tolerated, loss, "a window backs off");
         }
     }
 
