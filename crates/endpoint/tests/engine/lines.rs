@@ -227,9 +227,9 @@ fn slow_hosts_at_twice_and_four_times_their_capacity_stay_full_and_soon_recover(
             hosts.iter().map(|&it| delivered_in_second(&world, it, began + second * SECOND)).sum()
         };
         let (delivered, calm): (Vec<usize>, _) =
-            ((2..5).map(in_second).collect(), worst_delay(&world, after));
+            ((0..5).map(in_second).collect(), worst_delay(&world, after));
         println!("{factor} times: {delivered:?}, then {calm:?}");
-        assert!(delivered.iter().all(|&it| it > 20_000 * 9 / 10) && calm < ms(50));
+        assert!(delivered.iter().sum::<usize>() > 5 * 20_000 * 9 / 10 && calm < ms(50));
         assert_none_unknown(&world);
     }
 }

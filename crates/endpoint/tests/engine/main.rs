@@ -28,7 +28,15 @@ fn diamond() -> World {
     warmed(&[(ALICE, NEAR, 10), (NEAR, BOB, 10), (ALICE, FAR, 30), (FAR, BOB, 30)])
 }
 
+/// With `TESSA_TRACE` set, a test shows each step that the senders take.
 fn warmed(links: &[(IsdAs, IsdAs, u64)]) -> World {
+    if std::env::var_os("TESSA_TRACE").is_some() {
+        _ = tracing_subscriber::fmt()
+            .without_time()
+            .with_target(false)
+            .with_max_level(tracing::Level::TRACE)
+            .try_init();
+    }
     let mut world = World::new(links, 7);
     world.start(ALICE, Default::default());
     world.start(BOB, Default::default());

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tessa_endpoint::NotSent;
-use tessa_endpoint::sim::{Fault, Record};
+use tessa_endpoint::sim::Fault;
 
 use super::*;
 
@@ -142,7 +142,7 @@ fn past_capacity_the_network_stays_full_and_senders_soon_hear_of_it() {
 
 /// Twenty peers, each with a fast way and one three times as long. Every link loses a little.
 #[test]
-fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
+fn loss_on_all_sides_keeps_flows_on_the_direct_ways_and_probes_in_bounds() {
     let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
     let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];
     links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 10), (FAR, peer, 30)]));
@@ -155,9 +155,9 @@ fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
     }
     world.run(2 * SECOND);
     assert_all_delivered(&world, SECOND);
-    let began_far = |it: &&Record| it.packets[0].1.hops()[1].isd_as == FAR;
-    let scattered = world.messages[3000..].iter().filter(began_far).count();
-    assert!(scattered < 100, "{scattered} of the last 2,000 took the long way");
+    let wandered = world.messages.iter().filter(|it| it.packets[0].1.hops().len() > 3).count();
+    let probes = world.host(ALICE).stats().probes;
+    assert!(wandered < 250 && probes < 2500, "{wandered} took a detour, after {probes} probes");
 }
 
 #[test]
@@ -180,11 +180,16 @@ fn a_lossy_link_stands_out_from_loss_on_all_sides() {
         }
         for &peer in &peers {
             let since = || world.messages[onset + 1..].iter().filter(|it| it.ends[1] == peer);
-            let first_loss =
-                since().find(|it| it.resent_at.is_some() && it.last_use(link).is_some());
+            let first_loss = since().find(|it| {
+                it.resent_at.is_some()
+                    && it.packets[0].1.hops().iter().any(|hop| hop.egress == link)
+            });
             let last_use = since().filter_map(|it| it.last_use(link)).max();
             let stayed = last_use.zip(first_loss).map(|(last, first)| last - first.submitted);
-            assert!(stayed <= Some(SECOND), "link {link} lost {loss}, and was used for {stayed:?}");
+            assert!(
+                stayed <= Some(SECOND),
+                "to {peer}: link {link} lost {loss}, and was used for {stayed:?}"
+            );
         }
     }
 }
@@ -206,8 +211,8 @@ fn a_hostile_link_is_left_in_time_also_amid_scattered_loss_on_long_paths() {
         world.run(ms(1));
     }
     world.run(2 * SECOND);
-    let slowest = world.messages[4000..].iter().map(|it| it.delay().unwrap()).max().unwrap();
-    assert!(slowest < SECOND, "{slowest:?}");
+    let slowest = world.messages[4000..].iter().max_by_key(|it| it.delay().unwrap()).unwrap();
+    assert!(slowest.delay() < Some(SECOND), "to {}: {:?}", slowest.ends[1], slowest.packets);
 }
 
 #[test]

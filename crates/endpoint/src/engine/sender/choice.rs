@@ -7,7 +7,7 @@ use tessa_clock::Mono;
 
 use super::Context;
 use super::links::PartId;
-use super::losses::{GRACE, Losses, Suspects};
+use super::losses::{GRACE, Losses, Miss, Suspects};
 use super::route::{PathKey, PathState, RouteKey};
 
 /// What it costs to pick a path that turns out to be bad: about two more rungs of the ladder.
@@ -65,7 +65,9 @@ impl Choice {
     pub fn state(&mut self, ranked: &Ranked, cx: &mut Context) -> PathKey {
         let is_it = |key: &PathKey| cx.paths[*key].place == Some(ranked.place);
         ranked.key.or_else(|| self.known.iter().copied().find(is_it)).unwrap_or_else(|| {
-            let key = cx.paths.insert(cx.routes.state(self.route, ranked.place, cx.now.mono));
+            let mut state = cx.routes.state(self.route, ranked.place, cx.now.mono);
+            self.known.iter().take(1).for_each(|&other| state.rtt.compare(&cx.paths[other].rtt));
+            let key = cx.paths.insert(state);
             self.known.push(key);
             key
         })
@@ -185,8 +187,8 @@ impl Choice {
 
     /// Notes that a packet on `path` is overdue. One that only explored another path than the one in
     /// use says nothing against the links that are known to work.
-    pub fn miss(&mut self, path: PathKey, packet: (Mono, u16), explored: bool, cx: &mut Context) {
-        cx.paths[path].run.miss(packet.0);
+    pub fn miss(&mut self, path: PathKey, packet: Miss, explored: bool, cx: &mut Context) {
+        cx.paths[path].run.miss(packet.sent);
         cx.paths[path].passed = Mono(0);
         let (route, links, now) = (&cx.routes.all[self.route], &cx.paths[path].links, cx.now.mono);
         let working = self.current.filter(|_| explored).map_or(&[][..], |it| &cx.paths[it].links);

@@ -12,6 +12,7 @@ use tessa_trust::TrustStore;
 use super::backlog::Piece;
 use super::flight::Cargo;
 use super::ladder::{FEW, RETRY};
+use super::losses::Miss;
 use super::peer::Peer;
 use super::session::{Session, Stage};
 use super::{Sender, SessionKey};
@@ -255,7 +256,12 @@ impl Sender {
             peer.choice.current.filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
             && cx.paths[current].answered < first_at
         {
-            peer.choice.miss(current, (first_at, 0), false, cx);
+            peer.choice.miss(
+                current,
+                Miss { sent: first_at, size: 0, is_message: false, is_cut: true },
+                false,
+                cx,
+            );
             (peer.choice.current, peer.ladder.has_news) =
                 (path.filter(|&it| cx.paths[it].place.is_some()), true);
             peer.review_at = now.mono;

@@ -39,6 +39,8 @@ pub(super) struct Ladder {
     pub search: Option<Search>,
     /// Answers to packets that left in this time can still decide the last search.
     searched: RangeInclusive<Mono>,
+    /// When the first of the searches began that have followed each other closely.
+    episode: Mono,
     /// When the last search began, and when every path was last probed.
     pub began: Mono,
     widened: Mono,
@@ -68,6 +70,7 @@ impl Ladder {
             search: None,
             searched,
             began,
+            episode: never,
             widened: never,
             copies: 0,
             narrow_until,
@@ -117,11 +120,19 @@ impl Peer {
         if !is_new && !widens && cx.paths[sent.path].answered > sent.at {
             return;
         }
+        let state = &cx.paths[sent.path];
+        if state.answered > sent.at && state.run.is_fair() && self.choice.losses.are_common() {
+            // Where all paths lose a little, a trial decides whether this one is worse.
+            (self.ladder.copies, self.review_at) = (COPIED, now);
+            return self.choice.find_spares(cx);
+        }
         let ranked = self.choice.rank(cx);
         let base = cx.paths[sent.path].place;
         let cover = base.map(|base| self.choice.cover(base, &ranked, cx)).unwrap_or_default();
         // On long paths there is no time for one rung after the other.
-        let is_late = now + 3 * cx.paths[sent.path].rtt.rto(&cx.rtt, now) > sent.at + SILENCE;
+        let state = &cx.paths[sent.path];
+        let is_late =
+            state.answered < sent.at && now + 3 * state.rtt.rto(&cx.rtt, now) > sent.at + SILENCE;
         self.begin(sent.at, sent.size.max(self.choice.losses.size()), &cover, cx);
         if widens || is_late && now - self.ladder.widened > SILENCE {
             self.ladder.search.iter_mut().for_each(|search| search.is_heard = widens);
@@ -173,6 +184,7 @@ impl Peer {
         let now = cx.now.mono;
         if let Some(lead) = cover.iter().find(|it| it.is_trusted) {
             self.choice.current = Some(self.choice.state(lead, cx));
+            self.rate.forget_losses();
         }
         let rto = self.choice.path(cx).map_or(RETRY, |key| cx.paths[key].rtt.rto(&cx.rtt, now));
         self.choice.set_spares(cover, cx);
@@ -185,6 +197,9 @@ impl Peer {
             next_at: now + rto,
         });
         search.next_at = search.next_at.min(now + rto);
+        if now - *self.ladder.searched.end() > rto {
+            self.ladder.episode = now;
+        }
         (self.ladder.began, self.ladder.copies, self.trial) = (now, COPIED, None);
         self.ladder.has_news = true;
     }
@@ -299,7 +314,12 @@ impl Peer {
                 // A doubtful path waits for a round trip, by when a late answer would have come.
                 Some(search) => {
                     !is_in_doubt
-                        && passed >= if it.is_trusted { search.since } else { self.ladder.began }
+                        && passed
+                            >= self.ladder.episode.min(if it.is_trusted {
+                                search.since
+                            } else {
+                                Mono::NEVER
+                            })
                 }
                 None if is_in_doubt || it.is_noticed || now - passed > SILENCE => false,
                 None if self.ladder.searched.contains(&passed) => true,
@@ -310,8 +330,12 @@ impl Peer {
         let Some(mut best) = passed.first() else { return };
         // One loss is no reason to take a path that may well be worse.
         let run = |it: &Ranked| it.key.map(|key| cx.paths[key].run).unwrap_or_default();
-        if !best.is_trusted && run(best).passes < PROOF / 3 {
-            best = passed.iter().find(|it| is_current(it) && run(it).is_fair()).unwrap_or(best);
+        let current = ranked.iter().find(|it| is_current(it) && run(it).is_fair());
+        if let Some(current) = current.filter(|&it| search.is_none() || has_passed(&it))
+            && (!best.is_trusted && run(best).passes < PROOF / 3
+                || choice.losses.are_common() && !is_gain(best.delay, current.delay))
+        {
+            best = current;
         }
         if let Some(search) = search {
             // A path that may be lossy is taken only once the better ones have had their chance.
@@ -331,7 +355,8 @@ impl Peer {
             if is_lossy && search.rung > 2 {
                 self.choice.losses.withdraw_all();
             }
-            (self.ladder.search, self.ladder.searched) = (None, search.since..=now);
+            (self.ladder.search, self.ladder.searched) =
+                (None, search.since.min(self.ladder.episode)..=now);
             self.flight.due = self.flight.due.min(now);
         } else if ranked
             .iter()
@@ -340,14 +365,16 @@ impl Peer {
             return self.choice.set_spares(&passed[..passed.len().min(3)], cx);
         }
         let left = std::mem::replace(&mut self.choice.current, best.key);
-        if let Some((left, taken)) = left.zip(best.key) {
-            // What is under way on a path that is far slower arrives sooner if it is sent again.
+        if let Some((left, taken)) = left.zip(best.key).filter(|(left, taken)| left != taken) {
+            // What is under way on a far slower path arrives sooner if it goes again, and what has been
+            // lost before has no time to be lost again.
             let [slow, fast] = [left, taken].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
-            if slow > fast + RETRY {
-                let pieces =
-                    self.flight.recall(|sent| sent.path == left && sent.at + slow > now + fast);
-                pieces.into_iter().for_each(|piece| self.send_again(piece, cx));
-            }
+            let is_at_risk = |sent: &Sent| match sent.cargo {
+                Cargo::Lead(piece) if piece.losses > 1 => true,
+                _ => slow > fast + RETRY && sent.at + slow > now + fast,
+            };
+            let pieces = self.flight.recall(|sent| sent.path == left && is_at_risk(sent));
+            pieces.into_iter().for_each(|piece| self.send_again(piece, cx));
         }
         self.log("a path is chosen", best.key, cx);
         self.choice.set_spares(&passed[..passed.len().min(3)], cx);

@@ -179,11 +179,11 @@ impl Links {
         }
     }
 
-    /// Whether one of these parts has come to be avoided for losses since `time`.
+    /// Whether one of these parts has taken most of the blame for a loss since `time`.
     #[inline]
     pub fn has_worsened(&self, ids: &[PartId], time: Mono, now: Mono) -> bool {
         self.blamed_at > time
-            && ids.iter().any(|&id| self[id].blamed_at > time && self[id].is_avoided(now))
+            && ids.iter().any(|&id| self[id].blamed_at > time && self[id].score(now) > 0.5)
     }
 
     /// The packet size that a proof of these parts needs.

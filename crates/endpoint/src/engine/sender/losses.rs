@@ -24,6 +24,16 @@ const AFTERMATH: Duration = Duration::from_secs(3);
 
 pub(super) type Suspects = SmallVec<[PartId; 8]>;
 
+/// A packet that is overdue.
+#[derive(Clone, Copy)]
+pub(super) struct Miss {
+    pub sent: Mono,
+    pub size: u16,
+    pub is_message: bool,
+    /// Its path has delivered nothing later.
+    pub is_cut: bool,
+}
+
 pub(super) struct Loss {
     pub path: PathKey,
     pub suspects: Suspects,
@@ -31,6 +41,9 @@ pub(super) struct Loss {
     pub since: Mono,
     pub missed_at: Mono,
     size: u16,
+    /// A message was among them, and not only probes; and nothing later has crossed the path.
+    has_message: bool,
+    is_cut: bool,
     /// Its packets that have not been answered after all.
     overdue: u32,
     /// The peer has answered a later packet.
@@ -105,17 +118,18 @@ impl Losses {
         self.any_unconfirmed && self.on(path).any(|it| !it.is_confirmed)
     }
 
-    /// A packet that left at `sent` is overdue.
     pub fn miss(
         &mut self,
         path: PathKey,
-        (sent, size): (Mono, u16),
+        Miss { sent, size, is_message, is_cut }: Miss,
         suspects: impl FnOnce() -> Suspects,
         now: Mono,
     ) {
         let is_same =
             |it: &&mut Loss| it.path == path && (!it.is_confirmed || sent <= it.missed_at);
         if let Some(loss) = self.all.iter_mut().find(is_same) {
+            (loss.has_message, loss.is_cut) =
+                (loss.has_message || is_message, loss.is_cut && is_cut);
             (loss.size, loss.overdue) = (loss.size.max(size), loss.overdue + 1);
             if !loss.is_confirmed {
                 loss.missed_at = now;
@@ -131,6 +145,8 @@ impl Losses {
             since,
             missed_at,
             size,
+            has_message: is_message,
+            is_cut,
             overdue,
             is_confirmed,
             strikes,
@@ -175,6 +191,7 @@ impl Losses {
                 let earlier = self.all.swap_remove(at);
                 (loss.since, loss.strikes) = (earlier.since, earlier.strikes.saturating_add(1));
                 loss.overdue += earlier.overdue;
+                loss.has_message |= earlier.has_message;
             }
             self.all.push(Loss { is_confirmed: true, missed_at: now, ..loss });
         }
@@ -205,14 +222,24 @@ impl Losses {
                 for &id in &loss.suspects {
                     let weight = links.entry(id).or_default();
                     weight.losses += (weight.before + 1e-3) / total;
-                    weight.is_barred |= now - loss.since > GRACE;
+                    weight.is_barred |= loss.has_message && now - loss.since > GRACE;
                 }
             }
         }
-        let is_recent =
-            |it: &&Loss| it.is_confirmed && (GRACE..AFTERMATH).contains(&(now - it.since));
+        let is_recent = |it: &&Loss| {
+            it.is_confirmed
+                && it.has_message
+                && it.is_cut
+                && (GRACE..AFTERMATH).contains(&(now - it.since))
+        };
         let failed_at = self.all.iter().filter(is_recent).map(|it| it.since).max();
         Weights { links, failed_at, size: self.size() }
+    }
+
+    /// Whether messages have been lost on several paths that go on delivering, so that moving has not helped.
+    pub fn are_common(&self) -> bool {
+        let mut paths = self.all.iter().filter(|it| it.has_message && !it.is_cut).map(|it| it.path);
+        paths.next().is_some_and(|first| paths.any(|other| other != first))
     }
 
     /// The largest lost packet.

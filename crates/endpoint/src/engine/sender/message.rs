@@ -17,6 +17,7 @@ pub(super) struct Message {
     pub number: u32,
     pub content: Content,
     pub tag: u64,
+    pub submitted: Mono,
     pub deadline: Mono,
     /// It is given up then, if none of it has left.
     pub leave_by: Mono,
@@ -40,12 +41,18 @@ pub(super) fn charge(len: usize) -> usize {
 
 impl Message {
     /// One that has yet to join a session.
-    pub fn new(content: Content, tag: u64, deadline: Mono, is_protected: bool) -> Message {
+    pub fn new(
+        content: Content,
+        tag: u64,
+        [submitted, deadline]: [Mono; 2],
+        is_protected: bool,
+    ) -> Message {
         Message {
             session: SessionKey::default(),
             number: 0,
             content,
             tag,
+            submitted,
             deadline,
             leave_by: deadline,
             is_protected,
@@ -66,7 +73,12 @@ impl Message {
             resent,
             paths,
             leave_by: self.leave_by,
-            ..Message::new(self.content, self.tag, self.deadline, self.is_protected)
+            ..Message::new(
+                self.content,
+                self.tag,
+                [self.submitted, self.deadline],
+                self.is_protected,
+            )
         }
     }
 

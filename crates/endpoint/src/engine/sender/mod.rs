@@ -123,7 +123,7 @@ impl Sender {
             paths: SlotMap::default(),
             links: Links::default(),
             rtt: HostRtt::new(),
-            rate: HostRate::new(MAX_HOST_BYTES),
+            rate: HostRate::new(),
             searches: SEARCHES,
             trials: TRIALS,
             timers: Timers::new(),
@@ -174,7 +174,7 @@ impl Sender {
         };
         match Content::new(&label, body).and_then(admit) {
             Ok((key, content)) => {
-                let message = Message::new(content, tag, deadline, protected);
+                let message = Message::new(content, tag, [self.cx.now.mono, deadline], protected);
                 self.add(key, Message { leave_by: deadline - reserve, ..message });
             }
             Err(why) => {

@@ -9,6 +9,7 @@ use super::backlog::{Backlog, Piece};
 use super::choice::Choice;
 use super::flight::{Cargo, Flight, Sent};
 use super::ladder::{Ladder, RETRY};
+use super::losses::Miss;
 use super::rate::Rate;
 use super::route::{PathKey, RouteKey};
 use super::timers::TimerKey;
@@ -193,7 +194,12 @@ impl Peer {
             let explored = !is_current && matches!(sent.cargo, Cargo::Probe);
             self.choice.miss(
                 sent.path,
-                (sent.at, sent.size),
+                Miss {
+                    sent: sent.at,
+                    size: sent.size,
+                    is_message: !matches!(sent.cargo, Cargo::Probe),
+                    is_cut: cx.paths[sent.path].answered < sent.at,
+                },
                 explored && self.ladder.search.is_none(),
                 cx,
             );

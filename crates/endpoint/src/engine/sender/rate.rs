@@ -20,6 +20,8 @@ const PEER_TARGET: (Duration, Duration) = (Duration::from_millis(5), Duration::f
 /// The queue that a host tolerates on most of its paths at once. Peers whose windows are too small
 /// to shrink can overload a network together, and only this holds them back.
 const HOST_TARGET: Duration = Duration::from_millis(200);
+/// A host starts with what a gigabit line holds on a path between continents.
+const HOST_WINDOW: usize = 16 << 20;
 /// So many peers must have been heard before the host blames itself, and not their paths.
 const QUORUM: u32 = 8;
 /// A peer's round lasts for so many packets at least.
@@ -36,8 +38,8 @@ pub(super) struct HostRate {
 }
 
 impl HostRate {
-    pub fn new(limit: usize) -> HostRate {
-        HostRate { window: Window::new(limit), in_flight: 0, waiting: VecDeque::new() }
+    pub fn new() -> HostRate {
+        HostRate { window: Window::new(HOST_WINDOW), in_flight: 0, waiting: VecDeque::new() }
     }
 
     pub fn is_open(&self) -> bool {
@@ -120,6 +122,10 @@ impl Rate {
         self.window.on_lost(bytes, sent);
     }
 
+    pub fn forget_losses(&mut self) {
+        self.window.forget_losses();
+    }
+
     /// An answer has ended a silence.
     pub fn resume(&mut self, queued: Duration, in_flight: usize, now: Mono) {
         self.window.resume(queued, in_flight, now);
@@ -138,7 +144,8 @@ impl Rate {
             PEER_TARGET.0 + self.window.time_for(QUEUED_BYTES, rtt),
             host_rtt.foreseen(path.nodes),
         );
-        let target = own.min(PEER_TARGET.1 + host_rtt.batching(path.nodes)) + foreseen;
+        let target = own.min(PEER_TARGET.1 + host_rtt.batching(path.nodes).min(2 * PEER_TARGET.1))
+            + foreseen;
         let sample = Sample { rtt, queued: path.queued(rtt), target };
         self.window.on_delivered(bytes, sample);
         self.window.on_sample(sample);
@@ -160,6 +167,11 @@ impl Rate {
     pub fn time_for(&self, bytes: usize, rtt: Duration, host: &HostRate, now: Mono) -> Duration {
         let at_host = host.window.wait_for(bytes * host.waiting.len(), rtt, now);
         self.window.wait_for(bytes, rtt, now).max(at_host)
+    }
+
+    /// Whether a message has waited too long, while newer ones are being refused.
+    pub fn is_stale(&self, submitted: Mono, now: Mono) -> bool {
+        now - self.refused_at < MAX_WAIT && now - submitted > MAX_WAIT
     }
 
     /// Whether a backlog of `bytes` is too long to join.

@@ -85,6 +85,7 @@ pub(super) struct PathRtt {
     offset: f32,
     deviation: f32,
     least: f32,
+    likely_least: f32,
     sampled_at: Mono,
     /// The least sample of the last period that had any, and of the present one, which began then.
     lasting: ([f32; 2], Mono),
@@ -99,6 +100,7 @@ impl PathRtt {
             offset: 0.0,
             deviation: 0.0,
             least: f32::MAX,
+            likely_least: f32::MAX,
             sampled_at,
             lasting: ([f32::MAX; 2], sampled_at),
         }
@@ -136,7 +138,14 @@ impl PathRtt {
 
     /// How much of a sample was spent waiting somewhere.
     pub fn queued(&self, rtt: Duration) -> Duration {
-        from_ms(ms(rtt) - self.least)
+        from_ms(ms(rtt) - self.least.min(self.likely_least))
+    }
+
+    /// Takes what `other`, to the same peer, says of the round trip with no queue. A path that is first
+    /// used under load may never show its own.
+    pub fn compare(&mut self, other: &PathRtt) {
+        let unannounced = other.least.min(other.likely_least - MARGIN_MS.0) - other.announced;
+        self.likely_least = self.announced + unannounced.max(0.0) + MARGIN_MS.0;
     }
 
     /// How much slower than a path of its kind it is, beyond the usual noise.

@@ -10,6 +10,7 @@ use super::flight::{Cargo, Sent};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::{PathKey, PathState, SAFE_MTU};
 use super::session::{Session, Stage};
+use super::window::LEAST_WINDOW;
 use super::{Context, SessionKey};
 use crate::engine::channel::{Channel, Part};
 use crate::engine::outbox::Way;
@@ -39,9 +40,11 @@ impl Peer {
         self.settle(cx);
     }
 
-    /// Sends what the windows allow. If it `has_turn` at the host's, that is one packet.
+    /// Sends what the windows allow. If it `has_turn` at the host's, that is a few packets, which one
+    /// receipt can answer.
     pub fn pump(&mut self, mut has_turn: bool, cx: &mut Context) {
         self.resume_at = Mono::NEVER;
+        let turn_ends = self.flight.bytes + LEAST_WINDOW;
         while !self.backlog.is_empty()
             && let Some((path, rtt, clearance)) = self.clearance(has_turn, cx)
             && clearance != Clearance::Nothing
@@ -52,7 +55,7 @@ impl Peer {
                 self.backlog.put_back(rest);
             }
             self.backlog.served(piece.is_large, self.flight.bytes - before);
-            has_turn &= self.flight.bytes == before;
+            has_turn &= self.flight.bytes < turn_ends;
         }
         self.rate.paused_at = if self.resume_at == Mono::NEVER { Mono::NEVER } else { cx.now.mono };
         self.arm(cx);
@@ -93,7 +96,7 @@ impl Peer {
             Clearance::Nothing
         };
         if clearance != Clearance::Nothing
-            && !(cx.rate.is_open() && (has_turn || cx.rate.waiting.is_empty()))
+            && !(has_turn || cx.rate.is_open() && cx.rate.waiting.is_empty())
         {
             if !std::mem::replace(&mut self.rate.is_waiting, true) {
                 cx.rate.waiting.push_back(self.key);
@@ -123,7 +126,8 @@ impl Peer {
         }
         if message.sent == 0 && !piece.is_ask {
             let needed = self.rate.time_for(piece.len as usize, rtt, &cx.rate, now);
-            if !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline {
+            let is_stale = !piece.is_large && self.rate.is_stale(message.submitted, now);
+            if is_stale || !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline {
                 self.held -= cx.settle(piece.message, Outcome::NotSent(NotSent::Busy));
                 return None;
             }

@@ -151,11 +151,9 @@ impl Peer {
         let needed = cx.links.lost_size(&state.links).max(self.choice.losses.size());
         let size =
             if state.run.largest < needed || now - state.passed > RETRY { needed } else { 0 };
-        let is_paid = if self.choice.current == Some(path) {
-            cx.trials.take(now)
-        } else {
-            cx.trials.take_spare(now)
-        };
+        let is_urgent = self.choice.current == Some(path)
+            && (state.run.losses() > 0.0 || !self.choice.losses.are_common());
+        let is_paid = if is_urgent { cx.trials.take(now) } else { cx.trials.take_spare(now) };
         is_paid && self.probe(path, size, cx)
     }
 }

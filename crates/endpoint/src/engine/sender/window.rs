@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-/// A window of this size is never in the way of a few payments. Only a sender that keeps it full is
-/// given less, down to an eighth.
+/// A window of this size is never in the way of a few payments. Only severe or lasting congestion
+/// makes it smaller, down to an eighth.
 pub(super) const SMALL_WINDOW: usize = 64 << 10;
-const LEAST_WINDOW: usize = SMALL_WINDOW / 8;
+pub(super) const LEAST_WINDOW: usize = SMALL_WINDOW / 8;
 /// The least and the most that one back-off leaves of what was in flight.
 const BACK_OFF: (f32, f32) = (0.125, 0.85);
 /// A queue this far over the target calls for a back-off even if the window is not full. A round is
@@ -138,6 +138,11 @@ impl Window {
         }
     }
 
+    /// The path that lost packets has been left.
+    pub fn forget_losses(&mut self) {
+        (self.round.lost, self.round.losses) = (0, 0);
+    }
+
     pub fn on_delivered(&mut self, bytes: usize, sample: Sample) {
         self.round.delivered += bytes;
         let is_calm = !self.round.is_void
@@ -195,18 +200,21 @@ impl Window {
             self.tolerated = self.tolerated.min(queued);
             self.limit = self.limit.max(if 2 * used < self.limit { SMALL_WINDOW } else { 0 });
             let most = if self.is_congested(now) {
-                (self.limit / 8).max(SMALL_WINDOW)
+                (self.limit / 4).min(SMALL_WINDOW).max(self.limit / 8)
             } else {
                 self.limit
             };
             (self.step, self.steady) = ((2 * self.step).min(most), None);
         } else if !is_lossy && !is_full {
             self.watch(rtt, queued, used, round.losses == 0, now);
-        } else if !is_lossy && self.limit <= LEAST_WINDOW {
+        } else if !is_lossy
+            && self.limit <= if queued < SEVERE { SMALL_WINDOW } else { LEAST_WINDOW }
+        {
             (self.tolerated, self.spell) = (queued, Some((since, now)));
         } else {
             // Loss with no queue is a line's noise, and brief loss a failure. Sending less helps neither.
-            let may_starve = !is_lossy || now - since > SPELL && queued > rtt / 3;
+            let may_starve =
+                if is_lossy { now - since > SPELL && queued > rtt / 3 } else { queued >= SEVERE };
             let least = if may_starve { LEAST_WINDOW } else { SMALL_WINDOW.min(self.limit) };
             let fitting = self.rate * rtt.saturating_sub(excess).as_secs_f32();
             // A full queue drops the packets of one sender and not another's, so loss tells no share.
