@@ -205,7 +205,7 @@ impl Layout {
     /// Every node's own view, by index.
     pub fn specs(&self) -> Vec<NodeSpec> {
         let is_core = |network| self.topology.network(network).is_some_and(|n| n.core);
-        let mut crowds = vec![0; self.machines.len()];
+        let mut crowds = vec![0; self.machines.len().max(1)];
         self.nodes.iter().for_each(|node| crowds[node.machine] += 1);
         let mut specs: Vec<NodeSpec> = (self.nodes.iter().cloned().enumerate())
             .map(|(index, node)| NodeSpec {
