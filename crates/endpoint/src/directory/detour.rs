@@ -88,12 +88,18 @@ impl Directory {
     /// [`Breadth::All`] from every core.
     fn ask_around(&mut self, id: RouteId, breadth: Breadth, now: Now) {
         let (Some(route), host) = (self.routes.get(id), &self.host) else { return };
-        let avoid = Arc::clone(&route.detour.avoid);
+        // No answer can avoid all of our own ways up, or help below a core that is not above `dst`.
+        let (sets, suspects) = (&self.fetcher.sets, &route.detour.avoid);
+        let has_way_up =
+            |avoid: &&[_]| host.core || sets.of_kind(SetKind::Up).any(|up| !up.crosses(avoid));
+        let Some(avoid) = likeliest(suspects).find(has_way_up) else { return };
+        let mut origins =
+            likeliest(avoid).map(|avoid| host.origins(sets, route.dst, avoid, now.wall));
+        let origins =
+            origins.find(|origins| !origins.is_empty()).into_iter().flatten().take(WIDE_ORIGINS);
         let mut names = Names::from_iter([host.name(SetKind::Down(route.dst), Breadth::All)]);
-        let origins = host.origins(&self.fetcher.sets, route.dst, &avoid, now.wall).into_iter();
-        names.extend(
-            origins.take(WIDE_ORIGINS).map(|core| host.name(SetKind::Origin(core), breadth)),
-        );
+        names.extend(origins.map(|core| host.name(SetKind::Origin(core), breadth)));
+        let avoid = avoid.into();
         // What the caches hold is tried first, since many hosts may ask at once.
         let (need, max_age) =
             if breadth == Breadth::All { (Need::NoSpare, RECENT) } else { (Need::NoPath, ANY_AGE) };
@@ -181,13 +187,11 @@ impl RouteState {
         }
         let spent = hash(self);
         let limit = if avoid.is_empty() { MOST_PATHS } else { FEW_PATHS };
-        let mut counts =
-            std::iter::successors(Some(avoid.len()), |count| (*count > 1).then(|| count / 2));
-        let found = counts.find_map(|count| {
-            let paths = host.combine(&stock, (self.dst, &self.policy), &avoid[..count], limit, now);
-            (!paths.is_empty()).then_some((count, paths))
+        let found = likeliest(&avoid).find_map(|some| {
+            let paths = host.combine(&stock, (self.dst, &self.policy), some, limit, now);
+            (!paths.is_empty()).then_some((paths, some.len() == avoid.len()))
         });
-        let is_helped = found.map(|(count, paths)| (self.add(paths, host), count == avoid.len()));
+        let is_helped = found.map(|(paths, avoids_all)| (self.add(paths, host), avoids_all));
         if is_helped.is_none_or(|(has_added, _)| !has_added) {
             self.detour.spent = spent;
         }
@@ -237,4 +241,9 @@ impl Detour {
         let (clear, others): (Vec<_>, Vec<_>) = paths.iter().partition(|p| self.is_clear(p, host));
         clear.into_iter().chain(others)
     }
+}
+
+/// All `suspects`, then the likelier half, and so on down to the likeliest one.
+fn likeliest<T>(suspects: &[T]) -> impl Iterator<Item = &[T]> {
+    std::iter::successors(Some(suspects), |some| (some.len() > 1).then(|| &some[..some.len() / 2]))
 }
