@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tessa_fuzz::*;
 use tessa_router::{Forwarder, Keys, Table, Watch};
-use tessa_underlay::{Outbox, Route, bundle};
+use tessa_underlay::{Outbox, SocketPair, bundle};
 use tessa_wire::status::{Status, StatusKey};
 use tessa_wire::*;
 
@@ -59,9 +59,9 @@ fn check(bytes: &[u8]) {
     bundle::packets(bytes).map(<[u8]>::to_vec).for_each(|mut entry| {
         let [sender, wait, packet @ ..] = &mut entry[..] else { return };
         let route = match *sender % 5 {
-            0 => Route { socket: 0, remote: ([10, 0, 0, 3], 1).into() },
-            4 => Route { socket: 0, remote: ([10, 0, 0, 2], 1).into() },
-            link => Route { socket: link.into(), remote: ([10, link, 0, 2], 1).into() },
+            0 => SocketPair { socket: 0, remote: ([10, 0, 0, 3], 1).into() },
+            4 => SocketPair { socket: 0, remote: ([10, 0, 0, 2], 1).into() },
+            link => SocketPair { socket: link.into(), remote: ([10, link, 0, 2], 1).into() },
         };
         now = now + Duration::from_millis(u64::from(*wait) * 10);
         _ = authenticate(packet);

@@ -5,7 +5,7 @@
 #[path = "../../crates/rpc/src/mesh/carrier.rs"]
 mod carrier;
 
-use tessa_underlay::{Joiner, Packets, Route, Train};
+use tessa_underlay::{Joiner, Packets, SocketPair, Train};
 use tessa_wire::status::{InterfaceState, Status, StatusKey};
 
 libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| check(bytes));
@@ -25,7 +25,7 @@ fn seeds() {
 fn check(bytes: &[u8]) {
     if let [step, per_train, datagrams @ ..] = &mut bytes.to_vec()[..] {
         let (step, mut joiner, mut total) = (usize::from(*step) + 1, Joiner::default(), 0);
-        let route = Route { socket: 0, remote: ([127, 0, 0, 1], 1).into() };
+        let route = SocketPair { socket: 0, remote: ([127, 0, 0, 1], 1).into() };
         for bytes in datagrams.chunks_mut(step * (usize::from(*per_train) + 1)) {
             let (now, mut packets) = (std::time::Instant::now(), Packets::new());
             joiner.unpack(route, Train { bytes, step }, now, |_, _| {}, &mut packets);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use tessa_config::{Bfd, Interface, PortRange, Topology};
-use tessa_underlay::Route;
+use tessa_underlay::SocketPair;
 use tessa_wire::status::StatusKey;
 use tessa_wire::{HopField, HopKey, IfId, InfoField, IsdAs, LinkTo};
 
@@ -48,7 +48,7 @@ impl Keys {
 /// The way to another router.
 #[derive(Clone, Debug)]
 pub(crate) struct Link {
-    pub route: Route,
+    pub route: SocketPair,
     pub far: Far,
 }
 
@@ -122,14 +122,14 @@ impl Table {
             links.push(link);
         };
         for (index, interface) in us.interfaces.iter().enumerate() {
-            let route = Route { socket: index + 1, remote: interface.remote };
+            let route = SocketPair { socket: index + 1, remote: interface.remote };
             add(
                 Link { route, far: Far::Neighbour(interface.clone()) },
                 std::slice::from_ref(interface),
             );
         }
         for sibling in topology.routers.iter().filter(|router| router.name != name) {
-            let route = Route { socket: INTERNAL, remote: sibling.internal_addr };
+            let route = SocketPair { socket: INTERNAL, remote: sibling.internal_addr };
             add(Link { route, far: Far::Sibling(sibling.name.clone()) }, &sibling.interfaces);
         }
         Some(Table {
@@ -155,7 +155,7 @@ impl Table {
     }
 
     #[inline]
-    pub(crate) fn sender(&self, route: Route) -> Sender<'_> {
+    pub(crate) fn sender(&self, route: SocketPair) -> Sender<'_> {
         let own = route.socket.checked_sub(1);
         match own.and_then(|link| Some((link, self.links.get(link)?.interface()?))) {
             Some((link, interface)) => Sender::Outside(link, interface),

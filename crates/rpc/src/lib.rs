@@ -14,5 +14,5 @@ pub mod tls;
 
 pub use host_link::HostLink;
 pub use mesh::{Mesh, MeshCounters, MeshEvent};
-pub use peer::{CallerId, Peer, Route, Routes};
+pub use peer::{CallerId, ControlPath, Peer, Routes};
 pub use share::gives_way;

@@ -25,7 +25,7 @@ pub type CallerId = u64;
 
 /// A path for control traffic to a neighbour or another member.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Route {
+pub struct ControlPath {
     /// The member that it leads to.
     pub to: IsdAs,
     /// The path for the header.
@@ -43,7 +43,7 @@ pub struct Route {
 /// Where the transport gets its paths.
 pub trait Routes {
     /// The usable routes to a peer that we dial, best first.
-    fn routes(&self, peer: Peer) -> Vec<Route>;
+    fn routes(&self, peer: Peer) -> Vec<ControlPath>;
 
     /// A number that changes whenever the routes may have.
     fn routes_generation(&self) -> u64;

@@ -284,7 +284,7 @@ impl Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Outbox, Route};
+    use crate::{Outbox, SocketPair};
 
     #[test]
     fn a_busy_peer_is_asked_once_a_second_and_its_offer_lapses() {
@@ -292,7 +292,8 @@ mod tests {
         let (remote, start) = ("127.0.0.1:1".parse().unwrap(), Instant::now());
         let terms = |packets, ms| {
             let (mut outbox, mut said) = (Outbox::default(), (None, false));
-            (0..packets).for_each(|_| outbox.queue(Route { socket: 0, remote }, |out| out.push(0)));
+            (0..packets)
+                .for_each(|_| outbox.queue(SocketPair { socket: 0, remote }, |out| out.push(0)));
             outbox.drain(|queue| {
                 let terms = agreements.terms(queue, || true, start + Duration::from_millis(ms));
                 said = (terms.bundles.map(|(size, _)| size), terms.questions.is_some());

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 
-use crate::{Agreements, Batch, Bundling, Route, Socket, Traffic, Underlay};
+use crate::{Agreements, Batch, Bundling, Socket, SocketPair, Traffic, Underlay};
 
 /// One non-blocking UDP socket that sends and receives packets in batches.
 ///
@@ -31,7 +31,7 @@ impl HostSocket {
     /// buffer may already hold other packets. A large backlog is sent without waiting for a flush.
     #[inline]
     pub fn queue(&mut self, next_hop: SocketAddr, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.underlay.outbox().queue(Route { socket: 0, remote: next_hop }, fill);
+        self.underlay.outbox().queue(SocketPair { socket: 0, remote: next_hop }, fill);
         self.underlay.flush_if_full();
     }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
-use crate::Route;
+use crate::SocketPair;
 use crate::bundle::{Datagram, HEADER_LEN, Header, Kind, PREFIX_LEN, first_len};
 
 /// A sender's datagrams leave together, so a piece that has waited this long has lost its others.
@@ -49,7 +49,7 @@ pub type Packets<'a> = SmallVec<[&'a mut [u8]; 128]>;
 /// Turns trains into packets.
 #[derive(Debug, Default)]
 pub struct Joiner {
-    waiting: HashMap<Route, Vec<Piece>>,
+    waiting: HashMap<SocketPair, Vec<Piece>>,
     /// The packets that the present train has completed from waiting pieces.
     joined: Vec<u8>,
     found: Vec<Found>,
@@ -80,7 +80,7 @@ impl Joiner {
     #[inline]
     pub fn unpack<'a>(
         &'a mut self,
-        route: Route,
+        route: SocketPair,
         Train { bytes, step }: Train<'a>,
         now: Instant,
         mut note: impl FnMut(Datagram, usize),
@@ -149,7 +149,7 @@ impl Joiner {
     }
 
     /// Frees what has waited in vain, and tells `broken` how many pieces of which peer that was.
-    pub fn shed(&mut self, now: Instant, mut broken: impl FnMut(Route, u64)) {
+    pub fn shed(&mut self, now: Instant, mut broken: impl FnMut(SocketPair, u64)) {
         self.waiting.retain(|route, pieces| {
             let stale = pieces.extract_if(.., |piece| now - piece.since >= PIECES_LAST).count();
             if stale > 0 {
@@ -160,14 +160,20 @@ impl Joiner {
     }
 
     #[inline]
-    fn leave_open(&mut self, route: Route, open: Option<(usize, u32)>, upto: &[u8], now: Instant) {
+    fn leave_open(
+        &mut self,
+        route: SocketPair,
+        open: Option<(usize, u32)>,
+        upto: &[u8],
+        now: Instant,
+    ) {
         if let Some((front, number)) = open {
             self.add(route, true, number, &upto[front..], now);
         }
     }
 
     /// Adds a piece, and notes the packet that it completes.
-    fn add(&mut self, route: Route, is_front: bool, number: u32, bytes: &[u8], now: Instant) {
+    fn add(&mut self, route: SocketPair, is_front: bool, number: u32, bytes: &[u8], now: Instant) {
         if self.waiting.len() >= MAX_PEERS && !self.waiting.contains_key(&route) {
             let rivals = self.waiting.iter().filter(|(other, _)| other.socket == route.socket);
             let oldest = rivals.min_by_key(|(_, pieces)| pieces.last().map(|piece| piece.since));
@@ -220,8 +226,8 @@ mod tests {
     use super::*;
     use crate::bundle;
 
-    fn route(socket: usize, port: u16) -> Route {
-        Route { socket, remote: ([127, 0, 0, 1], port).into() }
+    fn route(socket: usize, port: u16) -> SocketPair {
+        SocketPair { socket, remote: ([127, 0, 0, 1], port).into() }
     }
 
     fn datagrams(packets: &[Vec<u8>], size: u16, first: u32) -> Vec<Vec<u8>> {
@@ -235,7 +241,12 @@ mod tests {
         (0..).zip(bundle::cut(&stream, size)).map(write).collect()
     }
 
-    fn unpack(joiner: &mut Joiner, route: Route, train: &[Vec<u8>], now: Instant) -> Vec<Vec<u8>> {
+    fn unpack(
+        joiner: &mut Joiner,
+        route: SocketPair,
+        train: &[Vec<u8>],
+        now: Instant,
+    ) -> Vec<Vec<u8>> {
         let (step, mut bytes, mut packets) = (train[0].len(), train.concat(), Packets::new());
         joiner.unpack(route, Train { bytes: &mut bytes, step }, now, |_, _| {}, &mut packets);
         packets.iter().map(|packet| packet.to_vec()).collect()

@@ -26,7 +26,7 @@ mod underlay;
 pub use agreement::{Agreement, Agreements, Bundling, overhead};
 pub use host::HostSocket;
 pub use join::{Joiner, Packets, Train};
-pub use outbox::{Outbox, Route};
+pub use outbox::{Outbox, SocketPair};
 pub use pacer::Pacer;
 pub use prefetch::{prefetch, prefetch_at, prefetch_each};
 pub use seam::{Arrival, Held, Release, Seam};

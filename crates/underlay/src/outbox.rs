@@ -13,7 +13,7 @@ const KEPT_QUEUES: usize = 256;
 
 /// One of our sockets, by its index, and an address at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Route {
+pub struct SocketPair {
     /// Which socket.
     pub socket: usize,
     /// The other end.
@@ -24,7 +24,7 @@ pub struct Route {
 #[derive(Debug, Default)]
 pub struct Outbox {
     queues: Vec<Queue>,
-    index: HashMap<Route, usize>,
+    index: HashMap<SocketPair, usize>,
     /// The queues that hold something, in the order of their first packets.
     filled: Vec<usize>,
     /// By socket, the queue that it had last. A link's socket has no other.
@@ -35,7 +35,7 @@ pub struct Outbox {
 /// The packets for one route, framed as a bundle's body.
 #[derive(Debug)]
 pub(crate) struct Queue {
-    pub route: Route,
+    pub route: SocketPair,
     pub body: Vec<u8>,
     pub packets: usize,
     /// Joins the front of `body` when the queue is drained.
@@ -45,17 +45,17 @@ pub(crate) struct Queue {
 impl Outbox {
     /// Queues the packet that `fill` appends to the buffer that it is given.
     #[inline]
-    pub fn queue(&mut self, route: Route, fill: impl FnOnce(&mut Vec<u8>)) {
+    pub fn queue(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
         self.append(route, false, fill);
     }
 
     /// Like [`queue`](Self::queue), but ahead of all packets that are not urgent.
-    pub fn queue_urgent(&mut self, route: Route, fill: impl FnOnce(&mut Vec<u8>)) {
+    pub fn queue_urgent(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
         self.append(route, true, fill);
     }
 
     /// Takes out every packet, for a network that has no sockets.
-    pub fn take_packets(&mut self) -> Vec<(Route, Vec<u8>)> {
+    pub fn take_packets(&mut self) -> Vec<(SocketPair, Vec<u8>)> {
         let mut packets = Vec::new();
         self.drain(|queue| {
             packets
@@ -101,7 +101,7 @@ impl Outbox {
     }
 
     #[inline]
-    fn append(&mut self, route: Route, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
+    fn append(&mut self, route: SocketPair, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
         if self.latest.len() <= route.socket {
             self.latest.resize(route.socket + 1, 0);
         }
@@ -131,7 +131,7 @@ mod tests {
 
     #[test]
     fn urgent_packets_go_first_and_each_kind_keeps_its_order() {
-        let route = Route { socket: 0, remote: ([127, 0, 0, 1], 1).into() };
+        let route = SocketPair { socket: 0, remote: ([127, 0, 0, 1], 1).into() };
         let mut outbox = Outbox::default();
         outbox.queue(route, |out| out.push(3));
         outbox.queue_urgent(route, |out| out.push(1));

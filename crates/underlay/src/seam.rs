@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use crate::{Packets, Route, Train};
+use crate::{Packets, SocketPair, Train};
 
 /// Where and when datagrams were received.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival {
     /// The socket and the sender.
-    pub route: Route,
+    pub route: SocketPair,
     /// The socket's address.
     pub local: SocketAddr,
     /// When the kernel got them, which may be well before they were read.
@@ -26,7 +26,7 @@ pub enum Held<'a> {
 }
 
 /// Gets the seam itself, which is to sift the packets, and what it has held back until that time.
-pub type Release<'a> = &'a mut dyn FnMut(&mut dyn Seam, Route, Instant, Held<'_>);
+pub type Release<'a> = &'a mut dyn FnMut(&mut dyn Seam, SocketPair, Instant, Held<'_>);
 
 /// Sits between the sockets and the code that uses them, which cannot tell that it is there.
 ///

@@ -13,7 +13,7 @@ use crate::bundle::{Header, Kind};
 use crate::line::Questions;
 use crate::sys::{self, Inbox};
 use crate::transmit::Datagrams;
-use crate::{Agreements, Arrival, Held, Joiner, Outbox, Packets, Route, Seam, Socket, Train};
+use crate::{Agreements, Arrival, Held, Joiner, Outbox, Packets, Seam, Socket, SocketPair, Train};
 use crate::{prefetch, prefetch_each};
 
 /// Most sockets hold one bundle, so a turn's first read makes room for only so many datagrams.
@@ -36,11 +36,11 @@ pub struct Underlay {
 struct PacketLayer {
     sockets: Vec<Arc<Socket>>,
     agreements: Arc<Agreements>,
-    may_ask: Box<dyn Fn(Route) -> bool + Send>,
+    may_ask: Box<dyn Fn(SocketPair) -> bool + Send>,
     outbox: Outbox,
     joiner: Joiner,
     /// Questions and answers to send, with their lengths.
-    talk: Vec<(Route, Header, u16)>,
+    talk: Vec<(SocketPair, Header, u16)>,
     /// The latest bundle's. It starts anywhere, so that threads and restarts do not share numbers.
     number: u32,
     traffic: Traffic,
@@ -101,7 +101,7 @@ impl Underlay {
     pub fn new(
         sockets: Vec<Arc<Socket>>,
         agreements: Arc<Agreements>,
-        may_ask: impl Fn(Route) -> bool + Send + 'static,
+        may_ask: impl Fn(SocketPair) -> bool + Send + 'static,
     ) -> Underlay {
         let packets = PacketLayer {
             traffic: Traffic::default(),
@@ -128,7 +128,7 @@ impl Underlay {
         self.seam.take()
     }
 
-    /// The sockets that a [`Route`] counts in.
+    /// The sockets that a [`SocketPair`] counts in.
     pub fn sockets(&self) -> &[Arc<Socket>] {
         &self.packets.sockets
     }
@@ -162,7 +162,7 @@ impl Underlay {
     pub fn receive(
         &mut self,
         socket: usize,
-        mut each: impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
+        mut each: impl FnMut(SocketPair, &mut [&mut [u8]], &mut Outbox),
     ) -> io::Result<Batch> {
         let source = self.packets.sockets[socket].clone();
         let local = source.local_addr();
@@ -181,7 +181,7 @@ impl Underlay {
                     )
                 });
                 let age = received.arrived.map(|at| unix.saturating_sub(at)).unwrap_or_default();
-                let route = Route { socket, remote: received.from };
+                let route = SocketPair { socket, remote: received.from };
                 let arrival = Arrival { route, local, at: now.checked_sub(age).unwrap_or(now) };
                 let step = received.segment_len.unwrap_or(received.bytes.len()).max(1);
                 let train = Train { bytes: received.bytes, step };
@@ -208,7 +208,7 @@ impl Underlay {
     /// Hands `each` the packets that the seam has held until now.
     pub fn receive_held(
         &mut self,
-        mut each: impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
+        mut each: impl FnMut(SocketPair, &mut [&mut [u8]], &mut Outbox),
     ) -> Batch {
         let mut batch = Batch::default();
         if let Some(seam) = &mut self.seam {
@@ -221,7 +221,7 @@ impl Underlay {
                     _ => sockets.iter().position(|s| s.peer_addr() == Some(route.remote)),
                 };
                 let Some(socket) = socket else { return };
-                let (route, local) = (Route { socket, ..route }, sockets[socket].local_addr());
+                let (route, local) = (SocketPair { socket, ..route }, sockets[socket].local_addr());
                 batch += match held {
                     Held::Datagrams(train) => {
                         let arrival = Arrival { route, local, at };
@@ -272,7 +272,7 @@ impl Underlay {
             return;
         }
         let now = Instant::now();
-        let mut send = |Route { socket: at, remote }, datagrams: &Datagrams<'_>, segment| {
+        let mut send = |SocketPair { socket: at, remote }, datagrams: &Datagrams<'_>, segment| {
             let socket = &sockets[at];
             if socket.why_unbound().is_some()
                 || self.seam.as_mut().is_some_and(|seam| !seam.passes(socket.local_addr(), remote))
@@ -323,7 +323,7 @@ impl PacketLayer {
         train: Train<'_>,
         seam: Option<&mut dyn Seam>,
         now: Instant,
-        each: &mut impl FnMut(Route, &mut [&mut [u8]], &mut Outbox),
+        each: &mut impl FnMut(SocketPair, &mut [&mut [u8]], &mut Outbox),
     ) -> Batch {
         let (route, bytes) = (arrival.route, train.bytes.len());
         self.traffic.datagrams_received += train.datagrams().len() as u64;

@@ -17,7 +17,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use super::local::{Local, UNSIGNED_RETRY, can_sign};
 use super::pool::{MAX_HELD, Pool};
-use super::route::{Route, Terms};
+use super::route::{Itinerary, Terms};
 use super::share::share;
 use super::shelve::{self, is_stored};
 use super::upstream::{Asked, PoolId, Upstream};
@@ -138,7 +138,7 @@ impl Collector {
         if offers.reset {
             self.forget_offers(cx, ingress);
         }
-        for route in offers.removed.iter().filter_map(Route::decode) {
+        for route in offers.removed.iter().filter_map(Itinerary::decode) {
             let id = route.id_ending_at(cx.me, ingress);
             self.end_offer(cx, ingress, pool_id(local, route.origin()), id);
         }
@@ -171,7 +171,7 @@ impl Collector {
                 _ => counters.refuse(Refusal::NotWanted),
             }
         }
-        for route in answer.unavailable.iter().filter_map(Route::decode) {
+        for route in answer.unavailable.iter().filter_map(Itinerary::decode) {
             self.end_want(cx, ingress, route.id_ending_at(cx.me, ingress), false);
         }
         self.wake_at = cx.now.mono;
@@ -246,7 +246,7 @@ impl Collector {
         ingress: IfId,
         offer: &pb::Offer,
     ) -> Result<(), Refusal> {
-        let route = offer.route.as_ref().and_then(Route::decode).ok_or(Refusal::Malformed)?;
+        let route = offer.route.as_ref().and_then(Itinerary::decode).ok_or(Refusal::Malformed)?;
         let (Some(upstream), Some(port)) =
             (self.upstreams.get_mut(&ingress), local.ingress(ingress))
         else {
@@ -387,7 +387,7 @@ fn pool_id(local: &Local, origin: IsdAs) -> PoolId {
 }
 
 fn terminated_id(cx: &Cx, beacon: &Segment, ingress: IfId) -> SegmentId {
-    Route::of(beacon).id_ending_at(cx.me, ingress)
+    Itinerary::of(beacon).id_ending_at(cx.me, ingress)
 }
 
 fn starts_at_core(cx: &Cx, beacon: &Segment) -> bool {

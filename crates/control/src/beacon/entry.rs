@@ -9,7 +9,7 @@ use tessa_wire::IfId;
 
 use super::held::Held;
 use super::local::Local;
-use super::route::{Route, Step, Terms};
+use super::route::{Itinerary, Step, Terms};
 use crate::context::Cx;
 
 /// A route is replaced at most this often, whatever its neighbour offers.
@@ -19,7 +19,7 @@ pub(super) const REPLACE_GAP: Duration = Duration::from_secs(1);
 const MAX_SPARE: Duration = Duration::from_secs(3600);
 
 pub(super) struct Entry {
-    pub route: Route,
+    pub route: Itinerary,
     pub offer: Option<Terms>,
     /// Most entries are only offered.
     pub held: Option<Box<Held>>,
@@ -32,7 +32,7 @@ pub(super) struct Entry {
 /// What it takes to have a chosen route's segment up to date.
 pub(super) enum Job<'a> {
     /// Asking the neighbour for its beacon.
-    Fetch(&'a Route),
+    Fetch(&'a Itinerary),
     /// Making our own entry anew.
     Terminate(&'a Segment),
 }
@@ -48,7 +48,7 @@ pub(super) enum Standing {
 }
 
 impl Entry {
-    pub fn new(route: Route) -> Entry {
+    pub fn new(route: Itinerary) -> Entry {
         Entry { route, offer: None, held: None, not_before: Mono(0), failed: false }
     }
 

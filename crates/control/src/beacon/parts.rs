@@ -3,7 +3,7 @@
 use tessa_path::set::Need;
 use tessa_wire::{IfId, Isd, IsdAs};
 
-use super::route::Route;
+use super::route::Itinerary;
 
 /// Something that can fail, or be forbidden, and take every route through it along.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -20,7 +20,7 @@ pub(super) enum Part {
 
 impl Part {
     /// Calls `each` with the parts of a terminated route, each once.
-    pub fn each_of(route: &Route, mut each: impl FnMut(Part)) {
+    pub fn each_of(route: &Itinerary, mut each: impl FnMut(Part)) {
         for [from, to] in route.steps().array_windows() {
             each(Part::Link(from.isd_as, from.egress));
             each(Part::Network(from.isd_as));
@@ -51,7 +51,7 @@ pub(super) struct Cover {
 }
 
 impl Cover {
-    pub fn add(&mut self, route: &Route, latency_us: u32) {
+    pub fn add(&mut self, route: &Itinerary, latency_us: u32) {
         let mut shared = Vec::new();
         Part::each_of(route, |part| {
             if self.common.as_ref().is_none_or(|common| common.contains(&part)) {
@@ -68,7 +68,7 @@ impl Cover {
     }
 
     /// What one more route would be: the first; a way round something, or the fastest; or neither.
-    pub fn need_of(&self, route: &Route, latency_us: u32) -> Need {
+    pub fn need_of(&self, route: &Itinerary, latency_us: u32) -> Need {
         let Some(common) = &self.common else { return Need::NoPath };
         let mut shared = 0;
         Part::each_of(route, |part| shared += usize::from(common.contains(&part)));

@@ -18,7 +18,7 @@ use super::entry::{Entry, Job, REPLACE_GAP, Standing};
 use super::held::Held;
 use super::local::{Local, wake_for};
 use super::parts::Cover;
-use super::route::{Route, Terms};
+use super::route::{Itinerary, Terms};
 use super::select::{Candidate, select};
 use crate::context::Cx;
 
@@ -116,7 +116,7 @@ impl Pool {
     }
 
     /// A neighbour offers a route, whose ID is `id`.
-    pub fn on_offer(&mut self, cx: &Cx, id: SegmentId, route: Route, terms: Terms) {
+    pub fn on_offer(&mut self, cx: &Cx, id: SegmentId, route: Itinerary, terms: Terms) {
         let adds = self.cover.need_of(&route, terms.latency_us);
         let entry = self.entries.entry(id).or_insert_with(|| Entry::new(route.clone()));
         let was_current = entry.terms().any(|terms| cx.now.wall < terms.stale_at);
@@ -160,12 +160,12 @@ impl Pool {
             }
             return;
         };
-        let entry = self.entries.entry(id).or_insert_with(|| Entry::new(Route::of(segment)));
+        let entry = self.entries.entry(id).or_insert_with(|| Entry::new(Itinerary::of(segment)));
         if entry.held.as_ref().is_some_and(|held| held.segment == *segment) {
             return;
         }
         // What was signed counts, not what was offered.
-        entry.route = Route::of(segment);
+        entry.route = Itinerary::of(segment);
         entry.held = Some(Box::new(Held::new(segment.clone(), terms, cx.now.mono)));
         (entry.failed, entry.not_before) = (false, cx.now.mono + REPLACE_GAP);
         let adds = self.cover.need_of(&entry.route, terms.latency_us);

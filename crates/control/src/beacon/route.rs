@@ -31,12 +31,12 @@ impl Step {
 
 /// The steps of a beacon or segment, from its origin on. Never empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Route(Box<[Step]>);
+pub(super) struct Itinerary(Box<[Step]>);
 
-impl Route {
-    pub fn of(segment: &Segment) -> Route {
+impl Itinerary {
+    pub fn of(segment: &Segment) -> Itinerary {
         let steps = segment.hops().iter();
-        Route(
+        Itinerary(
             steps
                 .map(|h| Step {
                     isd_as: h.isd_as,
@@ -48,7 +48,7 @@ impl Route {
         )
     }
 
-    pub fn decode(route: &pb::Route) -> Option<Route> {
+    pub fn decode(route: &pb::Route) -> Option<Itinerary> {
         let (pairs, []) = route.interfaces.as_chunks::<2>() else { return None };
         if pairs.len() != route.networks.len() || !(1..MAX_NETWORKS).contains(&pairs.len()) {
             return None;
@@ -60,7 +60,7 @@ impl Route {
             let routers = [tags.next()?, tags.next()?];
             Some(Step { isd_as: IsdAs(isd_as), ingress, egress, routers })
         };
-        route.networks.iter().zip(pairs).map(step).collect::<Option<_>>().map(Route)
+        route.networks.iter().zip(pairs).map(step).collect::<Option<_>>().map(Itinerary)
     }
 
     /// The route of a beacon with these steps.
@@ -94,7 +94,7 @@ impl Route {
     }
 
     /// The same, leaving its last network by `egress`.
-    pub fn leaving_by(mut self, egress: &Port) -> Route {
+    pub fn leaving_by(mut self, egress: &Port) -> Itinerary {
         let last = &mut self.0[self.0.len() - 1];
         (last.egress, last.routers[1]) = (egress.id, egress.router);
         self
@@ -116,9 +116,9 @@ impl Route {
     }
 
     /// The route of that segment.
-    pub fn ending_at(&self, isd_as: IsdAs, ingress: &Port) -> Route {
+    pub fn ending_at(&self, isd_as: IsdAs, ingress: &Port) -> Itinerary {
         let end = Step { isd_as, ingress: ingress.id, egress: 0, routers: [ingress.router, 0] };
-        Route(self.0.iter().copied().chain([end]).collect())
+        Itinerary(self.0.iter().copied().chain([end]).collect())
     }
 
     /// Whether the route may go on to `next`: it stays short enough, passes no network twice, and
@@ -176,10 +176,13 @@ impl Terms {
         }
     }
 
-    pub fn encode(&self, route: &Route) -> pb::Offer {
+    pub fn encode(&self, route: &Itinerary) -> pb::Offer {
         let routers = route.steps().iter().flat_map(|step| step.routers).flat_map(u16::to_be_bytes);
         pb::Offer {
-            route: Some(pb::Route { routers: routers.collect(), ..Route::encode(route.steps()) }),
+            route: Some(pb::Route {
+                routers: routers.collect(),
+                ..Itinerary::encode(route.steps())
+            }),
             latency_us: self.latency_us,
             timestamp: self.timestamp,
             stale_at_ms: self.stale_at.0 / 1_000_000,
@@ -206,13 +209,13 @@ pub(super) mod tests {
     use super::*;
 
     /// A route through networks given as (ISD, AS, egress).
-    pub fn route(steps: &[(Isd, u64, IfId)]) -> Route {
+    pub fn route(steps: &[(Isd, u64, IfId)]) -> Itinerary {
         let mut ingress = 0;
         let step = |&(isd, asn, egress)| {
             let ingress = std::mem::replace(&mut ingress, egress + 1000);
             Step { isd_as: IsdAs::new(isd, asn), ingress, egress, routers: [0; 2] }
         };
-        Route(steps.iter().map(step).collect())
+        Itinerary(steps.iter().map(step).collect())
     }
 
     #[test]
@@ -231,8 +234,8 @@ pub(super) mod tests {
             interfaces in prop::collection::vec(0..80_000u32, 0..8),
         ) {
             let encoded = pb::Route { networks, interfaces, ..Default::default() };
-            if let Some(route) = Route::decode(&encoded) {
-                prop_assert_eq!(Route::encode(route.steps()), encoded);
+            if let Some(route) = Itinerary::decode(&encoded) {
+                prop_assert_eq!(Itinerary::encode(route.steps()), encoded);
                 prop_assert!(!route.may_enter(route.origin()));
             }
         }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 
 use super::parts::Part;
-use super::route::Route;
+use super::route::Itinerary;
 
 /// Sharing one link with one chosen route is as bad as this much latency.
 const SHARED_LINK_US: u64 = 10_000;
@@ -21,7 +21,7 @@ const INCUMBENT_PERCENT: u64 = 60;
 
 /// A terminated route that could be kept.
 pub(super) struct Candidate<'a> {
-    pub route: &'a Route,
+    pub route: &'a Itinerary,
     pub latency_us: u32,
     pub incumbent: bool,
 }
@@ -151,8 +151,8 @@ mod tests {
     use super::super::route::tests::route;
     use super::*;
 
-    fn choose(routes: &[(Route, u32)], incumbents: &[usize], count: usize) -> Vec<usize> {
-        let candidate = |(i, (route, ms)): (usize, &'_ (Route, u32))| (i, route.clone(), *ms);
+    fn choose(routes: &[(Itinerary, u32)], incumbents: &[usize], count: usize) -> Vec<usize> {
+        let candidate = |(i, (route, ms)): (usize, &'_ (Itinerary, u32))| (i, route.clone(), *ms);
         let routes: Vec<_> = routes.iter().enumerate().map(candidate).collect();
         let candidates: Vec<_> = (routes.iter())
             .map(|(i, route, ms)| Candidate {
@@ -165,7 +165,7 @@ mod tests {
     }
 
     /// Thirty quick routes that all leave the origin by one link.
-    fn through_one_link() -> Vec<(Route, u32)> {
+    fn through_one_link() -> Vec<(Itinerary, u32)> {
         (1..=30).map(|i| (route(&[(1, 1, 1), (1, 2, i), (1, 99, 0)]), 1)).collect()
     }
 

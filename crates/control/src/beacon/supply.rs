@@ -15,7 +15,7 @@ use tessa_store::{Shelf, State};
 use tessa_wire::{IfId, LinkTo};
 
 use super::local::{Local, UNSIGNED_RETRY, can_sign, moved_on};
-use super::route::{Route, Terms};
+use super::route::{Itinerary, Terms};
 use super::{Counters, send};
 use crate::context::Cx;
 
@@ -69,7 +69,7 @@ struct Subscriber {
     /// The digest that it last sent, until we have compared it with ours.
     digest: Option<u64>,
     reset_after: Mono,
-    wants: VecDeque<Route>,
+    wants: VecDeque<Itinerary>,
 }
 
 impl Supply {
@@ -110,7 +110,7 @@ impl Supply {
             self.subscribers.remove(&peer);
             return cx.hang_up(peer);
         }
-        subscriber.wants.extend(routes.iter().filter_map(Route::decode));
+        subscriber.wants.extend(routes.iter().filter_map(Itinerary::decode));
         self.sign_at = cx.now.mono;
     }
 
@@ -288,30 +288,31 @@ impl Subscriber {
             }
             None => {
                 if let Some((segment, _)) = self.offered.remove(&id) {
-                    let mut steps = Route::of(&segment).steps().to_vec();
+                    let mut steps = Itinerary::of(&segment).steps().to_vec();
                     steps.last_mut().into_iter().for_each(|last| last.egress = self.egress);
-                    offers.removed.push(Route::encode(&steps));
+                    offers.removed.push(Itinerary::encode(&steps));
                 }
             }
         }
     }
 
     /// What we could make of a stored segment for this subscriber.
-    fn offer(&self, cx: &Cx, local: &Local, segment: &Segment) -> Option<(Route, Terms)> {
+    fn offer(&self, cx: &Cx, local: &Local, segment: &Segment) -> Option<(Itinerary, Terms)> {
         let (egress, to) = local.egress(self.egress)?;
         if segment.is_beacon() {
             let terms = || {
                 Some(Terms::new(segment, segment.latency_us(), segment.stamp(0)?, segment.expiry()))
             };
             return (segment.last_hop().egress == egress.id)
-                .then(|| Route::of(segment))
+                .then(|| Itinerary::of(segment))
                 .zip(terms());
         }
         // A core's children get only its own beacon.
         if (to == LinkTo::Core) != (local.shelf == Shelf::Core) {
             return None;
         }
-        let route = Some(Route::of(segment)).filter(|route| route.may_enter(egress.neighbour))?;
+        let route =
+            Some(Itinerary::of(segment)).filter(|route| route.may_enter(egress.neighbour))?;
         let ingress = local.ingress(route.last().ingress)?;
         let foreseen = local.extender(cx, to).foresee(segment, Some(ingress), Some(egress));
         let (stamp, expiry) = foreseen.ok()?;
@@ -338,7 +339,7 @@ impl Subscriber {
                 });
             match beacon {
                 Some(beacon) => answer.beacons.push(beacon.bytes().clone()),
-                None => answer.unavailable.push(Route::encode(route.steps())),
+                None => answer.unavailable.push(Itinerary::encode(route.steps())),
             }
         }
         counters.beacons_sent += answer.beacons.len() as u64;

@@ -12,7 +12,7 @@ use tessa_rpc::Peer;
 use tessa_wire::{IfId, IsdAs};
 
 use super::entry::Job;
-use super::route::Route;
+use super::route::Itinerary;
 use super::send;
 use crate::context::Cx;
 
@@ -89,7 +89,7 @@ impl Upstream {
         for (pool, id, job) in jobs {
             match job {
                 Job::Fetch(route) => {
-                    routes.push(Route::encode(route.beacon()));
+                    routes.push(Itinerary::encode(route.beacon()));
                     self.asked.insert(id, Asked { pool, deadline, beacon: None });
                 }
                 Job::Terminate(segment) => outdated.push((ingress, segment.clone())),

@@ -268,8 +268,9 @@ impl Driver {
         while let Some(action) = self.replica.next_action() {
             let hooks = &self.front.hooks;
             match action {
-                Action::Send(peer, mut body) => {
-                    hooks.outgoing(peer, &mut body);
+                Action::Send(peer, body) => {
+                    #[cfg(feature = "lab")]
+                    let body = hooks.outgoing(peer, body);
                     match self.streams.get(&peer) {
                         Some(outbox) => {
                             if !outbox.push(body) {

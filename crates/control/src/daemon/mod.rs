@@ -24,8 +24,8 @@ use std::rc::Rc;
 use tessa_clock::Clock;
 use tessa_config::Member;
 use tessa_path::{LinkState, Segment, Withdrawal};
+#[cfg(feature = "lab")]
 use tessa_proto::tessa::envelope::Body;
-use tessa_rpc::Peer;
 use tessa_store::Shelf;
 
 use crate::replica::Setup;
@@ -39,7 +39,10 @@ pub trait Hooks {
     }
 
     /// Sees, and may change, each message before it is sent.
-    fn outgoing(&self, _to: Peer, _body: &mut Body) {}
+    #[cfg(feature = "lab")]
+    fn outgoing(&self, _to: tessa_rpc::Peer, body: Body) -> Body {
+        body
+    }
 
     /// These replicas have acknowledged this segment.
     fn saved(&self, _shelf: Shelf, _segment: &Segment, _replicas: &[u8]) {}

@@ -4,7 +4,7 @@
 use tessa_clock::Wall;
 use tessa_config::Member;
 use tessa_path::{Path, Segment, Verified};
-use tessa_rpc::{Peer, Route, Routes};
+use tessa_rpc::{ControlPath, Peer, Routes};
 use tessa_store::{Record, Shelf};
 use tessa_wire::{HopKey, IfId, IsdAs, RawPath};
 
@@ -12,7 +12,7 @@ use super::Replica;
 use crate::context::Event;
 
 impl Routes for Replica {
-    fn routes(&self, peer: Peer) -> Vec<Route> {
+    fn routes(&self, peer: Peer) -> Vec<ControlPath> {
         match peer {
             Peer::Neighbour(id) => one_hop(&self.cx.member, &self.cx.hop_key, id, self.cx.now.wall)
                 .into_iter()
@@ -41,7 +41,7 @@ pub(super) fn changed_by(event: &Event) -> bool {
 impl Replica {
     /// Back along each segment that `core` originated, fastest first. Segments with a dead link count
     /// only if there is no other, since then our link states may be the outdated part.
-    fn to_core(&self, core: IsdAs) -> Vec<Route> {
+    fn to_core(&self, core: IsdAs) -> Vec<ControlPath> {
         let cx = &self.cx;
         let shelf = if cx.member.topology.core { Shelf::Core } else { Shelf::Up };
         let segments = cx.store.starting_at(shelf, core).filter(|s| s.expiry() > cx.now.wall);
@@ -56,11 +56,11 @@ impl Replica {
 }
 
 /// The path over the link at `id` alone.
-pub fn one_hop(member: &Member, hop_key: &HopKey, id: IfId, now: Wall) -> Option<Route> {
+pub fn one_hop(member: &Member, hop_key: &HopKey, id: IfId, now: Wall) -> Option<ControlPath> {
     let topology = &member.topology;
     let link = topology.interface(id)?;
     let timestamp = now.as_secs() as u32;
-    Some(Route {
+    Some(ControlPath {
         to: link.isd_as,
         path: RawPath::one_hop(hop_key, id, timestamp, id),
         next_hop: topology.router_of(id)?.internal_addr,
@@ -71,10 +71,10 @@ pub fn one_hop(member: &Member, hop_key: &HopKey, id: IfId, now: Wall) -> Option
 }
 
 /// The path from `member` to the origin of one of its own segments.
-pub fn back_along(member: &Member, segment: &Verified<Segment>) -> Option<Route> {
+pub fn back_along(member: &Member, segment: &Verified<Segment>) -> Option<ControlPath> {
     let path = Path::back_along(segment)?;
     let exits = path.hops().iter().filter(|hop| hop.egress != 0);
-    Some(Route {
+    Some(ControlPath {
         to: segment.first(),
         path: path.raw().clone(),
         next_hop: member.topology.router_of(path.first_egress())?.internal_addr,

@@ -21,7 +21,7 @@ pub struct Duty {
     /// The policy of all its endpoints.
     pub policy: Option<PolicyRule>,
     pub outgoing: Vec<Outgoing>,
-    pub incoming: Vec<Route>,
+    pub incoming: Vec<FlowEnd>,
     /// When its endpoints make the scenario's lookups.
     pub lookups: Cursor,
     /// Its network's replicas: their places in the fault table, and their names.
@@ -37,7 +37,7 @@ pub struct Duty {
 /// A flow that the host sends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Outgoing {
-    pub route: Route,
+    pub route: FlowEnd,
     pub cursor: Cursor,
     /// Whether topology and policy give it a path.
     pub reachable: bool,
@@ -47,7 +47,7 @@ pub struct Outgoing {
 
 /// A flow, seen from one of its hosts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Route {
+pub struct FlowEnd {
     pub flow: u32,
     /// The endpoint on this host.
     pub local: u16,
@@ -100,7 +100,7 @@ impl Duty {
             let route = |local: usize, peer: usize| {
                 let (local, peer) = (flows.endpoints[local], flows.endpoints[peer]);
                 let host = &layout.nodes[peer.host];
-                Route {
+                FlowEnd {
                     flow: number,
                     local: local.number,
                     peer: (host.network, host.addr, peer.number),

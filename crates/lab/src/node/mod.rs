@@ -104,9 +104,10 @@ impl tessa_control::Hooks for ReplicaHooks {
         self.tap.link_state(state);
     }
 
-    fn outgoing(&self, _: tessa_rpc::Peer, body: &mut Body) {
+    fn outgoing(&self, _: tessa_rpc::Peer, mut body: Body) -> Body {
         if self.table.is_lying(self.node) {
-            self.liar.borrow_mut().alter(body);
+            self.liar.borrow_mut().alter(&mut body);
         }
+        body
     }
 }

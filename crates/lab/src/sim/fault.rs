@@ -20,6 +20,8 @@ pub enum Fault {
     Block(NodeId, NodeId),
     /// The wall clock is off by so many milliseconds.
     Skew(NodeId, i64),
+    /// The replica answers other members' lookups with no segment, and says that none is missing.
+    Withhold(NodeId),
     /// Every write fails.
     FullDisk(NodeId),
     /// Every write takes this much longer.
@@ -92,6 +94,7 @@ impl World {
                 self.wake(node, Mono(0));
             }
             Fault::Isolate(node) => self.nodes[node].isolated = on,
+            Fault::Withhold(node) => self.nodes[node].withholds = on,
             Fault::Block(from, to) if on => drop(self.transport.blocked.insert((from, to))),
             Fault::Block(from, to) => drop(self.transport.blocked.remove(&(from, to))),
             Fault::Skew(node, millis) => {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_control::Sender;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_rpc::{Peer, Routes};
 
 use super::world::{Happening, Input, NodeId, Process, World};
@@ -165,8 +166,14 @@ impl World {
         }
     }
 
-    pub(super) fn send(&mut self, node: NodeId, peer: Peer, body: Body) {
+    pub(super) fn send(&mut self, node: NodeId, peer: Peer, mut body: Body) {
         let Some(&(id, side)) = self.nodes[node].connections.get(&peer) else { return };
+        if let (Body::Lookup(message), Peer::Caller(_)) = (&mut body, peer)
+            && self.nodes[node].withholds
+        {
+            let nothing = Some(Outcome::Segments(Default::default()));
+            message.answers.iter_mut().for_each(|answer| answer.outcome = nothing.clone());
+        }
         let mut bytes = Vec::new();
         body.encode(&mut bytes);
         self.add_to_trace(node, &bytes);

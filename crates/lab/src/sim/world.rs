@@ -79,6 +79,7 @@ pub(super) struct Node {
     pub started_at: Duration,
     pub clock_offset_ns: i64,
     pub isolated: bool,
+    pub withholds: bool,
     /// What has arrived during a pause. `None` while it runs.
     pub backlog: Option<Vec<Input>>,
     pub wake_at: Duration,
@@ -243,6 +244,7 @@ impl World {
             started_at: self.elapsed,
             clock_offset_ns: self.rng.i64(-5_000_000..5_000_000),
             isolated: false,
+            withholds: false,
             backlog: None,
             wake_at: Duration::MAX,
             disk: Disk::default(),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tessa_clock::{Clock, Mono};
 use tessa_ops::Trimmer;
-use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Route, Seam, Socket, Underlay};
+use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Seam, Socket, SocketPair, Underlay};
 
 use super::listener::Listener;
 use super::lock;
@@ -74,7 +74,7 @@ impl Worker<'_> {
                 bind_at = if unbound.is_empty() { Mono::NEVER } else { now.mono + BIND_EVERY };
             }
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
-            let mut handle = |route: Route, packets: &mut [&mut [u8]], out: &mut Outbox| {
+            let mut handle = |route: SocketPair, packets: &mut [&mut [u8]], out: &mut Outbox| {
                 packets.iter_mut().for_each(|packet| forwarder.handle(now, route, packet, out));
             };
             batch += underlay.receive_held(&mut handle);

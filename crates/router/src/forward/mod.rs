@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessa_clock::{Budget, Now};
-use tessa_underlay::{Outbox, Route, prefetch};
+use tessa_underlay::{Outbox, SocketPair, prefetch};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::status::{Status, is_status};
 use tessa_wire::{CONTROL_CLASS, IfId, OneHopPath, Packet, PathType, Scmp, bfd, protocol};
@@ -86,7 +86,7 @@ impl Forwarder {
 
     /// Handles one packet that came by `route`.
     #[inline]
-    pub fn handle(&mut self, now: Now, route: Route, bytes: &mut [u8], out: &mut Outbox) {
+    pub fn handle(&mut self, now: Now, route: SocketPair, bytes: &mut [u8], out: &mut Outbox) {
         if let Err(Refusal { reason, error }) = self.try_handle(now, route, bytes, out) {
             self.counters.dropped[reason as usize] += 1;
             // Those two are counted at the link that they were to leave by.
@@ -147,7 +147,7 @@ impl Forwarder {
     fn try_handle(
         &mut self,
         now: Now,
-        route: Route,
+        route: SocketPair,
         bytes: &mut [u8],
         out: &mut Outbox,
     ) -> Result<(), Refusal> {
@@ -187,7 +187,7 @@ impl Forwarder {
             }
             Verdict::Deliver(remote, rewrite) => {
                 self.counters.delivered += 1;
-                (Route { socket: INTERNAL, remote }, rewrite)
+                (SocketPair { socket: INTERNAL, remote }, rewrite)
             }
             Verdict::Traceroute(interface) => return self.answer(now, original, interface, out),
             Verdict::Echo => return self.answer(now, original, 0, out),
@@ -216,7 +216,7 @@ impl Forwarder {
         onward: Onward,
         is_control: bool,
         out: &mut Outbox,
-    ) -> Result<Route, Refusal> {
+    ) -> Result<SocketPair, Refusal> {
         let (table, link) = (&*self.table, &self.table.links[onward.link]);
         let len = original.packet.as_bytes().len();
         let least_mtu = if is_control { LEAST_CONTROL_MTU } else { 0 };
@@ -279,7 +279,7 @@ impl Forwarder {
         Ok(())
     }
 
-    fn hear_keepalive(&mut self, route: Route, packet: &Packet<&[u8]>) -> Result<(), Refusal> {
+    fn hear_keepalive(&mut self, route: SocketPair, packet: &Packet<&[u8]>) -> Result<(), Refusal> {
         let control = bfd::Control::parse(packet.payload())?;
         let (link, expected, from_id) = match self.table.sender(route) {
             Sender::Outside(link, interface) => {
@@ -295,7 +295,7 @@ impl Forwarder {
         if fits { Ok(()) } else { Err(DropReason::BadSource.into()) }
     }
 
-    fn hear_question(&mut self, route: Route, bytes: &[u8]) -> Result<(), Refusal> {
+    fn hear_question(&mut self, route: SocketPair, bytes: &[u8]) -> Result<(), Refusal> {
         let table = &self.table;
         let key = table.keys.status.as_ref();
         let key =

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tessa_clock::Mono;
-use tessa_underlay::Route;
+use tessa_underlay::SocketPair;
 use tessa_wire::{IfId, Packet};
 
 use super::reply::{Original, sender_key};
@@ -46,7 +46,7 @@ struct Slice {
 
 #[derive(Debug)]
 struct Note {
-    route: Route,
+    route: SocketPair,
     onward: Onward,
     header: Range<u32>,
 }

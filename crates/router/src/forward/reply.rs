@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use tessa_clock::{Budget, Mono};
-use tessa_underlay::{Outbox, Route};
+use tessa_underlay::{Outbox, SocketPair};
 use tessa_wire::scmp::{self, MAX_ERROR_PACKET, ScmpError};
 use tessa_wire::{Header, Host, Packet, RawPath, ScionAddr, Scmp, protocol};
 
@@ -30,7 +30,7 @@ pub struct Replier {
 #[derive(Clone, Copy)]
 pub struct Original<'a> {
     pub packet: Packet<&'a [u8]>,
-    pub route: Route,
+    pub route: SocketPair,
 }
 
 /// Tells one sender from another: network, host, first port, and the first byte that it sends.

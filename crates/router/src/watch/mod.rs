@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessa_clock::{Mono, Now};
-use tessa_underlay::{Losses, Outbox, Route};
+use tessa_underlay::{Losses, Outbox, SocketPair};
 use tessa_wire::status::{InterfaceState, Status};
 use tessa_wire::{Header, IfId, IsdAs, RawPath, ScionAddr, bfd, protocol};
 
@@ -298,7 +298,7 @@ impl Watch {
             interfaces: self.interfaces().collect(),
         };
         if let Some(key) = &self.table.keys.status {
-            out.queue_urgent(Route { socket: INTERNAL, remote: replica }, |out| {
+            out.queue_urgent(SocketPair { socket: INTERNAL, remote: replica }, |out| {
                 out.extend(key.seal(&report))
             });
         }

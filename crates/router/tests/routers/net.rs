@@ -18,7 +18,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_config::{Bfd, Interface, Router, Service, Topology};
 use tessa_router::{DropReason, Forwarder, Keys, Table, Watch};
-use tessa_underlay::{Outbox, Route};
+use tessa_underlay::{Outbox, SocketPair};
 use tessa_wire::LinkTo::{Child, Core, Peer};
 use tessa_wire::status::{InterfaceState, StatusKey};
 use tessa_wire::*;
@@ -74,7 +74,7 @@ pub struct Node {
     pub forwarder: Forwarder,
     pub watch: Watch,
     pub paused: bool,
-    waiting: VecDeque<(Route, Vec<u8>)>,
+    waiting: VecDeque<(SocketPair, Vec<u8>)>,
 }
 
 pub struct Net {
@@ -190,10 +190,10 @@ impl Net {
     }
 
     pub fn send_from(&mut self, from: SocketAddr, network: u16, interface: u16, packet: &[u8]) {
-        self.inject(network, interface, Route { socket: 0, remote: from }, packet);
+        self.inject(network, interface, SocketPair { socket: 0, remote: from }, packet);
     }
 
-    pub fn inject(&mut self, network: u16, interface: u16, route: Route, packet: &[u8]) {
+    pub fn inject(&mut self, network: u16, interface: u16, route: SocketPair, packet: &[u8]) {
         self.node(network, interface).waiting.push_back((route, packet.to_vec()));
         self.settle();
     }
@@ -254,7 +254,7 @@ impl Net {
             if !(self.cut.contains(&(network, node.network))
                 || is_keepalive && self.lose_keepalives)
             {
-                node.waiting.push_back((Route { socket, remote: from }, packet));
+                node.waiting.push_back((SocketPair { socket, remote: from }, packet));
             }
             return;
         }

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tessa_router::DropReason::{self, *};
-use tessa_underlay::Route;
+use tessa_underlay::SocketPair;
 use tessa_wire::scmp::{MAX_ERROR_PACKET, Problem};
 use tessa_wire::*;
 
@@ -140,7 +140,7 @@ fn the_ends_must_fit_the_path() {
     net.inject(
         3,
         5,
-        Route { socket: 4, remote: addr(5, 100, 3) },
+        SocketPair { socket: 4, remote: addr(5, 100, 3) },
         &udp(host(3), host(1), &arriving, b""),
     );
     assert_eq!(net.drops()[0], (3, BadSource), "our own address cannot come from outside");
@@ -237,7 +237,7 @@ proptest! {
         damage.into_iter().for_each(|(at, value)| packet[at] = value);
         packet.truncate(keep);
         net.send(from, path.first_egress().unwrap(), &packet);
-        net.inject(3, 1, Route { socket, remote: addr(3, 200, 1) }, &packet);
+        net.inject(3, 1, SocketPair { socket, remote: addr(3, 200, 1) }, &packet);
         prop_assert!(net.drops().len() + net.received.len() >= 2, "each is counted or delivered");
         net.received.clear();
         net.send_over(5, 7, &long_path());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use quinn_proto::ConnectionHandle;
 use tessa_wire::{IfId, IsdAs};
 
-use crate::{Peer, Route, Routes};
+use crate::{ControlPath, Peer, Routes};
 
 /// How long a link stays in doubt after a route over it went silent.
 const DOUBT_LIFETIME: Duration = Duration::from_secs(10);
@@ -62,7 +62,7 @@ impl Dial {
         routes: &dyn Routes,
         allowance: Duration,
         now: Instant,
-    ) -> Option<(Route, u16)> {
+    ) -> Option<(ControlPath, u16)> {
         if !self.attempts.is_empty() {
             self.doubt(now);
         }
@@ -108,9 +108,9 @@ impl Dial {
     }
 
     /// The best route among those with the least doubt on them.
-    pub fn choose(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) -> Option<Route> {
+    pub fn choose(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) -> Option<ControlPath> {
         self.doubts.retain(|_, (_, at)| now < *at + DOUBT_LIFETIME);
-        let doubt = |route: &Route| -> u32 {
+        let doubt = |route: &ControlPath| -> u32 {
             route
                 .links
                 .iter()

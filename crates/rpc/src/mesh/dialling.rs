@@ -11,7 +11,7 @@ use super::dial::Dial;
 use super::slowness::Slowness;
 use super::timers::Timer;
 use super::{Mesh, alias};
-use crate::{Peer, Route, Routes, tls};
+use crate::{ControlPath, Peer, Routes, tls};
 
 /// A connection that is silent for this long, beyond its patience and its recent slowness, gets
 /// rivals.
@@ -164,7 +164,7 @@ impl Mesh {
     }
 }
 
-fn carrier(route: Route, to: ScionAddr, dial: u64) -> Carrier {
+fn carrier(route: ControlPath, to: ScionAddr, dial: u64) -> Carrier {
     let narrow = Packer::is_narrow(&route.path, route.mtu);
     Carrier { to, path: route.path, next_hop: route.next_hop, dial, to_dialler: false, narrow }
 }

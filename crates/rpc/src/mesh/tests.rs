@@ -13,7 +13,7 @@ use tessa_wire::{Header, HopField, InfoField, IsdAs, Packet, RawPath, ScionAddr}
 
 use super::callers::{MAX_PER_MEMBER, MAX_UNPROVEN, PROOF_LIMIT};
 use super::{Mesh, MeshEvent};
-use crate::{Peer, Route, Routes};
+use crate::{ControlPath, Peer, Routes};
 
 const NEAR: IsdAs = IsdAs::new(1, 1);
 const FAR: IsdAs = IsdAs::new(1, 2);
@@ -25,9 +25,9 @@ const BEAT: Body = Body::Heartbeat(Heartbeat { able: true, speaking: true });
 struct Three;
 
 impl Routes for Three {
-    fn routes(&self, _: Peer) -> Vec<Route> {
+    fn routes(&self, _: Peer) -> Vec<ControlPath> {
         let info = InfoField { peer: false, cons_dir: true, seg_id: 0, timestamp: 0 };
-        let route = |number, shared| Route {
+        let route = |number, shared| ControlPath {
             to: FAR,
             path: RawPath::scion(&[(info, [HopField::new(63, 1, 1, [0; 6]); 8])]).unwrap(),
             next_hop: SocketAddr::from(([127, 0, 0, 9], number)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use tessa_underlay::Route;
+use tessa_underlay::SocketPair;
 
 /// The most that one router's links hold in flight. Beyond it they drop what arrives.
 const MAX_BYTES: usize = 256 << 20;
@@ -20,7 +20,7 @@ pub struct InFlight {
 
 /// A train of datagrams, or one packet.
 pub struct Flying {
-    pub route: Route,
+    pub route: SocketPair,
     pub sender_slot: usize,
     /// The length of a train's datagrams.
     pub step: Option<usize>,
@@ -28,7 +28,7 @@ pub struct Flying {
 }
 
 impl Flying {
-    pub fn new(route: Route, sender_slot: usize, step: Option<usize>, bytes: &[u8]) -> Flying {
+    pub fn new(route: SocketPair, sender_slot: usize, step: Option<usize>, bytes: &[u8]) -> Flying {
         Flying { route, sender_slot, step, bytes: bytes.into() }
     }
 }

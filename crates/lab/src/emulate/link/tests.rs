@@ -1,5 +1,5 @@
 use tessa_underlay::bundle::Kind;
-use tessa_underlay::{Joiner, Route};
+use tessa_underlay::{Joiner, SocketPair};
 use tessa_wire::{CONTROL_CLASS, Header, HopField, InfoField, RawPath, ScionAddr};
 
 use super::*;
@@ -62,7 +62,7 @@ fn carry_in(size: u16, links: &mut Links, packets: &[Vec<u8>], after: Duration) 
         bytes.extend(cut.body);
     }
     let (at, mut out, mut joiner) = (Instant::now(), Vec::new(), Joiner::default());
-    let arrival = Arrival { route: Route { socket: 1, remote: addr(2) }, local: addr(1), at };
+    let arrival = Arrival { route: SocketPair { socket: 1, remote: addr(2) }, local: addr(1), at };
     assert!(!links.admit(arrival, &Train { bytes: &mut bytes, step: size.into() }));
     links.release(at + after, &mut |links, route, at, held| match held {
         Held::Packet(packet) => out.push(packet.to_vec()),
@@ -96,7 +96,7 @@ fn a_link_delays_by_its_latency_and_a_cut_takes_what_is_in_flight() {
 #[test]
 fn a_datagram_that_spent_its_delay_in_the_socket_is_not_held_again() {
     let (mut links, at) = (links(), Instant::now());
-    let arrival = Arrival { route: Route { socket: 1, remote: addr(2) }, local: addr(1), at };
+    let arrival = Arrival { route: SocketPair { socket: 1, remote: addr(2) }, local: addr(1), at };
     links.release(at + LATENCY - Duration::from_micros(1), &mut |_, _, _, _| {});
     assert!(!links.admit(arrival, &Train::of(&mut packet(0, 1, 9))));
     let mut released = 0;

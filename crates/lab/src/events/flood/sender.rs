@@ -13,7 +13,7 @@ use tessa_proto::tessa::beacon::{
     BeaconMessage, Beacons, Register, RegisterMessage, beacon_message, register_message,
 };
 use tessa_proto::tessa::envelope::Body;
-use tessa_rpc::{Mesh, MeshEvent, Peer, Route, Routes};
+use tessa_rpc::{ControlPath, Mesh, MeshEvent, Peer, Routes};
 use tessa_underlay::HostSocket;
 use tessa_wire::{Packet, ScionAddr};
 
@@ -138,7 +138,7 @@ impl<'a> Sender<'a> {
 }
 
 impl Routes for Insider {
-    fn routes(&self, peer: Peer) -> Vec<Route> {
+    fn routes(&self, peer: Peer) -> Vec<ControlPath> {
         match peer {
             Peer::Neighbour(id) => {
                 routes::one_hop(&self.member, &self.hop_key, id, Clock::system().now().wall)

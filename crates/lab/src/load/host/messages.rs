@@ -13,7 +13,7 @@ use super::agenda::Agenda;
 use super::pen::Pen;
 use super::trails::Trails;
 use crate::load::content::{self, Arrival};
-use crate::load::duty::{Duty, Route};
+use crate::load::duty::{Duty, FlowEnd};
 use crate::load::note::{Note, Trail, likely_delay};
 use crate::load::schedule::Due;
 use crate::load::{DEADLINE, now};
@@ -38,7 +38,7 @@ pub struct Messages<'a> {
 
 /// An outgoing flow.
 struct Sending {
-    route: Route,
+    route: FlowEnd,
     /// The path that it used last, and its number. Held, so that no other can take its address.
     path: Option<(SharedPath, u32)>,
 }

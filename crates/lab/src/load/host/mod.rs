@@ -19,7 +19,7 @@ use tessa_clock::Clock;
 use tessa_endpoint::{Address, Driver, EndpointOptions, Event, HostOptions, Policy, directory};
 
 use super::board::{Board, Order};
-use super::duty::{Duty, Route};
+use super::duty::{Duty, FlowEnd};
 use super::note::{Counted, Note};
 use super::now;
 use crate::LabDir;
@@ -242,7 +242,7 @@ impl Host<'_> {
     }
 }
 
-impl Route {
+impl FlowEnd {
     fn peer_address(&self) -> Address {
         Address { isd_as: self.peer.0, host: self.peer.1, endpoint: self.peer.2 }
     }

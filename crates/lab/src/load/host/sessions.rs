@@ -7,7 +7,7 @@ use tessa_check::history::{Nanos, SECOND};
 use tessa_endpoint::{Address, Driver, NotSent};
 
 use super::pen::Pen;
-use crate::load::duty::{Duty, Route};
+use crate::load::duty::{Duty, FlowEnd};
 use crate::load::note::Note;
 use crate::load::now;
 
@@ -15,9 +15,9 @@ use crate::load::now;
 pub struct Sessions<'a> {
     duty: &'a Duty,
     /// Each with the time from which it may be tried.
-    waiting: VecDeque<(Nanos, Route)>,
+    waiting: VecDeque<(Nanos, FlowEnd)>,
     /// Flows between the same endpoints share a session.
-    trying: HashMap<(u16, Address), Vec<Route>>,
+    trying: HashMap<(u16, Address), Vec<FlowEnd>>,
     connected: usize,
     last_failure: Option<String>,
     /// When progress is told next; `None` once all has been told.
@@ -92,7 +92,7 @@ impl<'a> Sessions<'a> {
 
     /// How many paths each flow has now.
     pub fn path_counts(&self, driver: &Driver) -> Vec<(u32, usize)> {
-        let count = |route: Route| {
+        let count = |route: FlowEnd| {
             driver.paths(route.local, route.peer_address()).map_or(0, |paths| paths.len())
         };
         self.duty.outgoing.iter().map(|out| (out.route.flow, count(out.route))).collect()

@@ -4,6 +4,7 @@ mod clocks;
 mod detours;
 mod expiry;
 mod lookups;
+mod no_path;
 mod replicas;
 mod revocation;
 mod spreading;
