@@ -29,8 +29,8 @@ const PARK_GAP: Duration = Duration::from_millis(50);
 /// still making those. It then has them before its old paths end.
 const REFILL_AFTER: Duration = Duration::from_secs(4);
 
-/// A route that has a path asks for a partial set so many more times before it asks for a wider one.
-const PARTIAL_TRIES: u32 = 1;
+/// A route asks for a partial set so many more times before it asks for a wider one.
+const PARTIAL_TRIES: u32 = 3;
 
 /// The longest pauses between lookups: of a route that lacks something, and of one that does not.
 const LONGEST_RETRY: Duration = Duration::from_secs(300);
@@ -84,10 +84,10 @@ impl RouteState {
         let is_waiting = is_owed && (need == Need::NoPath || step == Step::Few);
         let next = self.next_step(need, &reading, forbidden.is_some()).filter(|_| !is_waiting);
         // Servers that are overloaded give partial answers, which wider questions would make worse.
-        let is_put_off = gaps.partial
-            && need > Need::NoPath
-            && step > Step::Few
-            && self.shortfalls < PARTIAL_TRIES;
+        let is_explained = need == Need::NoPath && (gaps.reduced || forbidden.is_some());
+        let is_put_off =
+            gaps.partial && !is_explained && step > Step::Few && self.partials < PARTIAL_TRIES;
+        self.partials = if gaps.partial { self.partials + u32::from(next.is_some()) } else { 0 };
         let is_unsettled = next.is_some();
         let next = next.filter(|_| !is_put_off);
         let is_final = !is_unsettled && !is_owed;
@@ -122,15 +122,24 @@ impl RouteState {
             let gap = backoff(PARK_GAP, 4, self.shortfalls, SECOND * 8);
             self.plan = Plan { due: now.mono + gap, need, step, max_age: ANY_AGE, park: true };
         } else {
-            let is_filling = reading.settling || self.is_rekeyed && (gaps.detouring || has_news);
+            let is_filling = reading.settling || self.is_rekeyed && has_news;
             let is_short = need < Need::Refresh && !self.is_cut;
-            let amiss = gaps.partial || is_short || is_filling && (is_first || self.shortfalls > 0);
+            let amiss = gaps.partial
+                || is_short
+                || self.is_rekeyed && gaps.detouring
+                || is_filling && (is_first || self.shortfalls > 0);
             let factor = if gaps.partial { 2 } else { 4 };
+            let is_early = self.is_rekeyed && gaps.detouring;
             let pause = match amiss {
+                true if is_early => REFILL_AFTER,
                 true => backoff(SECOND, factor, self.shortfalls, LONGEST_RETRY),
                 false => LONGEST_REST,
             };
-            self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
+            self.shortfalls = match amiss {
+                true if is_early => 1,
+                true => self.shortfalls.saturating_add(1),
+                false => 0,
+            };
             (self.is_rekeyed, self.is_cut) =
                 (self.is_rekeyed && amiss, self.is_cut && self.reduced);
             let pause = spread(pause, &mut host.rng).min(renew_in);

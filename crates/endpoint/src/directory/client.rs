@@ -25,6 +25,9 @@ const MESSAGES_PER_DRIVE: usize = 16;
 const MESSAGES_AFTER_PAUSE: usize = 16_384;
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// How long [`Client::find`] waits for more paths once it has some: enough for two wider lookups.
+const WIDER_WAIT: Duration = Duration::from_secs(3);
+
 /// How long [`Client::find`] waits for a detour: enough to look past the servers' caches.
 const DETOUR_WAIT: Duration = Duration::from_secs(1);
 
@@ -111,6 +114,8 @@ impl Client {
             };
             if best.as_ref().is_err_and(NoPaths::awaits_detour) {
                 until = until.min(clock.mono() + DETOUR_WAIT);
+            } else if best.is_ok() {
+                until = until.min(clock.mono() + WIDER_WAIT);
             }
         }
         self.release(wanted);

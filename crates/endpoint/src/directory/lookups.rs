@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
+use tessa_path::Policy;
 use tessa_path::set::{Breadth, Need, SetKind, SetName};
 use tessa_wire::IsdAs;
 
@@ -88,7 +89,9 @@ impl Directory {
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
             let (dst, number, Plan { step, max_age, park, .. }) =
                 (route.dst, route.lookups + 1, route.plan);
-            let all = self.names(dst, step, now);
+            // With no policy in the way, the nearest cores have all the paths that a route can use.
+            let is_near_enough = !route.paths.is_empty() && route.policy == Policy::default();
+            let all = self.names(dst, step, is_near_enough && need > Need::NoPath, now);
             let is_wanted = |name: &SetName| park || !self.is_intact(*name, max_age, now);
             let names = Names::from_iter(all.iter().copied().filter(is_wanted));
             self.stats.route_lookups += u64::from(!names.is_empty());
@@ -136,7 +139,7 @@ impl Directory {
     }
 
     /// The sets that a route to `dst` makes its paths of at this step.
-    fn names(&mut self, dst: IsdAs, step: Step, now: Now) -> Names {
+    fn names(&mut self, dst: IsdAs, step: Step, only_near: bool, now: Now) -> Names {
         let (core, down) = (SetKind::Core(dst.isd()), SetKind::Down(dst));
         let mut names = Names::from_iter([SetName::UP]);
         if step == Step::Few {
@@ -153,6 +156,7 @@ impl Directory {
         let (downs, origins, count) = match step {
             Step::Few | Step::Usual => (Breadth::Usual, Breadth::Usual, 0),
             Step::Wide => (Breadth::All, Breadth::Usual, WIDE_ORIGINS),
+            Step::All if only_near => (Breadth::All, Breadth::All, WIDE_ORIGINS),
             Step::All => (Breadth::All, Breadth::All, usize::MAX),
         };
         let host = &self.host;

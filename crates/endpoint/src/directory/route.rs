@@ -70,6 +70,8 @@ pub(super) struct RouteState {
     /// Lookups in a row that got no answer, and answers in a row that left something to wish for.
     pub failures: u32,
     pub shortfalls: u32,
+    /// Partial answers in a row after which it would have asked for more.
+    pub partials: u32,
     /// Links that are down kept paths out when it last made them.
     pub reduced: bool,
     /// It has lost paths to a link, or to a loss of trust, since it last lacked nothing.
@@ -102,6 +104,7 @@ impl RouteState {
             unavoidable: Vec::new(),
             failures: 0,
             shortfalls: 0,
+            partials: 0,
             reduced: false,
             is_cut: false,
             is_rekeyed: false,

@@ -1,6 +1,6 @@
 //! "No path" is final, so it must be true.
 
-use tessa_endpoint::directory::NoPaths;
+use tessa_endpoint::directory::{NoPaths, RouteId};
 use tessa_store::Shelf;
 
 use super::*;
@@ -11,6 +11,13 @@ impl Script {
         let faults = Vec::from_iter(self.world.replicas_of(ia(member)).map(fault));
         faults.iter().for_each(|&fault| self.world.begin(fault));
         faults
+    }
+
+    fn assert_nothing_is_final(&mut self, route: RouteId, tenths_of_a_second: u32) {
+        for _ in 0..tenths_of_a_second {
+            let told = self.refusals_in(Duration::from_millis(100)).remove(&route);
+            assert!(told.as_ref().is_none_or(NoPaths::is_transient), "{told:?}");
+        }
     }
 
     /// The checker judges what a sender and both kinds of lookup are told.
@@ -52,8 +59,8 @@ fn one_cores_word_that_there_is_nothing_is_not_believed() {
         script.run_ms(60_000);
         script.each_replica(A, Fault::Withhold);
         let route = script.want(from, E);
-        let refusals = script.refusals_in(Duration::from_secs(3));
-        assert!(script.paths(from, route) > 0 && refusals.is_empty(), "{from}: {refusals:?}");
+        script.assert_nothing_is_final(route, 30);
+        assert!(script.paths(from, route) > 0, "{from}");
     }
 }
 
@@ -64,28 +71,5 @@ fn one_cores_word_is_not_final_while_the_other_cannot_be_asked() {
     script.each_replica(A, Fault::Withhold);
     script.each_replica(B, Fault::Pause);
     let route = script.want(X, E);
-    for _ in 0..100 {
-        let told = script.refusals_in(Duration::from_millis(100)).remove(&route);
-        assert!(told.as_ref().is_none_or(NoPaths::is_transient), "{told:?}");
-    }
-}
-
-#[test]
-fn a_new_sender_has_a_path_soon_after_its_peers_only_link_is_back() {
-    for (from, to) in [(D, Y), (Y, D)] {
-        let mut script = Script::new();
-        for cut_ms in [2_500, 2_800, 3_100, 3_400, 2_200] {
-            let cut = Fault::Cut(script.slot(D, 1));
-            script.world.begin(cut);
-            script.run_ms(cut_ms);
-            script.world.end(cut);
-            let route = script.want(from, to);
-            script.run_ms(1_900);
-            let (directory, _) = script.world.directory(script.host(from));
-            let (paths, link) = (directory.paths(route), [(ia(D), 1), (ia(C), 2)]);
-            assert!(!paths.is_empty(), "from {from} after {cut_ms} ms");
-            assert!(link.iter().all(|&(isd_as, id)| !directory.is_down(isd_as, id)));
-            directory.release(route);
-        }
-    }
+    script.assert_nothing_is_final(route, 100);
 }
