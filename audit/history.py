@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -26,19 +26,23 @@ _CROSSING = re.compile(r'"crossing","from":([^]]*)[^h]*header":"([^"]*)')
 def read(paths: list[Path], events: list[Event]) -> Iterator[Entry]:
     """`events` are the scenario's, in its order, and then any surge. A machine has one history."""
     reader = _Reader(events)
-    crossings: set[tuple[str, str]] = set()
     for path in paths:
         reader.paths.clear()
         with path.open() as lines:
-            for text in lines:
-                # Most lines are crossings, and most of those repeat a header on the same link.
-                if crossing := _CROSSING.search(text):
-                    if (crossing[1], crossing[2]) in crossings:
-                        continue
-                    crossings.add((crossing[1], crossing[2]))
-                line = json.loads(text)
+            for line in map(json.loads, without_repeats(lines)):
                 yield from reader.take(line, line["t"] / 1e9)
     yield from reader.finish()
+
+
+def without_repeats(lines: Iterable[str]) -> Iterator[str]:
+    """Most lines are crossings, and most of those repeat a header on the same link."""
+    crossings: set[tuple[str, str]] = set()
+    for text in lines:
+        if crossing := _CROSSING.search(text):
+            if (crossing[1], crossing[2]) in crossings:
+                continue
+            crossings.add((crossing[1], crossing[2]))
+        yield text
 
 
 def _ends(pairs: list[tuple[str, int]]) -> list[str]:
@@ -73,7 +77,8 @@ class _Reader:
             case "send" | "transmit" | "ack" | "refuse" | "unknown":
                 self._follow(line, at)
             case "deliver":
-                yield Delivery(f"{line['flow']}/{line['seq']}", self._flows[line["flow"]][1], at)
+                name, asked = f"{line['flow']}/{line['seq']}", line.get("asked")
+                yield Delivery(name, self._flows[line["flow"]][1], at, asked and asked / 1e9)
             case "corrupt":
                 yield Delivery(f"damaged: {line}", "", at)
             case "crossing":
@@ -114,7 +119,7 @@ class _Reader:
             self._messages[name] = Message(name, sender, receiver, at, at, "silent", warm=True)
         message = self._messages[name]
         if line["type"] == "send":
-            message.start = line["due"] / 1e9
+            message.start, message.size = line["due"] / 1e9, line["size"]
         elif line["type"] == "transmit":
             message.paths.append(self.paths[line["path"]])
             message.sent_at.append(at)

@@ -56,6 +56,9 @@ class Lab:
     def play(self, event: Event) -> Fault:
         """Plays an event, and returns once it is over."""
         start = time.time()
+        if event.do == "revoke":
+            self._revoke(event)
+            return event.as_fault(start, time.time(), time.time())
         if event.do in ("drain", "ban"):
             switch = self._drain if event.do == "drain" else self._ban
             switch(event, True)
@@ -82,11 +85,19 @@ class Lab:
             self._signal(event.nodes, signal.SIGCONT)
         return event.as_fault(start, certain, end)
 
+    def stop_batching(self) -> None:
+        """Gives every member the defaults of a real one."""
+        for network in self.members:
+            self._change(network, {"batch_wait_ms": 0, "batch_wait_grows": False})
+
     def _drain(self, event: Event, drained: bool) -> None:
-        """As the manual says: edit the settings, and reload."""
         network, _, interface = str(event.link).partition("#")
+        self._change(network, {"drained": [int(interface)] if drained else []})
+
+    def _change(self, network: str, changes: dict[str, object]) -> None:
+        """As the manual says: edit the settings, and reload."""
         file = self.members[network] / "tessa.json"
-        settings = json.loads(file.read_text()) | {"drained": [int(interface)] if drained else []}
+        settings = json.loads(file.read_text()) | changes
         file.with_suffix(".new").write_text(json.dumps(settings))
         file.with_suffix(".new").replace(file)
         ours = [node for node in self.nodes.values() if network_of(node.name) == network]
@@ -96,6 +107,14 @@ class Lab:
         holder = self.members[str(event.options["from"])]
         lift = [] if banned else ["--lift"]
         self._call("pki", "ban", str(event.options["member"]), "--net", str(holder), *lift)
+
+    def _revoke(self, event: Event) -> None:
+        """As the runbook says. A replica's folder holds only the signing key in use."""
+        member, holder = str(event.options["member"]), self.members[str(event.options["from"])]
+        copy = str(self.folder.parent / f"stolen-{event.at_s}")
+        self._call("pki", "export", "replica", "--net", str(self.members[member]), "--out", copy)
+        for line in self._call("pki", "digests", "--net", copy).splitlines():
+            self._call("pki", "revoke", member, line.split()[0], "--net", str(holder))
 
     def _damage(self, replica: str) -> None:
         file = self.nodes[replica].data_dir / "store.log"
@@ -114,8 +133,9 @@ class Lab:
     def _command(self, *arguments: str) -> None:
         self._call("lab", *arguments, "--dir", str(self.folder))
 
-    def _call(self, *arguments: str) -> None:
+    def _call(self, *arguments: str) -> str:
         command = [str(self.binary), *arguments]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode != 0:
             raise RuntimeError(f"{' '.join(command)}: {done.stderr[-500:]}")
+        return done.stdout

@@ -38,6 +38,83 @@ class Message:
     remark: str = ""
     sent_at: list[float] = field(default_factory=list)
     """When it left on each of `paths`. Only the lab's hosts tell."""
+    size: int = 0
+    timeout_s: float = 5
+    ask_after: float | None = None
+    """With `unknown`: the time after which, the sender was told, it is never handed over."""
+
+
+@dataclass(slots=True)
+class Exit:
+    """How one `tessa send` ended, and the outcomes that it had printed."""
+
+    at: float
+    code: int
+    outcomes: list[str]
+
+
+@dataclass(slots=True)
+class Payment:
+    """A POST to a gateway, and its reply. `status` is 0 if there was none."""
+
+    key: str
+    digest: str
+    size: int
+    sender: str
+    instances: list[str]
+    timeout_s: float
+    conduct: str
+    """What the application is to do with it: `book`, `fail` or `dawdle`."""
+    start: float
+    end: float = 0
+    status: int = 0
+    outcome: str = "silent"
+    reason: str = ""
+    to: str = ""
+    ask_after: float | None = None
+    paths: list[list[str]] = field(default_factory=list)
+    networks: list[str] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class Booking:
+    """A whole POST from a gateway to its application, and the status that this answers with."""
+
+    key: str
+    digest: str
+    sender: str
+    instance: str
+    at: float
+    deadline: float
+    content_type: str
+    status: int
+
+
+@dataclass(slots=True)
+class Logged:
+    """A line of a gateway's audit file."""
+
+    gateway: str
+    id: str
+    direction: str
+    key: str
+    digest: str
+    size: int
+    outcome: str
+    networks: list[str]
+
+
+@dataclass(slots=True)
+class Trial:
+    """A message between a host and a peer, on an open session, around the host's revocation."""
+
+    host: str
+    peer: str
+    outward: bool
+    revoked: float
+    start: float
+    end: float
+    passed: bool
 
 
 @dataclass(slots=True)
@@ -47,6 +124,8 @@ class Delivery:
     name: str
     receiver: str
     at: float
+    handed: float | None = None
+    """When the application took it, if that was earlier: it may be stopped just afterwards."""
 
 
 @dataclass(slots=True)
@@ -151,6 +230,21 @@ class Transfer:
 
 
 @dataclass(slots=True)
+class Severed:
+    """A stream through a tunnel that was cut short at `start`, and what its reader saw by `end`."""
+
+    source: str
+    destination: str
+    how: str
+    """`SIGKILL` or `SIGTERM` of a tunnel, or `abort` by the writer."""
+    subject: str
+    start: float
+    end: float
+    ending: str
+    """`reset`, `end of file`, `other bytes` or `nothing`."""
+
+
+@dataclass(slots=True)
 class Checkup:
     """A question put once all faults were over, and what was wrong with the answer."""
 
@@ -201,6 +295,12 @@ class Trouble:
 Entry = (
     Fault
     | Message
+    | Exit
+    | Payment
+    | Booking
+    | Logged
+    | Trial
+    | Severed
     | Delivery
     | Lookup
     | Segment

@@ -1,6 +1,7 @@
 """One run on this machine: starts a lab, loads it, breaks it, and records."""
 
 import random
+import signal
 import subprocess
 import threading
 import time
@@ -9,32 +10,36 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from audit import machine
-from audit.clients import alarms, checkup, grants, messages, paths, tunnel
+from audit import condense, machine
+from audit.clients import alarms, checkup, grants, messages, paths, revocation, severed, tunnel
 from audit.clients.base import Bench
 from audit.clients.lookups import Prober
+from audit.clients.payments import Payments
 from audit.lab import Lab
 from audit.record import Recorder, Trouble
 from audit.schedule import Event
-from audit.workspace import Workspace
+from audit.workspace import Choices, Workspace
 
 
-def run(
-    binary: Path, workspace: Workspace, seed: int, duration_s: float, surge: float | None
-) -> None:
-    topology, events = workspace.draw(seed, duration_s, surge, scripted=False)
+def run(binary: Path, workspace: Workspace, choices: Choices) -> None:
+    topology, events = workspace.draw(choices, scripted=False)
     lab = Lab(binary, workspace.scenario, workspace.lab)
     canaries = machine.start_canaries(workspace.folder, [n.pid_file for n in lab.nodes.values()])
     bench = Bench(lab, topology, Recorder(workspace.record), workspace.folder)
     try:
+        if choices.no_wait:
+            lab.stop_batching()
         load = _start_load(bench, workspace)
-        _Play(bench, random.Random(seed)).play(events, duration_s)
+        copier = condense.start(workspace.raw_history, workspace.folder / "load.history")
+        _Play(bench, random.Random(choices.seed)).play(events, choices.duration_s)
         if load.wait() not in (0, 1):
             bench.recorder.add(Trouble(time.time(), "the load ended badly; see load.log"))
+        condense.finish(copier)
     finally:
         bench.stop.set()
-        for process in [*bench.processes.values(), *canaries]:
+        for process in [*bench.processes.values(), *bench.visitors, *canaries]:
             process.terminate()
+            process.send_signal(signal.SIGCONT)
         lab.down()
     for log in [node.log for node in lab.nodes.values()] + list(workspace.folder.glob("*.log")):
         if log.exists() and "panicked" in log.read_text(errors="replace"):
@@ -44,7 +49,7 @@ def run(
 def _start_load(bench: Bench, workspace: Workspace) -> subprocess.Popen[str]:
     """Starts the lab's own hosts, and returns at their time 0."""
     command = [str(bench.lab.binary), "lab", "run", str(workspace.scenario)]
-    command += ["--dir", str(workspace.lab), "--history", str(workspace.folder / "load.history")]
+    command += ["--dir", str(workspace.lab), "--history", str(workspace.raw_history)]
     log = workspace.folder / "load.log"
     with log.open("w") as output:
         load = subprocess.Popen(command, stdout=output, stderr=output, text=True)
@@ -64,7 +69,7 @@ class _Play:
 
     def play(self, events: list[Event], duration_s: float) -> None:
         start = time.time()
-        receivers = self._start_clients()
+        closers = self._start_clients()
         self._background(self._sample_memory)
         for event in events:
             time.sleep(max(0, start + event.at_s - time.time()))
@@ -77,32 +82,29 @@ class _Play:
         self._bench.stop.set()
         for thread in self._threads:
             thread.join()
-        for receiver in receivers:
-            receiver.close()
+        for close in closers:
+            close()
 
-    def _start_clients(self) -> list[messages.Receiver]:
+    def _start_clients(self) -> list[Callable[[], None]]:
+        """Returns what to call once they have all ended."""
         bench, topology = self._bench, self._bench.topology
         bench.write_policies()
         for network in self._rng.sample(topology.networks, len(topology.networks) // 2):
             grants.make_host(bench, network)
         self._background(partial(grants.renew, bench))
         receivers = [messages.Receiver(bench, n) for n in self._rng.sample(topology.networks, 6)]
-        source, destination = self._rng.choice(
-            [
-                (a, b)
-                for a in topology.denied
-                for b in sorted(topology.reachable(a, set()))
-                if a[0] != b[0] and a in topology.reachable(b, set())
-            ]
-        )
+        source, destination = self._rng.choice(topology.pairs_abroad())
         clients: list[Callable[[random.Random], None]] = [receiver.run for receiver in receivers]
         clients += [partial(messages.send_batches, bench, receivers)] * 3
         clients += [self._prober.run] * 5
         clients += [partial(paths.list_paths, bench)]
         clients += [partial(tunnel.transfer, bench, source, destination)]
+        clients += [partial(severed.cut_streams, bench), partial(revocation.revoke_hosts, bench)]
+        payments = Payments(bench, self._rng)
+        clients += payments.clients()
         for client in clients:
             self._background(partial(client, random.Random(self._rng.getrandbits(64))))
-        return receivers
+        return [*(receiver.close for receiver in receivers), payments.close]
 
     def _inject(self, event: Event) -> None:
         self._bench.recorder.add(self._bench.lab.play(event))

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 
 from audit.record import Fault
-from audit.topology import REPLICAS, Topology, network_of
+from audit.topology import REPLICAS, Topology, domain_of, network_of
 
 SEGMENT_LIFETIME_S = 400
 _CALM_END_S = 12
@@ -23,6 +23,9 @@ _DAMAGE: list[Options] = [
     {"delay_ms": 2000, "hostile": True},
     {"mtu": 700, "hostile": True},
     {"bad_hop": 0.5, "hostile": True},
+    {"delay_ms": 8000, "hostile": True},
+    {"datagram_mtu": 1300},
+    {"bandwidth_mbit": 2, "hostile": True},
 ]
 
 
@@ -46,7 +49,7 @@ class Event:
     @property
     def needs_folders(self) -> bool:
         """No event of the lab does this: the audit works on a member's files."""
-        return self.do in ("drain", "ban") or self.options.get("disk") == "damaged"
+        return self.do in ("drain", "ban", "revoke") or self.options.get("disk") == "damaged"
 
     def is_near(self, other: "Event") -> bool:
         gap_s = max(self.at_s - other.at_s - other.for_s, other.at_s - self.at_s - self.for_s)
@@ -80,6 +83,7 @@ def draw(rng: random.Random, topology: Topology, duration_s: float) -> list[Even
         (lambda: [_restart_of_all(rng, topology)], min(150, duration_s / 3)),
         (lambda: [_rollover(rng, domains.pop())], max(60, duration_s / 6)),
         (lambda: [_ban(rng, topology)], 100),
+        (lambda: [_revocation(rng, topology)], min(100, duration_s / 4)),
     ]
     events = []
     for make, gap_s in lanes:
@@ -90,6 +94,7 @@ def draw(rng: random.Random, topology: Topology, duration_s: float) -> list[Even
     for event in events:
         event.nodes = [node for node in event.nodes if event.do != "kill" or node not in spared]
     events = [event for event in events if event.nodes or event.do != "kill"]
+    events = [event for event in events if event.do != "revoke" or _key_to_spare(event, events)]
     return sorted(_without_clashes(events), key=lambda event: event.at_s)
 
 
@@ -98,7 +103,22 @@ def surge(at_s: float, factor: float) -> Event:
     return Event("surge", _SURGE_S, options={"factor": factor}, at_s=at_s)
 
 
-def scenario(topology: Topology, seed: int, duration_s: float, events: list[Event]) -> str:
+def flows(rng: random.Random, topology: Topology, heavy: int) -> list[Options]:
+    """Between domains: payments at `heavy` a second, some with 2 MB messages on their session."""
+    pairs = rng.sample(topology.pairs_abroad(), 3)
+    first, second, third = ({"from": a, "to": b} for a, b in pairs)
+    kinds: list[tuple[dict[str, str], Options]] = [
+        (first, {"messages_per_s": heavy, "bytes": 2425}),
+        (second, {"messages_per_s": 10, "bytes": 256}),
+        (second, {"messages_per_s": 0.2, "bytes": 2_000_000}),
+        (third, {"messages_per_s": 10, "protected": True}),
+    ]
+    return [{**pair, **kind} for pair, kind in kinds]
+
+
+def scenario(
+    topology: Topology, seed: int, duration_s: float, events: list[Event], flows: list[Options]
+) -> str:
     """The scenario file, as JSON, which is also YAML."""
     steps = [
         {"at_s": at_s, "factor": factor}
@@ -107,6 +127,7 @@ def scenario(topology: Topology, seed: int, duration_s: float, events: list[Even
         for at_s, factor in ((e.at_s, e.options["factor"]), (e.at_s + e.for_s, 1))
     ]
     load = "{messages_per_s: 120, peers_per_endpoint: 3, skew: 0.3, same_domain: 0.3, "
+    load += f"flows: {json.dumps(flows)}, "
     load += f"sizes: {{256: 0.85, 2425: 0.14, 40000: 0.01}}, steps: {json.dumps(steps)}}}"
     policies = [{"networks": [name], "acl": topology.acl(name)} for name in topology.denied]
     played = [{"at_s": e.at_s} | e.as_yaml() for e in events if e.do != "surge"]
@@ -125,10 +146,25 @@ def _without_clashes(events: list[Event]) -> Iterator[Event]:
         member = network_of(event.link or str(event.options.get("from")))
         if event.options.get("disk") == "damaged" and not hit.isdisjoint(event.nodes):
             yield replace(event, by_signal=False, options={"disk": "empty"})
-        elif event.do not in ("drain", "flood", "ban"):
+        elif event.do not in ("drain", "flood", "ban", "revoke"):
             yield replace(event, by_signal=event.by_signal and hit.isdisjoint(event.nodes))
-        elif member not in map(network_of, hit):
+        elif {member, event.options.get("member") if event.do == "revoke" else None}.isdisjoint(
+            map(network_of, hit)
+        ):
             yield event
+
+
+def _key_to_spare(revocation: Event, events: list[Event]) -> bool:
+    """A member of the lab has two next keys. Nor may its key be changing just then."""
+    member = str(revocation.options["member"])
+    changes = [
+        event
+        for event in events
+        if str(event.options.get("isd")) == domain_of(member)
+        or (event.options.get("member") == member and event is not revocation)
+    ]
+    used = sum(event.do == "revoke" or bool(event.options.get("new_keys")) for event in changes)
+    return used < 2 and all(abs(event.at_s - revocation.at_s) > 30 for event in changes)
 
 
 def _replicas_of(network: str) -> list[str]:
@@ -192,7 +228,7 @@ def _replicas(rng: random.Random, networks: list[str]) -> Event:
 
 def _host(rng: random.Random, networks: list[str]) -> Event:
     do = rng.choice(["kill", "pause"])
-    return Event(do, rng.choice([1, 3, 7]), nodes=[f"{rng.choice(networks)}/host-1"])
+    return Event(do, rng.choice([1, 3, 7, 10]), nodes=[f"{rng.choice(networks)}/host-1"])
 
 
 def _flood_or_stampede(rng: random.Random, topology: Topology) -> Event:
@@ -206,6 +242,11 @@ def _flood_or_stampede(rng: random.Random, topology: Topology) -> Event:
 def _ban(rng: random.Random, topology: Topology) -> Event:
     member = rng.choice(topology.leaves)
     return Event("ban", 12, options={"from": topology.issuer(member), "member": member})
+
+
+def _revocation(rng: random.Random, topology: Topology) -> Event:
+    member = rng.choice(topology.leaves)
+    return Event("revoke", options={"from": topology.issuer(member), "member": member})
 
 
 def _rollover(rng: random.Random, isd: int) -> Event:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 REPLICAS = 3
 _UP, _CORE, _DOWN = range(3)
+_RATES_MBIT = [None, None, 100, 1000]
 
 
 def network_of(name: str) -> str:
@@ -37,6 +38,7 @@ class Link:
     b_router: str
     kind: str
     latency_ms: float
+    bandwidth_mbit: int | None = None
 
 
 @dataclass
@@ -92,6 +94,15 @@ class Topology:
                     queue.append(state)
         return {network for network, _, _ in seen}
 
+    def pairs_abroad(self) -> list[tuple[str, str]]:
+        """Senders with a policy, each with the members of other domains that it can talk with."""
+        return [
+            (a, b)
+            for a in self.denied
+            for b in sorted(self.reachable(a, set()))
+            if domain_of(a) != domain_of(b) and a in self.reachable(b, set())
+        ]
+
     def cores_from(
         self, source: str, failed: Set[str], through: Set[str] = frozenset()
     ) -> set[str]:
@@ -134,9 +145,9 @@ class Topology:
         lines.append("links:")
         for k in self.links:
             a, b = k.a.replace("#", f"-{k.a_router[-1]}#"), k.b.replace("#", f"-{k.b_router[-1]}#")
-            lines.append(
-                f'  - {{a: "{a}", b: "{b}", linkAtoB: {k.kind}, latency_ms: {k.latency_ms}}}'
-            )
+            keys = f"linkAtoB: {k.kind}, latency_ms: {k.latency_ms}"
+            keys += f", bandwidth_mbit: {k.bandwidth_mbit}" if k.bandwidth_mbit else ""
+            lines.append(f'  - {{a: "{a}", b: "{b}", {keys}}}')
         return "\n".join(lines) + "\n"
 
     def save(self, path: Path) -> None:
@@ -148,8 +159,11 @@ class Topology:
         return Topology(**fields | {"links": [Link(**link) for link in fields["links"]]})
 
 
-def generate(rng: random.Random) -> Topology:
-    """Three domains of 8 to 10 members. Everybody has two routers and at least two links."""
+def generate(rng: random.Random, rich: bool) -> Topology:
+    """Three domains of 8 to 10 members. Everybody has two routers and at least two links.
+
+    A `rich` one has 5 or 6 cores and 10 to 12 members in each, with four parents in place of two.
+    """
     topology = Topology([], [], [], {})
     used: dict[str, int] = defaultdict(int)
 
@@ -160,23 +174,25 @@ def generate(rng: random.Random) -> Topology:
     def join(a: str, b: str, kind: str) -> None:
         (a_end, a_router), (b_end, b_router) = plug(a), plug(b)
         latency = rng.uniform(0.3, 5) if domain_of(a) == domain_of(b) else rng.uniform(10, 45)
-        topology.links.append(Link(a_end, b_end, a_router, b_router, kind, round(latency, 1)))
+        rate = rng.choice(_RATES_MBIT)
+        topology.links.append(Link(a_end, b_end, a_router, b_router, kind, round(latency, 1), rate))
 
-    domains = []
+    domains, ways = [], 4 if rich else 2
     for isd in (1, 2, 3):
-        members = [f"{isd}-ff00:{isd}:{n:x}" for n in range(1, rng.randint(8, 10) + 1)]
-        count = rng.randint(2, 3)
+        size = rng.randint(10, 12) if rich else rng.randint(8, 10)
+        members = [f"{isd}-ff00:{isd}:{n:x}" for n in range(1, size + 1)]
+        count = rng.randint(5, 6) if rich else rng.randint(2, 3)
         cores, leaves = members[:count], members[count:]
         for a, b in [*itertools.combinations(cores, 2), (cores[0], cores[1])]:
             join(a, b, "CORE")
         for index, leaf in enumerate(leaves):
-            for parent in rng.sample(cores + leaves[: min(index, 2)], 2):
+            for parent in rng.sample(cores + leaves[: min(index, 2)], ways):
                 join(parent, leaf, "CHILD")
         topology.cores += cores
         topology.leaves += leaves
         domains.append(cores)
     for these, those in itertools.combinations(domains, 2):
-        for a, b in zip(rng.sample(these, 2), rng.sample(those, 2), strict=True):
+        for a, b in zip(rng.sample(these, ways), rng.sample(those, ways), strict=True):
             join(a, b, "CORE")
     for _ in range(8):
         a, b = rng.sample(topology.leaves, 2)

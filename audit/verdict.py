@@ -6,7 +6,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from audit import rules
-from audit.record import Fault, Lookup, Message, Stall
+from audit.record import Fault, Lookup, Message, Payment, Stall
 from audit.rules.case import Break, Case
 from audit.rules.failover import delays
 from audit.rules.health import memory_by_role
@@ -54,6 +54,7 @@ def summary(case: Case, results: list[Result]) -> str:
         f"Network   {len(topology.networks)} members, {len(topology.links)} links",
         f"Faults    {_tally([fault.do for fault in record.all(Fault)])}",
         f"Messages  {_tally([message.outcome for message in record.all(Message)])}",
+        f"Payments  {_tally([payment.outcome for payment in record.all(Payment)])}",
         f"Delay     {longest:.2f} s at most; {never} of {len(took)} with a way never arrived",
         f"Lookups   {_tally([lookup.outcome for lookup in record.all(Lookup)])}",
         f"Stalls    {len(stalls)}, the longest {max(stalls, default=0):.1f} s",

@@ -17,6 +17,18 @@ from audit.topology import Topology
 
 
 @dataclass
+class Choices:
+    """What the command line says about a run."""
+
+    seed: int
+    duration_s: float
+    surge: float | None
+    rich: bool
+    heavy: int
+    no_wait: bool
+
+
+@dataclass
 class Workspace:
     folder: Path
 
@@ -29,20 +41,24 @@ class Workspace:
         return self.folder / "lab"
 
     @property
+    def raw_history(self) -> Path:
+        return self.folder / "load.raw"
+
+    @property
     def record(self) -> Path:
         return self.folder / "record.jsonl"
 
-    def draw(
-        self, seed: int, duration_s: float, surge: float | None, scripted: bool
-    ) -> tuple[Topology, list[Event]]:
+    def draw(self, choices: Choices, scripted: bool) -> tuple[Topology, list[Event]]:
         """Writes a new topology and scenario, and returns the events left to the caller.
 
         The scenario has all events if `scripted`. Otherwise it has those that the lab's own hosts
         take part in: it can keep their histories whole only if it does the killing.
         """
         self.folder.mkdir(parents=True)
+        seed, duration_s, surge = choices.seed, choices.duration_s, choices.surge
         rng = random.Random(seed)
-        network = topology.generate(rng)
+        network = topology.generate(rng, choices.rich)
+        flows = schedule.flows(rng, network, choices.heavy)
         events = schedule.draw(rng, network, duration_s)
         events += [schedule.surge(duration_s / 2, surge)] if surge else []
         inside = [e for e in events if e.needs_hosts or (scripted and not e.needs_folders)]
@@ -50,7 +66,7 @@ class Workspace:
         network.save(self.folder / "topology.json")
         (self.folder / "network.topo").write_text(network.as_topo())
         (self.folder / "events.json").write_text(json.dumps([asdict(e) for e in inside]))
-        self.scenario.write_text(schedule.scenario(network, seed, duration_s, inside))
+        self.scenario.write_text(schedule.scenario(network, seed, duration_s, inside, flows))
         return network, [event for event in events if event not in inside]
 
     def case(self) -> Case:

@@ -1,13 +1,18 @@
 """What all clients share."""
 
+import contextlib
 import json
+import re
+import signal
 import subprocess
 import threading
+import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from audit.lab import Lab
-from audit.record import Recorder
+from audit.record import Fault, Recorder
 from audit.topology import Topology
 
 
@@ -21,6 +26,8 @@ class Bench:
     folder: Path
     stop: threading.Event = field(default_factory=threading.Event)
     processes: dict[str, subprocess.Popen[str]] = field(default_factory=dict)
+    visitors: list[subprocess.Popen[str]] = field(default_factory=list)
+    """Processes that a client starts for one trial, and ends itself."""
     hosts: dict[str, Path] = field(default_factory=dict)
     """The folders of the networks whose clients have a key of their own, and not the member's."""
 
@@ -41,20 +48,54 @@ class Bench:
         return f"exit {done.returncode}: {done.stdout}{done.stderr}" if done.returncode else ""
 
     def spawn(self, network: str, *arguments: str, errors: int) -> subprocess.Popen[str]:
+        """Runs in the network's folder, unless the arguments name another."""
         folder = self.hosts.get(network, self.lab.members[network])
-        command = [str(self.lab.binary), *arguments, "--net", str(folder)]
+        command = [str(self.lab.binary), *arguments]
+        command += [] if "--net" in arguments else ["--net", str(folder)]
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, text=True)
 
     def serve(self, name: str, network: str, *arguments: str) -> str:
         """Starts a process that stays, and returns the first line that it prints."""
+        self.processes[name] = self._logged(network, *arguments)
+        return next_line(self.processes[name])
+
+    @contextlib.contextmanager
+    def visit(self, network: str, *arguments: str) -> Iterator[subprocess.Popen[str]]:
+        with self._logged(network, *arguments) as process:
+            self.visitors.append(process)
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    def pause(self, name: str, for_s: float) -> None:
+        start = time.time()
+        self.processes[name].send_signal(signal.SIGSTOP)
+        time.sleep(for_s)
+        self.processes[name].send_signal(signal.SIGCONT)
+        self.recorder.add(Fault("pause", start, start, time.time(), nodes=[name]))
+
+    def _logged(self, network: str, *arguments: str) -> subprocess.Popen[str]:
         with (self.folder / "clients.log").open("a") as log:
-            process = self.spawn(network, *arguments, errors=log.fileno())
-        self.processes[name] = process
-        assert process.stdout
-        line: str = process.stdout.readline()
-        if not line:
-            raise RuntimeError(f"{name} did not start; see clients.log")
-        return line.strip()
+            return self.spawn(network, *arguments, errors=log.fileno())
 
     def _policy_file(self, network: str) -> Path:
         return self.folder / f"policy-{network}.json"
+
+
+def next_line(process: subprocess.Popen[str]) -> str:
+    assert process.stdout
+    line: str = process.stdout.readline()
+    if not line:
+        raise RuntimeError(f"{process.args!r} did not start; see clients.log")
+    return line.strip()
+
+
+def socket_of(address: str) -> str:
+    """The part of a Tessa address that `--bind` takes."""
+    return re.split("[,/]", address)[1]
+
+
+def exits(path: str) -> list[str]:
+    """The link ends by which a printed path leaves its networks."""
+    return [f"{hop}#{egress}" for hop, egress in re.findall(r"(\d+-[0-9a-f:]+) (\d+)>", path)]

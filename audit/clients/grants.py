@@ -12,21 +12,25 @@ _LIFETIME = "5m"
 
 
 def make_host(bench: Bench, network: str) -> None:
-    folder = bench.hosts[network] = bench.folder / f"host-{network.replace(':', '_')}"
+    bench.hosts[network] = bench.folder / f"host-{network.replace(':', '_')}"
+    make_folder(bench, network, bench.hosts[network])
+
+
+def make_folder(bench: Bench, network: str, folder: Path) -> None:
     if error := bench.call(folder, "pki", "host", "key", "--out", f"{folder}.pub"):
         raise RuntimeError(error)
-    _grant(bench, network)
+    _grant(bench, network, folder)
 
 
 def renew(bench: Bench) -> None:
     """Grants are short, so a running host must take up the new ones."""
     while not bench.stop.wait(_RENEW_S):
-        for network in bench.hosts:
-            _grant(bench, network)
+        for network, folder in bench.hosts.items():
+            _grant(bench, network, folder)
 
 
-def _grant(bench: Bench, network: str) -> None:
-    member, host = bench.lab.members[network], bench.hosts[network]
+def _grant(bench: Bench, network: str, host: Path) -> None:
+    member = bench.lab.members[network]
     address = json.loads((member / "tessa.json").read_text())["host_ip"]
     options = ["--ip", address, "--out", str(host), "--lifetime", _LIFETIME]
     error = bench.call(member, "pki", "host", "grant", f"{host}.pub", *options)

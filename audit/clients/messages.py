@@ -7,13 +7,14 @@ import subprocess
 import tempfile
 import threading
 import time
+from datetime import datetime
 from pathlib import Path
 
-from audit.clients.base import Bench
-from audit.record import Delivery, Fault, Message
+from audit.clients.base import Bench, exits, socket_of
+from audit.record import Delivery, Exit, Fault, Message
 
 _OUTCOMES = {"acknowledged": "ack", "not sent": "refuse", "outcome unknown": "unknown"}
-_SIZES = {16: 20, 256: 40, 1232: 10, 2425: 20, 70_000: 9, 1_000_000: 1}
+_SIZES = {16: 20, 256: 40, 1232: 10, 2425: 20, 70_000: 9, 1_000_000: 1, 16 << 20: 0.1}
 
 
 class Receiver:
@@ -25,8 +26,11 @@ class Receiver:
         self._start()
 
     def run(self, rng: random.Random) -> None:
-        """Kills and restarts it, until the run ends."""
-        while not self._bench.stop.wait(rng.uniform(40, 400)):
+        """Kills and restarts it, or stops it for longer than a deadline, until the run ends."""
+        while not self._bench.stop.wait(rng.uniform(20, 200)):
+            if rng.random() < 0.5:
+                self._bench.pause(self.name, rng.choice([3, 9]))
+                continue
             start = time.time()
             self.close()
             time.sleep(rng.choice([0, 0.5, 3]))
@@ -43,7 +47,7 @@ class Receiver:
 
     def _start(self) -> None:
         self._inbox = Path(tempfile.mkdtemp(prefix="inbox-", dir=self._bench.folder))
-        bind = ["--bind", re.split("[,/]", self.address)[1]] if self.address else []
+        bind = ["--bind", socket_of(self.address)] if self.address else []
         arguments = ["recv", "--out", str(self._inbox), *bind]
         self.address = self._bench.serve(self.name, self._network, *arguments)
         self._reader = threading.Thread(target=self._read)
@@ -54,7 +58,10 @@ class Receiver:
             self._collect(Path(line.split()[-1]))
 
     def _collect(self, file: Path) -> None:
-        self._bench.recorder.add(Delivery(_digest(file.read_bytes()), self.name, time.time()))
+        """Its name is the time of its arrival, which cannot precede the kernel's of its write."""
+        handed = max(int(file.name) / 1e9, file.stat().st_mtime)
+        digest = _digest(file.read_bytes())
+        self._bench.recorder.add(Delivery(digest, self.name, time.time(), handed))
         file.unlink()
 
 
@@ -78,6 +85,9 @@ def _send(bench: Bench, network: str, receiver: Receiver, files: list[Path], kil
         file.name: Message(file.name, f"{network}/send", receiver.name, start, start, "silent")
         for file in files
     }
+    for file in files:
+        messages[file.name].size = size = file.stat().st_size
+        messages[file.name].timeout_s += size >> 20
     with bench.spawn(network, *arguments, errors=subprocess.STDOUT) as process:
         if kill:
             threading.Timer(0.3, process.kill).start()
@@ -86,11 +96,13 @@ def _send(bench: Bench, network: str, receiver: Receiver, files: list[Path], kil
                 message = messages[told[1]]
                 message.start, message.end = start, (start := time.time())
                 message.outcome = _OUTCOMES[told[2]]
-                if message.outcome == "ack":
-                    hops = re.findall(r"(\d+-[0-9a-f:]+) (\d+)>", told[3])
-                    message.paths = [[f"{hop}#{interface}"] for hop, interface in hops]
-                else:
-                    message.remark = told[3]
+                message.paths = [path for path in map(exits, told[3].split(";")) if path]
+                message.remark = "" if message.outcome == "ack" else told[3]
+                if after := re.search(r"after (\S+Z)", told[3]):
+                    message.ask_after = datetime.fromisoformat(after[1]).timestamp()
+    if not kill:
+        outcomes = [message.outcome for message in messages.values()]
+        bench.recorder.add(Exit(time.time(), process.returncode, outcomes))
     for message in messages.values():
         if message.outcome == "silent" and kill:
             message.outcome = "killed"

@@ -6,7 +6,17 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, Protocol, TypeVar
 
-from audit.record import Fault, Listing, Lookup, OfferedPath, Record, Revoked, Segment, Stall
+from audit.record import (
+    Fault,
+    Listing,
+    Lookup,
+    Message,
+    OfferedPath,
+    Record,
+    Revoked,
+    Segment,
+    Stall,
+)
 from audit.scion.segment import PathSegment
 from audit.topology import Topology, network_of
 
@@ -66,6 +76,8 @@ class Case:
     record: Record
     keys: dict[str, bytes]
     """Each network's forwarding key."""
+    with_a_way: list[tuple[Message, float]] | None = None
+    """Several rules on failover need these, and they take long to find."""
     _reachable: dict[tuple[str, frozenset[str]], set[str]] = field(default_factory=dict)
 
     @cached_property
@@ -108,7 +120,7 @@ class Case:
     def ends_hit(self, fault: Fault) -> set[str]:
         """Both ends of each link that the fault harms."""
         ends = set(fault.ends)
-        if fault.do == "ban":
+        if fault.do in ("ban", "revoke"):
             ends = {e for e in self.topology.far_end if network_of(e) == fault.options["member"]}
         for node in fault.nodes:
             ends.update(self.topology.router_ends.get(node, []))

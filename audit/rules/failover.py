@@ -16,6 +16,7 @@ _REPLACEMENT_S = 5
 _LAPSE_S = 8
 _LONGEST_WAIT_S = 35
 _HEAVY_LOSS = 0.2
+_LARGE_BYTES = 1_000_000
 _RESEND_S = 0.02
 _DEADLY = ("cut", "kill", "pause", "drain", "ban")
 
@@ -31,6 +32,21 @@ def messages_arrive_in_a_second(case: Case) -> Findings:
 
 def delays(case: Case) -> Iterator[tuple[Message, float]]:
     """The messages that the limit of 1 s binds. One that never arrived took forever."""
+    return (pair for pair in _with_paths(case) if pair[0].size <= _LARGE_BYTES)
+
+
+def large_messages_arrive(case: Case) -> Findings:
+    """One that needs several round trips arrives by its deadline, if it has a way until then."""
+    findings = Findings()
+    for message, delay in _with_paths(case):
+        deadline = message.start + message.timeout_s
+        if message.size > _LARGE_BYTES and _deliverable(case, message, deadline):
+            flaw = f"took {delay:.2f} s" if delay > message.timeout_s else None
+            findings.check(flaw, message.start, deadline, message)
+    return findings
+
+
+def _with_paths(case: Case) -> Iterator[tuple[Message, float]]:
     for message, arrived in _warm_messages(case):
         if not _left_without_trust(case, message) and not _servers_awaited(case, message):
             yield message, arrived - message.start
@@ -115,18 +131,16 @@ def _servers_awaited(case: Case, message: Message) -> float | None:
     return max((at for at in ready if at > message.start), default=None)
 
 
-def _warm_messages(case: Case) -> Iterator[tuple[Message, float]]:
+def _warm_messages(case: Case) -> list[tuple[Message, float]]:
     """Those that the faults leave a way, each with the time of its arrival."""
-    arrived = {delivery.name: delivery.at for delivery in case.record.all(Delivery)}
-    acknowledged = defaultdict(list)
-    for message in case.record.all(Message):
-        if message.outcome == "ack":
-            acknowledged[_flow(message)].append(message)
-    for message in case.record.all(Message):
-        if not message.warm or _on_dead_session(case, message, acknowledged):
-            continue
-        if _deliverable(case, message, message.start + _FAILOVER_S):
-            yield message, arrived.get(message.name, math.inf)
+    if case.with_a_way is None:
+        arrived = {delivery.name: delivery.at for delivery in case.record.all(Delivery)}
+        case.with_a_way = [
+            (message, arrived.get(message.name, math.inf))
+            for message in case.record.all(Message)
+            if message.warm and _deliverable(case, message, message.start + _FAILOVER_S)
+        ]
+    return case.with_a_way
 
 
 def _spares(case: Case, message: Message) -> str:
@@ -141,14 +155,6 @@ def _spares(case: Case, message: Message) -> str:
 
 def _flow(message: Message) -> str:
     return message.name.partition("/")[0]
-
-
-def _on_dead_session(case: Case, message: Message, acknowledged: dict[str, list[Message]]) -> bool:
-    """As the manual says, a flow's first messages after its receiver's restart end as unknown."""
-    if message.outcome != "unknown":
-        return False
-    last = max((m.start for m in acknowledged[_flow(message)] if m.end < message.start), default=0)
-    return any(fault.do == "kill" for fault in case.hit(message.receiver, last, message.start))
 
 
 def _left_without_trust(case: Case, message: Message) -> bool:

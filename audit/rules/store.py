@@ -58,6 +58,9 @@ def _revoked(case: Case, route: tuple[str, ...], since: float, answer: Lookup) -
             latest = since if rollover.options["new_keys"] else answer.start
             if latest < grace_end(rollover) + _NOTICE_S:
                 return True
+    for key in case.bans(map(network_of, ends), since - _NOTICE_S, answer.end):
+        if key.do == "revoke":
+            return True
     return any(
         tuple(revoked.exits) == route or (len(revoked.exits) == 1 and revoked.exits[0] in ends)
         for revoked in case.revocations.during(start, end)

@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from audit.record import Fault, Listing, OfferedPath, Segment, Trust
+from audit.record import Fault, Listing, OfferedPath, Segment, Trial, Trust
 from audit.rules.case import Case, Findings, grace_end
 from audit.scion.header import hops
 from audit.scion.segment import Signer, Verifier
@@ -11,6 +11,7 @@ from audit.topology import domain_of, network_of, returns_to_a_domain
 
 _ROLLOVER_S = 5
 _LAST_USE_S = 10
+_REVOCATION_S = 5
 
 
 class _Sighting(NamedTuple):
@@ -54,6 +55,31 @@ def senders_drop_replaced_keys(case: Case) -> Findings:
     return _old_keys(case, _used(case), _LAST_USE_S)
 
 
+def revoked_keys_are_dropped(case: Case) -> Findings:
+    """Nothing that a revoked key has signed is served, or used by a message, 5 s later."""
+    return _old_keys(case, _served(case) + _used(case), _REVOCATION_S, revoked=True)
+
+
+def revoked_hosts_are_shut_out(case: Case) -> Findings:
+    """5 s after a host's revocation, no message passes on its open sessions, either way.
+
+    A peer hears of it from its own replicas, so those must run and have a way to the member's.
+    """
+    findings = Findings()
+    for trial in case.record.all(Trial):
+        start, ends = trial.revoked - _REVOCATION_S, (trial.host, trial.peer)
+        if trial.start > trial.revoked + _REVOCATION_S:
+            gone = case.without_majority(start, trial.end)
+            if gone.isdisjoint(ends) and case.findable(*ends, start, trial.end):
+                flaw = f"it passed {trial.start - trial.revoked:.1f} s after the revocation"
+                findings.check(flaw if trial.passed else None, trial.revoked, trial.end, trial)
+    return findings
+
+
+def _ends_keys(fault: Fault, revoked: bool) -> bool:
+    return fault.do == "revoke" if revoked else bool(fault.options.get("new_keys"))
+
+
 def _served(case: Case) -> list[_Sighting]:
     return [
         _Sighting(lookup.start, lookup.end, _signers(case, lookup.segments), lookup)
@@ -74,19 +100,22 @@ def _signers(case: Case, names: list[str]) -> set[Signer]:
     return {entry.signer for segment in segments for entry in segment.entries}
 
 
-def _old_keys(case: Case, sightings: list[_Sighting], limit_s: float) -> Findings:
-    """A key is old if it was seen before the rollover."""
+def _old_keys(
+    case: Case, sightings: list[_Sighting], limit_s: float, revoked: bool = False
+) -> Findings:
+    """A key is old if it was seen before the rollover, or before its member's revocation."""
     findings = Findings()
-    rollovers = [fault for fault in case.record.all(Fault) if fault.options.get("new_keys")]
+    rollovers = [fault for fault in case.record.all(Fault) if _ends_keys(fault, revoked)]
     first_seen: dict[Signer, float] = {}
     for start, end, signers, subject in sorted(sightings, key=lambda sighting: sighting.end):
         for signer in signers:
             first_seen.setdefault(signer, end)
         for rollover in rollovers:
             if grace_end(rollover) + limit_s < start:
-                ours = [s for s in signers if domain_of(s[0]) == str(rollover.options["isd"])]
+                whose = str(rollover.options["member" if revoked else "isd"])
+                ours = [s for s in signers if whose in (s[0], domain_of(s[0]))]
                 oldest = min((first_seen[signer] for signer in ours), default=math.inf)
-                flaw = f"an old key, {start - rollover.certain:.1f} s after its rollover"
+                flaw = f"an old key, {start - rollover.certain:.1f} s after its {rollover.do}"
                 old = oldest < rollover.start
                 findings.check(flaw if old else None, start - limit_s, end, subject)
     return findings

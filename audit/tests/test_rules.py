@@ -1,5 +1,4 @@
 import unittest
-from collections.abc import Callable
 from dataclasses import replace
 
 from audit import verdict
@@ -21,7 +20,6 @@ from audit.record import (
     Trouble,
 )
 from audit.rules import delivery, failover, health, packets, replies, store, validity
-from audit.rules.case import Case, Findings
 from audit.tests.world import (
     CORE,
     FAR,
@@ -29,6 +27,7 @@ from audit.tests.world import (
     LEAF,
     REPLICA,
     TOPOLOGY,
+    RuleTest,
     Signer,
     case,
     fault,
@@ -38,7 +37,6 @@ from audit.tests.world import (
 )
 from audit.topology import Link
 
-Rule = Callable[[Case], Findings]
 SIGNER = Signer()
 SEGMENT = SIGNER.segment("s")
 MESSAGE = Message("m", f"{LEAF}/host-1", f"{CORE}/host-1", 101, 101.2, "ack", warm=True)
@@ -46,13 +44,7 @@ DELIVERY = Delivery("m", f"{CORE}/host-1", 101.1)
 TRANSFER = Transfer(LEAF, CORE, 0, 1, sent=9, echoed=9, intact=True)
 
 
-class Rules(unittest.TestCase):
-    def holds(self, rule: Rule, *entries: Entry) -> None:
-        self.assertEqual(rule(case(*entries)).breaks, [])
-
-    def breaks(self, rule: Rule, why: str, *entries: Entry) -> None:
-        self.assertIn(why, "".join(found.text for found in rule(case(*entries)).breaks))
-
+class Rules(RuleTest):
     def test_packets_follow_their_header(self) -> None:
         def crossing(source: str, left_by: int, named: int, key: bytes) -> Crossing:
             return Crossing(f"{CORE}#{left_by}", 0, header(source, path(named, key, True)), False)
@@ -166,13 +158,11 @@ class Rules(unittest.TestCase):
         self.holds(rule, fault("drain", f"{CORE}#1"), lost, sent((105.9, bad)))
         self.breaks(rule, "1.10", fault("drain", f"{CORE}#1"), sent((106.1, bad)))
 
-    def test_only_the_first_messages_after_a_restart_may_end_as_unknown(self) -> None:
+    def test_a_quiet_flow_outlasts_its_receivers_restart(self) -> None:
         rule, restart = failover.messages_arrive_in_a_second, fault("kill", MESSAGE.receiver)
         unknown = replace(MESSAGE, name="7/2", start=150, end=151, outcome="unknown")
-        new_session = replace(MESSAGE, name="7/1", start=121, end=122)
-        self.holds(rule, restart, unknown)
-        self.breaks(rule, "7/2", unknown)
-        self.breaks(rule, "7/2", restart, new_session, unknown)
+        self.holds(rule, restart, replace(unknown, start=125))
+        self.breaks(rule, "7/2", restart, unknown)
 
     def test_messages_may_wait_only_if_new_keys_meet_servers_that_are_gone(self) -> None:
         rule, late = failover.messages_arrive_in_a_second, replace(MESSAGE, start=110)

@@ -3,6 +3,8 @@
 LEAF hangs off CORE by two links, and its policy forbids FAR, the core of another domain.
 """
 
+import unittest
+from collections.abc import Callable
 from datetime import UTC, datetime
 
 from cryptography import x509
@@ -11,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from audit.record import Entry, Fault, Lookup, Record, Segment, Trust
-from audit.rules.case import Case
+from audit.rules.case import Case, Findings
 from audit.scion.encoding import encode, isd_as_number
 from audit.scion.header import Hop
 from audit.scion.segment import ISD_AS_OID
@@ -30,6 +32,15 @@ TOPOLOGY = Topology(
     {LEAF: ["2"]},
 )
 KEYS = {CORE: b"c" * 16, LEAF: b"l" * 16, FAR: b"f" * 16}
+Rule = Callable[[Case], Findings]
+
+
+class RuleTest(unittest.TestCase):
+    def holds(self, rule: Rule, *entries: Entry) -> None:
+        self.assertEqual(rule(case(*entries)).breaks, [])
+
+    def breaks(self, rule: Rule, why: str, *entries: Entry) -> None:
+        self.assertIn(why, "".join(found.text for found in rule(case(*entries)).breaks))
 
 
 def case(*entries: Entry) -> Case:

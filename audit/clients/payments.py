@@ -1,0 +1,122 @@
+"""Payments from two gateways to a receiver with two instances, which stop, crash and pause."""
+
+import contextlib
+import json
+import random
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+
+from audit.clients import gateway
+from audit.clients.base import Bench, exits, next_line, socket_of
+from audit.record import Booking, Fault, Logged, Payment, Trouble
+
+_SIZES = {0: 2, 256: 40, 2425: 50, 70_000: 7, 1_000_000: 0.5}
+_CONDUCT = {"book": 94, "fail": 4, "dawdle": 2}
+_TIMEOUTS_S = {0.2: 1, 1: 1, 3: 2, 5: 6}
+_PAYERS = 3
+_STOP_S = 30
+
+
+class _Gateway:
+    """Keeps its address and its audit file across restarts."""
+
+    def __init__(self, bench: Bench, network: str, number: int, options: list[str]) -> None:
+        self._bench, self._network, self._options = bench, network, options
+        self.name, self.address, self.listen = f"{network}/gateway-{number}", "", ""
+        self._file = bench.folder / f"gateway-{number}.audit"
+        self._start()
+
+    def harm(self, kinds: list[str], rng: random.Random) -> None:
+        while not self._bench.stop.wait(rng.uniform(15, 60)):
+            start, do = time.time(), rng.choice(kinds)
+            if do == "pause":
+                self._bench.pause(self.name, rng.choice([1, 3, 9]))
+            elif do == "rotate":
+                # A gateway makes the file anew only when it gets to the signal.
+                with contextlib.suppress(FileNotFoundError):
+                    self._file.rename(f"{self._file}.{int(start)}")
+                self._bench.processes[self.name].send_signal(signal.SIGHUP)
+            else:
+                self._end(planned=do == "stop")
+                time.sleep(rng.choice([0, 0.5, 3]))
+                self._start()
+                self._bench.recorder.add(Fault(do, start, start, time.time(), nodes=[self.name]))
+
+    def close(self) -> None:
+        self._end(planned=True)
+        for file in self._file.parent.glob(f"{self._file.name}*"):
+            for line in map(json.loads, file.open() if file.suffix != ".wal" else []):
+                keys = "id", "direction", "key", "digest", "bytes", "outcome", "networks"
+                self._bench.recorder.add(Logged(self.name, *(line.get(key) for key in keys)))
+
+    def _start(self) -> None:
+        arguments = ["gateway", "--listen", "127.0.0.1:0", "--audit", str(self._file)]
+        arguments += ["--bind", socket_of(self.address)] if self.address else []
+        self.address = self._bench.serve(self.name, self._network, *arguments, *self._options)
+        self.listen = next_line(self._bench.processes[self.name])
+
+    def _end(self, planned: bool) -> None:
+        process = self._bench.processes[self.name]
+        process.send_signal(signal.SIGTERM if planned else signal.SIGKILL)
+        # Its port is free from now on, and may become anybody's.
+        self.listen = ""
+        if process.wait(_STOP_S) != 0 and planned:
+            self._bench.recorder.add(Trouble(time.time(), f"{self.name} stopped with an error"))
+
+
+class Payments:
+    """One gateway on each side is never restarted, so that its memory can be watched."""
+
+    def __init__(self, bench: Bench, rng: random.Random) -> None:
+        self._bench, self._stack = bench, contextlib.ExitStack()
+        source, destination = rng.choice(bench.topology.pairs_abroad())
+        url = self._stack.enter_context(gateway.application(self._book))
+        self._senders = [_Gateway(bench, source, n, bench.policy(source)) for n in (1, 2)]
+        self._instances = [
+            _Gateway(bench, destination, n, ["--deliver-to", f"{url}{destination}/gateway-{n}"])
+            for n in (3, 4)
+        ]
+        self._names = {g.address: g.name for g in self._senders + self._instances}
+
+    def clients(self) -> list[Callable[[random.Random], None]]:
+        clients: list[Callable[[random.Random], None]] = []
+        for mortal, lasting in (self._senders, self._instances):
+            clients += [partial(mortal.harm, ["kill", "stop", "stop", "pause", "rotate"])]
+            clients += [partial(lasting.harm, ["pause", "rotate", "rotate", "rotate"])]
+        return clients + [partial(self._pay, sender) for sender in self._senders] * _PAYERS
+
+    def close(self) -> None:
+        for each in self._senders + self._instances:
+            each.close()
+        self._stack.close()
+
+    def _book(self, booking: Booking) -> None:
+        self._bench.recorder.add(replace(booking, sender=self._names.get(booking.sender, "")))
+
+    def _pay(self, sender: _Gateway, rng: random.Random) -> None:
+        while not self._bench.stop.wait(0.2):
+            if not (listen := sender.listen):
+                continue
+            body = rng.randbytes(rng.choices(list(_SIZES), list(_SIZES.values()))[0])
+            conduct = rng.choices(list(_CONDUCT), list(_CONDUCT.values()))[0]
+            timeout_s = rng.choices(list(_TIMEOUTS_S), list(_TIMEOUTS_S.values()))[0]
+            instances = rng.sample(self._instances, rng.randint(1, 2))
+            key, names = rng.randbytes(12).hex(), [instance.name for instance in instances]
+            query = [("to", instance.address) for instance in instances]
+            query += [("timeout", str(timeout_s))]
+            query += [("protected", "true")] if rng.random() < 0.2 else []
+            headers = {"Content-Type": f"audit/{conduct}", "Idempotency-Key": key}
+            digest, start = gateway.digest(body), time.time()
+            payment = Payment(key, digest, len(body), sender.name, names, timeout_s, conduct, start)
+            payment.status, reply = gateway.post(listen, body, headers, query)
+            payment.end, payment.outcome = time.time(), reply.get("outcome", "silent")
+            payment.reason = reply.get("reason") or ""
+            payment.to = self._names.get(reply.get("to") or "", "")
+            payment.paths = [exits(path) for path in reply.get("paths") or []]
+            payment.networks = reply.get("networks") or []
+            if reply.get("ask_after"):
+                payment.ask_after = gateway.seconds(reply["ask_after"])
+            self._bench.recorder.add(payment)

@@ -1,0 +1,168 @@
+"""The gateway: its replies, what its application gets, and its audit file."""
+
+from collections import Counter, defaultdict
+from http import HTTPStatus
+
+from audit.record import Booking, Logged, Payment
+from audit.rules.case import BAN_S, Case, Findings
+from audit.rules.delivery import LATENESS_S, path_flaw
+from audit.topology import network_of
+
+_STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504, "silent": 0}
+_RECOVERY_S = 6
+_AMPLE_S = 3
+_SLACK_S = 1
+
+
+def gateways_tell_the_truth(case: Case) -> Findings:
+    """Booked at most once at all instances, intact, within policy; acknowledged only after 2xx."""
+    findings = Findings()
+    bookings = _bookings(case)
+    for payment in case.record.all(Payment):
+        flaw = _reply_flaw(case, payment) or _booking_flaw(payment, bookings.pop(payment.key, []))
+        findings.check(flaw, payment.start, payment.end, payment)
+    for booking, *_ in bookings.values():
+        findings.check("nobody sent this", booking.at, booking.at, booking)
+    return findings
+
+
+def _reply_flaw(case: Case, payment: Payment) -> str | None:
+    if payment.status != _STATUS.get(payment.outcome):
+        return "the status is not the outcome's"
+    faults = case.hit(payment.sender, payment.start, payment.end)
+    if payment.outcome == "silent" and all(fault.do == "pause" for fault in faults):
+        return "no reply"
+    if payment.outcome == "unknown" and payment.ask_after is None:
+        return "no time to ask"
+    far_end = case.topology.far_end
+    crossed = {network_of(e) for path in payment.paths for end in path for e in (end, far_end[end])}
+    if crossed != set(payment.networks) or (payment.outcome == "acknowledged" and not crossed):
+        return "its networks are not those of its paths"
+    flaws = (path_flaw(case, network_of(payment.sender), path) for path in payment.paths)
+    return next(filter(None, flaws), None)
+
+
+def _booking_flaw(payment: Payment, bookings: list[Booking]) -> str | None:
+    if not bookings:
+        return "acknowledged but not delivered" if payment.outcome == "acknowledged" else None
+    booking, *more = bookings
+    if more:
+        return "delivered more than once"
+    if payment.outcome == "not_sent":
+        return "delivered although reported as not sent"
+    sent = payment.digest, payment.sender, f"audit/{payment.conduct}"
+    if (booking.digest, booking.sender, booking.content_type) != sent:
+        return f"changed on the way, to {booking}"
+    if booking.instance not in (payment.instances if payment.outcome == "silent" else [payment.to]):
+        return f"delivered to {booking.instance}"
+    if payment.outcome == "acknowledged" and booking.status != HTTPStatus.OK:
+        return "acknowledged although the application failed"
+    return None
+
+
+def applications_get_true_deadlines(case: Case) -> Findings:
+    """`Tessa-Deadline` is no later than 2 s after the sender's, or than its `ask_after`."""
+    findings = Findings()
+    bookings = _bookings(case)
+    for payment in case.record.all(Payment):
+        latest = payment.end + payment.timeout_s + LATENESS_S
+        for booking in bookings.get(payment.key, []):
+            over = booking.deadline - min(latest, payment.ask_after or latest)
+            flaw = f"the application may act {over:.2f} s too late" if over > 0 else None
+            findings.check(flaw, payment.start, booking.at, payment)
+    return findings
+
+
+def gateways_keep_time(case: Case) -> Findings:
+    """Each with 1 s of slack: the POST to the application, the reply, and the times in them."""
+    findings = Findings()
+    bookings = _bookings(case)
+    for payment in case.record.all(Payment):
+        deadline = payment.start + payment.timeout_s
+        limits = [("the POST", b.at, b.deadline) for b in bookings.get(payment.key, [])]
+        if not case.hit(payment.sender, payment.start, payment.end):
+            latest = deadline + LATENESS_S
+            limits += [("the reply", payment.end, deadline)]
+            limits += [("ask_after", payment.ask_after or 0, latest)]
+            limits += [("the deadline", b.deadline, latest) for b in bookings.get(payment.key, [])]
+        for what, at, limit in limits:
+            flaw = f"{what} is {at - limit:.2f} s late" if at > limit + _SLACK_S else None
+            findings.check(flaw, payment.start, max(at, payment.end), payment)
+    return findings
+
+
+def payments_get_through(case: Case) -> Findings:
+    """With a way and time enough it is acknowledged. A planned stop leaves none unknown."""
+    findings = Findings()
+    for payment in case.record.all(Payment):
+        start, end = payment.start - _RECOVERY_S, payment.end
+        ends = network_of(payment.sender), network_of(payment.instances[0])
+        nodes = [payment.sender, *payment.instances]
+        faults = [{fault.do for fault in case.hit(node, start, end)} for node in nodes]
+        if payment.conduct != "book" or payment.timeout_s < _AMPLE_S:
+            continue
+        if set().union(*faults) - {"stop"} or case.bans(ends, payment.start - BAN_S, end):
+            continue
+        if case.without_majority(start, end) or not case.findable(*ends, payment.start, end):
+            continue
+        may_refuse = bool(faults[0]) or all(faults[1:])
+        good = payment.outcome == "acknowledged" or (may_refuse and payment.outcome != "unknown")
+        findings.check(None if good else "not acknowledged", payment.start, end, payment)
+    return findings
+
+
+def audit_files_are_whole(case: Case) -> Findings:
+    """A message that moved has one true line at each end, through crashes and rotations."""
+    findings = Findings()
+    bookings, lines = _bookings(case), defaultdict(list)
+    for line in case.record.all(Logged):
+        lines[line.key].append(line)
+    for name, count in Counter(line.id for line in case.record.all(Logged)).items():
+        findings.check("two lines have this id" if count > 1 else None, 0, 0, name)
+    for payment in case.record.all(Payment):
+        ours = lines.pop(payment.key, [])
+        flaw = _lines_flaw(case, payment, bookings.get(payment.key, []), ours)
+        findings.check(flaw, payment.start, payment.end, (payment.outcome, ours, payment))
+    for stray in lines.values():
+        findings.check("nobody sent this", 0, 0, stray)
+    return findings
+
+
+def _lines_flaw(
+    case: Case, payment: Payment, bookings: list[Booking], lines: list[Logged]
+) -> str | None:
+    places = Counter((line.gateway, line.direction) for line in lines)
+    needed = [(booking.instance, "received") for booking in bookings]
+    if bookings or payment.outcome in ("acknowledged", "unknown"):
+        needed.append((payment.sender, "sent"))
+    if missing := [place for place in needed if not places[place]]:
+        return f"no line at {missing}"
+    if any(count > 1 for count in places.values()):
+        return "two lines in one file"
+    for line in lines:
+        booked = [b for b in bookings if line.direction == "sent" or b.instance == line.gateway]
+        if (line.digest, line.size) != (payment.digest, payment.size):
+            return "another digest or length"
+        if line.outcome == "not_sent" and booked:
+            return "logged as not sent, but delivered"
+        if line.outcome == "acknowledged" and all(b.status != HTTPStatus.OK for b in booked):
+            return "logged as acknowledged, but not booked"
+        if any(case.topology.forbids(network_of(payment.sender), n) for n in line.networks or []):
+            return "a forbidden network"
+        told = (line.outcome, set(line.networks or [])) == (payment.outcome, set(payment.networks))
+        if line.direction == "sent" and payment.outcome != "silent" and not told:
+            # A slow disk holds an outcome up for 1 s, and after that a crash may lose it.
+            slow = case.stalls.during(payment.start, payment.end)
+            crashed = any(
+                f.do == "kill" for f in case.hit(line.gateway, payment.end, payment.end + 9)
+            )
+            if not (slow and crashed and line.outcome == "unknown"):
+                return "the line differs from the reply"
+    return None
+
+
+def _bookings(case: Case) -> dict[str, list[Booking]]:
+    bookings = defaultdict(list)
+    for booking in case.record.all(Booking):
+        bookings[booking.key].append(booking)
+    return dict(bookings)

@@ -1,0 +1,126 @@
+"""Deadlines, exit codes, the gateway, streams that are cut short, and revocations."""
+
+from dataclasses import replace
+
+from audit.record import Booking, Delivery, Exit, Fault, Logged, Message, Payment, Severed, Trial
+from audit.rules import delivery, failover, gateway, validity
+from audit.tests.world import CORE, FAR, LEAF, REPLICA, RuleTest, Signer, fault, lookup
+
+MESSAGE = Message("m", f"{LEAF}/host-1", f"{CORE}/host-1", 101, 106, "unknown", warm=True)
+DELIVERY = Delivery("m", MESSAGE.receiver, 107.9)
+SENDER, FIRST, SECOND = f"{LEAF}/gateway-1", f"{CORE}/gateway-3", f"{CORE}/gateway-4"
+SILENT = Payment("k", "d", 9, SENDER, [FIRST, SECOND], 5, "book", 101, 101.2)
+REFUSED = replace(SILENT, status=503, outcome="not_sent")
+PAID = replace(SILENT, status=200, outcome="acknowledged", to=FIRST)
+PAID.paths, PAID.networks = [[f"{LEAF}#1"]], [LEAF, CORE]
+UNKNOWN = replace(PAID, status=504, outcome="unknown", end=106, ask_after=108)
+BOOKING = Booking("k", "d", SENDER, FIRST, 101.1, 106.5, "audit/book", 200)
+SENT = Logged(SENDER, "a", "sent", "k", "d", 9, "acknowledged", [LEAF, CORE])
+RECEIVED = replace(SENT, gateway=FIRST, id="b", direction="received")
+
+
+class Messages(RuleTest):
+    def test_never_handed_over_late(self) -> None:
+        rule, late = delivery.never_handed_over_late, replace(DELIVERY, at=108.1)
+        self.holds(rule, MESSAGE, DELIVERY)
+        self.holds(rule, MESSAGE, replace(late, handed=107))
+        self.breaks(rule, "0.10 s too late", MESSAGE, late, fault("pause", MESSAGE.receiver))
+        self.breaks(rule, "0.10 s too late", replace(MESSAGE, warm=False, ask_after=108), late)
+
+    def test_exit_codes_tell_the_outcome(self) -> None:
+        rule = delivery.exit_codes_tell_the_outcome
+        self.holds(rule, Exit(0, 0, ["ack"]), Exit(0, 1, ["ack", "refuse"]))
+        self.breaks(rule, "not 3", Exit(0, 1, ["unknown", "refuse"]))
+        self.breaks(rule, "not 1", Exit(0, 0, ["refuse", "ack"]))
+        self.holds(rule, replace(MESSAGE, warm=False, ask_after=108))
+        self.breaks(rule, "time to ask", replace(MESSAGE, warm=False))
+
+    def test_large_messages_arrive(self) -> None:
+        large, arrival = replace(MESSAGE, size=2_000_000), replace(DELIVERY, at=105.9)
+        self.holds(failover.messages_arrive_in_a_second, large, arrival)
+        self.holds(failover.large_messages_arrive, large, arrival)
+        self.breaks(failover.large_messages_arrive, "inf", large, fault("cut", f"{LEAF}#1"))
+
+    def test_severed_streams(self) -> None:
+        reset = Severed(LEAF, CORE, "SIGTERM", "a download", 100, 101, "reset")
+        rule = delivery.severed_streams_never_look_whole
+        self.holds(rule, reset)
+        self.breaks(rule, "end of file", replace(reset, ending="end of file"))
+        rule = delivery.severed_streams_are_reset
+        self.holds(rule, reset, replace(reset, how="SIGKILL", end=159))
+        self.breaks(rule, "6.0", replace(reset, end=106))
+        self.breaks(rule, "70.0", replace(reset, how="SIGKILL", end=170, ending="nothing"))
+
+
+class Revocations(RuleTest):
+    def test_revoked_keys_are_dropped(self) -> None:
+        rule = validity.revoked_keys_are_dropped
+        revocation = Fault("revoke", 100, 100, 100, options={"member": CORE})
+        old, new = Signer().segment("old"), Signer().segment("new")
+        before = (old, new, lookup(50, "old"))
+        self.holds(rule, *before, revocation, lookup(104, "old"), lookup(106, "new"))
+        self.holds(rule, *before, replace(revocation, options={"member": LEAF}), lookup(106, "old"))
+        self.breaks(rule, "old key", *before, revocation, lookup(106, "old"))
+        self.breaks(rule, "old key", *before, revocation, replace(old, used_at=106))
+
+    def test_revoked_hosts_are_shut_out(self) -> None:
+        rule, late = (
+            validity.revoked_hosts_are_shut_out,
+            Trial(LEAF, CORE, True, 100, 106, 107, True),
+        )
+        self.holds(rule, replace(late, start=104.9), replace(late, passed=False))
+        self.breaks(rule, "6.0", late, fault("pause", REPLICA))
+        self.holds(rule, late, fault("pause", REPLICA), fault("kill", f"{LEAF}/control-2"))
+
+
+class Gateways(RuleTest):
+    def test_gateways_tell_the_truth(self) -> None:
+        rule = gateway.gateways_tell_the_truth
+        for payment in (PAID, UNKNOWN):
+            self.holds(rule, payment, BOOKING)
+        self.holds(rule, REFUSED)
+        self.holds(rule, SILENT, BOOKING, fault("kill", SENDER))
+        self.breaks(rule, "no reply", SILENT, fault("pause", SENDER))
+        self.breaks(rule, "not delivered", PAID)
+        self.breaks(rule, "nobody sent", BOOKING)
+        self.breaks(rule, "not sent", REFUSED, BOOKING)
+        self.breaks(rule, "more than once", PAID, BOOKING, replace(BOOKING, instance=SECOND))
+        self.breaks(rule, "delivered to", UNKNOWN, replace(BOOKING, instance=SECOND))
+        self.breaks(rule, "changed", PAID, replace(BOOKING, digest="e"))
+        self.breaks(rule, "changed", PAID, replace(BOOKING, sender=SECOND))
+        self.breaks(rule, "failed", PAID, replace(BOOKING, status=500))
+        self.breaks(rule, "status", replace(REFUSED, status=200))
+        self.breaks(rule, "time to ask", replace(UNKNOWN, ask_after=None))
+        self.breaks(rule, "networks", replace(UNKNOWN, networks=[LEAF]))
+        abroad = replace(UNKNOWN, paths=[[f"{LEAF}#1", f"{CORE}#3"]], networks=[LEAF, CORE, FAR])
+        self.breaks(rule, "entered", abroad)
+
+    def test_deadlines(self) -> None:
+        for rule in (gateway.applications_get_true_deadlines, gateway.gateways_keep_time):
+            self.holds(rule, UNKNOWN, BOOKING)
+            self.breaks(rule, "1.10 s", UNKNOWN, replace(BOOKING, deadline=109.1))
+        self.breaks(rule, "the POST", UNKNOWN, replace(BOOKING, at=107.6))
+        self.breaks(rule, "the reply", replace(UNKNOWN, end=107.1))
+        self.breaks(rule, "ask_after", replace(UNKNOWN, ask_after=109.1))
+
+    def test_payments_get_through(self) -> None:
+        rule, stops = gateway.payments_get_through, [fault("stop", n) for n in (FIRST, SECOND)]
+        self.holds(rule, PAID, replace(UNKNOWN, conduct="fail"))
+        self.holds(rule, UNKNOWN, fault("kill", FIRST))
+        self.holds(rule, REFUSED, *stops)
+        self.breaks(rule, "not acknowledged", REFUSED, stops[0])
+        self.breaks(rule, "not acknowledged", UNKNOWN, *stops)
+
+    def test_audit_files_are_whole(self) -> None:
+        rule, moved = gateway.audit_files_are_whole, (PAID, BOOKING)
+        self.holds(rule, *moved, SENT, RECEIVED)
+        self.holds(rule, REFUSED)
+        self.breaks(rule, "no line", *moved, SENT)
+        self.breaks(rule, "no line", SILENT, BOOKING, RECEIVED)
+        self.breaks(rule, "two lines in", *moved, SENT, RECEIVED, replace(SENT, id="c"))
+        self.breaks(rule, "this id", *moved, SENT, replace(RECEIVED, id="a"))
+        self.breaks(rule, "digest", *moved, SENT, replace(RECEIVED, size=8))
+        self.breaks(rule, "not sent", *moved, SENT, replace(RECEIVED, outcome="not_sent"))
+        self.breaks(rule, "not booked", UNKNOWN, RECEIVED, replace(SENT, outcome="unknown"))
+        self.breaks(rule, "differs", *moved, RECEIVED, replace(SENT, outcome="unknown"))
+        self.breaks(rule, "nobody sent", SENT)
