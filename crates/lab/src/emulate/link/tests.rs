@@ -201,7 +201,7 @@ fn an_isolated_router_reaches_only_hosts() {
 fn a_corrupted_packet_still_tells_which_end_chose_its_path() {
     const LEN: usize = 13;
     // A message, and a receipt.
-    for (first, returning) in [(0x12, false), (0x1a, true)] {
+    for (first, returning) in [(0x22, false), (0x2a, true)] {
         let mut sent = packet(0, 1, LEN);
         let start = sent.len() - LEN;
         sent[start] = first;
