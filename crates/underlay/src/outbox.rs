@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use crate::{bundle, prefetch, prefetch_at, prefetch_each};
 
-/// A queue keeps at most so much memory between flushes.
+/// Beyond this, a queue keeps memory between flushes only while it uses a good part of it.
 const KEPT_BYTES: usize = 256 << 10;
 /// Queues beyond so many are freed after each flush.
 const KEPT_QUEUES: usize = 256;
@@ -90,8 +90,8 @@ impl Outbox {
                 queue.urgent.clear();
             }
             send(queue);
+            queue.body.shrink_to(KEPT_BYTES.max(4 * queue.body.len()));
             queue.body.clear();
-            queue.body.shrink_to(KEPT_BYTES);
             queue.packets = 0;
         }
         self.bytes = 0;

@@ -49,6 +49,8 @@ impl<'a> Datagrams<'a> {
 
     /// Cuts `stream` into bundles of `size` bytes, and counts `number` up for each.
     pub fn add_bundles(&mut self, stream: &'a [u8], size: u16, header: Header, number: &mut u32) {
+        // Finding the packets is a chain of loads, each of which would wait for the last.
+        crate::prefetch(stream);
         for cut in bundle::cut(stream, size) {
             *number = number.wrapping_add(1);
             let header =
