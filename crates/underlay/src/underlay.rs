@@ -22,8 +22,8 @@ const FIRST_READ: usize = 4;
 const READS_PER_TURN: usize = 8;
 /// An outbox that holds so much is sent at once.
 const FLUSH_BYTES: usize = 512 << 10;
-/// Questions and answers beyond so many between flushes are dropped. They are asked again.
-const MAX_TALK: usize = 256;
+/// One socket's questions and answers beyond so many between flushes are dropped, and asked again.
+const MAX_TALK: usize = 64;
 
 /// One thread's access to a set of sockets.
 pub struct Underlay {
@@ -337,7 +337,7 @@ impl PacketLayer {
         );
         let is_other_version = news.is_other_version();
         self.agreements.hear(route.remote, news, now, |header, len| {
-            if self.talk.len() < MAX_TALK {
+            if self.talk.iter().filter(|(to, ..)| to.socket == route.socket).count() < MAX_TALK {
                 self.talk.push((route, header, len));
             }
         });

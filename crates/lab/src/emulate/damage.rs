@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessa_endpoint::Prefix;
-use tessa_wire::{CONTROL_CLASS, Packet, PathType, ScionPath, protocol};
+use tessa_wire::{CONTROL_CLASS, Host, Packet, PathType, ScionPath, protocol};
 
 use crate::scenario::Degradation;
 
@@ -29,6 +29,9 @@ pub struct Fate {
 #[inline]
 pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
     ![CONTROL_CLASS, crate::events::flood::CLASS].contains(&packet.traffic_class())
+        // Control traffic beyond a link's share has lost its class.
+        && !matches!(packet.src_host(), Ok(Host::Service(_)))
+        && !matches!(packet.dst_host(), Ok(Host::Service(_)))
         && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP)
 }
 

@@ -23,10 +23,11 @@ use self::verdict::{Onward, Refusal, Rewrite, Verdict};
 use crate::table::{INTERNAL, Sender, Table};
 use crate::watch::{Activity, Condition, Heard, Watch};
 
-/// Keepalives and questions beyond so many in one round are ignored. Their senders repeat them.
-const MAX_HEARD: usize = 4096;
+/// One link's keepalives beyond so many in one round are ignored, as are the replicas' questions.
+/// Their senders repeat them. It is more than a busy link sends in a detection time.
+const MAX_HEARD: u8 = 64;
 
-/// The bytes of control traffic that may go first from each neighbour or sibling: 2 MB a second, and
+/// The bytes of control traffic that may go first from each neighbour: 2 MB a second, and
 /// as much at once, which is what a member sends in a whole cold start. The rest is ordinary traffic.
 const CONTROL_SHARE: Budget = Budget::new(2_000_000, 2_000_000);
 /// SCION's least MTU. Control traffic does not get smaller, so on a narrower link it is split.
@@ -44,6 +45,8 @@ pub struct Forwarder {
     link_drops: BTreeMap<(usize, &'static str), u64>,
     recent: Recent,
     heard: Vec<Heard>,
+    /// How many of those are questions.
+    questions: u8,
     replier: Replier,
     counters: Counters,
 }
@@ -70,6 +73,7 @@ impl Forwarder {
             link_drops: BTreeMap::new(),
             recent: Recent::default(),
             heard: Vec::new(),
+            questions: 0,
             replier: Replier::new(),
             counters: Counters::default(),
         }
@@ -112,6 +116,7 @@ impl Forwarder {
         out: &mut Outbox,
     ) -> usize {
         watch.observe(now.mono, &mut self.activity, self.heard.drain(..), out);
+        self.questions = 0;
         while let Some(((link, reason), count)) = self.link_drops.pop_first() {
             watch.count_drops(link, reason, count);
         }
@@ -164,14 +169,16 @@ impl Forwarder {
             (PathType::Empty, _) => return Err(DropReason::Malformed.into()),
         };
         let (mut is_control, len) = (packet.traffic_class() == CONTROL_CLASS, bytes.len());
-        // Only a replica may put its packets ahead of others', and another router within its share.
+        // Only a replica may put its packets ahead of others', and a neighbour within its share.
         let demote = is_control
-            && match sender.link().map(|link| &mut self.control_shares[link]) {
-                None => !table.replicas.contains(&route.remote),
-                Some(share) if share.ready_at(len) > now.mono => true,
-                Some(share) => {
-                    share.spend(len, now.mono);
-                    false
+            && match sender {
+                Sender::Host => !table.replicas.contains(&route.remote),
+                Sender::Sibling(_) => false,
+                Sender::Outside(link, _) => {
+                    let share = &mut self.control_shares[link];
+                    let is_within = share.ready_at(len) <= now.mono;
+                    share.spend(if is_within { len } else { 0 }, now.mono);
+                    !is_within
                 }
             };
         is_control &= !demote;
@@ -308,7 +315,12 @@ impl Forwarder {
     }
 
     fn hear(&mut self, heard: Heard) {
-        if self.heard.len() < MAX_HEARD {
+        let count = match heard {
+            Heard::Keepalive { link, .. } => &mut self.activity[link].keepalives,
+            Heard::Question { .. } => &mut self.questions,
+        };
+        if *count < MAX_HEARD {
+            *count += 1;
             self.heard.push(heard);
         }
     }

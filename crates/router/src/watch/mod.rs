@@ -84,6 +84,7 @@ pub(crate) struct Activity {
     pub sent_for_endpoints: u64,
     pub bytes_received: u64,
     pub bytes_sent: u64,
+    pub keepalives: u8,
 }
 
 /// A packet for the watch.
@@ -221,7 +222,7 @@ impl Watch {
         out: &mut Outbox,
     ) {
         for (link, activity) in self.links.iter_mut().zip(activity) {
-            let Activity { received, sent, sent_for_endpoints, bytes_received, bytes_sent } =
+            let Activity { received, sent, sent_for_endpoints, bytes_received, bytes_sent, .. } =
                 std::mem::take(activity);
             if received > 0 {
                 link.packets_in += received;

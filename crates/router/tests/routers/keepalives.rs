@@ -289,3 +289,21 @@ fn a_slow_neighbour_that_answers_no_poll_is_vouched_for_only_if_it_keeps_up() {
         assert_eq!(net.state(4, 7), Down);
     }
 }
+
+#[test]
+fn a_flood_of_keepalives_on_one_link_starves_no_other() {
+    let mut net = Net::new(Routers::One);
+    net.node(4, 7).paused = true;
+    net.wait(500);
+    let waiting = net.node(4, 7).waiting.iter().find(|(route, _)| route.socket == 1).cloned();
+    let from_2 = waiting.unwrap();
+    for _ in 0..40 {
+        let node = net.node(4, 7);
+        (0..5000).for_each(|_| node.waiting.push_front(from_2.clone()));
+        node.paused = false;
+        net.inject(4, 7, from_2.0, &from_2.1);
+        net.node(4, 7).paused = true;
+        net.wait(100);
+        assert_eq!(net.state(4, 7), Up);
+    }
+}

@@ -74,7 +74,7 @@ pub struct Node {
     pub forwarder: Forwarder,
     pub watch: Watch,
     pub paused: bool,
-    waiting: VecDeque<(SocketPair, Vec<u8>)>,
+    pub waiting: VecDeque<(SocketPair, Vec<u8>)>,
 }
 
 pub struct Net {
