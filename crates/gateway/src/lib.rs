@@ -3,9 +3,11 @@
 
 mod http;
 mod meter;
+mod station;
 pub mod tunnel;
 
 pub use http::{Application, Audit, BadUrl, Gateway, Options, Token};
+pub use station::Station;
 
 /// The pause after a failed accept, which mostly means that descriptors have run out.
 const ACCEPT_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);

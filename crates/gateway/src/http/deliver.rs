@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
@@ -40,7 +41,7 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
     let mut turn = 0;
     let end = loop {
         let pending = tokio::select! {
-            pending = gateway.endpoint.recv_pending() => pending,
+            pending = gateway.station.endpoint.recv_pending() => pending,
             _ = tidying.tick() => {
                 gateway.options.application.iter().for_each(Application::tidy);
                 shares.retain(|_, share| Arc::strong_count(share) > 1);
@@ -90,7 +91,8 @@ async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slot
         let verdict = match &gateway.options.audit {
             None => attempt.await,
             Some(audit) => {
-                let (to, label) = (gateway.endpoint.address(), label.clone().unwrap_or_default());
+                let (to, label) =
+                    (gateway.station.endpoint.address(), label.clone().unwrap_or_default());
                 let unsettled = came_by(message, Verdict::new(Outcome::Unknown, None));
                 let (from, body) = (message.from, &message.body);
                 let record = Record::new(Direction::Received, from, &[to], &label, body, unsettled);
@@ -98,7 +100,7 @@ async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slot
             }
         };
         gateway.received.record(verdict.outcome, began.elapsed());
-        tell(pending, verdict);
+        tell(&gateway, pending, verdict);
     };
     // Neither waits for the other: the sender for a reply's body, or the next POST for the disk.
     let release = async {
@@ -109,8 +111,12 @@ async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slot
     tokio::join!(settle, release);
 }
 
-fn tell(pending: Pending, verdict: Verdict) {
-    if let Some(reason) = verdict.reason {
+/// Logs one failure a second at most, since other members decide how many there are.
+fn tell(gateway: &Gateway, pending: Pending, verdict: Verdict) {
+    if let Some(reason) = verdict.reason
+        && let second = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+        && gateway.warned_in.swap(second, Relaxed) != second
+    {
         tracing::warn!(from = %pending.message.from, reason, "a message was not acknowledged");
     }
     match verdict.outcome {

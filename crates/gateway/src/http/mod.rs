@@ -7,6 +7,7 @@
 //! ```
 
 mod application;
+mod arrival;
 mod audit;
 mod deliver;
 mod gate;
@@ -17,25 +18,30 @@ mod send;
 mod server;
 mod threads;
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tessa_endpoint::{Endpoint, Host, HostError};
+use tessa_endpoint::HostError;
 use tessa_ops::Snapshot;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 pub use self::application::{Application, BadUrl};
 pub use self::audit::Audit;
 pub use self::guard::Token;
 use self::threads::Threads;
-use crate::meter::{self, Meter};
+use crate::Station;
+use crate::meter::Meter;
 
 /// The most bytes of messages to send that are held at once, as in a host. Past it: "not sent".
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// The most clients' connections: enough for 50,000 messages a second over round trips of 300 ms.
 const MAX_CLIENTS: usize = 16_384;
+/// Connections that may wait to be accepted: Linux's usual `somaxconn`.
+const BACKLOG: u32 = 4096;
 /// Descriptors that are kept for the host, the audit file and the operator's pages.
 const OWN_FILES: usize = 128;
 
@@ -52,36 +58,35 @@ pub struct Options {
 
 /// Sends what local programs POST, and POSTs what arrives.
 pub struct Gateway {
-    host: Host,
-    endpoint: Endpoint,
+    station: Station,
     options: Options,
     room: Arc<Semaphore>,
-    sent: Meter,
     received: Meter,
+    /// The second in which a failed delivery was last logged.
+    warned_in: AtomicU64,
     bad_requests: AtomicU64,
     server: server::State,
     threads: Threads,
 }
 
 impl Gateway {
-    /// A gateway at `endpoint`, which is one of `host`'s.
-    pub fn new(host: Host, endpoint: Endpoint, options: Options) -> std::io::Result<Arc<Gateway>> {
+    /// A gateway at `station`.
+    pub fn new(station: Station, options: Options) -> io::Result<Arc<Gateway>> {
         Ok(Arc::new(Gateway {
-            host,
-            endpoint,
+            station,
             options,
             room: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
-            sent: Meter::default(),
             received: Meter::default(),
+            warned_in: AtomicU64::new(0),
             bad_requests: AtomicU64::new(0),
             server: server::State::default(),
             threads: Threads::start()?,
         }))
     }
 
-    /// Its endpoint.
-    pub fn endpoint(&self) -> &Endpoint {
-        &self.endpoint
+    /// Its place in the network.
+    pub fn station(&self) -> &Station {
+        &self.station
     }
 
     /// Opens the audit file again, as after it was rotated.
@@ -89,7 +94,17 @@ impl Gateway {
         self.options.audit.iter().for_each(Audit::reopen);
     }
 
-    /// Serves until `stop`, and then finishes what is under way. The process may open `max_files`.
+    /// Listens for clients at `address`.
+    pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        arrival::stamp(&socket)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    }
+
+    /// Serves the clients of a [`listen`](Self::listen)er until `stop`, and then finishes what is under
+    /// way. The process may open `max_files`.
     pub async fn run(
         self: &Arc<Self>,
         listener: TcpListener,
@@ -105,7 +120,7 @@ impl Gateway {
                 ended = &mut deliveries => ended,
                 () = stop => {
                     tracing::info!("stopping once the messages under way have ended");
-                    self.endpoint.stop_receiving().await;
+                    self.station.endpoint.stop_receiving().await;
                     deliveries.await
                 }
             };
@@ -114,7 +129,7 @@ impl Gateway {
         let kept_back = (deliver::MAX_POSTS + OWN_FILES).min(max_files / 2);
         let max_clients = (max_files - kept_back).min(MAX_CLIENTS);
         server::serve(self, listener, max_clients, delivered).await;
-        self.endpoint.close().await;
+        self.station.endpoint.close().await;
         if let Some(audit) = &self.options.audit {
             audit.close().await;
         }
@@ -123,11 +138,10 @@ impl Gateway {
 
     /// Its metrics and alarms.
     pub async fn snapshot(&self) -> Snapshot {
-        let mut snapshot = meter::snapshot(&self.host, &self.sent).await;
+        let mut snapshot = self.station.snapshot().await;
         let (total, seconds) = ("tessa_messages_received_total", "tessa_delivery_delay_seconds");
         self.received.report(total, seconds, &mut snapshot);
         snapshot.counter("tessa_gateway_bad_requests_total", &[], self.bad_requests.load(Relaxed));
-        snapshot.status("address", self.endpoint.address().to_string());
         self.server.report(&mut snapshot);
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));

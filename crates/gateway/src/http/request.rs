@@ -63,9 +63,9 @@ impl Order {
     pub async fn read(
         head: &Parts,
         body: &mut Incoming,
+        began: Instant,
         room: &Arc<Semaphore>,
     ) -> Result<Order, Refusal> {
-        let began = Instant::now();
         let query = Query::parse(head.uri.query().unwrap_or("")).map_err(Refusal::bad)?;
         let label = Label::of(&head.headers).map_err(Refusal::bad)?;
         if head.headers.get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {

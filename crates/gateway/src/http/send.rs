@@ -57,20 +57,20 @@ impl Verdict {
 
 /// Sends the message, and records it before it leaves and when it has ended.
 pub(super) async fn send(gateway: &Gateway, order: Order) -> Verdict {
-    let attempt = to_one_instance(&gateway.endpoint, &order);
+    let attempt = to_one_instance(&gateway.station.endpoint, &order);
     let verdict = match &gateway.options.audit {
         None => attempt.await,
         Some(audit) => {
             let mut unsettled = Verdict::new(Outcome::Unknown, None);
             let left = order.deadline.saturating_duration_since(Instant::now());
             unsettled.ask_after = Some(SystemTime::now() + left + MAX_LATENESS);
-            let (from, label) = (gateway.endpoint.address(), &order.label);
+            let (from, label) = (gateway.station.endpoint.address(), &order.label);
             let record =
                 Record::new(Direction::Sent, from, &order.to, label, &order.body, unsettled);
             audit.around(record, order.deadline, attempt).await
         }
     };
-    gateway.sent.record(verdict.outcome, order.began.elapsed());
+    gateway.station.sent.record(verdict.outcome, order.began.elapsed());
     verdict
 }
 

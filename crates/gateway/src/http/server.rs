@@ -20,8 +20,9 @@ use tessa_ops::{Page, Snapshot};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::arrival::Arrival;
 use super::request::{BODY_TIMEOUT, Order, Refusal};
 use super::send::{Verdict, send};
 use super::{Gateway, guard};
@@ -150,7 +151,8 @@ async fn converse(
         Ok(socket) => socket,
         Err(error) => return tracing::warn!(%error, "cannot serve a connection"),
     };
-    let service = service_fn(|request| answer(&gateway, &is_admitted, request));
+    let (arrival, socket) = Arrival::of(socket);
+    let service = service_fn(|request| answer(&gateway, &is_admitted, request, arrival.instant()));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
@@ -180,9 +182,10 @@ async fn answer(
     gateway: &Arc<Gateway>,
     is_admitted: &AtomicBool,
     request: Request<Incoming>,
+    arrived: Instant,
 ) -> Result<Reply, Infallible> {
     let (head, mut body) = request.into_parts();
-    let mut reply = match route(gateway, is_admitted, &head, &mut body).await {
+    let mut reply = match route(gateway, is_admitted, &head, &mut body, arrived).await {
         Ok(reply) => reply,
         Err(refusal) => {
             // Closing on unread bytes would reset the connection, and lose the reply.
@@ -204,11 +207,12 @@ async fn route(
     is_admitted: &AtomicBool,
     head: &Parts,
     body: &mut Incoming,
+    arrived: Instant,
 ) -> Result<Reply, Refusal> {
     guard::admit(&head.headers, gateway.options.token.as_ref())?;
     is_admitted.store(true, Relaxed);
     match (&head.method, head.uri.path(), Page::at(head.uri.path())) {
-        (&Method::POST, "/v1/messages", _) => post(gateway, head, body).await,
+        (&Method::POST, "/v1/messages", _) => post(gateway, head, body, arrived).await,
         (_, "/v1/messages", _) => {
             Err(Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "messages are sent with POST"))
         }
@@ -224,14 +228,19 @@ async fn route(
     }
 }
 
-async fn post(gateway: &Arc<Gateway>, head: &Parts, body: &mut Incoming) -> Result<Reply, Refusal> {
+async fn post(
+    gateway: &Arc<Gateway>,
+    head: &Parts,
+    body: &mut Incoming,
+    arrived: Instant,
+) -> Result<Reply, Refusal> {
     // Counted first, so that a stop either waits for it or is seen by it.
     gateway.server.under_way.fetch_add(1, SeqCst);
     let under_way = UnderWay(Arc::clone(gateway));
     if gateway.server.is_stopping.load(SeqCst) {
         return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is stopping"));
     }
-    let order = Order::read(head, body, &gateway.room).await?;
+    let order = Order::read(head, body, arrived, &gateway.room).await?;
     let sending = async move {
         let under_way = under_way;
         send(&under_way.0, order).await
@@ -265,7 +274,7 @@ fn refuse(gateway: &Gateway, Refusal { status, reason }: Refusal) -> Reply {
     if status.is_client_error() {
         gateway.bad_requests.fetch_add(1, Relaxed);
     } else {
-        gateway.sent.record(Outcome::NotSent, Duration::ZERO);
+        gateway.station.sent.record(Outcome::NotSent, Duration::ZERO);
     }
     reply
 }

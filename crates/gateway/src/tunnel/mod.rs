@@ -13,19 +13,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use socket2::SockRef;
-use tessa_endpoint::{Address, Endpoint, Host, HostError, SendError};
+use tessa_endpoint::{Address, HostError, SendError};
 use tessa_ops::Snapshot;
 use tokio::net::TcpListener;
 
 use self::switch::Switch;
-use crate::ACCEPT_PAUSE;
-use crate::meter::{self, Meter, Outcome};
+use crate::meter::Outcome;
+use crate::{ACCEPT_PAUSE, Station};
 
 /// One end of a tunnel.
 pub struct Tunnel {
-    host: Host,
-    endpoint: Endpoint,
-    sent: Meter,
+    station: Station,
     counts: Counts,
 }
 
@@ -57,14 +55,14 @@ impl Listener {
 }
 
 impl Tunnel {
-    /// A tunnel's end at `endpoint`, one of `host`'s, whose `allow` list says who may use it.
-    pub fn new(host: Host, endpoint: Endpoint) -> Arc<Tunnel> {
-        Arc::new(Tunnel { host, endpoint, sent: Meter::default(), counts: Counts::default() })
+    /// A tunnel's end at `station`, whose `allow` list says who may use it.
+    pub fn new(station: Station) -> Arc<Tunnel> {
+        Arc::new(Tunnel { station, counts: Counts::default() })
     }
 
-    /// Its endpoint.
-    pub fn endpoint(&self) -> &Endpoint {
-        &self.endpoint
+    /// Its place in the network.
+    pub fn station(&self) -> &Station {
+        &self.station
     }
 
     /// Connects each connection that arrives to `target`, a `HOST:PORT`. When `stop` comes, resets
@@ -110,7 +108,7 @@ impl Tunnel {
 
     /// Its metrics and alarms.
     pub async fn snapshot(&self) -> Snapshot {
-        let (mut snapshot, counts) = (meter::snapshot(&self.host, &self.sent).await, &self.counts);
+        let (mut snapshot, counts) = (self.station.snapshot().await, &self.counts);
         snapshot.gauge("tessa_tunnel_connections", &[], counts.open.load(Relaxed) as f64);
         for (end, count) in [("completed", &counts.completed), ("reset", &counts.reset)] {
             snapshot.counter("tessa_tunnel_ended_total", &[("end", end)], count.load(Relaxed));
@@ -127,8 +125,8 @@ impl Tunnel {
 
     async fn send(&self, to: Address, frame: Bytes, timeout: Duration) -> Result<(), SendError> {
         let began = Instant::now();
-        let result = self.endpoint.send_within(to, frame, timeout).await;
-        self.sent.record(Outcome::of(&result), began.elapsed());
+        let result = self.station.endpoint.send_within(to, frame, timeout).await;
+        self.station.sent.record(Outcome::of(&result), began.elapsed());
         result.map(drop)
     }
 }

@@ -59,7 +59,7 @@ impl Switch {
     /// Handles one frame or one finished connection. Safe to cancel.
     pub async fn step(&mut self) -> Result<(), HostError> {
         tokio::select! {
-            pending = self.tunnel.endpoint.recv_pending() => self.dispatch(pending?),
+            pending = self.tunnel.station.endpoint.recv_pending() => self.dispatch(pending?),
             Some(Ok((name, serial, result))) = self.carriers.join_next() => {
                 if self.lines.get(&name).is_some_and(|line| line.serial == serial) {
                     self.lines.remove(&name);
@@ -81,7 +81,7 @@ impl Switch {
             self.ended(name, result);
         }
         let _ = timeout(FAREWELL, self.resets.join_all()).await;
-        let _ = timeout(FAREWELL, self.tunnel.endpoint.close()).await;
+        let _ = timeout(FAREWELL, self.tunnel.station.endpoint.close()).await;
         Ok(())
     }
 

@@ -1,6 +1,5 @@
 //! `tessa gateway`: messages over HTTP.
 
-use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -9,13 +8,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use tessa_endpoint::IsdAs;
 use tessa_gateway::{Audit, Gateway, Options, Token};
-use tokio::net::{TcpListener, TcpSocket};
 
 use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
-
-/// Connections that may wait to be accepted: Linux's usual `somaxconn`.
-const BACKLOG: u32 = 4096;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,15 +49,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let descriptors = tessa_ops::raise_file_limit()?;
     block_on(async {
         let signals = Signals::catch()?;
-        let listener = bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
-        let (host, endpoint) = service.open(allow).await?;
-        let gateway = Gateway::new(host, endpoint, options)?;
+        let listener =
+            Gateway::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
+        let station = service.open(allow).await?;
+        let gateway = Gateway::new(station, options)?;
         let watched = Arc::clone(&gateway);
         let addresses =
-            [gateway.endpoint().address().to_string(), listener.local_addr()?.to_string()];
+            [gateway.station().address().to_string(), listener.local_addr()?.to_string()];
         service.announce(&addresses, async move || watched.snapshot().await)?;
         let stop = signals.until_stop(|| {
-            service.reload_policy(gateway.endpoint());
+            service.reload_policy(gateway.station());
             gateway.reopen_audit();
         });
         gateway.run(listener, descriptors, stop).await?;
@@ -72,11 +68,4 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn read_token(file: &Path) -> Result<Token> {
     Token::new(&tessa_config::read_text(file)?).map_err(|why| anyhow!("{}: {why}", file.display()))
-}
-
-fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
 }

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tessa_endpoint::{Endpoint, EndpointOptions, Host, IsdAs};
+use tessa_endpoint::{EndpointOptions, IsdAs};
+use tessa_gateway::Station;
 use tessa_ops::Snapshot;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -27,11 +28,13 @@ pub struct ServiceArgs {
 
 impl ServiceArgs {
     /// Opens an endpoint that admits the members in `allow`.
-    pub async fn open(&self, allow: Vec<IsdAs>) -> Result<(Host, Endpoint)> {
-        let (policy, host) = (read_policy(self.policy.as_deref())?, self.host.host()?);
-        let endpoint =
-            host.endpoint(EndpointOptions { policy, allow, ..Default::default() }).await?;
-        Ok((host, endpoint))
+    pub async fn open(&self, allow: Vec<IsdAs>) -> Result<Station> {
+        let options = EndpointOptions {
+            policy: read_policy(self.policy.as_deref())?,
+            allow,
+            ..Default::default()
+        };
+        Ok(Station::open(self.host.host()?, options).await?)
     }
 
     /// Starts the operator's pages, and then prints `addresses` and theirs, one a line.
@@ -50,14 +53,8 @@ impl ServiceArgs {
         Ok(io::stdout().write_all(lines.map(|line| line + "\n").collect::<String>().as_bytes())?)
     }
 
-    pub fn reload_policy(&self, endpoint: &Endpoint) {
-        match read_policy(self.policy.as_deref()) {
-            Ok(policy) => {
-                endpoint.set_policy(policy);
-                tracing::info!("reloaded the policy");
-            }
-            Err(error) => tracing::error!(error = format!("{error:#}"), "keeping the old policy"),
-        }
+    pub fn reload_policy(&self, station: &Station) {
+        station.reload(read_policy(self.policy.as_deref()).map_err(|error| format!("{error:#}")));
     }
 }
 

@@ -52,16 +52,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Side::Serve { allow, .. } => allow.clone(),
             Side::Connect { address, .. } => vec![address.isd_as],
         };
-        let (host, endpoint) = common.open(allow).await?;
-        let tunnel = Tunnel::new(host, endpoint);
+        let station = common.open(allow).await?;
+        let tunnel = Tunnel::new(station);
         let watched = Arc::clone(&tunnel);
         let snapshot = async move || watched.snapshot().await;
-        let stop = signals.until_stop(|| common.reload_policy(tunnel.endpoint()));
+        let stop = signals.until_stop(|| common.reload_policy(tunnel.station()));
         match &args.side {
             Side::Serve { to, .. } => {
                 let _ =
                     lookup_host(to).await.with_context(|| format!("--to {to} is no HOST:PORT"))?;
-                common.announce(&[tunnel.endpoint().address().to_string()], snapshot)?;
+                common.announce(&[tunnel.station().address().to_string()], snapshot)?;
                 tunnel.serve(to.clone(), stop).await?;
             }
             Side::Connect { address, listen, .. } => {

@@ -74,6 +74,7 @@ fn bad_input_web_pages_and_strangers_send_nothing() {
     let ask = |request: &str, headers, body| alice.ask(request, headers, body).unwrap().0;
     let post = format!("POST /v1/messages?{to}");
     assert_eq!(ask(&format!("GET /v1/messages?{to}"), &[], b""), 405);
+    assert_eq!(ask(&post, &["A: b"; 101], b""), 431);
     assert_eq!(ask("POST /v2/messages", &[], b""), 404);
     assert_eq!(ask(&post, &["Content-Length: 99999999999"], b""), 413);
     assert_eq!(ask(&post, &["Transfer-Encoding: chunked"], b"3\r\npay\r\nzz\r\n"), 400);

@@ -106,6 +106,27 @@ fn nothing_is_posted_once_asking_the_receiver_is_safe() {
 }
 
 #[test]
+fn a_request_that_outlives_its_timeout_in_a_stalled_gateway_is_not_sent() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    assert_eq!(alice.post(&to, &[], b"first").0, 200);
+    alice.process.signal(Signal::SIGSTOP);
+    thread::scope(|scope| {
+        let (alice, query) = (&alice, format!("{to}&timeout=1"));
+        // The larger does not fit the socket's buffer, so its end arrives only after the stall.
+        let posts = [2425, 1 << 20].map(|len| {
+            let query = query.clone();
+            scope.spawn(move || alice.post(&query, &[], &vec![b'x'; len]).0)
+        });
+        thread::sleep(Duration::from_secs(3));
+        alice.process.signal(Signal::SIGCONT);
+        assert_eq!(posts.map(|post| post.join().unwrap()), [503, 503]);
+    });
+    assert_eq!(alice.post(&to, &[], b"second").0, 200);
+    assert_eq!(application.texts(), ["first", "second"]);
+}
+
+#[test]
 fn sigterm_finishes_what_is_under_way_at_both_ends() {
     let lab = Lab::up(SMALL);
     let application = Application::start("127.0.0.1:0", |_| {

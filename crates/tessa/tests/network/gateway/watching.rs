@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use super::bob;
@@ -66,6 +67,20 @@ fn an_application_that_is_down_raises_an_alarm_until_it_is_back() {
     assert!(status == 503 && alarms.contains(&place), "{alarms}");
     let _application = Application::start(&place, |_| 200);
     assert_eq!(bob.page("/health").0, 200);
+}
+
+#[test]
+fn a_policy_that_cannot_be_read_raises_an_alarm_and_the_old_one_stays() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let (_bob, to) = bob(&lab, &application, &[]);
+    let policy = lab.file("policy.yaml", "acl: ['- 2', '+']");
+    let alice = Gateway::start(&lab, ALICE, &["--policy", policy.to_str().unwrap()]);
+    for (text, health, status) in [("acls: ['+']", 503, 503), ("acl: ['+']", 200, 200)] {
+        lab.file("policy.yaml", text);
+        alice.process.signal(Signal::SIGHUP);
+        eventually(5, text, || alice.page("/health").0 == health);
+        assert_eq!(alice.post(&to, &[], b"pay").0, status);
+    }
 }
 
 #[test]
