@@ -21,6 +21,7 @@ use crate::write::Writes;
 pub(crate) const PAGE_BYTES: usize = 256 << 10;
 /// A sweep reads every record, so they are this far apart at least.
 const SWEEP_GAP: Duration = Duration::from_secs(10);
+const SWEEP_GAP_AFTER_LOSS: Duration = Duration::from_secs(2);
 /// The longest time between two sweeps.
 const SWEEP_EVERY: Duration = Duration::from_secs(600);
 
@@ -47,6 +48,7 @@ pub struct Store {
     trust_dropped: u64,
     may_delete: bool,
     swept_at: Mono,
+    sweep_gap: Duration,
     sweep_at: Wall,
 }
 
@@ -154,6 +156,7 @@ impl Store {
             trust_dropped: 0,
             may_delete: false,
             swept_at: now.mono,
+            sweep_gap: SWEEP_GAP,
             sweep_at: now.wall,
         };
         let soundness = store.load(log, &config.sealer, checks, now);
@@ -340,7 +343,8 @@ impl Store {
             self.pulls.on_trust_changed();
         }
         if mem::replace(&mut self.trust_losses, trust.losses()) != trust.losses() {
-            self.sweep_at = self.sweep_at.min(now.wall);
+            // A revoked key's withdrawals must not wait out the gap.
+            (self.sweep_at, self.sweep_gap) = (self.sweep_at.min(now.wall), SWEEP_GAP_AFTER_LOSS);
         }
     }
 
@@ -348,13 +352,13 @@ impl Store {
         if !self.may_delete {
             return Mono::NEVER;
         }
-        if now.wall >= self.sweep_at && now.mono >= self.swept_at + SWEEP_GAP {
+        if now.wall >= self.sweep_at && now.mono >= self.swept_at + self.sweep_gap {
             let (removed, next) = self.table.sweep(checks.trust, now);
-            (self.swept_at, self.sweep_at) = (now.mono, next);
+            (self.swept_at, self.sweep_at, self.sweep_gap) = (now.mono, next, SWEEP_GAP);
             removed.into_iter().for_each(|record| self.emit(Event::Removed(record)));
         }
         self.sweep_at = self.sweep_at.min(now.wall + SWEEP_EVERY);
-        (now.mono + (self.sweep_at - now.wall)).max(self.swept_at + SWEEP_GAP)
+        (now.mono + (self.sweep_at - now.wall)).max(self.swept_at + self.sweep_gap)
     }
 
     /// Returns whether the record was new.

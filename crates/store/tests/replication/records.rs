@@ -150,6 +150,6 @@ fn what_a_revoked_key_has_withdrawn_may_be_stored_again() {
     let revocation = domain.authority(core()).unwrap().decide(&key, false, now.wall, domain.trc());
     cluster.replicas[0].trust.add_decision(revocation.unwrap(), now.wall).unwrap();
     cluster.store(2).set_clock_confirmed(true);
-    cluster.run_ms(11_000);
+    cluster.run_ms(3_000);
     assert!(!is_withdrawn(&mut cluster));
 }
