@@ -42,6 +42,8 @@ pub(crate) struct LinkView {
     pub gathered_until: Mono,
     /// No other member's report is fresh after this.
     pub in_touch_until: Mono,
+    /// Our source of reports is silent, and from then on some of its last are too old.
+    pub cut_off_at: Mono,
 }
 
 /// Whether this server may answer lookups.
@@ -99,7 +101,7 @@ impl LinkView {
     pub fn freshness(&self, Now { mono: now, .. }: Now) -> Freshness {
         if now >= self.gathered_until {
             Freshness::Refreshing
-        } else if now < self.in_touch_until {
+        } else if now < self.in_touch_until.min(self.cut_off_at) {
             Freshness::Fresh
         } else {
             Freshness::Stale

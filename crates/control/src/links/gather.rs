@@ -1,7 +1,7 @@
 //! Brings reports to the servers that have lookups waiting. Without lookups it is silent.
 //!
-//! A server asks one core. That core's speaker asks its siblings and other cores, and each of
-//! those asks its own siblings. An answer is dated from when its question was sent, so ages add up
+//! A server asks one core. That core's speaker asks its siblings, its domain's cores and a
+//! delegate in each other domain, and each of those asks the ones behind it. An answer is dated from when its question was sent, so ages add up
 //! along the way and no delay or pause can make a report look newer than it is.
 
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use tessa_wire::IsdAs;
 use super::exchange::{CORES, Exchange};
 use super::round::{Pace, Round, ms};
 use super::{reports, send, siblings};
+use crate::context::links::FRESH_FOR;
 use crate::context::{Cx, Sender};
 use crate::trust::missed;
 
@@ -49,18 +50,23 @@ pub(super) struct Gather {
     open: BTreeMap<(Peer, Scope), (Question, Mono)>,
     /// Local lookups wait for the reports.
     lookups_wait: bool,
+    /// When the first report of the last answer from upstream lapses.
+    whole_until: Mono,
+    /// Answers from other cores to this one.
+    cores_asked: u64,
 }
 
 impl Gather {
     pub fn on_gone(&mut self, peer: Peer) {
         self.open.retain(|&(asker, _), _| asker != peer);
-        for round in [&mut self.siblings, &mut self.cores.round, &mut self.upstream] {
+        for round in [&mut self.siblings, &mut self.upstream] {
             round.on_gone(peer);
         }
+        self.cores.on_gone(peer);
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {
-        snapshot.counter("tessa_cores_asked_total", &[], self.cores.asked);
+        snapshot.counter("tessa_cores_asked_total", &[], self.cores_asked);
     }
 
     pub fn on_question(&mut self, cx: &Cx, from: Sender, question: Question) {
@@ -75,13 +81,13 @@ impl Gather {
 
     pub fn on_answer(&mut self, cx: &mut Cx, from: Sender, answer: &Answer) {
         let round = match answer.scope() {
-            Scope::Replica => &mut self.siblings,
-            Scope::Member => &mut self.cores.round,
-            Scope::All => &mut self.upstream,
+            Scope::Replica => Some(&mut self.siblings),
+            Scope::Member => Some(&mut self.cores.round),
+            Scope::Domain => self.cores.delegates(from.isd_as.isd()),
+            Scope::All => Some(&mut self.upstream),
         };
-        if !round.knows(from.peer) {
-            return;
-        }
+        let Some(round) = round.filter(|round| round.knows(from.peer)) else { return };
+        self.cores_asked += u64::from(matches!(answer.scope(), Scope::Member | Scope::Domain));
         missed::take(cx, from, &answer.missed);
         let answered_at = (Mono(answer.token) + ms(answer.held_ms.into())).min(cx.now.mono);
         let members = answer.members.iter().scan(0, |member: &mut u64, step| {
@@ -94,6 +100,10 @@ impl Gather {
                 answer.scope() == Scope::All || member.isd() == from.isd_as.isd()
             })
             .map(|((member, &number), &age)| (member, number, answered_at - ms(age.into())));
+        if answer.scope() == Scope::All {
+            let oldest = answer.ages_ms.iter().copied().max().unwrap_or(0);
+            self.whole_until = answered_at - ms(oldest.into()) + FRESH_FOR;
+        }
         let complete = reports::take(cx, from, reports);
         round.on_answer(from.peer, answered_at, complete, cx.now.mono);
     }
@@ -102,17 +112,23 @@ impl Gather {
         let now = cx.now.mono;
         self.lookups_wait |= mem::take(&mut cx.links.wanted);
         let is_asked = |scope| self.open.keys().any(|&(_, asked)| asked == scope);
-        let (all_wanted, member_wanted) =
-            (self.lookups_wait || is_asked(Scope::All), is_asked(Scope::Member));
         let gathers = cx.member.topology.core && cx.watches_links;
+        let all_wanted = self.lookups_wait || is_asked(Scope::All);
+        let domain_wanted = is_asked(Scope::Domain) || gathers && all_wanted;
+        let member_wanted = is_asked(Scope::Member) || domain_wanted;
 
         let (mut member_until, mut next) = (Mono(0), Mono::NEVER);
-        if self.siblings.is_wanted(member_wanted || gathers && all_wanted, &SIBLINGS, now) {
+        if self.siblings.is_wanted(member_wanted, &SIBLINGS, now) {
             (member_until, next) = self.siblings.ask_all(cx, siblings(cx), &SIBLINGS);
         }
-        let asked = if gathers && self.cores.round.is_wanted(all_wanted, &CORES, now) {
-            let (until, next) = self.cores.ask(cx);
-            Some((until.min(member_until), next))
+        let mut domain_until = Mono(0);
+        if self.cores.round.is_wanted(domain_wanted, &CORES, now) {
+            let (until, due) = self.cores.ask_own(cx);
+            (domain_until, next) = (until.min(member_until), next.min(due));
+        }
+        let asked = if gathers && self.upstream.is_wanted(all_wanted, &CORES, now) {
+            let (until, next) = self.cores.ask_others(cx);
+            Some((until.min(domain_until), next))
         } else if gathers || !all_wanted {
             None
         } else if cx.member.topology.core {
@@ -126,14 +142,18 @@ impl Gather {
             self.lookups_wait &= now >= until;
             next = next.min(due);
         }
+        // Reports that lapse because our source is silent say nothing about their links.
+        let has_source = gathers || self.upstream.is_answered(&UPSTREAM, now);
+        cx.links.cut_off_at = if has_source { Mono::NEVER } else { self.whole_until };
         if cx.member.topology.interfaces().next().is_none() {
-            cx.links.in_touch_until = Mono::NEVER;
+            (cx.links.in_touch_until, cx.links.cut_off_at) = (Mono::NEVER, Mono::NEVER);
         }
 
         let all_until = cx.links.gathered_until;
         let ready = self.open.extract_if(.., |&(_, scope), _| match scope {
             Scope::Replica => true,
             Scope::Member => now < member_until,
+            Scope::Domain => now < domain_until,
             Scope::All => now < all_until,
         });
         for ((peer, scope), (Question { token, trcs, .. }, asked_at)) in ready {

@@ -124,6 +124,11 @@ impl Round {
         }
     }
 
+    /// Whether some source's last answer still spares us waiting.
+    pub fn is_answered(&self, pace: &Pace, now: Mono) -> bool {
+        self.sources.values().any(|source| now < source.good_until(pace))
+    }
+
     /// Notes demand, and returns whether there is any.
     pub fn is_wanted(&mut self, wanted: bool, pace: &Pace, now: Mono) -> bool {
         if wanted {

@@ -90,8 +90,17 @@ fn a_link_whose_ends_both_fell_silent_is_left_out_and_other_lookups_go_on() {
 
 #[test]
 fn no_healthy_link_drops_out_when_every_speaker_dies_at_once() {
+    (0..17).for_each(every_speaker_dies_after);
+}
+
+/// So many tenths of a second of lookups, which puts the deaths at that point in the rounds of reports.
+fn every_speaker_dies_after(tenths: usize) {
     let mut script = Script::new();
     let whole = script.look_up(Y, Some(2), D).unwrap().segments().count();
+    for _ in 0..tenths {
+        script.ask(Y, Some(2), D);
+        script.run_ms(100);
+    }
     for member in [A, B, C, D, E, X, Y] {
         script.world.begin(Fault::Kill(script.replica(member, 0), DiskAfter::Synced));
     }
@@ -101,7 +110,7 @@ fn no_healthy_link_drops_out_when_every_speaker_dies_at_once() {
     }
     script.run_ms(2_000);
     let answers = script.answers();
-    assert_eq!(answers.len(), 40);
+    assert_eq!(answers.len(), 40 + tenths);
     let short: Vec<_> =
         answers.iter().filter(|answer| answer.segments().count() != whole).collect();
     assert!(short.is_empty(), "{short:?}");
