@@ -146,7 +146,7 @@ impl Lookup {
                 Reply::Fetched(fetched) => {
                     if fetched.forged > 0 {
                         tracing::warn!(%server, count = fetched.forged, "a core sent forged segments");
-                        self.upstreams.avoid(server, now);
+                        self.upstreams.shun(server, now);
                     }
                     self.cache.update(name, |entry| {
                         entry.on_fetched(cx, (source, server, &ask), fetched, &self.conditions)

@@ -28,8 +28,8 @@ pub(super) struct Near {
 }
 
 impl Near {
-    /// Chooses again, among the cores that are not `silent` if there are any.
-    pub fn choose(&mut self, cx: &Cx, silent: &[IsdAs]) {
+    /// Chooses again, among the cores that are not `shunned` if there are any.
+    pub fn choose(&mut self, cx: &Cx, shunned: &[IsdAs]) {
         let mut ups = Vec::from_iter(cx.store.segments(Shelf::Up).cloned());
         let all = Approaches::of(&ups).count();
         let mut prefer = |test: &dyn Fn(&Verified<Segment>) -> bool| {
@@ -40,7 +40,7 @@ impl Near {
         prefer(&|up| up.servable(cx.now.wall));
         prefer(&|up| !cx.store.link_states().blocks(up));
         prefer(&|up| Standing::of(up, &cx.trust, cx.now.wall) == Standing::Good);
-        prefer(&|up| !silent.contains(&up.first()));
+        prefer(&|up| !shunned.contains(&up.first()));
         let approaches = Approaches::of(&ups);
         let cores = approaches.near_cores(NEAR_CORES);
         self.generation += u64::from((&approaches, &cores) != (&self.approaches, &self.cores));

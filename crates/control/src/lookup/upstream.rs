@@ -25,6 +25,9 @@ const HEDGE_AFTER: Duration = Duration::from_millis(300);
 /// How long a member that failed us is passed over.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
+/// The same for a near core. Each change of those has every core set fetched and verified anew.
+const FAR_FOR: Duration = Duration::from_secs(30);
+
 /// How long cores keep their order of preference, unless our segments or links change.
 const RANKING_LIFE: Duration = Duration::from_secs(2);
 
@@ -44,6 +47,8 @@ pub(super) struct Upstreams {
 #[derive(Clone, Copy, Default)]
 struct Failed {
     avoid_until: Mono,
+    /// Until then it is no near core.
+    far_until: Mono,
     /// It let our patience run out, and has not replied since.
     silent: bool,
 }
@@ -77,7 +82,7 @@ impl Upstreams {
     pub fn renew_near(&mut self, cx: &Cx) -> u64 {
         let now = cx.now.mono;
         if self.near.until <= now {
-            let failed = self.failed.iter().filter(|(_, it)| now < it.avoid_until);
+            let failed = self.failed.iter().filter(|(_, it)| now < it.far_until);
             self.near.choose(cx, &Vec::from_iter(failed.map(|(&core, _)| core)));
             self.near.until = now + RANKING_LIFE;
         }
@@ -112,6 +117,12 @@ impl Upstreams {
     /// Prefers other members for a while.
     pub fn avoid(&mut self, member: IsdAs, now: Mono) {
         self.failed.entry(member).or_default().avoid_until = now + AVOID_FOR;
+    }
+
+    /// The same for one that is silent or lies, which also loses its place among the near cores.
+    pub fn shun(&mut self, member: IsdAs, now: Mono) {
+        self.avoid(member, now);
+        self.failed.entry(member).or_default().far_until = now + FAR_FOR;
         self.near.until = now;
     }
 
@@ -119,7 +130,7 @@ impl Upstreams {
     pub fn check_patience(&mut self, now: Mono) {
         while let Some((_, member)) = self.client.next_timeout().filter(|(due, _)| *due <= now) {
             self.client.give_up(member);
-            self.avoid(member, now);
+            self.shun(member, now);
             self.failed.entry(member).or_default().silent = true;
         }
     }
@@ -146,7 +157,8 @@ impl Upstreams {
         }
         // A core that fell silent comes after those that did not, however long ago that was.
         let standing = |core: &IsdAs| {
-            let Failed { avoid_until, silent } = self.failed.get(core).copied().unwrap_or_default();
+            let Failed { avoid_until, silent, .. } =
+                self.failed.get(core).copied().unwrap_or_default();
             (avoid_until - cx.now.mono, not_at == Some(*core), silent)
         };
         cores.iter().copied().min_by_key(standing)
