@@ -19,6 +19,9 @@ const BUSY_ROUNDS: u32 = 6;
 const EMPTY_WAITS: u32 = 2;
 /// If waiting cuts the rate of packets by this factor, their senders are waiting for answers.
 const THROTTLED: u32 = 4;
+/// One exchange at a time brings at most so many packets in a wait: an answer, the next request and
+/// a keepalive.
+const EXCHANGE: u32 = 3;
 /// How long not to try again after that. It doubles each time.
 const BACK_OFF: RangeInclusive<Duration> = Duration::from_millis(40)..=Duration::from_secs(4);
 /// A batch of so many bytes is as cheap per packet as any; a longer wait only fills buffers.
@@ -79,7 +82,7 @@ impl Pacer {
         let length = began - self.window.began;
         if self.wait.is_zero() {
             let is_busy = self.window.rounds >= BUSY_ROUNDS && length < self.window_length();
-            if is_busy && began >= self.not_before {
+            if is_busy && (began >= self.not_before || self.crowding.extra() >= SLACK) {
                 (self.wait, self.before) =
                     (self.longest_wait(), Some((length, self.window.packets)));
                 (self.window, self.empty_waits) = (Window { began, ..Window::default() }, 0);
@@ -91,9 +94,11 @@ impl Pacer {
             }
         }
         if length >= self.window_length() {
-            // One packet a round is what not waiting gives too.
-            if self.window.packets <= self.window.rounds && self.crowding.extra() < SLACK {
-                self.wait = Duration::ZERO;
+            // About one packet a round is what not waiting gives too, and what one exchange at a time
+            // gives while any node on its way waits. The pause lets them all find out together.
+            let is_thin = 2 * self.window.packets <= 3 * self.window.rounds;
+            if is_thin && !self.wait.is_zero() && self.crowding.extra() < SLACK {
+                (self.wait, self.not_before) = (Duration::ZERO, began + *BACK_OFF.start());
             }
             self.window = Window { began, ..Window::default() };
         }
@@ -155,7 +160,7 @@ impl Pacer {
         {
             self.back_off = (self.back_off * 2).clamp(*BACK_OFF.start(), *BACK_OFF.end());
             (self.wait, self.not_before) = (Duration::ZERO, now + self.back_off);
-        } else {
+        } else if self.window.packets > EXCHANGE * self.window.rounds {
             self.back_off = Duration::ZERO;
         }
     }
@@ -216,6 +221,30 @@ mod tests {
     fn a_thin_stream_costs_no_more_rounds_than_a_thick_one() {
         let (rounds, _) = run(Duration::from_millis(2), |since| since.as_millis() as usize / 2);
         assert!(rounds < 300, "{rounds} rounds for 500 packets");
+    }
+
+    /// Each node sees a slow exchange while another waits, and must not take it for a thin stream.
+    #[test]
+    fn one_exchange_at_a_time_hardly_waits_at_a_row_of_nodes_either() {
+        const HOP: Duration = Duration::from_micros(30);
+        let mut nodes = [(); 5].map(|()| (Pacer::new(USUAL_WAIT, false), None::<Mono>));
+        let (mut now, mut delayed, mut exchanges) = (Mono(0), 0, 0);
+        while now < Mono(10_000_000_000) {
+            let began = now;
+            for node in [1, 2, 3, 4, 3, 2, 1, 0] {
+                let (pacer, napping) = &mut nodes[node];
+                now = now + HOP;
+                while let Some(woke) = napping.filter(|until| *until < now) {
+                    *napping = pacer.next_round(woke, Batch::default());
+                }
+                now = napping.unwrap_or(now);
+                // The first node gets a receipt, and its application's next message.
+                let packets = if node == 0 { 2 } else { 1 };
+                *napping = pacer.next_round(now, Batch { packets, bytes: 500, more: false });
+            }
+            (exchanges, delayed) = (exchanges + 1, delayed + u32::from(now - began > 8 * HOP));
+        }
+        assert!(exchanges > 35_000 && delayed < exchanges / 200, "{delayed} of {exchanges}");
     }
 
     #[test]
