@@ -293,6 +293,8 @@ fn a_slow_neighbour_that_answers_no_poll_is_vouched_for_only_if_it_keeps_up() {
 #[test]
 fn a_flood_of_keepalives_on_one_link_starves_no_other() {
     let mut net = Net::new(Routers::One);
+    net.send_from(addr(4, 50, 1), 4, 7, &status_key().seal(&Status::Ask { nonce: 5 }));
+    net.take();
     net.node(4, 7).paused = true;
     net.wait(500);
     let waiting = net.node(4, 7).waiting.iter().find(|(route, _)| route.socket == 1).cloned();
@@ -304,6 +306,6 @@ fn a_flood_of_keepalives_on_one_link_starves_no_other() {
         net.inject(4, 7, from_2.0, &from_2.1);
         net.node(4, 7).paused = true;
         net.wait(100);
-        assert_eq!(net.state(4, 7), Up);
     }
+    assert_eq!(net.received.len(), 0, "the replica was told of a change");
 }
