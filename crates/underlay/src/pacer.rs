@@ -233,7 +233,7 @@ mod tests {
             let began = now;
             for node in [1, 2, 3, 4, 3, 2, 1, 0] {
                 let (pacer, napping) = &mut nodes[node];
-                now = now + HOP;
+                now += HOP;
                 while let Some(woke) = napping.filter(|until| *until < now) {
                     *napping = pacer.next_round(woke, Batch::default());
                 }
