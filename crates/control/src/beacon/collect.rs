@@ -18,7 +18,7 @@ use tessa_wire::{IfId, IsdAs};
 use super::local::{Local, UNSIGNED_RETRY, can_sign};
 use super::pool::{MAX_HELD, Pool};
 use super::route::{Itinerary, Terms};
-use super::share::share;
+use super::share::Shares;
 use super::shelve::{self, is_stored};
 use super::upstream::{Asked, PoolId, Upstream};
 use super::{Counters, Refusal, queue};
@@ -45,8 +45,7 @@ pub(super) struct Collector {
     keys_changed: bool,
     /// The trust store's counts of warnings and losses, when those were last asked.
     losses: [u64; 2],
-    /// The places in each pool.
-    share: usize,
+    shares: Shares,
     withdraw_at: Mono,
     /// No work is due before this.
     wake_at: Mono,
@@ -54,7 +53,7 @@ pub(super) struct Collector {
 
 impl Collector {
     /// Starts from what the store holds.
-    pub fn new(cx: &Cx, local: &Local) -> Collector {
+    pub fn new(cx: &Cx, local: &Local, shares: &Shares) -> Collector {
         let mut collector = Collector {
             pools: BTreeMap::new(),
             upstreams: BTreeMap::new(),
@@ -62,7 +61,7 @@ impl Collector {
             conditions_at: Mono::NEVER,
             keys_changed: false,
             losses: losses(cx),
-            share: share(cx, local),
+            shares: shares.clone(),
             withdraw_at: Mono(0),
             wake_at: cx.now.mono,
         };
@@ -71,6 +70,12 @@ impl Collector {
         }
         collector.on_reloaded(cx, local);
         collector
+    }
+
+    pub fn set_shares(&mut self, cx: &Cx, shares: &Shares) {
+        self.shares = shares.clone();
+        self.pools.iter_mut().for_each(|(&id, pool)| pool.set_share(cx, shares.of(id)));
+        self.wake_at = cx.now.mono;
     }
 
     pub fn on_reloaded(&mut self, cx: &Cx, local: &Local) {
@@ -119,10 +124,7 @@ impl Collector {
 
     /// Some version of `segment` has entered or left our shelf.
     pub fn on_stored(&mut self, cx: &Cx, local: &Local, segment: &Segment) {
-        let pool = self
-            .pools
-            .entry(pool_id(local, segment.first()))
-            .or_insert_with(|| Pool::new(self.share));
+        let pool = self.pool(pool_id(local, segment.first()));
         pool.on_stored(cx, segment.id(), cx.store.segment(local.shelf, cx.me, segment.id()));
         self.wake_at = cx.now.mono;
     }
@@ -185,9 +187,7 @@ impl Collector {
         if self.conditions_at <= now {
             self.conditions_at = Mono::NEVER;
             let keys_changed = mem::take(&mut self.keys_changed);
-            self.share = share(cx, local);
             for pool in self.pools.values_mut() {
-                pool.set_share(cx, self.share);
                 pool.on_conditions_changed(cx, local, keys_changed);
             }
             let waiting = self.upstreams.iter().flat_map(|(&ingress, upstream)| {
@@ -239,6 +239,10 @@ impl Collector {
         self.withdraw_at
     }
 
+    fn pool(&mut self, id: PoolId) -> &mut Pool {
+        self.pools.entry(id).or_insert_with(|| Pool::new(self.shares.of(id)))
+    }
+
     fn add_offer(
         &mut self,
         cx: &Cx,
@@ -271,10 +275,7 @@ impl Collector {
         }
         let earlier = earlier.map_or(0, |terms| terms.stamp.0);
         upstream.digest = upstream.digest.wrapping_sub(earlier).wrapping_add(terms.stamp.0);
-        self.pools
-            .entry(pool_id)
-            .or_insert_with(|| Pool::new(self.share))
-            .on_offer(cx, id, route, terms);
+        self.pool(pool_id).on_offer(cx, id, route, terms);
         Ok(())
     }
 

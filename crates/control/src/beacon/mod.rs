@@ -28,28 +28,37 @@ mod shelve;
 mod supply;
 mod upstream;
 
+use std::time::Duration;
+
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_proto::tessa::beacon::BeaconMessage;
 use tessa_proto::tessa::beacon::beacon_message::Kind;
+use tessa_proto::tessa::beacon::{BeaconMessage, Wish};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Event as StoreEvent, Record, Shelf};
 use tessa_trust::{LONGEST_LIFE, Signer, Validity};
+use tessa_wire::IsdAs;
 
 use self::collect::Collector;
 use self::hello::Greetings;
 use self::local::Local;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
+use self::share::Shares;
 use self::supply::Supply;
 use crate::context::{Cx, Event, Module, Sender};
+
+/// More segments take a round trip to the neighbours, and one to the speaker and its disk.
+const FILLED_WITHIN: Duration = Duration::from_millis(400);
 
 /// One replica's part in beaconing.
 pub(crate) struct Beaconing {
     local: Local,
     greetings: Greetings,
     supply: Supply,
+    shares: Shares,
+    shares_at: Mono,
     /// Present while this replica is the speaker.
     collector: Option<Collector>,
     originate_at: Mono,
@@ -97,6 +106,8 @@ impl Beaconing {
             local: Local::new(&cx.member, 0),
             greetings: Greetings::default(),
             supply: Supply::new(),
+            shares: Shares::default(),
+            shares_at: cx.now.mono,
             collector: None,
             originate_at: Mono::NEVER,
             signer: cx.signer.clone(),
@@ -105,6 +116,9 @@ impl Beaconing {
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: BeaconMessage) {
+        if let (Peer::Sibling(_), Some(Kind::Wish(wish))) = (from.peer, &message.kind) {
+            self.on_wish(cx, *wish);
+        }
         let (Some(link), Some(kind)) = (from.interface, message.kind) else { return };
         let collector = self.collector.as_mut().filter(|_| from.peer == Peer::Neighbour(link));
         match (kind, collector) {
@@ -119,6 +133,7 @@ impl Beaconing {
             (Kind::Beacons(beacons), Some(collector)) => {
                 collector.on_beacons(cx, link, beacons, &mut self.counters);
             }
+            (Kind::Wish(_), _) => {}
             (Kind::Offers(offers), None) => {
                 offers.added.iter().for_each(|_| self.counters.refuse(Refusal::NotWanted));
             }
@@ -126,6 +141,30 @@ impl Beaconing {
                 answer.beacons.iter().for_each(|_| self.counters.refuse(Refusal::NotWanted));
             }
         }
+    }
+
+    /// Every replica keeps the wishes, so that a new speaker knows them. Returns whether it was news.
+    fn on_wish(&mut self, cx: &mut Cx, wish: Wish) -> bool {
+        let (origin, now) = (IsdAs(wish.origin), cx.now.mono);
+        let before = self.shares.of(origin);
+        let is_news = self.shares.on_wish(cx, wish);
+        if is_news {
+            self.share_out(cx);
+        }
+        // A share that was not even full has no more to come.
+        if before < self.shares.of(origin)
+            && cx.store.starting_at(Shelf::Core, origin).count() >= before
+        {
+            cx.filling.retain(|_, (_, until)| now < *until);
+            cx.filling.insert(origin, (self.shares.of(origin), now + FILLED_WITHIN));
+        }
+        is_news
+    }
+
+    fn share_out(&mut self, cx: &mut Cx) {
+        cx.can_keep_more = cx.member.topology.core && self.shares.can_grow();
+        self.shares_at = self.shares.renew_at();
+        self.collector.iter_mut().for_each(|collector| collector.set_shares(cx, &self.shares));
     }
 
     fn on_store_event(&mut self, cx: &mut Cx, event: &StoreEvent) {
@@ -185,7 +224,12 @@ impl Module for Beaconing {
             }
             Event::Store(event) => self.on_store_event(cx, event),
             Event::SpeakerChanged => {
-                self.collector = cx.speaker.then(|| Collector::new(cx, &self.local))
+                self.collector = cx.speaker.then(|| Collector::new(cx, &self.local, &self.shares))
+            }
+            Event::Wished(wish) if self.on_wish(cx, *wish) => {
+                for sibling in 0..cx.member.topology.replicas.len() as u8 {
+                    send(cx, Peer::Sibling(sibling), Kind::Wish(*wish));
+                }
             }
             Event::LinksChanged => {
                 self.collector.iter_mut().for_each(|collector| collector.on_links_changed(now))
@@ -213,18 +257,28 @@ impl Module for Beaconing {
         | Event::SpeakerChanged
         | Event::Reloaded = event
         {
-            self.originate_at = now;
+            (self.originate_at, self.shares_at) = (now, now);
         }
     }
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
+        if self.shares_at <= cx.now.mono {
+            self.shares_at = self.shares.renew_at();
+            if self.shares.renew(cx) {
+                self.share_out(cx);
+            }
+        }
         let Beaconing { local, counters, .. } = self;
         if self.originate_at <= cx.now.mono {
             self.originate_at = originate::originate(cx, local, counters);
         }
         let collector = self.collector.as_mut();
         let collect_at = collector.map_or(Mono::NEVER, |c| c.poll(cx, local, counters));
-        self.supply.poll(cx, local, counters).min(collect_at).min(self.originate_at)
+        self.supply
+            .poll(cx, local, counters)
+            .min(collect_at)
+            .min(self.originate_at)
+            .min(self.shares_at)
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {

@@ -6,6 +6,7 @@
 //! with fewer good ones than it has chosen, and the need for each of the others follows from what
 //! it would add to those.
 
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -110,8 +111,11 @@ impl Pool {
     }
 
     pub fn set_share(&mut self, cx: &Cx, share: usize) {
-        if std::mem::replace(&mut self.share, share) != share {
-            self.select_for(cx, Need::TooFew);
+        match std::mem::replace(&mut self.share, share).cmp(&share) {
+            // A lookup is waiting, and no offers need settle.
+            Ordering::Less => self.select_at[Need::TooFew as usize] = cx.now.mono,
+            Ordering::Equal => {}
+            Ordering::Greater => self.select_for(cx, Need::TooFew),
         }
     }
 
@@ -368,7 +372,7 @@ impl Pool {
         let hindered = with(Standing::Hindered).filter(|(_, entry, _)| entry.held.is_some());
         let (superseded, mut parked): (Vec<_>, Vec<_>) =
             hindered.partition(|(_, entry, _)| entry.awaits_upstream(cx));
-        parked.sort_by_key(|(_, entry, _)| std::cmp::Reverse(entry.stale_at()));
+        parked.sort_by_key(|(_, entry, _)| Reverse(entry.stale_at()));
         let waiting = parked.iter().filter(|(_, entry, _)| cx.now.wall < entry.stale_at()).count();
         let places = self.share.saturating_sub(waiting);
         let mut chosen = choose(Standing::Usable, places.max(self.floor()));

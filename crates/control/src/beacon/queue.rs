@@ -13,7 +13,7 @@ use super::pool::Pool;
 use super::upstream::{PoolId, Upstream};
 use crate::context::Cx;
 
-/// Tasks that start together on one link, and so share their packets and disk writes.
+/// Tasks that start together. They are taken link by link, so that they share packets.
 const BATCH: usize = 16;
 
 /// A task checks the neighbour's new entry and our own. The earlier ones are mostly known.
@@ -35,22 +35,27 @@ pub(super) fn work_off(
             queue
                 .extend(pool.tasks.iter().filter(|task| task.need == need).map(|&task| (id, task)));
         }
+        let mut allowed = 0;
         loop {
             let room = |ingress| upstreams.get(&ingress).map_or(0, |up| up.room(need, now));
             let first = queue.iter().map(|(_, task)| task).min_by_key(|task| task.rank);
             let Some(ingress) = first.map(|task| task.ingress) else { break };
-            let room = room(ingress).min(BATCH);
+            let room = room(ingress);
             if room == 0 {
                 queue.retain(|(_, task)| task.ingress != ingress);
                 continue;
             }
-            if let Err(at) = cx.work.allows(need, now) {
-                next = next.min(at);
-                break;
+            if allowed == 0 {
+                if let Err(at) = cx.work.allows(need, now) {
+                    next = next.min(at);
+                    break;
+                }
+                allowed = BATCH;
             }
             let mut batch: Vec<_> = queue.extract_if(.., |(_, t)| t.ingress == ingress).collect();
             batch.sort_by_key(|(_, task)| task.rank);
-            queue.extend(batch.drain(room.min(batch.len())..));
+            queue.extend(batch.drain(room.min(allowed).min(batch.len())..));
+            allowed -= batch.len();
             for (pool, started) in &batch {
                 pools.entry(*pool).and_modify(|pool| pool.tasks.retain(|t| t.id != started.id));
             }

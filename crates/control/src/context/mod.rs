@@ -4,13 +4,14 @@ pub mod links;
 pub mod rounds;
 pub mod sessions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
 use tessa_path::set::{HANDSHAKE, Work};
 use tessa_path::{LinkState, Segment, Verified, Verifier, Withdrawal};
+use tessa_proto::tessa::beacon::Wish;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::{Checks, DiskWrite, Shelf, Store};
@@ -52,6 +53,11 @@ pub(crate) struct Cx {
     pub store: Store,
     pub links: LinkView,
     pub work: Work,
+    /// Whether an [`Event::Wished`] could bring more core segments.
+    pub can_keep_more: bool,
+    /// Origins whose share has just been raised: to how many segments, and until when they are
+    /// worth waiting for.
+    pub filling: BTreeMap<IsdAs, (usize, Mono)>,
     pub rng: fastrand::Rng,
     /// Whether this replica speaks for the member. Two may, briefly.
     pub speaker: bool,
@@ -149,6 +155,8 @@ pub(crate) enum Event {
     SignerChanged,
     /// One of our links, or any member's link state, has changed. Raised by the links module.
     LinksChanged,
+    /// A lookup may want more core segments than are kept. Raised by the lookup module.
+    Wished(Wish),
     /// [`Cx::speaker`] has changed.
     SpeakerChanged,
     /// [`Cx::member`] and the keys were read again.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_path::set::{Ask, Breadth, Fetched, Gaps, Need, PARK_FOR, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::lookup::Segments;
+use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
 use super::admission::Request;
@@ -273,6 +274,13 @@ impl Entry {
         {
             return None;
         }
+        if let SetKind::Origin(origin) = request.name.kind
+            && let Some(&(count, until)) = cx.filling.get(&origin)
+            && cx.now.mono < until
+            && cx.store.starting_at(Shelf::Core, origin).count() < count
+        {
+            return None;
+        }
         for (&source, part) in &self.parts {
             gaps |= part.fetched.as_ref().map(|fetched| fetched.gaps).unwrap_or_default();
             if !self.serves(cx, part, request, conditions) {
@@ -285,6 +293,7 @@ impl Entry {
             }
         }
         gaps.truncated |= sources::are_near(cx, request.name) && upstreams.near.leaves_some_out();
+        gaps.truncated |= cx.can_keep_more && matches!(request.name.kind, SetKind::Core(_));
         let then = if request.is_parked { cx.now.mono } else { request.arrived };
         gaps.detouring |= then - self.age_at(then) < conditions.calm_from(gaps.reduced)
             || gaps.reduced && self.view.lapsed;

@@ -24,7 +24,8 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_path::Segment;
-use tessa_path::set::{Ended, PARK_FOR, Reply, SetKind, SetName};
+use tessa_path::set::{Breadth, Ended, Need, PARK_FOR, Reply, SetKind, SetName};
+use tessa_proto::tessa::beacon::Wish;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Cause, LookupMessage, Question};
@@ -120,6 +121,7 @@ impl Lookup {
         if let Some(reason) = refusal(cx, sender, request.name) {
             return Err(Outcome::Refused(reason.to_owned()));
         }
+        wish(cx, sender, &request);
         cx.links.want();
         if readiness(cx) == Freshness::Stale {
             return Err(busy(Cause::Stale));
@@ -368,6 +370,19 @@ impl Module for Lookup {
         snapshot.gauge("tessa_lookup_open_questions", &[], self.admission.open() as f64);
         snapshot.gauge("tessa_lookup_cached_sets", &[], self.cache.sets() as f64);
         snapshot.gauge("tessa_lookup_cached_bytes", &[], self.cache.bytes() as f64);
+    }
+}
+
+/// Tells beaconing whose segments have to make many paths alone: those of a core that this core's
+/// own hosts send to, or that a member with too few paths asks for.
+fn wish(cx: &mut Cx, sender: Sender, request: &Request) {
+    let by_host = matches!(sender.peer, Peer::Host(_));
+    if let SetKind::Origin(origin) = request.name.kind
+        && cx.member.topology.core
+        && (by_host || request.need == Need::TooFew)
+    {
+        let all = request.name.breadth == Breadth::All;
+        cx.raise(Event::Wished(Wish { origin: origin.0, all, by_host }));
     }
 }
 

@@ -7,7 +7,7 @@ mod neighbours;
 pub mod routes;
 mod speaker;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
@@ -119,6 +119,8 @@ impl Replica {
             member,
             rounds: Rounds::new(&mut rng),
             work: Work::new(),
+            can_keep_more: false,
+            filling: BTreeMap::new(),
             rng,
             speaker: false,
             watches_links: false,

@@ -224,7 +224,8 @@ mod tests {
 
         world.run_for(Duration::from_secs(10));
         let after = path_counts(&mut world, &routes);
-        assert!(before.iter().zip(after).all(|(&before, after)| after >= before.min(20)));
+        let short = before.iter().zip(after).filter(|&(&before, after)| after < before.min(20));
+        assert_eq!(short.collect::<Vec<_>>(), []);
         let topology = &world.blueprint.topology;
         assert_eq!(Census::of(&world).flaws(topology, &topology.graph()), Vec::<String>::new());
     }

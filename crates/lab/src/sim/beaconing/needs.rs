@@ -1,9 +1,14 @@
-//! The order in which a store is filled.
+//! A store's budget, and the order in which it is filled.
 
 use std::time::Duration;
 
+use tessa_path::Policy;
+use tessa_path::testing::ia;
+
 use super::tests::{MADE, SIX_HOURS, assert_sound, core_mesh, secs, settled};
-use super::{Shortfall, Spares};
+use super::{Census, Shortfall, Spares};
+use crate::Topology;
+use crate::sim::{Blueprint, DiskAfter, Fault, World};
 
 #[test]
 fn after_new_keys_every_origin_has_its_spares_before_the_rest_is_signed() {
@@ -22,4 +27,37 @@ fn after_new_keys_every_origin_has_its_spares_before_the_rest_is_signed() {
     assert!(made_first < made_in_all * 2.0 / 3.0, "{made_first} of {made_in_all}");
     assert_eq!(Spares::of(&world).shortfall_since(&before), Shortfall::default());
     assert_sound(&world);
+}
+
+#[test]
+fn many_origins_share_one_budget_and_a_host_still_gets_twenty_paths_to_a_core() {
+    // Only seven of 171 cores have links, which leaves each origin 10 places at little cost.
+    let text = core_mesh(7, 6).to_string().replace("replicas: 1", "replicas: 3");
+    let absent = (0..164).map(|i| {
+        format!("  1-{}: {{core: true, replicas: 1, voting: false, issuing: false}}\n", 100 + i)
+    });
+    let text = text.replace("links:", &format!("{}links:", absent.collect::<String>()));
+    let topology = Topology::parse("many cores", &text).unwrap();
+    let mut world = World::new(&Blueprint::new(topology, SIX_HOURS).unwrap(), 1);
+    world.run_for(secs(6));
+    let (me, peer, other) = (ia("1-1"), ia("2-6"), ia("2-7"));
+    let kept = |world: &World| {
+        let kept = Census::of(world).kept.remove(&me).unwrap();
+        [peer, other].map(|origin| kept.iter().filter(|segment| segment.first() == origin).count())
+    };
+    assert_eq!(kept(&world), [10, 10]);
+
+    let host = world.add_host(me);
+    let (directory, now) = world.directory(host);
+    let route = directory.want(peer, &Policy::default(), now);
+    while world.directory(host).0.unsettled() > 0 {
+        world.run_for(Duration::from_millis(10));
+    }
+    let paths = world.directory(host).0.paths(route).len();
+    assert!(paths >= 20, "{paths} paths after {:?}", world.elapsed());
+    assert_eq!(kept(&world), [22, 10]);
+
+    world.begin(Fault::Kill(world.replicas_of(me).start, DiskAfter::Kept));
+    world.run_for(secs(10));
+    assert_eq!(kept(&world), [22, 10], "a new speaker knows what was wanted");
 }
