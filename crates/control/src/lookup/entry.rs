@@ -206,7 +206,7 @@ impl Entry {
             };
             part.hedges += u8::from(!park && part.open[0] == Some(need));
             part.asked_of = upstreams.ask(cx, (name, source), part.not_at, ask);
-            part.unreachable = part.asked_of.is_none();
+            part.unreachable = part.asked_of.is_none() && !park;
             part.open[usize::from(park)] = part.asked_of.map(|_| need);
         }
     }

@@ -56,12 +56,20 @@ pub(super) fn gatherer(cx: &Cx, name: SetName) -> Option<IsdAs> {
     let cores = cx.trust.cores(cx.me.isd(), cx.now.wall);
     let is_shared = !name.local && name.breadth < Breadth::All && uses_shelf(cx, name);
     let chosen = cores.get(dst.asn() as usize % cores.len().max(1)).copied();
-    chosen.filter(|&core| is_shared && cores.len() > 2 && core != cx.me)
+    chosen.filter(|&core| {
+        is_shared && !is_for_a_stranger(cx, name) && cores.len() > 2 && core != cx.me
+    })
+}
+
+/// Whether it is the down set of a network that this core's domain has not certified. No segment to
+/// that would verify, so nobody is asked for one.
+fn is_for_a_stranger(cx: &Cx, name: SetName) -> bool {
+    matches!(name.kind, SetKind::Down(dst) if uses_shelf(cx, name) && cx.trust.chains(dst).is_empty())
 }
 
 /// Who else holds parts of the set.
 pub(super) fn of(cx: &Cx, name: SetName, near: &Near) -> Vec<Source> {
-    if name.local {
+    if name.local || is_for_a_stranger(cx, name) {
         Vec::new()
     } else if uses_shelf(cx, name) {
         let others = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().filter(|&&core| core != cx.me);

@@ -16,6 +16,10 @@ use crate::context::Cx;
 /// Replies that one member may owe us. Other questions wait their turn.
 const WINDOW: usize = 128;
 
+/// Questions that are parked at one member: a quarter of what it lets us have open, so that our
+/// clients cannot use that up. Past it, a set is fetched again whenever its askers' parking ends.
+const MAX_PARKED: usize = 512;
+
 /// A working server replies sooner than this, if only with "busy".
 const PATIENCE: Duration = Duration::from_millis(1_800);
 
@@ -64,8 +68,8 @@ impl Upstreams {
         }
     }
 
-    /// Queues a question, and returns for whom, if there is anybody to ask. The core `not_at` is
-    /// asked only if no other can be.
+    /// Queues a question, and returns for whom, if there is anybody to ask and, for a parked one,
+    /// room there. The core `not_at` is asked only if no other can be.
     pub fn ask(
         &mut self,
         cx: &Cx,
@@ -74,6 +78,9 @@ impl Upstreams {
         ask: Ask,
     ) -> Option<IsdAs> {
         let member = self.choose(cx, part.1, not_at)?;
+        if ask.park.is_some() && self.client.parked_at(member) >= MAX_PARKED {
+            return None;
+        }
         self.client.ask(member, ask, part, cx.now.mono);
         Some(member)
     }

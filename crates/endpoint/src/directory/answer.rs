@@ -145,7 +145,11 @@ impl RouteState {
             let pause = spread(pause, &mut host.rng).min(renew_in);
             // Servers fetch the missing part of a partial set again without being told to.
             let only_partial = gaps.partial && need == Need::Refresh && pause < renew_in;
-            let max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
+            let max_age = match only_partial {
+                _ if is_early => pause / 2,
+                true => ANY_AGE,
+                false => (pause / 8).clamp(RECENT, ANY_AGE),
+            };
             let need = need.max(Need::TooFew);
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
         }

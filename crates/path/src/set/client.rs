@@ -148,6 +148,11 @@ impl<S: Copy + Ord, T> Client<S, T> {
         self.servers.iter().filter(|(_, server)| !server.queued.is_empty()).map(|(&name, _)| name)
     }
 
+    /// At most how many questions are parked at `server`, or will be.
+    pub fn parked_at(&self, server: S) -> usize {
+        self.servers.get(&server).map_or(0, |server| server.sent[1].len() + server.queued.len())
+    }
+
     /// The questions that may go to `server` now, as one message.
     pub fn flush(&mut self, server: S, now: Mono) -> Option<LookupMessage> {
         let (server, mut message) = (self.servers.get_mut(&server)?, LookupMessage::default());

@@ -214,3 +214,14 @@ fn a_server_that_the_flood_cannot_reach_follows_new_roots_in_time() {
         assert!(script.paths(D, route) > 0, "{new_keys}");
     }
 }
+
+#[test]
+fn questions_for_made_up_members_stop_at_the_first_core_of_their_domain() {
+    let mut script = Script::new();
+    script.run_ms(60_000);
+    let before = script.questions_between_members();
+    let routes = Vec::from_iter((0..200).map(|n| script.want(A, &format!("1-ff00:9:{n:x}"))));
+    let refusals = script.refusals_in(Duration::from_secs(10));
+    assert!(routes.iter().all(|route| matches!(refusals[route], NoPaths::NoneExists(_))));
+    assert_eq!(script.questions_between_members(), before);
+}
