@@ -32,8 +32,8 @@ before the deaths. So we moved the deaths through the rounds of reports, in 17 s
 
 | | Steps with an unvouched link | Answers that lacked a healthy segment |
 | --- | --- | --- |
-| Rotation | 12 | 75 |
-| Delegates | 7 | 16 |
+| Rotation | 12 | 74 |
+| Delegates | 8 | 16 |
 | Delegates, and the rule below | 0 | 0 |
 
 The test had been sitting on one of the five good steps. A server whose cores are all silent went on answering for as long as any one
