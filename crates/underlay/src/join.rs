@@ -278,6 +278,21 @@ mod tests {
         }
 
         #[test]
+        fn damaged_bundles_yield_no_more_than_was_sent(
+            packets in vec(vec(0..3u8, 1..60), 1..20),
+            size in 13..60u16,
+            damage in vec((any::<prop::sample::Index>(), 0..60u8), 1..20),
+            per_train in 1..8usize,
+        ) {
+            let mut bytes = datagrams(&packets, size, 0).concat();
+            damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = byte);
+            let sent: Vec<_> = bytes.chunks(size.into()).map(<[u8]>::to_vec).collect();
+            let (mut joiner, now) = (Joiner::default(), Instant::now());
+            let got = sent.chunks(per_train).flat_map(|it| unpack(&mut joiner, route(0, 1), it, now));
+            prop_assert!(got.flatten().count() <= bytes.len());
+        }
+
+        #[test]
         fn datagrams_may_come_in_any_order(
             (mut packets, shuffled) in vec(vec(any::<u8>(), 1..300), 1..6)
                 .prop_flat_map(|it| (Just(it.clone()), Just(datagrams(&it, 112, 7)).prop_shuffle())),
