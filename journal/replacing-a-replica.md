@@ -24,8 +24,11 @@ is used, but it starts only when BFD is up, up to 1 s after the repair, and the 
 
 Lowering the hold to 0.5 s would have met the target. But the hold exists to limit link states, and
 a link cannot fail again before its routers have waited 1.4 s for it. So a needed link now has no hold. Its worst rate is two
-records an end in about 2 s, where it was two in 4 s. On a pair of members, four cuts in a row, from the repair to a
-message acknowledged: 0.70, 0.59, 1.57 and 0.99 s (one run, on a busy machine).
+records an end in about 2 s, where it was two in 4 s.
+
+The test still failed twice on a starved machine, at 3.2 and 4.9 s. The log of the first showed the parent sitting out its hold although the child had called:
+the call set a flag, and nothing looked at the link again. With that mended, 60 repairs (ten pairs of members, six cuts in a row, on a busy machine) took 0.05
+to 0.84 s until a message was acknowledged. The hold explains only 0.5 s of the 3.2, and we did not see the rest again.
 
 Cores hand link states to their members at random times, to keep a machine with many nodes calm. That spread was 5 ms for each
 member of the network, and is now 100 ms for each member that reports to this core: about the same with 32 cores, and

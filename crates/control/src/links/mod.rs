@@ -105,7 +105,7 @@ impl Module for Links {
         match *event {
             Event::Connected(sender) => {
                 if let (Peer::Caller(_), Some(interface)) = (sender.peer, sender.interface) {
-                    self.own.on_called(interface);
+                    self.own.on_called(cx, interface);
                 }
                 self.clock.on_connected(cx, sender.peer);
                 self.reports.on_connected(sender.peer);

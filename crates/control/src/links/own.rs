@@ -142,8 +142,9 @@ impl OwnLinks {
     }
 
     /// The neighbour on this link has opened a connection over it.
-    pub fn on_called(&mut self, interface: IfId) {
+    pub fn on_called(&mut self, cx: &Cx, interface: IfId) {
         self.links.entry(interface).and_modify(|link| link.damping.on_called());
+        self.judge_at = cx.now.mono;
     }
 
     pub fn on_probe_answer(&mut self, cx: &Cx, interface: IfId, asked_at: Mono) {
