@@ -53,6 +53,10 @@ It is also why sessions need no renewal ahead of time. We had planned to spread 
 rollover's grace period, until we saw that the workloads give none. When a credential ends, the receiver
 returns what it has not taken, and the sender opens a new session under the new one. The price is up to two round trips for one message of each flow.
 
+At first a sender gave a peer that had lost trust one second to answer for open messages. A slow application or
+a busy machine then turned a routine change of keys into "unknown". The limit protected nothing, since that peer
+gets no more bytes and could have answered at once, so it went.
+
 ## Restarts
 
 The welcome says for how long nobody at this address can have had the old session. Messages that first

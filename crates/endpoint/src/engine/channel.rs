@@ -31,9 +31,6 @@ const GRACE: Duration = Duration::from_millis(500);
 /// A session takes no new messages past this age or this many packets, so keys do not grow old.
 const RETIRE_AGE: Duration = Duration::from_secs(12 * 3600);
 const RETIRE_PACKETS: u32 = 1 << 24;
-/// How long a peer that has lost trust may still answer for what it was sent before: the second
-/// that a failover may take.
-pub(super) const WIND_DOWN: Duration = Duration::from_secs(1);
 /// After so many unanswered hellos, the peer is asked whether it speaks version 1.
 const HELLOS_BEFORE_DOUBT: u8 = 2;
 
@@ -186,7 +183,7 @@ impl Channel {
             let hops = path.hops().iter().take(Chunk::MAX_NETWORKS);
             networks.extend(hops.map(|hop| hop.isd_as.0.to_be_bytes()));
         }
-        let end = if self.authority.ended().is_none() { range.end } else { range.start };
+        let end = if self.is_revoked() { range.start } else { range.end };
         let chunk = Chunk {
             message,
             floor,
@@ -245,13 +242,12 @@ impl Channel {
 
     /// Whether new and returned messages belong in a new session.
     pub fn is_worn(&self, now: Mono) -> bool {
-        now >= self.retire_at.min(self.clock.at + SENDER_IDLE) || self.authority.ended().is_some()
+        now >= self.retire_at.min(self.clock.at + SENDER_IDLE) || self.is_revoked()
     }
 
-    /// Why the session must end now, if its peer has lost trust and had its time to answer.
-    pub fn revoked(&self, now: Mono) -> Option<NotSent> {
-        let (_, why) = self.authority.ended().filter(|(at, _)| now >= *at + WIND_DOWN)?;
-        Some(NotSent::Unverified(why.to_string()))
+    /// Whether its peer has lost trust. It may still answer for what it was sent whole before.
+    pub fn is_revoked(&self) -> bool {
+        self.authority.ended().is_some()
     }
 
     /// If a successor's welcome shows that this session is gone: the time from which what was first

@@ -6,7 +6,7 @@ mod outbox;
 mod receive;
 mod sender;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,8 +53,6 @@ pub struct Engine {
     sender: Sender,
     receiver: Receiver,
     authorities: Authorities,
-    /// When sessions whose peers have lost trust will have had their time to wind down.
-    revoke_at: VecDeque<Mono>,
     closing: BTreeMap<EndpointId, Closing>,
     scratch: Vec<u8>,
 }
@@ -92,7 +90,6 @@ impl Engine {
             sender,
             receiver: Receiver::new(),
             authorities: Authorities::new(),
-            revoke_at: VecDeque::new(),
             closing: BTreeMap::new(),
             scratch: Vec::new(),
         }
@@ -148,7 +145,7 @@ impl Engine {
         if self.authorities.review(trust, now) {
             self.sender.cx.now = now;
             self.receiver.close_untrusted(&mut context(&mut self.sender, &mut self.authorities));
-            self.revoke_at.push_back(now.mono + channel::WIND_DOWN);
+            self.sender.leave_revoked();
         }
     }
 
@@ -259,9 +256,6 @@ impl Engine {
     pub fn advance(&mut self, now: Now) {
         self.sender(now).advance();
         self.receiver.advance(&mut context(&mut self.sender, &mut self.authorities));
-        while self.revoke_at.pop_front_if(|at| *at <= now.mono).is_some() {
-            self.sender.end_revoked();
-        }
         self.advance_closing(now);
         if now.mono >= self.certify_at {
             self.certify(now);
@@ -278,8 +272,9 @@ impl Engine {
 
     /// When to call [`advance`](Self::advance) and [`flush`](Self::flush), as of the last flush.
     pub fn deadline(&self) -> Mono {
-        let rare = self.closing.values().map(|it| it.next).chain(self.revoke_at.front().copied());
-        rare.fold(self.sender.deadline(), Mono::min)
+        let closing = self.closing.values().map(|it| it.next);
+        closing
+            .fold(self.sender.deadline(), Mono::min)
             .min(self.receiver.deadline())
             .min(self.certify_at)
     }

@@ -16,13 +16,13 @@ pub(crate) struct Authority {
     ip: IpAddr,
     /// One of the credentials that were signed under it.
     credential: Signed,
-    ended: OnceLock<(Mono, TrustError)>,
+    ended: OnceLock<Mono>,
 }
 
 impl Authority {
-    /// When it was found to have ended, and why. It never returns: a new handshake makes a new one.
-    pub fn ended(&self) -> Option<&(Mono, TrustError)> {
-        self.ended.get()
+    /// When it was found to have ended. It never returns: a new handshake makes a new one.
+    pub fn ended(&self) -> Option<Mono> {
+        self.ended.get().copied()
     }
 }
 
@@ -73,7 +73,7 @@ impl Authorities {
                 Ok(until) => self.good_until = self.good_until.min(until),
                 Err(why) => {
                     tracing::debug!(member = %it.credential.isd_as, host = %it.ip, %why, "lost trust");
-                    it.ended.get_or_init(|| (now.mono, why));
+                    it.ended.get_or_init(|| now.mono);
                 }
             }
             it.ended().is_none()

@@ -92,6 +92,28 @@ fn a_session_ends_when_either_members_key_loses_trust() {
 }
 
 #[test]
+fn messages_under_way_when_the_receivers_grant_is_replaced_are_not_left_unknown() {
+    let mut net = Net::new(&[ALICE, BOB]);
+    net.start_as(granted(&net, BOB, SECOND));
+    net.run(ms(900));
+    net.host(BOB).application = Application::Keeps;
+    let tags = [256, 16 << 20].map(|len| net.send(ALICE, BOB, len, 5 * SECOND));
+    net.run(ms(30));
+    let (renewed, now) = (granted(&net, BOB, 60 * SECOND), net.now);
+    let bob = net.host(BOB);
+    bob.engine.set_signer(renewed, now);
+    // The long one is cut short, and the application takes its time over the short one.
+    (bob.application, bob.held) = (Application::Acknowledges, Some(Vec::new()));
+    net.run(ms(1500));
+    let bob = net.host(BOB);
+    assert_eq!(bob.received.len(), 1);
+    bob.held = None;
+    bob.engine.acknowledge(bob.received[0].1.token);
+    net.run(3 * SECOND);
+    assert_eq!(tags.map(|tag| net.outcome(tag)), [Outcome::Acknowledged, Outcome::Acknowledged]);
+}
+
+#[test]
 fn a_flow_carries_on_without_a_loss_under_a_renewed_grant() {
     for member in [ALICE, BOB] {
         let mut net = Net::new(&[ALICE, BOB]);

@@ -163,7 +163,7 @@ impl Receiver {
             self.give_back(name, cx);
         }
         let has_lingered =
-            |it: &Incoming| it.authority.ended().is_some_and(|(at, _)| now - *at >= SWEEP_EVERY);
+            |it: &Incoming| it.authority.ended().is_some_and(|at| now - at >= SWEEP_EVERY);
         for id in self.ids(|it| now - it.heard >= SESSION_IDLE || has_lingered(it)) {
             self.forget(id, cx);
         }

@@ -257,14 +257,13 @@ impl Sender {
         }
     }
 
-    /// Ends the sessions whose peers have lost trust.
-    pub fn end_revoked(&mut self) {
-        for key in self.sessions_where(Session::is_open) {
-            if let Stage::Open(channel) = &self.cx.sessions[key].stage
-                && let Some(why) = channel.revoked(self.cx.now.mono)
-            {
-                self.end(key, why);
-            }
+    /// Moves on what peers that have lost trust cannot have whole. Their sessions end with the rest.
+    pub fn leave_revoked(&mut self) {
+        let is_revoked = |it: &Session| matches!(&it.stage, Stage::Open(it) if it.is_revoked());
+        for key in self.sessions_where(is_revoked) {
+            let unfinished = self.take_back(self.select(key, |it| !it.has_left_whole()));
+            self.start_again(key, unfinished, Mono(0));
+            self.cx.wake_by(key, self.cx.now.mono);
         }
     }
 
