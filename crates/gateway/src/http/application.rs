@@ -12,7 +12,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, Builder, SendRequest};
-use hyper::header::{HOST, HeaderValue};
+use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
@@ -103,14 +103,15 @@ impl Application {
     pub(super) async fn post(
         &self,
         thread: usize,
-        headers: HeaderMap,
+        mut headers: HeaderMap,
         body: Bytes,
         limit: Instant,
     ) -> Result<Answer, Failure> {
+        // The library leaves out a length of 0, which a POST should have (RFC 9110, section 8.6).
+        headers.extend([(HOST, self.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
         let mut request = Request::new(Full::new(body));
         (*request.method_mut(), *request.uri_mut()) = (Method::POST, self.path.clone());
         *request.headers_mut() = headers;
-        request.headers_mut().insert(HOST, self.host_header.clone());
         loop {
             if Instant::now() >= limit {
                 return Err(Failure::Unseen(

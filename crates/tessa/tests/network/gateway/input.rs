@@ -31,6 +31,7 @@ fn a_message_arrives_with_its_sender_and_headers_by_a_permitted_path() {
         let request = application.requests().pop().unwrap();
         assert!(request.body == noise(body), "the body of {body} bytes differs");
         assert_eq!(request.first_line, "POST /in?v=1 HTTP/1.1");
+        assert_eq!(request.headers["content-length"], body.to_string());
         assert_eq!(request.headers["tessa-from"], alice.address);
         assert_eq!(request.headers["idempotency-key"], key);
         assert_eq!(request.headers["content-type"], "application/xml; charset=utf-8");
