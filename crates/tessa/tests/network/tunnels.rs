@@ -98,6 +98,29 @@ fn clients_that_stop_reading_hold_up_no_other() {
 }
 
 #[test]
+fn one_client_that_stops_reading_does_not_freeze_many_busy_ones() {
+    let lab = Lab::up(SMALL);
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
+    let [_stalled, served] = connection(&listening, &server);
+    served.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    io::copy(&mut io::repeat(7), &mut &served).unwrap_err();
+    // They exchange more messages than a session once let past its oldest.
+    let busy = [(); 100].map(|()| connection(&listening, &server));
+    thread::scope(|scope| {
+        for [mut client, mut served] in busy {
+            scope.spawn(move || {
+                for _ in 0..200 {
+                    served.write_all(b"tick").unwrap();
+                    client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+                    client.read_exact(&mut [0; 4]).expect("the tunnel is frozen");
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn send_tells_unknown_from_not_sent() {
     let lab = Lab::up(SMALL);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -134,13 +157,21 @@ fn a_connection_goes_on_soon_after_a_ban_is_lifted() {
     let lab = Lab::up(SMALL);
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
-    let mut sockets = connection(&listening, &server);
+    let [mut client, served] = connection(&listening, &server);
+    thread::spawn(move || {
+        served.set_read_timeout(None).and_then(|()| io::copy(&mut &served, &mut &served))
+    });
+    let mut write_for = |tenths: usize| {
+        for _ in 0..tenths {
+            client.write_all(&[7; 2425]).unwrap();
+            thread::sleep(Duration::from_millis(100));
+        }
+    };
+    write_for(10);
     lab.at("1-ff00:0:110", &["pki", "ban", ALICE]).succeeds();
-    thread::sleep(Duration::from_secs(1));
-    sockets.iter_mut().for_each(|socket| socket.write_all(b"held").unwrap());
-    thread::sleep(Duration::from_secs(5));
+    write_for(120);
     lab.at("1-ff00:0:110", &["pki", "ban", ALICE, "--lift"]).succeeds();
     let lifted = Instant::now();
-    sockets.iter_mut().for_each(|socket| socket.read_exact(&mut [0; 4]).unwrap());
+    client.read_exact(&mut vec![0; 130 * 2425]).unwrap();
     assert!(lifted.elapsed() < Duration::from_secs(8), "{:?}", lifted.elapsed());
 }
