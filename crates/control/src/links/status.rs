@@ -28,10 +28,16 @@ pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     snapshot.gauge("tessa_store_partial", &[], f64::from(state == State::Partial));
     snapshot.gauge("tessa_store_catch_up_seconds", &[], counters.catch_up.as_secs_f64());
     snapshot.gauge("tessa_segments_stored", &[], counters.segments as f64);
+    let now = cx.now.wall;
     // A segment of one hop only lists a core's peers.
     let mut own =
         [Shelf::Up, Shelf::Core, Shelf::Down].into_iter().flat_map(|it| cx.store.segments(it));
-    snapshot.status("has_segments", own.any(|segment| segment.hops().len() > 1));
+    snapshot.status(
+        "has_segments",
+        own.any(|it| {
+            it.hops().len() > 1 && it.servable(now) && it.still_trusted(&cx.trust, now).is_ok()
+        }),
+    );
     snapshot.gauge("tessa_store_records", &[], counters.records as f64);
     snapshot.gauge("tessa_store_bytes", &[], counters.bytes as f64);
     snapshot.counter("tessa_store_commits_total", &[("outcome", "synced")], counters.commits);

@@ -200,3 +200,14 @@ fn a_narrow_line_and_small_buffers_are_named() {
     diagnoses(&lab, "1-2", "small_buffers", "router-1, net.core.rmem_max is 1000,");
     diagnoses(&lab, "1-2", "note", "the builds differ");
 }
+
+#[test]
+fn a_member_whose_only_core_cannot_sign_is_told_that_it_has_no_segments() {
+    let lab = Lab::up(PAIR);
+    let file = "crypto/ca/register.json";
+    lab.edit("1-1", file, |register| register["members"]["1-1"]["lifetime_s"] = 60.into());
+    lab.reload("1-1");
+    lab.fault("{do: rollover, isd: 1, grace_s: 0}");
+    diagnoses(&lab, "1-1", "short_certificate", "1-1");
+    diagnoses(&lab, "1-2", "no_segments", "at its parents");
+}
