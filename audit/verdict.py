@@ -6,6 +6,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from audit import rules
+from audit.parallel import spread
 from audit.record import Fault, Lookup, Message, Payment, Stall
 from audit.rules.case import Break, Case
 from audit.rules.failover import delays
@@ -26,8 +27,12 @@ class Result:
 
 def judge(case: Case) -> list[Result]:
     results = []
-    for rule in rules.SAFETY + rules.TIMING:
-        findings = rule(case)
+    # What several rules need is worked out once, before they part.
+    _ = case.segments, case.honest_lookups, delays(case)
+    every = rules.SAFETY + rules.TIMING
+    for rule, findings in zip(
+        every, spread(lambda it: it(case), every, case.is_large), strict=True
+    ):
         result = Result(rule.__name__, findings.checked, [], [])
         for found in findings.breaks:
             if rule in rules.TIMING and _in_a_surge(case, found):

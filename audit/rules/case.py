@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, Protocol, TypeVar
 
+from audit.parallel import spread
 from audit.record import (
     Fault,
     Listing,
@@ -77,8 +78,10 @@ class Case:
     keys: dict[str, bytes]
     """Each network's forwarding key."""
     with_a_way: list[tuple[Message, float]] | None = None
-    """Several rules on failover need these, and they take long to find."""
+    with_paths: list[tuple[Message, float]] | None = None
+    """Several rules on failover need these two, and they take long to find."""
     _reachable: dict[tuple[str, frozenset[str]], set[str]] = field(default_factory=dict)
+    _findable: dict[tuple[str, frozenset[str]], set[str]] = field(default_factory=dict)
 
     @cached_property
     def faults(self) -> Spans[Fault]:
@@ -89,13 +92,27 @@ class Case:
         return Spans(self.record.all(Stall))
 
     @cached_property
-    def revocations(self) -> Spans[Revoked]:
-        return Spans(self.record.all(Revoked))
+    def revocations(self) -> dict[tuple[str, ...], list[Revoked]]:
+        """By their exits."""
+        revocations = defaultdict(list)
+        for revoked in self.record.all(Revoked):
+            revocations[tuple(revoked.exits)].append(revoked)
+        return dict(revocations)
+
+    @cached_property
+    def changes_of_keys(self) -> list[Fault]:
+        return [fault for fault in self.record.all(Fault) if fault.do in ("rollover", "revoke")]
+
+    @property
+    def is_large(self) -> bool:
+        return len(self.record.all(Message)) > 10_000
 
     @cached_property
     def segments(self) -> dict[str, PathSegment | None]:
         """By name; None for bytes that are no segment."""
-        return {segment.name: _decode(segment) for segment in self.record.all(Segment)}
+        segments = self.record.all(Segment)
+        decoded = spread(_decode, segments, self.is_large)
+        return {segment.name: it for segment, it in zip(segments, decoded, strict=True)}
 
     @cached_property
     def honest_lookups(self) -> list[Lookup]:
@@ -143,9 +160,11 @@ class Case:
     def findable(self, source: str, destination: str, start: float, end: float) -> bool:
         """The same for a new host, which gets no segment of a network cut off from its cores."""
         topology, failed = self.topology, self.failed_ends(start, end)
-        orphans = {leaf for leaf in topology.leaves if not topology.cores_from(leaf, failed)}
-        failed |= {link_end for link_end in topology.far_end if network_of(link_end) in orphans}
-        return destination in topology.reachable(source, failed)
+        if (key := (source, failed)) not in self._findable:
+            orphans = {leaf for leaf in topology.leaves if not topology.cores_from(leaf, failed)}
+            failed |= {it for it in topology.far_end if network_of(it) in orphans}
+            self._findable[key] = topology.reachable(source, failed)
+        return destination in self._findable[key]
 
     def without_majority(self, start: float, end: float) -> set[str]:
         """Networks with faults on more than one replica."""

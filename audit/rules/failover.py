@@ -4,7 +4,9 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import compress
 
+from audit.parallel import spread
 from audit.record import Delivery, Fault, Listing, Message
 from audit.rules.case import BAN_S, REPLICA_START_S, Case, Findings, grace_end
 from audit.topology import domain_of, network_of
@@ -46,10 +48,15 @@ def large_messages_arrive(case: Case) -> Findings:
     return findings
 
 
-def _with_paths(case: Case) -> Iterator[tuple[Message, float]]:
-    for message, arrived in _warm_messages(case):
-        if not _left_without_trust(case, message) and not _servers_awaited(case, message):
-            yield message, arrived - message.start
+def _with_paths(case: Case) -> list[tuple[Message, float]]:
+    def has_paths(pair: tuple[Message, float]) -> bool:
+        return not _left_without_trust(case, pair[0]) and not _servers_awaited(case, pair[0])
+
+    if case.with_paths is None:
+        pairs = _warm_messages(case)
+        kept = compress(pairs, spread(has_paths, pairs, case.is_large))
+        case.with_paths = [(message, arrived - message.start) for message, arrived in kept]
+    return case.with_paths
 
 
 def traffic_leaves_failed_links(case: Case) -> Findings:
@@ -133,13 +140,15 @@ def _servers_awaited(case: Case, message: Message) -> float | None:
 
 def _warm_messages(case: Case) -> list[tuple[Message, float]]:
     """Those that the faults leave a way, each with the time of its arrival."""
+
+    def has_a_way(message: Message) -> bool:
+        return message.warm and _deliverable(case, message, message.start + _FAILOVER_S)
+
     if case.with_a_way is None:
         arrived = {delivery.name: delivery.at for delivery in case.record.all(Delivery)}
-        case.with_a_way = [
-            (message, arrived.get(message.name, math.inf))
-            for message in case.record.all(Message)
-            if message.warm and _deliverable(case, message, message.start + _FAILOVER_S)
-        ]
+        messages = case.record.all(Message)
+        kept = compress(messages, spread(has_a_way, messages, case.is_large))
+        case.with_a_way = [(message, arrived.get(message.name, math.inf)) for message in kept]
     return case.with_a_way
 
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from http import HTTPStatus
 
-from audit.record import Fault, Health, Lookup, Saved
+from audit.record import Health, Lookup, Saved
 from audit.rules.case import RECOVERY_S, Case, Findings, grace_end
 from audit.topology import REPLICAS, domain_of, network_of
 
@@ -49,22 +49,21 @@ def saved_segments_stay(case: Case) -> Findings:
 def _revoked(case: Case, route: tuple[str, ...], since: float, answer: Lookup) -> bool:
     ends = set(route) | {case.topology.far_end[end] for end in route}
     start, end = answer.start - RECOVERY_S, answer.end + _NOTICE_S
+    for exits in (route, *((link_end,) for link_end in ends)):
+        if any(it.start <= end and it.end >= start for it in case.revocations.get(exits, [])):
+            return True
     for fault in case.faults.during(start, answer.end):
         if case.ends_hit(fault) & ends and "hostile" not in fault.options:
             return True
-    for rollover in case.record.all(Fault):
-        if str(rollover.options.get("isd")) in map(domain_of, ends) and rollover.start < answer.end:
+    signers = {*map(network_of, ends), *map(domain_of, ends)}
+    for change in case.changes_of_keys:
+        whose = str(change.options.get("isd") or change.options["member"])
+        if whose in signers and change.start < answer.end:
             # With new keys, what was signed before is revoked for good.
-            latest = since if rollover.options["new_keys"] else answer.start
-            if latest < grace_end(rollover) + _NOTICE_S:
+            latest = since if change.options.get("new_keys", True) else answer.start
+            if latest < grace_end(change) + _NOTICE_S:
                 return True
-    for key in case.bans(map(network_of, ends), since - _NOTICE_S, answer.end):
-        if key.do == "revoke":
-            return True
-    return any(
-        tuple(revoked.exits) == route or (len(revoked.exits) == 1 and revoked.exits[0] in ends)
-        for revoked in case.revocations.during(start, end)
-    )
+    return False
 
 
 def stale_replicas_do_not_serve(case: Case) -> Findings:

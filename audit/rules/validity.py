@@ -3,6 +3,7 @@
 import math
 from typing import NamedTuple
 
+from audit.parallel import spread
 from audit.record import Fault, Listing, OfferedPath, Segment, Trial, Trust
 from audit.rules.case import Case, Findings, grace_end
 from audit.scion.header import hops
@@ -26,10 +27,12 @@ def segments_are_genuine(case: Case) -> Findings:
     findings = Findings()
     trust = {(piece.kind, bytes.fromhex(piece.der)) for piece in case.record.all(Trust)}
     verifier = Verifier(*([der for k, der in trust if k == kind] for kind in ("trc", "chain")))
-    flaws = {
-        name: verifier.flaw(segment) if segment else "it does not decode"
-        for name, segment in case.segments.items()
-    }
+    found = spread(
+        lambda segment: verifier.flaw(segment) if segment else "it does not decode",
+        list(case.segments.values()),
+        case.is_large,
+    )
+    flaws = dict(zip(case.segments, found, strict=True))
 
     def judge(name: str, at: float, subject: object) -> None:
         segment = case.segments[name]
@@ -81,10 +84,9 @@ def _ends_keys(fault: Fault, revoked: bool) -> bool:
 
 
 def _served(case: Case) -> list[_Sighting]:
-    return [
-        _Sighting(lookup.start, lookup.end, _signers(case, lookup.segments), lookup)
-        for lookup in case.honest_lookups
-    ]
+    lookups = case.honest_lookups
+    signers = spread(lambda lookup: _signers(case, lookup.segments), lookups, case.is_large)
+    return [_Sighting(it.start, it.end, who, it) for it, who in zip(lookups, signers, strict=True)]
 
 
 def _used(case: Case) -> list[_Sighting]:
@@ -108,15 +110,15 @@ def _old_keys(
     rollovers = [fault for fault in case.record.all(Fault) if _ends_keys(fault, revoked)]
     first_seen: dict[Signer, float] = {}
     for start, end, signers, subject in sorted(sightings, key=lambda sighting: sighting.end):
+        oldest: dict[str, float] = {}
         for signer in signers:
-            first_seen.setdefault(signer, end)
+            whose = signer[0] if revoked else domain_of(signer[0])
+            oldest[whose] = min(first_seen.setdefault(signer, end), oldest.get(whose, end))
         for rollover in rollovers:
             if grace_end(rollover) + limit_s < start:
                 whose = str(rollover.options["member" if revoked else "isd"])
-                ours = [s for s in signers if whose in (s[0], domain_of(s[0]))]
-                oldest = min((first_seen[signer] for signer in ours), default=math.inf)
                 flaw = f"an old key, {start - rollover.certain:.1f} s after its {rollover.do}"
-                old = oldest < rollover.start
+                old = oldest.get(whose, math.inf) < rollover.start
                 findings.check(flaw if old else None, start - limit_s, end, subject)
     return findings
 

@@ -22,11 +22,12 @@ class Entry:
     network: str
     signer: Signer
     signature: bytes
-    signed: bytes
+    body: bytes
 
 
 @dataclass
 class PathSegment:
+    info: bytes
     entries: list[Entry]
     exits: list[str]
     expiry: float
@@ -34,16 +35,14 @@ class PathSegment:
     @staticmethod
     def decode(data: bytes) -> "PathSegment":
         fields = Fields(data)
-        associated, timestamp = fields.blob(1), fields.child(1).number(1)
-        segment = PathSegment([], [], float("inf"))
+        timestamp = fields.child(1).number(1)
+        segment = PathSegment(fields.blob(1), [], [], float("inf"))
         for encoded in fields.blobs(2):
             message = Fields(encoded).child(1)
             key_id, body = message.child(1).child(1).child(2), message.child(1).child(2)
             network, hop = isd_as_text(body.number(1)), body.child(3).child(1)
             signer = (isd_as_text(key_id.number(1)), key_id.blob(2))
-            signed = message.blob(1) + associated
-            segment.entries.append(Entry(network, signer, message.blob(2), signed))
-            associated += message.blob(1) + message.blob(2)
+            segment.entries.append(Entry(network, signer, message.blob(2), message.blob(1)))
             if hop.number(2):
                 segment.exits.append(f"{network}#{hop.number(2)}")
             segment.expiry = min(segment.expiry, timestamp + (hop.number(3) + 1) * EXPIRY_UNIT_S)
@@ -67,14 +66,16 @@ class Verifier:
                 self._keys[_network(member), key_id.value.digest] = key
 
     def flaw(self, segment: PathSegment) -> str | None:
+        associated = segment.info
         for entry in segment.entries:
             key = self._keys.get(entry.signer)
             if key is None or entry.signer[0] != entry.network:
                 return f"no TRC vouches for the signer of {entry.network}"
             try:
-                key.verify(entry.signature, entry.signed, ec.ECDSA(hashes.SHA256()))
+                key.verify(entry.signature, entry.body + associated, ec.ECDSA(hashes.SHA256()))
             except InvalidSignature:
                 return f"the signature of {entry.network} is wrong"
+            associated += entry.body + entry.signature
         return None
 
 
