@@ -44,11 +44,13 @@ struct Price {
 
 /// The CPU of a process at one end of an exchange.
 const ROUTER: Price = Price { message: 0.8e-6, datagram: 10e-6 };
-const HOST: Price = Price { message: 4.5e-6, datagram: 10e-6 };
+const HOST: Price = Price { message: 7e-6, datagram: 10e-6 };
 /// The further CPU at each end when the exchange is between machines.
 const CROSSING: Price = Price { message: 5.5e-6, datagram: 20e-6 };
 const LINE: Price = Price { message: 2e-6, datagram: 10e-6 };
 const WAY: Price = Price { message: 15e-6, datagram: 120e-6 };
+/// Seconds for each round of a router or host, most of it for waking up.
+const ROUND: f64 = 150e-6;
 /// The cores of a process with no traffic. A replica's stand for its work at the start and after events.
 const IDLE_CORES: f64 = 0.005;
 const CORE_REPLICA_CORES: f64 = 0.025;
@@ -66,9 +68,12 @@ pub(super) fn demands(layout: &Layout, traffic: &Traffic, load: &LoadSpec) -> Ve
         };
     }
     let rounds_per_s = 1e3 / layout.batch_wait_ms().max(1.0);
+    // A round bundles all that it finds.
+    let rounds_with = |rate: f64| -rounds_per_s * (-rate / rounds_per_s).exp_m1();
+    let mut rates = vec![0.0; layout.nodes.len()];
     for (&(a, b), &rate) in traffic {
-        // Every message has a receipt going the other way. A round bundles all that it finds.
-        let bundles = -rounds_per_s * (-rate / rounds_per_s).exp_m1();
+        // Every message has a receipt going the other way.
+        let bundles = rounds_with(rate);
         // Half of the bytes go each way, and a bundle's last datagram is half full.
         let full = rate / 2.0 * (load.mean_size() + OVERHEAD) / f64::from(layout.underlay.mtu);
         let bundled = bundles.max(full + bundles / 2.0);
@@ -79,8 +84,12 @@ pub(super) fn demands(layout: &Layout, traffic: &Traffic, load: &LoadSpec) -> Ve
             let own = if layout.nodes[node].role == Role::Host { HOST } else { ROUTER };
             let demand = &mut demands[node];
             demand.alone = demand.alone + saving + Work { cores: cost(own), line: 0.0 };
+            rates[node] += rate;
             demand.partners.push(Partner { node: partner, saving, way: cost(WAY) });
         }
+    }
+    for (demand, rate) in demands.iter_mut().zip(rates) {
+        demand.alone.cores += ROUND * rounds_with(rate);
     }
     demands
 }
