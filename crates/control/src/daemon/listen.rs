@@ -7,7 +7,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tessa_config::Service;
 use tessa_rpc::frame::HOST_PREFACE;
 use tessa_rpc::tls::SiblingTls;
@@ -56,8 +55,6 @@ impl Front {
         secret: &[u8],
         hooks: Rc<dyn Hooks>,
     ) -> Result<Front, Error> {
-        let (_, files) = getrlimit(Resource::RLIMIT_NOFILE).map_err(io::Error::from)?;
-        setrlimit(Resource::RLIMIT_NOFILE, files, files).map_err(io::Error::from)?;
         Ok(Front {
             handle,
             index,
@@ -65,7 +62,7 @@ impl Front {
             tls: RefCell::new(SiblingTls::new(secret)?),
             hooks,
             complaints: Complaints::default(),
-            seats: Seats::new(usize::try_from(files).unwrap_or(usize::MAX)),
+            seats: Seats::new(tessa_ops::raise_file_limit()?),
         })
     }
 

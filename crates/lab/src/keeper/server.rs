@@ -8,7 +8,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::{Pid, setpgid};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -60,8 +59,7 @@ fn listen(dir: &LabDir) -> Result<(File, Receiver<Input>)> {
     // Out of reach of the terminal's Ctrl-C: the owner decides when the lab stops.
     // A session of its own would make Linux weigh the whole lab as one process (autogroup).
     setpgid(Pid::this(), Pid::this())?;
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+    tessa_ops::raise_file_limit()?;
     let lock = File::open(dir.path())?;
     if lock.try_lock().is_err() {
         bail!("a lab is already up in {}; stop it with `tessa lab down`", dir.path().display());

@@ -3,7 +3,6 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tessa_rpc::frame::HOST_PREFACE;
 
 use crate::harness::{Lab, PAIR, eventually, skipped};
@@ -12,11 +11,9 @@ const REPLICA: &str = "1-2/control-1";
 
 #[test]
 fn idle_connections_keep_no_host_out_and_raise_an_alarm() {
-    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-    if files < 10_000 {
+    if tessa_ops::raise_file_limit().unwrap() < 10_000 {
         return skipped("it needs 10,000 open files");
     }
-    setrlimit(Resource::RLIMIT_NOFILE, files, files).unwrap();
     let lab = Lab::up(PAIR);
     let receiver = lab.receiver("1-2");
     let idle = |number| {
