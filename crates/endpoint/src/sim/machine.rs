@@ -9,8 +9,8 @@ use tessa_trust::TrustStore;
 use super::ROUTER;
 use crate::Engine;
 
-/// The packets that a socket holds. More are dropped.
-const SOCKET_PACKETS: usize = 16_384;
+/// The packets that a socket of 4 MiB holds, at the kernel's 2 KiB each. More are dropped.
+const SOCKET_PACKETS: usize = 2048;
 /// As in the driver: the longest that one round reads, and that timers wait for a backlog to be read.
 const READ_FOR: Duration = Duration::from_millis(10);
 const TIMERS_WAIT: Duration = Duration::from_millis(200);
@@ -46,7 +46,7 @@ impl Machine {
     }
 
     pub fn deliver(&mut self, packet: Vec<u8>) {
-        if self.socket.len() < SOCKET_PACKETS {
+        if self.socket.len() < SOCKET_PACKETS || self.pace.each_packet.is_zero() {
             self.socket.push_back(packet);
         }
     }

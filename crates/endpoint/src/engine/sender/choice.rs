@@ -39,6 +39,8 @@ pub(super) struct Ranked {
     /// Its round trip, and what the chance that it is bad adds to that.
     pub delay: Duration,
     pub risk: Duration,
+    /// This peer's own part of the delay, by which peers differ.
+    pub spread: Duration,
     pub is_noticed: bool,
     /// A message may take it untested.
     pub is_trusted: bool,
@@ -94,7 +96,8 @@ impl Choice {
             let mut delay = cx.rtt.estimate(candidate.announced, candidate.nodes);
             let hash =
                 links.iter().fold(self.salt, |hash, id| (hash ^ id).wrapping_mul(0x9e37_79b1));
-            delay += (AS_FAST + delay / 16) * (hash >> 24) / 256;
+            let spread = (AS_FAST + delay / 16) * (hash >> 24) / 256;
+            delay += spread;
             delay += state.map_or(Duration::ZERO, |it| it.rtt.surplus());
             // What other peers have lost is weaker evidence: their paths had other links too.
             let losses: f32 =
@@ -112,7 +115,7 @@ impl Choice {
             let is_noticed = parts().any(|part| part.noticed_at.is_some());
             let answered = state.map_or(Mono(0), |it| it.answered);
             let is_trusted = !is_noticed && weights.permit(links, answered);
-            Some(Ranked { place, key, delay, risk, is_noticed, is_trusted })
+            Some(Ranked { place, key, delay, risk, spread, is_noticed, is_trusted })
         };
         let mut ranked: Vec<_> = keys.into_iter().enumerate().filter_map(rank).collect();
         ranked.sort_by_key(|it| (it.is_noticed, it.cost()));
@@ -144,14 +147,28 @@ impl Choice {
     pub fn cover(&self, base: usize, ranked: &[Ranked], cx: &Context) -> SmallVec<[Ranked; COVER]> {
         let route = &cx.routes.all[self.route];
         let mut common: SmallVec<[PartId; 16]> = route.parts(base).into();
-        let mut cover = SmallVec::new();
+        let mut cover = SmallVec::<[Ranked; COVER]>::new();
         while cover.len() < COVER {
             let shared = |it: &Ranked| {
                 common.iter().filter(|id| route.parts(it.place).contains(id)).count() as u32
             };
-            let helpful =
-                ranked.iter().filter(|it| !it.is_noticed && shared(it) < common.len() as u32);
-            let cost = |it: &&Ranked| it.cost() + PENALTY * shared(it) / common.len() as u32;
+            let helpful = ranked.iter().filter(|it| {
+                let is_new =
+                    it.place != base && cover.iter().all(|other: &Ranked| other.place != it.place);
+                !it.is_noticed && (shared(it) < common.len() as u32 || cover.len() == 1 && is_new)
+            });
+            // A second path goes along even if the first shares nothing, in case that has a fault of its own.
+            let first = cover.first().map_or(&[][..], |it| route.parts(it.place));
+            let alike = |it: &Ranked| {
+                first.iter().filter(|id| route.parts(it.place).contains(id)).count() as u32
+            };
+            let cost = |it: &&Ranked| {
+                // Peers that lose one link together must not all crowd onto one spare.
+                it.cost()
+                    + 3 * it.spread
+                    + PENALTY * shared(it) / common.len().max(1) as u32
+                    + PENALTY * alike(it) / first.len().max(1) as u32
+            };
             let Some(&next) = helpful.min_by_key(cost) else { break };
             common.retain(|id| route.parts(next.place).contains(id));
             cover.push(next);

@@ -111,28 +111,39 @@ impl Peer {
             search.size = search.size.max(sent.size);
             return;
         }
+        let is_unsteady = cx.rtt.is_unsteady(cx.now.mono);
         // A lossy path answers now and then. That must not keep a search at the foot of the ladder.
         let (now, is_new) = (cx.now.mono, sent.at >= self.ladder.began);
         let is_relapse = is_new
             && now - self.ladder.began < SILENCE
             && self.choice.losses.any_since(self.ladder.began);
-        let widens = (is_repeat || is_relapse) && now - self.ladder.widened > RETRY;
+        let widens = (is_repeat || is_relapse) && !is_unsteady && now - self.ladder.widened > RETRY;
         if !is_new && !widens && cx.paths[sent.path].answered > sent.at {
             return;
         }
         let state = &cx.paths[sent.path];
-        if state.answered > sent.at && state.run.is_fair() && self.choice.losses.are_common() {
+        let is_stray =
+            state.answered > sent.at && state.run.is_fair() && self.choice.losses.are_common();
+        if is_stray {
             // Where all paths lose a little, a trial decides whether this one is worse.
             (self.ladder.copies, self.review_at) = (COPIED, now);
             return self.choice.find_spares(cx);
         }
         let ranked = self.choice.rank(cx);
         let base = cx.paths[sent.path].place;
-        let cover = base.map(|base| self.choice.cover(base, &ranked, cx)).unwrap_or_default();
+        let mut cover = base.map(|base| self.choice.cover(base, &ranked, cx)).unwrap_or_default();
+        if is_unsteady {
+            // Most timeouts are false, and moving would spread a queue to longer paths. So the peer stays,
+            // and one other path gets a copy.
+            cover.truncate(1);
+            let own = ranked.iter().find(|it| it.key == Some(sent.path));
+            cover.insert_many(0, own.map(|&it| Ranked { is_trusted: true, ..it }));
+        }
         // On long paths there is no time for one rung after the other.
         let state = &cx.paths[sent.path];
-        let is_late =
-            state.answered < sent.at && now + 3 * state.rtt.rto(&cx.rtt, now) > sent.at + SILENCE;
+        let is_late = !is_unsteady
+            && state.answered < sent.at
+            && now + 3 * state.rtt.rto(&cx.rtt, now) > sent.at + SILENCE;
         self.begin(sent.at, sent.size.max(self.choice.losses.size()), &cover, cx);
         if widens || is_late && now - self.ladder.widened > SILENCE {
             self.ladder.search.iter_mut().for_each(|search| search.is_heard = widens);
@@ -183,8 +194,10 @@ impl Peer {
     fn begin(&mut self, since: Mono, size: u16, cover: &[Ranked], cx: &mut Context) {
         let now = cx.now.mono;
         if let Some(lead) = cover.iter().find(|it| it.is_trusted) {
-            self.choice.current = Some(self.choice.state(lead, cx));
-            self.rate.forget_losses();
+            let lead = self.choice.state(lead, cx);
+            if self.choice.current.replace(lead) != Some(lead) {
+                self.rate.forget_losses();
+            }
         }
         let rto = self.choice.path(cx).map_or(RETRY, |key| cx.paths[key].rtt.rto(&cx.rtt, now));
         self.choice.set_spares(cover, cx);
@@ -227,12 +240,14 @@ impl Peer {
         let mut ranked = self.choice.rank(cx);
         let unreported = ranked.iter().filter(|it| !it.is_noticed).count();
         let is_mostly_cut = 2 * unreported <= cx.routes.all[self.choice.route].candidates.len();
-        if rung > 3 {
+        // Where timeouts are mostly false, the whole ladder is climbed one rung later.
+        let late = u8::from(cx.rtt.is_unsteady(now));
+        if rung > 3 || rung < 2 + late {
             // Those that have waited longest have their turn.
             ranked.sort_by_key(|it| it.key.map(|key| cx.paths[key].used_at));
             ranked.truncate(FEW - 1);
         }
-        if rung > 2 && (rung - 2).is_power_of_two() || rung == 2 && is_mostly_cut {
+        if rung > 2 + late && (rung - 2).is_power_of_two() || rung == 2 + late && is_mostly_cut {
             self.ask_for_more(cx);
         }
         let paths = ranked.iter().map(|it| self.choice.state(it, cx)).collect();
@@ -362,7 +377,8 @@ impl Peer {
             .iter()
             .any(|it| is_current(it) && !it.is_noticed && !is_gain(best.cost(), it.cost()))
         {
-            return self.choice.set_spares(&passed[..passed.len().min(3)], cx);
+            self.choice.set_spares(&passed[..passed.len().min(3)], cx);
+            return;
         }
         let left = std::mem::replace(&mut self.choice.current, best.key);
         if let Some((left, taken)) = left.zip(best.key).filter(|(left, taken)| left != taken) {

@@ -64,11 +64,11 @@ new_key_type! {
 const MAX_HOST_BYTES: usize = 256 << 20;
 /// The most outgoing sessions of one host, at about 2 KB each. Past it, likewise.
 const MAX_SESSIONS: usize = 100_000;
-/// Copies and probes that look for a path: enough for 40 peers to probe all of theirs at once. Answers
+/// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Answers
 /// earn more, so that this floor matters only when few come.
-const SEARCHES: Budget = Budget::new(200, 2048);
-/// Probes that prove a path: enough for 14 proofs at once. Answers earn more of these too.
-const TRIALS: Budget = Budget::new(40, 1024);
+const SEARCHES: Budget = Budget::new(100, 1024);
+/// Probes that prove a path: enough for 10 proofs at once. Answers earn more of these too.
+const TRIALS: Budget = Budget::new(25, trial::BURST as u64);
 
 pub(super) struct Sender {
     pub cx: Context,

@@ -20,7 +20,7 @@ use super::{Context, PeerKey, SessionKey};
 /// Timeouts that fall within this time of each other are handled together.
 pub(super) const TIMER_GRAIN: Duration = Duration::from_millis(2);
 /// So many answers pay for one copy or probe of a search, and for one probe of a trial.
-const ANSWERS_PER_PROBE: u32 = 32;
+const ANSWERS_PER_PROBE: u32 = 64;
 
 pub(super) struct Peer {
     pub key: PeerKey,
@@ -91,6 +91,10 @@ impl Peer {
             state.passed = state.passed.max(sent.at);
         }
         if is_late {
+            // Those that come together count as one.
+            if !is_hello && state.run.last_at < now {
+                cx.rtt.on_false_timeout(now);
+            }
             cx.out.stats.false_alarms += u64::from(!is_hello);
             self.choice.losses.withdraw(sent.path, sent.at, &mut cx.links, now);
         } else {
@@ -107,7 +111,10 @@ impl Peer {
             if is_usual && 4 * state.rtt.surplus() > rtt {
                 self.review_at = self.review_at.min(now + RETRY / 2);
             }
-            if is_late && 2 * (now - state.run.last_at) > state.rtt.queued(rtt) {
+            if is_late
+                && !cx.rtt.is_unsteady(now)
+                && 2 * (now - state.run.last_at) > state.rtt.queued(rtt)
+            {
                 self.rate.resume(state.rtt.queued(rtt), self.flight.bytes, now);
             }
         }
@@ -125,7 +132,11 @@ impl Peer {
             cx.links.crossed(&state.links, sent.at);
         }
         let run = &mut state.run;
+        let was_unchecked = run.is_unchecked;
         run.pass(if sent.size >= mtu { u16::MAX } else { sent.size }, is_late, now);
+        if is_usual && was_unchecked && !run.is_unchecked {
+            self.review_at = now;
+        }
         let is_proven = run.passes >= PROOF;
         if is_proven {
             cx.links.prove(&state.links, run.largest, now);
@@ -169,7 +180,11 @@ impl Peer {
                 last = (sent.path, cx.paths[sent.path].rtt.rto(&cx.rtt, now));
             }
             let is_held = current == Some(sent.path) && self.ladder.holds(sent);
-            if is_held { Mono::NEVER } else { sent.at + last.1 }
+            if is_held {
+                Mono::NEVER
+            } else {
+                cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt)
+            }
         });
         self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
         let (mut missed, mut is_repeat) = (None::<Sent>, false);

@@ -17,6 +17,8 @@ const QUEUED_BYTES: usize = 128 << 10;
 /// Besides that, a peer may cause the first delay, and in all the second, beyond what batching adds.
 /// It is well within the 50 ms that payments may take on a full line.
 const PEER_TARGET: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(30));
+/// What each node may add by scheduling and batching alone.
+const NODE_NOISE: Duration = Duration::from_millis(3);
 /// The queue that a host tolerates on most of its paths at once. Peers whose windows are too small
 /// to shrink can overload a network together, and only this holds them back.
 const HOST_TARGET: Duration = Duration::from_millis(200);
@@ -27,7 +29,7 @@ const QUORUM: u32 = 8;
 /// A peer's round lasts for so many packets at least.
 const PACKETS: u32 = 32;
 /// A new message is refused if congestion would keep it waiting for longer than this, which rides out
-/// a short dip. While refusals go on it is half as long, so that the backlog is soon gone afterwards.
+/// a short dip. While refusals go on it is a quarter, so that the backlog is soon gone afterwards.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct HostRate {
@@ -145,7 +147,7 @@ impl Rate {
             host_rtt.foreseen(path.nodes),
         );
         let target = own.min(PEER_TARGET.1 + host_rtt.batching(path.nodes).min(2 * PEER_TARGET.1))
-            + foreseen;
+            + foreseen.max(NODE_NOISE * path.nodes.into());
         let sample = Sample { rtt, queued: path.queued(rtt), target };
         self.window.on_delivered(bytes, sample);
         self.window.on_sample(sample);
@@ -182,7 +184,7 @@ impl Rate {
         host: &HostRate,
         now: Mono,
     ) -> bool {
-        let longest = if now - self.refused_at < MAX_WAIT { MAX_WAIT / 2 } else { MAX_WAIT };
+        let longest = if now - self.refused_at < MAX_WAIT { MAX_WAIT / 4 } else { MAX_WAIT };
         let is_backed_up = self.time_for(bytes, rtt, host, now) > longest;
         if is_backed_up {
             self.refused_at = now;

@@ -10,12 +10,17 @@ use tessa_clock::Mono;
 
 /// The RTO exceeds the smoothed round trip by four mean deviations (RFC 9002, 6.2.1), within these
 /// limits. The least is what a busy scheduler may cost; the most leaves time for two more rungs.
-const MARGIN_MS: (f32, f32) = (30.0, 250.0);
+const MARGIN_MS: (f32, f32) = (30.0, 200.0);
 /// What a node is taken to add to a round trip before anything is measured, and at most.
 const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
 /// A path's samples are believed for this long, or for two round trips. After that only a delay that
 /// has lasted counts, so that one stall does not slow down the next failover of a quiet flow.
 const FRESH: Duration = Duration::from_millis(500);
+/// Each false timeout adds this to every RTO of the host, as each DSACK widens RACK's reordering
+/// window (RFC 8985, 6.2).
+const PATIENCE_MS: f32 = 4.0;
+/// That fades to nothing in this time without another.
+const FADES_IN: Duration = Duration::from_secs(2);
 
 fn ms(duration: Duration) -> f32 {
     duration.as_nanos() as u64 as f32 * 1e-6
@@ -33,17 +38,43 @@ pub(super) struct HostRtt {
     deviation: f32,
     /// How much longer than usual the nodes of this machine let packets gather.
     extra_wait: f32,
+    /// How much of that the samples have seen.
+    extra_seen: f32,
     samples: u8,
+    /// What recent false timeouts add to every RTO, and when the last one was.
+    patience: (f32, Mono),
 }
 
 impl HostRtt {
     pub fn new() -> HostRtt {
         let node_delay = NODE_DELAY_MS.0;
-        HostRtt { node_delay, deviation: node_delay, extra_wait: 0.0, samples: 0 }
+        HostRtt {
+            node_delay,
+            deviation: node_delay,
+            extra_wait: 0.0,
+            extra_seen: 0.0,
+            samples: 0,
+            patience: (0.0, Mono(0)),
+        }
     }
 
     pub fn set_extra_wait(&mut self, extra: Duration) {
         self.extra_wait = ms(extra);
+    }
+
+    /// A packet was answered after its RTO.
+    pub fn on_false_timeout(&mut self, now: Mono) {
+        self.patience = ((self.patience(now) + PATIENCE_MS).min(MARGIN_MS.1), now);
+    }
+
+    fn patience(&self, now: Mono) -> f32 {
+        let (patience, since) = self.patience;
+        patience * (1.0 - ms(now - since) / ms(FADES_IN)).max(0.0)
+    }
+
+    /// Whether so many timeouts have been false of late that the next one probably is too.
+    pub fn is_unsteady(&self, now: Mono) -> bool {
+        self.patience(now) > MARGIN_MS.0
     }
 
     /// The round trip of a path that has never been measured.
@@ -73,6 +104,7 @@ impl HostRtt {
         let error = error.min(3.0 * self.deviation + 2.0);
         self.node_delay += (each - self.node_delay) / f32::from(self.samples);
         self.deviation += gain * (error - self.deviation);
+        self.extra_seen += gain / 2.0 * (self.extra_wait - self.extra_seen);
     }
 }
 
@@ -155,12 +187,24 @@ impl PathRtt {
 
     pub fn rto(&self, host: &HostRtt, now: Mono) -> Duration {
         let (mut smoothed, mut own) = (self.smoothed_ms(host), self.deviation);
+
         if ms(now - self.sampled_at) > ms(FRESH).max(2.0 * smoothed) {
-            let lasting = self.lasting.0[0].min(self.lasting.0[1]).max(smoothed - self.offset);
-            (smoothed, own) = (smoothed.min(lasting + MARGIN_MS.0), 0.0);
+            (smoothed, own) = (smoothed.min(self.lasting_ms(host) + MARGIN_MS.0), 0.0);
         }
 
-        let foreseen = from_ms(self.announced) + host.foreseen(self.nodes);
-        from_ms(smoothed + self.margin(own, host)).max(foreseen)
+        let unseen = 1.5 * (host.extra_wait - host.extra_seen) * f32::from(self.nodes);
+        let margin = self.margin(own, host).max(host.patience(now)).max(MARGIN_MS.0 + unseen);
+        from_ms(smoothed + margin.min(MARGIN_MS.1))
+    }
+
+    /// When a packet that left at `sent` is overdue. The whole RTO is for a path whose answers keep
+    /// coming, as behind a queue. A silent one is not given far more than the delay that lasts.
+    pub fn due(&self, sent: Mono, rto: Duration, host: &HostRtt) -> Mono {
+        let silent_at = self.sampled_at + from_ms(MARGIN_MS.1);
+        (sent + rto).min(silent_at.max(sent + from_ms(self.lasting_ms(host) + MARGIN_MS.1)))
+    }
+
+    fn lasting_ms(&self, host: &HostRtt) -> f32 {
+        self.lasting.0[0].min(self.lasting.0[1]).max(self.smoothed_ms(host) - self.offset).min(1e6)
     }
 }

@@ -132,10 +132,16 @@ impl Peer {
                 return None;
             }
         }
-        let is_searching = self.ladder.search.is_some() || piece.losses > 0;
+        let is_searching =
+            piece.losses > 0 || self.ladder.search.is_some() && !cx.rtt.is_unsteady(now);
         let copies = if is_searching && self.ladder.copies > 0 && self.choice.has_spares(now) {
             self.ladder.copies -= 1;
-            self.choice.spares.iter().take_while(|_| cx.searches.take(now)).count()
+            let most = if cx.rtt.is_unsteady(now) {
+                usize::from(!self.rate.is_congested(now))
+            } else {
+                usize::MAX
+            };
+            self.choice.spares.iter().take(most).take_while(|_| cx.searches.take(now)).count()
         } else {
             0
         };
@@ -229,7 +235,7 @@ impl Peer {
         }
         (state.numbers.end, state.used_at, state.awaited) = (own + 1, now, state.awaited + 1);
         let sent = Sent { session: key, path, at: now, size, cargo };
-        self.flight.push(sent, now + state.rtt.rto(&cx.rtt, now));
+        self.flight.push(sent, state.rtt.due(now, state.rtt.rto(&cx.rtt, now), &cx.rtt));
         Some(size)
     }
 }

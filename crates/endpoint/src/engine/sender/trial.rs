@@ -15,6 +15,11 @@ use super::route::PathKey;
 /// So many answers in a row clear a path's links. With a loss of 20%, the least that promise 4
 /// covers, 62 come once in a million; the last few may overtake the timeout of an earlier packet.
 pub(super) const PROOF: u8 = 72;
+/// So many answers follow any timeout on the current path, even one that proved false. They show up
+/// all but one in 35 of the paths that lose 20%, and nearly all that lose more.
+const CHECK: u8 = 16;
+/// The most probes that a host saves up for trials.
+pub(super) const BURST: usize = 720;
 /// The least time between two probes. Those that leave together are lost together.
 const GAP: Duration = Duration::from_millis(4);
 /// How often a peer in use compares its paths: while it is kept off a faster one, and otherwise.
@@ -33,6 +38,8 @@ pub(super) struct Run {
     pub last_at: Mono,
     /// Its losses less its answers, by weight (a CUSUM).
     debt: u8,
+    /// It has had a timeout, and too few answers since.
+    pub is_unchecked: bool,
     /// When its latest overdue packet left. Those that leave together count as one.
     missed: Mono,
 }
@@ -44,12 +51,13 @@ impl Run {
         self.passes += u8::from(counts && !is_late);
         self.debt = self.debt.saturating_sub(if is_late { LOSS_WEIGHT } else { counts.into() });
         self.largest = self.largest.max(size);
+        self.is_unchecked &= self.passes < CHECK;
     }
 
     pub fn miss(&mut self, sent: Mono) {
         let counts = std::mem::replace(&mut self.missed, sent) != sent;
         self.debt = (self.debt + LOSS_WEIGHT * u8::from(counts)).min(PROOF);
-        (self.passes, self.largest) = (0, 0);
+        (self.passes, self.largest, self.is_unchecked) = (0, 0, true);
     }
 
     /// How many losses its answers have yet to outweigh.
@@ -59,7 +67,7 @@ impl Run {
 
     /// Whether its losses may still be bad luck.
     pub fn is_fair(&self) -> bool {
-        self.debt <= 2 * LOSS_WEIGHT
+        self.debt <= LOSS_WEIGHT + LOSS_WEIGHT / 2
     }
 }
 
@@ -80,14 +88,16 @@ impl Peer {
         let Some(current) = self.choice.current.filter(|_| self.ladder.search.is_none()) else {
             return;
         };
-        self.rate.reopen(cx.paths[current].rtt.smoothed(&cx.rtt), now);
+        let rtt = cx.paths[current].rtt.smoothed(&cx.rtt);
+        self.rate.reopen(rtt - cx.paths[current].rtt.queued(rtt).min(rtt), now);
         let ranked = self.choice.rank(cx);
         let (route, losses) = (&cx.routes.all[self.choice.route], &self.choice.losses);
         let Some(own) = ranked.iter().find(|it| it.key == Some(current)) else { return };
         let faster = || ranked.iter().filter(|it| is_gain(it.delay, own.delay));
         let is_content = faster().next().is_none() && losses.is_empty();
         self.review_at = now + if is_content { REVIEW.1 } else { REVIEW.0 };
-        let wanted = if own.is_noticed || losses.suspect(route.links(own.place)) {
+        let is_unchecked = cx.paths[current].run.is_unchecked && !cx.rtt.is_unsteady(now);
+        let wanted = if own.is_noticed || is_unchecked || losses.suspect(route.links(own.place)) {
             Some(own)
         } else if self.trial.is_some_and(|trial| faster().any(|it| it.key == Some(trial.path))) {
             return;
@@ -151,9 +161,20 @@ impl Peer {
         let needed = cx.links.lost_size(&state.links).max(self.choice.losses.size());
         let size =
             if state.run.largest < needed || now - state.passed > RETRY { needed } else { 0 };
-        let is_urgent = self.choice.current == Some(path)
-            && (state.run.losses() > 0.0 || !self.choice.losses.are_common());
-        let is_paid = if is_urgent { cx.trials.take(now) } else { cx.trials.take_spare(now) };
+        // A lossy path gives itself away early, so the first probes of the current one come first.
+        let reserved = match self.choice.current == Some(path) {
+            true if state.run.passes < CHECK => 0,
+            _ if cx.rtt.is_unsteady(now) => return false,
+            true => BURST / 4,
+            // A return gains most for a busy peer.
+            false
+                if self.choice.current.is_some_and(|it| now - cx.paths[it].used_at < RETRY / 2) =>
+            {
+                BURST / 2
+            }
+            false => BURST * 7 / 8,
+        };
+        let is_paid = cx.trials.available(now) > reserved && cx.trials.take(now);
         is_paid && self.probe(path, size, cx)
     }
 }

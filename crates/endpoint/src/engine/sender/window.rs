@@ -5,7 +5,7 @@
 //!
 //! A longer path looks like a queue. So delay slows only a sender that fills its window, and a delay
 //! is tolerated from then on if it is plainly not of the sender's making: it came with a silence, it
-//! holds steady while all that is offered gets through, or it outlasts the least window.
+//! holds steady while all that is offered gets through, or sending much less has not shortened it.
 
 use std::time::Duration;
 
@@ -37,8 +37,11 @@ pub(super) struct Window {
     /// The bytes a second that the last round delivered.
     rate: f32,
     tolerated: Duration,
+    was_queued: bool,
     /// Since when the round trip has been over the target and no longer than this.
     steady: Option<(Mono, Duration)>,
+    /// The limit and the queue before the back-offs that have yet to shorten it.
+    descent: Option<(usize, Duration)>,
     /// The first and the last congested round of the latest spell.
     spell: Option<(Mono, Mono)>,
 }
@@ -70,7 +73,17 @@ pub(super) struct Sample {
 impl Window {
     pub fn new(limit: usize) -> Window {
         let (tolerated, round) = (Duration::ZERO, Round::default());
-        Window { limit, step: limit, round, rate: 0.0, tolerated, steady: None, spell: None }
+        Window {
+            limit,
+            step: limit,
+            round,
+            rate: 0.0,
+            tolerated,
+            was_queued: false,
+            steady: None,
+            descent: None,
+            spell: None,
+        }
     }
 
     pub fn limit(&self) -> usize {
@@ -196,6 +209,14 @@ impl Window {
         // The limit grows as answers come, so what is in flight trails it a little.
         let excess = queued.saturating_sub(target + self.tolerated);
         let is_full = used >= self.limit - self.limit / 8 || excess > SEVERE && used > LEAST_WINDOW;
+        // A stall delays one round, and a queue the next one too.
+        let was_queued = std::mem::replace(&mut self.was_queued, is_queued);
+        let has_lasted = was_queued || self.is_congested(now) || queued > STEADY.1;
+        self.descent.take_if(|&mut (_, before)| {
+            round.losses > 0 || queued < before * 2 / 3 || queued > before * 2
+        });
+        let in_vain =
+            self.descent.filter(|&(limit, _)| self.limit < limit * 2 / 3 && queued < SEVERE / 2);
         if !is_lossy && !is_queued {
             self.tolerated = self.tolerated.min(queued);
             self.limit = self.limit.max(if 2 * used < self.limit { SMALL_WINDOW } else { 0 });
@@ -205,7 +226,10 @@ impl Window {
                 self.limit
             };
             (self.step, self.steady) = ((2 * self.step).min(most), None);
-        } else if !is_lossy && !is_full {
+        } else if let Some((limit, _)) = in_vain {
+            (self.tolerated, self.limit, self.step) = (queued, limit, limit);
+            (self.descent, self.spell) = (None, None);
+        } else if !(is_lossy || is_full && has_lasted) {
             self.watch(rtt, queued, used, round.losses == 0, now);
         } else if !is_lossy
             && self.limit <= if queued < SEVERE { SMALL_WINDOW } else { LEAST_WINDOW }
@@ -213,8 +237,14 @@ impl Window {
             (self.tolerated, self.spell) = (queued, Some((since, now)));
         } else {
             // Loss with no queue is a line's noise, and brief loss a failure. Sending less helps neither.
-            let may_starve =
-                if is_lossy { now - since > SPELL && queued > rtt / 3 } else { queued >= SEVERE };
+            if !is_lossy {
+                self.descent.get_or_insert((used, queued));
+            }
+            let may_starve = if is_lossy {
+                now - since > SPELL && queued > rtt / 3
+            } else {
+                queued >= SEVERE && (was_queued || self.is_wary(now))
+            };
             let least = if may_starve { LEAST_WINDOW } else { SMALL_WINDOW.min(self.limit) };
             let fitting = self.rate * rtt.saturating_sub(excess).as_secs_f32();
             // A full queue drops the packets of one sender and not another's, so loss tells no share.
@@ -224,7 +254,7 @@ impl Window {
                 fitting / used.max(1) as f32
             };
             let kept = kept.clamp(BACK_OFF.0, BACK_OFF.1);
-            if is_lossy && may_starve {
+            if is_lossy && (may_starve || self.tolerated < SEVERE / 2) {
                 self.tolerated = Duration::ZERO;
             }
             self.limit = ((used as f32 * kept) as usize).max(least);
