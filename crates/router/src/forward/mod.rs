@@ -282,7 +282,7 @@ impl Forwarder {
             }
             _ => return Err(DropReason::Malformed.into()),
         };
-        self.replier.send(&self.table, now.mono, to, out, |_| answer);
+        self.replier.answer(&self.table, now.mono, to, answer, out);
         Ok(())
     }
 

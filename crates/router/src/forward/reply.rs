@@ -20,10 +20,17 @@ const IN_ALL: Budget = Budget::new(20_000, 10_000);
 /// Sends replies. What is over budget is counted and not sent.
 #[derive(Debug)]
 pub struct Replier {
-    senders: Box<[Budget; BUDGETS]>,
-    all: Budget,
+    /// Anyone can draw errors and echoes, so the notices that speed up failover have their own.
+    notices: Box<Budgets>,
+    others: Box<Budgets>,
     pub sent: u64,
     pub limited: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Budgets {
+    senders: [Budget; BUDGETS],
+    all: Budget,
 }
 
 /// A packet as it arrived, perhaps cut short, and the way that it came.
@@ -53,7 +60,8 @@ pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
 
 impl Replier {
     pub fn new() -> Replier {
-        Replier { senders: Box::new([PER_SENDER; BUDGETS]), all: IN_ALL, sent: 0, limited: 0 }
+        let full = Box::new(Budgets { senders: [PER_SENDER; BUDGETS], all: IN_ALL });
+        Replier { notices: full.clone(), others: full, sent: 0, limited: 0 }
     }
 
     /// Reports `error`, unless the original is itself an error.
@@ -65,10 +73,13 @@ impl Replier {
         error: ScmpError,
         out: &mut Outbox,
     ) {
+        let is_notice =
+            matches!(error, ScmpError::InterfaceDown { .. } | ScmpError::ConnectivityDown { .. });
         match to.packet.transport() {
             Ok((protocol::SCMP, bytes))
                 if bytes.first().is_none_or(|kind| scmp::is_error(*kind)) => {}
-            Ok(_) => self.send(table, now, to, out, |header| {
+            Ok(_) if !self.allows(now, to, is_notice) => {}
+            Ok(_) => self.write(table, to, out, |header| {
                 let room = MAX_ERROR_PACKET.saturating_sub(header.size() + error.size());
                 let bytes = to.packet.into_bytes();
                 Scmp::Error { error, quote: &bytes[..bytes.len().min(room)] }
@@ -77,20 +88,36 @@ impl Replier {
         }
     }
 
-    /// Sends the message that `message` makes.
-    pub fn send<'a>(
+    /// Answers an echo or traceroute request.
+    pub fn answer(
         &mut self,
         table: &Table,
         now: Mono,
         to: Original<'_>,
+        answer: Scmp<'_>,
+        out: &mut Outbox,
+    ) {
+        if self.allows(now, to, false) {
+            self.write(table, to, out, |_| answer);
+        }
+    }
+
+    fn allows(&mut self, now: Mono, to: Original<'_>, is_notice: bool) -> bool {
+        let Budgets { senders, all } =
+            if is_notice { &mut *self.notices } else { &mut *self.others };
+        let allows = senders[sender_key(&to.packet) as usize % BUDGETS].take(now) && all.take(now);
+        self.limited += u64::from(!allows);
+        allows
+    }
+
+    /// Sends the message that `message` makes.
+    fn write<'a>(
+        &mut self,
+        table: &Table,
+        to: Original<'_>,
         out: &mut Outbox,
         message: impl FnOnce(&Header<'_>) -> Scmp<'a>,
     ) {
-        let budget = &mut self.senders[sender_key(&to.packet) as usize % BUDGETS];
-        if !(budget.take(now) && self.all.take(now)) {
-            self.limited += 1;
-            return;
-        }
         let (Some(path), Ok((dst, asked))) = (way_back(table, to), to.packet.addresses()) else {
             return;
         };

@@ -223,6 +223,21 @@ fn errors_are_limited_per_sender() {
     assert!(error_in(&net.take().1).is_some(), "another sender is still told");
 }
 
+#[test]
+fn a_flood_of_errors_holds_back_no_notice_of_a_dead_link() {
+    let mut net = Net::new(Routers::One);
+    net.cut.extend([(5, 3), (3, 5)]);
+    net.wait(2000);
+    let expired = path(&[segment_with(&[1, 3, 5], 0, key).up(0)]);
+    for port in 32_000..60_000 {
+        net.send(5, 3, &udp(ScionAddr { port, ..host(5) }, host(1), &expired, b""));
+    }
+    assert_eq!(std::mem::take(&mut net.received).len(), 10_000);
+    net.send_over(5, 7, &long_path());
+    let notice = ScmpError::InterfaceDown { isd_as: isd_as(5), interface: 3 };
+    assert_eq!(error_in(&net.take().1), Some((5, notice)));
+}
+
 proptest! {
     #[test]
     fn damaged_packets_at_any_socket_leave_good_traffic_alone(
