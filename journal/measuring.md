@@ -67,6 +67,52 @@ its flows every 20 ms and parsed their segments with the checker's own reader. I
 rollover with new keys, that parsing alone was 4% of the machine, just when the hosts needed it. They
 now look every 50 ms, use the segments that they have already decoded, and ask about each signer once.
 
+## Many events made the hosts wait again
+
+With 90 short `degrade` events at 500,000 messages a second, hosts waited for the collector and the run
+had delays of 13 s. The checker's cost grew with the events in three ways:
+
+| Work | Was | Is |
+| --- | --- | --- |
+| A message's delay, for each event's window | Noted in every open window, about 24 of them, each a miss in the cache | Noted once. The windows' ends cut time into slices, and a window is put together from its slices when it closes |
+| A transmission, for each lossy link | Its path was searched for each fault of the last 12 s | One flag for each path says whether it crosses any such link |
+| Which flows still had a path | A search of the topology for every flow, twice for each event | Only for a flow that would raise the worst figure or break the promise |
+
+The three were changed together, and not measured apart.
+
+A faster checker only moves the limit, so the queues now hold ten minutes of notes. They had been kept
+to 10 s for a reason that we found only on reading the checker: it closes a window 12 s after its end,
+so one queue that is read far ahead of another makes messages look lost. Each round now reads all queues up
+to a common time, at most 2 s past the last round's, and the lab's own lines wait for their turn.
+
+## Stories between machines
+
+Only a receiver knows a message's delay, and only its sender knows its attempts. Sending attempts along in the
+message would change what is measured. Each part lists both kinds instead, and the merge matches
+them. A sender ranks its messages by the midpoint of the last attempt and the acknowledgement, and a
+part takes as many as fit its 50 KB. In runs with a few slow messages, the slowest had its story. In an
+overloaded run it often has none, since thousands are equally slow.
+
+## Late hand-overs, and a false alarm
+
+The first run that checked "never later than 2 s after the deadline" found 21,785 such messages, all
+of those that we looked at from one starved host. It read the clock once for a batch, was kept from its core for
+seconds, and then gave the library a timeout that was too long, or one of zero, which still left.
+Both the lab and the library now fix a deadline when a message is submitted.
+
+A receiver can be stopped between taking a message and reading the clock, so it also notes when it
+asked. That is the time which is judged.
+
+Probes look like messages on a link, and are sampled and held against the policy like them. In one
+overloaded run the checker flagged 53 packets between cores. We took them for control traffic that a router had
+stripped of its class, and the links now know that by its service address too.
+
+## What the measuring costs
+
+In a profile at 150,000 messages a second, the load's own code was about 9% of the hosts' CPU, and the
+collector half as much. Most of both was waiting for memory. On 120 machines, two fifths of the collector's time went to
+signatures of segments that it had not seen before, which is its job.
+
 ## What the figures mean where the definition leaves room
 
 - `endpoints_hit` counts the senders that used the link in the 5 s before. Counting those that lost
