@@ -70,18 +70,23 @@ pub struct EventFindings {
     #[serde(skip)]
     pub links: Vec<usize>,
     /// Senders that used those links in the 5 s before it.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub endpoints_hit: Option<u64>,
     /// The longest delay of a message due from 1 s before it to 5 s after.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub worst_delay: Option<Nanos>,
     /// The longest time from a flow's first loss on the link to its last message over it.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub moved_off: Option<Nanos>,
     /// From the cut to the start of the last lookup whose answer held the link.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub excluded: Option<Nanos>,
     /// Whether it touched any, so that the promise of failover applies.
     pub(crate) is_link_fault: bool,
     /// What a message that never arrives counts as.
     pub(crate) rest_of_run: Nanos,
     /// Messages of its window, sent to other machines, that may or may not have arrived.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) in_doubt: Vec<Span>,
 }
 
