@@ -105,6 +105,9 @@ def payments_get_through(case: Case) -> Findings:
             continue
         if case.without_majority(start, end) or not case.findable(*ends, payment.start, end):
             continue
+        deadline = payment.start + payment.timeout_s
+        if any(deadline - _SLACK_S < f.end < deadline for f in case.hit(payment.to, start, end)):
+            continue  # It may have left for a successor that came too late to answer in time.
         may_refuse = bool(faults[0]) or all(faults[1:])
         good = payment.outcome == "acknowledged" or (may_refuse and payment.outcome != "unknown")
         findings.check(None if good else "not acknowledged", payment.start, end, payment)

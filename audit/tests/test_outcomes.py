@@ -110,6 +110,8 @@ class Gateways(RuleTest):
         self.holds(rule, REFUSED, *stops)
         self.breaks(rule, "not acknowledged", REFUSED, stops[0])
         self.breaks(rule, "not acknowledged", UNKNOWN, *stops)
+        self.holds(rule, UNKNOWN, replace(stops[0], end=105.1))
+        self.breaks(rule, "not acknowledged", UNKNOWN, replace(stops[0], end=104.9))
 
     def test_audit_files_are_whole(self) -> None:
         rule, moved = gateway.audit_files_are_whole, (PAID, BOOKING)
