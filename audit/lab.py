@@ -40,6 +40,15 @@ def member_folders(folder: Path) -> dict[str, Path]:
     return {path.name.replace("_", ":"): path for path in (folder / "networks").iterdir()}
 
 
+def _is_alive(pid: int | None) -> bool:
+    """Until its last thread has ended. The first stays as a zombie until it is waited for."""
+    try:
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+        return any("State:\tZ" not in (thread / "status").read_text() for thread in threads)
+    except OSError:
+        return Path(f"/proc/{pid}").exists()
+
+
 class Lab:
     """Starts a scenario's routers and replicas; `down` stops them."""
 
@@ -72,9 +81,13 @@ class Lab:
             certain = time.time()
             time.sleep(event.for_s)
             return event.as_fault(start, certain, max(certain, start + event.for_s))
+        pids = [self.nodes[node].pid() for node in event.nodes]
         self._signal(event.nodes, signal.SIGKILL if event.do == "kill" else signal.SIGSTOP)
         certain = time.time()
         time.sleep(event.for_s)
+        # One that waits for a stalled disk dies only afterwards, and cannot be started until then.
+        while event.do == "kill" and any(map(_is_alive, pids)):
+            time.sleep(0.05)
         end = time.time()
         if event.do == "kill":
             for node in event.nodes:

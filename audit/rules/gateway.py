@@ -12,6 +12,8 @@ _STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504, "silent": 0}
 _RECOVERY_S = 6
 _AMPLE_S = 3
 _SLACK_S = 1
+_REPLY_S = 0.2
+"""An outcome may wait for the disk for the whole of the slack, and then has yet to be sent."""
 
 
 def gateways_tell_the_truth(case: Case) -> Findings:
@@ -82,7 +84,7 @@ def gateways_keep_time(case: Case) -> Findings:
         limits = [("the POST", b.at, b.deadline) for b in bookings.get(payment.key, [])]
         if not case.hit(payment.sender, payment.start, payment.end):
             latest = deadline + LATENESS_S
-            limits += [("the reply", payment.end, deadline)]
+            limits += [("the reply", payment.end, deadline + _REPLY_S)]
             limits += [("ask_after", payment.ask_after or 0, latest)]
             limits += [("the deadline", b.deadline, latest) for b in bookings.get(payment.key, [])]
         for what, at, limit in limits:

@@ -100,7 +100,7 @@ class Gateways(RuleTest):
             self.holds(rule, UNKNOWN, BOOKING)
             self.breaks(rule, "1.10 s", UNKNOWN, replace(BOOKING, deadline=109.1))
         self.breaks(rule, "the POST", UNKNOWN, replace(BOOKING, at=107.6))
-        self.breaks(rule, "the reply", replace(UNKNOWN, end=107.1))
+        self.breaks(rule, "the reply", replace(UNKNOWN, end=107.3))
         self.breaks(rule, "ask_after", replace(UNKNOWN, ask_after=109.1))
 
     def test_payments_get_through(self) -> None:
