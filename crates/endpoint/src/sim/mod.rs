@@ -3,6 +3,7 @@
 //! No router here sends a notice and no path server a link state, so senders have only their
 //! receipts to go by. A seed fixes everything but the keys.
 
+mod bound;
 mod machine;
 mod network;
 mod tangle;

@@ -1,12 +1,14 @@
 //! Links that delay, lose and damage packets, and routers that do nothing but follow the path.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
 use tessa_path::{Path, PathHop};
 use tessa_wire::{HopField, IfId, InfoField, IsdAs, Packet, RawPath, ScionPath};
+
+use crate::Prefix;
 
 /// The most paths that a host is given, and the most networks on one.
 const MAX_PATHS: usize = 50;
@@ -25,6 +27,8 @@ pub struct Link {
     pub faults: [Fault; 2],
     /// Packets put on it so far.
     pub packets: u64,
+    /// The sessions whose senders have put any on it.
+    pub sessions: BTreeSet<u64>,
     /// The time that each packet takes to send, and the longest queue. By default none.
     pub capacity: Option<(Duration, Duration)>,
     /// Its rate and its queue, each way. By default it has no limit.
@@ -46,6 +50,7 @@ impl Link {
             latency,
             faults: Default::default(),
             packets: 0,
+            sessions: BTreeSet::new(),
             capacity: None,
             line: None,
             line_free_at: [Mono(0); 2],
@@ -167,6 +172,7 @@ impl Network {
         let side = usize::from(link.ends[1] == from);
         let (fault, to) = (link.faults[side], link.ends[1 - side]);
         link.packets += 1;
+        link.sessions.extend(session_of(&packet));
         let (each, longest_queue) = link.capacity.unwrap_or_default();
         if link.free_at - now > longest_queue {
             return;
@@ -204,6 +210,12 @@ impl Network {
         }
         self.put(when, to, packet);
     }
+}
+
+/// The session of a packet whose path its sender chose.
+fn session_of(packet: &[u8]) -> Option<u64> {
+    let (prefix, _) = Prefix::parse(Packet::parse(packet).ok()?.udp().ok()?.payload)?;
+    (!prefix.kind.is_returning()).then_some(prefix.session)
 }
 
 /// Moves a packet's path on by one hop, and returns the interface to leave by.

@@ -11,7 +11,7 @@ use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
 use super::trial::{LIMIT, TICK, Trial, crosses, draw_faults, judge, load};
-use super::{Fault, Link, ROUTER, World};
+use super::{Fault, Link, ROUTER, World, bound};
 
 /// A link, what it does in each direction, and since when.
 type Hostile = (IfId, [Fault; 2], Mono);
@@ -112,7 +112,12 @@ fn conclude(
         for fault in hostile.iter().filter(|it| it.1.iter().any(Fault::is_heavy)) {
             spared.iter().try_for_each(|&ends| moved_off(&world, ends, fault))?;
         }
-        Ok(Trial::of(&world, hostile.iter().map(|it| (it.0, it.1)).collect(), worst_delay))
+        let faults: Vec<_> = hostile.iter().map(|it| (it.0, it.1)).collect();
+        if hostile.iter().all(|it| it.2 == hostile[0].2) {
+            let all: Vec<_> = earlier.iter().chain(hostile).map(|it| (it.0, it.1)).collect();
+            bound::check(&world, &spared, &Default::default(), &all)?;
+        }
+        Ok(Trial::of(&world, faults, worst_delay))
     });
     let wait = world.link(1).wait;
     judged.map_err(|broken| format!("{broken}, with waits of {wait:?} and {hostile:?}"))

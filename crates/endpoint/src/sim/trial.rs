@@ -7,7 +7,7 @@ use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Fault, Link, Record, World, tangle};
+use super::{Fault, Link, Record, World, bound, tangle};
 use crate::{EndpointOptions, Outcome};
 
 /// The promised bound on a message's delay, and on a flow's use of a link that loses its packets.
@@ -108,6 +108,7 @@ fn play(trouble: Trouble, random: &mut Rng) -> Result<Trial, String> {
     };
     let spared: Vec<_> = flows.iter().map(|it| [it.0, it.1]).filter(|&it| can_avoid(it)).collect();
     let judged = judge(&world, &spared, shunned).and_then(|worst_delay| {
+        bound::check(&world, &spared, &policy, &faults)?;
         for &(link, harm) in &faults {
             let others: Vec<_> = faults.iter().map(|it| it.0).filter(|&it| it != link).collect();
             if harm.iter().any(Fault::is_heavy) {

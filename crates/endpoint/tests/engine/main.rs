@@ -2,6 +2,7 @@
 
 mod delivery;
 mod failover;
+mod forgery;
 mod lines;
 mod overload;
 mod policy;

@@ -105,3 +105,30 @@ fn reloading_while_the_peer_keeps_restarting_leaves_no_gap_and_settles_every_mes
     }
     assert_eq!(world.host(ALICE).stats().sessions_opened, 21);
 }
+
+/// Every link loses a little, so paths are often on trial. Another endpoint keeps the old policy, and
+/// with it the old paths, and its own probes may take them.
+#[test]
+fn no_probe_crosses_a_network_once_it_is_forbidden() {
+    for round in 0..20 {
+        let mut world = diamond();
+        let now = world.now;
+        world.host(ALICE).add_endpoint(EndpointOptions::default(), now).unwrap();
+        world.host(ALICE).connect(1, World::address(BOB), SECOND, now);
+        world.run(SECOND);
+        world.link(1).sessions.clear();
+        stream(&mut world, 100, ms(5), ms(10));
+        let own = world.link(1).sessions.pop_first().unwrap();
+        (1..=4).for_each(|link| world.link(link).faults[0].loss = 0.05);
+        stream(&mut world, 100, ms(5), ms(1000 + 55 * round));
+        assert!(world.host(ALICE).stats().probes > 10);
+
+// What has left reaches its first link.
+world.run(Duration::ZERO);
+let now = world.now;
+        world.host(ALICE).set_policy(0, without(NEAR), now);
+        world.link(1).sessions.clear();
+        stream(&mut world, 100, ms(5), 2 * SECOND);
+        assert!(!world.link(1).sessions.contains(&own), "round {round}");
+    }
+}
