@@ -86,7 +86,7 @@ impl Weights {
         self.failed_at.is_none_or(|at| answered > at)
             && !links
                 .iter()
-                .any(|id| self.links.get(id).is_some_and(|it| it.is_barred && it.losses > 0.05))
+                .any(|id| self.links.get(id).is_some_and(|it| it.is_barred))
     }
 }
 
