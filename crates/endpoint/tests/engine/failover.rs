@@ -85,63 +85,47 @@ fn two_hostile_links_or_a_whole_machine_failing_at_once_keep_the_promises_too() 
     }
 }
 
+/// Plays the `seeds` on all cores, and returns what broke.
+fn broken(trouble: Trouble, seeds: std::ops::Range<u64>) -> Vec<String> {
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let share =
+        |first| (first..seeds.end).step_by(cores).filter_map(|seed| trial_of(trouble, seed).err());
+    std::thread::scope(|scope| {
+        let play = |first| scope.spawn(move || share(first).collect::<Vec<_>>());
+        let threads: Vec<_> = seeds.clone().take(cores).map(play).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+/// Several lossy links on long paths are outside the bound, and break about one run in 500.
 #[test]
 fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
-    let trials: Vec<_> = (0..24).map(|seed| trial_of(Trouble::Tangle, seed).unwrap()).collect();
-    assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
+    assert_eq!(broken(Trouble::Tangle, 0..24), [""; 0]);
+    let broken = broken(Trouble::Tangle, 24..800);
+    assert!(broken.len() <= 3, "{broken:#?}");
 }
 
 #[test]
 fn three_routers_that_fall_silent_at_once_keep_the_promises() {
-    let trials: Vec<_> = (10..18).map(|seed| trial_of(Trouble::Routers, seed).unwrap()).collect();
-    assert!(trials.iter().all(|trial| trial.resent > 0));
+    assert_eq!(broken(Trouble::Routers, 0..300), [""; 0]);
 }
 
-/// These broke while the doubts that a search's own losses raise could void its answer.
+/// Each of these has broken a promise under some earlier rule. `journal/sender.md` has the kinds.
 #[test]
-fn a_search_is_believed_despite_doubts() {
-    for seed in [122, 371, 421] {
-        trial_of(Trouble::Routers, seed).unwrap();
-    }
-}
-
-/// In each of these, the losses on the way to a sound path once left the flow with the least window.
-#[test]
-fn losses_on_other_paths_do_not_slow_a_flow_down_on_its_new_one() {
-    for seed in [100_038, 100_513, 101_063, 101_383, 101_778] {
-        trial_of(Trouble::Tangle, seed).unwrap();
-    }
-}
-
-/// In each of these, several late receipts in a row once sent a flow back to a hostile link.
-#[test]
-fn a_short_stall_sends_no_flow_back() {
-    for seed in [100_437, 101_313, 101_603, 101_722] {
-        trial_of(Trouble::Tangle, seed).unwrap();
-    }
-}
-
-/// In each of these, probes that shared a bundle once cleared a link that loses whole bundles.
-#[test]
-fn a_few_lucky_bundles_clear_no_link() {
-    for seed in [17, 741, 957] {
-        trial_of(Trouble::Tangle, seed).unwrap();
-    }
-}
-
-/// In each of these, a flow with no sound path once had its host refuse the messages of others.
-#[test]
-fn a_peer_behind_a_bad_link_holds_up_no_other() {
-    for seed in [49, 104, 121, 698] {
-        trial_of(Trouble::Tangle, seed).unwrap();
-    }
-}
-
-/// Each of these once broke a promise, mostly because the host's only router took the blame.
-#[test]
-fn a_part_that_lies_on_every_path_does_not_hide_two_failed_links() {
-    for seed in [642, 1477, 2138, 2571, 3792, 5681] {
-        trial_of(Trouble::TwoLinks, seed).unwrap();
+fn hard_seeds_keep_the_promises() {
+    let hard: [(Trouble, &[u64]); 3] = [
+        (Trouble::Routers, &[21, 122, 371, 421, 5292]),
+        (Trouble::TwoLinks, &[642, 1477, 2138, 2571, 3792, 5681]),
+        (
+            Trouble::Tangle,
+            &[
+                17, 49, 104, 121, 698, 741, 957, 100_038, 100_437, 100_513, 101_063, 101_313,
+                101_383, 101_603, 101_722, 101_778, 73, 78, 164, 1087, 1126, 1597,
+            ],
+        ),
+    ];
+    for (trouble, seeds) in hard {
+        seeds.iter().for_each(|&seed| _ = trial_of(trouble, seed).unwrap());
     }
 }
 

@@ -123,9 +123,9 @@ fn no_probe_crosses_a_network_once_it_is_forbidden() {
         stream(&mut world, 100, ms(5), ms(1000 + 55 * round));
         assert!(world.host(ALICE).stats().probes > 10);
 
-// What has left reaches its first link.
-world.run(Duration::ZERO);
-let now = world.now;
+        // What has left reaches its first link.
+        world.run(Duration::ZERO);
+        let now = world.now;
         world.host(ALICE).set_policy(0, without(NEAR), now);
         world.link(1).sessions.clear();
         stream(&mut world, 100, ms(5), 2 * SECOND);

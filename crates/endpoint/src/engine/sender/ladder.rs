@@ -28,6 +28,8 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// A peer that has answered nothing for as long as that promise allows is sent no more messages,
 /// which can then end as "not sent".
 const SILENCE: Duration = Duration::from_secs(1);
+/// The most copies and probes that a host saves up for searches.
+pub(super) const SEARCH_BURST: usize = 1400;
 /// So many packets of a search go with copies: the largest usual payment, and as much again.
 const COPIED: u8 = 32;
 /// The probes of each rung after the third.
@@ -196,7 +198,7 @@ impl Peer {
         if let Some(lead) = cover.iter().find(|it| it.is_trusted) {
             let lead = self.choice.state(lead, cx);
             if self.choice.current.replace(lead) != Some(lead) {
-                self.rate.forget_losses();
+                self.rate.on_move(now);
             }
         }
         let rto = self.choice.path(cx).map_or(RETRY, |key| cx.paths[key].rtt.rto(&cx.rtt, now));
@@ -280,9 +282,11 @@ impl Peer {
 
     fn search_on(&mut self, path: PathKey, cx: &mut Context) {
         let Some(Search { size, rung, .. }) = self.ladder.search else { return };
-        // Peers that stay silent must leave enough for those that have just lost their path.
+        // Probes must leave enough for copies, and peers that stay silent for those that have just lost
+        // their path.
         let now = cx.now.mono;
-        if if rung > 2 { cx.searches.take_spare(now) } else { cx.searches.take(now) } {
+        let reserved = if rung > 2 { SEARCH_BURST / 2 } else { SEARCH_BURST / 4 };
+        if cx.searches.available(now) > reserved && cx.searches.take(now) {
             self.probe(path, size, cx);
         }
     }
@@ -360,7 +364,7 @@ impl Peer {
                 let is_in_time = state.used_at + state.rtt.rto(&cx.rtt, now) < search.since + GRACE;
                 state.awaited > 0
                     && (is_in_time || Some(key) == choice.current)
-                    && !choice.losses.is_in_doubt(key)
+                    && state.run.missed < search.since
             };
             let mut better = ranked.iter().take_while(|it| it.place != best.place);
             let may_wait = !is_current(best) && search.rung < 3 && (is_lossy || !best.is_trusted);
@@ -382,6 +386,7 @@ impl Peer {
         }
         let left = std::mem::replace(&mut self.choice.current, best.key);
         if let Some((left, taken)) = left.zip(best.key).filter(|(left, taken)| left != taken) {
+            self.rate.on_move(now);
             // What is under way on a far slower path arrives sooner if it goes again, and what has been
             // lost before has no time to be lost again.
             let [slow, fast] = [left, taken].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));

@@ -84,9 +84,7 @@ impl Weights {
     /// Whether a message may take a path untested, given when that path last `answered`.
     pub fn permit(&self, links: &[PartId], answered: Mono) -> bool {
         self.failed_at.is_none_or(|at| answered > at)
-            && !links
-                .iter()
-                .any(|id| self.links.get(id).is_some_and(|it| it.is_barred))
+            && !links.iter().any(|id| self.links.get(id).is_some_and(|it| it.is_barred))
     }
 }
 

@@ -66,7 +66,7 @@ const MAX_HOST_BYTES: usize = 256 << 20;
 const MAX_SESSIONS: usize = 100_000;
 /// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Answers
 /// earn more, so that this floor matters only when few come.
-const SEARCHES: Budget = Budget::new(100, 1024);
+const SEARCHES: Budget = Budget::new(100, ladder::SEARCH_BURST as u64);
 /// Probes that prove a path: enough for 10 proofs at once. Answers earn more of these too.
 const TRIALS: Budget = Budget::new(25, trial::BURST as u64);
 

@@ -28,8 +28,8 @@ const HOST_WINDOW: usize = 16 << 20;
 const QUORUM: u32 = 8;
 /// A peer's round lasts for so many packets at least.
 const PACKETS: u32 = 32;
-/// A new message is refused if congestion would keep it waiting for longer than this, which rides out
-/// a short dip. While refusals go on it is a quarter, so that the backlog is soon gone afterwards.
+/// A new message is refused if lasting congestion would keep it waiting for longer than this, or a
+/// dip three times as long. While refusals go on it is a quarter, so that the backlog is soon gone afterwards.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct HostRate {
@@ -87,6 +87,11 @@ impl Rate {
         self.window.is_wary(now) || host.window.is_wary(now)
     }
 
+    /// Whether congestion has outlasted a failover.
+    pub fn is_overloaded(&self, now: Mono) -> bool {
+        self.window.is_overloaded(now)
+    }
+
     pub fn is_open(&self, in_flight: usize) -> bool {
         in_flight < self.window.limit()
     }
@@ -124,8 +129,8 @@ impl Rate {
         self.window.on_lost(bytes, sent);
     }
 
-    pub fn forget_losses(&mut self) {
-        self.window.forget_losses();
+    pub fn on_move(&mut self, now: Mono) {
+        self.window.on_move(now);
     }
 
     /// An answer has ended a silence.
@@ -184,7 +189,13 @@ impl Rate {
         host: &HostRate,
         now: Mono,
     ) -> bool {
-        let longest = if now - self.refused_at < MAX_WAIT { MAX_WAIT / 4 } else { MAX_WAIT };
+        let longest = if now - self.refused_at < MAX_WAIT {
+            MAX_WAIT / 4
+        } else if self.is_overloaded(now) || host.window.is_overloaded(now) {
+            MAX_WAIT
+        } else {
+            3 * MAX_WAIT
+        };
         let is_backed_up = self.time_for(bytes, rtt, host, now) > longest;
         if is_backed_up {
             self.refused_at = now;

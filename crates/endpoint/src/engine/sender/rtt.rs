@@ -205,6 +205,9 @@ impl PathRtt {
     }
 
     fn lasting_ms(&self, host: &HostRtt) -> f32 {
-        self.lasting.0[0].min(self.lasting.0[1]).max(self.smoothed_ms(host) - self.offset).min(1e6)
+        let [before, present] = self.lasting.0;
+        // The samples of one period may all be from one stall.
+        let lasting = if before == f32::MAX { 0.0 } else { before.min(present) };
+        lasting.max(self.smoothed_ms(host) - self.offset)
     }
 }

@@ -137,7 +137,7 @@ impl Peer {
         let copies = if is_searching && self.ladder.copies > 0 && self.choice.has_spares(now) {
             self.ladder.copies -= 1;
             let most = if cx.rtt.is_unsteady(now) {
-                usize::from(!self.rate.is_congested(now))
+                usize::from(!self.rate.is_overloaded(now))
             } else {
                 usize::MAX
             };

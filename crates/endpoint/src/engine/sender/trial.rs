@@ -41,7 +41,7 @@ pub(super) struct Run {
     /// It has had a timeout, and too few answers since.
     pub is_unchecked: bool,
     /// When its latest overdue packet left. Those that leave together count as one.
-    missed: Mono,
+    pub missed: Mono,
 }
 
 impl Run {

@@ -38,10 +38,15 @@ pub(super) struct Window {
     rate: f32,
     tolerated: Duration,
     was_queued: bool,
+    had_lost: bool,
+    /// When a queue last overflowed, which shows that it is one.
+    overflowed_at: Option<Mono>,
     /// Since when the round trip has been over the target and no longer than this.
     steady: Option<(Mono, Duration)>,
     /// The limit and the queue before the back-offs that have yet to shorten it.
     descent: Option<(usize, Duration)>,
+    /// The limit before the first back-off after a calm time.
+    before_spell: Option<usize>,
     /// The first and the last congested round of the latest spell.
     spell: Option<(Mono, Mono)>,
 }
@@ -80,8 +85,11 @@ impl Window {
             rate: 0.0,
             tolerated,
             was_queued: false,
+            had_lost: false,
+            overflowed_at: None,
             steady: None,
             descent: None,
+            before_spell: None,
             spell: None,
         }
     }
@@ -98,6 +106,10 @@ impl Window {
         self.spell.is_some_and(|(_, last)| {
             now - last < SPELL || self.round.is_void && now - last < 4 * SPELL
         })
+    }
+
+    pub fn is_overloaded(&self, now: Mono) -> bool {
+        self.is_congested(now) && self.spell.is_some_and(|(first, _)| now - first > SPELL)
     }
 
     /// Whether it has been congested in the last few seconds.
@@ -151,9 +163,14 @@ impl Window {
         }
     }
 
-    /// The path that lost packets has been left.
-    pub fn forget_losses(&mut self) {
+    /// Another path has been taken. It may well have room, so the first move in a spell undoes its
+    /// back-offs.
+    pub fn on_move(&mut self, now: Mono) {
         (self.round.lost, self.round.losses) = (0, 0);
+        if let Some(limit) = self.before_spell.take().filter(|_| self.is_congested(now)) {
+            self.limit = self.limit.max(limit);
+            self.step = self.limit;
+        }
     }
 
     pub fn on_delivered(&mut self, bytes: usize, sample: Sample) {
@@ -205,7 +222,14 @@ impl Window {
         let loss = round.lost as f32 / (round.delivered + round.lost).max(1) as f32;
         // Batching delays some packets and not others. A standing queue delays nearly all.
         let is_queued = 4 * round.over_target > 3 * round.samples;
-        let is_lossy = round.losses > 3 && loss > LOSS;
+        // One burst of loss with no queue is a line's noise.
+        let has_lost = round.losses > 3 && loss > LOSS;
+        let is_lossy = has_lost && (self.had_lost || is_queued || self.is_wary(now));
+        self.had_lost = has_lost;
+        if round.losses > 0 && is_queued {
+            self.overflowed_at = Some(now);
+        }
+        let has_overflowed = self.overflowed_at.is_some_and(|at| now - at < 8 * SPELL);
         // The limit grows as answers come, so what is in flight trails it a little.
         let excess = queued.saturating_sub(target + self.tolerated);
         let is_full = used >= self.limit - self.limit / 8 || excess > SEVERE && used > LEAST_WINDOW;
@@ -213,7 +237,7 @@ impl Window {
         let was_queued = std::mem::replace(&mut self.was_queued, is_queued);
         let has_lasted = was_queued || self.is_congested(now) || queued > STEADY.1;
         self.descent.take_if(|&mut (_, before)| {
-            round.losses > 0 || queued < before * 2 / 3 || queued > before * 2
+            has_overflowed || queued < before * 2 / 3 || queued > before * 2
         });
         let in_vain =
             self.descent.filter(|&(limit, _)| self.limit < limit * 2 / 3 && queued < SEVERE / 2);
@@ -239,6 +263,9 @@ impl Window {
             // Loss with no queue is a line's noise, and brief loss a failure. Sending less helps neither.
             if !is_lossy {
                 self.descent.get_or_insert((used, queued));
+            }
+            if !self.is_wary(now) {
+                self.before_spell = Some(self.limit);
             }
             let may_starve = if is_lossy {
                 now - since > SPELL && queued > rtt / 3
