@@ -61,3 +61,10 @@ It now waits until the export no longer has that key.
   it revoked must be replaced.
 - If a member's key is revoked before its replicas have the next one, its revocations of hosts lapse
   until they do. It has no paths meanwhile.
+
+## A starting CA waited too long
+
+A CA that starts signs nothing until it has what its neighbours offer, in case that holds a revocation. We had written that as "holds every piece
+that it asked for". A piece that is refused is never held, and is asked of each further neighbour for a second. The audit replaced a domain's keys while
+all replicas were down, and the CA then signed its first certificate after 4.1 s. The logs do not name the piece, so the cause is inferred from that time.
+A piece now counts once it has been seen.

@@ -52,6 +52,8 @@ pub struct Flood {
     budgets: BTreeMap<Option<IfId>, Budget>,
     /// Whether any neighbour has said what it holds, and whether all of that has since come.
     offered: bool,
+    /// The pieces that have come and are still being asked for, as those that were refused are.
+    seen: BTreeSet<MaterialId>,
     caught_up: bool,
     pub over_budget: u64,
 }
@@ -79,6 +81,7 @@ impl Flood {
             digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
             offered: false,
+            seen: BTreeSet::new(),
             caught_up: false,
             over_budget: 0,
         }
@@ -171,6 +174,7 @@ impl Flood {
             && !cx.trust.holds(id)
         {
             neighbour.holds.insert(id);
+            self.seen.insert(id);
             // If it is refused, it is not to be asked of the same neighbour again.
             self.asked.entry(id).or_insert((from.peer, cx.now.mono + ANSWER_TIMEOUT));
             self.next_timeout = self.next_timeout.min(cx.now.mono + ANSWER_TIMEOUT);
@@ -192,10 +196,10 @@ impl Flood {
         }
     }
 
-    /// Whether, since the start, it has once held all that the neighbours offered.
+    /// Whether, since the start, it has once seen all that the neighbours offered.
     pub fn has_caught_up(&mut self, cx: &Cx) -> bool {
-        self.caught_up =
-            self.caught_up || self.offered && self.asked.keys().all(|&id| cx.trust.holds(id));
+        let has_come = |id: &MaterialId| cx.trust.holds(*id) || self.seen.contains(id);
+        self.caught_up = self.caught_up || self.offered && self.asked.keys().all(has_come);
         self.caught_up
     }
 
@@ -258,6 +262,7 @@ impl Flood {
         }
         if self.next_timeout <= now {
             self.give_up_on_silent(cx);
+            self.seen.retain(|id| self.asked.contains_key(id));
         }
         if self.next_compare <= now {
             self.compare(cx);

@@ -26,6 +26,10 @@ struct Bench {
 impl Bench {
     /// A replica that its three neighbours have dialled. It holds none of their chains.
     fn new() -> Bench {
+        Bench::with(|_| None)
+    }
+
+    fn with(authority: impl FnOnce(&Domain) -> Option<tessa_trust::Authority>) -> Bench {
         let domain = Domain::with_members(&NEIGHBOURS[..2], &[ME, NEIGHBOURS[2]], START);
         let link = |at: usize, link_to| {
             let underlay = serde_json::json!({"local": "127.0.0.1:3", "remote": "127.0.0.1:4"});
@@ -45,7 +49,10 @@ impl Bench {
             },
             master_key: Secret::generate(),
             internal_key: Secret::generate(),
-            credentials: Credentials { member: domain.credentials(ME), authority: None },
+            credentials: Credentials {
+                member: domain.credentials(ME),
+                authority: authority(&domain),
+            },
         };
         let now = Now { mono: Mono::START, wall: START };
         let mut bench = Bench { replica: Replica::new(setup, 0, &[], 1, now), domain, now };
@@ -91,6 +98,23 @@ fn a_piece_is_asked_of_one_neighbour_and_then_of_the_next() {
     assert_eq!(bench.sent_after(SECOND / 2), [(Peer::Caller(3), Kind::Want(ids.clone()))]);
     assert_eq!(bench.sent_after(SECOND / 2), [(Peer::Caller(2), Kind::Want(ids))]);
     assert_eq!(bench.sent_after(SECOND), []);
+}
+
+#[test]
+fn a_starting_ca_waits_for_what_was_offered_but_not_again_for_what_it_refused() {
+    let mut bench = Bench::with(|domain| domain.authority(NEIGHBOURS[0]).cloned());
+    let stranger = Domain::with_members(&NEIGHBOURS[..1], &[], START);
+    let junk = stranger.signer(NEIGHBOURS[0]).chain().clone();
+    (1..=3).for_each(|from| bench.hear(from, Kind::Have(MaterialId::join([junk.id()]))));
+    let has_issued = |bench: &mut Bench| {
+        bench.sent_after(SECOND / 10);
+        bench.replica.on_written(Ok(()), bench.now);
+        bench.sent_after(SECOND / 10);
+        !bench.replica.trust().chains(NEIGHBOURS[2]).is_empty()
+    };
+    assert!(!has_issued(&mut bench));
+    bench.give(1, Material::Chain(junk));
+    assert!(has_issued(&mut bench));
 }
 
 #[test]
