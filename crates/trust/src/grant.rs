@@ -116,11 +116,12 @@ impl TrustStore {
         signed: &Signed,
         now: Wall,
     ) -> Result<Wall, TrustError> {
+        let grant = self.grant_in(signed, ip, now)?;
         self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?;
         let chains = self.chains(signed.isd_as).iter().filter(|c| c.key_id() == signed.key_id);
         let in_force = chains.filter(|chain| self.standing(chain, now).is_ok());
         let until = in_force.map(|chain| self.trusted_until(chain)).max().unwrap_or(now);
-        Ok(self.grant_in(signed, ip, now)?.map_or(until, |grant| grant.until.min(until)))
+        Ok(grant.map_or(until, |grant| grant.until.min(until)))
     }
 
     /// The grant that a host's message carries, if it does. Its signature is yet to be checked.

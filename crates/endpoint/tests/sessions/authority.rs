@@ -86,8 +86,12 @@ fn a_session_ends_when_either_members_key_loses_trust() {
         net.domain.add_to(&mut net.trust, now.wall).unwrap();
         let signer = net.domain.signer(up_to_date);
         net.host(up_to_date).engine.set_signer(signer, now);
-        tags.extend(stream(&mut net, CHANGEOVER + SECOND));
-        assert_ended_at(&mut net, &tags, now.mono + CHANGEOVER);
+        // As long as paths under the old key, and no longer.
+        tags.extend(stream(&mut net, CHANGEOVER + 7 * SECOND));
+        net.run(2 * SECOND);
+        let last = net.host(BOB).received.last().unwrap().0 - now.mono;
+        assert!((ms(8990)..ms(9300)).contains(&last), "{last:?}");
+        assert!(!tags.iter().any(|&tag| matches!(net.outcome(tag), Outcome::Unknown(_))));
     }
 }
 
@@ -111,6 +115,46 @@ fn messages_under_way_when_the_receivers_grant_is_replaced_are_not_left_unknown(
     bob.engine.acknowledge(bob.received[0].1.token);
     net.run(3 * SECOND);
     assert_eq!(tags.map(|tag| net.outcome(tag)), [Outcome::Acknowledged, Outcome::Acknowledged]);
+}
+
+#[test]
+fn after_a_rollover_a_busy_host_renews_its_sessions_a_few_at_a_time() {
+    let senders: Vec<_> = (3..=12).map(|number| IsdAs::new(1, number)).collect();
+    let mut net = Net::new(&[&senders[..], &[BOB]].concat());
+    let now = net.now;
+    for (&member, from) in senders.iter().flat_map(|it| (0..40).map(move |from| (it, from))) {
+        net.host(member).engine.add_endpoint(Default::default(), now).unwrap();
+        net.submit(member, Submission::new(from, address(BOB), ""));
+    }
+    net.run(SECOND);
+    let now = net.now;
+    net.domain.roll_over(Duration::ZERO, true, now.wall).unwrap();
+    net.domain.add_to(&mut net.trust, now.wall).unwrap();
+    // Each session that it ends gets one goodbye.
+    let before = net.host(BOB).engine.stats().packets_sent;
+    let ended = [8, 2, 6, 7].map(|seconds| {
+        net.run(seconds * SECOND);
+        net.host(BOB).engine.stats().packets_sent - before
+    });
+    assert!(matches!(ended, [0, 40, 200..=240, 400]), "{ended:?}");
+}
+
+#[test]
+fn a_host_that_is_revoked_after_a_rollover_does_not_linger() {
+    let mut net = Net::new(&[ALICE, BOB]);
+    let signer = granted(&net, ALICE, 60 * SECOND);
+    let key = signer.grant().unwrap().key.clone();
+    net.start_as(signer);
+    net.pay(ALICE, BOB);
+    net.domain.roll_over(Duration::ZERO, true, net.now.wall).unwrap();
+    net.domain.add_to(&mut net.trust, net.now.wall).unwrap();
+    net.run(CHANGEOVER + SECOND);
+    net.pay(ALICE, BOB);
+    let revocation = Decision::revoke_host(&key, &net.domain.signer(ALICE), net.now.wall);
+    net.trust.add_decision(revocation.unwrap(), net.now.wall).unwrap();
+    let tag = net.send(ALICE, BOB, 256, SECOND);
+    net.run(2 * SECOND);
+    assert!(matches!(net.outcome(tag), Outcome::NotSent(_)));
 }
 
 #[test]
