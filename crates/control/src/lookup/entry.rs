@@ -94,6 +94,9 @@ impl Entry {
             false
         });
         self.waiting = waiting;
+        if self.waiting.iter().any(|request| request.is_parked) {
+            self.ask(cx, name, conditions, upstreams);
+        }
     }
 
     /// The member's own part has changed.
@@ -237,7 +240,7 @@ impl Entry {
 
         let fetched = part.fetched.as_ref().filter(|_| part.open[0].is_none())?;
         let reduced = self.view.gaps.reduced || fetched.gaps.reduced;
-        let parking = self.waiting.iter().filter(|request| request.park.is_some());
+        let parking = self.waiting.iter().filter(|request| request.is_parked);
         if let Some(need) = parking.map(|request| request.need).min() {
             // Time alone ends the wait for a detour, and only a new reading shows that none came.
             let calm_from = conditions.calm_from(reduced);

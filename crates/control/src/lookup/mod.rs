@@ -344,6 +344,7 @@ impl Module for Lookup {
         if !self.is_idle() {
             let readiness = readiness(cx);
             self.sync(cx);
+            self.upstreams.client.discard(|(name, _)| !self.awaited.contains(name));
             self.take_replies(cx);
             if self.next_tick <= cx.now.mono {
                 self.tick(cx, readiness);

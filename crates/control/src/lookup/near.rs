@@ -11,7 +11,8 @@ use tessa_wire::IsdAs;
 
 use crate::context::Cx;
 
-/// With fewer, the fastest path is missed too often (`journal/bounded-answers.md`).
+/// With two, the fastest path is missed more often (`journal/bounded-answers.md`). Few segments
+/// need not hold it.
 const NEAR_CORES: usize = 3;
 
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(super) struct Near {
     pub approaches: Approaches,
     /// Nearest first.
     pub cores: Vec<IsdAs>,
+    /// How many of them are asked for few segments.
+    pub for_few: usize,
     /// How many it has any segment from.
     cores_above: usize,
     /// Grows when either of those changes.
@@ -43,6 +46,7 @@ impl Near {
         prefer(&|up| !shunned.contains(&up.first()));
         let approaches = Approaches::of(&ups);
         let cores = approaches.near_cores(NEAR_CORES);
+        self.for_few = approaches.near_cores(NEAR_CORES - 1).len();
         self.generation += u64::from((&approaches, &cores) != (&self.approaches, &self.cores));
         (self.approaches, self.cores, self.cores_above) = (approaches, cores, all);
     }

@@ -82,7 +82,8 @@ pub(super) fn of(cx: &Cx, name: SetName, near: &Near) -> Vec<Source> {
         // One core fills the answer. The others add their fastest segments and the spares.
         let filler = near.cores.iter().find(|&&core| name.kind != SetKind::Origin(core));
         let breadth = |core| if Some(core) == filler { name.breadth } else { Breadth::Few };
-        near.cores.iter().map(|core| Source::Core(*core, breadth(core))).collect()
+        let count = if name.breadth == Breadth::Few { near.for_few } else { near.cores.len() };
+        near.cores.iter().take(count).map(|core| Source::Core(*core, breadth(core))).collect()
     } else {
         vec![Source::AnyCore(cx.me.isd())]
     }

@@ -16,18 +16,16 @@ use super::NoPaths;
 use super::detour::MOST_PATHS;
 use super::held::Sets;
 use super::host::{Host, Stock};
+use super::refresh::REFILL_AFTER;
 use super::route::{ANY_AGE, Plan, RECENT, RouteState, SECOND, Step, backoff, is_current, spread};
 use super::verdicts::{Verdict, next_review};
 
 /// How many paths a route makes of [`Step::Few`], or around failures: as many spares as fast ones.
 pub(super) const FEW_PATHS: usize = 8;
 
-/// The least pause between two parked lookups of a route, whatever its server does.
-const PARK_GAP: Duration = Duration::from_millis(50);
-
-/// A route that has a path and its spares asks for the rest after about this long, if beaconing is
-/// still making those. It then has them before its old paths end.
-const REFILL_AFTER: Duration = Duration::from_secs(4);
+/// The least pause between two parked lookups of a route, whatever its server does: without a path,
+/// and with one. Sets change many times while beaconing fills them, and each time paths are made anew.
+const PARK_GAPS: [Duration; 2] = [Duration::from_millis(100), SECOND];
 
 /// A route asks for a partial set so many more times before it asks for a wider one.
 const PARTIAL_TRIES: u32 = 3;
@@ -80,7 +78,9 @@ impl RouteState {
         let is_owed = need <= Need::NoSpare
             && forbidden.is_none()
             && (gaps.partial || gaps.detouring && self.is_rekeyed)
-            && (has_news || !was_parked);
+            && (has_news
+                || !was_parked
+                || need == Need::NoPath && step == Step::Few && gaps.detouring);
         let is_waiting = is_owed && (need == Need::NoPath || step == Step::Few);
         let next = self.next_step(need, &reading, forbidden.is_some()).filter(|_| !is_waiting);
         // Servers that are overloaded give partial answers, which wider questions would make worse.
@@ -106,51 +106,58 @@ impl RouteState {
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
         self.reduced = gaps.reduced || reading.stock.0.iter().flatten().any(is_blocked);
 
+        if step == Step::Few && self.plan.need == Need::NoPath && need > Need::NoPath {
+            host.refreshes.on_replaced(now.mono);
+        }
         if let Some(step) = next {
-            let is_doubted = gaps.partial && step == Step::All;
-            let need =
-                need.clamp(if is_doubted { Need::NoSpare } else { Need::NoPath }, Need::TooFew);
-            let can_wait = self.plan.step == Step::Few && need == Need::TooFew && gaps.detouring;
-            let pause = spread(REFILL_AFTER, &mut host.rng) * u32::from(can_wait);
-            self.shortfalls = self.shortfalls.max(can_wait.into());
-            self.plan = Plan { due: now.mono + pause, need, step, park: false, ..self.plan };
+            let need = match need {
+                Need::NoPath if gaps.partial && step == Step::All => Need::NoSpare,
+                Need::NoPath | Need::NoSpare => need,
+                _ if self.is_rekeyed => Need::Refresh,
+                _ => Need::TooFew,
+            };
+            self.plan = Plan { due: now.mono, need, step, park: false, ..self.plan };
         } else if is_owed && !is_unsettled
             || need == Need::NoPath && !matches!(self.why, Some(NoPaths::Policy(_)))
         {
             // A server that sends what does not verify would send it again at once.
             self.shortfalls = if rejected { self.shortfalls.saturating_add(1) } else { 0 };
-            let gap = backoff(PARK_GAP, 4, self.shortfalls, SECOND * 8);
+            let gap = backoff(
+                PARK_GAPS[usize::from(need > Need::NoPath)],
+                4,
+                self.shortfalls,
+                SECOND * 8,
+            );
             self.plan = Plan { due: now.mono + gap, need, step, max_age: ANY_AGE, park: true };
         } else {
-            let is_filling = reading.settling || self.is_rekeyed && has_news;
-            let is_short = need < Need::Refresh && !self.is_cut;
-            let amiss = gaps.partial
-                || is_short
-                || self.is_rekeyed && gaps.detouring
-                || is_filling && (is_first || self.shortfalls > 0);
-            let factor = if gaps.partial { 2 } else { 4 };
-            let is_early = self.is_rekeyed && gaps.detouring;
-            let pause = match amiss {
-                true if is_early => REFILL_AFTER,
-                true => backoff(SECOND, factor, self.shortfalls, LONGEST_RETRY),
-                false => LONGEST_REST,
+            let is_filling =
+                reading.settling && (is_first || self.is_rekeyed || self.shortfalls > 0);
+            // Where lookups are cheap, it follows beaconing for as long as that may be at work.
+            let follows = self.is_rekeyed && gaps.detouring && host.refreshes.are_cheap();
+            let amiss =
+                gaps.partial || is_filling || follows || need < Need::Refresh && !self.is_cut;
+            let pause = match (amiss, self.is_rekeyed && gaps.detouring) {
+                (true, true) => REFILL_AFTER,
+                (true, false) => backoff(
+                    SECOND,
+                    if gaps.partial { 2 } else { 4 },
+                    self.shortfalls,
+                    LONGEST_RETRY,
+                ),
+                // Beaconing takes up to a minute over the segments that nobody lacks.
+                (false, _) if self.is_rekeyed => LONGEST_RETRY / 2,
+                (false, _) => LONGEST_REST,
             };
-            self.shortfalls = match amiss {
-                true if is_early => 1,
-                true => self.shortfalls.saturating_add(1),
-                false => 0,
-            };
+            self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
             (self.is_rekeyed, self.is_cut) =
                 (self.is_rekeyed && amiss, self.is_cut && self.reduced);
             let pause = spread(pause, &mut host.rng).min(renew_in);
             // Servers fetch the missing part of a partial set again without being told to.
             let only_partial = gaps.partial && need == Need::Refresh && pause < renew_in;
-            let max_age = match only_partial {
-                _ if is_early => pause / 2,
-                true => ANY_AGE,
-                false => (pause / 8).clamp(RECENT, ANY_AGE),
-            };
-            let need = need.max(Need::TooFew);
+            let max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
+            // Paths that near their end cannot wait for their turn, nor can a sender that has to settle.
+            let is_pressing = pause == renew_in || is_unsettled && !self.is_rekeyed;
+            let need = if is_pressing { Need::TooFew } else { Need::Refresh };
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
         }
     }
@@ -190,7 +197,7 @@ impl RouteState {
         // While keys are being replaced, everybody lacks what nobody has yet.
         let is_early = self.is_rekeyed && reading.gaps.detouring && !is_forbidden;
         let helps = match need {
-            _ if is_early => false,
+            Need::NoPath | Need::NoSpare if is_early => false,
             // Only whole sets show that there is no path.
             Need::NoPath => reading.has_both_ends || reading.has_more_downs,
             // Everybody looks up at once after a cut, so a route that it hit makes do with a spare.

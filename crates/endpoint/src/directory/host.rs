@@ -10,6 +10,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use super::Options;
 use super::held::Sets;
+use super::refresh::Refreshes;
 use super::verdicts::{Verdict, Verdicts};
 
 /// Making this many paths takes about as long as one signature check.
@@ -26,6 +27,7 @@ pub(super) struct Host {
     pub link_states: LinkStates,
     pub rng: fastrand::Rng,
     pub work: Work,
+    pub refreshes: Refreshes,
     /// The lookups that senders may cause.
     pub pleas: Budget,
 }

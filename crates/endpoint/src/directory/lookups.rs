@@ -70,6 +70,7 @@ impl Directory {
     pub(super) fn start_routes(&mut self, need: Need, now: Now) -> Mono {
         let Some((due, _)) = self.routes.next_lookup(need) else { return Mono::NEVER };
         let window = &self.windows[need as usize];
+        let due = if need == Need::Refresh { due.max(self.host.refreshes.not_before) } else { due };
         if !window.has_room_for_batch() {
             return Mono::NEVER;
         } else if now.mono < due.max(window.closed_until) {
@@ -98,6 +99,9 @@ impl Directory {
             if !park {
                 self.windows[need as usize].on_start();
             }
+            if need == Need::Refresh {
+                self.host.refreshes.on_start(now.mono);
+            }
             self.fetcher.start(Fetch {
                 owner: Owner::Route(id, number),
                 names,
@@ -119,12 +123,19 @@ impl Directory {
     pub(super) fn start_uncached(&mut self, now: Now) -> Mono {
         for _ in 0..UNCACHED_PER_POLL {
             let Some((id, lookup)) = self.uncached.take_due(now.mono) else { break };
-            let (replicas, dst) = (&self.fetcher.replicas, lookup.dst);
+            let dst = lookup.dst;
             let breadth = if lookup.wide { Breadth::All } else { Breadth::Usual };
             let kinds = [SetKind::Up, SetKind::Core(dst.isd()), SetKind::Down(dst)];
+            let names = kinds.map(|kind| {
+                // It gets what routes get, and so does not have the usual set fetched ahead of need.
+                let name = self.host.name(kind, breadth);
+                let is_narrowed = breadth == Breadth::Usual && self.is_distrusted(name, now);
+                self.host.name(kind, if is_narrowed { Breadth::Few } else { breadth })
+            });
+            let replicas = &self.fetcher.replicas;
             self.fetcher.start(Fetch {
                 owner: Owner::Uncached(id),
-                names: kinds.map(|kind| self.host.name(kind, breadth)).into(),
+                names: names.into(),
                 need: Need::NoPath,
                 max_age: if lookup.fresh { Duration::ZERO } else { Duration::MAX },
                 park: false,
@@ -166,6 +177,14 @@ impl Directory {
         let cores = host.origins(&self.fetcher.sets, dst, &[], now.wall).into_iter().take(count);
         names.extend(cores.map(|core| host.name(SetKind::Origin(core), origins)));
         names
+    }
+
+    /// Whether the host holds the set, and some of its signers have lost trust or moved on.
+    fn is_distrusted(&mut self, name: SetName, now: Now) -> bool {
+        let held = self.fetcher.sets.get(name).filter(|_| self.host.trust.warnings() > 0);
+        let segments =
+            held.and_then(|it| it.fetched.as_ref()).map_or(&[][..], |it| it.set.segments());
+        segments.iter().any(|it| it.servable(now.wall) && !self.host.is_good(it, now.wall))
     }
 
     /// Whether the host holds the set, no older than `max_age`, and has no reason to doubt it.

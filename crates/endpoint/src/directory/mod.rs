@@ -13,6 +13,7 @@ mod held;
 mod host;
 mod lookups;
 mod news;
+mod refresh;
 mod replicas;
 mod route;
 mod routes;
@@ -125,6 +126,7 @@ impl Directory {
                 link_states,
                 rng,
                 work: Work::new(),
+                refreshes: Default::default(),
                 pleas: detour::PLEAS,
             },
             mtu: topology.mtu,

@@ -195,9 +195,11 @@ impl RouteState {
         }
         self.doubted = next_review(verdicts, now.mono);
         if has_news {
-            let need = self.need(host, now.wall);
-            let step =
-                if need <= Need::NoSpare { Step::Few } else { self.plan.step.max(Step::Usual) };
+            let (need, step) = match self.need(host, now.wall) {
+                need @ (Need::NoPath | Need::NoSpare) => (need, Step::Few),
+                Need::TooFew | Need::Refresh => (Need::Refresh, self.plan.step.max(Step::Usual)),
+            };
+            host.refreshes.on_distrust(now.mono);
             self.is_rekeyed = true;
             self.hurry(need, step, ANY_AGE, now.mono);
         } else if has_expired && self.failures == 0 {

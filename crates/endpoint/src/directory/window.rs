@@ -11,7 +11,7 @@ use tessa_path::set::Need;
 /// deadline. Answers that draw on the budget would only wait for it, and grow old.
 const SMALLEST: usize = 4;
 const FIRST: usize = 8;
-const LARGEST: [usize; Need::ALL.len()] = [48, 16, 8, 8];
+const LARGEST: [usize; Need::ALL.len()] = [48, 16, 8, SMALLEST];
 
 pub(super) struct Window {
     size: usize,
@@ -20,14 +20,20 @@ pub(super) struct Window {
     open: usize,
     /// When it was last halved. Lookups that started earlier say nothing of its present size.
     halved: Mono,
-    /// The last retry time that it was told.
+    /// No batch starts before this.
     pub closed_until: Mono,
 }
 
 impl Window {
     pub fn new(need: Need) -> Window {
         let largest = LARGEST[need as usize];
-        Window { size: FIRST, largest, open: 0, halved: Mono(0), closed_until: Mono(0) }
+        Window {
+            size: FIRST.min(largest),
+            largest,
+            open: 0,
+            halved: Mono(0),
+            closed_until: Mono(0),
+        }
     }
 
     /// One message costs far less than many, so a batch waits until half of the window is free.

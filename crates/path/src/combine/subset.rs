@@ -35,7 +35,7 @@ impl Approaches {
     }
 
     /// The nearest core, then those that it takes for one to be left whatever fails on the way, and
-    /// then the next nearest, up to `count` in all.
+    /// then the next nearest, up to `count` in all. A lesser `count` gives the first of them.
     pub fn near_cores(&self, count: usize) -> Vec<IsdAs> {
         let cores = Vec::from_iter(&self.0);
         let mut sharing = Sharing::with_capacity(cores.len());

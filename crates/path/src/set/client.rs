@@ -224,6 +224,18 @@ impl<S: Copy + Ord, T> Client<S, T> {
         now.mono
     }
 
+    /// Ends the parked questions whose answers wait to be verified, if nobody wants those any more,
+    /// as if the server had been busy.
+    pub fn discard(&mut self, mut is_unwanted: impl FnMut(&T) -> bool) {
+        let unwanted = self
+            .intakes
+            .extract_if(.., |_, (_, open, _)| open.ask.park.is_some() && is_unwanted(&open.tag));
+        let end = |(_, (server, open, _)): (_, (S, Open<T>, _))| {
+            open.end(server, Reply::Busy(Cause::Fetching, Duration::ZERO))
+        };
+        self.ended.extend(unwanted.map(end));
+    }
+
     /// The connection to `server` has ended. What was sent on it is sent again on the next.
     pub fn resend(&mut self, server: S, now: Mono) {
         let Some(server) = self.servers.get_mut(&server) else { return };
