@@ -208,8 +208,9 @@ impl Collector {
         let is_asked = |ingress, id| {
             self.upstreams.get(&ingress).is_some_and(|upstream| upstream.asked.contains_key(&id))
         };
-        for pool in self.pools.values_mut().filter(|pool| pool.due_at() <= now) {
-            pool.review(cx, local, is_asked);
+        for (&id, pool) in self.pools.iter_mut().filter(|(_, pool)| pool.due_at() <= now) {
+            let refill_after = self.shares.refill_after(if id == IsdAs(0) { cx.me } else { id });
+            pool.review(cx, local, refill_after, is_asked);
         }
         self.pools.retain(|_, pool| !pool.is_empty());
         let withdraw_at = self.withdraw_displaced(cx, counters);

@@ -21,6 +21,7 @@ const MAX_SPARE: Duration = Duration::from_secs(3600);
 pub(super) struct Entry {
     pub route: Itinerary,
     pub offer: Option<Terms>,
+    pub offered_at: Mono,
     /// Most entries are only offered.
     pub held: Option<Box<Held>>,
     /// Not to be fetched or signed again before this.
@@ -49,7 +50,14 @@ pub(super) enum Standing {
 
 impl Entry {
     pub fn new(route: Itinerary) -> Entry {
-        Entry { route, offer: None, held: None, not_before: Mono(0), failed: false }
+        Entry {
+            route,
+            offer: None,
+            offered_at: Mono(0),
+            held: None,
+            not_before: Mono(0),
+            failed: false,
+        }
     }
 
     pub fn ingress(&self) -> IfId {

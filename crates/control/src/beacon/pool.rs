@@ -55,6 +55,8 @@ pub(super) struct Pool {
     hindered: bool,
     /// Whether it holds a segment that a chain yet to come could make trusted.
     lacks_trust: bool,
+    /// Since when it has held a chosen segment under a superseded key.
+    superseded_at: Option<Mono>,
     /// When the choice is next undermined: a kept segment goes stale.
     stale_at: Wall,
     /// When an offer that failed may be tried again.
@@ -86,6 +88,7 @@ impl Pool {
             tasks: Vec::new(),
             hindered: false,
             lacks_trust: false,
+            superseded_at: None,
             stale_at: Wall::NEVER,
             retry_at: Mono::NEVER,
             select_at: [Mono::NEVER; Need::ALL.len()],
@@ -128,13 +131,18 @@ impl Pool {
         if !entry.failed {
             entry.not_before = entry.fetch_at(cx, id, &terms);
         }
+        if entry.offer.is_none_or(|earlier| earlier.stamp != terms.stamp) {
+            entry.offered_at = cx.now.mono;
+            // The last offer may have been overtaken by news of a key.
+            entry.failed &= !entry.held.iter().any(|held| held.has_old_key(cx));
+        }
         (entry.route, entry.offer) = (route, Some(terms));
         // A mere refresh changes nothing that the choice depends on.
         if !was_current || !is_same || self.parked.contains(&id) {
             let is_full = self.chosen.len() >= self.share;
             self.select_for(cx, if adds == Need::TooFew && is_full { Need::Refresh } else { adds });
         }
-        if self.is_chosen(id) {
+        if self.is_chosen(id) || self.superseded_at.is_some() {
             self.review_at = cx.now.mono;
         }
     }
@@ -254,6 +262,7 @@ impl Pool {
         &mut self,
         cx: &mut Cx,
         local: &Local,
+        refill_after: Duration,
         is_asked: impl Fn(IfId, SegmentId) -> bool,
     ) {
         let now = cx.now;
@@ -270,14 +279,25 @@ impl Pool {
         if self.review_at <= now.mono {
             let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
             self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
-            self.review_at = wake_for(self.stale_at, now).min(self.plan(cx, local, is_asked));
+            self.review_at =
+                wake_for(self.stale_at, now).min(self.plan(cx, local, refill_after, is_asked));
         }
     }
 
     /// Lists the tasks, and returns when there will be another. Each counts as done for those after
     /// it, so however much is missing, only one is without a path and only a few without a spare.
-    fn plan(&mut self, cx: &Cx, local: &Local, is_asked: impl Fn(IfId, SegmentId) -> bool) -> Mono {
+    fn plan(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        refill_after: Duration,
+        is_asked: impl Fn(IfId, SegmentId) -> bool,
+    ) -> Mono {
         self.tasks.clear();
+        let is_superseded = |entry: &Entry| entry.held.iter().any(|held| held.has_old_key(cx));
+        let any = self.chosen.iter().filter_map(|id| self.entries.get(id)).any(is_superseded);
+        self.superseded_at = any.then(|| self.superseded_at.unwrap_or(cx.now.mono));
+        let refill_at = self.superseded_at.map_or(Mono(0), |at| at + refill_after);
         let (mut in_hand, mut open, mut next) = (Vec::new(), Vec::new(), Mono::NEVER);
         for (rank, &id) in self.chosen.iter().enumerate() {
             let Some(entry) = self.entries.get(&id) else { continue };
@@ -290,7 +310,7 @@ impl Pool {
                 }
             }
         }
-        if !open.is_empty() {
+        if !open.is_empty() || any {
             let mut cover = cover_of(in_hand);
             for (rank, id, entry, adds_nothing) in open {
                 let Entry { route, .. } = entry;
@@ -301,10 +321,38 @@ impl Pool {
                 if need <= Need::NoSpare {
                     cover.add(route, entry.latency_us());
                 }
-                self.tasks.push(Task { need, rank, ingress: entry.ingress(), id });
+                if need <= Need::NoSpare || refill_at <= cx.now.mono {
+                    self.tasks.push(Task { need, rank, ingress: entry.ingress(), id });
+                } else {
+                    next = next.min(refill_at);
+                }
             }
+            self.borrow_spares(cx, local, cover);
         }
         next
+    }
+
+    /// The chosen spares may be ones that their neighbours replace last. But each neighbour has
+    /// replaced spares of its own, so those stand in until the next choice.
+    fn borrow_spares(&mut self, cx: &Cx, local: &Local, mut cover: Cover) {
+        // News of a key and the offers under it take different ways.
+        let Some(since) = self.superseded_at.map(|at| at - REPLACE_GAP) else { return };
+        while cover.weak_points() > self.cover.weak_points() && self.chosen.len() < MAX_HELD {
+            let is_new = |(id, entry): &(&SegmentId, &Entry)| {
+                since < entry.offered_at
+                    && entry.offer.is_some()
+                    && entry.held.is_none()
+                    && cover.need_of(&entry.route, u32::MAX) <= Need::NoSpare
+                    && !self.is_chosen(**id)
+                    && entry.standing(cx, local) == Standing::Usable
+            };
+            let best = self.entries.iter().filter(is_new).min_by_key(|(_, e)| e.latency_us());
+            let Some((&id, entry)) = best else { return };
+            let need = cover.need_of(&entry.route, u32::MAX);
+            cover.add(&entry.route, entry.latency_us());
+            self.tasks.push(Task { need, rank: 0, ingress: entry.ingress(), id });
+            self.chosen.push(id);
+        }
     }
 
     /// The segments whose places others have taken. One goes only once the one that displaces it is

@@ -30,6 +30,10 @@ const WISHED_SEGMENTS: usize = CORE_SEGMENTS / 2;
 /// Hosts look their destinations up again every hour. A wish is renewed in its second half.
 const WISH_LASTS: Duration = Duration::from_secs(3 * 3600);
 
+/// How long full stores take to refill after new keys. With the checks of its siblings and the
+/// offers to its neighbours, that takes about a tenth of a processor for each core.
+const REFILL: Duration = Duration::from_secs(40);
+
 /// Any other member's up segments.
 const UP_SEGMENTS: usize = 32;
 
@@ -37,6 +41,8 @@ const UP_SEGMENTS: usize = 32;
 #[derive(Clone, Default)]
 pub(super) struct Shares {
     equal: usize,
+    /// How many segments each core keeps.
+    core_segments: usize,
     /// How many and until when, by origin and by whether this core's own hosts wished for them.
     wished: BTreeMap<(IsdAs, bool), (usize, Mono)>,
 }
@@ -52,12 +58,22 @@ impl Shares {
     pub fn renew(&mut self, cx: &Cx) -> bool {
         let cores = cx.trust.domains().map(|isd| cx.trust.cores(isd, cx.now.wall).len());
         let origins = cores.sum::<usize>().saturating_sub(1).max(1);
-        let equal = match cx.member.topology.core {
-            true => (CORE_SEGMENTS / origins).clamp(PER_ORIGIN[0], PER_ORIGIN[1]),
-            false => UP_SEGMENTS,
-        };
+        let at_cores = (CORE_SEGMENTS / origins).clamp(PER_ORIGIN[0], PER_ORIGIN[1]);
+        let equal = if cx.member.topology.core { at_cores } else { UP_SEGMENTS };
+        let before = (self.equal, self.core_segments);
+        (self.equal, self.core_segments) = (equal, at_cores * origins);
         let lapsed = self.wished.extract_if(.., |_, wish| wish.1 <= cx.now.mono).count();
-        std::mem::replace(&mut self.equal, equal) != equal || lapsed > 0
+        before != (self.equal, self.core_segments) || lapsed > 0
+    }
+
+    /// How long a pool makes do with its spares once keys have been superseded. Senders keep their
+    /// old paths at first, and every processor is needed to give them new ones. All cores come to
+    /// one origin at the same time, so that its segments spread in one wave.
+    pub fn refill_after(&self, origin: IsdAs) -> Duration {
+        let draw = fastrand::Rng::with_seed(origin.0).f32();
+        // Stores that are not full mean fewer cores too, so the work shrinks with the square.
+        let fullness = (self.core_segments as f32 / CORE_SEGMENTS as f32).min(1.0);
+        REFILL.mul_f32(fullness * fullness * (0.25 + draw))
     }
 
     pub fn can_grow(&self) -> bool {

@@ -22,9 +22,9 @@ fn after_new_keys_every_origin_has_its_spares_before_the_rest_is_signed() {
         (Spares::of(&world).shortfall_since(&before), world.metric_sum(MADE) - made);
     assert!(first.no_path == 0 && first.no_spare == 0 && first.too_few > 0, "{first:?}");
 
-    world.run_for(secs(10));
+    world.run_for(secs(30));
     let made_in_all = world.metric_sum(MADE) - made;
-    assert!(made_first < made_in_all * 2.0 / 3.0, "{made_first} of {made_in_all}");
+    assert!(made_first < made_in_all / 4.0, "{made_first} of {made_in_all}");
     assert_eq!(Spares::of(&world).shortfall_since(&before), Shortfall::default());
     assert_sound(&world);
 }
