@@ -103,9 +103,10 @@ Both the lab and the library now fix a deadline when a message is submitted.
 A receiver can be stopped between taking a message and reading the clock, so it also notes when it
 asked. That is the time which is judged.
 
-Probes look like messages on a link, and are sampled and held against the policy like them. In one
-overloaded run the checker flagged 53 packets between cores. We took them for control traffic that a router had
-stripped of its class, and the links now know that by its service address too.
+Probes look like messages on a link, and are sampled and held against the policy like them. In three
+overloaded runs the checker flagged 3 to 53 packets, and all that it named went from core to core. We take them
+for control traffic that a router had stripped of its class. Knowing that by its service address was not
+enough, since replicas address each other directly, so the collector now leaves out what comes from a replica's address.
 
 ## What the measuring costs
 

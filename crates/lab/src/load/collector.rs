@@ -42,6 +42,8 @@ pub struct Collector {
     /// By flow, how many paths it had at time 0.
     path_counts: BTreeMap<u32, usize>,
     start: Nanos,
+    /// See [`tap::replica_keys`].
+    replicas: foldhash::HashSet<u64>,
     pace: Pace,
     /// Empty between calls.
     notes: Vec<(Nanos, Note)>,
@@ -141,6 +143,7 @@ impl Collector {
             paths: 0,
             path_counts: BTreeMap::new(),
             start: 0,
+            replicas: tap::replica_keys(&layout),
             pace: Pace::new(now()),
             notes: Vec::new(),
             error: None,
@@ -224,6 +227,8 @@ impl Collector {
             for (t, note) in notes.drain(..) {
                 match note {
                     Note::Fact(fact) => self.take_fact(source, t, fact),
+                    Note::Packet { source, .. } if self.replicas.contains(&source) => {}
+                    Note::Packet { crossing, .. } => self.take(t, Fact::Crossing(crossing)),
                     Note::Unnumbered { flow, size } => self.arrivals.push((source, t, flow, size)),
                     note => self.take_note(source, t, note),
                 }
@@ -303,7 +308,7 @@ impl Collector {
             Note::Counted(counted) => self.figures.counted(t, &counted),
             Note::Renewed { index } => self.figures.renewed(t, index),
             Note::Done => host.done = true,
-            Note::Fact(_) | Note::Unnumbered { .. } => {}
+            Note::Fact(_) | Note::Packet { .. } | Note::Unnumbered { .. } => {}
         }
     }
 

@@ -9,6 +9,8 @@ use tessa_check::{End, Name};
 pub enum Note {
     /// A line of the history. Its paths are numbered by the host, from 0 at each start.
     Fact(Fact),
+    /// A link saw a packet whose source address has this [`source_key`](super::tap::source_key).
+    Packet { source: u64, crossing: Box<Crossing> },
     /// A host has started.
     Started,
     /// So many of a host's flows have paths and a session. `waiting` says why it is not `ready`.
@@ -130,12 +132,12 @@ impl Note {
                 words.extend([head(PATH, exits.len() as u32, path), t]);
                 words.extend(exits.iter().flat_map(|End(network, id)| [network.0, u64::from(*id)]));
             }
-            Note::Fact(Fact::Crossing(ref crossing)) => {
+            Note::Packet { source, ref crossing } => {
                 let Crossing { from, digest, ref header, returning, bad_hop } = **crossing;
                 let flags =
                     u64::from(returning) << 16 | bad_hop.map_or(0, |hop| u64::from(hop) + 1) << 17;
                 let first = head(CROSSING, 0, header.len() as u32);
-                words.extend([first, t, from.0.0, u64::from(from.1) | flags, digest]);
+                words.extend([first, t, from.0.0, u64::from(from.1) | flags, digest, source]);
                 pack_bytes(header, words);
             }
             _ => {
@@ -174,13 +176,15 @@ impl Note {
             }
             CROSSING => {
                 let (network, flags, digest) = (next()?, next()?, next()?);
-                Fact::Crossing(Box::new(Crossing {
+                let source = next()?;
+                let crossing = Box::new(Crossing {
                     from: End(Name(network), flags as u16),
                     digest,
                     header: unpack_bytes(words, seq as usize)?,
                     returning: flags >> 16 & 1 == 1,
                     bad_hop: (flags >> 17).checked_sub(1).map(|hop| hop as u8),
-                }))
+                });
+                return Some((t, Note::Packet { source, crossing }));
             }
             _ => {
                 return Some((
@@ -218,6 +222,7 @@ mod tests {
         let from = End(Name(u64::MAX), u16::MAX);
         let crossing =
             Crossing { from, digest: 5, header: vec![7; 13], returning: true, bad_hop: Some(0) };
+        let packet = Note::Packet { source: 9, crossing: Box::new(crossing) };
         let facts = [
             Fact::Send { flow, seq, due: 1, size: 2 },
             Fact::Transmit { flow, seq, path: 3, lost: None },
@@ -227,11 +232,10 @@ mod tests {
             Fact::Ack { flow, seq },
             Fact::Refuse { flow, seq },
             Fact::Unknown { flow, seq },
-            Fact::Crossing(Box::new(crossing)),
             Fact::Path { path: 0, exits: vec![from] },
         ];
         let notes: Vec<_> =
-            (0..).zip(facts.map(Note::Fact).into_iter().chain([Note::Done])).collect();
+            (0..).zip(facts.map(Note::Fact).into_iter().chain([packet, Note::Done])).collect();
         let mut words = Vec::new();
         notes.iter().for_each(|(t, note)| note.pack(*t, &mut words));
         let mut rest = &words[..];

@@ -1,21 +1,24 @@
 //! What routers' links and replicas show the checker.
 
+use std::hash::BuildHasher;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
+use foldhash::HashSet;
+use foldhash::quality::FixedState;
 use tessa_check::history::{self, Crossing, Fact, Saved};
 use tessa_check::{End, Name};
 use tessa_path::{LinkState, Segment, SegmentId, Version, Withdrawal};
 use tessa_store::Shelf;
-use tessa_wire::{IfId, IsdAs, Packet};
+use tessa_wire::{IfId, IsdAs, Packet, ScionAddr};
 
 use super::note::Note;
 use super::now;
 use super::ring::Ring;
-use crate::LabDir;
 use crate::emulate::{Witness, is_returning};
-use crate::layout::Node;
+use crate::layout::{Node, Role};
+use crate::{LabDir, Layout};
 
 /// One router's or replica's line to the collector. What finds no room is dropped.
 pub struct Tap {
@@ -71,8 +74,12 @@ impl Tap {
     }
 
     fn tell(&self, fact: Fact) {
+        self.note(&Note::Fact(fact));
+    }
+
+    fn note(&self, note: &Note) {
         let mut words = Vec::new();
-        Note::Fact(fact).pack(now(), &mut words);
+        note.pack(now(), &mut words);
         self.ring.push_or_drop(&words);
     }
 }
@@ -89,18 +96,32 @@ impl Witness for Tap {
     fn crossed(&mut self, from: (IsdAs, IfId), bytes: &[u8], digest: u64, bad_hop: Option<u8>) {
         let Ok(packet) = Packet::parse(bytes) else { return };
         let Ok(udp) = packet.udp() else { return };
-        self.tell(Fact::Crossing(Box::new(Crossing {
+        let source = source_key(udp.src);
+        let crossing = Box::new(Crossing {
             from: End(Name(from.0.0), from.1),
             digest,
             header: bytes[..bytes.len() - packet.payload().len()].to_vec(),
             returning: is_returning(udp.payload),
             bad_hop,
-        })));
+        });
+        self.note(&Note::Packet { source, crossing });
     }
 
     fn sample_one_in(&self) -> u64 {
         self.ring.sampling().load(Relaxed)
     }
+}
+
+/// Names a source address alike in every process.
+pub(super) fn source_key(addr: ScionAddr) -> u64 {
+    FixedState::with_seed(0).hash_one(addr)
+}
+
+/// The replicas' addresses. A router strips control traffic of its class beyond a link's share, and
+/// then only its source tells it from an endpoint's, which a policy binds.
+pub(super) fn replica_keys(layout: &Layout) -> HashSet<u64> {
+    let replicas = layout.nodes.iter().filter(|node| node.role == Role::Control);
+    replicas.map(|node| source_key(ScionAddr::new(node.network, node.addr))).collect()
 }
 
 /// Where a node's queue lies.
@@ -116,4 +137,33 @@ pub(super) fn ring_of(dir: &LabDir, node: &Node) -> io::Result<Ring> {
     let ring = Ring::open(&path).or_else(|_| Ring::create(&path, RING_WORDS));
     turn.unlock()?;
     ring
+}
+
+#[cfg(test)]
+mod tests {
+    use tessa_wire::{Header, HopField, InfoField, RawPath};
+
+    use super::*;
+    use crate::Scenario;
+    use crate::layout::Underlay;
+
+    #[test]
+    fn a_replicas_packet_is_told_from_a_hosts_without_its_class() {
+        let layout = Layout::local(&Scenario::built_in(), Underlay::default()).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let mut tap = Tap { ring: Ring::create(&folder.path().join("notes"), 256).unwrap() };
+        let path = RawPath::scion(&[(InfoField::default(), [HopField::default(); 2])]).unwrap();
+        for role in [Role::Control, Role::Host] {
+            let node = layout.nodes.iter().find(|node| node.role == role).unwrap();
+            let (from, mut packet, mut words) =
+                (ScionAddr::new(node.network, node.addr), vec![], vec![]);
+            Header::new(from, from, &path).write_udp(&mut packet, &[0; 20]);
+            tap.crossed((node.network, 1), &packet, 0, None);
+            tap.ring.drain(&mut words, 256);
+            let Some((_, Note::Packet { source, .. })) = Note::unpack(&mut &words[..]) else {
+                panic!("the packet was not noted")
+            };
+            assert_eq!(replica_keys(&layout).contains(&source), role == Role::Control);
+        }
+    }
 }

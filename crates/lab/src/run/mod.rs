@@ -164,7 +164,7 @@ struct Stage<'a> {
 
 impl Stage<'_> {
     /// Waits until every flow has its paths and its session. At the `deadline` it goes on without,
-    /// and returns a remark for the report.
+    /// and returns a remark for the report. So it does if only the search for more paths never ends.
     fn start_hosts(&self, deadline: Option<Instant>) -> Result<Option<String>> {
         let hosts = self.lab.nodes(Role::Host);
         let endpoints: u32 = hosts.iter().map(|host| self.lab.layout.nodes[*host].endpoints).sum();
@@ -201,6 +201,9 @@ impl Stage<'_> {
                 Some(deadline) if Instant::now() > deadline => {
                     let machine = &self.lab.layout.machines[self.lab.machine].name;
                     return Ok(Some(format!("{machine} was not ready at time 0: {problem}")));
+                }
+                None if most.1.elapsed() > PATIENCE && state.connected == state.flows => {
+                    return Ok(Some(format!("time 0 did not wait any longer: {problem}")));
                 }
                 None if most.1.elapsed() > PATIENCE => bail!("the lab did not start: {problem}"),
                 _ => waiting.update(problem),
