@@ -112,6 +112,10 @@ impl RouteState {
         if let Some(step) = next {
             let need = match need {
                 Need::NoPath if gaps.partial && step == Step::All => Need::NoSpare,
+                // A new route's sender may wait for it to settle, and this step is still bounded.
+                _ if step == Step::Wide && is_first && !self.is_rekeyed && !self.is_cut => {
+                    Need::NoPath
+                }
                 Need::NoPath | Need::NoSpare => need,
                 _ if self.is_rekeyed => Need::Refresh,
                 _ => Need::TooFew,

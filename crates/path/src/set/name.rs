@@ -12,9 +12,10 @@ use crate::{Approaches, Segment, Verified};
 pub(super) const MAX_SEGMENTS: usize = 64;
 
 /// The sizes of answers. The usual three make 32 paths, and hold the fastest path to within 2 ms for
-/// over 99% of pairs (`journal/bounded-answers.md`). Segments from one core must make 20 paths alone.
+/// over 99% of pairs (`journal/bounded-answers.md`). Segments from one core must make 20 paths alone,
+/// also under a policy that forbids half of them.
 const CORE_SEGMENTS: usize = MAX_SEGMENTS;
-const ORIGIN_SEGMENTS: usize = 24;
+const ORIGIN_SEGMENTS: usize = 48;
 const DOWN_SEGMENTS: usize = 8;
 
 /// The size of an answer to a question that names what to avoid.
