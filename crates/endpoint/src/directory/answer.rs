@@ -82,7 +82,8 @@ impl RouteState {
                 || !was_parked
                 || need == Need::NoPath && step == Step::Few && gaps.detouring);
         let is_waiting = is_owed && (need == Need::NoPath || step == Step::Few);
-        let next = self.next_step(need, &reading, forbidden.is_some()).filter(|_| !is_waiting);
+        let next =
+            self.next_step(need, &reading, forbidden.is_some(), host).filter(|_| !is_waiting);
         // Servers that are overloaded give partial answers, which wider questions would make worse.
         let is_explained = need == Need::NoPath && (gaps.reduced || forbidden.is_some());
         let is_put_off =
@@ -191,7 +192,13 @@ impl RouteState {
     }
 
     /// The step that may give what the route lacks.
-    fn next_step(&self, need: Need, reading: &Reading, is_forbidden: bool) -> Option<Step> {
+    fn next_step(
+        &self,
+        need: Need,
+        reading: &Reading,
+        is_forbidden: bool,
+        host: &Host,
+    ) -> Option<Step> {
         let next = match self.plan.step {
             Step::Few => return Some(Step::Usual),
             Step::Usual => Step::Wide,
@@ -206,6 +213,14 @@ impl RouteState {
             Need::NoPath => reading.has_both_ends || reading.has_more_downs,
             // Everybody looks up at once after a cut, so a route that it hit makes do with a spare.
             Need::NoSpare => reading.gaps.truncated && !(self.is_cut && next == Step::All),
+            // Where new keys cost much, beaconing puts off all but the spares too.
+            Need::TooFew
+                if self.is_rekeyed
+                    && !host.refreshes.are_cheap()
+                    && self.shortfalls < PARTIAL_TRIES =>
+            {
+                false
+            }
             Need::TooFew => reading.gaps.truncated && !self.is_cut,
             Need::Refresh => false,
         };

@@ -36,6 +36,9 @@ impl Directory {
                 route.patch(sets, host, now);
             }),
             Owner::Route(id, number) => {
+                if fetch.need == Need::Refresh {
+                    host.refreshes.on_end(now.mono - fetch.started.mono, now.mono);
+                }
                 let window = &mut self.windows[fetch.need as usize];
                 match &ending {
                     _ if fetch.park => {}

@@ -20,7 +20,7 @@ const PROMPT: Duration = Duration::from_millis(700);
 const SLOWEST: Duration = Duration::from_secs(4);
 
 /// The least pause for each lookup.
-const LEAST_GAP: Duration = Duration::from_millis(50);
+const LEAST_GAP: Duration = Duration::from_millis(120);
 
 #[derive(Default)]
 pub(super) struct Refreshes {
@@ -47,6 +47,11 @@ impl Refreshes {
         let wait = (now - self.began).min(SLOWEST);
         self.waits = (self.waits.0 + wait, self.waits.1 + 1);
         self.not_before = self.not_before.max(now + 4 * self.late());
+    }
+
+    /// A refresh has ended after this long. Servers that are slow get a rest.
+    pub fn on_end(&mut self, took: Duration, now: Mono) {
+        self.not_before = self.not_before.max(now + 4 * took.saturating_sub(PROMPT).min(SLOWEST));
     }
 
     /// Whether first new paths came about as fast as they can.
