@@ -109,6 +109,20 @@ The search takes, for each two nodes, the most that they exchange with no fault 
 scenario's link and router faults, as an operator leaves room for a link's failure. So a plan knows
 its scenario's cut. It does not know `busiest-machine`, which is settled after placement.
 
+### Room for a surge, and prices fitted again
+Just after a cut, a detour carries what was lost on top of what is new. The search now counts each
+fault's added traffic twice. On 116 machines of 4 cores the cut had cost 2,305 ms and three seconds of overload;
+with this it cost 683 ms and half a second (e05ae0a). That is one run each, on other machines, and the lookups
+and the nodes' scheduling changed too.
+
+In that run, machines with many hosts and small routers were the fullest, at 3 of 4 cores, and those with one
+heavy router the emptiest, at 1.4 to 2. A host's message now costs 7 µs, and every round of a router or host
+150 µs. The fullest machines then had 2.6 to 2.7 cores in use. A fit also suggested halving the price of
+a datagram between machines, but then the ways outweighed the CPU and four machines were loaded from 3.6 to 5.3 cores, so it stayed.
+
+Doubling and quadrupling the price of a way moved none of the eleven busiest on 124 machines, and only
+filled the lines. Those ways join two routers of one core, which must be apart.
+
 ## Which link is the busiest
 The forecast deals the flows among copies of the topology, each with its own noise on every link, to
 stand for endpoints that spread over nearly as fast paths. Four copies with up to 3 ms named the same
