@@ -78,7 +78,10 @@ had delays of 13 s. The checker's cost grew with the events in three ways:
 | A transmission, for each lossy link | Its path was searched for each fault of the last 12 s | One flag for each path says whether it crosses any such link |
 | Which flows still had a path | A search of the topology for every flow, twice for each event | Only for a flow that would raise the worst figure or break the promise |
 
-The three were changed together, and not measured apart.
+The three were changed together, and not measured apart. With the 90 events at 300,000 a second among 12,000
+endpoints, on four machines of 8 cores that this load about fills, the lab's own processes took 0.57 and 0.52
+cores before (16f9847), and 0.30 and 0.43 after (a63b461). No host waited in any of those. The full-size
+case was not run again on a quiet machine.
 
 A faster checker only moves the limit, so the queues now hold ten minutes of notes. They had been kept
 to 10 s for a reason that we found only on reading the checker: it closes a window 12 s after its end,
