@@ -70,7 +70,9 @@ class _Play:
     def play(self, events: list[Event], duration_s: float) -> None:
         start = time.time()
         closers = self._start_clients()
-        self._background(self._sample_memory)
+        # The lab's hosts end on time, even if the check-up does not.
+        ends = start + duration_s + checkup.SETTLE_S + checkup.TAKES_S
+        self._background(partial(self._sample_memory, ends - 1))
         for event in events:
             time.sleep(max(0, start + event.at_s - time.time()))
             self._prober.watch(event)
@@ -109,9 +111,9 @@ class _Play:
     def _inject(self, event: Event) -> None:
         self._bench.recorder.add(self._bench.lab.play(event))
 
-    def _sample_memory(self) -> None:
+    def _sample_memory(self, until: float) -> None:
         bench = self._bench
-        while not bench.stop.wait(10):
+        while not bench.stop.wait(10) and time.time() < until:
             pids = {name: node.pid() for name, node in bench.lab.nodes.items()}
             pids |= {name: process.pid for name, process in list(bench.processes.items())}
             for name, pid in pids.items():
