@@ -219,76 +219,76 @@ impl Window {
             return;
         }
         let [rtt, queued] = [round.rtts, round.queued].map(|sum| sum / round.samples.max(1));
+        let excess = queued.saturating_sub(target + self.tolerated);
         let loss = round.lost as f32 / (round.delivered + round.lost).max(1) as f32;
         // Batching delays some packets and not others. A standing queue delays nearly all.
         let is_queued = 4 * round.over_target > 3 * round.samples;
-        // One burst of loss with no queue is a line's noise.
         let has_lost = round.losses > 3 && loss > LOSS;
-        let is_lossy = has_lost && (self.had_lost || is_queued || self.is_wary(now));
-        self.had_lost = has_lost;
-        if round.losses > 0 && is_queued {
-            self.overflowed_at = Some(now);
-        }
-        let has_overflowed = self.overflowed_at.is_some_and(|at| now - at < 8 * SPELL);
-        // The limit grows as answers come, so what is in flight trails it a little.
-        let excess = queued.saturating_sub(target + self.tolerated);
-        let is_full = used >= self.limit - self.limit / 8 || excess > SEVERE && used > LEAST_WINDOW;
-        // A stall delays one round, and a queue the next one too.
+        // A stall or a line's noise spoils one round, and congestion the next one too.
         let was_queued = std::mem::replace(&mut self.was_queued, is_queued);
+        let had_lost = std::mem::replace(&mut self.had_lost, has_lost);
         let has_lasted = was_queued || self.is_congested(now) || queued > STEADY.1;
-        self.descent.take_if(|&mut (_, before)| {
-            has_overflowed || queued < before * 2 / 3 || queued > before * 2
-        });
-        let in_vain =
-            self.descent.filter(|&(limit, _)| self.limit < limit * 2 / 3 && queued < SEVERE / 2);
-        if !is_lossy && !is_queued {
-            self.tolerated = self.tolerated.min(queued);
-            self.limit = self.limit.max(if 2 * used < self.limit { SMALL_WINDOW } else { 0 });
-            let most = if self.is_congested(now) {
-                (self.limit / 4).min(SMALL_WINDOW).max(self.limit / 8)
-            } else {
-                self.limit
-            };
-            (self.step, self.steady) = ((2 * self.step).min(most), None);
-        } else if let Some((limit, _)) = in_vain {
-            (self.tolerated, self.limit, self.step) = (queued, limit, limit);
-            (self.descent, self.spell) = (None, None);
-        } else if !(is_lossy || is_full && has_lasted) {
-            self.watch(rtt, queued, used, round.losses == 0, now);
-        } else if !is_lossy
-            && self.limit <= if queued < SEVERE { SMALL_WINDOW } else { LEAST_WINDOW }
-        {
-            (self.tolerated, self.spell) = (queued, Some((since, now)));
-        } else {
-            // Loss with no queue is a line's noise, and brief loss a failure. Sending less helps neither.
-            if !is_lossy {
-                self.descent.get_or_insert((used, queued));
-            }
-            if !self.is_wary(now) {
-                self.before_spell = Some(self.limit);
-            }
-            let may_starve = if is_lossy {
-                now - since > SPELL && queued > rtt / 3
-            } else {
-                queued >= SEVERE && (was_queued || self.is_wary(now))
-            };
-            let least = if may_starve { LEAST_WINDOW } else { SMALL_WINDOW.min(self.limit) };
-            let fitting = self.rate * rtt.saturating_sub(excess).as_secs_f32();
-            // A full queue drops the packets of one sender and not another's, so loss tells no share.
-            let kept = if is_lossy {
-                if loss > 0.25 { 0.5 } else { 0.7 }
-            } else {
-                fitting / used.max(1) as f32
-            };
-            let kept = kept.clamp(BACK_OFF.0, BACK_OFF.1);
-            if is_lossy && (may_starve || self.tolerated < SEVERE / 2) {
+        // The limit grows as answers come, so what is in flight trails it a little.
+        let is_full = used >= self.limit - self.limit / 8 || excess > SEVERE && used > LEAST_WINDOW;
+        let in_vain = self.in_vain(queued, is_queued && round.losses > 0, now);
+
+        if has_lost && (had_lost || is_queued || self.is_wary(now)) {
+            // Loss with no queue is noise, and brief loss a failure. A tiny window mends neither.
+            let is_severe = now - since > SPELL && queued > rtt / 3;
+            if is_severe || self.tolerated < SEVERE / 2 {
                 self.tolerated = Duration::ZERO;
             }
-            self.limit = ((used as f32 * kept) as usize).max(least);
-            (self.step, self.steady, self.spell) = (LEAST_WINDOW, None, Some((since, now)));
-            self.round.is_void = true;
-            tracing::trace!(at_ms = now.0 / 1_000_000, used, self.limit, ?rtt, ?queued, ?target, ?self.tolerated, loss, "a window backs off");
+            // A full queue drops the packets of one sender and not another's, so loss tells no share.
+            self.back_off(used, if loss > 0.25 { 0.5 } else { 0.7 }, is_severe, since, now);
+        } else if !is_queued {
+            self.grow(queued, used, now);
+        } else if let Some(limit) = in_vain {
+            (self.tolerated, self.limit, self.step) = (queued, limit, limit);
+            (self.descent, self.spell) = (None, None);
+        } else if !(is_full && has_lasted) {
+            self.watch(rtt, queued, used, round.losses == 0, now);
+        } else if self.limit <= if queued < SEVERE { SMALL_WINDOW } else { LEAST_WINDOW } {
+            (self.tolerated, self.spell) = (queued, Some((since, now)));
+        } else {
+            self.descent.get_or_insert((used, queued));
+            let fitting = self.rate * rtt.saturating_sub(excess).as_secs_f32();
+            let is_severe = queued >= SEVERE && (was_queued || self.is_wary(now));
+            self.back_off(used, fitting / used.max(1) as f32, is_severe, since, now);
         }
+    }
+
+    /// The limit to go back to, if sending a third less has not shortened the queue. One that has
+    /// overflowed is real, and others have only taken up the slack.
+    fn in_vain(&mut self, queued: Duration, overflows: bool, now: Mono) -> Option<usize> {
+        if overflows {
+            self.overflowed_at = Some(now);
+        }
+        let is_real = self.overflowed_at.is_some_and(|at| now - at < 8 * SPELL);
+        self.descent.take_if(|&mut (_, was)| is_real || queued < was * 2 / 3 || queued > was * 2);
+        let (limit, _) = self.descent?;
+        (self.limit < limit * 2 / 3 && queued < SEVERE / 2).then_some(limit)
+    }
+
+    fn grow(&mut self, queued: Duration, used: usize, now: Mono) {
+        self.tolerated = self.tolerated.min(queued);
+        if 2 * used < self.limit {
+            self.limit = self.limit.max(SMALL_WINDOW);
+        }
+        let careful = (self.limit / 4).min(SMALL_WINDOW).max(self.limit / 8);
+        let most = if self.is_congested(now) { careful } else { self.limit };
+        (self.step, self.steady) = ((2 * self.step).min(most), None);
+    }
+
+    /// Leaves a `share` of what was `used`, in a spell that has lasted `since` then.
+    fn back_off(&mut self, used: usize, share: f32, is_severe: bool, since: Mono, now: Mono) {
+        if !self.is_wary(now) {
+            self.before_spell = Some(self.limit);
+        }
+        let least = if is_severe { LEAST_WINDOW } else { SMALL_WINDOW.min(self.limit) };
+        self.limit = ((used as f32 * share.clamp(BACK_OFF.0, BACK_OFF.1)) as usize).max(least);
+        (self.step, self.steady, self.spell) = (LEAST_WINDOW, None, Some((since, now)));
+        self.round.is_void = true;
+        tracing::trace!(at_ms = now.0 / 1_000_000, used, self.limit, ?self.tolerated, "a window backs off");
     }
 
     /// The delay is over the target, but the window is not what limits the sender. It keeps room to
