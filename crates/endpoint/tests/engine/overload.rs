@@ -229,3 +229,34 @@ fn a_peer_that_falls_behind_is_not_buried_in_resends() {
     world.run(2 * SECOND);
     assert_all_delivered(&world, SECOND);
 }
+
+/// Forty peers, each too quiet for its own window to matter, lie behind two cores whose short queues
+/// drop what they cannot carry: 4,000 messages a second together.
+#[test]
+fn many_quiet_flows_that_overload_every_path_are_held_back_together() {
+    let peers: Vec<_> = (10..50).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 30), (ALICE, FAR, 32), (NEAR, BOB, 10)];
+    links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 10), (FAR, peer, 10)]));
+    let mut world = warmed(&links);
+    for &peer in &peers {
+        world.start(peer, Default::default());
+        world.send(ALICE, peer, 16);
+    }
+    world.run(2 * SECOND);
+    (1..=2).for_each(|link| world.link(link).capacity = Some((ms(1) / 4, ms(10))));
+    let (first, before) = (world.messages.len(), world.host(ALICE).stats().packets_sent);
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..48_000 {
+        world.send(ALICE, peers[random.usize(..peers.len())], 1000);
+        world.run(ms(1) / 8);
+    }
+    world.run(6 * SECOND);
+    let count = |wanted: fn(&Outcome) -> bool| {
+        (first..first + 48_000).filter(|&it| wanted(&outcome(&world, it))).count()
+    };
+    let delivered = count(|it| *it == Outcome::Acknowledged);
+    let unknown = count(|it| matches!(it, Outcome::Unknown(_)));
+    let packets = (world.host(ALICE).stats().packets_sent - before) as usize;
+    println!("{delivered} delivered, {unknown} unknown, {packets} packets");
+    assert!(delivered > 6 * 4000 * 7 / 10 && unknown == 0 && packets < delivered * 3 / 2);
+}

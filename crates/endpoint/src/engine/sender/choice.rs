@@ -138,6 +138,21 @@ impl Choice {
             let best = ranked.iter().find(is_usable).or(ranked.first());
             self.current = best.map(|best| self.state(best, cx));
             self.spares.clear();
+        } else if let Some(key) = self.current
+            && let state = &cx.paths[key]
+            && now - state.used_at > GRACE / 2
+            && (state.run.is_unchecked || self.losses.suspect(&state.links))
+            && !cx.is_stormy()
+            && let Some(place) = state.place
+        {
+            // Its trial has stopped short, so it may be lossy. Moving costs a quiet peer little.
+            let mut ranked = self.rank(cx);
+            ranked.retain(|it| it.is_trusted);
+            if let Some(other) = self.cover(place, &ranked, cx).first() {
+                let other = self.state(other, cx);
+                cx.paths[other].used_at = now;
+                self.current = Some(other);
+            }
         }
         self.current
     }

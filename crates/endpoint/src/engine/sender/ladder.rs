@@ -113,7 +113,7 @@ impl Peer {
             search.size = search.size.max(sent.size);
             return;
         }
-        let is_unsteady = cx.rtt.is_unsteady(cx.now.mono);
+        let is_unsteady = cx.is_unsteady();
         // A lossy path answers now and then. That must not keep a search at the foot of the ladder.
         let (now, is_new) = (cx.now.mono, sent.at >= self.ladder.began);
         let is_relapse = is_new
@@ -136,8 +136,8 @@ impl Peer {
         let mut cover = base.map(|base| self.choice.cover(base, &ranked, cx)).unwrap_or_default();
         if is_unsteady {
             // Most timeouts are false, and moving would spread a queue to longer paths. So the peer stays,
-            // and one other path gets a copy.
-            cover.truncate(1);
+            // and one other path gets a copy, unless the network is overloaded.
+            cover.truncate(usize::from(!cx.is_stormy()));
             let own = ranked.iter().find(|it| it.key == Some(sent.path));
             cover.insert_many(0, own.map(|&it| Ranked { is_trusted: true, ..it }));
         }
@@ -165,7 +165,8 @@ impl Peer {
             self.review_at = cx.now.mono;
         }
 
-        if self.flight.bytes == 0 {
+        // Overloaded routers raise false alarms, and sending everything twice would keep them so.
+        if self.flight.bytes == 0 || cx.is_stormy() {
             return;
         }
         let has_failed =
@@ -243,13 +244,15 @@ impl Peer {
         let unreported = ranked.iter().filter(|it| !it.is_noticed).count();
         let is_mostly_cut = 2 * unreported <= cx.routes.all[self.choice.route].candidates.len();
         // Where timeouts are mostly false, the whole ladder is climbed one rung later.
-        let late = u8::from(cx.rtt.is_unsteady(now));
-        if rung > 3 || rung < 2 + late {
+        let late = u8::from(cx.is_unsteady());
+        if rung > 3 || rung < 2 + late || cx.is_stormy() {
             // Those that have waited longest have their turn.
             ranked.sort_by_key(|it| it.key.map(|key| cx.paths[key].used_at));
-            ranked.truncate(FEW - 1);
+            ranked.truncate(if cx.is_stormy() { 1 } else { FEW - 1 });
         }
-        if rung > 2 + late && (rung - 2).is_power_of_two() || rung == 2 + late && is_mostly_cut {
+        let is_due =
+            rung > 2 + late && (rung - 2).is_power_of_two() || rung == 2 + late && is_mostly_cut;
+        if is_due && !cx.is_stormy() {
             self.ask_for_more(cx);
         }
         let paths = ranked.iter().map(|it| self.choice.state(it, cx)).collect();

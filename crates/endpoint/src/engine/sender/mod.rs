@@ -24,6 +24,7 @@ mod reports;
 mod route;
 mod rtt;
 mod session;
+mod storm;
 mod timers;
 mod transmit;
 mod trial;
@@ -105,6 +106,17 @@ pub(super) struct Context {
     chores: BTreeSet<(Mono, SessionKey)>,
     /// The peers that the next flush serves.
     listed: Vec<PeerKey>,
+}
+
+impl Context {
+    /// Whether timeouts are more likely a sign of slowness than of a failure.
+    fn is_unsteady(&self) -> bool {
+        self.rtt.is_unsteady(self.now.mono) || self.is_stormy()
+    }
+
+    fn is_stormy(&self) -> bool {
+        self.rate.storm.is_on(self.now.mono)
+    }
 }
 
 impl Sender {

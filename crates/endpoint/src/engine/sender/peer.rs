@@ -164,6 +164,9 @@ impl Peer {
         }
         if self.ladder.search.is_some_and(|search| search.next_at <= now) {
             self.reconsider(cx);
+            if self.ladder.rung() == 1 || self.ladder.rung() == 2 && cx.is_stormy() {
+                self.rate.count(true, &mut cx.rate, now);
+            }
             self.climb(cx);
         }
         if self.trial.is_some_and(|trial| trial.next_at <= now) {
@@ -182,6 +185,8 @@ impl Peer {
             let is_held = current == Some(sent.path) && self.ladder.holds(sent);
             if is_held {
                 Mono::NEVER
+            } else if cx.is_stormy() {
+                sent.at + last.1 + RETRY
             } else {
                 cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt)
             }
@@ -191,6 +196,10 @@ impl Peer {
         for sent in overdue {
             cx.paths[sent.path].awaited -= 1;
             if let Cargo::Lead(piece) = sent.cargo {
+                cx.rate.on_lost(sent.charge(), sent.at, now);
+                if piece.losses > 0 {
+                    self.rate.count(true, &mut cx.rate, now);
+                }
                 self.send_again(piece, cx);
             }
             self.fail_trial(sent.path, cx);

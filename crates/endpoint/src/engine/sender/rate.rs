@@ -7,6 +7,7 @@ use tessa_clock::Mono;
 
 use super::PeerKey;
 use super::rtt::{HostRtt, PathRtt};
+use super::storm::{Counted, Storm};
 use super::window::{SMALL_WINDOW, Sample, Window};
 
 /// A peer starts at 100 Mbit/s, the slowest line that members lease, in bytes a second.
@@ -35,13 +36,26 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 pub(super) struct HostRate {
     window: Window,
     in_flight: usize,
+    pub storm: Storm,
     /// The peers that wait for the window, in turn.
     pub waiting: VecDeque<PeerKey>,
 }
 
 impl HostRate {
     pub fn new() -> HostRate {
-        HostRate { window: Window::new(HOST_WINDOW), in_flight: 0, waiting: VecDeque::new() }
+        HostRate {
+            window: Window::new(HOST_WINDOW),
+            in_flight: 0,
+            storm: Storm::default(),
+            waiting: VecDeque::new(),
+        }
+    }
+
+    /// A message is overdue. Only after a storm does that say anything of the host's rate.
+    pub fn on_lost(&mut self, bytes: usize, sent: Mono, now: Mono) {
+        if self.storm.is_on(now) {
+            self.window.on_lost(bytes, sent);
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -57,6 +71,7 @@ pub(super) struct Rate {
     pub is_waiting: bool,
     /// The host's round in which it was last heard.
     counted_in: Mono,
+    counted: Counted,
     /// When what has been sent will have left, at the paced rate.
     paced_until: Mono,
     /// When pacing last stopped it, if nothing else has since.
@@ -72,6 +87,7 @@ impl Rate {
             charged: 0,
             is_waiting: false,
             counted_in: never,
+            counted: Counted::default(),
             paced_until: never,
             paused_at: Mono::NEVER,
             refused_at: never,
@@ -133,6 +149,14 @@ impl Rate {
         self.window.on_move(now);
     }
 
+    /// Counts the peer as one that has answered, or to which a second try has failed.
+    #[inline]
+    pub fn count(&mut self, is_troubled: bool, host: &mut HostRate, now: Mono) {
+        if host.storm.count(&mut self.counted, is_troubled, now) {
+            host.window.cut(now);
+        }
+    }
+
     /// An answer has ended a silence.
     pub fn resume(&mut self, queued: Duration, in_flight: usize, now: Mono) {
         self.window.resume(queued, in_flight, now);
@@ -160,6 +184,7 @@ impl Rate {
             self.window.end_round(target, in_flight, now);
         }
         let sample = Sample { target: HOST_TARGET + foreseen, ..sample };
+        self.count(false, host, now);
         let began = host.window.round_began();
         host.window.on_delivered(bytes, sample);
         if std::mem::replace(&mut self.counted_in, began) != began {

@@ -132,12 +132,11 @@ impl Peer {
                 return None;
             }
         }
-        let is_searching =
-            piece.losses > 0 || self.ladder.search.is_some() && !cx.rtt.is_unsteady(now);
+        let is_searching = piece.losses > 0 || self.ladder.search.is_some() && !cx.is_unsteady();
         let copies = if is_searching && self.ladder.copies > 0 && self.choice.has_spares(now) {
             self.ladder.copies -= 1;
-            let most = if cx.rtt.is_unsteady(now) {
-                usize::from(!self.rate.is_overloaded(now))
+            let most = if cx.is_unsteady() {
+                usize::from(!self.rate.is_overloaded(now) && !cx.is_stormy())
             } else {
                 usize::MAX
             };

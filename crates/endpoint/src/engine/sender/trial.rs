@@ -96,7 +96,7 @@ impl Peer {
         let faster = || ranked.iter().filter(|it| is_gain(it.delay, own.delay));
         let is_content = faster().next().is_none() && losses.is_empty();
         self.review_at = now + if is_content { REVIEW.1 } else { REVIEW.0 };
-        let is_unchecked = cx.paths[current].run.is_unchecked && !cx.rtt.is_unsteady(now);
+        let is_unchecked = cx.paths[current].run.is_unchecked;
         let wanted = if own.is_noticed || is_unchecked || losses.suspect(route.links(own.place)) {
             Some(own)
         } else if self.trial.is_some_and(|trial| faster().any(|it| it.key == Some(trial.path))) {
@@ -163,6 +163,7 @@ impl Peer {
             if state.run.largest < needed || now - state.passed > RETRY { needed } else { 0 };
         // A lossy path gives itself away early, so the first probes of the current one come first.
         let reserved = match self.choice.current == Some(path) {
+            _ if cx.is_stormy() => return false,
             true if state.run.passes < CHECK => 0,
             _ if cx.rtt.is_unsteady(now) => return false,
             true => BURST / 4,

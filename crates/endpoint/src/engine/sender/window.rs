@@ -279,6 +279,17 @@ impl Window {
         (self.step, self.steady) = ((2 * self.step).min(most), None);
     }
 
+    /// Backs off without waiting for the round's end, unless it has only just done so.
+    pub fn cut(&mut self, now: Mono) {
+        let spell = self.spell.filter(|_| self.is_congested(now));
+        if spell.is_none_or(|(_, last)| now - last >= STEADY.1) {
+            let used = self.peak().min(self.limit);
+            self.round = Round { began: now, peak: [used / 2; 2], ..Round::default() };
+            self.tolerated = Duration::ZERO;
+            self.back_off(used, 0.5, false, spell.map_or(now, |(first, _)| first), now);
+        }
+    }
+
     /// Leaves a `share` of what was `used`, in a spell that has lasted `since` then.
     fn back_off(&mut self, used: usize, share: f32, is_severe: bool, since: Mono, now: Mono) {
         if !self.is_wary(now) {
