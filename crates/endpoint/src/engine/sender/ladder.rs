@@ -62,6 +62,8 @@ pub(super) struct Search {
     /// Something has been answered since it began, if not what would end it.
     pub is_heard: bool,
     pub next_at: Mono,
+    /// When an answer that has been put off counts.
+    pub decide_at: Mono,
 }
 
 impl Ladder {
@@ -211,6 +213,7 @@ impl Peer {
             rung: 1,
             is_heard: false,
             next_at: now + rto,
+            decide_at: Mono::NEVER,
         });
         search.next_at = search.next_at.min(now + rto);
         if now - *self.ladder.searched.end() > rto {
@@ -371,6 +374,15 @@ impl Peer {
             };
             let mut better = ranked.iter().take_while(|it| it.place != best.place);
             let may_wait = !is_current(best) && search.rung < 3 && (is_lossy || !best.is_trusted);
+            // A timeout may be false, and the suspect path merely quicker to answer.
+            let rto =
+                choice.current.map_or(Duration::ZERO, |key| cx.paths[key].rtt.rto(&cx.rtt, now));
+            let is_early =
+                !best.is_trusted && run(best).passes < PROOF / 3 && now < self.ladder.began + rto;
+            if may_wait && is_early {
+                self.ladder.search = Some(Search { decide_at: self.ladder.began + rto, ..search });
+                return;
+            }
             if may_wait && better.any(|it| it.key.is_some_and(is_untold)) {
                 return;
             }

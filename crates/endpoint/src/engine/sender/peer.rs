@@ -162,6 +162,9 @@ impl Peer {
         if self.flight.due <= now {
             self.expire(cx);
         }
+        if let Some(search) = self.ladder.search.as_mut().filter(|it| it.decide_at <= now) {
+            (search.decide_at, self.ladder.has_news) = (Mono::NEVER, true);
+        }
         if self.ladder.search.is_some_and(|search| search.next_at <= now) {
             self.reconsider(cx);
             if self.ladder.rung() == 1 || self.ladder.rung() == 2 && cx.is_stormy() {
@@ -291,7 +294,8 @@ impl Peer {
         // A dead peer must not take up the host's window.
         let is_silent = self.ladder.is_silent(cx.now.mono);
         self.rate.charge(if is_silent { 0 } else { self.flight.bytes }, &mut cx.rate);
-        let search = self.ladder.search.map_or(Mono::NEVER, |search| search.next_at);
+        let search =
+            self.ladder.search.map_or(Mono::NEVER, |search| search.next_at.min(search.decide_at));
         let trial = self.trial.map_or(Mono::NEVER, |trial| trial.next_at);
         let due = self.flight.due.min(search).min(trial).min(self.resume_at);
         cx.timers.set(&mut self.timer, self.key, due);

@@ -36,6 +36,8 @@ pub(super) struct Window {
     round: Round,
     /// The bytes a second that the last round delivered.
     rate: f32,
+    /// The mean round trip of the last round that was judged.
+    rtt: Duration,
     tolerated: Duration,
     was_queued: bool,
     had_lost: bool,
@@ -83,6 +85,7 @@ impl Window {
             step: limit,
             round,
             rate: 0.0,
+            rtt: Duration::ZERO,
             tolerated,
             was_queued: false,
             had_lost: false,
@@ -219,6 +222,7 @@ impl Window {
             return;
         }
         let [rtt, queued] = [round.rtts, round.queued].map(|sum| sum / round.samples.max(1));
+        self.rtt = rtt;
         let excess = queued.saturating_sub(target + self.tolerated);
         let loss = round.lost as f32 / (round.delivered + round.lost).max(1) as f32;
         // Batching delays some packets and not others. A standing queue delays nearly all.
@@ -279,14 +283,17 @@ impl Window {
         (self.step, self.steady) = ((2 * self.step).min(most), None);
     }
 
-    /// Backs off without waiting for the round's end, unless it has only just done so.
+    /// Backs off to what gets through without waiting for the round's end, unless it has only just done so.
     pub fn cut(&mut self, now: Mono) {
         let spell = self.spell.filter(|_| self.is_congested(now));
         if spell.is_none_or(|(_, last)| now - last >= STEADY.1) {
             let used = self.peak().min(self.limit);
             self.round = Round { began: now, peak: [used / 2; 2], ..Round::default() };
             self.tolerated = Duration::ZERO;
-            self.back_off(used, 0.5, false, spell.map_or(now, |(first, _)| first), now);
+            let fitting = self.rate * self.rtt.as_secs_f32();
+            // After a back-off the rate is that of a closed window, and says nothing.
+            let share = if spell.is_some() { BACK_OFF.1 } else { fitting / used.max(1) as f32 };
+            self.back_off(used, share, false, spell.map_or(now, |(first, _)| first), now);
         }
     }
 
