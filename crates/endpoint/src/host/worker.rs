@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 use super::arrivals::Inbox;
 use super::mailbox::Mailbox;
+use super::relay::{self, Outcomes, Relay};
 use crate::engine::Recalled;
 use crate::{
     Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled, Status,
@@ -48,6 +49,7 @@ pub(super) enum Command {
 pub(super) struct Worker {
     pub clock: Clock,
     pub recalled: Recalled,
+    pub relay: Arc<Relay>,
     mailbox: Arc<Mailbox<Command>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -56,7 +58,10 @@ impl Worker {
     pub fn start(mut driver: Driver) -> io::Result<Worker> {
         let recalled = driver.serve_another_thread(PROMPT);
         let (clock, mailbox) = (driver.clock().clone(), Arc::new(Mailbox::new(driver.waker())));
+        let relay = Arc::new(Relay::default());
         let mut state = State {
+            relay: Arc::clone(&relay),
+            outcomes: Vec::new(),
             driver,
             mailbox: Arc::clone(&mailbox),
             inboxes: BTreeMap::new(),
@@ -70,7 +75,7 @@ impl Worker {
                 tracing::error!(%error, "the host's socket failed");
             }
         })?;
-        Ok(Worker { clock, recalled, mailbox, thread: Some(thread) })
+        Ok(Worker { clock, recalled, relay, mailbox, thread: Some(thread) })
     }
 
     /// If the thread has ended, the command is dropped, and whoever waits for its reply sees that.
@@ -90,6 +95,8 @@ impl Drop for Worker {
 }
 
 struct State {
+    relay: Arc<Relay>,
+    outcomes: Outcomes,
     driver: Driver,
     mailbox: Arc<Mailbox<Command>>,
     inboxes: BTreeMap<EndpointId, Inbox>,
@@ -103,6 +110,7 @@ struct State {
 /// However the thread ends, nobody waits for it for ever.
 impl Drop for State {
     fn drop(&mut self) {
+        self.relay.finish();
         self.mailbox.close();
     }
 }
@@ -110,14 +118,22 @@ impl Drop for State {
 impl State {
     fn run(&mut self) -> io::Result<()> {
         let (mut commands, mut until) = (VecDeque::new(), Mono(0));
+        let mut relay_until = Mono::NEVER;
         loop {
-            self.driver.turn(until)?;
+            self.driver.turn(until.min(relay_until))?;
             if until == Mono::NEVER {
                 self.mailbox.wake_up();
             }
             let now = self.driver.clock().mono();
             while let Some(event) = self.driver.next_event_at(now) {
                 self.publish(event);
+            }
+            if now >= relay_until {
+                self.relay.finish();
+                relay_until = Mono::NEVER;
+            }
+            if self.relay.start(&mut self.outcomes) {
+                relay_until = relay_until.min(now + relay::PATIENCE);
             }
             for number in self.filled.drain(..) {
                 let unsent = self.inboxes.get_mut(&number).map(Inbox::flush).unwrap_or_default();
@@ -164,8 +180,7 @@ impl State {
             },
             Event::Settled(settled) => {
                 if let Some((_, reply)) = self.sends.remove(KeyData::from_ffi(settled.tag).into()) {
-                    // The caller may have stopped waiting.
-                    let _ = reply.send(settled);
+                    self.outcomes.push((reply, settled));
                 }
             }
             Event::Connected { from, to, result } => {
