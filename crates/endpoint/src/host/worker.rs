@@ -26,6 +26,9 @@ use crate::{
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
 const PROMPT: Duration = Duration::from_micros(500);
+/// How long the thread stays awake after its last work, in case an answer follows. Waking it would
+/// take about as long.
+const LINGER: Duration = Duration::from_micros(250);
 /// The most commands between two turns. Larger lumps would have the threads along a message's way
 /// take turns, and not work side by side.
 const COMMANDS_PER_TURN: usize = 256;
@@ -118,7 +121,7 @@ impl Drop for State {
 impl State {
     fn run(&mut self) -> io::Result<()> {
         let (mut commands, mut until) = (VecDeque::new(), Mono(0));
-        let mut relay_until = Mono::NEVER;
+        let (mut relay_until, mut awake_until) = (Mono::NEVER, Mono(0));
         loop {
             self.driver.turn(until.min(relay_until))?;
             if until == Mono::NEVER {
@@ -127,6 +130,7 @@ impl State {
             let now = self.driver.clock().mono();
             while let Some(event) = self.driver.next_event_at(now) {
                 self.publish(event);
+                awake_until = now + LINGER;
             }
             if now >= relay_until {
                 self.relay.finish();
@@ -141,11 +145,17 @@ impl State {
             }
             self.close();
             until = Mono(0);
-            if commands.is_empty() && !self.mailbox.take_or_doze(&mut commands) {
-                until = Mono::NEVER;
+            let may_doze = now >= awake_until;
+            if commands.is_empty() && !self.mailbox.take_or_doze(&mut commands, may_doze) {
+                if may_doze {
+                    until = Mono::NEVER;
+                } else {
+                    std::thread::yield_now();
+                }
                 continue;
             }
             let now = self.driver.clock().now();
+            awake_until = now.mono + LINGER;
             for command in commands.drain(..commands.len().min(COMMANDS_PER_TURN)) {
                 if self.obey(command, now).is_break() {
                     self.driver.flush();
