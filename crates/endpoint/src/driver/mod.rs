@@ -17,7 +17,7 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_path::{Path, Policy};
-use tessa_underlay::{Batch, Pacer};
+use tessa_underlay::{Batch, HostSocket, Pacer};
 
 use self::membership::Membership;
 use crate::directory::{self, Client, RouteId};
@@ -78,6 +78,7 @@ pub enum OpenError {
 /// [`Host`](crate::Host) wraps it for async code.
 pub struct Driver {
     engine: Engine,
+    socket: HostSocket,
     directory: Client,
     membership: Membership,
     clock: Clock,
@@ -118,10 +119,10 @@ impl Driver {
         granted.transpose().map_err(OpenError::Grant)?;
         let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
         engine.set_routers(membership.routers());
-        *engine.socket() = Some(Box::new(socket));
         let flags = EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC;
         Ok(Driver {
             engine,
+            socket,
             directory: Client::open(&membership.member.topology, trust, Default::default(), now)?,
             membership,
             clock: options.clock,
@@ -303,12 +304,9 @@ impl Driver {
         let mut packets = 0;
         let is_drained = loop {
             let (engine, trust) = (&mut self.engine, self.directory.trust());
-            let mut socket = engine.socket().take().expect("it is lent");
-            let batch = socket.receive_together(|via, packets| {
+            let batch = self.socket.receive_together(|via, packets| {
                 engine.receive_all(via, packets, trust, self.clock.now())
-            });
-            *engine.socket() = Some(socket);
-            let batch = batch?;
+            })?;
             self.round.1 += batch;
             self.round.1.more = batch.more;
             packets += batch.packets;
@@ -327,8 +325,9 @@ impl Driver {
     /// Sends what is queued, as before the host is dropped.
     pub fn flush(&mut self) {
         let now = self.clock.now();
-        self.engine.flush(now, |_, _| unreachable!("the engine has the socket"));
-        self.engine.socket().as_mut().expect("it is lent").flush();
+        let socket = &mut self.socket;
+        self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
+        socket.flush();
         // These come last, since sending is what finds out that paths are needed.
         while let Some(request) = self.engine.next_request() {
             self.ask(request, now);
@@ -352,9 +351,8 @@ impl Driver {
     }
 
     /// Sleeps until `due` or until something is readable. Returns whether the directory is.
-    fn wait(&mut self, due: Mono) -> io::Result<bool> {
-        let socket = self.engine.socket().as_ref().expect("it is lent");
-        let fds = [socket.as_fd(), self.waker.0.as_fd(), self.directory.as_fd()];
+    fn wait(&self, due: Mono) -> io::Result<bool> {
+        let fds = [self.socket.as_fd(), self.waker.0.as_fd(), self.directory.as_fd()];
         let mut fds = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
         let timeout = (due != Mono::NEVER).then(|| (due - self.clock.mono()).into());
         match ppoll(&mut fds, timeout, None) {

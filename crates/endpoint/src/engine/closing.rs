@@ -19,11 +19,6 @@ pub(super) struct Closing {
 }
 
 impl Engine {
-    /// Where the driver keeps its socket, except while it reads.
-    pub(crate) fn socket(&mut self) -> &mut Option<Box<tessa_underlay::HostSocket>> {
-        &mut self.sender.cx.out.socket
-    }
-
     /// Prepares for an application on another thread. Receipts wait up to `hold` for its answers,
     /// and it must not take deliveries that have been recalled.
     pub(crate) fn serve_another_thread(&mut self, hold: Duration) -> Recalled {

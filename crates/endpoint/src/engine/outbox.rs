@@ -21,8 +21,6 @@ pub(super) struct Outbox {
     pub local: ScionAddr,
     pub events: VecDeque<Event>,
     pub stats: Stats,
-    /// While the driver lends it, packets are sealed straight into its bundles.
-    pub socket: Option<Box<tessa_underlay::HostSocket>>,
     bytes: Vec<u8>,
     /// Each packet's next hop and length.
     packets: Vec<(SocketAddr, usize)>,
@@ -31,7 +29,7 @@ pub(super) struct Outbox {
 impl Outbox {
     pub fn new(local: ScionAddr) -> Outbox {
         let (events, stats) = (VecDeque::new(), Stats::default());
-        Outbox { local, events, stats, socket: None, bytes: Vec::new(), packets: Vec::new() }
+        Outbox { local, events, stats, bytes: Vec::new(), packets: Vec::new() }
     }
 
     /// Bytes of a packet on `way` that come before the prefix.
@@ -60,18 +58,10 @@ impl Outbox {
 
     /// Queues a packet whose whole payload `fill` appends. Returns its size.
     pub fn send_raw(&mut self, way: Way<'_>, fill: impl FnOnce(&mut Vec<u8>)) -> u16 {
-        let (header, mut size) = (Header::new(self.local, way.dst, way.path), 0);
-        let write = |out: &mut Vec<u8>| {
-            let before = out.len();
-            header.write_udp_with(out, fill);
-            size = out.len() - before;
-        };
-        if let Some(socket) = &mut self.socket {
-            socket.queue(way.next_hop, write);
-        } else {
-            write(&mut self.bytes);
-            self.packets.push((way.next_hop, size));
-        }
+        let before = self.bytes.len();
+        Header::new(self.local, way.dst, way.path).write_udp_with(&mut self.bytes, fill);
+        let size = self.bytes.len() - before;
+        self.packets.push((way.next_hop, size));
         self.stats.packets_sent += 1;
         self.stats.bytes_sent += size as u64;
         size as u16
@@ -81,10 +71,7 @@ impl Outbox {
         let mut rest = &self.bytes[..];
         for (next_hop, size) in self.packets.drain(..) {
             let (packet, after) = rest.split_at(size);
-            match &mut self.socket {
-                Some(socket) => socket.queue(next_hop, |out| out.extend_from_slice(packet)),
-                None => send(next_hop, packet),
-            }
+            send(next_hop, packet);
             rest = after;
         }
         self.bytes.clear();

@@ -40,11 +40,11 @@ impl<T> Mailbox<T> {
 
     /// Swaps what waits for the `empty` queue. If nothing does, it returns false, and the thread
     /// may sleep.
-    pub fn take_or_doze(&self, empty: &mut VecDeque<T>, may_doze: bool) -> bool {
+    pub fn take_or_doze(&self, empty: &mut VecDeque<T>) -> bool {
         empty.shrink_to(KEPT);
         let mut inner = self.lock();
         std::mem::swap(&mut inner.items, empty);
-        inner.is_dozing = empty.is_empty() && may_doze;
+        inner.is_dozing = empty.is_empty();
         !empty.is_empty()
     }
 

@@ -4,7 +4,6 @@ mod arrivals;
 mod mailbox;
 mod outcome;
 mod received;
-mod relay;
 mod worker;
 
 use std::path::Path;
@@ -177,7 +176,6 @@ impl Endpoint {
             let (reply, answer) = oneshot::channel();
             self.worker.tell(Command::Send(submission.clone(), deadline, reply));
             let settled = answer.await.map_err(|_| SendError::host_stopped(deadline, clock))?;
-            self.worker.relay.finish();
             if settled.outcome != Outcome::NotSent(NotSent::Busy)
                 || clock.mono() + pause >= deadline - reserve
             {

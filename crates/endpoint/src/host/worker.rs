@@ -17,7 +17,6 @@ use tokio::sync::oneshot;
 
 use super::arrivals::Inbox;
 use super::mailbox::Mailbox;
-use super::relay::{self, Outcomes, Relay};
 use crate::engine::Recalled;
 use crate::{
     Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled, Status,
@@ -26,9 +25,6 @@ use crate::{
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
 const PROMPT: Duration = Duration::from_micros(500);
-/// How long the thread stays awake after its last work, in case an answer follows. Waking it would
-/// take about as long.
-const LINGER: Duration = Duration::from_micros(250);
 /// The most commands between two turns. Larger lumps would have the threads along a message's way
 /// take turns, and not work side by side.
 const COMMANDS_PER_TURN: usize = 256;
@@ -52,7 +48,6 @@ pub(super) enum Command {
 pub(super) struct Worker {
     pub clock: Clock,
     pub recalled: Recalled,
-    pub relay: Arc<Relay>,
     mailbox: Arc<Mailbox<Command>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -61,10 +56,7 @@ impl Worker {
     pub fn start(mut driver: Driver) -> io::Result<Worker> {
         let recalled = driver.serve_another_thread(PROMPT);
         let (clock, mailbox) = (driver.clock().clone(), Arc::new(Mailbox::new(driver.waker())));
-        let relay = Arc::new(Relay::default());
         let mut state = State {
-            relay: Arc::clone(&relay),
-            outcomes: Vec::new(),
             driver,
             mailbox: Arc::clone(&mailbox),
             inboxes: BTreeMap::new(),
@@ -78,7 +70,7 @@ impl Worker {
                 tracing::error!(%error, "the host's socket failed");
             }
         })?;
-        Ok(Worker { clock, recalled, relay, mailbox, thread: Some(thread) })
+        Ok(Worker { clock, recalled, mailbox, thread: Some(thread) })
     }
 
     /// If the thread has ended, the command is dropped, and whoever waits for its reply sees that.
@@ -98,8 +90,6 @@ impl Drop for Worker {
 }
 
 struct State {
-    relay: Arc<Relay>,
-    outcomes: Outcomes,
     driver: Driver,
     mailbox: Arc<Mailbox<Command>>,
     inboxes: BTreeMap<EndpointId, Inbox>,
@@ -113,7 +103,6 @@ struct State {
 /// However the thread ends, nobody waits for it for ever.
 impl Drop for State {
     fn drop(&mut self) {
-        self.relay.finish();
         self.mailbox.close();
     }
 }
@@ -121,23 +110,14 @@ impl Drop for State {
 impl State {
     fn run(&mut self) -> io::Result<()> {
         let (mut commands, mut until) = (VecDeque::new(), Mono(0));
-        let (mut relay_until, mut awake_until) = (Mono::NEVER, Mono(0));
         loop {
-            self.driver.turn(until.min(relay_until))?;
+            self.driver.turn(until)?;
             if until == Mono::NEVER {
                 self.mailbox.wake_up();
             }
             let now = self.driver.clock().mono();
             while let Some(event) = self.driver.next_event_at(now) {
                 self.publish(event);
-                awake_until = now + LINGER;
-            }
-            if now >= relay_until {
-                self.relay.finish();
-                relay_until = Mono::NEVER;
-            }
-            if self.relay.start(&mut self.outcomes) {
-                relay_until = relay_until.min(now + relay::PATIENCE);
             }
             for number in self.filled.drain(..) {
                 let unsent = self.inboxes.get_mut(&number).map(Inbox::flush).unwrap_or_default();
@@ -145,17 +125,11 @@ impl State {
             }
             self.close();
             until = Mono(0);
-            let may_doze = now >= awake_until;
-            if commands.is_empty() && !self.mailbox.take_or_doze(&mut commands, may_doze) {
-                if may_doze {
-                    until = Mono::NEVER;
-                } else {
-                    std::thread::yield_now();
-                }
+            if commands.is_empty() && !self.mailbox.take_or_doze(&mut commands) {
+                until = Mono::NEVER;
                 continue;
             }
             let now = self.driver.clock().now();
-            awake_until = now.mono + LINGER;
             for command in commands.drain(..commands.len().min(COMMANDS_PER_TURN)) {
                 if self.obey(command, now).is_break() {
                     self.driver.flush();
@@ -190,7 +164,8 @@ impl State {
             },
             Event::Settled(settled) => {
                 if let Some((_, reply)) = self.sends.remove(KeyData::from_ffi(settled.tag).into()) {
-                    self.outcomes.push((reply, settled));
+                    // The caller may have stopped waiting.
+                    let _ = reply.send(settled);
                 }
             }
             Event::Connected { from, to, result } => {
