@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Breadth, Gaps, SegmentSet, SetName, Standing};
+use tessa_path::set::{Breadth, Gaps, SegmentSet, SetKind, SetName, Standing};
 use tessa_path::{Segment, Verified};
 
 use super::conditions::Conditions;
@@ -118,7 +118,11 @@ impl View {
             self.gaps.truncated = self.set.segments().len() < self.whole.len();
             self.picked_for = near.generation;
         }
-        let had_some = self.trusted.to_replace || !segments.is_empty();
+        // After new keys a member registers its spares first, and with the other cores much later.
+        // Whoever gathers their parts knows whether any has come.
+        let may_wait =
+            name.local && name.breadth < Breadth::All && matches!(name.kind, SetKind::Down(_));
+        let had_some = self.trusted.to_replace && !may_wait || !segments.is_empty();
         self.owed = match self.set.segments() {
             [] => had_some || owed::any_segment(cx, name, starting),
             _ => {

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tessa_clock::{Budget, Mono, Now};
+use tessa_path::Path;
 use tessa_path::set::{Breadth, MAX_AVOIDED, Need, SetKind};
-use tessa_path::{Path, Risk};
 use tessa_wire::{IfId, IsdAs};
 
 use super::answer::FEW_PATHS;
@@ -121,30 +121,26 @@ impl Directory {
 }
 
 impl RouteState {
-    /// Link states have taken some of its paths. It is looked up only if it is left without a spare.
+    /// Link states have taken some of its paths. It is looked up only if it is left without a spare,
+    /// and at once only if it is left without a path.
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
         self.is_cut = true;
-        if self.need(host, now.wall) <= Need::NoSpare {
-            let stock = self.all_segments(sets, host, now);
-            let paths = host.combine(&stock, (self.dst, &self.policy), &[], FEW_PATHS, now);
-            self.add(paths, host);
-            // Where the host holds a whole set, only beaconing can add a spare, and that takes time.
-            for fetched in self
-                .names
-                .iter()
-                .filter_map(|&name| sets.fetched(name))
-                .filter(|it| !it.gaps.truncated)
-            {
-                let left = fetched.set.segments().iter().filter(|it| !host.link_states.blocks(it));
-                self.unavoidable.extend(Risk::common(left.map(|segment| segment.risks())));
-            }
-            self.reduced = true;
-            self.look_again_later(host, now);
+        if self.need(host, now.wall) > Need::NoSpare {
+            return;
         }
-        let need = self.need(host, now.wall);
-        // A lookup that is parked hears of whatever comes.
-        if need <= Need::NoSpare && !(self.plan.park && self.plan.need <= need) {
-            self.hurry(need, self.plan.step.min(Step::Usual), RECENT, now.mono);
+        let stock = self.all_segments(sets, host, now);
+        let paths = host.combine(&stock, (self.dst, &self.policy), &[], FEW_PATHS, now);
+        self.add(paths, host);
+        self.reduced = true;
+        match self.need(host, now.wall) {
+            // A lookup that is parked hears of whatever comes.
+            Need::NoPath if self.plan.park && self.plan.need == Need::NoPath => {}
+            Need::NoPath => {
+                let step = if self.is_rekeyed { Step::Few } else { Step::Usual };
+                self.hurry(Need::NoPath, step, RECENT, now.mono);
+            }
+            Need::NoSpare => self.look_again_later(host, now),
+            Need::TooFew | Need::Refresh => {}
         }
     }
 

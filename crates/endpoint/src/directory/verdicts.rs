@@ -1,6 +1,7 @@
 //! What the trust store makes of segments and paths. Routes share most of their segments, and a
 //! host has thousands of paths, so each segment is judged once until trust changes.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -13,13 +14,15 @@ use tessa_trust::TrustStore;
 /// that is noticed. With the changeover before it, this is 9 s of the 10 s allowed after a rollover.
 pub(super) const DISTRUST_GRACE: Duration = Duration::from_secs(6);
 
-/// A bad verdict is kept no longer than this, since time and late certificates change it.
-const LIFE: Duration = Duration::from_millis(250);
+/// A bad verdict is kept no longer than this, since late certificates change it; and than the
+/// shorter time when its grace is about to end.
+const LIFE: Duration = Duration::from_millis(1_500);
+const LAST_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Verdicts {
-    /// With the time of each.
-    known: HashMap<(SegmentId, Version), (Verdict, Wall)>,
+    /// With the time in which each stands.
+    known: HashMap<(SegmentId, Version), (Verdict, Range<Wall>)>,
     /// The trust store's warnings and losses, when they were made.
     changes: u64,
 }
@@ -54,12 +57,17 @@ impl Verdicts {
             }
             Standing::Lapsed | Standing::Banned => Verdict::Unusable,
         };
-        let known = self.known.entry((segment.id(), segment.version()));
-        let (verdict, at) = known.or_insert_with(|| (judge(), now));
-        if *verdict != Verdict::Good && !(*at..*at + LIFE).contains(&now) {
-            (*verdict, *at) = (judge(), now);
+        let judge = || {
+            let verdict = judge();
+            let ends_soon = verdict == Verdict::InGrace
+                && segment.still_trusted(trust, now + LIFE - DISTRUST_GRACE).is_err();
+            (verdict, now..now + if ends_soon { LAST_LIFE } else { LIFE })
+        };
+        let known = self.known.entry((segment.id(), segment.version())).or_insert_with(judge);
+        if known.0 != Verdict::Good && !known.1.contains(&now) {
+            *known = judge();
         }
-        *verdict
+        known.0
     }
 }
 
@@ -69,7 +77,7 @@ pub(super) fn next_review(mut verdicts: Vec<Verdict>, now: Mono) -> (usize, Mono
     let due = match verdicts.iter().max() {
         None => Mono::NEVER,
         Some(Verdict::Superseded) => now + DISTRUST_GRACE,
-        Some(_) => now + 2 * LIFE,
+        Some(_) => now + 2 * LAST_LIFE,
     };
     (verdicts.len(), due)
 }
