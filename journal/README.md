@@ -1,0 +1,81 @@
+# Journal
+
+One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
+Figures are those of the commits that an entry names. Current ones are in [performance.md](../docs/performance.md).
+
+## Entries that describe the product
+
+- [Which domains a member trusts](admission.md)
+- [The independent audit](audit.md)
+- [Lookup answers of a fixed size, and work by need](bounded-answers.md)
+- [Every chain everywhere, or only those that a member needs](chains-on-need.md)
+- [A checker that can fail](checker.md)
+- [What CI costs, and what the fuzzers ran](ci-and-fuzzing.md)
+- [Telling a queue from a longer path](congestion.md)
+- [Control traffic: one-way messages on QUIC over SCION](control-transport.md)
+- [What a message costs its two hosts](cost-of-a-host.md)
+- [Cores ask one delegate in each domain for reports](delegates.md)
+- [Rates, queues and noise on emulated links](emulated-lines.md)
+- [Other people's faults, as our tests](fault-tests.md)
+- [Packets that run on across datagrams](full-datagrams.md)
+- [The HTTP gateway](gateway.md)
+- [Which key a host holds](host-keys.md)
+- [What wakes an idle replica](idle-replicas.md)
+- [Starting 2,700 processes, and leaving none behind](lab-processes.md)
+- [When it is safe to ask the receiver](late-delivery.md)
+- [Measuring two million messages a second, exactly](measuring.md)
+- [Naming the link that senders keep avoiding](naming-a-bad-link.md)
+- [Placing a lab on many machines](placement.md)
+- [The re-signing storm: spreading refreshes](refresh-spread.md)
+- [Replacing a replica, and a link that flapped](replacing-a-replica.md)
+- [Revoking a key, and what each machine holds](revocation.md)
+- [What a router costs, and what is left to save](router-roofline.md)
+- [The router's checks change nothing until all have passed](routing-checks.md)
+- [A sender whose delay has a bound](sender.md)
+- [Sharing a receiver among members that distrust each other](sharing-a-receiver.md)
+- [Who gives way when a replica's connections are full](sharing-connections.md)
+- [Vouching for a link on our own terms](slow-neighbours.md)
+- [Where the peak is late on virtual machines](stolen-machines.md)
+- [A checksummed log, not a database](store-disk-format.md)
+- [Quorums without a leader](store-quorums.md)
+- [How a tunnel slows a writer, and how it ends](tunnel-credit.md)
+- [Beaconing by need, within one budget](work-by-need.md)
+
+## Entries that describe it in part
+
+| Entry | What has changed |
+| --- | --- |
+| [How long to wait for a batch](batching.md) | Only crowded labs wait |
+| [Offer first, sign on request](beacon-protocol.md) | The budget is in [work-by-need](work-by-need.md) |
+| [Beacon explosion: which beacons, and how often](beacon-selection.md) | The budget is in [work-by-need](work-by-need.md) |
+| [Cold caches: what a message costs when 2,700 processes share a machine](cold-caches.md) | Its sender is gone |
+| [What link states and freshness cost, and how it fell](cost-of-freshness.md) | See [delegates](delegates.md) |
+| [Datagrams: one packet each, offload, or bundles](datagrams.md) | The format is in [full-datagrams](full-datagrams.md) |
+| [Keepalives: quick warnings, slow verdicts](keepalives.md) | See [slow-neighbours](slow-neighbours.md) |
+| [Link states, and why a server may trust them](link-states.md) | See [replacing-a-replica](replacing-a-replica.md) for the hold |
+| [Memory over a long run](memory.md) | Still open |
+| [Messages on QUIC, or on a light layer of our own](messages-on-quic.md) | The choice holds; the format is at version 2 |
+| [When "no path" may be said](no-path.md) | See [bounded-answers](bounded-answers.md) |
+| [Which segments a lookup returns, and which paths a host keeps](path-selection.md) | See [bounded-answers](bounded-answers.md) |
+| [Rollover without a re-signing storm](rollover.md) | See [work-by-need](work-by-need.md) for new keys |
+| [The simulator](simulator.md) | Its seeds play differently now |
+| [The fastest path for all, or spreading](spreading.md) | The rule is kept; its sender is gone |
+| [A million messages a second from a standing start](sudden-peak.md) | Only crowded labs wait |
+
+## Designs that were replaced
+
+| Entry | By |
+| --- | --- |
+| [The bad day: what broke at full size](bad-day.md) | [A sender whose delay has a bound](sender.md) |
+| [The baseline](baseline.md) | Later measurements |
+| [Sharing out the blame for lost packets](blame.md) | [A sender whose delay has a bound](sender.md) |
+| [Finding the bad link from receipts alone](failover.md) | [A sender whose delay has a bound](sender.md) |
+| [The failover stampede](lookup-stampede.md) | [Lookup answers of a fixed size, and work by need](bounded-answers.md) |
+| [The peak on many small machines](many-machines.md) | [Where the peak is late on virtual machines](stolen-machines.md) |
+| [Twice the capacity, then half](overload.md) | [Telling a queue from a longer path](congestion.md) |
+| [What is left of the peak on one machine](peak-ceiling.md) | [What a message costs its two hosts](cost-of-a-host.md) |
+| [A domain replaces all its keys](rekeying.md) | [Beaconing by need, within one budget](work-by-need.md) |
+| [Restarting every replica at once](restart.md) | [Beaconing by need, within one budget](work-by-need.md) |
+| [When more than one thing fails](several-failures.md) | [A sender whose delay has a bound](sender.md) |
+| [Telling a slow network from a broken one](slowness.md) | [Telling a queue from a longer path](congestion.md) |
+| [When failures take every path of a route](stranded-routes.md) | [Lookup answers of a fixed size, and work by need](bounded-answers.md) |
