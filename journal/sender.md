@@ -69,9 +69,31 @@ overload: 7,580 resends, and 56% of the line. Answers that keep coming are what 
 On one machine, the slowest messages of `rough-peak.yaml` (1,058 ms) had all gone again on one path only,
 because it shared nothing with the lost one, and had met a second burst there. A cover now has two paths at least.
 
+**Past capacity** (255 cores, two runs each) that was not enough, since the losses were real: 45 and 52% were
+delivered, with 4 to 6 million unknown, where the old sender had delivered 95 to 100%. What tells overload
+from failure is that second tries fail too, towards many peers. With that rule (9c3111e) 76 and 78% were
+delivered, with 10,000 to 12,000 unknown. The load still swings with a period of 4 s while a quarter of the
+CPU is idle, so this remains worse than the old sender. In the simulator's overload the rule takes the
+packets sent from 125,000 to 32,000, and the unknown from 1,164 to none.
+
+## Old against new
+
+Seeds from 300,000, on which neither was tuned. The new sender is a30d3c9, and must also meet the bound.
+
+| Trial | Seeds | Broke, old | Broke, new | Worst delay, median and p99: old | New |
+| --- | --- | --- | --- | --- | --- |
+| `Tangle` | 1,500 | 8 | 4 | 151, 612 ms | 137, 693 ms |
+| `Routers` | 800 | 15 | 3 | 211, 601 ms | 195, 642 ms |
+| `Tangle` | 20,000 | | 73 | | 132, 679 ms |
+| `Routers` | 20,000 | | 14 | | 191, 630 ms |
+
+So it breaks less often, and its tail is a little slower. In 23,000 seeds of `tessa lab simulate` promise 4
+never broke. The gain is in the cases that the old sender could not do at all: a heavy flow across a cut
+(174 ms, from 5 s), a hostile border (543 ms, from 5 s) and a longer way (nothing refused, from half).
+
 ## What it costs
 
-It is no shorter: 4,400 lines with its comments, and 56 named constants. It sends more probes, since a
+It is no shorter: 4,600 lines with its comments, and 60 named constants. It sends more probes, since a
 path is proven by packets and not by inference. With 1% loss on every link, half of the peers sit on their
 second path, where the old sender kept 95% on the first. A busy flow is no longer moved by another's
 loss, so each peer pays for one timeout of its own.

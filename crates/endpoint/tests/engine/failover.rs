@@ -512,3 +512,20 @@ fn more_paths_are_asked_for_only_when_none_works() {
     stream(&mut world, 100, ms(10), 20 * SECOND);
     assert!(world.pleas[0] - cut < SECOND && world.pleas.len() <= 7, "{:?}", world.pleas);
 }
+
+#[test]
+fn a_session_that_follows_another_needs_no_lookup() {
+    let mut world = diamond();
+    let now = world.now;
+    world.host(BOB).remove_endpoint(0, now);
+    world.run(SECOND);
+    world.start(BOB, Default::default());
+    let now = world.now;
+    world.host(ALICE).remove_endpoint(0, now);
+    world.host(ALICE).add_endpoint(Default::default(), now).unwrap();
+    world.run(10 * SECOND);
+    world.send(ALICE, BOB, 100);
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    assert_eq!(world.routes.len(), 1);
+}

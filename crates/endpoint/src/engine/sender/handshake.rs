@@ -97,7 +97,7 @@ impl Sender {
             peer.rate.charge(0, &mut cx.rate);
             cx.timers.set(&mut peer.timer, key, Mono::NEVER);
             peer.choice.known.iter().for_each(|&path| _ = cx.paths.remove(path));
-            cx.routes.leave(peer.choice.route, peer.host);
+            cx.routes.leave(peer.choice.route, peer.host, cx.now.mono);
             self.peers.remove(key);
         }
     }

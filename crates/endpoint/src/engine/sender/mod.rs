@@ -283,6 +283,7 @@ impl Sender {
     pub fn advance(&mut self) {
         self.act_on_reports();
         self.cx.links.expire_notices(self.cx.now.mono);
+        self.cx.routes.release_unused(self.cx.now.mono);
         for key in self.cx.timers.take_due(self.cx.now.mono) {
             self.peers[key].timer = None;
             self.peers[key].on_timer(&mut self.cx);
@@ -334,6 +335,6 @@ impl Sender {
 
     pub fn deadline(&self) -> Mono {
         let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
-        self.cx.timers.deadline().min(chore)
+        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline())
     }
 }

@@ -22,8 +22,11 @@ use crate::directory::NoPaths;
 /// Every SCION network carries packets of this size.
 pub(super) const SAFE_MTU: u16 = 1232;
 
-new_key_type! {
-    /// Names the paths to one network under one policy.
+/// A route is kept this long after its last session, since one that ends early, as at a change of
+/// keys, is soon followed by another, which must not need a path server.
+const LINGER: Duration = Duration::from_secs(60);
+
+new_key_type! { /// Names the paths to one network under one policy.
     pub struct RouteKey;
     pub(super) struct PathKey;
 }
@@ -59,6 +62,8 @@ pub(super) struct Routes {
     /// The router that owns each of this network's interfaces.
     pub routers: BTreeMap<IfId, SocketAddr>,
     by_purpose: BTreeMap<(IsdAs, Policy), RouteKey>,
+    /// Routes that have lost their last peer, and until when each is kept.
+    unused: VecDeque<(Mono, RouteKey)>,
 }
 
 #[derive(Default)]
@@ -71,6 +76,7 @@ pub(super) struct Route {
     pub lack: Option<NoPaths>,
     /// When the directory may next be asked for more.
     pub ask_at: Mono,
+    kept_until: Mono,
     pub peers: BTreeMap<SocketAddr, PeerKey>,
     /// Those of `paths` that can be used, laid out so that all can be compared in one sweep.
     pub candidates: Vec<Candidate>,
@@ -121,12 +127,33 @@ impl Routes {
         })
     }
 
-    /// Forgets a peer, and the route with its last one.
-    pub fn leave(&mut self, key: RouteKey, host: SocketAddr) {
-        self.all[key].peers.remove(&host);
-        if self.all[key].peers.is_empty()
-            && let Some(route) = self.all.remove(key)
-        {
+    /// Forgets a peer. The route outlasts its last one, if it has paths.
+    pub fn leave(&mut self, key: RouteKey, host: SocketAddr, now: Mono) {
+        let route = &mut self.all[key];
+        route.peers.remove(&host);
+        if route.peers.is_empty() && route.paths.is_empty() {
+            self.release(key);
+        } else if route.peers.is_empty() {
+            route.kept_until = now + LINGER;
+            self.unused.push_back((route.kept_until, key));
+        }
+    }
+
+    /// Lets go of the routes that have had no peer for a while.
+    pub fn release_unused(&mut self, now: Mono) {
+        while let Some((_, key)) = self.unused.pop_front_if(|(until, _)| *until <= now) {
+            if self.all.get(key).is_some_and(|it| it.peers.is_empty() && it.kept_until <= now) {
+                self.release(key);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Mono {
+        self.unused.front().map_or(Mono::NEVER, |&(until, _)| until)
+    }
+
+    fn release(&mut self, key: RouteKey) {
+        if let Some(route) = self.all.remove(key) {
             self.by_purpose.remove(&(route.dst, route.policy));
             self.requests.push_back(Request::Release(key));
         }
