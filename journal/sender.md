@@ -74,7 +74,8 @@ delivered, with 4 to 6 million unknown, where the old sender had delivered 95 to
 from failure is that second tries fail too, towards many peers. With that rule (9c3111e) 76 and 78% were
 delivered, with 10,000 to 12,000 unknown. The load still swings with a period of 4 s while a quarter of the
 CPU is idle, so this remains worse than the old sender. In the simulator's overload the rule takes the
-packets sent from 125,000 to 32,000, and the unknown from 1,164 to none.
+packets sent from 125,000 to 32,000, and the unknown from 1,164 to none. Growing slowly for 8 s after a back-off,
+and not for one, then took its deliveries from 14,500 to 18,000. That has not been tried on real machines.
 
 ## Old against new
 
@@ -93,7 +94,7 @@ never broke. The gain is in the cases that the old sender could not do at all: a
 
 ## What it costs
 
-It is no shorter: 4,600 lines with its comments, and 60 named constants. It sends more probes, since a
+It is no shorter: 4,700 lines with its comments, and 59 named constants. It sends more probes, since a
 path is proven by packets and not by inference. With 1% loss on every link, half of the peers sit on their
 second path, where the old sender kept 95% on the first. A busy flow is no longer moved by another's
 loss, so each peer pays for one timeout of its own.

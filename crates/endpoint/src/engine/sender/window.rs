@@ -279,7 +279,7 @@ impl Window {
             self.limit = self.limit.max(SMALL_WINDOW);
         }
         let careful = (self.limit / 4).min(SMALL_WINDOW).max(self.limit / 8);
-        let most = if self.is_congested(now) { careful } else { self.limit };
+        let most = if self.is_wary(now) { careful } else { self.limit };
         (self.step, self.steady) = ((2 * self.step).min(most), None);
     }
 
