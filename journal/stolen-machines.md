@@ -48,9 +48,33 @@ a whole RTO, which the copy wins back in part.
 One thing was the lab's own. It ranked quiet hosts far below routers, as suits one crowded machine, and on a full
 small machine such a host waited 26 s of 30 for a core. Nodes that share a machine with few others now rank equally.
 
+## Three whole runs
+The target is every promise held three times of three, 400 ms across the cut and no message over 600 ms. **It is missed.**
+These are of 91b4475, with datagrams of 9,000 bytes and a wait of 5 ms. Each used the 124 of 148 machines of 4 cores that
+had done best in a test a minute before.
+
+| Run | Refused; unknown, of 60 million | Median; 99%; longest | Endpoints hit | `failover_1s` broken | Resent | Cores | Machines that lost over a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 279,592; 0 | 38; 203; 3,658 ms | 5,868 | 359 times | 0.7% | 109 | Two, one with the busiest core routers |
+| 2 | 125,641; 0 | 40; 184; 4,510 ms | 5,969 | 8,660 times | 0.8% | 108 | Three, in spells |
+| 3 | 986,860; 17,448 | 41; 492; 5,476 ms | 8,374 | 9,151 times | 1.2% | 115 | Two throughout, one of them over two cores |
+
+Messages were refused near the cut in all three, so `worst_delay_ms` is the rest of the run. Every other promise held,
+and nothing was lost or doubled. The first two hit fewer than the 8,000 endpoints asked for; the plan picks the links from a
+forecast, and we suspect that flows had already left them for a slow machine's sake.
+
+The old sender's two runs on another 120 machines had delivered everything, within 877 and 1,225 ms, with datagrams of 60,000 bytes and
+no stalled machine in the first. On machines with stolen cores it refused 78,276 and 719,864. The two senders never met the same machines, so
+**this does not show that the new one is better here, and it may be worse.** Its slowest messages now wait 2 to 4 s between two
+tries. That looks like the host's window, which was added against overload, holding back resends when only one machine is slow. We have not
+confirmed it.
+
 ## 256 cores
 On 51 machines of 5 cores the network overloads in its first second and stays so (297f372, a wait of 10 ms). With
 the cut it delivered 45% of the messages, and with the busiest machine stopped 52%. Traffic between machines rose from 50 to
 75 Gbit/s, hosts took 75 cores in place of 40, and replicas 15 in place of 5. No message was lost, doubled or
 handed over late. The old sender delivered 90 to 100% on such machines ([many-machines.md](many-machines.md)), so
 past capacity the new one is worse: 40 million timeouts shrank no host's window enough.
+
+With a host that holds back when second tries fail towards many peers (9c3111e), the same two runs on other machines delivered 76% and 78%, and
+left 12,567 and 10,499 unknown in place of millions. Traffic then swings between 40 and 77 Gbit/s every four seconds, with a quarter of the CPU idle.
