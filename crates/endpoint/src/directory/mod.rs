@@ -59,11 +59,6 @@ const OVERDUE: Duration = Duration::from_millis(250);
 /// Routes hear of link states after this long, when the failover that they started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
 
-/// How long a route outlives its last session, and how many may at once (about 15 KB each). Past
-/// that, the oldest goes.
-const LINGER: Duration = Duration::from_secs(120);
-const MAX_LINGERING: usize = 4_096;
-
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -90,8 +85,6 @@ pub struct Directory {
     verifier: Verifier,
     fetcher: Fetcher,
     routes: Routes,
-    /// Releases that are put off, and until when.
-    lingering: VecDeque<(Mono, RouteId)>,
     uncached: Uncached,
     events: VecDeque<Event>,
     windows: [Window; Need::ALL.len()],
@@ -140,7 +133,6 @@ impl Directory {
             verifier: Verifier::new(),
             fetcher: Fetcher::new(me, replicas),
             routes: Routes::default(),
-            lingering: VecDeque::new(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
             windows: Need::ALL.map(Window::new),
@@ -184,20 +176,6 @@ impl Directory {
     /// Undoes one [`Directory::want`].
     pub fn release(&mut self, route: RouteId) {
         self.routes.release(route);
-    }
-
-    /// The same, but a route that has paths is kept for a while. A session that ends is often
-    /// followed by another, which then needs no replica.
-    pub fn release_later(&mut self, route: RouteId, now: Now) {
-        if self.paths(route).is_empty() {
-            return self.release(route);
-        }
-        self.lingering.push_back((now.mono + LINGER, route));
-        if self.lingering.len() > MAX_LINGERING
-            && let Some((_, oldest)) = self.lingering.pop_front()
-        {
-            self.release(oldest);
-        }
     }
 
     /// The route's present paths, fastest first.
@@ -268,9 +246,6 @@ impl Directory {
     /// Does a few milliseconds of what is due, and returns when to be polled again at the latest.
     pub fn poll(&mut self, now: Now) -> Mono {
         self.host.work.on_late(now.mono - self.deadline, now.mono);
-        while let Some((_, id)) = self.lingering.pop_front_if(|(until, _)| *until <= now.mono) {
-            self.release(id);
-        }
         let mut deadline = self.follow_trust(now).min(self.follow_links(now));
         let Host { trust, work, .. } = &mut self.host;
         deadline = deadline.min(self.fetcher.client.verify(&mut self.verifier, trust, work, now));

@@ -381,7 +381,7 @@ impl Driver {
             Request::Release(route) => {
                 if let Some(id) = self.routes.remove(&route) {
                     self.route_keys.remove(&id);
-                    self.directory.release_later(id, now);
+                    self.directory.release(id);
                 }
             }
         }
@@ -407,7 +407,6 @@ impl Driver {
                 directory::Event::Trust => {
                     self.membership.follow_trust(self.directory.trust(), &mut self.engine, now);
                 }
-                directory::Event::Paths { .. } | directory::Event::NoPaths { .. } => {}
                 other => self.lookups.push_back(other),
             }
         }

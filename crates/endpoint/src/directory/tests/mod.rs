@@ -508,20 +508,3 @@ fn a_cold_host_has_all_its_paths_soon_after_its_replicas_answer_again() {
     bench.run(SECOND * 4);
     assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
 }
-
-#[test]
-fn a_route_outlives_its_last_session_for_a_while_and_needs_no_replica_then() {
-    let mut bench = Bench::new(6);
-    let route = bench.want();
-    bench.run(SECOND);
-    bench.manners = [Manner::Dead; 3];
-    bench.directory.release_later(route, bench.now);
-    bench.run(SECOND * 30);
-    bench.events.clear();
-    assert_eq!(bench.want(), route);
-    bench.run(SECOND / 100);
-    assert!(matches!(bench.events[..], [Event::Paths { .. }]), "{:?}", bench.events);
-    bench.directory.release_later(route, bench.now);
-    bench.run(LINGER + SECOND);
-    assert!(bench.directory.paths(route).is_empty());
-}
