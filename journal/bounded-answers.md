@@ -65,17 +65,20 @@ it then started with 220,000 questions.
 
 **The budget does not see other machines.** We had expected 500 checks a second, by need, to replace the timetable.
 But 900 processes may then use 27 cores, and the workload leaves 8. After new keys every route refilled within
-seconds, replicas starved, their reports aged, and nothing recovered. Each row is one run on 32 quiet cores:
+seconds, replicas starved, their reports aged, and nothing recovered. Each row is one run on 32 cores:
 
 | `rollover.yaml`, new keys | Recovered | Refused | Replies later than 2 s | Lookups at the cut, 12 s later |
 | --- | --- | --- | --- | --- |
 | Timetables (16f9847) | 6.4 s | 0 | Some | |
 | Need and budget alone (5ec6298) | Never | 245,538 | 531 | 29,334 |
 | Refreshes paced by how long first paths took; beaconing and sessions put off too (8a1b359) | 8.0 s | 0 | 0 | 13,540 |
+| Fewer partial sets, no prompt lookup for a lost spare, routes kept after their sessions (614a44a), on a machine that lost 198 processor seconds to other tenants | Never | 231,486 | 1,452 | 21,531 |
 
 So hosts now wait, and space their refreshes, by a measurement and not by a count of members. In the simulator that
-cut their checks in the first 3 s from 144,000 to 62,000. `transit-rollover.yaml` still collapsed on 8a1b359: core
-replicas took 13 cores, and reports went stale.
+cut their checks in the first 3 s from 144,000 to 62,000. But the margin is thin or absent, as the last row
+shows: kept keys took 2.5 s there, and 1.2 s in the row before. `transit-rollover.yaml` collapsed in all three runs. Core
+replicas then take 12 to 16 cores, reports go stale, and the old paths end before new ones come. We have not found what
+those cores spend it on. Not tried: spreading the first lookups over 2 s, as the timetable did.
 
 **A cold start is bound by signatures.** P-256 is 55 to 58% of all processor time while hosts start: each host and its
 replica check about 4,500. On `tessaline` that is no fewer than before, so hosts take the same 21 to 24 s.

@@ -143,6 +143,8 @@ impl RouteState {
                 gaps.partial || is_filling || follows || need < Need::Refresh && !self.is_cut;
             let pause = match (amiss, self.is_rekeyed && gaps.detouring) {
                 (true, true) => REFILL_AFTER,
+                // Its sender may wait for it to settle, which takes only a few such tries.
+                (true, false) if is_unsettled && !self.is_rekeyed => SECOND,
                 (true, false) => backoff(
                     SECOND,
                     if gaps.partial { 2 } else { 4 },
