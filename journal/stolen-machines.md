@@ -66,8 +66,25 @@ forecast, and we suspect that flows had already left them for a slow machine's s
 The old sender's two runs on another 120 machines had delivered everything, within 877 and 1,225 ms, with datagrams of 60,000 bytes and
 no stalled machine in the first. On machines with stolen cores it refused 78,276 and 719,864. The two senders never met the same machines, so
 **this does not show that the new one is better here, and it may be worse.** Its slowest messages now wait 2 to 4 s between two
-tries. That looks like the host's window, which was added against overload, holding back resends when only one machine is slow. We have not
-confirmed it.
+tries. That looks like the host's window, which was added against overload, holding back resends when only one machine is slow. The next runs do not bear that out.
+
+## Old and new on the same machines
+
+One set of 120 machines of 4 cores, MTU 9,000, a wait of 5 ms, the builds in turn, each with its own `lab plan`. New is 5d24152, old is 16f9847.
+
+| Build | Refused; unknown | 99%; longest | `failover_1s` broken | Endpoints hit | Cores |
+| --- | --- | --- | --- | --- | --- |
+| New | 73,536; 0 | 201; 3,082 ms | 35 | 6,252 | 111 |
+| New, never in a storm (one line changed, not committed) | 93,082; 0 | 219; 2,697 ms | 8 | 3,915 | 111 |
+| Old | 248,589; 303 | 190; 5,422 ms | 3,213 | 10,277 | 113 |
+| New | 291,053; 183 | 324; 5,379 ms | 4,294 | 4,369 | 112 |
+| Old | 21,741; 0 | 199; 2,755 ms | 0 (932 ms across the cut) | 10,734 | 113 |
+| New | 231,344; 0 | 311; 3,493 ms | 976 | 4,926 | 113 |
+| Old | 115,607; 0 | 209; 4,307 ms | 867 | 11,895 | 111 |
+
+Neither build carries the peak cleanly on these machines, and runs of one build differ more than the builds do. **The new one is no better here,** although its cut hit half as
+many endpoints: the plan's forecast of the busiest links no longer matches the paths that senders take. That has to be mended before such a run counts.
+Switching off the host's reaction to storms changed nothing in one run, so it is probably not what holds resends back.
 
 ## 256 cores
 On 51 machines of 5 cores the network overloads in its first second and stays so (297f372, a wait of 10 ms). With
