@@ -5,7 +5,112 @@ The lab's checker was written beside the product, so the two could share a misun
 reading either. It makes its own topology, runs real clients against overlapping random faults, and
 verifies signatures and hop authenticators itself.
 
-## Result
+## Release 0.2
+
+On 4a74cae, three runs of 30 minutes on new seeds gave no wrong answer in 1,984,286 messages and 89,464
+payments through gateways. None was lost, doubled, handed over after its limit or sent against a policy. Every
+audit file was whole, none of 445 severed streams looked whole, and no revoked key or host got through after 5 s.
+**All three still exit with 1:** memory grew too fast in each, and 9 of 1,799,837 judged messages were late.
+
+They ran side by side with `--no-wait`, at a raised priority, on a 32-core machine that other work also used. Their
+labs took 1.9 to 3.2 cores each. No break of a limit on time fell in a stall.
+
+| Commit | Seed | Minutes | Faults | Messages | Late | Longest | Other breaks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4a74cae | 11001, `--rich --heavy 100` | 30 | 662 | 480,260 | 0 | 0.42 s | Replicas' and tunnels' memory; 1 slow reset |
+| | 11002 | 30 | 672 | 660,374 | 3 | 2.29 s | Replicas' memory; 1 slow reset; 1 still busy |
+| | 11003, `--heavy 300` | 30 | 621 | 843,652 | 6 | 1.37 s | Replicas' and tunnels' memory |
+| 5f1f6a7 | 11004 | 3 | 63 | 78,950 | 0 | 0.38 s | None |
+
+The sender and the lookups changed between those two commits, so the later code has had only minutes. It
+has not been audited on several machines. These are open, and none has been traced:
+
+| Break | Circumstances |
+| --- | --- |
+| 5 messages, up to 1.37 s (11003) | A one-way cut and a hostile link at once, with 22 of 27 listed paths whole. The slowest first left after 1.3 s. Their session also carries 2 MB messages |
+| 1 message, 1.02 s (11003) | One of its sender's routers was dead for 1 s, with 24 of 50 listed paths whole. Three tries left within 80 ms, and the fourth after 0.99 s |
+| 1 message, 1.06 s (11002) | Three dead routers left 2 of 50 listed paths |
+| 2 messages, up to 2.29 s (11002) | Three paused routers left none of 50 listed paths, so promise 4 probably did not apply |
+| A reader's reset came 60.001 and 60.04 s after a tunnel's crash | The manual says "within a minute" |
+| A core was busy for 6.5 s (11002) | All its core links were cut, and it reached only a child. It answered 0.9 s after their repair. The rule asks more than promise 5 does here, and was left as it is |
+
+### Memory
+
+Mean private MiB of the processes that lived through a run. The rule allows 15% from minutes 10-15 to
+minutes 25-30, and **bold** breaks it.
+
+| Process | Seed 11001, minutes 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 | Growth | 11002 | 11003 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Replica | 9.7 | 12.5 | 14.1 | 14.9 | 15.9 | 17.0 | **21%** | **15.4%** | **16%** |
+| Router | 3.8 | 4.3 | 4.5 | 4.6 | 4.8 | 4.8 | 7% | 10% | 13% |
+| Host | 5.2 | 6.1 | 6.8 | 7.0 | 7.1 | 7.4 | 9% | 7% | 4% |
+| Tunnel | 2.4 | 2.8 | 3.0 | 3.3 | 3.6 | 3.7 | **24%** | 13% | **16%** |
+| Gateway | 5.6 | 7.7 | 8.4 | 8.6 | 8.7 | 8.9 | 6% | 1% | 12% |
+
+Hosts and tunnels still grow. Hosts gain 0.2 to 0.6 MiB, which is now within the rule, although they gained 20% in
+25 minutes of seed 10005. Tunnels gain 0.4 to 0.7 MiB, as in 0.1. Replicas gain 0.7 to 2.9 MiB, and break the rule for the
+first time. The audit's own rollovers and revocations double the pieces of trust material that a replica holds between
+minutes 5 and 20, and some lookup caches are still filling. How much that explains was not measured, so a slow leak is not ruled out.
+
+### What the shorter runs found
+
+They ran on a 32-core machine that builds and full-size labs were filling (load up to 2,000), all but the
+first at a raised priority. None gave a wrong answer.
+
+| Commit | Seed | Minutes | Messages | Late | Longest | Remarks |
+| --- | --- | --- | --- | --- | --- | --- |
+| 194db5f | 10001, batching | 2.5 | 66,155 | 133 | 1.97 s | Starved: round trips of 0.4 s. Two 2 MB messages and a 1 MB payment failed |
+| 1023aef | 10002, rich | 3.3 | 85,758 | 4 | Refused | The released route, below |
+| | 10003, 3,000/s on one flow | 2.5 | 599,347 | 0 | 0.52 s | 17 breaks in a stall of the disk |
+| d4f1086 | 10004 | 5.5 | 132,443 | 0 | 0.33 s | 43 breaks in stalls |
+| af1313d | 10005, rich | 25 | 551,496 | 16, in stalls | Never | Replicas', hosts' and routers' memory; 82 other breaks in stalls; 35 † |
+| | 10006, batching | 5.5 | 128,267 | 315 | Refused | Sessions ended early, below; 1 † |
+| 60b0caa | 10007, a surge of 200 | 4.7 | 207,257 | 0 | 0.35 s | Void: the audit left a member's three replicas dead † |
+| 297f372 | The same | 4.7 | 208,760 | 0 | 0.40 s | Every rule held |
+| dba40fa | 10002, rich | 3.3 | 85,845 | 67 | Refused | The released route |
+| | 10006, batching | 5.5 | 126,825 | 8 | 1.69 s | Round trips of 0.2 to 0.4 s. Two flows on a lossy link, for up to 1.76 s |
+| 4a74cae | 10002, rich | 3.3 | 85,968 | 72 | Refused | The released route, with no stall |
+| 2bdcd95 | 10002, rich | 3.3 | 85,973 | 0 | 0.25 s | Every rule held |
+
+† See [where the audit was wrong](#where-the-extended-audit-was-wrong).
+
+| Finding | What became of it |
+| --- | --- |
+| **The released route.** When a peer's last session ended, as 9 s after its new keys, the sender dropped the route with its good paths. With its own replicas down, the flow then stopped until they returned. Four networks show it: a rollover, and the sender's replicas killed 7 s later. 16f9847 delivered all in 14 ms | Fixed in e7c9a1f; gone in the repeat. The first two guesses, a core that was not passed over and late new paths, were wrong. The segments in use showed that the new paths had come |
+| **Sessions ended early.** They ended 3 s after new keys, although their paths last 9 s, and a CA that had just restarted signed nothing for 4.1 s. 67 flows stopped for up to 5 s | Fixed in dba40fa and 6b61eff. In the repeat, 4 messages were late at that point, under a hostile link |
+| A 2 MB message in flight across new keys ended as unknown, with both hosts running | The sender's limit of 1 s for a peer that had lost trust was removed. Not seen since |
+| The gateway POSTed an empty message with no `Content-Length` | Fixed |
+
+### Where the extended audit was wrong
+
+- **A killed process that waits for a stalled disk dies late.** The audit started it again before that, which
+  did nothing, and the next fault then found it dead. It now waits for the death.
+- **The lab's hosts end on time when the check-up does not.** They were then reported as dead.
+- **A successor that comes in a payment's last second** can leave it unknown, even after a planned stop.
+- **A reply may wait 1 s for the audit file,** which was the whole of the rule's slack.
+- **Stalls do not show the lab's batching.** A lab of 64 nodes or more waits longer as its machine fills, which
+  took round trips from 0.1 to 0.4 s. `--no-wait` uses a real member's default; runs marked "batching" did not.
+
+One rule became stricter: a quiet flow's first message after its receiver's restart may no longer be unknown.
+
+### Tests that 0.2 made weaker
+
+The tests of 16f9847 that were changed or deleted were held against their successors. None is ignored. Those of
+beaconing's timetables, lookup's starved mode and the old sender's blame went with their mechanisms. These ask less:
+
+| Test | Asked | Asks now |
+| --- | --- | --- |
+| `loss_on_all_sides…` | 95% of messages stay on the fastest path | That they take no path of more hops. About half leave the fastest |
+| `a_lossy_link_stands_out…` | The host leaves the link 1 s after its first loss | Each flow does, after its own. One with no loss passes |
+| `one_flows_loss…` | An open flow avoids a link that another has lost on | A new flow does |
+| `a_false_alarm…` | Only the first of three false notices causes resends | Each does |
+| `a_link_that_comes_back…`, `more_paths_are_asked_for…` | A return in 2 s; 6 requests | 4 s; 7 |
+| Three hostile links, three silent routers | That the trials caused resends at all | Not asked; but many more seeds are played. Of 776 new ones with hostile links, 5 may break |
+| An answer is widened if two core links carry all paths | That | Only if one does |
+
+## Release 0.1
+
+The audit then had no gateway, heavy flow or line with a rate, and the sender was another.
 
 On 08757eb, no run lost or doubled a message, broke a policy, or got a wrong segment or a false "no
 path". In five runs of 30 minutes, none of 1,064,287 judged messages was late; the longest took 0.99 s.
@@ -49,7 +154,7 @@ Seed 9005 ran on 08757eb for 2 minutes with `--surge 1000` and 26 faults: 120,00
 Of 500,596 messages, 16,359 were "not sent", and the slowest that arrived took 1.56 s. None was lost
 or doubled, and every limit on time held again 5 s later.
 
-## What it found
+### What it found
 
 | Finding | What became of it |
 | --- | --- |
@@ -60,14 +165,14 @@ or doubled, and every limit on time held again 5 s later.
 | Two paused routers, 6 s after new keys, leave one way that the sender tries last (seed 8012). Three leave 4 of 50 listed paths (seed 9012) | **Open:** 1.36 and 1.03 s. The audit cannot see whether the way was cached |
 | A flow used a link that lost half of its packets 10.0 s after its first loss there, amid three failed links (seed 9003). On one that lost 30% it was 1.95 s with no other link failing (seed 8002), and 1.55 s amid three (seed 9014) | **Open.** No message was late for it. The manual admits this only for several failures at once |
 | 35 s after a domain's new keys, `tessa doctor` in another said that a neighbour there showed no trusted certificate. All lookups were complete (seed 9015) | **Open.** The manual allows just 35 s for a neighbour's change to show. Whether it cleared later is not known |
-| After a ban of 12 s on the connecting side, a tunnel's connection stalls for 18 s more, and then goes on intact (seeds 8002, 8011, 8021 on 022150e) | **Open.** It breaks no promise |
+| After a ban of 12 s on the connecting side, a tunnel's connection stalls for 18 s more, and then goes on intact (seeds 8002, 8011, 8021 on 022150e) | Fixed in 0.2; see [tunnel-credit.md](tunnel-credit.md) |
 | On 022150e, the lab's own verdict was "broken" in 14 of the 15 runs on one machine | Both causes below are fixed. On 08757eb it was "held" in all 18 runs |
 | It reported up to 12 packets a run on forbidden paths. The guess had been the audit's own clients. Those traced, in three runs, were receipts that a corrupting link had made look like messages | Fixed in 59e52d5 |
 | It reported up to 96 lost segments a run. Those traced, in four runs, were all missed during a ban | Fixed in 3fc0558 |
 
 The lab does not time faults from outside, so its "held" says nothing about the late messages above.
 
-## Memory
+### Memory
 
 Mean private MiB, without the pages of files, of the processes that lived through a run on 08757eb.
 Resident memory is 16 to 18 MiB more. The rule allows 15% from minutes 10-15 to minutes 25-30, and **bold** breaks it.
@@ -86,7 +191,7 @@ is under 5% of its resident memory, but hosts still gain 0.1 to 0.3 MiB in the l
 (affa503), hosts levelled off after 35 minutes, while routers and replicas gained 0.4 and 0.8 MiB in the
 second half hour. A slow leak is not ruled out.
 
-## Rules that were replaced
+### Rules that were replaced
 
 - **No trusted path.** When new keys end a host's paths and its own servers are gone, promise 3
   forbids it to send. This explains 11 of seed 2006's 13. Such a message must now arrive within 6 s of
@@ -106,7 +211,7 @@ A second reader held the last two against the promises. Rules were also added fo
 clock, for senders' use of replaced keys, for the time until a sender learns an outcome, and for
 messages that return to a domain.
 
-## Earlier rounds
+### Earlier rounds
 
 These had 25 to 30 members, on virtual machines of 6 or 8 cores that up to four runs shared. None broke
 a safety rule.
@@ -155,7 +260,7 @@ Runs of 5.5 minutes have a rollover every 60 to 90 s, and found most. Late messa
 | A flood from a member whose replicas were dead made `lab run` end without a report | Fixed in 73df3b2 |
 | `lab run` reports a broken promise for a `lie` that `lab fault` started beside it | Gone: a run now hears of faults beside it |
 
-## The first runs
+### The first runs
 
 Each seed is a new topology of 26 to 28 members in three domains. "Shared" is a 32-core machine on
 which full-size labs and builds ran at the same time (load up to 830). "Quiet" is a 3-core virtual
@@ -191,7 +296,7 @@ resident MiB, of the processes that lived through it, in each five minutes:
 The product grows by 2 to 3% over the second half. That is nearly flat, but 30 minutes cannot rule
 out a slow leak.
 
-### What they found
+#### What they found
 
 | Finding | What became of it |
 | --- | --- |
@@ -208,7 +313,7 @@ The commands of `joining.md`, of `lab.md` and its scenario, the tunnel, `doctor`
 as shown. The built-in `lab run`, started at low priority on the starved machine, missed its time
 limits, with messages up to 27 s late. The systemd commands and the changes under load were not tried.
 
-### Where the audit was wrong
+#### Where the audit was wrong
 
 - **A sleeping canary hardly sees starvation.** It reported 0.4 s at most, and nothing for seconds on
   end, while lookups timed out all over the network. Each node's own time in the run queue, from
@@ -220,7 +325,7 @@ limits, with messages up to 27 s late. The systemd commands and the changes unde
   restarted 6.2 s before, ended as unknown. The manual says that it will. The rule now excuses just
   that: unknown, and the receiver killed since the flow's last acknowledged message.
 
-## Can it fail?
+### Can it fail?
 
 Unit tests feed each rule a record that breaks it. On a live network it happened by accident: a
 record judged while a `lie` was still under way, and so not yet listed, was refused for its forged
