@@ -55,9 +55,7 @@ returns what it has not taken, and the sender opens a new session under the new 
 
 That was half right. Nothing was lost with 40 networks, but at full size a third of 200,000 flows shook hands in the
 same seconds in which their paths were replaced: hosts went from 8 cores to 13, and the run collapsed. And flows stopped
-for 4 to 6 s when a CA was slow to issue the new certificates. So a key that is only superseded now keeps its sessions
-for the 6 s that its paths last, and a host then ends 20 a second, all within 14 s. Revocations, bans and ended grants still act at once.
-Showing the new credential inside the session would be cheaper and need no such delay; we did not build it.
+for 4 to 6 s when a CA was slow to issue the new certificates. [renewing-sessions.md](renewing-sessions.md) has what came of that.
 
 At first a sender gave a peer that had lost trust one second to answer for open messages. A slow application or
 a busy machine then turned a routine change of keys into "unknown". The limit protected nothing, since that peer

@@ -15,12 +15,16 @@ pub enum Kind {
     Hello = 0x1,
     /// Part of a message, or a probe. Only the receiver can tell which.
     Data = 0x2,
+    /// The sender's host has a new credential.
+    Renewal = 0x3,
     /// Answers a hello.
     Welcome = 0x9,
     /// Receipts and acknowledgements.
     Receipt = 0xa,
     /// Declines a hello or data.
     Refusal = 0xb,
+    /// The receiver's host has a new credential.
+    ReturningRenewal = 0xc,
 }
 
 impl Kind {
@@ -53,7 +57,8 @@ impl Prefix {
     /// The same for any version, which comes first. The prefix is what all versions share.
     pub(crate) fn parse_any(mut payload: &[u8]) -> Option<(u8, Prefix, &[u8])> {
         let first = payload.try_get_u8().ok()?;
-        let kind = [Kind::Data, Kind::Receipt, Kind::Hello, Kind::Welcome, Kind::Refusal]
+        use Kind::*;
+        let kind = [Data, Receipt, Hello, Welcome, Refusal, Renewal, ReturningRenewal]
             .into_iter()
             .find(|&kind| first & 0xf == kind as u8)?;
         let session = payload.try_get_u64().ok()?;

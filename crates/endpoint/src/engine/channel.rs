@@ -124,12 +124,12 @@ impl Greeting {
         authorities: &mut Authorities,
         now: Now,
     ) -> Result<(Channel, Replaced), HandshakeError> {
-        let welcome = self.opening.finish(welcome, peer, trust, now.wall)?;
+        let welcome = self.opening.finish(welcome, peer, (authorities, trust), now.wall)?;
         let channel = Channel {
             id: self.id,
             keys: welcome.keys,
             incarnation: welcome.incarnation,
-            authority: authorities.admit(peer.host.ip(), welcome.credential, trust, now.wall)?,
+            authority: welcome.authority,
             clock: PeerClock { at: now.mono, showed_ms: 0 },
             retire_at: now.mono + RETIRE_AGE,
             packets: 0,
@@ -209,6 +209,9 @@ impl Channel {
         if self.packets >= RETIRE_PACKETS {
             self.retire_at = Mono(0);
         }
+        if self.authority.take_owed_renewal() {
+            out.send_renewal(way, Kind::Renewal, self.id);
+        }
         let prefix = Prefix { kind: Kind::Data, session: self.id, number };
         out.send(way, prefix, Some(&self.keys.sealing), |out| frame.write(out))
     }
@@ -242,12 +245,17 @@ impl Channel {
 
     /// Whether new and returned messages belong in a new session.
     pub fn is_worn(&self, now: Mono) -> bool {
-        now >= self.retire_at.min(self.clock.at + SENDER_IDLE) || self.is_revoked()
+        self.is_old(now) || self.is_revoked()
+    }
+
+    /// Whether that is for good. A peer's trust may return.
+    pub fn is_old(&self, now: Mono) -> bool {
+        now >= self.retire_at.min(self.clock.at + SENDER_IDLE)
     }
 
     /// Whether its peer has lost trust. It may still answer for what it was sent whole before.
     pub fn is_revoked(&self) -> bool {
-        self.authority.ended().is_some()
+        self.authority.has_lapsed()
     }
 
     /// If a successor's welcome shows that this session is gone: the time from which what was first

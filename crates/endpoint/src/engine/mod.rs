@@ -26,7 +26,7 @@ use self::sender::Sender;
 pub use self::sender::{Request, RouteKey};
 use crate::directory::NoPaths;
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
-use crate::session::{Authorities, Identity};
+use crate::session::{Authorities, HostKey, Identity};
 use crate::{
     Address, EndpointId, EndpointOptions, Event, Refusal, Stats, Status, Submission, Token,
 };
@@ -37,7 +37,7 @@ const MAX_SESSION_BYTES: usize = 2 * crate::MAX_MESSAGE;
 const SENDER_IDLE: Duration = Duration::from_secs(600);
 /// So many sessions fit the first-level cache, and keep the memory bus busy.
 const FETCHED_TOGETHER: usize = 32;
-/// How often endpoint keys are signed again.
+/// How often the host's key is signed again.
 const CERTIFY_EVERY: Duration = Duration::from_secs(3600);
 
 /// The protocol logic of one host.
@@ -49,6 +49,7 @@ pub struct Engine {
     isd_as: IsdAs,
     host: SocketAddr,
     signer: Signer,
+    key: Arc<HostKey>,
     certify_at: Mono,
     sender: Sender,
     receiver: Receiver,
@@ -86,6 +87,7 @@ impl Engine {
             isd_as,
             host,
             signer,
+            key: Arc::new(HostKey::new(isd_as, host)),
             certify_at: Mono::NEVER,
             sender,
             receiver: Receiver::new(),
@@ -100,12 +102,15 @@ impl Engine {
         self.sender.set_routers(routers.into_iter().collect());
     }
 
-    /// Opens an endpoint with a key of its own.
+    /// Opens an endpoint.
     pub fn add_endpoint(
         &mut self,
         options: EndpointOptions,
         now: Now,
     ) -> Result<Address, NumberTaken> {
+        if self.certify_at == Mono::NEVER {
+            self.certify(now);
+        }
         let endpoints = &mut self.sender.cx.endpoints;
         let free = || (0..=EndpointId::MAX).find(|number| !endpoints.contains_key(number));
         let number = options.number.or_else(free).unwrap_or_default();
@@ -113,11 +118,10 @@ impl Engine {
             return Err(NumberTaken(number));
         }
         let address = Address { isd_as: self.isd_as, host: self.host, endpoint: number };
-        let identity = Identity::new(address, &self.signer, now.wall);
+        let identity = Identity::new(Arc::clone(&self.key));
         let EndpointOptions { policy, allow, .. } = options;
         let opened = now.mono;
         endpoints.insert(number, Endpoint { identity, policy, allow, opened, is_receiving: true });
-        self.certify_at = self.certify_at.min(now.mono + CERTIFY_EVERY);
         Ok(address)
     }
 
@@ -136,15 +140,17 @@ impl Engine {
         self.signer = signer;
         if is_new_key {
             self.certify(now);
+            self.authorities.owe_renewals();
+            self.receiver.send_renewals(&mut self.sender.cx.out);
         }
     }
 
-    /// Ends the sessions whose peers `trust` no longer vouches for. It costs nothing unless trust
+    /// Stops the sessions whose peers `trust` no longer vouches for. It costs nothing unless trust
     /// has changed or a validity has run out, so call it before each round of sending.
     pub fn follow_trust(&mut self, trust: &TrustStore, now: Now) {
-        if self.authorities.review(trust, now) {
+        if self.authorities.review(trust, now.wall) {
             self.sender.cx.now = now;
-            self.receiver.close_untrusted(&mut context(&mut self.sender, &mut self.authorities));
+            self.receiver.recall_untrusted();
             self.sender.leave_revoked();
         }
     }
@@ -331,8 +337,10 @@ impl Engine {
     }
 
     fn certify(&mut self, now: Now) {
+        self.key = Arc::new(self.key.certified(&self.signer, now.wall));
+        self.sender.cx.out.renewal = self.key.renewal();
         for endpoint in self.sender.cx.endpoints.values_mut() {
-            endpoint.identity.certify(&self.signer, now.wall);
+            endpoint.identity.host = Arc::clone(&self.key);
         }
         self.certify_at = now.mono + CERTIFY_EVERY;
     }
@@ -354,6 +362,9 @@ impl Engine {
         match prefix.kind {
             Kind::Data => receiver.on_data(arrival, scratch, &mut context(sender, authorities)),
             Kind::Hello => receiver.on_hello(arrival, trust, &mut context(sender, authorities)),
+            Kind::Renewal | Kind::ReturningRenewal => {
+                receiver.on_renewal(arrival, trust, &mut context(sender, authorities))
+            }
             Kind::Receipt => sender.on_receipt(*prefix, body, scratch),
             Kind::Welcome => sender.on_welcome(*prefix, body, trust, authorities),
             Kind::Refusal => sender.on_refusal(*prefix, Refusal::parse(body)?),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use tessa_wire::{Header, RawPath, ScionAddr};
 
-use crate::packet::Prefix;
+use crate::packet::{Kind, Prefix};
 use crate::session::Key;
 use crate::{Event, Stats};
 
@@ -21,6 +21,8 @@ pub(super) struct Outbox {
     pub local: ScionAddr,
     pub events: VecDeque<Event>,
     pub stats: Stats,
+    /// The host's key and present credential.
+    pub renewal: Vec<u8>,
     bytes: Vec<u8>,
     /// Each packet's next hop and length.
     packets: Vec<(SocketAddr, usize)>,
@@ -29,7 +31,7 @@ pub(super) struct Outbox {
 impl Outbox {
     pub fn new(local: ScionAddr) -> Outbox {
         let (events, stats) = (VecDeque::new(), Stats::default());
-        Outbox { local, events, stats, bytes: Vec::new(), packets: Vec::new() }
+        Outbox { local, events, stats, renewal: Vec::new(), bytes: Vec::new(), packets: Vec::new() }
     }
 
     /// Bytes of a packet on `way` that come before the prefix.
@@ -54,6 +56,13 @@ impl Outbox {
                 key.seal(prefix.number.into(), &clear, out, start);
             }
         })
+    }
+
+    /// Queues the host's credential, as a packet of `session`.
+    #[cold]
+    pub fn send_renewal(&mut self, way: Way<'_>, kind: Kind, session: u64) {
+        let body = self.renewal.clone();
+        self.send(way, Prefix { kind, session, number: 0 }, None, |out| out.extend(body));
     }
 
     /// Queues a packet whose whole payload `fill` appends. Returns its size.

@@ -1,132 +1,188 @@
 //! What sessions rest on: a member's key, and the grant of a host that has its own.
+//!
+//! Sessions carry messages only while their peer's authority holds. It belongs to the peer's host, so
+//! one new credential renews all of them. `journal/renewing-sessions.md` has the other designs.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-use prost::Message;
-use tessa_clock::{Mono, Now, Wall};
-use tessa_proto::proto::crypto::v1::{Header, HeaderAndBody};
+use tessa_clock::Wall;
+use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_trust::{Signed, TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
-/// A key that a rollover has only superseded keeps its sessions as long as its paths, since the peer
-/// may wait that long for its new certificate.
-const LINGER: Duration = Duration::from_secs(6);
-/// After that a host ends one such session in this time, and all within the spread. A whole domain
-/// would otherwise shake hands again at once, while its paths are being replaced too.
-const PACE: Duration = Duration::from_millis(50);
-const SPREAD: Duration = Duration::from_secs(14);
-/// How often one that lingers is judged again, since its grant may end meanwhile.
-const REVIEW_GAP: Duration = Duration::from_millis(250);
+use super::{HandshakeError, identity};
 
-/// The right of one peer host to speak for its member. All sessions that rest on it share it.
+/// One run of a host. Whoever has stolen a member's key can claim its address, but not this key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Peer {
+    pub isd_as: IsdAs,
+    pub host: SocketAddr,
+    pub key: [u8; 32],
+}
+
+impl Peer {
+    pub(super) fn name(&self) -> String {
+        format!("{},{}", self.isd_as, self.host)
+    }
+}
+
+/// The right of one peer host to speak for its member. All sessions with it share this.
+#[derive(Default)]
 pub(crate) struct Authority {
-    ip: IpAddr,
-    /// One of the credentials that were signed under it.
-    credential: Signed,
-    ended: OnceLock<Mono>,
+    has_lapsed: AtomicBool,
+    is_owed_renewal: AtomicBool,
 }
 
 impl Authority {
-    /// When it was found to have ended. It never returns: a new handshake makes a new one.
-    pub fn ended(&self) -> Option<Mono> {
-        self.ended.get().copied()
+    /// Whether it has no trusted credential now. A new one, or a new certificate, brings it back.
+    pub fn has_lapsed(&self) -> bool {
+        self.has_lapsed.load(Relaxed)
+    }
+
+    /// Whether the caller is the one to show the peer this host's new credential.
+    pub fn take_owed_renewal(&self) -> bool {
+        self.is_owed_renewal.load(Relaxed) && self.is_owed_renewal.swap(false, Relaxed)
     }
 }
 
 struct Entry {
     authority: Arc<Authority>,
-    /// When it ends, while a rollover has superseded its key.
-    lingers_until: Option<Mono>,
+    credential: Signed,
+    /// A renewal that came ahead of its signer's certificate, and so is yet to be checked.
+    early: Option<SignedMessage>,
 }
 
 /// The authorities behind a host's sessions, in both directions.
 pub(crate) struct Authorities {
-    /// By the host, its member, the member's key and the grant.
-    known: BTreeMap<(IpAddr, IsdAs, Bytes, Bytes), Entry>,
+    known: BTreeMap<Peer, Entry>,
     /// All are judged again after this time, or once the trust store counts another loss.
     good_until: Wall,
     losses: u64,
+    /// While some wait for a certificate, any change after this generation of the store counts.
+    waiting_since: Option<u64>,
     /// At this many, those that no session uses any more are dropped.
     prune_at: usize,
 }
 
 impl Authorities {
     pub fn new() -> Authorities {
-        Authorities { known: BTreeMap::new(), good_until: Wall::NEVER, losses: 0, prune_at: 0 }
+        let known = BTreeMap::new();
+        Authorities { known, good_until: Wall::NEVER, losses: 0, waiting_since: None, prune_at: 0 }
     }
 
-    /// The authority behind a credential of the host at `ip`, which has just been verified.
-    pub fn admit(
+    /// Whether no authority has lapsed, which spares a look at each.
+    pub fn all_hold(&self) -> bool {
+        self.waiting_since.is_none()
+    }
+
+    /// The authority of a peer that shows `credential` in a handshake.
+    pub(super) fn admit(
         &mut self,
-        ip: IpAddr,
-        credential: Signed,
+        peer: Peer,
+        credential: &[u8],
         trust: &TrustStore,
         now: Wall,
-    ) -> Result<Arc<Authority>, TrustError> {
-        self.good_until = self.good_until.min(trust.host_trusted_until(ip, &credential, now)?);
+    ) -> Result<Arc<Authority>, HandshakeError> {
         if self.known.len() >= self.prune_at {
-            self.known.retain(|_, it| Arc::strong_count(&it.authority) > 1);
-            self.prune_at = 2 * self.known.len() + 1;
+            self.prune();
         }
-        let key = (ip, credential.isd_as, credential.key_id.clone(), grant_of(&credential));
-        let new = || {
-            let authority = Arc::new(Authority { ip, credential, ended: OnceLock::new() });
-            Entry { authority, lingers_until: None }
-        };
-        Ok(Arc::clone(&self.known.entry(key).or_insert_with(new).authority))
+        self.take(peer, &identity::parse(credential)?, trust, now)
+    }
+
+    /// Takes the new credential of a peer with which there are sessions. `None` means that it is
+    /// not genuine.
+    pub fn renew(
+        &mut self,
+        peer: Peer,
+        credential: &[u8],
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Option<()> {
+        if !self.known.contains_key(&peer) {
+            return Some(());
+        }
+        let credential = identity::parse(credential).ok()?;
+        let Err(error) = self.take(peer, &credential, trust, now) else { return Some(()) };
+        self.known.get_mut(&peer)?.early = Some(may_mend(&error).then_some(credential)?);
+        self.waiting_since.get_or_insert(trust.generation());
+        Some(())
+    }
+
+    /// Notes that every peer needs this host's new credential.
+    pub fn owe_renewals(&mut self) {
+        self.known.values().for_each(|it| it.authority.is_owed_renewal.store(true, Relaxed));
     }
 
     /// Judges them all again, if trust has changed or a validity has run out. Returns whether one
-    /// has ended.
-    pub fn review(&mut self, trust: &TrustStore, now: Now) -> bool {
-        if now.wall <= self.good_until && trust.losses() == self.losses {
+    /// has lapsed.
+    pub fn review(&mut self, trust: &TrustStore, now: Wall) -> bool {
+        let has_news = self.waiting_since.is_some_and(|since| since != trust.generation());
+        if now <= self.good_until && trust.losses() == self.losses && !has_news {
             return false;
         }
-        (self.good_until, self.losses) = (Wall::NEVER, trust.losses());
-        let (before, mut superseded) = (self.known.len(), Vec::new());
-        for entry in self.known.values_mut() {
-            let it = &entry.authority;
-            match trust.host_trusted_until(it.ip, &it.credential, now.wall) {
-                Ok(until) => {
-                    (self.good_until, entry.lingers_until) = (self.good_until.min(until), None)
-                }
-                Err(TrustError::NoActiveTrc(_))
-                    if entry.lingers_until.is_none_or(|at| now.mono < at) =>
-                {
-                    self.good_until = self.good_until.min(now.wall + REVIEW_GAP);
-                    superseded.extend(entry.lingers_until.is_none().then_some(entry));
-                }
+        self.prune();
+        let early = self.known.iter_mut().filter_map(|(&peer, it)| Some((peer, it.early.take()?)));
+        for (peer, credential) in early.collect::<Vec<_>>() {
+            if self.take(peer, &credential, trust, now).is_err_and(|error| may_mend(&error)) {
+                self.known.entry(peer).and_modify(|it| it.early = Some(credential));
+            }
+        }
+        (self.good_until, self.losses, self.waiting_since) = (Wall::NEVER, trust.losses(), None);
+        let mut any_lapsed = false;
+        for (peer, entry) in &self.known {
+            let until = identity::good_until(&entry.credential, peer, trust, now);
+            let had_lapsed = entry.authority.has_lapsed.swap(until.is_err(), Relaxed);
+            if until.is_err() || entry.early.is_some() {
+                self.waiting_since = Some(trust.generation());
+            }
+            match until {
+                Ok(until) => self.good_until = self.good_until.min(until),
+                Err(_) if had_lapsed => {}
                 Err(why) => {
-                    tracing::debug!(member = %it.credential.isd_as, host = %it.ip, %why, "lost trust");
-                    it.ended.get_or_init(|| now.mono);
+                    tracing::debug!(member = %peer.isd_as, host = %peer.host, %why, "lost trust");
+                    any_lapsed = true;
                 }
             }
         }
-        spread(superseded, now.mono + LINGER);
-        self.known.retain(|_, it| it.authority.ended().is_none());
-        self.known.len() < before
+        any_lapsed
+    }
+
+    /// Checks a credential, and keeps it unless the peer has a newer one that holds.
+    fn take(
+        &mut self,
+        peer: Peer,
+        credential: &SignedMessage,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Result<Arc<Authority>, HandshakeError> {
+        let credential = match self.known.get(&peer) {
+            Some(known) if known.credential.message == *credential => known.credential.clone(),
+            _ => identity::check(credential, &peer, trust, now)?,
+        };
+        self.good_until =
+            self.good_until.min(identity::good_until(&credential, &peer, trust, now)?);
+        let new =
+            || Entry { authority: Arc::default(), credential: credential.clone(), early: None };
+        let entry = self.known.entry(peer).or_insert_with(new);
+        let had_lapsed = entry.authority.has_lapsed.swap(false, Relaxed);
+        if had_lapsed || entry.credential.timestamp <= credential.timestamp {
+            entry.credential = credential;
+        }
+        Ok(Arc::clone(&entry.authority))
+    }
+
+    fn prune(&mut self) {
+        self.known.retain(|_, it| Arc::strong_count(&it.authority) > 1);
+        self.prune_at = 2 * self.known.len() + 1;
     }
 }
 
-/// Gives each of the `superseded` its end, from `first` on.
-fn spread(mut superseded: Vec<&mut Entry>, first: Mono) {
-    // Signatures are random, so hosts do not all turn to the same peer first.
-    superseded.sort_by_key(|it| it.authority.credential.message.signature.clone());
-    let sessions = |it: &Entry| Arc::strong_count(&it.authority) as u32 - 1;
-    let each = PACE.min(SPREAD / superseded.iter().map(|it| sessions(it)).sum::<u32>().max(1));
-    let mut end = first;
-    for entry in superseded {
-        entry.lingers_until = Some(end);
-        end += each * sessions(entry);
-    }
-}
-
-fn grant_of(credential: &Signed) -> Bytes {
-    let signed = HeaderAndBody::decode(credential.message.header_and_body.clone());
-    let header = signed.and_then(|signed| Header::decode(signed.header));
-    header.expect("a verified credential has been decoded before").metadata
+/// Whether a credential was refused before its signature was checked, for what trust may yet bring.
+fn may_mend(error: &HandshakeError) -> bool {
+    use TrustError::{BadSignature, Format};
+    matches!(error, HandshakeError::Untrusted(why) if !matches!(why, BadSignature(_) | Format(_)))
 }

@@ -1,70 +1,116 @@
-//! An endpoint's key, and its member's word for it.
+//! A host's key, and its member's word for it.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message;
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_trust::{FormatError, Signed, Signer, TrustError, TrustStore};
+use tessa_wire::IsdAs;
 
-use super::{HandshakeError, primitives};
-use crate::Address;
+use super::{HandshakeError, Peer, primitives};
 
 /// Sets credentials apart from everything else that a member signs.
-const PURPOSE: &[u8] = b"tessa endpoint key 1";
+const PURPOSE: &[u8] = b"tessa session key 2";
 /// How long a credential is good for.
 const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
-/// The key is made when the endpoint opens, and never leaves its process.
-pub(crate) struct Identity {
-    address: Address,
+/// The key is made when the host starts, and never leaves its process. All endpoints share it, so
+/// a peer checks one signature for all of their sessions.
+pub(crate) struct HostKey {
     private: [u8; 32],
+    /// This host, as others know it.
+    own: Peer,
     credential: Vec<u8>,
 }
 
-impl Identity {
-    pub fn new(address: Address, signer: &Signer, now: Wall) -> Identity {
-        let mut private = [0; 32];
-        aws_lc_rs::rand::fill(&mut private).expect("the system has a random source");
-        let mut identity = Identity { address, private, credential: Vec::new() };
-        identity.certify(signer, now);
-        identity
+impl HostKey {
+    /// A key that is yet to be [`certified`](Self::certified).
+    pub fn new(isd_as: IsdAs, host: SocketAddr) -> HostKey {
+        let private = random();
+        let own = Peer { isd_as, host, key: primitives::public_key(&private) };
+        HostKey { private, own, credential: Vec::new() }
     }
 
-    /// Has the member sign that this key belongs to this address.
-    pub fn certify(&mut self, signer: &Signer, now: Wall) {
-        let (key, address) = (primitives::public_key(&self.private), self.address.to_string());
-        self.credential = signer.sign(PURPOSE, &[&key, address.as_bytes()], now).encode_to_vec();
+    /// The same key, with the member's signature that it belongs to this address.
+    pub fn certified(&self, signer: &Signer, now: Wall) -> HostKey {
+        let signed = signer.sign(PURPOSE, &[&self.own.key, self.own.name().as_bytes()], now);
+        HostKey { credential: signed.encode_to_vec(), ..*self }
     }
 
-    pub(super) fn private_key(&self) -> &[u8] {
-        &self.private
-    }
-
-    pub(super) fn credential(&self) -> &[u8] {
-        &self.credential
+    /// The body of a renewal.
+    pub fn renewal(&self) -> Vec<u8> {
+        [&self.own.key[..], &self.credential].concat()
     }
 }
 
-/// Checks that the member in `address`, or that host by its grant, has signed that `key` belongs to it.
+/// What one endpoint shows in a handshake.
+pub(crate) struct Identity {
+    pub host: Arc<HostKey>,
+    /// New each time that an endpoint opens.
+    pub(super) incarnation: u64,
+}
+
+impl Identity {
+    pub fn new(host: Arc<HostKey>) -> Identity {
+        Identity { host, incarnation: u64::from_be_bytes(random()) }
+    }
+
+    pub(super) fn private_key(&self) -> &[u8] {
+        &self.host.private
+    }
+
+    pub(super) fn credential(&self) -> &[u8] {
+        &self.host.credential
+    }
+}
+
+fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has a random source");
+    bytes
+}
+
+/// Reads a credential, and checks nothing.
+pub(super) fn parse(credential: &[u8]) -> Result<SignedMessage, HandshakeError> {
+    SignedMessage::decode(credential).map_err(|error| malformed(error.into()))
+}
+
+/// Checks that `peer`'s member, or that host by its grant, has signed that its key belongs to it.
 pub(super) fn check(
-    credential: &[u8],
-    address: Address,
-    key: &[u8],
+    credential: &SignedMessage,
+    peer: &Peer,
     trust: &TrustStore,
     now: Wall,
 ) -> Result<Signed, HandshakeError> {
-    let malformed = |error: FormatError| HandshakeError::Untrusted(TrustError::Format(error));
-    let message = SignedMessage::decode(credential).map_err(|error| malformed(error.into()))?;
-    let (ip, text) = (address.host.ip(), address.to_string());
-    let signed = trust.verify_for_host(ip, &message, &[key, text.as_bytes()], now)?;
+    let name = peer.name();
+    let signed =
+        trust.verify_for_host(peer.host.ip(), credential, &[&peer.key, name.as_bytes()], now)?;
     if signed.body != PURPOSE {
         Err(malformed(FormatError::Rule("a credential names its purpose")))
-    } else if signed.isd_as != address.isd_as {
+    } else if signed.isd_as != peer.isd_as {
         Err(HandshakeError::OtherMember(signed.isd_as))
-    } else if signed.timestamp + LIFETIME < now {
-        Err(HandshakeError::Expired(signed.timestamp + LIFETIME))
     } else {
         Ok(signed)
     }
+}
+
+/// Until when a credential that has passed [`check`] holds, unless trust is lost sooner.
+pub(super) fn good_until(
+    credential: &Signed,
+    peer: &Peer,
+    trust: &TrustStore,
+    now: Wall,
+) -> Result<Wall, HandshakeError> {
+    let end = credential.timestamp + LIFETIME;
+    if end < now {
+        return Err(HandshakeError::Expired(end));
+    }
+    Ok(trust.host_trusted_until(peer.host.ip(), credential, now)?.min(end))
+}
+
+fn malformed(error: FormatError) -> HandshakeError {
+    HandshakeError::Untrusted(TrustError::Format(error))
 }

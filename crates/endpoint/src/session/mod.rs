@@ -1,4 +1,4 @@
-//! Session keys, from a Noise IX handshake between endpoint keys that members have signed.
+//! Session keys, from a Noise IX handshake between host keys that members have signed.
 //!
 //! The handshake takes one round trip. The welcome proves the receiver's key; the sender's key is
 //! proved by its first sealed packet, and nothing is delivered before that.
@@ -7,17 +7,18 @@ mod authority;
 mod identity;
 mod primitives;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::{Buf, BufMut};
 use snow::{Builder, HandshakeState};
 use tessa_clock::Wall;
-use tessa_trust::{Signed, TrustError, TrustStore};
+use tessa_trust::{TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
-pub(crate) use self::authority::{Authorities, Authority};
-pub(crate) use self::identity::Identity;
+pub(crate) use self::authority::{Authorities, Authority, Peer};
+pub(crate) use self::identity::{HostKey, Identity};
 pub(crate) use self::primitives::{Key, TAG_LEN};
 use crate::{Address, EndpointId};
 
@@ -27,6 +28,8 @@ const PROLOGUE: &[u8] = b"tessa session 2";
 const MAX_LEN: usize = 768;
 /// The two endpoints' numbers and the replaced session, which precede the Noise message.
 const HELLO_HEAD: usize = 12;
+/// The flags, the time and the incarnation, which precede the credential in a welcome.
+const WELCOME_HEAD: usize = 13;
 
 /// A session's keys, as one side sees them.
 pub(crate) struct Keys {
@@ -70,8 +73,8 @@ pub(crate) struct Memory {
 /// A verified welcome.
 pub(crate) struct Welcome {
     pub keys: Keys,
-    pub credential: Signed,
-    /// The start of the peer's public key, which is new each time that its endpoint opens.
+    pub authority: Arc<Authority>,
+    /// New each time that the peer's endpoint opens.
     pub incarnation: u64,
     pub memory: Memory,
 }
@@ -103,21 +106,20 @@ impl Opening {
         &mut self,
         welcome: &[u8],
         peer: Address,
-        trust: &TrustStore,
+        (authorities, trust): (&mut Authorities, &TrustStore),
         now: Wall,
     ) -> Result<Welcome, HandshakeError> {
         let mut payload = [0; MAX_LEN];
         let len = self.state.read_message(welcome, &mut payload)?;
-        let (mut head, credential) = payload[..len].split_at_checked(5).unwrap_or((&[0; 5], &[]));
+        let (mut head, credential) =
+            payload[..len].split_at_checked(WELCOME_HEAD).unwrap_or((&[0; WELCOME_HEAD], &[]));
         let knows_replaced = head.get_u8() & 1 == 1;
         let memory =
             Memory { knows_replaced, unbroken_for: Duration::from_millis(head.get_u32().into()) };
-        let key = self.state.get_remote_static().unwrap_or_default();
-        let credential = identity::check(credential, peer, key, trust, now)?;
-        let incarnation = key.first_chunk().map_or(0, |&start| u64::from_be_bytes(start));
+        let authority = authorities.admit(peer_of(&self.state, peer)?, credential, trust, now)?;
         let (sealing, opening) = self.state.dangerously_get_raw_split();
         let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
-        Ok(Welcome { keys, credential, incarnation, memory })
+        Ok(Welcome { keys, authority, incarnation: head.get_u64(), memory })
     }
 }
 
@@ -140,28 +142,43 @@ impl<'a> Hello<'a> {
         session_of(self.bytes)
     }
 
-    /// Checks that the hello shows `peer`'s credential. Returns that, the keys and the welcome.
+    /// Checks that the hello shows `peer`'s credential. Returns the keys, its authority and the welcome.
     pub fn answer(
         &self,
         own: &Identity,
         peer: Address,
         memory: Memory,
-        trust: &TrustStore,
+        (authorities, trust): (&mut Authorities, &TrustStore),
         now: Wall,
-    ) -> Result<(Signed, Keys, Vec<u8>), HandshakeError> {
+    ) -> Result<(Keys, Arc<Authority>, Vec<u8>), HandshakeError> {
         let (head, message) = self.bytes.split_at(HELLO_HEAD);
         let mut state = handshake(own, head, false)?;
         let mut credential = [0; MAX_LEN];
         let len = state.read_message(message, &mut credential)?;
-        let key = state.get_remote_static().unwrap_or_default();
-        let credential = identity::check(&credential[..len], peer, key, trust, now)?;
+        let authority =
+            authorities.admit(peer_of(&state, peer)?, &credential[..len], trust, now)?;
         let (mut payload, mut welcome) = (vec![memory.knows_replaced.into()], Vec::new());
         payload.put_u32(millis(memory.unbroken_for));
+        payload.put_u64(own.incarnation);
         payload.put_slice(own.credential());
         write(&mut state, &payload, &mut welcome)?;
         let (opening, sealing) = state.dangerously_get_raw_split();
-        Ok((credential, Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) }, welcome))
+        Ok((Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) }, authority, welcome))
     }
+}
+
+/// Splits the body of a renewal into the host's key and its credential.
+pub(crate) fn parse_renewal(body: &[u8]) -> Option<(&[u8; 32], &[u8])> {
+    body.split_first_chunk().filter(|_| body.len() <= MAX_LEN)
+}
+
+fn peer_of(state: &HandshakeState, address: Address) -> Result<Peer, HandshakeError> {
+    let key = state.get_remote_static().and_then(|key| key.try_into().ok());
+    Ok(Peer {
+        isd_as: address.isd_as,
+        host: address.host,
+        key: key.ok_or(HandshakeError::Damaged)?,
+    })
 }
 
 /// A time as the wire has it: in whole milliseconds, and never more than it is.

@@ -86,12 +86,8 @@ fn a_session_ends_when_either_members_key_loses_trust() {
         net.domain.add_to(&mut net.trust, now.wall).unwrap();
         let signer = net.domain.signer(up_to_date);
         net.host(up_to_date).engine.set_signer(signer, now);
-        // As long as paths under the old key, and no longer.
-        tags.extend(stream(&mut net, CHANGEOVER + 7 * SECOND));
-        net.run(2 * SECOND);
-        let last = net.host(BOB).received.last().unwrap().0 - now.mono;
-        assert!((ms(8990)..ms(9300)).contains(&last), "{last:?}");
-        assert!(!tags.iter().any(|&tag| matches!(net.outcome(tag), Outcome::Unknown(_))));
+        tags.extend(stream(&mut net, CHANGEOVER + SECOND));
+        assert_ended_at(&mut net, &tags, now.mono + CHANGEOVER);
     }
 }
 
@@ -117,44 +113,87 @@ fn messages_under_way_when_the_receivers_grant_is_replaced_are_not_left_unknown(
     assert_eq!(tags.map(|tag| net.outcome(tag)), [Outcome::Acknowledged, Outcome::Acknowledged]);
 }
 
-#[test]
-fn after_a_rollover_a_busy_host_renews_its_sessions_a_few_at_a_time() {
-    let senders: Vec<_> = (3..=12).map(|number| IsdAs::new(1, number)).collect();
-    let mut net = Net::new(&[&senders[..], &[BOB]].concat());
-    let now = net.now;
-    for (&member, from) in senders.iter().flat_map(|it| (0..40).map(move |from| (it, from))) {
-        net.host(member).engine.add_endpoint(Default::default(), now).unwrap();
-        net.submit(member, Submission::new(from, address(BOB), ""));
-    }
+/// Gives the domain new keys, with no grace. Returns what trusts them.
+fn roll_over(net: &mut Net) -> TrustStore {
+    net.domain.roll_over(Duration::ZERO, true, net.now.wall).unwrap();
+    let mut trust = net.trust.clone();
+    net.domain.add_to(&mut trust, net.now.wall).unwrap();
+    trust
+}
+
+fn take_new_key(net: &mut Net, member: IsdAs) {
+    let (signer, now) = (net.domain.signer(member), net.now);
+    net.host(member).engine.set_signer(signer, now);
+}
+
+/// Sends a payment from each of Alice's first 40 endpoints. Returns how long the last one took.
+fn pay_from_all(net: &mut Net) -> Duration {
+    let send = |from| net.submit(ALICE, Submission::new(from, address(BOB), "pay"));
+    let tags: Vec<_> = (0..40).map(send).collect();
+    let began = net.now.mono;
     net.run(SECOND);
+    assert!(tags.iter().all(|&tag| net.outcome(tag) == Outcome::Acknowledged));
+    net.host(BOB).received.last().unwrap().0 - began
+}
+
+fn forty_sessions() -> Net {
+    let mut net = Net::new(&[ALICE, BOB]);
     let now = net.now;
-    net.domain.roll_over(Duration::ZERO, true, now.wall).unwrap();
-    net.domain.add_to(&mut net.trust, now.wall).unwrap();
-    // Each session that it ends gets one goodbye.
-    let before = net.host(BOB).engine.stats().packets_sent;
-    let ended = [8, 2, 6, 7].map(|seconds| {
-        net.run(seconds * SECOND);
-        net.host(BOB).engine.stats().packets_sent - before
-    });
-    assert!(matches!(ended, [0, 40, 200..=240, 400]), "{ended:?}");
+    (1..40).for_each(|_| _ = net.host(ALICE).engine.add_endpoint(Default::default(), now));
+    pay_from_all(&mut net);
+    net
 }
 
 #[test]
-fn a_host_that_is_revoked_after_a_rollover_does_not_linger() {
-    let mut net = Net::new(&[ALICE, BOB]);
-    let signer = granted(&net, ALICE, 60 * SECOND);
-    let key = signer.grant().unwrap().key.clone();
-    net.start_as(signer);
-    net.pay(ALICE, BOB);
-    net.domain.roll_over(Duration::ZERO, true, net.now.wall).unwrap();
-    net.domain.add_to(&mut net.trust, net.now.wall).unwrap();
+fn new_keys_cost_one_packet_a_host_and_no_handshake_even_if_they_outrun_their_certificates() {
+    for certificates_first in [true, false] {
+        let mut net = forty_sessions();
+        let trust = roll_over(&mut net);
+        if certificates_first {
+            net.trust = trust.clone();
+        }
+        let before = net.host(BOB).engine.stats().packets_sent;
+        [ALICE, BOB].into_iter().for_each(|member| take_new_key(&mut net, member));
+        net.run(SECOND);
+        net.trust = trust;
+        net.run(CHANGEOVER + SECOND);
+        assert_eq!(net.host(BOB).engine.stats().packets_sent - before, 1);
+        assert!(pay_from_all(&mut net) <= ONE_WAY + ms(1));
+        assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 40);
+    }
+}
+
+#[test]
+fn one_handshake_makes_up_for_a_lost_renewal() {
+    let mut net = forty_sessions();
+    net.trust = roll_over(&mut net);
+    net.host(BOB).held = Some(Vec::new());
+    [ALICE, BOB].into_iter().for_each(|member| take_new_key(&mut net, member));
     net.run(CHANGEOVER + SECOND);
+    net.host(BOB).held = None;
     net.pay(ALICE, BOB);
-    let revocation = Decision::revoke_host(&key, &net.domain.signer(ALICE), net.now.wall);
-    net.trust.add_decision(revocation.unwrap(), net.now.wall).unwrap();
-    let tag = net.send(ALICE, BOB, 256, SECOND);
+    pay_from_all(&mut net);
+    assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 41);
+}
+
+#[test]
+fn the_true_hosts_renewal_does_not_carry_a_thief_at_its_address() {
+    let mut net = Net::pair();
+    let thief = net.hosts.remove(&ALICE).unwrap();
+    net.start(ALICE);
+    net.pay(ALICE, BOB);
+    net.trust = roll_over(&mut net);
+    [ALICE, BOB].into_iter().for_each(|member| take_new_key(&mut net, member));
+    net.pay(ALICE, BOB);
+    let true_host = net.hosts.insert(ALICE, thief).unwrap();
+    net.pay(ALICE, BOB);
+    net.run(CHANGEOVER);
+    let (tag, taken) = (net.send(ALICE, BOB, 256, SECOND), net.host(BOB).received.len());
     net.run(2 * SECOND);
     assert!(matches!(net.outcome(tag), Outcome::NotSent(_)));
+    assert_eq!(net.host(BOB).received.len(), taken);
+    net.hosts.insert(ALICE, true_host);
+    net.pay(ALICE, BOB);
 }
 
 #[test]
@@ -169,6 +208,6 @@ fn a_flow_carries_on_without_a_loss_under_a_renewed_grant() {
         net.run(ms(100));
         assert!(tags.iter().all(|&tag| net.outcome(tag) == Outcome::Acknowledged));
         assert_eq!(net.host(BOB).received.len(), tags.len());
-        assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 2);
+        assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 1);
     }
 }

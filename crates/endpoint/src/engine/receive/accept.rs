@@ -10,7 +10,7 @@ use super::{Arrival, Context, Handed, Receiver};
 use crate::engine::SENDER_IDLE;
 use crate::engine::outbox::{Outbox, Way};
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
-use crate::session::{HandshakeError, Hello, Memory};
+use crate::session::{HandshakeError, Hello, Memory, Peer, parse_renewal};
 use crate::{Address, EndpointId, Refusal};
 
 /// The most proven incoming sessions of one host, at under 1 KB each. Past it, the member that has
@@ -58,16 +58,13 @@ impl Receiver {
         }
         let unbroken_for = now.mono - endpoint.opened.max(self.forgot_at);
         let memory = Memory { knows_replaced: self.knows(hello.replaces), unbroken_for };
-        let mut answer = || {
-            let (credential, keys, welcome) =
-                hello.answer(&endpoint.identity, from, memory, trust, now.wall)?;
-            Ok(((keys, cx.authorities.admit(host.ip(), credential, trust, now.wall)?), welcome))
-        };
-        let (keys, welcome) = answer().map_err(|error: HandshakeError| {
+        let answer =
+            hello.answer(&endpoint.identity, from, memory, (cx.authorities, trust), now.wall);
+        let (keys, authority, welcome) = answer.map_err(|error| {
             tracing::debug!(%from, %error, "declined a hello");
             (!matches!(error, HandshakeError::Damaged)).then_some(Refusal::Untrusted)
         })?;
-        let session = Incoming::new((from, hello.to), keys, welcome, it, now.mono);
+        let session = Incoming::new((from, hello.to), (keys, authority), welcome, it, now.mono);
         self.sessions.insert(it.prefix.session, Box::new(session));
         self.unproven.push_back(it.prefix.session);
         if self.unproven.len() > MAX_UNPROVEN
@@ -141,12 +138,30 @@ impl Receiver {
         }
     }
 
-    /// Closes the sessions whose senders have lost trust, and recalls their queued deliveries.
-    pub fn close_untrusted(&mut self, cx: &mut Context) {
-        let ids = self.ids(|it| !it.is_closed && it.authority.ended().is_some());
-        ids.into_iter().for_each(|id| self.close(id, cx));
+    /// Takes a peer's new credential. `None` means that it is not genuine.
+    pub fn on_renewal(&mut self, it: &Arrival, trust: &TrustStore, cx: &mut Context) -> Option<()> {
+        let (&key, credential) = parse_renewal(it.body)?;
+        let peer = Peer { isd_as: it.src.isd_as, host: it.src.socket_addr()?, key };
+        if !self.handshakes.take(&it.packet, cx.now.mono) {
+            return Some(());
+        }
+        cx.authorities.renew(peer, credential, trust, cx.now.wall)
+    }
+
+    /// Shows this host's new credential to each host that sends to it, on the way back that has
+    /// worked last. A sender needs it before its next message, so this cannot wait for a receipt.
+    pub fn send_renewals(&self, out: &mut Outbox) {
+        let mut ids = self.ids(|it| it.welcome.is_none());
+        ids.sort_by_key(|id| std::cmp::Reverse(self.sessions[id].heard));
+        let owed = ids.into_iter().filter(|id| self.sessions[id].authority.take_owed_renewal());
+        owed.for_each(|id| self.sessions[&id].renew(id, out));
+    }
+
+    /// Recalls the queued deliveries of senders that have lost trust. Their sessions close with their
+    /// next packet, unless a renewal comes first.
+    pub fn recall_untrusted(&mut self) {
         for (token, Handed { name: (id, _), .. }) in &self.handed {
-            if self.sessions.get(id).is_none_or(|it| it.authority.ended().is_some()) {
+            if self.sessions.get(id).is_none_or(|it| it.authority.has_lapsed()) {
                 self.recalled.insert(token);
             }
         }
@@ -163,7 +178,7 @@ impl Receiver {
             self.give_back(name, cx);
         }
         let has_lingered =
-            |it: &Incoming| it.authority.ended().is_some_and(|at| now - at >= SWEEP_EVERY);
+            |it: &Incoming| it.untrusted_at.is_some_and(|at| now - at >= SWEEP_EVERY);
         for id in self.ids(|it| now - it.heard >= SESSION_IDLE || has_lingered(it)) {
             self.forget(id, cx);
         }
@@ -171,7 +186,7 @@ impl Receiver {
     }
 
     /// Has a session take no more, and tells its sender what has become of each message.
-    fn close(&mut self, id: u64, cx: &mut Context) {
+    pub(super) fn close(&mut self, id: u64, cx: &mut Context) {
         self.drop_assemblies(id, u32::MAX);
         if let Some(session) = self.sessions.get_mut(&id) {
             session.is_closed = true;

@@ -35,6 +35,8 @@ pub(super) struct Incoming {
     pub inbox: Inbox,
     /// It takes no more messages, and only answers for those that it has taken.
     pub is_closed: bool,
+    /// When it was closed because its sender had lost trust.
+    pub untrusted_at: Option<Mono>,
     /// When its latest packet arrived.
     pub heard: Mono,
     /// When its clock showed 0.
@@ -64,6 +66,7 @@ impl Incoming {
             welcome: Some(welcome.into()),
             inbox: Inbox::default(),
             is_closed: false,
+            untrusted_at: None,
             heard: now,
             born: now,
             came_by: (hello.packet.path_type(), PathBytes::from_slice(hello.packet.path_bytes())),
@@ -136,14 +139,23 @@ impl Incoming {
         self.notes.push(Note { verdict: Verdict::Closed, first: self.inbox.next(), count: 0 });
     }
 
+    /// Shows its sender this host's new credential.
+    pub fn renew(&self, id: u64, out: &mut Outbox) {
+        let way = Way { dst: self.from.socket(), path: &self.way_back(), next_hop: self.via };
+        out.send_renewal(way, Kind::ReturningRenewal, id);
+    }
+
+    fn way_back(&self) -> RawPath {
+        let back = RawPath::from_bytes(self.came_by.0, &self.came_by.1).and_then(RawPath::reversed);
+        back.expect("it was reversed when it came")
+    }
+
     /// Sends the notes that have gathered.
     pub fn answer(&mut self, id: u64, out: &mut Outbox, now: Mono) {
         if self.notes.is_empty() {
             return;
         }
-        let back = RawPath::from_bytes(self.came_by.0, &self.came_by.1).and_then(RawPath::reversed);
-        let back = back.expect("it was reversed when it came");
-        let way = Way { dst: self.from.socket(), path: &back, next_hop: self.via };
+        let way = Way { dst: self.from.socket(), path: &self.way_back(), next_hop: self.via };
         for notes in self.notes.chunks(Note::PER_PACKET) {
             // Numbers are nonces: a session that has used them all falls silent.
             let Some(number) = self.receipts_sent.checked_add(1) else { break };

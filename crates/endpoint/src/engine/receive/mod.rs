@@ -155,6 +155,11 @@ impl Receiver {
             session = self.sessions.get_mut(&id)?;
         }
         session.follow(it, cx.out, now)?;
+        if !cx.authorities.all_hold() && !session.is_closed && session.authority.has_lapsed() {
+            session.untrusted_at = Some(now);
+            self.close(id, cx);
+            session = self.sessions.get_mut(&id)?;
+        }
         let is_marked = it.packet.traffic_class() & CONGESTION_MARK == CONGESTION_MARK;
         let arrived = if is_marked { Verdict::Marked } else { Verdict::Arrived };
         let Frame::Chunk(chunk) = frame else {

@@ -271,7 +271,9 @@ impl Sender {
 
     /// Moves on what peers that have lost trust cannot have whole. Their sessions end with the rest.
     pub fn leave_revoked(&mut self) {
-        let is_revoked = |it: &Session| matches!(&it.stage, Stage::Open(it) if it.is_revoked());
+        let is_revoked = |it: &Session| {
+            !it.messages.is_empty() && matches!(&it.stage, Stage::Open(it) if it.is_revoked())
+        };
         for key in self.sessions_where(is_revoked) {
             let unfinished = self.take_back(self.select(key, |it| !it.has_left_whole()));
             self.start_again(key, unfinished, Mono(0));

@@ -300,7 +300,8 @@ impl Sender {
         }
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
-        if session.messages.is_empty() && (session.is_retired || session.is_worn(now)) {
+        let is_old = matches!(&session.stage, Stage::Open(channel) if channel.is_old(now));
+        if session.messages.is_empty() && (session.is_retired || is_old) {
             return false;
         }
         let (peer, mut next) = (&mut self.peers[session.peer], session.heard + SENDER_IDLE);
