@@ -5,7 +5,7 @@
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use socket2::SockRef;
@@ -22,8 +22,13 @@ use super::window::{FRAME_BYTES, FRAME_COST, MIN_WINDOW, Overrun, Window, cost};
 
 /// The most frames under way in one direction. Beyond it, small writes gather in the socket.
 const FRAMES_UNDER_WAY: usize = 32;
-/// A connection outlasts an outage of at least this long.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a ping may go unanswered: the 30 s of an outage that a connection outlasts, and 5 s for
+/// lookups to offer the way again.
+const PATIENCE: Duration = Duration::from_secs(35);
+/// With [`PATIENCE`], a peer that has gone is noticed within 45 s.
+const PING_GAP: Duration = Duration::from_secs(10);
+/// The wait after a send that failed: a quarter of the bound on a failover.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The limit that stands for [`Kind::Done`].
 const DONE: u64 = u64::MAX;
 
@@ -83,10 +88,10 @@ impl Stream {
 
     /// Sends a frame that has no data. A peer that has restarted hears it too.
     pub async fn signal(&self, kind: Kind, timeout: Duration) -> Result<(), SendError> {
-        let frame = Frame::signal(kind, self.number).to_bytes();
+        let (frame, began) = (Frame::signal(kind, self.number).to_bytes(), Instant::now());
         match self.tunnel.send(self.peer, frame.clone(), timeout).await {
             Err(SendError::Unknown(it)) if it.why == Unknown::SessionEnded => {
-                self.tunnel.send(self.peer, frame, timeout).await
+                self.tunnel.send(self.peer, frame, timeout.saturating_sub(began.elapsed())).await
             }
             result => result,
         }
@@ -101,9 +106,23 @@ impl Stream {
     ) -> Result<(), SendError> {
         let frame = Frame { kind, stream: self.number, sequence, data }.to_bytes();
         while self.tunnel.send(self.peer, frame.clone(), PATIENCE).await.is_err() {
-            self.signal(Kind::Ping, PATIENCE).await?;
+            tokio::time::sleep(RETRY_PAUSE).await;
+            self.ping().await?;
         }
         Ok(())
+    }
+
+    /// Fails only once the other side has been out of reach for all of [`PATIENCE`], whatever the cause.
+    async fn ping(&self) -> Result<(), SendError> {
+        let end = Instant::now() + PATIENCE;
+        loop {
+            match self.signal(Kind::Ping, end.saturating_duration_since(Instant::now())).await {
+                Err(_) if Instant::now() + RETRY_PAUSE < end => {
+                    tokio::time::sleep(RETRY_PAUSE).await
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Carries `socket` until each side has written all that the other read, or `cut` comes.
@@ -149,8 +168,8 @@ impl Stream {
     /// Notices a peer that has gone while the connection is idle.
     async fn watch(&self) -> SendError {
         loop {
-            tokio::time::sleep(PATIENCE).await;
-            if let Err(error) = self.signal(Kind::Ping, PATIENCE).await {
+            tokio::time::sleep(PING_GAP).await;
+            if let Err(error) = self.ping().await {
                 return error;
             }
         }
