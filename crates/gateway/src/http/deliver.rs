@@ -95,7 +95,8 @@ async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slot
                     (gateway.station.endpoint.address(), label.clone().unwrap_or_default());
                 let unsettled = came_by(message, Verdict::new(Outcome::Unknown, None));
                 let (from, body) = (message.from, &message.body);
-                let record = Record::new(Direction::Received, from, &[to], &label, body, unsettled);
+                let record =
+                    Record::new(Direction::Received, from, &[to], &label, Some(body), unsettled);
                 audit.around(record, limit, attempt).await
             }
         };

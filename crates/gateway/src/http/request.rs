@@ -27,11 +27,13 @@ pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct Refusal {
     pub status: StatusCode,
     pub reason: String,
+    /// The body, if it was read whole.
+    pub body: Option<Bytes>,
 }
 
 impl Refusal {
     pub fn new(status: StatusCode, reason: impl Into<String>) -> Refusal {
-        Refusal { status, reason: reason.into() }
+        Refusal { status, reason: reason.into(), body: None }
     }
 
     fn bad(reason: impl Into<String>) -> Refusal {
@@ -82,6 +84,13 @@ impl Order {
         let protected = protected.unwrap_or(false);
         Ok(Order { to: query.to, began, deadline, protected, label, body, _room })
     }
+}
+
+/// The receivers that a request names well, whatever else is wrong with it.
+pub(super) fn receivers(head: &Parts) -> Vec<Address> {
+    let pairs = form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes());
+    let named = pairs.filter(|(name, _)| name == "to").filter_map(|(_, to)| to.parse().ok());
+    named.take(MAX_RECEIVERS).collect()
 }
 
 async fn read_body(

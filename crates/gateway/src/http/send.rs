@@ -66,7 +66,7 @@ pub(super) async fn send(gateway: &Gateway, order: Order) -> Verdict {
             unsettled.ask_after = Some(SystemTime::now() + left + MAX_LATENESS);
             let (from, label) = (gateway.station.endpoint.address(), &order.label);
             let record =
-                Record::new(Direction::Sent, from, &order.to, label, &order.body, unsettled);
+                Record::new(Direction::Sent, from, &order.to, label, Some(&order.body), unsettled);
             audit.around(record, order.deadline, attempt).await
         }
     };

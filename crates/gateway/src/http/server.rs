@@ -23,7 +23,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::arrival::Arrival;
-use super::request::{BODY_TIMEOUT, Order, Refusal};
+use super::audit::{Direction, Record};
+use super::label::Label;
+use super::request::{BODY_TIMEOUT, Order, Refusal, receivers};
 use super::send::{Verdict, send};
 use super::{Gateway, guard};
 use crate::ACCEPT_PAUSE;
@@ -41,6 +43,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 const LAST_CALL: Duration = Duration::from_millis(250);
 /// How long clients then have to read their replies.
 const LAST_REPLIES: Duration = Duration::from_secs(2);
+/// A reason may quote a request's head, of which the audit file keeps no more than this.
+const MAX_REASON_CHARS: usize = 255;
 
 type Reply = Response<Full<Bytes>>;
 
@@ -193,6 +197,9 @@ async fn answer(
                 let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
                 tokio::spawn(timeout(BODY_TIMEOUT, discard));
             }
+            if head.method == Method::POST {
+                record(gateway, &head, &refusal).await;
+            }
             refuse(gateway, refusal)
         }
     };
@@ -238,7 +245,10 @@ async fn post(
     gateway.server.under_way.fetch_add(1, SeqCst);
     let under_way = UnderWay(Arc::clone(gateway));
     if gateway.server.is_stopping.load(SeqCst) {
-        return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is stopping"));
+        drop(under_way);
+        let order = timeout(LAST_CALL, Order::read(head, body, arrived, &gateway.room)).await;
+        let refusal = Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is stopping");
+        return Err(Refusal { body: order.ok().and_then(Result::ok).map(|it| it.body), ..refusal });
     }
     let order = Order::read(head, body, arrived, &gateway.room).await?;
     let sending = async move {
@@ -259,7 +269,20 @@ async fn post(
     Ok(json(status, &verdict))
 }
 
-fn refuse(gateway: &Gateway, Refusal { status, reason }: Refusal) -> Reply {
+/// Gives a refused POST its line in the audit file.
+async fn record(gateway: &Gateway, head: &Parts, refusal: &Refusal) {
+    let is_stranger = matches!(refusal.status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN);
+    let Some(audit) = &gateway.options.audit else { return };
+    if is_stranger && !audit.has_room_for_stranger() {
+        return;
+    }
+    let (from, to) = (gateway.station.endpoint.address(), receivers(head));
+    let (label, body) = (Label::of(&head.headers).unwrap_or_default(), refusal.body.as_deref());
+    let verdict = Verdict::not_sent(refusal.reason.chars().take(MAX_REASON_CHARS).collect());
+    audit.refused(Record::new(Direction::Sent, from, &to, &label, body, verdict)).await;
+}
+
+fn refuse(gateway: &Gateway, Refusal { status, reason, .. }: Refusal) -> Reply {
     let mut reply = json(status, &Verdict::not_sent(reason));
     let headers = reply.headers_mut();
     match status {

@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::Serialize;
+use tessa_clock::{Budget, Clock};
 use tessa_endpoint::{Address, IsdAs};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -32,6 +33,9 @@ const MAX_BACKLOG: usize = 100_000;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// After so long without work, the audit file is synced, and a write that failed is tried again.
 const IDLE: Duration = Duration::from_secs(1);
+/// Lines for clients that were not admitted: under 100 MB a day, so that they cannot fill the disk
+/// and stop payments. Past it, they are only counted.
+const STRANGERS: Budget = Budget::new(1, 100);
 /// The reason in the record of a message that was under way at a crash.
 const CRASHED: &str = "the gateway stopped before the outcome was recorded";
 
@@ -41,6 +45,8 @@ pub struct Audit {
     /// Tells this process's records from those of earlier ones.
     run: u64,
     count: AtomicU64,
+    strangers: Mutex<Budget>,
+    clock: Clock,
     shared: Arc<Shared>,
 }
 
@@ -74,8 +80,9 @@ pub(super) struct Record {
     /// The instance that has the message, or may have it; failing that, all that were named.
     to: String,
     key: Option<String>,
-    digest: String,
-    bytes: usize,
+    /// Neither is known of a request that was refused before its body was read.
+    digest: Option<String>,
+    bytes: Option<usize>,
     outcome: Outcome,
     reason: Option<String>,
     networks: Vec<IsdAs>,
@@ -92,7 +99,7 @@ impl Record {
         from: Address,
         to: &[Address],
         label: &Label,
-        body: &[u8],
+        body: Option<&[u8]>,
         unsettled: Verdict,
     ) -> Record {
         Record {
@@ -102,10 +109,10 @@ impl Record {
             from: from.to_string(),
             to: to.iter().map(Address::to_string).collect::<Vec<_>>().join(" "),
             key: label.key(),
-            digest: format!("sha256:{}", hex::encode(digest(&SHA256, body))),
-            bytes: body.len(),
+            digest: body.map(|body| format!("sha256:{}", hex::encode(digest(&SHA256, body)))),
+            bytes: body.map(<[u8]>::len),
             outcome: unsettled.outcome,
-            reason: Some(CRASHED.to_owned()),
+            reason: unsettled.reason.or_else(|| Some(CRASHED.to_owned())),
             networks: unsettled.networks,
             paths: unsettled.paths,
             ask_after: unsettled.ask_after,
@@ -134,7 +141,15 @@ impl Audit {
         std::thread::Builder::new()
             .name("audit".into())
             .spawn(move || write(files, &queue, &state))?;
-        Ok(Audit { jobs, run: fastrand::u64(..), count: AtomicU64::new(0), shared })
+        let (strangers, clock) = (Mutex::new(STRANGERS), Clock::system());
+        Ok(Audit {
+            jobs,
+            run: fastrand::u64(..),
+            count: AtomicU64::new(0),
+            strangers,
+            clock,
+            shared,
+        })
     }
 
     /// Records a message, runs `attempt`, and records its verdict. If the first record is not on
@@ -145,12 +160,9 @@ impl Audit {
         limit: Instant,
         attempt: impl Future<Output = Verdict>,
     ) -> Verdict {
-        if self.shared.backlog.load(Relaxed) >= MAX_BACKLOG {
+        let Some(number) = self.name(&mut record) else {
             return Verdict::not_sent("the audit file is too far behind".to_owned());
-        }
-        self.shared.backlog.fetch_add(1, Relaxed);
-        let number = self.count.fetch_add(1, Relaxed);
-        record.id = format!("{:016x}-{number}", self.run);
+        };
         let verdict = match timeout_at(limit, self.write(number, &record, false)).await {
             Ok(Ok(Ok(()))) => attempt.await,
             Ok(Ok(Err(why))) => Verdict::not_sent(why),
@@ -159,6 +171,28 @@ impl Audit {
         record.settle(verdict.clone());
         let _ = timeout(PATIENCE, self.write(number, &record, true)).await;
         verdict
+    }
+
+    /// Records a request that never became a message.
+    pub(super) async fn refused(&self, mut record: Record) {
+        if let Some(number) = self.name(&mut record) {
+            let _ = timeout(PATIENCE, self.write(number, &record, true)).await;
+        }
+    }
+
+    /// Whether a client that was not admitted may have a line now.
+    pub(super) fn has_room_for_stranger(&self) -> bool {
+        self.strangers.lock().is_ok_and(|mut budget| budget.take(self.clock.mono()))
+    }
+
+    /// Gives a record its id and a place in the backlog, if there is one.
+    fn name(&self, record: &mut Record) -> Option<u64> {
+        (self.shared.backlog.load(Relaxed) < MAX_BACKLOG).then(|| {
+            self.shared.backlog.fetch_add(1, Relaxed);
+            let number = self.count.fetch_add(1, Relaxed);
+            record.id = format!("{:016x}-{number}", self.run);
+            number
+        })
     }
 
     fn write(

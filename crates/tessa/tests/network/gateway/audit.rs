@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -71,6 +71,27 @@ fn each_message_has_one_line_at_each_end_even_after_a_crash() {
     assert_eq!(outcomes(&files[0]), json!(["acknowledged", "unknown"]));
     assert_eq!(outcomes(&files[1]), json!(["acknowledged", "unknown", "acknowledged", "unknown"]));
     assert!(files.iter().all(|file| records(file).last().unwrap()["key"] == "open"));
+}
+
+#[test]
+fn a_refused_request_has_its_line_but_strangers_cannot_fill_the_disk() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((bob, to), file) = (bob(&lab, &application, &[]), lab.scratch("audit"));
+    let alice = Gateway::start(&lab, ALICE, &["--audit", file.to_str().unwrap()]);
+    let query = format!("{to}&timeout={}", "soon".repeat(1000));
+    assert_eq!(alice.post(&query, &["Idempotency-Key: bad"], b"abc").0, 400);
+    let [line] = &records(&file)[..] else { panic!("not one line") };
+    assert_eq!([&line["outcome"], &line["key"], &line["to"]], ["not_sent", "bad", &bob.address]);
+    let reason = line["reason"].as_str().unwrap();
+    assert!(reason.starts_with("timeout is") && reason.len() < 300, "{reason}");
+    assert!(line["digest"].is_null());
+
+    let began = Instant::now();
+    (0..300).for_each(|_| assert_eq!(alice.post(&to, &["Origin: null"], b"abc").0, 403));
+    let strangers = records(&file).len() as u64 - 1;
+    assert!((100..=101 + began.elapsed().as_secs()).contains(&strangers), "{strangers}");
+    assert_eq!(alice.post(&to, &[], b"abc").0, 200);
+    assert_eq!(records(&file).last().unwrap()["outcome"], "acknowledged");
 }
 
 #[test]
