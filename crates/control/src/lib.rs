@@ -22,6 +22,6 @@ mod trust;
 
 pub use beacon::port;
 pub use context::{Action, Sender};
-pub use daemon::{Error, Hooks, NoHooks, run};
+pub use daemon::{Error, Logic, run, run_wrapped};
 pub use replica::{Replica, Setup, routes};
 pub use trust::Credentials;

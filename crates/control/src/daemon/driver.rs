@@ -22,13 +22,13 @@ use super::alarm::Alarm;
 use super::edge::Edge;
 use super::listen::{Front, listen};
 use super::silence::Silence;
-use super::{Error, Hooks, load};
+use super::{Error, IsIsolated, Logic, load};
 use crate::context::{Action, Sender};
 use crate::handle::{Handle, Input, Outbox};
 use crate::replica::Replica;
 
-struct Driver {
-    replica: Replica,
+struct Driver<L> {
+    replica: L,
     mesh: Mesh,
     socket: HostSocket,
     arrivals: Edge,
@@ -44,17 +44,18 @@ struct Driver {
     reload_error: Option<Error>,
 }
 
-pub(super) async fn run(
+pub(super) async fn run<L: Logic>(
     netdir: &Path,
     name: &str,
     clock: Clock,
-    hooks: Rc<dyn Hooks>,
+    wrap: impl FnOnce(Replica) -> L,
+    is_isolated: IsIsolated,
 ) -> Result<(), Error> {
     let (handle, mut inputs) = Handle::new();
     handle.pass_on(signal(SignalKind::hangup())?, || Input::Reload);
     handle.pass_on(signal(SignalKind::terminate())?, || Input::Stop);
     handle.pass_on(signal(SignalKind::interrupt())?, || Input::Stop);
-    let mut driver = Driver::start(netdir, name, clock, handle, hooks)?;
+    let mut driver = Driver::start(netdir, name, clock, handle, wrap, is_isolated)?;
     let (mut alarm, mut batch) = (Alarm::new()?, Vec::new());
     let mut trimmer = Trimmer::new(driver.clock.mono());
     loop {
@@ -84,14 +85,15 @@ pub(super) async fn run(
     }
 }
 
-impl Driver {
+impl<L: Logic> Driver<L> {
     fn start(
         netdir: &Path,
         name: &str,
         clock: Clock,
         handle: Handle,
-        hooks: Rc<dyn Hooks>,
-    ) -> Result<Driver, Error> {
+        wrap: impl FnOnce(Replica) -> L,
+        is_isolated: IsIsolated,
+    ) -> Result<Driver<L>, Error> {
         let setup = load(netdir)?;
         let member = setup.member.clone();
         let replicas = &member.topology.replicas;
@@ -117,7 +119,7 @@ impl Driver {
 
         let secret = setup.internal_key.as_bytes().to_vec();
         let mesh = Mesh::new(ScionAddr::new(member.topology.isd_as, addr), &secret);
-        let front = Rc::new(Front::new(handle, index as u8, replicas, &secret, hooks)?);
+        let front = Rc::new(Front::new(handle, index as u8, replicas, &secret, is_isolated)?);
         front.open(listener);
 
         let mut seed = [0; 8];
@@ -128,7 +130,7 @@ impl Driver {
         tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
         let arrivals = Edge::of(&socket)?;
         Ok(Driver {
-            replica,
+            replica: wrap(replica),
             mesh,
             socket,
             arrivals,
@@ -169,7 +171,7 @@ impl Driver {
     /// Takes in one batch of datagrams. Returns whether more may be waiting.
     fn receive(&mut self) -> io::Result<bool> {
         let (now, instant) = (self.clock.now(), Instant::now());
-        let isolated = self.front.hooks.isolated();
+        let isolated = (self.front.is_isolated)();
         self.arrivals.clear();
         let batch = self.socket.receive(|from, packet| {
             if isolated {
@@ -239,8 +241,8 @@ impl Driver {
     }
 
     fn poll_mesh(&mut self) -> Option<Instant> {
-        let (socket, isolated) = (&mut self.socket, self.front.hooks.isolated());
-        let deadline = self.mesh.poll(&self.replica, Instant::now(), |next_hop, packet| {
+        let (socket, isolated) = (&mut self.socket, (self.front.is_isolated)());
+        let deadline = self.mesh.poll(&*self.replica, Instant::now(), |next_hop, packet| {
             if !isolated {
                 socket.queue(next_hop, |out| out.extend_from_slice(packet));
             }
@@ -265,21 +267,16 @@ impl Driver {
 
     fn act(&mut self) {
         let now = Instant::now();
-        while let Some(action) = self.replica.next_action() {
-            let hooks = &self.front.hooks;
+        while let Some(action) = self.replica.take_action() {
             match action {
-                Action::Send(peer, body) => {
-                    #[cfg(feature = "lab")]
-                    let body = hooks.outgoing(peer, body);
-                    match self.streams.get(&peer) {
-                        Some(outbox) => {
-                            if !outbox.push(body) {
-                                self.drop_stream(peer);
-                            }
+                Action::Send(peer, body) => match self.streams.get(&peer) {
+                    Some(outbox) => {
+                        if !outbox.push(body) {
+                            self.drop_stream(peer);
                         }
-                        None => self.mesh.send(peer, body),
                     }
-                }
+                    None => self.mesh.send(peer, body),
+                },
                 Action::Dial(peer) => self.mesh.dial(peer, now),
                 Action::Release(peer) => self.mesh.release(peer, now),
                 Action::HangUp(peer @ (Peer::Sibling(_) | Peer::Host(_))) => self.drop_stream(peer),
@@ -287,7 +284,7 @@ impl Driver {
                 Action::Proven(peer, proven) => self.mesh.set_proven(peer, proven, now),
                 Action::ToRouter(router, datagram) => {
                     let router = self.replica.member().topology.routers.get(router);
-                    if let Some(router) = router.filter(|_| !hooks.isolated()) {
+                    if let Some(router) = router.filter(|_| !(self.front.is_isolated)()) {
                         self.socket.queue(router.internal_addr, |out| out.extend(datagram));
                     }
                 }
@@ -298,9 +295,7 @@ impl Driver {
                         tracing::error!(%error, "the member's key cannot be used for TLS");
                     }
                 }
-                Action::Saved(shelf, segment, replicas) => hooks.saved(shelf, &segment, &replicas),
-                Action::Withdrawn(withdrawal) => hooks.withdrawn(&withdrawal),
-                Action::LinkState(state) => hooks.link_state(&state),
+                Action::Saved(..) | Action::Withdrawn(_) | Action::LinkState(_) => {}
             }
         }
     }

@@ -19,7 +19,7 @@ use super::complaints::Complaints;
 use super::seats::{Seat, Seats};
 use super::siblings::Siblings;
 use super::stream::{Terms, pump};
-use super::{Error, Hooks};
+use super::{Error, IsIsolated};
 use crate::handle::Handle;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
@@ -41,7 +41,7 @@ pub(super) struct Front {
     pub index: u8,
     pub siblings: Siblings,
     pub tls: RefCell<SiblingTls>,
-    pub hooks: Rc<dyn Hooks>,
+    pub is_isolated: IsIsolated,
     pub complaints: Complaints,
     seats: Seats,
 }
@@ -53,14 +53,14 @@ impl Front {
         index: u8,
         replicas: &[Service],
         secret: &[u8],
-        hooks: Rc<dyn Hooks>,
+        is_isolated: IsIsolated,
     ) -> Result<Front, Error> {
         Ok(Front {
             handle,
             index,
             siblings: Siblings::new(replicas),
             tls: RefCell::new(SiblingTls::new(secret)?),
-            hooks,
+            is_isolated,
             complaints: Complaints::default(),
             seats: Seats::new(tessa_ops::raise_file_limit()?),
         })

@@ -18,46 +18,30 @@ mod stream;
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::DerefMut;
 use std::path::Path;
-use std::rc::Rc;
 
 use tessa_clock::Clock;
 use tessa_config::Member;
-use tessa_path::{LinkState, Segment, Withdrawal};
-#[cfg(feature = "lab")]
-use tessa_proto::tessa::envelope::Body;
-use tessa_store::Shelf;
 
-use crate::replica::Setup;
+use crate::context::Action;
+use crate::replica::{Replica, Setup};
 use crate::trust::Credentials;
 
-/// Where the lab looks into a replica, or breaks it. A real one runs with [`NoHooks`].
-pub trait Hooks {
-    /// Whether to exchange nothing with routers and other replicas for now.
-    fn isolated(&self) -> bool {
-        false
-    }
-
-    /// Sees, and may change, each message before it is sent.
-    #[cfg(feature = "lab")]
-    fn outgoing(&self, _to: tessa_rpc::Peer, body: Body) -> Body {
-        body
-    }
-
-    /// These replicas have acknowledged this segment.
-    fn saved(&self, _shelf: Shelf, _segment: &Segment, _replicas: &[u8]) {}
-
-    /// This replica has stored a withdrawal, and obeys it from now on.
-    fn withdrawn(&self, _withdrawal: &Withdrawal) {}
-
-    /// The same for a link state.
-    fn link_state(&self, _state: &LinkState) {}
+/// What the daemon drives: a replica, or another program that is built round one.
+pub trait Logic: DerefMut<Target = Replica> {
+    /// The next thing to carry out.
+    fn take_action(&mut self) -> Option<Action>;
 }
 
-/// Hooks that do nothing.
-pub struct NoHooks;
+impl Logic for Box<Replica> {
+    fn take_action(&mut self) -> Option<Action> {
+        self.next_action()
+    }
+}
 
-impl Hooks for NoHooks {}
+/// Whether to exchange nothing with routers and other replicas for now.
+type IsIsolated = Box<dyn Fn() -> bool>;
 
 /// Why a replica cannot start, or cannot take up its changed folder.
 #[derive(Debug, thiserror::Error)]
@@ -91,14 +75,21 @@ pub enum Error {
 }
 
 /// Runs the replica called `name` until SIGTERM or SIGINT. SIGHUP reloads `netdir`.
-pub fn run(
+pub fn run(netdir: &Path, name: &str, clock: Clock) -> Result<(), Error> {
+    run_wrapped(netdir, name, clock, Box::new, Box::new(|| false))
+}
+
+/// The same for what `wrap` makes of the replica. It is compiled anew for each caller, so
+/// [`run`] has no place at which a message could be changed.
+pub fn run_wrapped<L: Logic>(
     netdir: &Path,
     name: &str,
     clock: Clock,
-    hooks: impl Hooks + 'static,
+    wrap: impl FnOnce(Replica) -> L,
+    is_isolated: IsIsolated,
 ) -> Result<(), Error> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let work = driver::run(netdir, name, clock, Rc::new(hooks));
+    let work = driver::run(netdir, name, clock, wrap, is_isolated);
     tokio::task::LocalSet::new().block_on(&runtime, work)
 }
 

@@ -66,7 +66,7 @@ impl Front {
                 let name = SERVER_NAME.try_into().map_err(io::Error::other)?;
                 self.compare(connector.connect(name, stream).await, addr.ip()).await
             };
-            if !self.hooks.isolated()
+            if !(self.is_isolated)()
                 && self.siblings.connections[usize::from(sibling)].get() == 0
                 && let Ok(Ok(greeted)) = timeout(CALL_LIMIT, call).await
                 && greeted.1 == sibling
@@ -86,7 +86,7 @@ impl Front {
         stream: TcpStream,
         from: IpAddr,
     ) -> io::Result<(impl AsyncRead + AsyncWrite + use<>, u8)> {
-        if self.hooks.isolated() {
+        if (self.is_isolated)() {
             return Err(io::ErrorKind::NetworkUnreachable.into());
         }
         let acceptor = self.tls.borrow().acceptor.clone();
@@ -131,7 +131,7 @@ impl Front {
     ) -> io::Result<()> {
         let connections = &self.siblings.connections[usize::from(sibling)];
         connections.update(|count| count + 1);
-        let held = &|| self.hooks.isolated();
+        let held = &*self.is_isolated;
         let terms = Terms { max_frame_bytes: MAX_FRAME_BYTES, held, heard: &|| {} };
         let ended = pump(stream, self.handle.open(|_| Peer::Sibling(sibling)).await, terms).await;
         connections.update(|count| count - 1);

@@ -2,19 +2,15 @@
 
 #[allow(unsafe_code)]
 pub(crate) mod huge_pages;
-
-use std::cell::RefCell;
+mod replica;
 
 use anyhow::{Result, ensure};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use nix::unistd::getppid;
 use tessa_config::Member;
-use tessa_path::{LinkState, Segment, Withdrawal};
-use tessa_proto::tessa::envelope::Body;
-use tessa_store::Shelf;
-use tessa_wire::IsdAs;
 
+use self::replica::Watched;
 use crate::LabDir;
 use crate::emulate::{FaultTable, Links};
 use crate::events::lie::Liar;
@@ -44,12 +40,14 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
             tessa_router::run(member, spec.node.local_name(), clock, Some(Box::new(links)))?;
         }
         Role::Control => {
-            let liar = RefCell::new(Liar::new(netdir.clone(), clock.clone()));
+            let liar = Liar::new(netdir.clone(), clock.clone());
             let interfaces = Member::load(&netdir)?.topology.interfaces().count();
             let tap = Tap::open(dir, &spec.node)?;
             let (node, network) = (spec.index, spec.node.network);
-            let hooks = ReplicaHooks { table, node, network, liar, tap, interfaces };
-            tessa_control::run(&netdir, spec.node.local_name(), clock, hooks)?;
+            let faults = FaultTable::open(&dir.faults())?;
+            let is_isolated = Box::new(move || faults.is_isolated(node));
+            let wrap = |replica| Watched { replica, table, node, network, liar, tap, interfaces };
+            tessa_control::run_wrapped(&netdir, spec.node.local_name(), clock, wrap, is_isolated)?;
         }
         Role::Host => load::host::run(dir, &spec, clock)?,
     }
@@ -72,42 +70,5 @@ fn niceness(spec: &NodeSpec) -> i32 {
         (Role::Host, _) => 5,
         (Role::Control, true) => 10,
         (Role::Control, false) => 14,
-    }
-}
-
-/// What the lab does to a replica, and learns from it.
-struct ReplicaHooks {
-    table: FaultTable,
-    node: usize,
-    network: IsdAs,
-    liar: RefCell<Liar>,
-    tap: Tap,
-    interfaces: usize,
-}
-
-impl tessa_control::Hooks for ReplicaHooks {
-    fn isolated(&self) -> bool {
-        self.table.is_isolated(self.node)
-    }
-
-    fn saved(&self, shelf: Shelf, segment: &Segment, replicas: &[u8]) {
-        self.tap.saved(shelf, segment, replicas, self.interfaces);
-    }
-
-    fn withdrawn(&self, withdrawal: &Withdrawal) {
-        // How another member samples is not known here. Only a core's registrants are others.
-        let interfaces = if withdrawal.by() == self.network { self.interfaces } else { 0 };
-        self.tap.withdrawn(withdrawal, interfaces);
-    }
-
-    fn link_state(&self, state: &LinkState) {
-        self.tap.link_state(state);
-    }
-
-    fn outgoing(&self, _: tessa_rpc::Peer, mut body: Body) -> Body {
-        if self.table.is_lying(self.node) {
-            self.liar.borrow_mut().alter(&mut body);
-        }
-        body
     }
 }

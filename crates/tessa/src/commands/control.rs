@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use tessa_clock::Clock;
-use tessa_control::NoHooks;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,6 +16,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     tessa_ops::init_logs();
-    tessa_control::run(&args.net, &args.name, Clock::system(), NoHooks)?;
+    tessa_control::run(&args.net, &args.name, Clock::system())?;
     Ok(ExitCode::SUCCESS)
 }

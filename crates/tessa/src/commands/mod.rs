@@ -12,6 +12,7 @@ mod control;
 mod doctor;
 mod gateway;
 mod host;
+#[cfg(feature = "lab")]
 mod lab;
 mod lookup;
 mod paths;
@@ -32,6 +33,7 @@ pub enum Command {
     /// Run one of a member's control replicas.
     Control(control::Args),
     /// Start whole networks, load them, break them and check the promises.
+    #[cfg(feature = "lab")]
     Lab(lab::Args),
     /// Send echo requests over one path.
     Ping(ping::Args),
@@ -60,6 +62,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Control(args) => control::run(args),
+            #[cfg(feature = "lab")]
             Command::Lab(args) => lab::run(args),
             Command::Ping(args) => ping::run(args),
             Command::Traceroute(args) => traceroute::run(args),

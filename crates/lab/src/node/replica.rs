@@ -1,0 +1,54 @@
+//! The lab's replica: a real one, whose actions are recorded and, in a `lie`, falsified.
+
+use std::ops::{Deref, DerefMut};
+
+use tessa_control::{Action, Logic, Replica};
+use tessa_wire::IsdAs;
+
+use crate::emulate::FaultTable;
+use crate::events::lie::Liar;
+use crate::load::Tap;
+
+pub(super) struct Watched {
+    pub replica: Replica,
+    pub table: FaultTable,
+    pub node: usize,
+    pub network: IsdAs,
+    pub liar: Liar,
+    pub tap: Tap,
+    pub interfaces: usize,
+}
+
+impl Logic for Watched {
+    fn take_action(&mut self) -> Option<Action> {
+        let mut action = self.replica.next_action()?;
+        match &mut action {
+            Action::Send(_, body) if self.table.is_lying(self.node) => self.liar.alter(body),
+            Action::Saved(shelf, segment, replicas) => {
+                self.tap.saved(*shelf, segment, replicas, self.interfaces)
+            }
+            Action::Withdrawn(withdrawal) => {
+                // How another member samples is not known here. Only a core's registrants are others.
+                let interfaces = if withdrawal.by() == self.network { self.interfaces } else { 0 };
+                self.tap.withdrawn(withdrawal, interfaces);
+            }
+            Action::LinkState(state) => self.tap.link_state(state),
+            _ => {}
+        }
+        Some(action)
+    }
+}
+
+impl Deref for Watched {
+    type Target = Replica;
+
+    fn deref(&self) -> &Replica {
+        &self.replica
+    }
+}
+
+impl DerefMut for Watched {
+    fn deref_mut(&mut self) -> &mut Replica {
+        &mut self.replica
+    }
+}
