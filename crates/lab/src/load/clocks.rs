@@ -27,8 +27,8 @@ pub struct Offset {
     pub error: Nanos,
 }
 
-/// The first machine tells the time on this UDP port, just below the nodes' own.
-const PORT: u16 = 1999;
+/// The first machine answers the others on this port, just below the nodes' own.
+pub const PORT: u16 = 1999;
 const EVERY: Duration = Duration::from_millis(500);
 const KEPT: usize = 16;
 

@@ -31,6 +31,7 @@ use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+pub(crate) use clocks::PORT;
 pub(crate) use collector::Collector;
 pub(crate) use content::HEADER as NUMBERED_FROM;
 pub use flows::{Endpoint, Flow, Flows, setup};
@@ -234,6 +235,11 @@ impl Load {
         }
     }
 
+    /// Adds a remark to the report.
+    pub fn remark(&self, remark: String) {
+        self.with(|collector| collector.figures.remark(remark));
+    }
+
     /// Whether the scenario's time is up and this machine's messages and lookups are all settled.
     pub fn settled(&self) -> bool {
         self.with(|collector| collector.settled())
@@ -244,9 +250,15 @@ impl Load {
         let collector = self.collector.take().take().expect("only this takes the collector");
         let (findings, mut figures) = collector.finish()?;
         match self.offset.get().copied().flatten().zip(self.clocks.offset()) {
-Some((first, last)) => figures.clock(first.nanos.unsigned_abs(), first.error_until(last)),
-None => figures.remark(format!("the clock of {} could not be compared with the first machine's, so delays include its offset", self.layout.machines[self.machine].name)),
-}
+            Some((first, last)) => {
+                figures.clock(first.nanos.unsigned_abs(), first.error_until(last))
+            }
+            None => figures.remark(format!(
+                "the clock of {} could not be compared with the first machine's, so delays \
+                 include its offset",
+                self.layout.machines[self.machine].name
+            )),
+        }
         Ok(Part::new(
             &self.scenario,
             &self.layout,

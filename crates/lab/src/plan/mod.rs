@@ -86,7 +86,7 @@ impl fmt::Display for Plan {
             writeln!(f, "Between two machines: at most {rate:.0}, between {a} and {b}.")?;
         }
         for (number, choice) in (1..).zip(choices) {
-            writeln!(f, "Event {number} hits {}.", choice.label)?;
+            writeln!(f, "Event {number} is expected to hit {}.", choice.label)?;
         }
         self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}."))
     }

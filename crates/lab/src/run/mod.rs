@@ -1,6 +1,7 @@
 //! `tessa lab run`: start a lab or use the one that is up, load it, play the events and measure.
 
 mod backing;
+mod census;
 mod play;
 mod sampling;
 
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use tessa_clock::{Clock, Wall};
 
+use self::census::Census;
 use crate::events::{self, Senders};
 use crate::keeper::Keeper;
 use crate::launch::{Lab, PATIENCE, Progress};
@@ -55,7 +57,13 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
     let load_options = load::Options { machine: lab.machine, history: options.history };
     let load = Load::prepare(&lab.dir, &lab.layout, &scenario, &load_options)?;
     let meter = Meter::new(&lab.layout, &lab.keeper);
-    let stage = Stage { lab: &lab, scenario: &scenario, load: &load, meter: &meter, progress };
+    let machines = &lab.layout.machines;
+    let census = (machines.len() > 1)
+        .then(|| Census::open((machines[0].ip, load::PORT).into(), lab.machine, machines.len()))
+        .transpose()?;
+    let census = census.as_ref();
+    let stage =
+        Stage { lab: &lab, scenario: &scenario, load: &load, meter: &meter, census, progress };
 
     let mut remarks = Vec::new();
     if lab.is_own() {
@@ -159,6 +167,8 @@ struct Stage<'a> {
     scenario: &'a Scenario,
     load: &'a Load,
     meter: &'a Meter<'a>,
+    /// Among many machines.
+    census: Option<&'a Census>,
     progress: &'a Progress,
 }
 

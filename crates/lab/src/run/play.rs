@@ -9,11 +9,13 @@ use anyhow::{Result, anyhow};
 use memmap2::MmapMut;
 use tessa_clock::Wall;
 
+use super::census::Census;
 use super::{IDLE, Stage, sampling};
 use crate::events::{self, Choice, Senders};
 use crate::load::Target;
 use crate::measure;
 use crate::report::{Control, Cost, Measured};
+use crate::scenario::{Action, Event};
 
 /// How long after `duration_s` a run ends at the latest.
 const GRACE: Duration = Duration::from_secs(10);
@@ -24,6 +26,10 @@ const FREE_AHEAD: Duration = Duration::from_millis(300);
 /// earlier still, the more endpoints there are to count.
 const CHOOSE_AHEAD: Duration = Duration::from_millis(100);
 const CHOOSE_AHEAD_PER_ENDPOINT: Duration = Duration::from_micros(40);
+/// Among many machines they are chosen so early that a lost packet can be sent again.
+const CENSUS_AHEAD: Duration = Duration::from_secs(3);
+/// Earlier events keep the plan's targets, since too little has been sent to go by.
+const CENSUS_FROM_S: f64 = 5.0;
 
 impl Stage<'_> {
     /// Returns all that the lab measures itself, but for the time to get ready.
@@ -110,7 +116,18 @@ impl Stage<'_> {
     fn choose_at(&self, index: usize, time_0: Instant) -> Instant {
         let endpoints = self.lab.layout.nodes.iter().map(|node| node.endpoints).sum();
         let at = time_0 + Duration::from_secs_f64(self.scenario.events[index].at_s);
-        at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints
+        match self.census_for(index) {
+            Some(_) => at - CENSUS_AHEAD,
+            None => at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints,
+        }
+    }
+
+    /// The census, if it settles the event at `index`. Nodes stay as planned, since their machine
+    /// may have to be known beforehand.
+    fn census_for(&self, index: usize) -> Option<&Census> {
+        let Event { at_s, action, .. } = &self.scenario.events[index];
+        let is_to_links = events::depends_on_traffic(action) && action.nodes().is_none();
+        self.census.filter(|_| is_to_links && *at_s >= CENSUS_FROM_S)
     }
 
     /// Returns the rate that a flood achieved.
@@ -123,7 +140,7 @@ impl Stage<'_> {
     ) -> Result<Option<f64>> {
         let event = &self.scenario.events[index];
         let at = time_0 + Duration::from_secs_f64(event.at_s);
-        let choice = self.choose(index)?;
+        let choice = self.choose(index, at)?;
         sleep_until(at);
         let target = Target {
             label: choice.label.clone(),
@@ -155,14 +172,29 @@ impl Stage<'_> {
         Ok(achieved)
     }
 
-    fn choose(&self, index: usize) -> Result<Choice> {
-        if let Some(planned) = self.lab.layout.choices.get(index) {
+    /// The targets of the event at `index`, which is due `at` that time.
+    fn choose(&self, index: usize, at: Instant) -> Result<Choice> {
+        let (layout, action) = (&self.lab.layout, &self.scenario.events[index].action);
+        let choose = |action: &Action, senders: &Senders| {
+            events::choose(action, layout, senders, &mut events::rng(self.scenario, index))
+        };
+        if let Some(census) = self.census_for(index) {
+            let by_all = |senders: &Senders| choose(&events::with_margin(action), senders);
+            match census.settle(index, self.load.senders_by_slot(), at, by_all)? {
+                Some(choice) => return Ok(choice),
+                None => self.load.remark(format!(
+                    "{} did not hear from the first machine which links event {} hits, and took \
+                     the plan's",
+                    layout.machines[self.lab.machine].name,
+                    index + 1
+                )),
+            }
+        }
+        if let Some(planned) = layout.choices.get(index) {
             return Ok(planned.clone());
         }
-        let action = &self.scenario.events[index].action;
         let measured = events::depends_on_traffic(action).then(|| self.load.senders_by_slot());
-        let senders: Senders = measured.unwrap_or_default();
-        events::choose(action, &self.lab.layout, &senders, &mut events::rng(self.scenario, index))
+        choose(action, &measured.unwrap_or_default())
     }
 }
 

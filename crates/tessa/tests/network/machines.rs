@@ -19,16 +19,25 @@ events:
 
 #[test]
 fn three_machines_play_their_shares_and_the_parts_merge() {
-    play_on(SCENARIO, [1, 2, 3]);
+    play_on(SCENARIO, [1, 2, 3], |_| {});
 }
 
 /// Machines stay up for 10 s after the load, and go on checking lookups.
 #[test]
 fn a_cut_that_ends_after_the_load_is_not_held_against_later_lookups() {
-    play_on(&SCENARIO.replace("busiest-core", "busiest-core, for_s: 6"), [11, 12, 13]);
+    play_on(&SCENARIO.replace("busiest-core", "busiest-core, for_s: 6"), [11, 12, 13], |_| {});
 }
 
-fn play_on(scenario: &str, addresses: [u8; 3]) {
+#[test]
+fn the_busiest_links_are_found_whatever_the_plan_expected() {
+    let scenario = SCENARIO
+        .replace("duration_s: 3", "duration_s: 6")
+        .replace("at_s: 1, do: cut, link: busiest-core", "at_s: 5, do: cut, link: busiest-core");
+    play_on(&scenario, [21, 22, 23], |choices| choices[0]["slots"] = Value::Array(Vec::new()));
+}
+
+/// `alter` may change what the plan expects the events to hit.
+fn play_on(scenario: &str, addresses: [u8; 3], alter: fn(&mut Value)) {
     let _turn = turn();
     let folder = tempfile::tempdir().unwrap();
     let lab = |args: &[&str]| {
@@ -42,6 +51,9 @@ fn play_on(scenario: &str, addresses: [u8; 3]) {
     fs::write(folder.path().join("s.yaml"), scenario).unwrap();
     let machines = addresses.map(own_address);
     lab(&["plan", "s.yaml", "--machines", &machines.join(","), "--dir", "plan"]).succeeds();
+    let mut layout = json("plan/layout.json");
+    alter(&mut layout["content"]["choices"]);
+    fs::write(folder.path().join("plan/layout.json"), layout.to_string()).unwrap();
 
     let start = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 9).to_string();
     let parts = machines.clone().map(|machine| format!("{machine}.part"));
