@@ -6,9 +6,11 @@ use std::process::{Child, ChildStdout, Command, ExitStatus, Output, Stdio};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-/// The `tessa` under test, with these arguments so far.
+/// The `tessa` under test, with these arguments so far. `TESSA_UNDER_TEST` names another build, to
+/// show that a test fails without its fix.
 pub fn tessa(args: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tessa"));
+    let other = std::env::var_os("TESSA_UNDER_TEST");
+    let mut command = Command::new(other.unwrap_or(env!("CARGO_BIN_EXE_tessa").into()));
     command.args(args);
     command
 }
