@@ -6,6 +6,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Entries that describe the product
 
 - [Which domains a member trusts](admission.md)
+- [Whether a test fails without its fix](tests-that-fail.md)
+- [Sessions across new keys](renewing-sessions.md)
 - [The independent audit](audit.md)
 - [Lookup answers of a fixed size, and work by need](bounded-answers.md)
 - [Every chain everywhere, or only those that a member needs](chains-on-need.md)

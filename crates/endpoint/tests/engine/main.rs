@@ -2,6 +2,7 @@
 
 mod delivery;
 mod failover;
+mod forbidden;
 mod forgery;
 mod lines;
 mod overload;

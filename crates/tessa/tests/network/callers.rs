@@ -22,10 +22,10 @@ fn idle_connections_keep_no_host_out_and_raise_an_alarm() {
         stream
     };
     let _crowd: Vec<_> = (0..9_500).map(idle).collect();
+    assert_eq!(lab.paths("1-2", "1-1").len(), 1);
     eventually(5, "an alarm names the address", || {
         lab.page(REPLICA, "/health").unwrap().contains("too many connections: those from 127.")
     });
-    assert_eq!(lab.paths("1-2", "1-1").len(), 1);
     lab.send("1-1", &receiver, b"pay");
 }
 

@@ -9,6 +9,7 @@ mod faults;
 mod gateway;
 mod grants;
 mod harness;
+mod isolation;
 mod joining;
 mod launcher;
 mod lines;

@@ -3,6 +3,7 @@
 mod clocks;
 mod detours;
 mod expiry;
+mod known_seeds;
 mod lookups;
 mod no_path;
 mod replicas;
