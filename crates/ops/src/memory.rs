@@ -18,6 +18,11 @@ impl Trimmer {
         Trimmer { due: now + GAP + GAP * (std::process::id() % 1_000) / 1_000 }
     }
 
+    /// When it next has work.
+    pub fn due(&self) -> Mono {
+        self.due
+    }
+
     /// Once a minute, calls `shed` and then returns all free pages. It needs no wake-up: call it
     /// when awake.
     #[inline]

@@ -34,6 +34,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PACKETS_PER_TURN: usize = 512;
 /// Timers wait for a backlog of packets to be read, but no longer than this.
 const TIMERS_WAIT: Duration = Duration::from_millis(200);
+/// Buffers are freed as often as in routers, or each would keep the size of its largest burst.
+const SHED_EVERY: Duration = Duration::from_secs(60);
 
 /// How a host is set up.
 #[derive(Clone)]
@@ -92,6 +94,7 @@ pub struct Driver {
     /// When this round of work began, and what it has moved.
     round: (Mono, Batch),
     advanced: Mono,
+    shed_at: Mono,
 }
 
 /// Ends a [`Driver::turn`] from another thread.
@@ -134,6 +137,7 @@ impl Driver {
             pacer,
             round: (now.mono, Batch::default()),
             advanced: now.mono,
+            shed_at: now.mono + SHED_EVERY,
         })
     }
 
@@ -328,6 +332,11 @@ impl Driver {
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
         socket.flush();
+        if now.mono >= self.shed_at {
+            self.shed_at = now.mono + SHED_EVERY;
+            socket.shed();
+            self.engine.shed();
+        }
         // These come last, since sending is what finds out that paths are needed.
         while let Some(request) = self.engine.next_request() {
             self.ask(request, now);

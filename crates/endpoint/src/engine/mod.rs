@@ -276,6 +276,11 @@ impl Engine {
         self.sender.cx.out.drain(send);
     }
 
+    /// Frees the buffers that bursts have left large.
+    pub(crate) fn shed(&mut self) {
+        self.sender.cx.out.shed();
+    }
+
     /// When to call [`advance`](Self::advance) and [`flush`](Self::flush), as of the last flush.
     pub fn deadline(&self) -> Mono {
         let closing = self.closing.values().map(|it| it.next);

@@ -76,6 +76,12 @@ impl Outbox {
         size as u16
     }
 
+    pub fn shed(&mut self) {
+        self.bytes.shrink_to_fit();
+        self.packets.shrink_to_fit();
+        self.events.shrink_to_fit();
+    }
+
     pub fn drain(&mut self, mut send: impl FnMut(SocketAddr, &[u8])) {
         let mut rest = &self.bytes[..];
         for (next_hop, size) in self.packets.drain(..) {

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use tessa_clock::Clock;
 use tessa_endpoint::{Endpoint, EndpointOptions, Host, HostOptions};
+use tessa_ops::Trimmer;
 
 #[derive(clap::Args)]
 pub struct HostArgs {
@@ -27,5 +29,17 @@ impl HostArgs {
 }
 
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.spawn(trim());
+    runtime.block_on(work)
+}
+
+/// The library leaves the heap to its application, which is this one.
+async fn trim() {
+    let clock = Clock::system();
+    let mut trimmer = Trimmer::new(clock.mono());
+    loop {
+        tokio::time::sleep_until(clock.instant(trimmer.due()).into()).await;
+        trimmer.keep_up(clock.mono(), || {});
+    }
 }
