@@ -12,7 +12,7 @@ pub type EndpointId = u16;
 /// A network, a host's socket in it and an endpoint there: `1-ff00:0:110,10.0.0.7:31000/0`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Address {
-    /// The member network, which vouches for the endpoint's key.
+    /// The member network, which vouches for the host's key.
     pub isd_as: IsdAs,
     /// The socket that the host's endpoints share.
     pub host: SocketAddr,

@@ -19,25 +19,25 @@ const MAX_DEPTH: usize = 32;
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Rules {
-    #[serde(default, deserialize_with = "present")]
+    #[serde(default, deserialize_with = "acl")]
     pub acl: Option<Arc<Acl>>,
-    #[serde(default, deserialize_with = "present")]
+    #[serde(default, deserialize_with = "sequence")]
     pub sequence: Option<Arc<Sequence>>,
     #[serde(default)]
     extends: Vec<String>,
 }
 
-/// A key that is written must have a value: `acl:` alone does not mean "allow all".
-fn present<'de, D, T>(deserializer: D) -> Result<Option<Arc<T>>, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Deserialize<'de>,
-{
-    given(Option::deserialize(deserializer)?)
+fn acl<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<Acl>>, D::Error> {
+    given("acl", Option::deserialize(from)?)
 }
 
-fn given<T, E: de::Error>(value: Option<T>) -> Result<Option<Arc<T>>, E> {
-    let missing = || E::custom("this key has no value; give it one, or remove it");
+fn sequence<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<Sequence>>, D::Error> {
+    given("sequence", Option::deserialize(from)?)
+}
+
+/// A key that is written must have a value: `acl:` alone does not mean "allow all".
+fn given<T, E: de::Error>(key: &str, value: Option<T>) -> Result<Option<Arc<T>>, E> {
+    let missing = || E::custom(format!("{key} has no value; give it one, or remove it"));
     value.map(Arc::new).ok_or_else(missing).map(Some)
 }
 
@@ -126,8 +126,8 @@ impl<'de> Visitor<'de> for &mut File {
         while let Some(key) = map.next_key::<String>()? {
             let Rules { acl, sequence, .. } = &mut self.unnamed;
             match &*key {
-                "acl" => *acl = given(map.next_value()?)?,
-                "sequence" => *sequence = given(map.next_value()?)?,
+                "acl" => *acl = given("acl", map.next_value()?)?,
+                "sequence" => *sequence = given("sequence", map.next_value()?)?,
                 name => {
                     let rules = map.next_value_seed(Named(name))?;
                     if self.named.insert(key.clone(), rules).is_some() {

@@ -121,7 +121,7 @@ fn files_that_might_allow_too_much_are_refused() {
         ("", "neither acl nor sequence"),
         ("# nothing\n", "neither acl nor sequence"),
         ("{}", "neither acl nor sequence"),
-        ("acl:\n", "has no value"),
+        ("acl:\n", "acl has no value"),
         ("acl: []", "no default"),
         ("acl: ['- 3']", "no default"),
         ("acl: ['+', '- 3']", "follows the default"),
@@ -129,7 +129,7 @@ fn files_that_might_allow_too_much_are_refused() {
         ("acl: ['- 3-0#1', '+']", "must name an AS"),
         ("acl: ['+']\nsequnce: '1*'", "line 2"),
         ("acl: ['-']\nacl: ['+']", "line 2"),
-        ("acl: ['+']\nsequence:\n", "has no value"),
+        ("acl: ['+']\nsequence:\n", "sequence has no value"),
         ("acll: ['- 3', '+']", "\"acll\" is neither"),
         ("- acl: ['-']\n- acl: ['+']", "needs a name"),
         ("acl: ['+']\nstrict: {acl: ['-']}", "needs a name"),
@@ -138,7 +138,7 @@ fn files_that_might_allow_too_much_are_refused() {
         ("a: {acl: ['+'], extends: [b]}", "no policy is named \"b\""),
         ("a: {extends: [b]}\nb: {acl: ['+'], extends: [b]}", "extends itself"),
         ("a: {acl: ['+'], options: []}", "options"),
-        ("a: {acl: ['+'], sequence: }", "has no value"),
+        ("a: {acl: ['+'], sequence: }", "sequence has no value"),
         ("a: {}", "neither acl nor sequence"),
     ] {
         let error = Policy::parse(text).unwrap_err().to_string();

@@ -94,6 +94,21 @@ fn a_revoked_key_is_refused_everywhere_in_time_and_no_backup_brings_it_back() {
 }
 
 #[test]
+fn an_export_replaces_no_good_key_with_a_damaged_one() {
+    let lab = Lab::up(crate::harness::PAIR);
+    let (member, router) = (lab.net("1-2"), lab.scratch("router"));
+    let mut export = lab.at("1-2", &["pki", "export", "router"]);
+    export.arg("--out").arg(&router).succeeds();
+    for key in ["keys/master0.key", "keys/master1.key", "keys/internal.key"] {
+        let good = fs::read(member.join(key)).unwrap();
+        fs::write(member.join(key), "").unwrap();
+        assert!(export.fails(2).contains(&format!("{key}: holds 0 bytes")));
+        assert_eq!(fs::read(router.join(key)).unwrap(), good);
+        fs::write(member.join(key), good).unwrap();
+    }
+}
+
+#[test]
 fn a_revoked_host_stays_out_when_its_member_moves_to_the_next_key() {
     let lab = Lab::up(SMALL);
     let [stolen, other] = ["stolen", "other"].map(|name| new_host(&lab, name));

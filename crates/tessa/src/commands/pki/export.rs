@@ -39,7 +39,9 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     let (router, ca, next_key) = (has(Role::Router), has(Role::Ca), args.next);
     let roles = Roles { router, replica: ca || has(Role::Replica), next_key, ca };
     ensure!(roles.replica || !next_key, "a router has no signing key, so --next does not apply");
-    Member::load(&args.net.dir)?;
+    // A damaged file must not replace a machine's good one.
+    let dir = Member::load(&args.net.dir)?.dir;
+    dir.master0().and(dir.master1()).and(dir.internal_key())?;
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
     let secrets = args.net.folder().export(roles, &Folder::new(&args.out), &trust, now)?;
