@@ -13,6 +13,7 @@ mod join;
 mod line;
 mod outbox;
 mod pacer;
+mod poller;
 #[allow(unsafe_code)]
 mod prefetch;
 mod regroup;
@@ -28,6 +29,7 @@ pub use host::HostSocket;
 pub use join::{Joiner, Packets, Train};
 pub use outbox::{Outbox, SocketPair};
 pub use pacer::Pacer;
+pub use poller::Poller;
 pub use prefetch::{prefetch, prefetch_at, prefetch_each};
 pub use seam::{Arrival, Held, Release, Seam};
 pub use socket::{BUFFER_BYTES, Socket};

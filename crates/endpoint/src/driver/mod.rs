@@ -13,11 +13,11 @@ use std::path::Path as FilePath;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::poll::{PollFd, PollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_path::{Path, Policy};
-use tessa_underlay::{Batch, HostSocket, Pacer};
+use tessa_underlay::{Batch, HostSocket, Pacer, Poller};
 
 use self::membership::Membership;
 use crate::directory::{self, Client, RouteId};
@@ -91,6 +91,7 @@ pub struct Driver {
     lookups: VecDeque<directory::Event>,
     directory_due: Mono,
     pacer: Pacer,
+    poller: Poller,
     /// When this round of work began, and what it has moved.
     round: (Mono, Batch),
     advanced: Mono,
@@ -135,6 +136,7 @@ impl Driver {
             lookups: VecDeque::new(),
             directory_due: now.mono,
             pacer,
+            poller: Poller::default(),
             round: (now.mono, Batch::default()),
             advanced: now.mono,
             shed_at: now.mono + SHED_EVERY,
@@ -360,14 +362,11 @@ impl Driver {
     }
 
     /// Sleeps until `due` or until something is readable. Returns whether the directory is.
-    fn wait(&self, due: Mono) -> io::Result<bool> {
+    fn wait(&mut self, due: Mono) -> io::Result<bool> {
         let fds = [self.socket.as_fd(), self.waker.0.as_fd(), self.directory.as_fd()];
         let mut fds = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-        let timeout = (due != Mono::NEVER).then(|| (due - self.clock.mono()).into());
-        match ppoll(&mut fds, timeout, None) {
-            Ok(_) | Err(nix::Error::EINTR) => {}
-            Err(error) => return Err(error.into()),
-        }
+        let timeout = (due != Mono::NEVER).then(|| due - self.clock.mono());
+        self.poller.wait(&mut fds, timeout)?;
         let [_, woken, directory] = fds.map(|fd| fd.any() == Some(true));
         if woken {
             self.waker.0.read()?;

@@ -8,14 +8,15 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use nix::errno::Errno;
-use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::poll::{PollFd, PollFlags};
+use tessa_underlay::Poller;
 
 /// One thread's sockets.
 pub struct Listener<'a> {
     /// The sockets, and last the signal to stop.
     fds: Vec<PollFd<'a>>,
     indices: Vec<usize>,
+    poller: Poller,
 }
 
 impl<'a> Listener<'a> {
@@ -29,7 +30,7 @@ impl<'a> Listener<'a> {
             sockets.enumerate().filter(|(at, _)| listens(*at)).unzip();
         let fds =
             fds.into_iter().chain([stop.as_fd()]).map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-        Listener { fds: fds.collect(), indices }
+        Listener { fds: fds.collect(), indices, poller: Poller::default() }
     }
 
     /// Has `read` read every socket that holds datagrams. Returns whether `stop` is readable. Never
@@ -43,12 +44,9 @@ impl<'a> Listener<'a> {
         Ok(ready.next() == Some(true))
     }
 
-    /// Sleeps until anything is readable, or for `timeout` at most.
+    /// Waits until anything is readable, or for `timeout` at most.
     pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
-        match ppoll(&mut self.fds, Some(timeout.into()), None) {
-            Ok(_) | Err(Errno::EINTR) => Ok(()),
-            Err(errno) => Err(errno.into()),
-        }
+        self.poller.wait(&mut self.fds, Some(timeout))
     }
 }
 
