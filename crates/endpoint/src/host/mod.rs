@@ -4,6 +4,7 @@ mod arrivals;
 mod mailbox;
 mod outcome;
 mod received;
+mod replies;
 mod worker;
 
 use std::path::Path;
@@ -173,7 +174,7 @@ impl Endpoint {
             if self.is_closed.load(Ordering::Relaxed) {
                 return Err(SendError::NotSent(NotSent::Closed));
             }
-            let (reply, answer) = oneshot::channel();
+            let (reply, answer) = replies::channel();
             self.worker.tell(Command::Send(submission.clone(), deadline, reply));
             let settled = answer.await.map_err(|_| SendError::host_stopped(deadline, clock))?;
             if settled.outcome != Outcome::NotSent(NotSent::Busy)

@@ -17,10 +17,11 @@ use tokio::sync::oneshot;
 
 use super::arrivals::Inbox;
 use super::mailbox::Mailbox;
+use super::replies::{Replies, Reply};
 use crate::engine::Recalled;
 use crate::{
-    Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Settled, Status,
-    Submission, Token,
+    Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Status, Submission,
+    Token,
 };
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
@@ -39,7 +40,7 @@ pub(super) enum Command {
     SetPolicy(EndpointId, Policy),
     Connect(EndpointId, Address, Duration, Connecting),
     /// With its deadline, which the wait in this queue must not move.
-    Send(Submission, Mono, oneshot::Sender<Settled>),
+    Send(Submission, Mono, Reply),
     Answer(Token, fn(&mut Driver, Token)),
     Status(oneshot::Sender<Status>),
     Stop,
@@ -62,6 +63,7 @@ impl Worker {
             inboxes: BTreeMap::new(),
             filled: Vec::new(),
             sends: SlotMap::new(),
+            replies: Replies::default(),
             connecting: BTreeMap::new(),
             closing: BTreeMap::new(),
         };
@@ -95,7 +97,8 @@ struct State {
     inboxes: BTreeMap<EndpointId, Inbox>,
     /// The endpoints for which this turn has gathered deliveries.
     filled: Vec<EndpointId>,
-    sends: SlotMap<DefaultKey, (EndpointId, oneshot::Sender<Settled>)>,
+    sends: SlotMap<DefaultKey, (EndpointId, Reply)>,
+    replies: Replies,
     connecting: BTreeMap<(EndpointId, Address), Vec<Connecting>>,
     closing: BTreeMap<EndpointId, oneshot::Sender<()>>,
 }
@@ -119,6 +122,7 @@ impl State {
             while let Some(event) = self.driver.next_event_at(now) {
                 self.publish(event);
             }
+            self.replies.flush();
             for number in self.filled.drain(..) {
                 let unsent = self.inboxes.get_mut(&number).map(Inbox::flush).unwrap_or_default();
                 unsent.into_iter().for_each(|delivery| self.driver.give_back(delivery.token));
@@ -164,8 +168,7 @@ impl State {
             },
             Event::Settled(settled) => {
                 if let Some((_, reply)) = self.sends.remove(KeyData::from_ffi(settled.tag).into()) {
-                    // The caller may have stopped waiting.
-                    let _ = reply.send(settled);
+                    self.replies.push(reply, settled);
                 }
             }
             Event::Connected { from, to, result } => {
