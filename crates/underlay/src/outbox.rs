@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 
 use foldhash::HashMap;
+use tessa_clock::Mono;
 
-use crate::{bundle, prefetch, prefetch_at, prefetch_each};
+use crate::{Holding, bundle, prefetch, prefetch_at, prefetch_each};
 
 /// Beyond this, a queue keeps memory between flushes only while it uses a good part of it.
 const KEPT_BYTES: usize = 256 << 10;
@@ -40,24 +41,34 @@ pub(crate) struct Queue {
     pub packets: usize,
     /// Joins the front of `body` when the queue is drained.
     urgent: Vec<u8>,
+    /// Until when all its packets may wait, and when it was last sent while others were held.
+    until: Mono,
+    sent: Mono,
 }
 
 impl Outbox {
     /// Queues the packet that `fill` appends to the buffer that it is given.
     #[inline]
     pub fn queue(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, false, fill);
+        self.append(route, false, Mono(0), fill);
+    }
+
+    /// Like [`queue`](Self::queue), for a packet that a [`Holding`] may keep until the sweep that is
+    /// nearest to `until`, or else the next.
+    #[inline]
+    pub fn queue_until(&mut self, route: SocketPair, until: Mono, fill: impl FnOnce(&mut Vec<u8>)) {
+        self.append(route, false, until, fill);
     }
 
     /// Like [`queue`](Self::queue), but ahead of all packets that are not urgent.
     pub fn queue_urgent(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, true, fill);
+        self.append(route, true, Mono(0), fill);
     }
 
     /// Takes out every packet, for a network that has no sockets.
     pub fn take_packets(&mut self) -> Vec<(SocketPair, Vec<u8>)> {
         let mut packets = Vec::new();
-        self.drain(|queue| {
+        self.drain(None, |queue| {
             packets
                 .extend(bundle::packets(&queue.body).map(|packet| (queue.route, packet.to_vec())));
         });
@@ -80,35 +91,50 @@ impl Outbox {
             .for_each(|queue| prefetch_at(queue.body.as_ptr().cast::<[u8; 128]>()));
     }
 
-    /// Empties every queue through `send`.
-    pub(crate) fn drain(&mut self, mut send: impl FnMut(&Queue)) {
-        for at in self.filled.drain(..) {
+    /// Empties every queue through `send`, but for those that `holding` keeps.
+    pub(crate) fn drain(&mut self, holding: Option<Holding>, mut send: impl FnMut(&Queue)) {
+        let holding = holding.filter(|_| self.queues.len() <= KEPT_QUEUES);
+        self.filled.retain(|&at| {
             let queue = &mut self.queues[at];
+            if let Some(holding) = holding {
+                if holding.keeps(queue.packets, queue.sent, queue.until) {
+                    return true;
+                }
+                queue.sent = holding.now;
+            }
             if !queue.urgent.is_empty() {
                 queue.urgent.extend_from_slice(&queue.body);
                 std::mem::swap(&mut queue.urgent, &mut queue.body);
                 queue.urgent.clear();
             }
             send(queue);
+            self.bytes -= queue.body.len();
             queue.body.shrink_to(KEPT_BYTES.max(4 * queue.body.len()));
             queue.body.clear();
-            queue.packets = 0;
-        }
-        self.bytes = 0;
+            (queue.packets, queue.until) = (0, Mono::NEVER);
+            false
+        });
         if self.queues.len() > KEPT_QUEUES {
             *self = Outbox::default();
         }
     }
 
     #[inline]
-    fn append(&mut self, route: SocketPair, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
+    fn append(
+        &mut self,
+        route: SocketPair,
+        is_urgent: bool,
+        until: Mono,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) {
         if self.latest.len() <= route.socket {
             self.latest.resize(route.socket + 1, 0);
         }
         let latest = &mut self.latest[route.socket];
         if self.queues.get(*latest).is_none_or(|queue| queue.route != route) {
             *latest = *self.index.entry(route).or_insert_with(|| {
-                self.queues.push(Queue { route, body: Vec::new(), packets: 0, urgent: Vec::new() });
+                let (body, urgent, until, sent) = (Vec::new(), Vec::new(), Mono::NEVER, Mono(0));
+                self.queues.push(Queue { route, body, packets: 0, urgent, until, sent });
                 self.queues.len() - 1
             });
         }
@@ -121,6 +147,7 @@ impl Outbox {
                 self.filled.push(*latest);
             }
             queue.packets += 1;
+            queue.until = queue.until.min(until);
         }
     }
 }

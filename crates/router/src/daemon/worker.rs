@@ -104,15 +104,18 @@ impl Worker<'_> {
             board.workers[self.index] =
                 Totals { forwarding: forwarder.counters(), traffic: underlay.traffic(), rounds };
             drop(board);
-            underlay.flush();
             if is_stopped {
+                underlay.flush();
                 return Ok(());
             }
+            let next = pacer.next_round(now.mono, batch);
+            underlay.flush_but(pacer.holding());
+            forwarder.set_extra_wait(pacer.extra_wait());
             trimmer.keep_up(now.mono, || underlay.shed());
 
             let gather = (keepalives >= CHORUS && !self.batch_wait.is_zero())
                 .then(|| now.mono + self.batch_wait);
-            match pacer.next_round(now.mono, batch).or(gather) {
+            match next.or(gather) {
                 _ if batch.more => planned = self.clock.mono(),
                 Some(next) => {
                     planned = next;
