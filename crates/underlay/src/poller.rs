@@ -17,6 +17,9 @@ const QUICK: Duration = Duration::from_millis(1);
 const TURNS: u8 = 16;
 /// A wait that is no turn undoes so many. An exchange outlasts two in a row, such as keepalives.
 const SETBACK: u8 = TURNS / 2;
+/// A thread that gives way to other work gets its core back milliseconds later, whereas a sleeper
+/// would be let in at once. After that it sleeps in its waits for so long.
+const REST: Duration = Duration::from_secs(1);
 
 /// Waits for one thread's descriptors.
 #[derive(Debug, Default)]
@@ -24,6 +27,7 @@ pub struct Poller {
     /// Which descriptor ended each of the last two waits, if it was one alone.
     sources: [Option<usize>; 2],
     turns: u8,
+    rests_until: Option<Instant>,
 }
 
 impl Poller {
@@ -34,10 +38,15 @@ impl Poller {
         }
         let began = Instant::now();
         let awake = timeout.unwrap_or(QUICK).min(QUICK);
-        let mut is_ready = false;
-        while self.is_in_exchange() && !is_ready && began.elapsed() < awake {
+        let (mut is_ready, mut now) = (false, began);
+        let stays_awake = self.is_in_exchange() && self.rests_until.is_none_or(|it| it <= began);
+        while stays_awake && !is_ready && now - began < awake {
             // Whoever is to answer may be waiting for this very core.
             std::thread::yield_now();
+            let before = std::mem::replace(&mut now, Instant::now());
+            if now - before > QUICK {
+                self.rests_until = Some(now + REST);
+            }
             is_ready = poll(fds, Some(Duration::ZERO))?;
         }
         if !is_ready {
