@@ -273,8 +273,9 @@ impl Driver {
         event.or_else(|| self.next_lookup().map(Event::Directory))
     }
 
-    /// The same, but judges deliveries as of `now`. Whoever hands them over must look again.
-    pub(crate) fn next_event_at(&mut self, now: Mono) -> Option<Event> {
+    /// The same, but judges deliveries as of `now`, which saves reading the clock for each of a
+    /// batch. Whoever hands one over later must look at its limit again.
+    pub fn next_event_at(&mut self, now: Mono) -> Option<Event> {
         self.engine.next_event(now).or_else(|| self.next_lookup().map(Event::Directory))
     }
 

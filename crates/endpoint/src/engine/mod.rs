@@ -299,7 +299,7 @@ impl Engine {
     /// The same, but reads the time only for a delivery.
     pub(crate) fn next_event_by(&mut self, now: impl Fn() -> Mono) -> Option<Event> {
         loop {
-            match self.sender.cx.out.events.pop_front()? {
+            match self.sender.cx.out.next_event()? {
                 Event::Delivered(late)
                     if now() > late.limit || self.receiver.recalled.contains(late.token) =>
                 {

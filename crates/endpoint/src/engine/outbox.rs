@@ -34,6 +34,15 @@ impl Outbox {
         Outbox { local, events, stats, renewal: Vec::new(), bytes: Vec::new(), packets: Vec::new() }
     }
 
+    #[inline]
+    pub fn next_event(&mut self) -> Option<Event> {
+        if self.events.is_empty() {
+            // Back to its start, or it would cycle through all the memory of its largest burst.
+            self.events.clear();
+        }
+        self.events.pop_front()
+    }
+
     /// Bytes of a packet on `way` that come before the prefix.
     pub fn overhead(&self, way: Way<'_>) -> usize {
         Header::new(self.local, way.dst, way.path).udp_overhead()

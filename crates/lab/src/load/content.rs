@@ -3,6 +3,7 @@
 //! The first bytes hold the message's number and due time, masked. A message too short for that is
 //! *unnumbered*: its contents depend on its flow alone.
 
+use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
 use tessa_check::history::Nanos;
 use tessa_check::mix;
@@ -11,6 +12,8 @@ use super::schedule::{Due, Schedule};
 
 /// The shortest numbered message: number, due time, and four bytes that depend on both.
 pub const HEADER: u32 = 12;
+/// Holds some 25 messages of the peak's sizes, so one that stays unsettled keeps little else.
+const BLOCK: usize = 16 << 10;
 
 /// What arrived.
 #[derive(Debug, PartialEq, Eq)]
@@ -23,16 +26,22 @@ pub enum Arrival {
     Damaged,
 }
 
-/// The message of `size` bytes.
+/// The message of `size` bytes, cut from `block`. By the time that a message is settled its memory
+/// is cold, and freeing each by itself would wait for that.
 #[inline]
-pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32) -> Vec<u8> {
-    let mut words = Vec::with_capacity(size.div_ceil(8) as usize);
-    let (first, mut rest) = contents(schedule, flow, Some(due).filter(|_| size >= HEADER));
-    words.push(first.to_le_bytes());
-    words.extend((1..size.div_ceil(8)).map(|_| rest.u64(..).to_le_bytes()));
-    let mut body = words.into_flattened();
+pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32, block: &mut BytesMut) -> Bytes {
+    let room = size.next_multiple_of(8) as usize;
+    if block.capacity() < room {
+        *block = BytesMut::with_capacity(room.max(BLOCK));
+    }
+    block.resize(room, 0);
+    let (mut next, mut rest) = contents(schedule, flow, Some(due).filter(|_| size >= HEADER));
+    for word in block.as_chunks_mut().0 {
+        *word = std::mem::replace(&mut next, rest.u64(..)).to_le_bytes();
+    }
+    let mut body = block.split();
     body.truncate(size as usize);
-    body
+    body.freeze()
 }
 
 /// A message's first eight bytes, and what draws the rest.
@@ -87,14 +96,14 @@ mod tests {
         for size in [1, 8, 11, 12, 256, 259] {
             scenario.load.sizes = vec![(size, 1.0)];
             let schedule = Schedule::new(&scenario, []);
-            let body = make(&schedule, 1, due, size);
+            let body = make(&schedule, 1, due, size, &mut BytesMut::new());
             let check = |flow, body: &[u8]| check(&schedule, flow, due.after + 80_000_000, body);
             let intact = if size < HEADER { Arrival::Unnumbered } else { Arrival::Numbered(due) };
             assert_eq!((body.len(), check(1, &body)), (size as usize, intact));
             assert_eq!(check(2, &body), Arrival::Damaged);
             assert_eq!(check(1, &body[..body.len() - 1]), Arrival::Damaged);
             for at in 0..body.len() {
-                let mut damaged = body.clone();
+                let mut damaged = body.to_vec();
                 damaged[at] ^= 1;
                 assert_eq!(check(1, &damaged), Arrival::Damaged);
             }

@@ -177,9 +177,13 @@ impl Receiver {
     /// Takes an authenticated chunk. Returns whether its sender need not send it again.
     fn take(&mut self, id: u64, chunk: &Chunk<'_>, cx: &mut Context) -> Option<bool> {
         let (name, now) = ((id, chunk.message), cx.now.mono);
-        self.drop_assemblies(id, chunk.floor);
-        let session = self.sessions.get_mut(&id)?;
-        session.inbox.raise_floor(chunk.floor);
+        let mut session = self.sessions.get_mut(&id)?;
+        // A floor that has passed messages that were acknowledged has passed no unfinished one.
+        if chunk.floor > session.inbox.floor() {
+            session.inbox.raise_floor(chunk.floor);
+            self.drop_assemblies(id, chunk.floor);
+            session = self.sessions.get_mut(&id)?;
+        }
         let knows_networks = session.learn_networks(chunk);
         let state = session.inbox.state(chunk.message);
         if state != State::Awaited {

@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use tessa_check::history::{Attempt, Fact, Nanos};
@@ -27,6 +28,10 @@ pub struct Messages<'a> {
     /// By tag; `free` lists the tags that are not in use.
     flights: Vec<Flight>,
     free: Vec<usize>,
+    /// Where the next bodies go.
+    block: BytesMut,
+    /// The flows and lengths of the messages that have been checked, and not yet noted.
+    checked: Vec<(u32, u32, Arrival)>,
     /// By the [`pair`] of endpoints: the first flow between them.
     incoming: HashMap<u64, u32>,
     /// Each further flow between two endpoints, after their first.
@@ -82,6 +87,8 @@ impl<'a> Messages<'a> {
             agenda: Agenda::new(&duty.schedule, Vec::new()),
             flights: Vec::new(),
             free: Vec::new(),
+            block: BytesMut::new(),
+            checked: Vec::new(),
             incoming,
             twins,
             resent: 0,
@@ -109,6 +116,8 @@ impl<'a> Messages<'a> {
     /// Submits what is due by `t`, and returns when the next is.
     pub fn submit_due(&mut self, t: Nanos, driver: &mut Driver, pen: &mut Pen) -> Nanos {
         let schedule = &self.duty.schedule;
+        // A host may be kept from its core for seconds since `t`, and deadlines must not move.
+        let (at, read_at) = (driver.clock().now(), now());
         for _ in 0..BATCH {
             let after = t.checked_sub(self.start);
             let Some((message, place)) = after.and_then(|after| self.agenda.take_due(after)) else {
@@ -121,9 +130,8 @@ impl<'a> Messages<'a> {
             let (flow, seq, due) = (route.flow, message.seq, self.start + message.after);
             let size = schedule.size(flow, seq);
             pen.fact(t, Fact::Send { flow, seq, due, size });
-            let body = content::make(schedule, flow, message, size);
-            // A host may be kept from its core for seconds since `t`, and the deadline must not move.
-            let Some(left) = (due + DEADLINE).checked_sub(now()) else {
+            let body = content::make(schedule, flow, message, size, &mut self.block);
+            let Some(left) = (due + DEADLINE).checked_sub(read_at) else {
                 self.trails.failed("not sent: its host was too far behind");
                 pen.fact(t, Fact::Refuse { flow, seq });
                 continue;
@@ -136,16 +144,17 @@ impl<'a> Messages<'a> {
                 Some(slot) => *slot = flight,
                 None => self.flights.push(flight),
             }
-            driver.submit(Submission {
+            let submission = Submission {
                 from: route.local,
                 to: route.peer_address(),
-                body: body.into(),
+                body,
                 label: Default::default(),
                 reserve: Duration::ZERO,
                 protected: route.protected,
                 tag: tag as u64,
                 timeout: Duration::from_nanos(left),
-            });
+            };
+            driver.submit_at(submission, at);
         }
         self.agenda.next_after().map_or(Nanos::MAX, |after| self.start + after)
     }
@@ -236,30 +245,35 @@ impl<'a> Messages<'a> {
         }
     }
 
-    /// Checks a message and notes it, before it is acknowledged. The host asked for it at `t`, and
-    /// time 0 is `start`.
+    /// Checks a message that came `after` time 0.
     #[inline]
-    pub fn delivered(&mut self, t: Nanos, start: Nanos, delivery: &Delivery, pen: &mut Pen) {
+    pub fn check(&mut self, after: Nanos, delivery: &Delivery) {
         let Delivery { to, from, body, .. } = delivery;
-        let after = t.saturating_sub(start);
         let check = |flow| (flow, content::check(&self.duty.schedule, flow, after, body));
         let first = self.incoming.get(&pair(*to, from)).copied();
         let twins = self.twins.iter().filter(|(of, _)| Some(*of) == first).map(|(_, twin)| *twin);
         let mut checked = first.into_iter().chain(twins).map(check);
         let arrival = checked.find(|(_, arrival)| *arrival != Arrival::Damaged);
-        let checked_at = now();
-        let note = match arrival {
-            Some((flow, Arrival::Numbered(Due { seq, after }))) => {
-                let due = start + after;
-                let asked = (checked_at > due + DEADLINE).then_some(t);
-                Note::Fact(Fact::Deliver { flow, seq, due, asked })
-            }
-            Some((flow, Arrival::Unnumbered)) => Note::Unnumbered { flow, size: body.len() as u32 },
-            Some((_, Arrival::Damaged)) | None => {
-                Note::Fact(Fact::Corrupt { host: pen.name.clone() })
-            }
-        };
-        pen.note(checked_at, &note);
+        let (flow, arrival) = arrival.unwrap_or((0, Arrival::Damaged));
+        self.checked.push((flow, body.len() as u32, arrival));
+    }
+
+    /// Notes the messages that have been checked, before their acknowledgements leave. The host
+    /// asked for them at `t`, and time 0 is `start`.
+    pub fn note_checked(&mut self, t: Nanos, start: Nanos, pen: &mut Pen) {
+        let checked_at = if self.checked.is_empty() { t } else { now() };
+        for (flow, size, arrival) in self.checked.drain(..) {
+            let note = match arrival {
+                Arrival::Numbered(Due { seq, after }) => {
+                    let due = start + after;
+                    let asked = (checked_at > due + DEADLINE).then_some(t);
+                    Note::Fact(Fact::Deliver { flow, seq, due, asked })
+                }
+                Arrival::Unnumbered => Note::Unnumbered { flow, size },
+                Arrival::Damaged => Note::Fact(Fact::Corrupt { host: pen.name.clone() }),
+            };
+            pen.note(checked_at, &note);
+        }
     }
 
     /// Whether no message waits for its outcome.

@@ -159,8 +159,9 @@ impl Host<'_> {
 
     fn take_events(&mut self) {
         let Host { driver, pen, messages, events, .. } = self;
-        let t = now();
-        events.extend(std::iter::from_fn(|| driver.next_event()));
+        let (t, at) = (now(), self.clock.mono());
+        let start = self.board.start().unwrap_or(t);
+        events.extend(std::iter::from_fn(|| driver.next_event_at(at)));
         messages.prefetch(events);
         for event in events.drain(..) {
             match event {
@@ -168,7 +169,7 @@ impl Host<'_> {
                     messages.transmitted(t, tag, path, resend, pen)
                 }
                 Event::Delivered(delivery) => {
-                    messages.delivered(t, self.board.start().unwrap_or(t), &delivery, pen);
+                    messages.check(t.saturating_sub(start), &delivery);
                     driver.acknowledge(delivery.token);
                 }
                 Event::Settled(settled) => messages.settle(t, &settled, pen),
@@ -181,6 +182,7 @@ impl Host<'_> {
                 Event::Directory(_) => {}
             }
         }
+        messages.note_checked(t, start, pen);
         pen.events_taken = t;
     }
 
