@@ -12,9 +12,9 @@ use nix::poll::{PollFd, ppoll};
 
 /// The longest wait of a quick exchange: twice a round trip in which every node sleeps.
 const QUICK: Duration = Duration::from_millis(1);
-/// So many turns in a row make an exchange. Random arrivals take a turn with a chance of about a
-/// half at most, so they do that once in some 65,000 waits.
-const TURNS: u8 = 16;
+/// So many turns in a row make an exchange. A message that comes at random, and its receipt, take
+/// two turns with a chance of two thirds at most, so 16 of them do once in some 650 tries.
+const TURNS: u8 = 32;
 /// A wait that is no turn undoes so many. An exchange outlasts two in a row, such as keepalives.
 const SETBACK: u8 = TURNS / 2;
 /// A thread that gives way to other work gets its core back milliseconds later, whereas a sleeper
