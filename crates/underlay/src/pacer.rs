@@ -45,7 +45,8 @@ pub struct Pacer {
     back_off: Duration,
     not_before: Mono,
     last_round: Mono,
-    last_sweep: Mono,
+    /// Only a router has one.
+    last_sweep: Option<Mono>,
 }
 
 /// What has happened since one round.
@@ -70,8 +71,14 @@ impl Pacer {
             back_off: Duration::ZERO,
             not_before: Mono(0),
             last_round: Mono(0),
-            last_sweep: Mono(0),
+            last_sweep: None,
         }
+    }
+
+    /// Has it spend a grown wait as [`Holding`] describes. That is not for hosts: a busy router is on
+    /// the way of the slowest messages, which come from thin hosts, and a busy host is not.
+    pub fn for_router(self) -> Pacer {
+        Pacer { last_sweep: Some(Mono(0)), ..self }
     }
 
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
@@ -115,8 +122,10 @@ impl Pacer {
     /// grown, and the next round comes without waiting for packets.
     pub fn holding(&mut self) -> Option<Holding> {
         let (now, longest) = (self.last_round, self.longest_wait());
-        (!self.wait.is_zero() && !self.extra_wait().is_zero())
-            .then(|| Holding::new(now, self.wait, longest, &mut self.last_sweep))
+        if self.wait.is_zero() || self.extra_wait().is_zero() {
+            return None;
+        }
+        Some(Holding::new(now, self.wait, longest, self.last_sweep.as_mut()?))
     }
 
     /// Sleeps for at least three quarters of the time until `next`, and notes how late it woke.
@@ -164,7 +173,8 @@ impl Pacer {
             self.wait = self.wait * 5 / 4;
         }
         let (longest, usual) = (self.longest_wait(), self.longest_wait() - self.extra_wait());
-        self.wait = self.wait.min(holding::node_wait(longest, batch.packets, waited).max(usual));
+        let by_traffic = |_| holding::node_wait(longest, batch.packets, waited).max(usual);
+        self.wait = self.wait.min(self.last_sweep.map_or(longest, by_traffic));
     }
 
     fn stop_if_throttling(&mut self, now: Mono, length: Duration) {

@@ -60,7 +60,7 @@ impl Worker<'_> {
         let sockets = self.sockets.iter().map(|socket| socket.as_fd());
         let mut listener = Listener::new(sockets, listens, self.stop);
         let mut forwarder = Forwarder::new(self.table.clone());
-        let mut pacer = Pacer::new(self.batch_wait, self.batch_wait_grows);
+        let mut pacer = Pacer::new(self.batch_wait, self.batch_wait_grows).for_router();
         let (mut planned, mut rounds) = (self.clock.mono(), 0);
         let mut trimmer = Trimmer::new(planned);
         let mut unbound: Vec<_> =

@@ -201,7 +201,7 @@ impl Forwarder {
         let (mut until, is_udp) = (now.mono, packet.next_header() == protocol::UDP);
         let (next, rewrite) = match verdict {
             Verdict::Forward(onward, rewrite) => {
-                until = until + self.patience(&packet, onward.link);
+                until += self.patience(&packet, onward.link);
                 (self.clear_to_send(now, original, onward, is_control, out)?, rewrite)
             }
             Verdict::Deliver(remote, rewrite) => {
