@@ -25,31 +25,31 @@ pub(crate) fn node_wait(longest: Duration, packets: usize, waited: Duration) -> 
 pub struct Holding {
     pub(crate) now: Mono,
     last_sweep: Mono,
-    /// Packets that may wait until this time, or longer, are not swept.
-    swept_until: Mono,
     /// A queue goes once its packets, times the nanoseconds in which they gathered, are so many.
     worth: u64,
 }
 
 impl Holding {
-    /// For a round at `now`, with the next one `wait` later. Moves `last_sweep` if this is one.
-    pub(crate) fn new(now: Mono, wait: Duration, longest: Duration, last_sweep: &mut Mono) -> Self {
-        let is_sweep = now + wait / 2 >= *last_sweep + longest;
-        let holding = Holding {
-            now,
-            last_sweep: *last_sweep,
-            swept_until: if is_sweep { now + longest / 2 } else { Mono(1) },
-            worth: (THIN_QUEUE * longest.as_secs_f64() * longest.as_nanos() as f64) as u64,
-        };
-        *last_sweep = if is_sweep { now } else { *last_sweep };
-        holding
+    /// For a round at `now`, with the next one `wait` later. A sweep has none, and moves `last_sweep`.
+    pub(crate) fn new(
+        now: Mono,
+        wait: Duration,
+        longest: Duration,
+        last_sweep: &mut Mono,
+    ) -> Option<Holding> {
+        if now + wait / 2 >= *last_sweep + longest {
+            *last_sweep = now;
+            return None;
+        }
+        let worth = (THIN_QUEUE * longest.as_secs_f64() * longest.as_nanos() as f64) as u64;
+        Some(Holding { now, last_sweep: *last_sweep, worth })
     }
 
-    /// Whether a queue stays that was last sent at `sent`, and whose `packets` may all wait `until`.
+    /// Whether a queue of so many `packets` stays, which was last sent at `sent` or at the last sweep.
     #[inline]
-    pub(crate) fn keeps(&self, packets: usize, sent: Mono, until: Mono) -> bool {
+    pub(crate) fn keeps(&self, packets: usize, sent: Mono) -> bool {
         let gathered = self.now.0.saturating_sub(sent.max(self.last_sweep).0);
-        until >= self.swept_until && gathered.saturating_mul(packets as u64) < self.worth
+        gathered.saturating_mul(packets as u64) < self.worth
     }
 }
 
@@ -61,9 +61,9 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
     const LONGEST: Duration = Duration::from_millis(16);
 
-    /// A node wakes each millisecond for 1.6 s, and queues so many packets in every `nth` round,
-    /// which may stay for `patience`. Returns its trains, and the longest stay.
-    fn run(packets: usize, nth: u32, patience: Option<Duration>) -> (usize, Duration) {
+    /// A node wakes each millisecond for 1.6 s, and queues so many packets in every `nth` round.
+    /// Returns its trains, and the longest stay.
+    fn run(packets: usize, nth: u32, is_lazy: bool) -> (usize, Duration) {
         let route = SocketPair { socket: 0, remote: ([127, 0, 0, 1], 1).into() };
         let (mut outbox, mut sweep, mut oldest) = (Outbox::default(), Mono::START, None);
         let (mut trains, mut longest, mut sent) = (0, Duration::ZERO, 0);
@@ -71,12 +71,12 @@ mod tests {
             let now = Mono::START + MS * round;
             for _ in 0..if round % nth == 0 { packets } else { 0 } {
                 oldest.get_or_insert(now);
-                match patience {
-                    Some(patience) => outbox.queue_until(route, now + patience, |out| out.push(0)),
-                    None => outbox.queue(route, |out| out.push(0)),
+                match is_lazy {
+                    true => outbox.queue_lazily(route, |out| out.push(0)),
+                    false => outbox.queue(route, |out| out.push(0)),
                 }
             }
-            outbox.drain(Some(Holding::new(now, MS, LONGEST, &mut sweep)), |queue| {
+            outbox.drain(Holding::new(now, MS, LONGEST, &mut sweep), |queue| {
                 (trains, sent) = (trains + 1, sent + queue.packets);
                 longest = longest.max(now - oldest.take().unwrap());
             });
@@ -89,7 +89,7 @@ mod tests {
     #[test]
     fn a_queue_waits_by_the_root_of_its_traffic_and_no_longer_than_the_longest_wait() {
         let trains = |packets, nth| {
-            let (trains, longest) = run(packets, nth, Some(Duration::ZERO));
+            let (trains, longest) = run(packets, nth, true);
             assert!(longest < LONGEST);
             trains
         };
@@ -97,14 +97,8 @@ mod tests {
     }
 
     #[test]
-    fn patient_packets_miss_sweeps_but_not_for_longer_than_they_allow() {
-        let (trains, longest) = run(1, 16, Some(3 * LONGEST));
-        assert_eq!((trains, longest), (25, 3 * LONGEST));
-    }
-
-    #[test]
     fn other_packets_never_stay() {
-        assert_eq!(run(1, 7, None), (1600 / 7, Duration::ZERO));
+        assert_eq!(run(1, 7, false), (1600 / 7, Duration::ZERO));
     }
 
     #[test]

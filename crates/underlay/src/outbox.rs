@@ -41,28 +41,35 @@ pub(crate) struct Queue {
     pub packets: usize,
     /// Joins the front of `body` when the queue is drained.
     urgent: Vec<u8>,
-    /// Until when all its packets may wait, and when it was last sent while others were held.
-    until: Mono,
+    /// Whether all its packets were queued lazily.
+    may_stay: bool,
+    /// When it was last sent while others could stay.
     sent: Mono,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Haste {
+    Urgent,
+    Usual,
+    Lazy,
 }
 
 impl Outbox {
     /// Queues the packet that `fill` appends to the buffer that it is given.
     #[inline]
     pub fn queue(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, false, Mono(0), fill);
+        self.append(route, Haste::Usual, fill);
     }
 
-    /// Like [`queue`](Self::queue), for a packet that a [`Holding`] may keep until the sweep that is
-    /// nearest to `until`, or else the next.
+    /// Like [`queue`](Self::queue), for a packet that a [`Holding`] may keep until the next sweep.
     #[inline]
-    pub fn queue_until(&mut self, route: SocketPair, until: Mono, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, false, until, fill);
+    pub fn queue_lazily(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
+        self.append(route, Haste::Lazy, fill);
     }
 
     /// Like [`queue`](Self::queue), but ahead of all packets that are not urgent.
     pub fn queue_urgent(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, true, Mono(0), fill);
+        self.append(route, Haste::Urgent, fill);
     }
 
     /// Takes out every packet, for a network that has no sockets.
@@ -97,7 +104,7 @@ impl Outbox {
         self.filled.retain(|&at| {
             let queue = &mut self.queues[at];
             if let Some(holding) = holding {
-                if holding.keeps(queue.packets, queue.sent, queue.until) {
+                if queue.may_stay && holding.keeps(queue.packets, queue.sent) {
                     return true;
                 }
                 queue.sent = holding.now;
@@ -111,7 +118,7 @@ impl Outbox {
             self.bytes -= queue.body.len();
             queue.body.shrink_to(KEPT_BYTES.max(4 * queue.body.len()));
             queue.body.clear();
-            (queue.packets, queue.until) = (0, Mono::NEVER);
+            (queue.packets, queue.may_stay) = (0, true);
             false
         });
         if self.queues.len() > KEPT_QUEUES {
@@ -120,26 +127,20 @@ impl Outbox {
     }
 
     #[inline]
-    fn append(
-        &mut self,
-        route: SocketPair,
-        is_urgent: bool,
-        until: Mono,
-        fill: impl FnOnce(&mut Vec<u8>),
-    ) {
+    fn append(&mut self, route: SocketPair, haste: Haste, fill: impl FnOnce(&mut Vec<u8>)) {
         if self.latest.len() <= route.socket {
             self.latest.resize(route.socket + 1, 0);
         }
         let latest = &mut self.latest[route.socket];
         if self.queues.get(*latest).is_none_or(|queue| queue.route != route) {
             *latest = *self.index.entry(route).or_insert_with(|| {
-                let (body, urgent, until, sent) = (Vec::new(), Vec::new(), Mono::NEVER, Mono(0));
-                self.queues.push(Queue { route, body, packets: 0, urgent, until, sent });
+                let (body, urgent, sent) = (Vec::new(), Vec::new(), Mono(0));
+                self.queues.push(Queue { route, body, packets: 0, urgent, may_stay: true, sent });
                 self.queues.len() - 1
             });
         }
         let queue = &mut self.queues[*latest];
-        let buffer = if is_urgent { &mut queue.urgent } else { &mut queue.body };
+        let buffer = if haste == Haste::Urgent { &mut queue.urgent } else { &mut queue.body };
         let before = buffer.len();
         if bundle::append(buffer, fill) {
             self.bytes += buffer.len() - before;
@@ -147,7 +148,7 @@ impl Outbox {
                 self.filled.push(*latest);
             }
             queue.packets += 1;
-            queue.until = queue.until.min(until);
+            queue.may_stay &= haste == Haste::Lazy;
         }
     }
 }

@@ -125,7 +125,7 @@ impl Pacer {
         if self.wait.is_zero() || self.extra_wait().is_zero() {
             return None;
         }
-        Some(Holding::new(now, self.wait, longest, self.last_sweep.as_mut()?))
+        Holding::new(now, self.wait, longest, self.last_sweep.as_mut()?)
     }
 
     /// Sleeps for at least three quarters of the time until `next`, and notes how late it woke.

@@ -110,7 +110,6 @@ impl Worker<'_> {
             }
             let next = pacer.next_round(now.mono, batch);
             underlay.flush_but(pacer.holding());
-            forwarder.set_extra_wait(pacer.extra_wait());
             trimmer.keep_up(now.mono, || underlay.shed());
 
             let gather = (keepalives >= CHORUS && !self.batch_wait.is_zero())

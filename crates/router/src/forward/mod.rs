@@ -9,7 +9,6 @@ mod verdict;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessa_clock::{Budget, Now};
 use tessa_underlay::{Outbox, SocketPair, prefetch};
@@ -33,8 +32,6 @@ const MAX_HEARD: u8 = 64;
 const CONTROL_SHARE: Budget = Budget::new(2_000_000, 2_000_000);
 /// SCION's least MTU. Control traffic does not get smaller, so on a narrower link it is split.
 const LEAST_CONTROL_MTU: u16 = 1232;
-/// A path through the core has so many links or more: up, two between cores, and down.
-const LONG_PATH: usize = 4;
 
 /// Checks each packet on its own and sends it on. Each thread has one.
 #[derive(Debug)]
@@ -52,7 +49,6 @@ pub struct Forwarder {
     questions: u8,
     replier: Replier,
     counters: Counters,
-    extra_wait: Duration,
 }
 
 /// What a forwarder has done.
@@ -80,13 +76,7 @@ impl Forwarder {
             questions: 0,
             replier: Replier::new(),
             counters: Counters::default(),
-            extra_wait: Duration::ZERO,
         }
-    }
-
-    /// The router waits so much longer between rounds than usual, for lack of a free core.
-    pub(crate) fn set_extra_wait(&mut self, extra: Duration) {
-        self.extra_wait = extra;
     }
 
     /// Starts loading what a round will touch.
@@ -198,10 +188,9 @@ impl Forwarder {
         }
 
         let original = Original { packet, route };
-        let (mut until, is_udp) = (now.mono, packet.next_header() == protocol::UDP);
+        let is_udp = packet.next_header() == protocol::UDP;
         let (next, rewrite) = match verdict {
             Verdict::Forward(onward, rewrite) => {
-                until += self.patience(&packet, onward.link);
                 (self.clear_to_send(now, original, onward, is_control, out)?, rewrite)
             }
             Verdict::Deliver(remote, rewrite) => {
@@ -220,25 +209,11 @@ impl Forwarder {
         if is_control {
             out.queue_urgent(next, fill)
         } else if is_udp {
-            out.queue_until(next, until, fill)
+            out.queue_lazily(next, fill)
         } else {
             out.queue(next, fill)
         }
         Ok(())
-    }
-
-    /// How long a packet may wait for company on `link`. On a crowded machine a short path may take
-    /// as much extra time in all as a long one does. A busy link must not seem silent.
-    #[inline]
-    fn patience(&self, packet: &Packet<&[u8]>, link: usize) -> Duration {
-        let is_busy = self.conditions[link].1;
-        if is_busy || self.extra_wait.is_zero() {
-            return Duration::ZERO;
-        }
-        let links = packet.scion_path().map_or(LONG_PATH, |path| {
-            path.meta().hops() - path.meta().segments() + usize::from(path.info().peer)
-        });
-        self.extra_wait * (LONG_PATH / links.clamp(1, LONG_PATH) - 1) as u32
     }
 
     /// Whether the link can take the packet. If it is in doubt, the sender is warned but the
