@@ -161,6 +161,11 @@ impl Channel {
         self.id
     }
 
+    /// Starts loading what it shares with other sessions.
+    pub fn prefetch(&self) {
+        tessa_underlay::prefetch(&*self.authority);
+    }
+
     /// The bytes of a message that fit a packet of `size` on `path`.
     pub fn room(out: &Outbox, way: Way<'_>, path: &Path, size: u16) -> usize {
         let networks = path.hops().len().min(Chunk::MAX_NETWORKS);

@@ -18,6 +18,7 @@ mod ladder;
 mod links;
 mod losses;
 mod message;
+mod numbered;
 mod peer;
 mod rate;
 mod reports;

@@ -1,6 +1,5 @@
 //! One endpoint's messages to one other: their numbers, their deadlines and their outcomes.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -10,6 +9,7 @@ use super::flight::Cargo;
 use super::handshake::Hello;
 use super::ladder::RETRY;
 use super::message::{Message, charge};
+use super::numbered::Numbered;
 use super::{Context, MessageKey, PeerKey, Sender, SessionKey};
 use crate::engine::SENDER_IDLE;
 use crate::engine::channel::Channel;
@@ -31,7 +31,7 @@ pub(super) struct Session {
     pub offset: u64,
     pub next_number: u64,
     /// Its unsettled messages, and what they count for.
-    pub messages: BTreeMap<u32, MessageKey>,
+    pub messages: Numbered<MessageKey>,
     pub held: usize,
     next_message: u32,
     /// What waits for the session to open, for its peer to own it again, or for room there.
@@ -58,7 +58,7 @@ impl Session {
             stage: Stage::Greeting(Box::default()),
             offset: 0,
             next_number: 0,
-            messages: BTreeMap::new(),
+            messages: Numbered::new(),
             held: 0,
             next_message: 0,
             parked: Vec::new(),
@@ -88,7 +88,7 @@ impl Session {
 
     /// It has finished with all messages below this number.
     pub fn floor(&self) -> u32 {
-        self.messages.first_key_value().map_or(self.next_message, |(&number, _)| number)
+        self.messages.first().map_or(self.next_message, |(number, _)| number)
     }
 
     /// The peer's number for one of its packets.
@@ -114,7 +114,7 @@ impl Context {
         let message = self.messages.remove(key).expect("a session names only live messages");
         let (session, charge) =
             (&mut self.sessions[message.session], charge(message.content.len()));
-        session.messages.remove(&message.number);
+        session.messages.remove(message.number);
         session.held -= charge;
         self.held -= charge;
         message
@@ -202,8 +202,7 @@ impl Sender {
             };
             let end = if note.verdict == Verdict::Closed { u32::MAX } else { note.numbers().end };
             let mut first = note.first;
-            while let Some((&number, &message)) = cx.sessions[key].messages.range(first..end).next()
-            {
+            while let Some((number, message)) = cx.sessions[key].messages.first_in(first..end) {
                 first = number + 1;
                 match &outcome {
                     None => returned.push(message),
@@ -217,7 +216,7 @@ impl Sender {
         let peer_key = peer.key;
         let returned = self.take_back(returned);
         let (cx, peer) = (&mut self.cx, &mut self.peers[peer_key]);
-        while let Some((&number, &message)) = cx.sessions[key].messages.first_key_value()
+        while let Some((number, message)) = cx.sessions[key].messages.first()
             && number < receipt.below
             && cx.messages[message].has_left_whole()
         {

@@ -5,10 +5,10 @@
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
-use tessa_underlay::{prefetch, prefetch_at};
+use tessa_underlay::prefetch;
 
 use super::route::PathState;
-use super::session::Session;
+use super::session::{Session, Stage};
 use super::{Sender, SessionKey};
 use crate::Submission;
 use crate::engine::FETCHED_TOGETHER;
@@ -23,17 +23,17 @@ impl Sender {
         let messages: Batch<_> = oldest.map(|&key| &self.cx.messages[key]).collect();
         messages.iter().for_each(|&message| prefetch(message));
         paths.iter().for_each(|state| state.path.prefetch());
-        // Freeing a body reads the allocator's words on either side of it.
-        for body in messages.iter().map(|message| message.content.as_ptr_range()) {
-            prefetch_at(body.start.wrapping_sub(1));
-            prefetch_at(body.end);
-        }
     }
 
     /// Starts loading what sending these messages will need.
     pub(super) fn prefetch_flows(&self, messages: &[(Submission, Mono)]) {
         let keys = messages.iter().filter_map(|(it, _)| self.flows.get(&(it.from, it.to)).copied());
-        let (_, paths) = self.warm(keys);
+        let (sessions, paths) = self.warm(keys);
+        for session in sessions {
+            if let Stage::Open(channel) = &session.stage {
+                channel.prefetch();
+            }
+        }
         paths.iter().for_each(|state| state.path.prefetch());
         for state in paths {
             prefetch(state.path.raw().as_bytes());
