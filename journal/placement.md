@@ -140,3 +140,42 @@ At first it promised 15,169 senders for those three where 10,098 were measured, 
 too few links for `min_endpoints: 8000`. We blamed the spreading. The cause was simpler: at that
 rate most flows send nothing in the 5 s that count. With each flow counted by its chance of sending,
 the forecast is 10,179. A plan still aims 10% high.
+
+## When the forecast drifted
+After the sender was rewritten, cuts that were to hit 8,000 endpoints hit 4,400 to 6,300. We took it for a
+changed rule of choice, and it was not. In one calm run at full size, 29% of the flows between domains sat on a
+path 5 to 20 ms slower than the fastest, far outside the senders' spread, and the busiest link had 3,800 senders
+where the rule gives 5,600. A peer stays on the path that carried its hello, and that depends on which paths
+it had then and on what was slow. **No forecast can know that.**
+
+| Option | Verdict |
+| --- | --- |
+| Fit the forecast's noise again | It would hold until the next change, or the next slow start |
+| Simulate the whole control plane in `lab plan` | Minutes of CPU, and still no history |
+| **Count the senders during the run** | Chosen for links. Each machine tells the first, which picks as a lone lab does |
+| **Share the senders' function** | Chosen for placement, which must be settled beforehand |
+
+With the count, six runs on 64 to 123 machines hit 10,141 to 12,287 endpoints. The forecast now
+enumerates the nearly fastest paths and calls the senders' `spread`, in place of its 16 noisy copies of
+the topology. A test holds it against the paths that simulated replicas and directories really give.
+
+## A line pays for each node
+On 80 machines of 4 cores and 24 of 8, the search put up to 43 routers and hosts on a large one. The tunnel has one
+thread whatever the cores, and those machines' tunnels were the full ones:
+
+| Routers and hosts | Mbit/s | Datagrams a second | The tunnel's core | Median ping |
+| --- | --- | --- | --- | --- |
+| 2 | 1,174 | 26,000 | 0.55 | 3 ms |
+| 11 | 804 | 25,000 | 0.57 | 7 ms |
+| 31 | 817 | 24,000 | 0.81 | 16 ms |
+| 39 | 957 | 32,000 | 0.89 | 22 ms |
+
+Over 202 samples it takes 0.23 of a core, 0.24 for each Gbit/s and 0.017 for each node, right to 0.05. A node's
+thin links send lone datagrams to many machines. So cores beyond four or five buy nothing on such machines.
+
+We tried charging the line for each round of a node, and for the square of each heavy way, to leave its ends quiet. On 123 machines
+of 4 cores the ways' pings were calmer at the start, but the busiest machine rose from 2.7 to 2.9 cores, and 25,310 messages were refused in place of
+13,220 (one run each). On machines of one size the cores already spread the nodes, so neither was committed.
+
+Fitting the prices of CPU again gains little. With every load known afterwards, the best linear fit still errs by 0.33 of
+a core, where machines differ by 0.43: the same traffic costs one virtual machine far more than another.

@@ -67,14 +67,20 @@ impl<'a> Towards<'a> {
     /// Up to `limit` distinct paths from `source`. The first is the fastest, unless a sequence or
     /// the rule against returning to a domain forbids that one.
     pub fn paths(&self, source: usize, limit: usize) -> Vec<Vec<Exit>> {
+        self.paths_within(source, u64::MAX, limit)
+    }
+
+    /// The same, of those whose latency is at most `most_us`.
+    pub fn paths_within(&self, source: usize, most_us: u64, limit: usize) -> Vec<Vec<Exit>> {
         let mut walk = Walk { path: Vec::new(), found: Vec::new(), limit, steps: 0 };
         if source != self.destination {
-            self.extend(source, CLIMBING, &mut walk);
+            self.extend(source, CLIMBING, most_us.saturating_add(MAX_LINKS as u64), &mut walk);
         }
         walk.found
     }
 
-    fn extend(&self, at: usize, stage: usize, walk: &mut Walk) {
+    /// `left` is the most that the rest of the path may cost.
+    fn extend(&self, at: usize, stage: usize, left: u64, walk: &mut Walk) {
         if at == self.destination {
             if self.policy.allows(&walk.path) {
                 walk.found.push(walk.path.clone());
@@ -87,7 +93,7 @@ impl<'a> Towards<'a> {
         let promising = |exit: &'a Exit| {
             let stage = next_stage(stage, exit.kind)?;
             let to_go = self.to_go[exit.to_network][stage].checked_add(self.cost(exit))?;
-            Some((to_go, stage, exit))
+            (to_go <= left).then_some((to_go, stage, exit))
         };
         let mut choices: Vec<_> = self.graph.exits(at).iter().filter_map(promising).collect();
         choices.sort_by_key(|(to_go, ..)| *to_go);
@@ -98,7 +104,7 @@ impl<'a> Towards<'a> {
             if self.usable(exit) && !self.turns_back(&walk.path, exit) {
                 walk.steps += 1;
                 walk.path.push(*exit);
-                self.extend(exit.to_network, stage, walk);
+                self.extend(exit.to_network, stage, left - self.cost(exit), walk);
                 walk.path.pop();
             }
         }

@@ -34,6 +34,7 @@ mod ranges;
 mod session;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod spread;
 mod status;
 
 pub use address::{Address, BadAddress, EndpointId};
@@ -48,6 +49,7 @@ pub use message::{
     Outcome, Refusal, Settled, SharedPath, Submission, Token, Unknown,
 };
 pub use packet::{Kind, Prefix};
+pub use spread::spread;
 pub use status::{AvoidedLink, RouteStatus, Stats, Status};
 pub use tessa_path::{Path, Policy};
 pub use tessa_wire::IsdAs;

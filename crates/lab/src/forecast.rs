@@ -1,25 +1,27 @@
 //! Where a scenario's messages are expected to go, before any is sent.
 //!
-//! It stands in for measurement where there is none: when nodes are placed on machines, and when
-//! "the busiest link" must mean the same on machines that do not talk to each other.
+//! It stands in for measurement where there is none, as when nodes are placed on machines. Each
+//! pair of hosts picks among the fastest paths of the topology by the senders' own [`spread`].
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use tessa_check::World;
+use foldhash::quality::FixedState;
+use tessa_check::history::Setup;
+use tessa_check::{Exit, Reach, World};
+use tessa_endpoint::spread;
 
 use crate::events::Senders;
 use crate::load::Flows;
 use crate::{Layout, parallel};
 
-/// Endpoints spread over paths that are nearly as fast. So the flows are dealt among this many
-/// copies of the topology, each with its own noise on the latencies, and take the fastest there.
-const COPIES: u64 = 16;
-/// A link's noise is up to this, and a sixteenth of its latency, as in an endpoint's own choice.
-const NOISE_US: u32 = 800;
-/// What a link's routers add to its latency. Endpoints measure it, and so prefer fewer links.
+/// What a link's routers add to its latency: half a lab's batching wait. Senders measure it.
 const TOLL_US: u32 = 2000;
+/// A host keeps no more paths to a network than this.
+const MOST_PATHS: usize = 50;
 const LOOK_BACK_S: f64 = 5.0;
 
 /// Messages a second between two nodes, both ways together, with the lower index first.
@@ -35,30 +37,31 @@ pub(crate) struct Forecast<'a> {
 impl<'a> Forecast<'a> {
     /// The paths while the links with the indices `down` are out.
     pub fn new(flows: &'a Flows, down: &[usize]) -> Result<Forecast<'a>> {
-        let route = |copy: &u64| -> Result<Vec<(usize, Vec<usize>)>> {
-            let (mut setup, mut rng) = (flows.setup.clone(), Rng::with_seed(*copy));
-            for link in &mut setup.links {
-                link.latency_us += TOLL_US + rng.u32(..NOISE_US + link.latency_us / 16);
+        let world = world(&flows.setup)?;
+        // By destination and then source, since one search serves all paths to a network.
+        let mut routes = BTreeMap::<usize, BTreeMap<usize, Vec<usize>>>::new();
+        for (index, flow) in flows.flows.iter().enumerate() {
+            let [from, to] = [flow.from, flow.to].map(|end| flows.endpoints[end].network);
+            routes.entry(to).or_default().entry(from).or_default().push(index);
+        }
+        let route = |(to, sources): &(usize, BTreeMap<usize, Vec<usize>>)| {
+            let (mut reach, mut routed) = (world.reach(down), Vec::new());
+            for (&from, own) in sources {
+                let candidates = candidates(&world, &mut reach, from, *to);
+                routed.extend(own.iter().filter_map(|&index| {
+                    let flow = &flows.flows[index];
+                    let hosts = [flow.from, flow.to].map(|end| flows.endpoints[end].host);
+                    let draw = |path| FixedState::with_seed(0).hash_one((hosts, path)) as u8;
+                    let best =
+                        candidates.iter().min_by_key(|(rtt, path)| *rtt + spread(*rtt, draw(path)));
+                    Some((index, best?.1.clone()))
+                }));
             }
-            let world = World::new(&setup)?;
-            let mut reach = world.reach(down);
-            let own = flows.flows.iter().enumerate().skip(*copy as usize).step_by(COPIES as usize);
-            let paths = own.map(|(index, flow)| {
-                let [from, to] =
-                    [flow.from, flow.to].map(|endpoint| flows.endpoints[endpoint].network);
-                let exits = reach.towards(from, to).paths(from, 1).into_iter().flatten();
-                (
-                    index,
-                    exits
-                        .map(|e| 2 * e.link + usize::from(setup.links[e.link].a != e.from))
-                        .collect(),
-                )
-            });
-            Ok(paths.collect())
+            routed
         };
         let mut paths = vec![Vec::new(); flows.flows.len()];
-        for routed in parallel::map(&(0..COPIES).collect::<Vec<_>>(), route) {
-            routed?.into_iter().for_each(|(flow, path)| paths[flow] = path);
+        for (flow, path) in parallel::map(&Vec::from_iter(routes), route).into_iter().flatten() {
+            paths[flow] = path;
         }
         Ok(Forecast { flows, paths })
     }
@@ -91,5 +94,81 @@ impl<'a> Forecast<'a> {
             }
         }
         traffic
+    }
+}
+
+/// The topology, with each link's toll in its latency.
+fn world(setup: &Setup) -> Result<World> {
+    let mut setup = setup.clone();
+    setup.links.iter_mut().for_each(|link| link.latency_us += TOLL_US);
+    Ok(World::new(&setup)?)
+}
+
+/// The paths that some peer may prefer to the fastest, each with its round trip and its slots.
+fn candidates(
+    world: &World,
+    reach: &mut Reach,
+    from: usize,
+    to: usize,
+) -> Vec<(Duration, Vec<usize>)> {
+    let rtt = |path: &[Exit]| -> Duration {
+        let latency = |exit: &Exit| world.graph.links()[exit.link].latency_us;
+        path.iter().map(|exit| 2 * Duration::from_micros(latency(exit).into())).sum()
+    };
+    let search = reach.towards(from, to);
+    let Some(least) = search.paths(from, 1).first().map(|path| rtt(path)) else {
+        return Vec::new();
+    };
+    let most_us = (least + spread(least, u8::MAX)).as_micros() as u64 / 2;
+    let paths = search.paths_within(from, most_us, MOST_PATHS).into_iter();
+    paths.map(|path| (rtt(&path), path.iter().map(|exit| exit.slot as usize).collect())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tessa_check::{End, Name};
+    use tessa_path::Path;
+
+    use super::*;
+    use crate::Scenario;
+    use crate::sim::{self, Blueprint};
+    use crate::topology::Shape;
+
+    /// The paths come from real replicas and directories here, and from a search of the graph there.
+    #[test]
+    fn senders_choose_among_the_paths_that_the_forecast_expects() {
+        let scenario = Scenario::idle(Shape::new(45, 3, 10).generate().unwrap());
+        let blueprint = Blueprint::new(scenario.topology.clone(), Duration::from_secs(21_600));
+        let mut network = sim::World::new(&blueprint.unwrap(), 1);
+        network.run_for(Duration::from_secs(70));
+        let routes = network.keep_routes(6).paths(&mut network);
+
+        let world = world(&crate::load::setup(&scenario)).unwrap();
+        let (mut reach, mut rng) = (world.reach(&[]), Rng::with_seed(0));
+        let exits = |path: &Path| {
+            let ends = path.hops().iter().map(|hop| End(Name(hop.isd_as.0), hop.egress));
+            Vec::from_iter(ends.filter_map(|end| world.graph.exit(end)))
+        };
+        // By link: the picks of real hosts, and the forecast's.
+        let mut picks = vec![[0u32; 2]; world.graph.links().len()];
+        for paths in &routes {
+            let real = Vec::from_iter(paths.iter().map(|path| {
+                let toll = Duration::from_micros(TOLL_US.into()) * (path.hops().len() as u32 - 1);
+                let slots = exits(path).into_iter().map(|exit| exit.slot as usize);
+                (2 * (path.latency() + toll), Vec::from_iter(slots))
+            }));
+            let ends = exits(&paths[0]);
+            let (from, to) = (ends[0].from_network, ends[ends.len() - 1].to_network);
+            for (side, paths) in [real, candidates(&world, &mut reach, from, to)].iter().enumerate()
+            {
+                for _ in 0..100 {
+                    let best = paths.iter().min_by_key(|(rtt, _)| *rtt + spread(*rtt, rng.u8(..)));
+                    best.unwrap().1.iter().for_each(|slot| picks[slot / 2][side] += 1);
+                }
+            }
+        }
+        let [real, wrong] = [|it: &[u32; 2]| it[0], |it: &[u32; 2]| it[0].abs_diff(it[1])]
+            .map(|count| picks.iter().map(count).sum::<u32>());
+        assert!(routes.len() == 270 && wrong < real / 20, "{wrong} of {real}");
     }
 }

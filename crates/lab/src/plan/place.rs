@@ -233,7 +233,8 @@ mod tests {
 
     #[test]
     fn load_is_even_kin_are_apart_and_neighbours_are_together() {
-        let (layout, traffic, loads) = placed(&[1.0; 4], &[]);
+        // With more cores the ways are as full as they, and an even load is traded for emptier ways.
+        let (layout, traffic, loads) = placed_with(&[2], &[1.0; 4], &[]);
         let mean = loads.iter().sum::<f64>() / 4.0;
         assert!(loads.iter().all(|load| *load < 1.1 * mean), "{loads:?}");
         let places: BTreeSet<_> =
