@@ -114,3 +114,21 @@ with a refusal that is misread in turn. So a link now draws another bit if the d
 the checker as it was.
 
 It also took a banned member's segments for lost. Bans are now in the history, and excuse what was saved before their lifting.
+
+## Control traffic without its class
+
+Three overloaded runs on many machines broke `policy_respected` 53, 3 and 9 times, always between two cores. We inferred that
+these were replicas' packets, which no endpoint's policy binds, and had the collector skip packets from replicas' addresses.
+
+We then captured what it skips, in four runs at full size, and had routers log each packet that they stripped of its class.
+
+| Question | Found |
+| --- | --- |
+| Do replicas' packets reach the checker's sample? | 31,254 did, all with class 0 |
+| Who clears the class? | The router at a link's far end, beyond that link's 2 MB a second of control traffic. About 60 routers a run did, some over 16,000 times |
+| When? | Not under overload but at every start, when hosts first ask for their paths |
+| Do they go where endpoints may not? | 236 were seen leaving domain 3 on their way to domain 5, whose endpoints must avoid it |
+| Is any endpoint's packet flagged? | None, although two of the runs collapsed with six million timeouts each |
+
+So the cause is as inferred. The flag itself did not recur: it needs a packet *from* domain 4 or 5 on such a way,
+and those links stayed within their share. Stripped packets are still forwarded, behind the others.

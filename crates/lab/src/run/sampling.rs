@@ -44,7 +44,8 @@ pub(super) fn usage(meter: &Meter, over: &Receiver<()>) {
 pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
     let scenario = stage.scenario;
     let after = AFTER_EVENT.as_secs_f64();
-    let replicas = stage.lab.nodes(Role::Control).len();
+    // Those of all machines, which would otherwise all ask theirs at the same instant.
+    let replicas = stage.lab.layout.nodes.iter().filter(|node| node.role == Role::Control).count();
     let period = if replicas <= FEW_REPLICAS { 1 } else { 30 };
     let sweep = (SWEEP_PER_REPLICA * replicas as f64).min(LONGEST_SWEEP);
     let mut times: Vec<f64> =
