@@ -71,6 +71,7 @@ impl Group {
     }
 
     pub fn set_own_state(&mut self, state: State) {
+        assert!(state >= self.state(self.me), "siblings rely on a state until the next start");
         self.views[usize::from(self.me)].state = state;
     }
 

@@ -193,6 +193,7 @@ impl Log {
     /// The write to start now, or else when to ask again. `awaited` is whether an acknowledgement
     /// hangs on it.
     pub fn poll(&mut self, table: &Table, awaited: bool, now: Mono) -> Result<DiskWrite, Mono> {
+        assert!(self.written <= table.changes(), "no change counts as written before it is made");
         if self.in_flight.is_some() || self.holds(table.changes()) {
             return Err(Mono::NEVER);
         }
@@ -216,7 +217,7 @@ impl Log {
     }
 
     pub fn on_written(&mut self, succeeded: bool, now: Mono) {
-        let Some(write) = self.in_flight.take() else { return };
+        let write = self.in_flight.take().expect("the disk reports once on each write");
         if succeeded {
             (self.written, self.length, self.synced, self.failing) =
                 (write.upto, write.length, true, false);

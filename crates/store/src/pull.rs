@@ -259,7 +259,7 @@ impl Store {
                 ask_again_at: now,
                 listed_upto: source.cursor,
                 listed_as: None,
-                wanted: VecDeque::new(),
+                wanted: self.writes.lacking(sibling).collect(),
                 rejected: false,
                 is_retry: false,
             };
@@ -321,6 +321,10 @@ impl Store {
                     return since + WAIT_FOR_COMPLETE;
                 }
             }
+            assert!(
+                read(State::CatchingUp) >= self.group.majority(),
+                "a sync meets every majority that has saved something"
+            );
             self.pulls.syncs.pop_front();
             self.pulls.unstarted.take_if(|unstarted| *unstarted == ticket);
             self.emit(Event::Synced { ticket, partial: !complete });

@@ -303,8 +303,9 @@ impl Store {
     /// Does what is due, and returns when to call again at the latest.
     pub fn poll(&mut self, checks: &mut Checks, now: Now) -> Mono {
         self.mirror_trust(checks.trust, now);
+        // What was fetched to be confirmed may have expired, so it is confirmed before the sweep.
         let next =
-            self.sweep(checks, now).min(self.poll_pulls(now.mono)).min(self.poll_writes(now.mono));
+            self.poll_pulls(now.mono).min(self.poll_writes(now.mono)).min(self.sweep(checks, now));
         match self.log.poll(
             &self.table,
             self.writes.awaits_disk() || self.pulls.awaits_disk(),

@@ -100,6 +100,10 @@ impl Table {
         self.slots.get(key).map(Box::as_ref)
     }
 
+    fn indexed(&self, key: &Key) -> &Slot {
+        self.get(key).expect("an index names only records that are held")
+    }
+
     /// Whether this record or a newer one is held.
     pub fn covers(&self, head: &Head) -> bool {
         self.get(&head.key).is_some_and(|slot| slot.head.rank >= head.rank)
@@ -108,7 +112,7 @@ impl Table {
     pub fn changed_after(&self, change: u64) -> impl Iterator<Item = (u64, &Slot)> {
         self.by_change
             .range((Excluded(change), Unbounded))
-            .filter_map(|(&change, key)| Some((change, self.get(key)?)))
+            .map(|(&change, key)| (change, self.indexed(key)))
     }
 
     pub fn segment_count(&self) -> usize {
@@ -144,7 +148,7 @@ impl Table {
                     ..=(shelf, first, IsdAs(u64::MAX), SegmentId([0xff; 16])),
             )
             .filter_map(|&(shelf, _, last, id)| {
-                self.get(&Key::segment(shelf, last, id))?.record.segment()
+                self.indexed(&Key::segment(shelf, last, id)).record.segment()
             })
     }
 
@@ -238,6 +242,11 @@ impl Table {
                 bytes,
                 change: self.changes,
             }),
+        );
+        assert_eq!(
+            self.by_change.len(),
+            self.slots.len(),
+            "the log and the siblings find every record by its change"
         );
         Some(removed)
     }

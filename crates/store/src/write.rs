@@ -94,6 +94,13 @@ impl Writes {
         self.rounds.iter_mut().for_each(|round| round.ask_at = Mono(0));
     }
 
+    /// What `sibling` wants confirmed and we lack. It may be older than its last listing, if we have
+    /// deleted it a little sooner than the sibling will.
+    pub fn lacking(&self, sibling: u8) -> impl Iterator<Item = Head> {
+        let owed = self.owed.iter().filter(move |owed| owed.to == sibling);
+        owed.flat_map(|owed| &owed.missing).copied()
+    }
+
     pub fn on_confirmed(&mut self, from: u8, id: u64) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.id == id) {
             round.confirmed_by.insert(from);
@@ -167,6 +174,7 @@ impl Store {
         }
         let mut rounds = mem::take(&mut self.writes.rounds);
         rounds.retain_mut(|round| self.advance(round, now));
+        assert_eq!(rounds.is_empty(), self.writes.waiting_records == 0, "every put is in a round");
         self.writes.rounds = rounds;
 
         let mut owed = mem::take(&mut self.writes.owed);
@@ -196,6 +204,10 @@ impl Store {
         if self.may_acknowledge(round.change) {
             round.confirmed_by.insert(self.group.me);
         }
+        assert!(
+            round.confirmed_by.iter().all(|&replica| usize::from(replica) < self.group.size()),
+            "only the member's replicas count towards a majority"
+        );
         let saved = round.confirmed_by.len() >= self.group.majority();
         if saved || now >= round.give_up_at {
             for (ticket, records) in mem::take(&mut round.puts) {

@@ -102,6 +102,20 @@ fn an_expired_segment_is_deleted_only_by_a_confirmed_clock() {
 }
 
 #[test]
+fn a_put_is_saved_although_the_siblings_have_deleted_one_of_its_records() {
+    let mut cluster = Cluster::new(3);
+    cluster.net.lifetime = Duration::from_secs(15);
+    let segment = cluster.segment(0);
+    cluster.put(0, &segment);
+    (1..3).for_each(|sibling| cluster.store(sibling).set_clock_confirmed(true));
+    cluster.run_ms(40_000);
+    assert!(cluster.holds(0, &segment) && !cluster.holds(1, &segment));
+    let put = cluster.put(0, &segment);
+    cluster.run_ms(300);
+    assert!(cluster.saved(0, put).is_some());
+}
+
+#[test]
 fn a_segment_that_stays_without_trust_is_deleted() {
     let mut cluster = Cluster::new(1);
     let segment = cluster.segment(0);
