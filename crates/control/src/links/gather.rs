@@ -15,7 +15,7 @@ use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
 use super::exchange::{CORES, Exchange};
-use super::round::{Pace, Round, ms};
+use super::round::{Demand, Pace, Round, ms};
 use super::{reports, send, siblings};
 use crate::context::links::FRESH_FOR;
 use crate::context::{Cx, Sender};
@@ -46,6 +46,10 @@ pub(super) struct Gather {
     siblings: Round,
     cores: Exchange,
     upstream: Round,
+    /// The demand for the reports of this member, of its domain, and of all others.
+    own_member: Demand,
+    own_domain: Demand,
+    other_domains: Demand,
     /// The questions that we have yet to answer: the newest of each asker and scope.
     open: BTreeMap<(Peer, Scope), (Question, Mono)>,
     /// Local lookups wait for the reports.
@@ -118,15 +122,15 @@ impl Gather {
         let member_wanted = is_asked(Scope::Member) || domain_wanted;
 
         let (mut member_until, mut next) = (Mono(0), Mono::NEVER);
-        if self.siblings.is_wanted(member_wanted, &SIBLINGS, now) {
+        if self.own_member.lasts(member_wanted, &SIBLINGS, now) {
             (member_until, next) = self.siblings.ask_all(cx, siblings(cx), &SIBLINGS);
         }
         let mut domain_until = Mono(0);
-        if self.cores.round.is_wanted(domain_wanted, &CORES, now) {
+        if self.own_domain.lasts(domain_wanted, &CORES, now) {
             let (until, due) = self.cores.ask_own(cx);
             (domain_until, next) = (until.min(member_until), next.min(due));
         }
-        let asked = if gathers && self.upstream.is_wanted(all_wanted, &CORES, now) {
+        let asked = if gathers && self.other_domains.lasts(all_wanted, &CORES, now) {
             let (until, next) = self.cores.ask_others(cx);
             Some((until.min(domain_until), next))
         } else if gathers || !all_wanted {

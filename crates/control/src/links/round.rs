@@ -21,7 +21,20 @@ const RECENT: Duration = ms(500);
 #[derive(Default)]
 pub(super) struct Round {
     sources: BTreeMap<Peer, Source>,
-    wanted_until: Option<Mono>,
+}
+
+/// Until when somebody counts as wanting a kind of report.
+#[derive(Default)]
+pub(super) struct Demand(Option<Mono>);
+
+impl Demand {
+    /// Notes whether it is `wanted` now, and returns whether it still counts.
+    pub fn lasts(&mut self, wanted: bool, pace: &Pace, now: Mono) -> bool {
+        if wanted {
+            self.0 = Some(now + pace.linger);
+        }
+        self.0 >= Some(now)
+    }
 }
 
 /// How one kind of source is asked.
@@ -127,14 +140,6 @@ impl Round {
     /// Whether some source's last answer still spares us waiting.
     pub fn is_answered(&self, pace: &Pace, now: Mono) -> bool {
         self.sources.values().any(|source| now < source.good_until(pace))
-    }
-
-    /// Notes demand, and returns whether there is any.
-    pub fn is_wanted(&mut self, wanted: bool, pace: &Pace, now: Mono) -> bool {
-        if wanted {
-            self.wanted_until = Some(now + pace.linger);
-        }
-        self.wanted_until >= Some(now)
     }
 
     /// Asks every one of `peers`. Returns until when all are settled, and when to look again.
