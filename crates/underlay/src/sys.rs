@@ -7,6 +7,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 use std::{mem, ptr};
 
+use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use socket2::SockAddr;
 
 /// Datagrams per `recvmmsg`.
@@ -26,9 +27,10 @@ struct Details {
     ancillary: Ancillary,
 }
 
-/// Receive buffers. Only the pages that datagrams reach take up memory.
+/// Receive buffers. They are mapped apart from the heap, which may be in huge pages, so that only
+/// the pages that datagrams reach take up memory.
 pub struct Inbox {
-    bytes: Box<[u8]>,
+    bytes: MmapMut,
 }
 
 /// What the kernel says about one filled slot.
@@ -43,20 +45,15 @@ pub struct Received<'a> {
 
 impl Inbox {
     pub fn new() -> Inbox {
-        Inbox { bytes: vec![0; SLOTS * SLOT_BYTES].into() }
+        let bytes = MmapMut::map_anon(SLOTS * SLOT_BYTES).expect("out of memory");
+        _ = bytes.advise(Advice::NoHugePage);
+        Inbox { bytes }
     }
 
     /// Gives back the pages that datagrams have reached.
     pub fn release_pages(&mut self) {
-        // A multiple of every page size.
-        #[repr(align(65_536))]
-        struct Pages(#[expect(dead_code)] [u8; 65_536]);
-        // SAFETY: any bytes are valid as `Pages`. The range is whole pages of our own private buffer,
-        // and the advice only makes them read as zeros.
-        unsafe {
-            let (_, pages, _) = self.bytes.align_to_mut::<Pages>();
-            libc::madvise(pages.as_mut_ptr().cast(), size_of_val(pages), libc::MADV_DONTNEED);
-        }
+        // SAFETY: nothing borrows the buffer, and the advice only makes it read as zeros.
+        _ = unsafe { self.bytes.unchecked_advise(UncheckedAdvice::DontNeed) };
     }
 
     /// Reads up to `slots` waiting datagrams, [`SLOTS`] at most, and returns how many there were.
