@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_path::set::Gaps;
 use tessa_proto::tessa::envelope::Body;
@@ -16,9 +15,8 @@ use crate::context::Cx;
 /// A message takes no further answer once it is this large.
 const MESSAGE_BYTES: usize = 64 << 10;
 
-/// Retry times, before each client's is spread by half either way.
+/// The retry time, before each client's is spread by half either way.
 const RETRY: Duration = Duration::from_millis(300);
-const LONGEST_RETRY: Duration = Duration::from_millis(1_200);
 
 #[derive(Default)]
 pub(super) struct Replies {
@@ -26,8 +24,6 @@ pub(super) struct Replies {
     /// The size of the segments in `unsent`.
     pub bytes: usize,
     counts: BTreeMap<&'static str, u64>,
-    /// The first and the last "stale" of the present run of them.
-    stale: Option<(Mono, Mono)>,
 }
 
 impl Replies {
@@ -53,7 +49,7 @@ impl Replies {
     pub fn flush(&mut self, cx: &mut Cx) {
         self.bytes = 0;
         for (client, mut answers) in std::mem::take(&mut self.unsent) {
-            self.set_retry_times(&mut answers, cx);
+            Replies::set_retry_times(&mut answers, cx);
             answers.sort_by_cached_key(size);
             let (mut message, mut bytes) = (LookupMessage::default(), 0);
             let mut answers = answers.into_iter().peekable();
@@ -69,20 +65,14 @@ impl Replies {
     }
 
     /// Clients that are told together come back apart, but each with all its questions at once:
-    /// one message costs far less than many. The longer this server is stale, the later.
-    fn set_retry_times(&mut self, answers: &mut [Answer], cx: &mut Cx) {
-        let (now, spread) = (cx.now.mono, 0.5 + cx.rng.f32());
+    /// one message costs far less than many.
+    fn set_retry_times(answers: &mut [Answer], cx: &mut Cx) {
+        let spread = 0.5 + cx.rng.f32();
         for answer in answers {
             let Some(Outcome::Busy(busy)) = &mut answer.outcome else { continue };
             let typical = match busy.cause() {
                 Cause::Fetching => RETRY / 3,
-                Cause::Overloaded => RETRY,
-                Cause::Stale => {
-                    let run = self.stale.filter(|(_, last)| now - *last < LONGEST_RETRY * 2);
-                    let first = run.map_or(now, |(first, _)| first);
-                    self.stale = Some((first, now));
-                    ((now - first) / 2).clamp(RETRY, LONGEST_RETRY)
-                }
+                Cause::Overloaded | Cause::Stale => RETRY,
             };
             busy.retry_ms = typical.mul_f32(spread).as_millis() as u32;
         }

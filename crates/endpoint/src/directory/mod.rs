@@ -56,7 +56,7 @@ const ROUTES_PER_POLL: usize = 4;
 /// 10 s for which it may use them otherwise.
 const OVERDUE: Duration = Duration::from_millis(250);
 
-/// Routes hear of link states after this long, when the failover that they started is over.
+/// Routes hear that a link is down after this long, when the failover that they started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
 
 /// How many paths a route keeps, and how hard it looks for them.
@@ -306,7 +306,8 @@ impl Directory {
         let ups = was_down.iter().filter(|&&id| !state.is_down(id));
         for (&ifid, down) in downs.map(|id| (id, true)).chain(ups.map(|id| (id, false))) {
             self.events.push_back(Event::Link { isd_as, ifid, down });
-            let news = self.links_news.get_or_insert((now.mono + LINKS_DELAY, false, false));
+            let due = now.mono + LINKS_DELAY * u32::from(down);
+            let news = self.links_news.get_or_insert((due, false, false));
             (news.1, news.2) = (news.1 || down, news.2 || !down);
         }
         self.host.link_states.insert(state);
@@ -327,7 +328,7 @@ impl Directory {
                     routes += 1;
                     route.on_links_down(sets, host, now);
                 }
-                if came_up && route.reduced && !route.plan.park {
+                if came_up && (route.reduced || route.paths.is_empty()) {
                     routes += 1;
                     route.on_links_up(host, now);
                 }

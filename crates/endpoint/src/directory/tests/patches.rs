@@ -102,3 +102,16 @@ fn no_path_is_not_final_while_the_host_knows_of_more_dead_links_than_its_server(
     bench.run(SECOND);
     assert_eq!(bench.last_refusal(), Some(&NoPaths::Partial(ia(BOB))));
 }
+
+#[test]
+fn a_parked_route_uses_the_segments_that_it_holds_once_their_link_is_up() {
+    let mut bench = Bench::new(1);
+    let own = Vec::from_iter(bench.net.ports(ia(ALICE)).iter().map(|(port, _)| port.id));
+    bench.link_state(ALICE, 1, &own);
+    let route = bench.want();
+    bench.run(SECOND);
+    assert!(bench.directory.paths(route).is_empty() && !bench.parked.is_empty());
+    bench.link_state(ALICE, 2, &[]);
+    bench.run(SECOND / 2);
+    assert!(!bench.directory.paths(route).is_empty());
+}
