@@ -49,6 +49,26 @@ fn extender<'a>(net: &'a Net, isd_as: IsdAs, peers: &'a [Port]) -> Extender<'a> 
 }
 
 #[test]
+fn terminating_checks_every_signature_but_the_one_just_made() {
+    let net = net();
+    let [out, into] = [(CORE, 1), (MIDDLE, 41)]
+        .map(|(at, id)| net.ports(at).iter().find(|(port, _)| port.id == id).unwrap().0);
+    let beacon = extender(&net, CORE, &[]).originate(Some(&out), EXP_TIME_UNIT, 1).unwrap();
+    let (mut verifier, own) = (Verifier::new(), extender(&net, MIDDLE, &[]));
+    let segment = verifier.terminate(&net.trust, &own, &beacon, &into).unwrap();
+    assert_eq!(verifier.signatures_checked(), 1);
+    assert!(Verifier::new().verify(&net.trust, Segment::clone(&segment), net.now).is_ok());
+
+    let mut forged = beacon.bytes().to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    let forged = Segment::decode(&forged).unwrap();
+    assert_eq!(verifier.terminate(&net.trust, &own, &forged, &into), None);
+    let stranger = self::net();
+    let own = Extender { now: net.now, ..extender(&stranger, MIDDLE, &[]) };
+    assert_eq!(verifier.terminate(&net.trust, &own, &beacon, &into), None);
+}
+
+#[test]
 fn a_segment_says_what_its_networks_put_in() {
     let mut net = net();
     let segment = down_segment(&mut net);

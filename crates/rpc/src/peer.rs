@@ -42,8 +42,8 @@ pub struct ControlPath {
 
 /// Where the transport gets its paths.
 pub trait Routes {
-    /// The usable routes to a peer that we dial, best first.
-    fn routes(&self, peer: Peer) -> Vec<ControlPath>;
+    /// The usable routes to a peer that we dial, best first. Each is made when it is reached.
+    fn routes(&self, peer: Peer) -> Box<dyn Iterator<Item = ControlPath> + '_>;
 
     /// A number that changes whenever the routes may have.
     fn routes_generation(&self) -> u64;

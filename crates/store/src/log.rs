@@ -217,7 +217,7 @@ impl Log {
     }
 
     pub fn on_written(&mut self, succeeded: bool, now: Mono) {
-        let write = self.in_flight.take().expect("the disk reports once on each write");
+        let Some(write) = self.in_flight.take() else { return };
         if succeeded {
             (self.written, self.length, self.synced, self.failing) =
                 (write.upto, write.length, true, false);

@@ -7,7 +7,7 @@ use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::IsdAs;
 
-use crate::{Chain, Grant, PrivateKey, TrcId, Validity, signed};
+use crate::{Chain, Grant, PrivateKey, PublicKey, TrcId, Validity, signed};
 
 /// A member's key with the chain that certifies it, or a host's key with a [`Grant`] from such a
 /// key. Cheap to clone.
@@ -59,6 +59,11 @@ impl Signer {
     /// The certificates.
     pub fn chain(&self) -> &Chain {
         &self.chain
+    }
+
+    /// The key that its signatures verify with.
+    pub fn public(&self) -> &PublicKey {
+        self.key.public()
     }
 
     /// The private key as DER PKCS#8, for TLS.

@@ -35,6 +35,11 @@ const WITHDRAWAL_GAP: Duration = Duration::from_millis(500);
 /// Trust and link states change in bursts.
 const CONDITIONS_BATCH: Duration = Duration::from_millis(30);
 
+/// The work of one poll, a few milliseconds of each. Neighbours' wants, registrations and lookups
+/// have their turn in between, so they never wait for a review of the whole store.
+const POOLS_PER_POLL: usize = 4;
+const BEACONS_PER_POLL: usize = 32;
+
 pub(super) struct Collector {
     pools: BTreeMap<PoolId, Pool>,
     upstreams: BTreeMap<IfId, Upstream>,
@@ -46,6 +51,10 @@ pub(super) struct Collector {
     /// The trust store's counts of warnings and losses, when those were last asked.
     losses: [u64; 2],
     shares: Shares,
+    /// The pools from this one on have yet to be reviewed in the present pass.
+    next_pool: PoolId,
+    /// Whether a pool may have segments to withdraw.
+    may_withdraw: bool,
     withdraw_at: Mono,
     /// No work is due before this.
     wake_at: Mono,
@@ -62,6 +71,8 @@ impl Collector {
             keys_changed: false,
             losses: losses(cx),
             shares: shares.clone(),
+            next_pool: IsdAs(0),
+            may_withdraw: false,
             withdraw_at: Mono(0),
             wake_at: cx.now.mono,
         };
@@ -152,6 +163,16 @@ impl Collector {
         self.wake_at = cx.now.mono;
     }
 
+    /// A neighbour lacks a path or a spare until these segments are replaced.
+    pub fn on_needed(&mut self, cx: &Cx, local: &Local, routes: &[pb::Route]) {
+        for route in routes.iter().take(MAX_HELD).filter_map(Itinerary::decode) {
+            if let Some(pool) = self.pools.get_mut(&pool_id(local, route.origin())) {
+                pool.on_needed(cx, route.id_leaving_by(0));
+                self.wake_at = cx.now.mono;
+            }
+        }
+    }
+
     pub fn on_beacons(&mut self, cx: &Cx, ingress: IfId, answer: Beacons, counters: &mut Counters) {
         let Some(upstream) = self.upstreams.get_mut(&ingress) else { return };
         for bytes in answer.beacons {
@@ -187,9 +208,7 @@ impl Collector {
         if self.conditions_at <= now {
             self.conditions_at = Mono::NEVER;
             let keys_changed = mem::take(&mut self.keys_changed);
-            for pool in self.pools.values_mut() {
-                pool.on_conditions_changed(cx, local, keys_changed);
-            }
+            self.pools.values_mut().for_each(|pool| pool.on_conditions_changed(keys_changed));
             let waiting = self.upstreams.iter().flat_map(|(&ingress, upstream)| {
                 upstream.asked.values().filter_map(move |a| Some((ingress, a.beacon.clone()?)))
             });
@@ -205,12 +224,9 @@ impl Collector {
         self.terminate(cx, local, verified, counters);
         self.end_overdue_wants(cx);
 
-        let is_asked = |ingress, id| {
-            self.upstreams.get(&ingress).is_some_and(|upstream| upstream.asked.contains_key(&id))
-        };
-        for (&id, pool) in self.pools.iter_mut().filter(|(_, pool)| pool.due_at() <= now) {
-            let refill_after = self.shares.refill_after(if id == IsdAs(0) { cx.me } else { id });
-            pool.review(cx, local, refill_after, is_asked);
+        if !self.review_pools(cx, local) {
+            self.wake_at = now;
+            return now;
         }
         self.pools.retain(|_, pool| !pool.is_empty());
         let withdraw_at = self.withdraw_displaced(cx, counters);
@@ -220,24 +236,38 @@ impl Collector {
             queue::work_off(cx, local, &mut self.pools, &mut self.upstreams, &mut outdated);
         self.terminate(cx, local, outdated, counters);
         let upstreams = self.upstreams.iter_mut().map(|(&ingress, up)| up.poll(cx, ingress));
-        let due =
-            upstreams.chain(self.pools.values().map(Pool::due_at)).chain([work_at, withdraw_at]);
+        let verify_at = if self.arrived.is_empty() { Mono::NEVER } else { now };
+        let pools = self.pools.values().map(Pool::due_at);
+        let due = upstreams.chain(pools).chain([work_at, withdraw_at, verify_at]);
         self.wake_at = due.fold(self.wake_at, Mono::min);
         self.wake_at
     }
 
+    /// Goes on with the pass over the pools that are due, and returns whether it has ended.
+    fn review_pools(&mut self, cx: &mut Cx, local: &Local) -> bool {
+        let is_asked = |ingress, id| {
+            self.upstreams.get(&ingress).is_some_and(|upstream| upstream.asked.contains_key(&id))
+        };
+        let now = cx.now.mono;
+        let mut due = self.pools.range_mut(self.next_pool..).filter(|(_, it)| it.due_at() <= now);
+        for (&id, pool) in due.by_ref().take(POOLS_PER_POLL) {
+            let refill_after = self.shares.refill_after(if id == IsdAs(0) { cx.me } else { id });
+            pool.review(cx, local, refill_after, is_asked);
+            self.may_withdraw |= pool.has_displaced();
+        }
+        let next = due.next().map(|(&id, _)| id);
+        self.next_pool = next.unwrap_or(IsdAs(0));
+        next.is_none()
+    }
+
     /// Returns when to be called again.
     fn withdraw_displaced(&mut self, cx: &mut Cx, counters: &mut Counters) -> Mono {
-        if self.withdraw_at <= cx.now.mono {
-            let displaced: Vec<_> =
-                self.pools.values().flat_map(Pool::displaced).cloned().collect();
-            if displaced.is_empty() {
-                return Mono::NEVER;
-            }
+        if self.withdraw_at <= cx.now.mono && mem::take(&mut self.may_withdraw) {
+            let displaced = Vec::from_iter(self.pools.values().flat_map(Pool::displaced).cloned());
             shelve::withdraw(cx, &displaced, counters);
             self.withdraw_at = cx.now.mono + WITHDRAWAL_GAP;
         }
-        self.withdraw_at
+        if self.may_withdraw { self.withdraw_at } else { Mono::NEVER }
     }
 
     fn pool(&mut self, id: PoolId) -> &mut Pool {
@@ -325,7 +355,8 @@ impl Collector {
     /// Returns the good ones among the arrivals that are still chosen.
     fn verify_arrivals(&mut self, cx: &mut Cx, counters: &mut Counters) -> Vec<(IfId, Segment)> {
         let mut good = Vec::new();
-        for (ingress, beacon) in mem::take(&mut self.arrived) {
+        let count = self.arrived.len().min(BEACONS_PER_POLL);
+        for (ingress, beacon) in Vec::from_iter(self.arrived.drain(..count)) {
             let id = terminated_id(cx, &beacon, ingress);
             let asked = self.upstreams.get(&ingress).and_then(|upstream| upstream.asked.get(&id));
             if !asked.and_then(|a| self.pools.get(&a.pool)).is_some_and(|pool| pool.is_chosen(id)) {
@@ -362,8 +393,9 @@ impl Collector {
         for (ingress, beacon) in beacons {
             let Some(port) = local.ingress(ingress) else { continue };
             counters.signatures_made += 1;
-            let segment = local.terminator(cx).extend(&beacon, port, None).ok();
-            let segment = segment.and_then(|s| cx.verifier.verify(&cx.trust, s, cx.now.wall).ok());
+            let mut verifier = mem::take(&mut cx.verifier);
+            let segment = verifier.terminate(&cx.trust, &local.terminator(cx), &beacon, port);
+            cx.verifier = verifier;
             let id =
                 if beacon.is_beacon() { terminated_id(cx, &beacon, ingress) } else { beacon.id() };
             made.push((pool_id(local, beacon.first()), id, segment));

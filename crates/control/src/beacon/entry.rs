@@ -28,6 +28,17 @@ pub(super) struct Entry {
     pub not_before: Mono,
     /// Whether the last attempt came to nothing.
     pub failed: bool,
+    pub urgency: Urgency,
+}
+
+/// Whether a segment under a superseded key is replaced ahead of its pool's refill.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    None,
+    /// This member or one downstream lacks a path or a spare without it.
+    Needed,
+    /// The neighbour has been told so.
+    PassedOn,
 }
 
 /// What it takes to have a chosen route's segment up to date.
@@ -57,6 +68,7 @@ impl Entry {
             held: None,
             not_before: Mono(0),
             failed: false,
+            urgency: Urgency::None,
         }
     }
 
@@ -94,19 +106,21 @@ impl Entry {
 
     /// Whether a segment is held that serves now, and will for a while.
     pub fn is_good(&self, cx: &Cx) -> bool {
-        let lasts = |held: &Held| {
-            cx.now.wall < held.terms.stale_at && held.is_trusted(cx) && !held.has_old_key(cx)
-        };
+        let lasts = |held: &Held| cx.now.wall < held.terms.stale_at && held.is_good(cx);
         self.held.as_deref().is_some_and(lasts) && !self.is_blocked(cx)
     }
 
     /// When its [`Job`] may be done. What has lost its keys need not wait out its last replacement.
     pub fn due_at(&self, cx: &Cx) -> Mono {
-        let is_lapsing = |held: &Held| !held.is_trusted(cx) || held.has_old_key(cx);
-        match !self.failed && self.held.as_deref().is_none_or(is_lapsing) {
+        match !self.failed && self.held.as_deref().is_none_or(|held| !held.is_good(cx)) {
             true => cx.now.mono,
             false => self.not_before,
         }
+    }
+
+    /// Whether a signer of what is held has a new key.
+    pub fn has_old_key(&self, cx: &Cx) -> bool {
+        self.held.as_deref().is_some_and(|held| held.has_old_key(cx))
     }
 
     /// Whether what is held has to be fetched again, since another signer has a new key.
@@ -116,7 +130,7 @@ impl Entry {
 
     /// What is held, if all that may be wrong with it is our own entry.
     fn sound_beacon(&self, cx: &Cx) -> Option<&Held> {
-        self.held.as_deref().filter(|held| held.has_sound_beacon(cx) && !held.awaits_upstream(cx))
+        self.held.as_deref().filter(|held| held.has_sound_beacon(cx))
     }
 
     pub fn is_blocked(&self, cx: &Cx) -> bool {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use tessa_clock::Mono;
 use tessa_path::{Rejected, Segment, Verified};
 
-use super::local::{Local, moved_on};
+use super::local::{Local, has_moved_on};
 use super::route::Terms;
 use crate::context::Cx;
 
@@ -13,25 +13,38 @@ pub(super) struct Held {
     pub segment: Verified<Segment>,
     pub terms: Terms,
     pub since: Mono,
-    /// A pool is reviewed far more often than trust changes. With the trust store's generation.
-    signers: Cell<Option<(u64, Signers)>>,
+    /// A pool is reviewed far more often than trust changes. With the [`Signers::epoch`].
+    signers: Cell<Option<(Signers, [u64; 2])>>,
     /// Whether our own entry would now be different, with the [`Local::version`].
     outdated: Cell<Option<(u64, bool)>>,
 }
 
 /// What the trust store makes of a segment's signers.
-#[derive(Clone, Copy)]
-struct Signers {
-    untrusted: Who,
-    /// Who has moved on to a new key.
-    moved_on: Who,
+#[derive(Clone, Copy, PartialEq)]
+enum Signers {
+    Good,
+    /// Only our own key has been superseded.
+    WeMovedOn,
+    /// Only our own key is not trusted.
+    WeAreUntrusted,
+    /// The signer of this earlier entry has moved on to a new key.
+    MovedOn(usize),
+    /// An earlier entry is not trusted, and no new key explains it.
+    Untrusted,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Who {
-    Nobody,
-    OnlyUs,
-    Others,
+impl Signers {
+    /// This verdict stands until these numbers change. Trust is lost only with a warning, but any
+    /// news may bring it back, and so may a clock that is set right.
+    fn epoch(self, cx: &Cx) -> [u64; 2] {
+        match self {
+            Signers::Good => [cx.trust.warnings(), cx.trust.losses()],
+            Signers::WeMovedOn | Signers::MovedOn(_) => [cx.trust.generation(), 0],
+            Signers::WeAreUntrusted | Signers::Untrusted => {
+                [cx.trust.generation(), cx.now.wall.as_secs()]
+            }
+        }
+    }
 }
 
 impl Held {
@@ -52,48 +65,55 @@ impl Held {
         outdated
     }
 
-    pub fn is_trusted(&self, cx: &Cx) -> bool {
-        self.has_sound_beacon(cx) && self.signers(cx).untrusted == Who::Nobody
+    /// Whether it is unexpired, and all its signers are trusted and will stay so.
+    pub fn is_good(&self, cx: &Cx) -> bool {
+        cx.now.wall < self.terms.expiry && self.signers(cx) == Signers::Good
     }
 
     /// Whether all that may be wrong with it is our own entry.
     pub fn has_sound_beacon(&self, cx: &Cx) -> bool {
-        cx.now.wall < self.terms.expiry && self.signers(cx).untrusted != Who::Others
+        cx.now.wall < self.terms.expiry
+            && !matches!(self.signers(cx), Signers::MovedOn(_) | Signers::Untrusted)
     }
 
     /// Whether a signer has moved on to a new key.
     pub fn has_old_key(&self, cx: &Cx) -> bool {
-        self.signers(cx).moved_on != Who::Nobody
+        matches!(self.signers(cx), Signers::WeMovedOn | Signers::MovedOn(_))
     }
 
     /// Whether it must come again from upstream, so that signing onto it would be wasted.
     pub fn awaits_upstream(&self, cx: &Cx) -> bool {
-        self.signers(cx).moved_on == Who::Others
+        matches!(self.signers(cx), Signers::MovedOn(_))
     }
 
     /// Whether it is untrusted in a way that a chain yet to come could mend.
     pub fn lacks_chain(&self, cx: &Cx) -> bool {
-        self.signers(cx).untrusted != Who::Nobody && !self.has_old_key(cx)
+        matches!(self.signers(cx), Signers::WeAreUntrusted | Signers::Untrusted)
     }
 
     fn signers(&self, cx: &Cx) -> Signers {
-        let generation = cx.trust.generation();
-        if let Some((_, signers)) = self.signers.get().filter(|known| known.0 == generation) {
-            return signers;
-        }
-        let who = |signer| if signer == cx.me { Who::OnlyUs } else { Who::Others };
-        // Our own entry is judged last.
-        let untrusted = match self.segment.still_trusted(&cx.trust, cx.now.wall) {
-            Ok(()) => Who::Nobody,
-            Err(Rejected::Untrusted(signer, _)) => who(signer),
-            Err(_) => Who::Others,
+        let signers = match self.signers.get() {
+            Some((signers, epoch)) if signers.epoch(cx) == epoch => return signers,
+            Some((same @ Signers::MovedOn(hop), _)) if has_moved_on(cx, &self.segment, hop) => same,
+            _ => self.judge(cx),
         };
-        let moved_on = moved_on(cx, &self.segment).next().map_or(Who::Nobody, who);
-        let signers = Signers { untrusted, moved_on };
-        // What failed is judged again each time unless a new key explains it: the clock may be set right.
-        if untrusted == Who::Nobody || moved_on != Who::Nobody {
-            self.signers.set(Some((generation, signers)));
-        }
+        self.signers.set(Some((signers, signers.epoch(cx))));
         signers
+    }
+
+    fn judge(&self, cx: &Cx) -> Signers {
+        let own = self.segment.hops().len() - 1;
+        let moved_on = (0..=own).find(|&hop| has_moved_on(cx, &self.segment, hop));
+        if let Some(hop) = moved_on.filter(|&hop| hop < own) {
+            return Signers::MovedOn(hop);
+        }
+        // Our own entry is judged last.
+        match self.segment.still_trusted(&cx.trust, cx.now.wall) {
+            Err(Rejected::Untrusted(signer, _)) if signer != cx.me => Signers::Untrusted,
+            Ok(()) | Err(Rejected::Untrusted(..)) if moved_on.is_some() => Signers::WeMovedOn,
+            Ok(()) => Signers::Good,
+            Err(Rejected::Untrusted(..)) => Signers::WeAreUntrusted,
+            Err(_) => Signers::Untrusted,
+        }
     }
 }

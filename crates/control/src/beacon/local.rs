@@ -9,7 +9,7 @@ use tessa_config::{Interface, Member};
 use tessa_path::{Extender, Port, Segment};
 use tessa_store::Shelf;
 use tessa_trust::Validity;
-use tessa_wire::{IfId, IsdAs, LinkTo};
+use tessa_wire::{IfId, LinkTo};
 
 use crate::context::Cx;
 
@@ -107,12 +107,10 @@ pub(super) fn can_sign(cx: &Cx) -> bool {
     cx.trust.key(cx.me, cx.signer.key_id(), Validity { from: now, until: now }, now).is_ok()
 }
 
-/// The members that have moved on from the key with which they signed `segment`.
-pub(super) fn moved_on<'a>(cx: &'a Cx, segment: &'a Segment) -> impl Iterator<Item = IsdAs> + 'a {
-    let signers = segment.hops().iter().map(|hop| hop.isd_as).enumerate();
-    signers
-        .filter(|&(at, signer)| cx.trust.is_superseded(signer, segment.key_id(at), cx.now.wall))
-        .map(|(_, signer)| signer)
+/// Whether the signer of this entry has moved on from the key with which it signed.
+pub(super) fn has_moved_on(cx: &Cx, segment: &Segment, hop: usize) -> bool {
+    let signer = segment.hops()[hop].isd_as;
+    cx.trust.is_superseded(signer, segment.key_id(hop), cx.now.wall)
 }
 
 /// When to wake for something due at `wall`. Soon enough to notice that the clock was set.

@@ -120,6 +120,9 @@ impl Beaconing {
             self.on_wish(cx, *wish);
         }
         let (Some(link), Some(kind)) = (from.interface, message.kind) else { return };
+        if let (Kind::Want(want), Some(collector)) = (&kind, &mut self.collector) {
+            collector.on_needed(cx, &self.local, &want.needed);
+        }
         let collector = self.collector.as_mut().filter(|_| from.peer == Peer::Neighbour(link));
         match (kind, collector) {
             (Kind::Hello(hello), _) => self.greetings.on_hello(cx, from.peer, link, hello),

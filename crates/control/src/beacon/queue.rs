@@ -9,15 +9,12 @@ use tessa_path::set::Need;
 use tessa_wire::IfId;
 
 use super::local::Local;
-use super::pool::Pool;
+use super::pool::{Pool, Task};
 use super::upstream::{PoolId, Upstream};
 use crate::context::Cx;
 
 /// Tasks that start together. They are taken link by link, so that they share packets.
 const BATCH: usize = 16;
-
-/// A task checks the neighbour's new entry and our own. The earlier ones are mostly known.
-const CHECKS_PER_TASK: usize = 2;
 
 /// Starts tasks as far as the budget and the links' windows allow, and returns when the budget
 /// allows more. Segments that only need our own entry anew are added to `outdated`.
@@ -30,21 +27,31 @@ pub(super) fn work_off(
 ) -> Mono {
     let (now, mut next) = (cx.now.mono, Mono::NEVER);
     for need in Need::ALL {
-        let mut queue = Vec::new();
-        for (&id, pool) in pools.iter() {
-            queue
-                .extend(pool.tasks.iter().filter(|task| task.need == need).map(|&task| (id, task)));
+        let place = need as usize;
+        if pools.values().all(|pool| pool.tasks[place].is_empty()) {
+            continue;
         }
-        let mut allowed = 0;
-        loop {
-            let room = |ingress| upstreams.get(&ingress).map_or(0, |up| up.room(need, now));
-            let first = queue.iter().map(|(_, task)| task).min_by_key(|task| task.rank);
-            let Some(ingress) = first.map(|task| task.ingress) else { break };
-            let room = room(ingress);
-            if room == 0 {
-                queue.retain(|(_, task)| task.ingress != ingress);
-                continue;
+        if let Err(at) = cx.work.allows(need, now) {
+            next = next.min(at);
+            continue;
+        }
+        let mut by_link = BTreeMap::<IfId, Vec<_>>::new();
+        let has_room = |task: &&Task| {
+            upstreams.get(&task.ingress).is_some_and(|upstream| upstream.room(need, now) > 0)
+        };
+        for (&id, pool) in pools.iter() {
+            for &task in pool.tasks[place].iter().filter(has_room) {
+                by_link.entry(task.ingress).or_default().push((id, task));
             }
+        }
+        by_link.values_mut().for_each(|queue| queue.sort_by_key(|(_, task)| task.rank));
+        let mut allowed = BATCH;
+        loop {
+            let firsts = by_link.iter().filter_map(|(&link, queue)| {
+                let room = upstreams.get(&link)?.room(need, now);
+                (room > 0).then_some((queue.first()?.1.rank, link, room))
+            });
+            let Some((_, ingress, room)) = firsts.min() else { break };
             if allowed == 0 {
                 if let Err(at) = cx.work.allows(need, now) {
                     next = next.min(at);
@@ -52,18 +59,19 @@ pub(super) fn work_off(
                 }
                 allowed = BATCH;
             }
-            let mut batch: Vec<_> = queue.extract_if(.., |(_, t)| t.ingress == ingress).collect();
-            batch.sort_by_key(|(_, task)| task.rank);
-            queue.extend(batch.drain(room.min(allowed).min(batch.len())..));
+            let queue = by_link.entry(ingress).or_default();
+            let batch = Vec::from_iter(queue.drain(..room.min(allowed).min(queue.len())));
             allowed -= batch.len();
             for (pool, started) in &batch {
-                pools.entry(*pool).and_modify(|pool| pool.tasks.retain(|t| t.id != started.id));
+                let is_open = |task: &Task| task.id != started.id;
+                pools.entry(*pool).and_modify(|pool| pool.tasks[place].retain(is_open));
             }
             let jobs = batch.iter().filter_map(|&(pool, task)| {
                 Some((pool, task.id, pools.get(&pool)?.job(cx, local, task.id)?))
             });
             let jobs: Vec<_> = jobs.collect();
-            cx.work.spend(CHECKS_PER_TASK * jobs.len(), now);
+            // Each checks the neighbour's new entry. The earlier ones are mostly known.
+            cx.work.spend(jobs.len(), now);
             if let Some(upstream) = upstreams.get_mut(&ingress) {
                 upstream.start(cx, ingress, jobs, outdated);
             }

@@ -14,7 +14,7 @@ use tessa_rpc::Peer;
 use tessa_store::{Shelf, State};
 use tessa_wire::{IfId, LinkTo};
 
-use super::local::{Local, UNSIGNED_RETRY, can_sign, moved_on};
+use super::local::{Local, UNSIGNED_RETRY, can_sign, has_moved_on};
 use super::route::{Itinerary, Terms};
 use super::{Counters, send};
 use crate::context::Cx;
@@ -40,7 +40,8 @@ const TURN: usize = 8;
 /// Unanswered wants per subscriber. Our own keep to a quarter; one that exceeds it is dropped.
 const MAX_WANTS: usize = 256;
 
-/// Subscribers per link: one for each replica there. Further ones are dropped.
+/// Subscribers per link: one for each replica there. Past that the oldest is dropped, since a
+/// connection that was closed while the link was cut stays open at this end.
 const MAX_SUBSCRIBERS: usize = 5;
 
 const OFFERS_PER_MESSAGE: usize = 512;
@@ -90,8 +91,10 @@ impl Supply {
 
     pub fn on_subscribe(&mut self, cx: &mut Cx, peer: Peer, egress: IfId, digest: u64) {
         let others = self.subscribers.iter().filter(|(p, s)| **p != peer && s.egress == egress);
-        if others.count() >= MAX_SUBSCRIBERS {
-            return cx.hang_up(peer);
+        let others = Vec::from_iter(others.map(|(&other, _)| other));
+        if let Some(&oldest) = others.first().filter(|_| others.len() >= MAX_SUBSCRIBERS) {
+            self.subscribers.remove(&oldest);
+            cx.hang_up(oldest);
         }
         let subscriber = self.subscribers.entry(peer).or_insert_with(|| Subscriber {
             egress,
@@ -219,7 +222,9 @@ impl Supply {
             subscriber.reset_after = cx.now.mono + RESET_GAP;
             subscriber.offered.clear();
             let mut offers = Offers { reset: true, ..Offers::default() };
-            for (_, segment) in stock(cx, local) {
+            let is_child = local.egress(subscriber.egress).is_some_and(|it| it.1 == LinkTo::Child);
+            let stock = stock(cx, local).take_while(|it| !is_child || it.0 != Shelf::Core);
+            for (_, segment) in stock {
                 if is_trusted(cx, segment) {
                     subscriber.update(cx, local, segment.id(), Some(segment), &mut offers);
                 } else {
@@ -347,7 +352,7 @@ impl Subscriber {
     }
 }
 
-/// All stored segments that beacons can be made of.
+/// All stored segments that beacons can be made of, the own beacons first.
 fn stock<'a>(cx: &'a Cx, local: &Local) -> impl Iterator<Item = (Shelf, &'a Verified<Segment>)> {
     let on = move |shelf| cx.store.ending_at(shelf, cx.me).map(move |segment| (shelf, segment));
     on(Shelf::Beacon).chain(on(local.shelf))
@@ -355,11 +360,11 @@ fn stock<'a>(cx: &'a Cx, local: &Local) -> impl Iterator<Item = (Shelf, &'a Veri
 
 /// Whether `segment` is trusted, and not just for a few seconds more.
 fn is_trusted(cx: &Cx, segment: &Verified<Segment>) -> bool {
-    segment.still_trusted(&cx.trust, cx.now.wall).is_ok() && !has_old_key(cx, segment)
+    !has_old_key(cx, segment) && segment.still_trusted(&cx.trust, cx.now.wall).is_ok()
 }
 
 fn has_old_key(cx: &Cx, segment: &Segment) -> bool {
-    moved_on(cx, segment).next().is_some()
+    (0..segment.hops().len()).any(|hop| has_moved_on(cx, segment, hop))
 }
 
 fn send_offers(cx: &mut Cx, peer: Peer, mut offers: Offers, counters: &mut Counters) {

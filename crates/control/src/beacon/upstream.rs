@@ -96,7 +96,7 @@ impl Upstream {
             }
         }
         if !routes.is_empty() {
-            send(cx, Peer::Neighbour(ingress), Kind::Want(Want { routes }));
+            send(cx, Peer::Neighbour(ingress), Kind::Want(Want { routes, needed: Vec::new() }));
         }
     }
 }

@@ -12,13 +12,14 @@ use super::Replica;
 use crate::context::Event;
 
 impl Routes for Replica {
-    fn routes(&self, peer: Peer) -> Vec<ControlPath> {
+    fn routes(&self, peer: Peer) -> Box<dyn Iterator<Item = ControlPath> + '_> {
+        let cx = &self.cx;
         match peer {
-            Peer::Neighbour(id) => one_hop(&self.cx.member, &self.cx.hop_key, id, self.cx.now.wall)
-                .into_iter()
-                .collect(),
-            Peer::Member(core) => self.to_core(core),
-            Peer::Sibling(_) | Peer::Caller(_) | Peer::Host(_) => Vec::new(),
+            Peer::Neighbour(id) => {
+                Box::new(one_hop(&cx.member, &cx.hop_key, id, cx.now.wall).into_iter())
+            }
+            Peer::Member(core) => Box::new(self.to_core(core)),
+            Peer::Sibling(_) | Peer::Caller(_) | Peer::Host(_) => Box::new(std::iter::empty()),
         }
     }
 
@@ -41,17 +42,15 @@ pub(super) fn changed_by(event: &Event) -> bool {
 impl Replica {
     /// Back along each segment that `core` originated, fastest first. Segments with a dead link count
     /// only if there is no other, since then our link states may be the outdated part.
-    fn to_core(&self, core: IsdAs) -> Vec<ControlPath> {
+    fn to_core(&self, core: IsdAs) -> impl Iterator<Item = ControlPath> {
         let cx = &self.cx;
         let shelf = if cx.member.topology.core { Shelf::Core } else { Shelf::Up };
         let segments = cx.store.starting_at(shelf, core).filter(|s| s.expiry() > cx.now.wall);
         let (dead, live): (Vec<_>, Vec<_>) =
             segments.partition(|s| cx.store.link_states().blocks(s));
-        let usable = if live.is_empty() { dead } else { live };
-        let mut routes: Vec<_> =
-            usable.into_iter().filter_map(|segment| back_along(&cx.member, segment)).collect();
-        routes.sort_by_key(|route| (route.latency, route.links.len()));
-        routes
+        let mut usable = if live.is_empty() { dead } else { live };
+        usable.sort_by_key(|segment| (segment.latency_us(), segment.hops().len()));
+        usable.into_iter().filter_map(|segment| back_along(&cx.member, segment))
     }
 }
 

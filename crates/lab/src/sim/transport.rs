@@ -357,7 +357,7 @@ impl World {
 
     /// The first of the replica's own routes that works both ways, and the member that it leads to.
     fn working_route(&self, node: NodeId, peer: Peer) -> Option<(usize, Vec<usize>)> {
-        self.replica(node)?.routes(peer).into_iter().find_map(|route| {
+        self.replica(node)?.routes(peer).find_map(|route| {
             let slots = route.links.iter().map(|&(isd_as, id)| self.blueprint.slot(isd_as, id));
             let slots: Vec<usize> = slots.collect::<Option<_>>()?;
             let works =

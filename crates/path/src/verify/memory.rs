@@ -76,7 +76,7 @@ pub(super) struct Prefixes<'t>(pub SmallVec<[Entry<'t>; 6]>);
 pub(super) struct Entry<'t> {
     pub fingerprint: Fingerprint,
     index: usize,
-    key: &'t PublicKey,
+    pub key: &'t PublicKey,
 }
 
 impl<'t> Prefixes<'t> {

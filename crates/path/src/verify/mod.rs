@@ -11,7 +11,7 @@ use tessa_wire::{IsdAs, hop_expiry};
 
 use crate::segment::EXP_TIME_UNIT;
 use crate::statement::Statement;
-use crate::{Hop, LinkState, Malformed, Segment, Withdrawal};
+use crate::{Extender, Hop, LinkState, Malformed, Port, Segment, Withdrawal};
 use memory::{Memory, Prefixes};
 
 /// Something whose signatures were good. Time passes and trust changes, so ask
@@ -88,6 +88,23 @@ impl Verifier {
         now: Wall,
     ) -> Result<Verified<T>, Rejected> {
         item.check_signatures(self, trust, now).map(|()| Verified(item))
+    }
+
+    /// Ends `beacon` with this member's own entry. All is checked as by [`Verifier::verify`], but
+    /// for the signature that was made just now, if its key is the trusted one.
+    pub fn terminate(
+        &mut self,
+        trust: &TrustStore,
+        own: &Extender<'_>,
+        beacon: &Segment,
+        ingress: &Port,
+    ) -> Option<Verified<Segment>> {
+        let segment = own.extend(beacon, ingress, None).ok()?;
+        let last = Prefixes::of(&segment, trust, own.now).ok()?.0.pop()?;
+        if last.key == own.signer.public() {
+            self.memory.remember(last.fingerprint);
+        }
+        self.verify(trust, segment, own.now).ok()
     }
 
     /// Takes back what this very replica verified earlier and has kept under a MAC of its own.

@@ -118,7 +118,8 @@ impl Dial {
                 .map(|(count, _)| count)
                 .sum()
         };
-        let route = routes.routes(peer).into_iter().min_by_key(doubt);
+        let clear = routes.routes(peer).find(|route| doubt(route) == 0);
+        let route = clear.or_else(|| routes.routes(peer).min_by_key(doubt));
         let links = route.as_ref().map(|route| route.links.clone()).unwrap_or_default();
         self.chosen = Some(Chosen { links, at: now, generation: routes.routes_generation() });
         route

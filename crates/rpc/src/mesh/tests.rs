@@ -25,7 +25,7 @@ const BEAT: Body = Body::Heartbeat(Heartbeat { able: true, speaking: true });
 struct Three;
 
 impl Routes for Three {
-    fn routes(&self, _: Peer) -> Vec<ControlPath> {
+    fn routes(&self, _: Peer) -> Box<dyn Iterator<Item = ControlPath> + '_> {
         let info = InfoField { peer: false, cons_dir: true, seg_id: 0, timestamp: 0 };
         let route = |number, shared| ControlPath {
             to: FAR,
@@ -35,7 +35,7 @@ impl Routes for Three {
             latency: STEP,
             links: vec![(NEAR, number), (FAR, shared)],
         };
-        vec![route(1, 7), route(2, 7), route(3, 8)]
+        Box::new([route(1, 7), route(2, 7), route(3, 8)].into_iter())
     }
 
     fn routes_generation(&self) -> u64 {
@@ -330,7 +330,7 @@ proptest! {
     #[test]
     fn garbage_disturbs_no_connection(payloads: Vec<(u8, Vec<u8>)>) {
         let mut world = World::connected();
-        let route = Three.routes(PEER).remove(0);
+        let route = Three.routes(PEER).next().unwrap();
         let header = Header::new(ScionAddr::new(NEAR, route.next_hop), ScionAddr::control(FAR, 1), &route.path);
         for (flags, rest) in payloads {
             let mut packet = Vec::new();

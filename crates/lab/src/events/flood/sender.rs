@@ -138,8 +138,8 @@ impl<'a> Sender<'a> {
 }
 
 impl Routes for Insider {
-    fn routes(&self, peer: Peer) -> Vec<ControlPath> {
-        match peer {
+    fn routes(&self, peer: Peer) -> Box<dyn Iterator<Item = ControlPath> + '_> {
+        let routes: Vec<_> = match peer {
             Peer::Neighbour(id) => {
                 routes::one_hop(&self.member, &self.hop_key, id, Clock::system().now().wall)
                     .into_iter()
@@ -150,7 +150,8 @@ impl Routes for Insider {
                     self.segments.iter().filter(|segment| peer == Peer::Member(segment.first()));
                 segments.filter_map(|segment| routes::back_along(&self.member, segment)).collect()
             }
-        }
+        };
+        Box::new(routes.into_iter())
     }
 
     fn routes_generation(&self) -> u64 {

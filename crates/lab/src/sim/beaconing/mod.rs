@@ -2,6 +2,8 @@
 //! true topology.
 
 #[cfg(test)]
+mod flapping;
+#[cfg(test)]
 mod link_types;
 #[cfg(test)]
 mod needs;

@@ -29,17 +29,55 @@ fn after_new_keys_every_origin_has_its_spares_before_the_rest_is_signed() {
     assert_sound(&world);
 }
 
+/// The way from 1-1 to 2-1 round the origin's router A is through 3-2 and 3-1. The spare of 3-1 runs
+/// through domain 2, which it may not enter again.
 #[test]
-fn many_origins_share_one_budget_and_a_host_still_gets_twenty_paths_to_a_core() {
-    // Only seven of 171 cores have links, which leaves each origin 10 places at little cost.
-    let text = core_mesh(7, 6).to_string().replace("replicas: 1", "replicas: 3");
+fn a_spare_that_no_neighbour_has_among_its_own_is_asked_for() {
+    let cores = ["1-1", "2-1", "2-2", "3-1", "3-2"];
+    let links = [
+        ("1-1-A#1", "2-1#1", 1),
+        ("1-1-A#2", "3-1#1", 1),
+        ("1-1-B#3", "2-2#1", 1),
+        ("1-1-B#4", "3-2#1", 20),
+        ("2-2#2", "3-1#2", 1),
+        ("3-2#2", "3-1#3", 20),
+        ("3-1#4", "2-1#2", 1),
+    ];
+    let roles = "core: true, voting: true, authoritative: true, issuing: true";
+    let mut text = "ASes:\n".to_owned();
+    text.extend(cores.map(|core| format!("  {core}: {{{roles}, replicas: 1}}\n")));
+    text += "links:\n";
+    text.extend(
+        links.map(|(a, b, ms)| {
+            format!("  - {{a: {a}, b: {b}, linkAtoB: CORE, latency_ms: {ms}}}\n")
+        }),
+    );
+    let mut world = among_many_cores(&text, 3);
+    let before = Spares::of(&world);
+    world.roll_over(1, true);
+    world.run_for(secs(2));
+    let shortfall = Spares::of(&world).shortfall_since(&before);
+    assert!(shortfall.no_path + shortfall.no_spare == 0 && shortfall.too_few > 0, "{shortfall:?}");
+}
+
+/// With 164 more cores in one domain. They have no links, and fill the stores' budget at little cost.
+fn among_many_cores(text: &str, isd: u16) -> World {
     let absent = (0..164).map(|i| {
-        format!("  1-{}: {{core: true, replicas: 1, voting: false, issuing: false}}\n", 100 + i)
+        let asn = 100 + i;
+        format!("  {isd}-{asn}: {{core: true, replicas: 1, voting: false, issuing: false}}\n")
     });
     let text = text.replace("links:", &format!("{}links:", absent.collect::<String>()));
     let topology = Topology::parse("many cores", &text).unwrap();
     let mut world = World::new(&Blueprint::new(topology, SIX_HOURS).unwrap(), 1);
     world.run_for(secs(6));
+    world
+}
+
+#[test]
+fn many_origins_share_one_budget_and_a_host_still_gets_twenty_paths_to_a_core() {
+    // Each of 171 origins has 10 places.
+    let text = core_mesh(7, 6).to_string().replace("replicas: 1", "replicas: 3");
+    let mut world = among_many_cores(&text, 1);
     let (me, peer, other) = (ia("1-1"), ia("2-6"), ia("2-7"));
     let kept = |world: &World| {
         let kept = Census::of(world).kept.remove(&me).unwrap();

@@ -6,6 +6,8 @@
 //! with fewer good ones than it has chosen, and the need for each of the others follows from what
 //! it would add to those.
 
+mod plan;
+
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use tessa_path::set::Need;
 use tessa_path::{Segment, SegmentId, Verified};
 use tessa_wire::IfId;
 
-use super::entry::{Entry, Job, REPLACE_GAP, Standing};
+use super::entry::{Entry, Job, REPLACE_GAP, Standing, Urgency};
 use super::held::Held;
 use super::local::{Local, wake_for};
 use super::parts::Cover;
@@ -49,14 +51,18 @@ pub(super) struct Pool {
     parked: Vec<SegmentId>,
     /// Held, and left out of the last choice.
     displaced: Vec<SegmentId>,
-    /// What the choice still lacks, in its order.
-    pub tasks: Vec<Task>,
+    /// What the choice still lacks, by need and in its order.
+    pub tasks: [Vec<Task>; Need::ALL.len()],
+    /// Whether link states or trust have changed since its last review.
+    has_news: bool,
     /// Whether the last choice passed over a route for its dead link or its lack of trust.
     hindered: bool,
     /// Whether it holds a segment that a chain yet to come could make trusted.
     lacks_trust: bool,
     /// Since when it has held a chosen segment under a superseded key.
     superseded_at: Option<Mono>,
+    /// Whether it would take any way round that is offered under new keys.
+    lacks_spare: bool,
     /// When the choice is next undermined: a kept segment goes stale.
     stale_at: Wall,
     /// When an offer that failed may be tried again.
@@ -69,7 +75,6 @@ pub(super) struct Pool {
 /// A chosen route with a [`Job`] that may be done now.
 #[derive(Clone, Copy)]
 pub(super) struct Task {
-    pub need: Need,
     /// Its place in the choice.
     pub rank: usize,
     pub ingress: IfId,
@@ -85,10 +90,12 @@ impl Pool {
             cover: Cover::default(),
             parked: Vec::new(),
             displaced: Vec::new(),
-            tasks: Vec::new(),
+            tasks: Default::default(),
+            has_news: false,
             hindered: false,
             lacks_trust: false,
             superseded_at: None,
+            lacks_spare: false,
             stale_at: Wall::NEVER,
             retry_at: Mono::NEVER,
             select_at: [Mono::NEVER; Need::ALL.len()],
@@ -101,7 +108,8 @@ impl Pool {
     }
 
     pub fn due_at(&self) -> Mono {
-        self.select_at.into_iter().fold(self.review_at.min(self.retry_at), Mono::min)
+        let news_at = if self.has_news { Mono(0) } else { Mono::NEVER };
+        self.select_at.into_iter().fold(self.review_at.min(self.retry_at).min(news_at), Mono::min)
     }
 
     /// The present offer for a route.
@@ -134,7 +142,7 @@ impl Pool {
         if entry.offer.is_none_or(|earlier| earlier.stamp != terms.stamp) {
             entry.offered_at = cx.now.mono;
             // The last offer may have been overtaken by news of a key.
-            entry.failed &= !entry.held.iter().any(|held| held.has_old_key(cx));
+            entry.failed &= !entry.has_old_key(cx);
         }
         (entry.route, entry.offer) = (route, Some(terms));
         // A mere refresh changes nothing that the choice depends on.
@@ -142,7 +150,7 @@ impl Pool {
             let is_full = self.chosen.len() >= self.share;
             self.select_for(cx, if adds == Need::TooFew && is_full { Need::Refresh } else { adds });
         }
-        if self.is_chosen(id) || self.superseded_at.is_some() {
+        if self.lacks_spare || self.is_chosen(id) {
             self.review_at = cx.now.mono;
         }
     }
@@ -180,10 +188,19 @@ impl Pool {
         entry.route = Itinerary::of(segment);
         entry.held = Some(Box::new(Held::new(segment.clone(), terms, cx.now.mono)));
         (entry.failed, entry.not_before) = (false, cx.now.mono + REPLACE_GAP);
+        entry.urgency = Urgency::None;
         let adds = self.cover.need_of(&entry.route, terms.latency_us);
         self.review_at = cx.now.mono;
         if !self.is_chosen(id) {
             self.select_for(cx, adds);
+        }
+    }
+
+    /// A member downstream needs this segment replaced.
+    pub fn on_needed(&mut self, cx: &Cx, id: SegmentId) {
+        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.has_old_key(cx)) {
+            entry.urgency = entry.urgency.max(Urgency::Needed);
+            self.review_at = cx.now.mono;
         }
     }
 
@@ -208,15 +225,20 @@ impl Pool {
         }
     }
 
-    /// Cheap unless trust is in question, since every member hears of every link's changes.
-    pub fn on_conditions_changed(&mut self, cx: &Cx, local: &Local, keys_changed: bool) {
+    pub fn on_conditions_changed(&mut self, keys_changed: bool) {
+        self.has_news = true;
         self.lacks_trust |= keys_changed;
-        if self.lacks_trust || !self.tasks.is_empty() {
+    }
+
+    /// Cheap unless trust is in question, since every member hears of every link's changes.
+    fn take_news(&mut self, cx: &Cx, local: &Local) {
+        if self.lacks_trust || self.tasks.iter().any(|tasks| !tasks.is_empty()) {
             self.review_at = cx.now.mono;
         }
         if self.lacks_trust {
             let lacks_chain = |entry: &Entry| entry.held.iter().any(|held| held.lacks_chain(cx));
-            self.lacks_trust = self.entries.values().any(lacks_chain);
+            let lacks_trust = self.kept().any(lacks_chain);
+            self.lacks_trust = lacks_trust;
             self.reconsider(cx, |entry| entry.standing(cx, local) == Standing::Hindered);
         } else {
             self.reconsider(cx, |entry| entry.is_blocked(cx));
@@ -266,6 +288,9 @@ impl Pool {
         is_asked: impl Fn(IfId, SegmentId) -> bool,
     ) {
         let now = cx.now;
+        if std::mem::take(&mut self.has_news) {
+            self.take_news(cx, local);
+        }
         let went_stale = |entry: &Entry| (self.stale_at..=now.wall).contains(&entry.stale_at());
         if self.retry_at <= now.mono || self.stale_at <= now.wall && self.kept().any(went_stale) {
             (self.retry_at, self.review_at) = (Mono::NEVER, now.mono);
@@ -280,79 +305,13 @@ impl Pool {
             let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
             self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
             self.review_at =
-                wake_for(self.stale_at, now).min(self.plan(cx, local, refill_after, is_asked));
+                wake_for(self.stale_at, now).min(self.plan(cx, local, refill_after, &is_asked));
+            self.pass_on_needs(cx, local);
         }
     }
 
-    /// Lists the tasks, and returns when there will be another. Each counts as done for those after
-    /// it, so however much is missing, only one is without a path and only a few without a spare.
-    fn plan(
-        &mut self,
-        cx: &Cx,
-        local: &Local,
-        refill_after: Duration,
-        is_asked: impl Fn(IfId, SegmentId) -> bool,
-    ) -> Mono {
-        self.tasks.clear();
-        let is_superseded = |entry: &Entry| entry.held.iter().any(|held| held.has_old_key(cx));
-        let any = self.chosen.iter().filter_map(|id| self.entries.get(id)).any(is_superseded);
-        self.superseded_at = any.then(|| self.superseded_at.unwrap_or(cx.now.mono));
-        let refill_at = self.superseded_at.map_or(Mono(0), |at| at + refill_after);
-        let (mut in_hand, mut open, mut next) = (Vec::new(), Vec::new(), Mono::NEVER);
-        for (rank, &id) in self.chosen.iter().enumerate() {
-            let Some(entry) = self.entries.get(&id) else { continue };
-            let (is_good, is_asked) = (entry.is_good(cx), is_asked(entry.ingress(), id));
-            in_hand.extend((is_good || is_asked).then_some(entry));
-            if !is_asked && entry.job(cx, local).is_some() {
-                match entry.due_at(cx) {
-                    due if due > cx.now.mono => next = next.min(due),
-                    _ => open.push((rank, id, entry, is_good || entry.is_blocked(cx))),
-                }
-            }
-        }
-        if !open.is_empty() || any {
-            let mut cover = cover_of(in_hand);
-            for (rank, id, entry, adds_nothing) in open {
-                let Entry { route, .. } = entry;
-                let need = match adds_nothing {
-                    true => Need::Refresh,
-                    false => cover.need_of(route, entry.latency_us()),
-                };
-                if need <= Need::NoSpare {
-                    cover.add(route, entry.latency_us());
-                }
-                if need <= Need::NoSpare || refill_at <= cx.now.mono {
-                    self.tasks.push(Task { need, rank, ingress: entry.ingress(), id });
-                } else {
-                    next = next.min(refill_at);
-                }
-            }
-            self.borrow_spares(cx, local, cover);
-        }
-        next
-    }
-
-    /// The chosen spares may be ones that their neighbours replace last. But each neighbour has
-    /// replaced spares of its own, so those stand in until the next choice.
-    fn borrow_spares(&mut self, cx: &Cx, local: &Local, mut cover: Cover) {
-        // News of a key and the offers under it take different ways.
-        let Some(since) = self.superseded_at.map(|at| at - REPLACE_GAP) else { return };
-        while cover.weak_points() > self.cover.weak_points() && self.chosen.len() < MAX_HELD {
-            let is_new = |(id, entry): &(&SegmentId, &Entry)| {
-                since < entry.offered_at
-                    && entry.offer.is_some()
-                    && entry.held.is_none()
-                    && cover.need_of(&entry.route, u32::MAX) <= Need::NoSpare
-                    && !self.is_chosen(**id)
-                    && entry.standing(cx, local) == Standing::Usable
-            };
-            let best = self.entries.iter().filter(is_new).min_by_key(|(_, e)| e.latency_us());
-            let Some((&id, entry)) = best else { return };
-            let need = cover.need_of(&entry.route, u32::MAX);
-            cover.add(&entry.route, entry.latency_us());
-            self.tasks.push(Task { need, rank: 0, ingress: entry.ingress(), id });
-            self.chosen.push(id);
-        }
+    pub fn has_displaced(&self) -> bool {
+        self.displaced.iter().any(|id| self.entries.get(id).is_some_and(|it| it.held.is_some()))
     }
 
     /// The segments whose places others have taken. One goes only once the one that displaces it is

@@ -1,0 +1,141 @@
+//! What a pool's choice still lacks, and how badly.
+//!
+//! After new keys only the first segment and the spares are replaced at once. The rest waits for
+//! the pool's refill, unless a member downstream needs it as a spare.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::SegmentId;
+use tessa_path::set::Need;
+use tessa_proto::tessa::beacon::Want;
+use tessa_proto::tessa::beacon::beacon_message::Kind;
+use tessa_rpc::Peer;
+use tessa_wire::IfId;
+
+use super::{MAX_HELD, Pool, Task, cover_of};
+use crate::beacon::entry::{Entry, REPLACE_GAP, Standing, Urgency};
+use crate::beacon::local::Local;
+use crate::beacon::parts::Cover;
+use crate::beacon::route::Itinerary;
+use crate::beacon::send;
+use crate::context::Cx;
+
+impl Pool {
+    /// Lists the tasks, and returns when there will be another. Each counts as done for those after
+    /// it, so however much is missing, only one is without a path and only a few without a spare.
+    pub(super) fn plan(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        refill_after: Duration,
+        is_asked: impl Fn(IfId, SegmentId) -> bool,
+    ) -> Mono {
+        self.tasks.iter_mut().for_each(Vec::clear);
+        self.lacks_spare = false;
+        let is_superseded = |entry: &Entry| entry.has_old_key(cx);
+        let any = self.chosen.iter().filter_map(|id| self.entries.get(id)).any(is_superseded);
+        self.superseded_at = any.then(|| self.superseded_at.unwrap_or(cx.now.mono));
+        let refill_at = self.superseded_at.map_or(Mono(0), |at| at + refill_after);
+        let (mut in_hand, mut open, mut next) = (Vec::new(), Vec::new(), Mono::NEVER);
+        for (rank, &id) in self.chosen.iter().enumerate() {
+            let Some(entry) = self.entries.get(&id) else { continue };
+            let (is_good, is_asked) = (entry.is_good(cx), is_asked(entry.ingress(), id));
+            in_hand.extend((is_good || is_asked).then_some(entry));
+            if !is_asked && entry.job(cx, local).is_some() {
+                match entry.due_at(cx) {
+                    due if due > cx.now.mono => next = next.min(due),
+                    _ => open.push((rank, id, entry, is_good || entry.is_blocked(cx))),
+                }
+            }
+        }
+        if !open.is_empty() || any {
+            let mut cover = cover_of(in_hand);
+            for (rank, id, entry, adds_nothing) in open {
+                let Entry { route, .. } = entry;
+                let need = match adds_nothing {
+                    true => Need::Refresh,
+                    false => cover.need_of(route, entry.latency_us()),
+                };
+                let need =
+                    if entry.urgency > Urgency::None { need.min(Need::NoSpare) } else { need };
+                if need <= Need::NoSpare {
+                    cover.add(route, entry.latency_us());
+                }
+                if need <= Need::NoSpare || refill_at <= cx.now.mono {
+                    self.tasks[need as usize].push(Task { rank, ingress: entry.ingress(), id });
+                } else {
+                    next = next.min(refill_at);
+                }
+            }
+            self.borrow_spares(cx, local, &mut cover);
+            if self.lacks_spare {
+                next = next.min(self.insist_on_spares(cx, cover));
+            }
+        }
+        next
+    }
+
+    /// The chosen spares may be ones that their neighbours replace last. But each neighbour has
+    /// replaced spares of its own, so those stand in until the next choice.
+    fn borrow_spares(&mut self, cx: &Cx, local: &Local, cover: &mut Cover) {
+        // News of a key and the offers under it take different ways.
+        let Some(since) = self.superseded_at.map(|at| at - REPLACE_GAP) else { return };
+        while cover.weak_points() > self.cover.weak_points() && self.chosen.len() < MAX_HELD {
+            let is_new = |(id, entry): &(&SegmentId, &Entry)| {
+                since < entry.offered_at
+                    && entry.offer.is_some()
+                    && entry.held.is_none()
+                    && cover.need_of(&entry.route, u32::MAX) <= Need::NoSpare
+                    && !self.is_chosen(**id)
+                    && entry.standing(cx, local) == Standing::Usable
+            };
+            let best = self.entries.iter().filter(is_new).min_by_key(|(_, e)| e.latency_us());
+            self.lacks_spare = best.is_none();
+            let Some((&id, entry)) = best else { return };
+            let need = cover.need_of(&entry.route, u32::MAX);
+            cover.add(&entry.route, entry.latency_us());
+            self.tasks[need as usize].push(Task { rank: 0, ingress: entry.ingress(), id });
+            self.chosen.push(id);
+        }
+    }
+
+    /// A neighbour's spares avoid one thing each, and those that we need may all run through us or
+    /// our domain. So once nothing has come for a while, the chosen ones are asked for. Returns when.
+    fn insist_on_spares(&mut self, cx: &Cx, mut cover: Cover) -> Mono {
+        let replaced = self.kept().filter_map(|entry| Some(entry.held.as_ref()?.since));
+        let due = replaced.chain(self.superseded_at).max().unwrap_or_default() + REPLACE_GAP;
+        if cx.now.mono < due {
+            return due;
+        }
+        for id in &self.chosen {
+            let Some(entry) = self.entries.get_mut(id).filter(|it| it.awaits_upstream(cx)) else {
+                continue;
+            };
+            let need = cover.need_of(&entry.route, u32::MAX);
+            if need <= Need::NoSpare {
+                entry.urgency = entry.urgency.max(Urgency::Needed);
+                cover.add(&entry.route, entry.latency_us());
+            }
+            if need == Need::NoPath {
+                break;
+            }
+        }
+        Mono::NEVER
+    }
+
+    /// Tells the neighbours which of their offers we need replaced.
+    pub(super) fn pass_on_needs(&mut self, cx: &mut Cx, local: &Local) {
+        for id in self.chosen.iter().filter(|_| self.superseded_at.is_some()) {
+            if let Some(entry) = self.entries.get_mut(id)
+                && entry.urgency == Urgency::Needed
+                && entry.job(cx, local).is_none()
+            {
+                entry.urgency = Urgency::PassedOn;
+                let needed = vec![Itinerary::encode(entry.route.beacon())];
+                let want = Want { routes: Vec::new(), needed };
+                send(cx, Peer::Neighbour(entry.ingress()), Kind::Want(want));
+            }
+        }
+    }
+}
