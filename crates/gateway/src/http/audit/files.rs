@@ -17,12 +17,30 @@ use serde::{Deserialize, Serialize};
 
 /// A log of this size causes a checkpoint. Messages wait while half as much is synced.
 const MAX_LOG_BYTES: usize = 4 << 20;
+const USUAL_LINE_BYTES: usize = 640;
+
+/// Lines that are written together.
+#[derive(Default)]
+pub(super) struct Batch {
+    text: Vec<u8>,
+    entries: Vec<Entry>,
+}
 
 /// A message's line, before it moves or after it has ended.
-pub(super) struct Entry {
-    pub number: u64,
-    pub line: Vec<u8>,
-    pub is_final: bool,
+struct Entry {
+    number: u64,
+    len: usize,
+    is_final: bool,
+}
+
+impl Batch {
+    pub fn add(&mut self, number: u64, record: &impl Serialize, is_final: bool) {
+        let start = self.text.len();
+        self.text.reserve(USUAL_LINE_BYTES);
+        serde_json::to_writer(&mut self.text, record).expect("a record is plain data");
+        self.text.push(b'\n');
+        self.entries.push(Entry { number, len: self.text.len() - start, is_final });
+    }
 }
 
 /// The audit file at the last checkpoint.
@@ -46,7 +64,8 @@ pub(super) struct Files {
     logged: usize,
     under_way: BTreeMap<u64, Vec<u8>>,
     /// Final lines that the audit file has yet to take.
-    unwritten: Vec<Vec<u8>>,
+    unwritten: Vec<u8>,
+    unwritten_lines: usize,
     added: usize,
     must_reopen: bool,
     has_failed: bool,
@@ -71,6 +90,7 @@ impl Files {
             logged: 0,
             under_way,
             unwritten,
+            unwritten_lines: 0,
             added: 0,
             must_reopen,
             has_failed,
@@ -88,15 +108,17 @@ impl Files {
     }
 
     /// After an error, the entries are kept in memory and written with a later commit.
-    pub fn commit(&mut self, entries: Vec<Entry>) -> io::Result<()> {
-        let mut lines = Vec::with_capacity(entries.iter().map(|entry| entry.line.len()).sum());
-        for Entry { number, line, is_final } in entries {
-            lines.extend_from_slice(&line);
+    pub fn commit(&mut self, batches: &[Batch]) -> io::Result<()> {
+        let lines = batches.iter().map(|it| &it.text[..]).collect::<Vec<_>>().concat();
+        let mut rest = &lines[..];
+        for &Entry { number, len, is_final } in batches.iter().flat_map(|it| &it.entries) {
+            let line = rest.split_off(..len).expect("each entry has its line");
             if is_final {
                 self.under_way.remove(&number);
-                self.unwritten.push(line);
+                self.unwritten.extend_from_slice(line);
+                self.unwritten_lines += 1;
             } else {
-                self.under_way.insert(number, line);
+                self.under_way.insert(number, line.to_vec());
             }
         }
         self.logged += lines.len();
@@ -112,8 +134,9 @@ impl Files {
     }
 
     fn write_finals(&mut self) -> io::Result<()> {
-        append(&self.audit, &self.unwritten.concat(), false)?;
-        self.added += self.unwritten.drain(..).count();
+        append(&self.audit, &self.unwritten, false)?;
+        self.unwritten = Vec::new();
+        self.added += std::mem::take(&mut self.unwritten_lines);
         Ok(())
     }
 
@@ -228,11 +251,14 @@ mod tests {
     use super::*;
 
     fn line(number: u64, is_final: bool) -> String {
-        format!("{{\"id\":\"{number}\",\"final\":{is_final}}}\n")
+        String::from_utf8(entry(number, is_final).text).unwrap()
     }
 
-    fn entry(number: u64, is_final: bool) -> Entry {
-        Entry { number, line: line(number, is_final).into(), is_final }
+    fn entry(number: u64, is_final: bool) -> Batch {
+        let mut batch = Batch::default();
+        let record = serde_json::json!({"a": number, "id": number.to_string(), "final": is_final});
+        batch.add(number, &record, is_final);
+        batch
     }
 
     #[test]
@@ -243,10 +269,10 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let path = folder.path().join("audit");
             let mut files = Files::open(&path).unwrap();
-            files.commit(vec![entry(0, false), entry(3, false), entry(0, true)]).unwrap();
+            files.commit(&[entry(0, false), entry(3, false), entry(0, true)]).unwrap();
             files.checkpoint().unwrap();
-            files.commit(vec![entry(1, false), entry(2, false)]).unwrap();
-            files.commit(vec![entry(1, true), entry(2, true)]).unwrap();
+            files.commit(&[entry(1, false), entry(2, false)]).unwrap();
+            files.commit(&[entry(1, true), entry(2, true)]).unwrap();
             files.audit.set_len(kept as u64).unwrap();
             append(&files.log, b"{\"id\":\"4\",\"fi", false).unwrap();
             drop(files);
@@ -265,12 +291,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("audit");
         let mut files = Files::open(&path).unwrap();
-        files.commit(vec![entry(1, false)]).unwrap();
+        files.commit(&[entry(1, false)]).unwrap();
         let writable = std::mem::replace(&mut files.audit, File::open(&path).unwrap());
-        assert!(files.commit(vec![entry(1, true)]).is_err());
-        assert!(files.commit(vec![entry(2, false)]).is_err(), "a message would move");
+        assert!(files.commit(&[entry(1, true)]).is_err());
+        assert!(files.commit(&[entry(2, false)]).is_err(), "a message would move");
         files.audit = writable;
-        files.commit(vec![entry(2, true)]).unwrap();
+        files.commit(&[entry(2, true)]).unwrap();
         files.close().unwrap();
         assert_eq!(fs::read_to_string(&path).unwrap(), line(1, true) + &line(2, true));
         assert!(!log_path(&path).exists());
@@ -283,7 +309,7 @@ mod tests {
         fs::write(&path, "a note with no line end").unwrap();
         let mut files = Files::open(&path).unwrap();
         assert!(Files::open(&path).err().unwrap().to_string().contains("another gateway"));
-        files.commit(vec![entry(1, true)]).unwrap();
+        files.commit(&[entry(1, true)]).unwrap();
         let text = fs::read_to_string(&path).unwrap();
         assert_eq!(text, format!("a note with no line end\n{}", line(1, true)));
     }

@@ -17,10 +17,10 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::Serialize;
 use tessa_clock::{Budget, Clock};
 use tessa_endpoint::{Address, IsdAs};
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::files::{Entry, Files};
+use self::files::{Batch, Files};
 use super::label::Label;
 use super::send::Verdict;
 use crate::meter::Outcome;
@@ -36,6 +36,8 @@ const IDLE: Duration = Duration::from_secs(1);
 /// Lines for clients that were not admitted: under 100 MB a day, so that they cannot fill the disk
 /// and stop payments. Past it, they are only counted.
 const STRANGERS: Budget = Budget::new(1, 100);
+/// Threads past so many share a batch with another, which costs only time.
+const LANES: usize = 16;
 /// The reason in the record of a message that was under way at a crash.
 const CRASHED: &str = "the gateway stopped before the outcome was recorded";
 
@@ -45,6 +47,7 @@ pub struct Audit {
     /// Tells this process's records from those of earlier ones.
     run: u64,
     count: AtomicU64,
+    lanes: [Arc<Mutex<Option<Gathering>>>; LANES],
     strangers: Mutex<Budget>,
     clock: Clock,
     shared: Arc<Shared>,
@@ -56,8 +59,15 @@ struct Shared {
     trouble: Mutex<Option<String>>,
 }
 
+/// What one thread has recorded since it last came round to its batch, and how that ends.
+#[derive(Default)]
+struct Gathering {
+    batch: Batch,
+    written: Arc<SetOnce<Result<(), String>>>,
+}
+
 enum Job {
-    Write(Entry, oneshot::Sender<Result<(), String>>),
+    Write(Batch, oneshot::Sender<Result<(), String>>),
     Reopen,
     Close(oneshot::Sender<()>),
 }
@@ -146,6 +156,7 @@ impl Audit {
             jobs,
             run: fastrand::u64(..),
             count: AtomicU64::new(0),
+            lanes: Default::default(),
             strangers,
             clock,
             shared,
@@ -164,9 +175,9 @@ impl Audit {
             return Verdict::not_sent("the audit file is too far behind".to_owned());
         };
         let verdict = match timeout_at(limit, self.write(number, &record, false)).await {
-            Ok(Ok(Ok(()))) => attempt.await,
-            Ok(Ok(Err(why))) => Verdict::not_sent(why),
-            _ => Verdict::not_sent("the audit file was not written in time".to_owned()),
+            Ok(Ok(())) => attempt.await,
+            Ok(Err(why)) => Verdict::not_sent(why),
+            Err(_) => Verdict::not_sent("the audit file was not written in time".to_owned()),
         };
         record.settle(verdict.clone());
         let _ = timeout(PATIENCE, self.write(number, &record, true)).await;
@@ -195,19 +206,25 @@ impl Audit {
         })
     }
 
+    /// Adds a record to this thread's batch, and returns a wait for the disk. One task takes the batch
+    /// there and back, so that threads wake each other once for a batch and not for each record.
     fn write(
         &self,
         number: u64,
         record: &Record,
         is_final: bool,
-    ) -> oneshot::Receiver<Result<(), String>> {
-        let mut line = Vec::with_capacity(640);
-        serde_json::to_writer(&mut line, record).expect("a record is plain data");
-        line.push(b'\n');
-        let (done, written) = oneshot::channel();
-        // After a close, the job is dropped, and its caller sees that.
-        let _ = self.jobs.send(Job::Write(Entry { number, line, is_final }, done));
-        written
+    ) -> impl Future<Output = Result<(), String>> + use<> {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static LANE: usize = THREADS.fetch_add(1, Relaxed) % LANES);
+        let lane = &self.lanes[LANE.with(|lane| *lane)];
+        let mut open = lane.lock().expect("nothing panics while it holds a batch");
+        let gathering = open.get_or_insert_with(|| {
+            tokio::spawn(hand_over(Arc::clone(lane), self.jobs.clone()));
+            Gathering::default()
+        });
+        gathering.batch.add(number, record, is_final);
+        let written = Arc::clone(&gathering.written);
+        async move { written.wait().await.clone() }
     }
 
     pub(super) fn reopen(&self) {
@@ -227,6 +244,18 @@ impl Audit {
     }
 }
 
+/// Runs after the tasks that were ready when its batch was begun.
+async fn hand_over(lane: Arc<Mutex<Option<Gathering>>>, jobs: mpsc::Sender<Job>) {
+    let Some(Gathering { batch, written }) = lane.lock().ok().and_then(|mut it| it.take()) else {
+        return;
+    };
+    let (done, result) = oneshot::channel();
+    // After a close, the job is dropped, and with it `done`.
+    let _ = jobs.send(Job::Write(batch, done));
+    let _ =
+        written.set(result.await.unwrap_or_else(|_| Err("the audit file is closed".to_owned())));
+}
+
 fn write(mut files: Files, queue: &mpsc::Receiver<Job>, shared: &Shared) {
     loop {
         let first = match queue.recv_timeout(IDLE) {
@@ -234,11 +263,11 @@ fn write(mut files: Files, queue: &mpsc::Receiver<Job>, shared: &Shared) {
             first => first.ok(),
         };
         let (is_idle, mut close) = (first.is_none(), None);
-        let (mut entries, mut waiting) = (Vec::new(), Vec::new());
+        let (mut batches, mut waiting) = (Vec::new(), Vec::new());
         for job in first.into_iter().chain(queue.try_iter()) {
             match job {
-                Job::Write(entry, done) => {
-                    entries.push(entry);
+                Job::Write(batch, done) => {
+                    batches.push(batch);
                     waiting.push(done);
                 }
                 Job::Reopen => files.reopen(),
@@ -246,7 +275,7 @@ fn write(mut files: Files, queue: &mpsc::Receiver<Job>, shared: &Shared) {
             }
         }
         let added = files.added();
-        let result = files.commit(entries).and_then(|()| match close {
+        let result = files.commit(&batches).and_then(|()| match close {
             Some(_) => files.close(),
             None if is_idle => files.checkpoint(),
             None => Ok(()),
