@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
@@ -15,6 +16,14 @@ use tessa_trust::{Signed, TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
 use super::{HandshakeError, identity};
+
+/// A host has this long to renew once its domain's new certificates have reached this one: the bound on
+/// a failover for them to reach it too, and again for its renewal.
+const RENEWAL_TIME: Duration = Duration::from_secs(2);
+/// If they are late, a key whose root was replaced is relied on as long as its paths at most.
+const LONGEST_WAIT: Duration = Duration::from_secs(6);
+/// How often such a key is judged again, since its grant may end meanwhile.
+const REVIEW_GAP: Duration = Duration::from_millis(250);
 
 /// One run of a host. Whoever has stolen a member's key can claim its address, but not this key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +63,36 @@ struct Entry {
     credential: Signed,
     /// A renewal that came ahead of its signer's certificate, and so is yet to be checked.
     early: Option<SignedMessage>,
+    /// When the credential was found to rest on a replaced root.
+    rootless_since: Option<Wall>,
+}
+
+impl Entry {
+    /// Until when its sessions may carry messages, as far as can be said now.
+    ///
+    /// While no new certificate has come, no handshake can succeed, and trying would only slow the
+    /// certificates further. So that one loss of trust waits until the peer has had its chance to renew.
+    fn judge(
+        &mut self,
+        peer: &Peer,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Result<Wall, HandshakeError> {
+        let until = identity::good_until(&self.credential, peer, trust, now);
+        if !matches!(until, Err(HandshakeError::Untrusted(TrustError::NoActiveTrc(_)))) {
+            self.rootless_since = None;
+            return until;
+        }
+        let has_new = trust.chains(peer.isd_as).iter().any(|chain| trust.vouches_for(chain, now));
+        let last_came = trust.last_superseded(peer.isd_as.isd()).unwrap_or_default();
+        let chance = if has_new { last_came + RENEWAL_TIME } else { Wall::NEVER };
+        let end = chance.min(*self.rootless_since.get_or_insert(now) + LONGEST_WAIT);
+        if now < end && !self.authority.has_lapsed() {
+            Ok(end.min(now + REVIEW_GAP))
+        } else {
+            until
+        }
+    }
 }
 
 /// The authorities behind a host's sessions, in both directions.
@@ -133,8 +172,8 @@ impl Authorities {
         }
         (self.good_until, self.losses, self.waiting_since) = (Wall::NEVER, trust.losses(), None);
         let mut any_lapsed = false;
-        for (peer, entry) in &self.known {
-            let until = identity::good_until(&entry.credential, peer, trust, now);
+        for (peer, entry) in &mut self.known {
+            let until = entry.judge(peer, trust, now);
             let had_lapsed = entry.authority.has_lapsed.swap(until.is_err(), Relaxed);
             if until.is_err() || entry.early.is_some() {
                 self.waiting_since = Some(trust.generation());
@@ -165,12 +204,16 @@ impl Authorities {
         };
         self.good_until =
             self.good_until.min(identity::good_until(&credential, &peer, trust, now)?);
-        let new =
-            || Entry { authority: Arc::default(), credential: credential.clone(), early: None };
+        let new = || Entry {
+            authority: Arc::default(),
+            credential: credential.clone(),
+            early: None,
+            rootless_since: None,
+        };
         let entry = self.known.entry(peer).or_insert_with(new);
         let had_lapsed = entry.authority.has_lapsed.swap(false, Relaxed);
         if had_lapsed || entry.credential.timestamp <= credential.timestamp {
-            entry.credential = credential;
+            (entry.credential, entry.rootless_since) = (credential, None);
         }
         Ok(Arc::clone(&entry.authority))
     }

@@ -176,6 +176,50 @@ fn one_handshake_makes_up_for_a_lost_renewal() {
     assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 41);
 }
 
+/// The new TRC, without the certificates that follow it.
+fn roll_over_slowly(net: &mut Net) {
+    net.domain.roll_over(Duration::ZERO, true, net.now.wall).unwrap();
+    net.trust.add_trc(net.domain.trc().clone(), net.now.wall).unwrap();
+}
+
+#[test]
+fn a_replaced_key_waits_for_late_certificates_but_no_longer_than_its_paths() {
+    // When they come, and when the old key's last payment does, after the loss of trust.
+    for (late, last) in [(Some(SECOND), 3 * SECOND), (None, 6 * SECOND)] {
+        let mut net = Net::pair();
+        // A TRC starts on a whole second.
+        net.run(ms(900));
+        let end = net.now.mono + CHANGEOVER + last;
+        roll_over_slowly(&mut net);
+        let mut tags = stream(&mut net, CHANGEOVER + late.unwrap_or_default());
+        if late.is_some() {
+            net.domain.add_to(&mut net.trust, net.now.wall).unwrap();
+            take_new_key(&mut net, BOB);
+        }
+        assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 1);
+        tags.extend(stream(&mut net, 7 * SECOND));
+        assert_ended_at(&mut net, &tags, end);
+    }
+}
+
+#[test]
+fn a_host_that_is_revoked_while_certificates_are_late_does_not_wait_for_them() {
+    let mut net = Net::new(&[ALICE, BOB]);
+    let signer = granted(&net, ALICE, 60 * SECOND);
+    let key = signer.grant().unwrap().key.clone();
+    net.start_as(signer);
+    net.pay(ALICE, BOB);
+    roll_over_slowly(&mut net);
+    net.run(CHANGEOVER + SECOND);
+    net.pay(ALICE, BOB);
+    net.domain.add_to(&mut net.trust, net.now.wall).unwrap();
+    let revocation = Decision::revoke_host(&key, &net.domain.signer(ALICE), net.now.wall);
+    net.trust.add_decision(revocation.unwrap(), net.now.wall).unwrap();
+    let tag = net.send(ALICE, BOB, 256, SECOND);
+    net.run(2 * SECOND);
+    assert!(matches!(net.outcome(tag), Outcome::NotSent(_)));
+}
+
 #[test]
 fn the_true_hosts_renewal_does_not_carry_a_thief_at_its_address() {
     let mut net = Net::pair();
