@@ -52,6 +52,12 @@ With audit files the target is missed. The sender then uses 3.0 to 3.5 of its 4 
 out: the audit thread takes 12 to 14%, JSON 3% and SHA-256 2 to 3%. Not tried: another allocator, which would be the
 whole program's and so every router's; fewer checkpoints; and HTTP/2, which would save system calls.
 
+It was not the disk. With both files in memory (`TMPDIR=/dev/shm`) the rate fell nearly as far, since each record crossed to the audit
+thread and back by itself: two wake-ups, and a buffer that one thread made and another freed. Now each thread gathers its records
+in one buffer, and one task takes that there and back. In turn on a busy machine, with the files in memory and 50,000 offered, the old design
+carried 17,054, 17,336 and 18,368 a second, and the new one 36,781, 36,459 and 15,851. A single payment gains nothing: its four syncs of 0.5 to
+0.6 ms each are what binds. Writing over a log that is already allocated would save 13 to 26% of each, and was not built.
+
 A wrong guess: `top -H` showed each gateway's main thread at 100%, which looked like a spinning loop. The other
 threads' shares alone added up to the process's time.
 

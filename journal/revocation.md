@@ -68,3 +68,13 @@ A CA that starts signs nothing until it has what its neighbours offer, in case t
 that it asked for". A piece that is refused is never held, and is asked of each further neighbour for a second. The audit replaced a domain's keys while
 all replicas were down, and the CA then signed its first certificate after 4.1 s. The logs do not name the piece, so the cause is inferred from that time.
 A piece now counts once it has been seen.
+
+## Retiring a key after a revocation
+
+`revoke` takes the key out of the register in its own folder. Every other CA passes over it while it runs, but still lists it first on
+disk. So there `pki retire`, and the lab's rollover with new keys, retired the revoked key again and left the one in use. An audit that was
+meant only to count memory saw a replaced key served for 1,000 s, in a domain where a member's key had been revoked a minute before the
+rollover. Its folders were gone by then, so we inferred the cause and reproduced that. Our first test passed without the fix, since it revoked at the member's first CA.
+
+Both now pass over revoked keys first. They do not follow the chains that they see, as `approve` does, or a member's second CA would
+retire one key more than its first.

@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
-use tessa_trust::{Handover, Identity, Kind, PrivateKey, Trc};
+use tessa_trust::{Handover, Identity, Kind, PrivateKey, PublicKey, Subject, Trc};
 use tessa_wire::{Isd, IsdAs};
 
 use crate::launch::Lab;
@@ -43,9 +43,16 @@ pub fn play(lab: &Lab, isd: Isd, grace_s: u32, new_keys: bool, starts: Wall) -> 
     let grace = Duration::from_secs(grace_s.into());
     let handover = Handover::vote(&before, roots, &signers, grace, starts)?;
 
-    let mut authorities = Vec::new();
+    let (mut authorities, mut decisions) = (Vec::new(), Vec::new());
+    for &issuer in &issuers {
+        decisions.extend(folder(issuer).decisions()?);
+    }
     for &issuer in &issuers {
         let mut authority = folder(issuer).authority()?.context("an issuing member has no CA")?;
+        for (&member, entry) in authority.register.iter_mut().filter(|_| new_keys) {
+            let subject = |key: &PublicKey| Subject::Key(member, key.clone());
+            entry.catch_up(&[], |key| decisions.iter().any(|it| it.subject == subject(key)));
+        }
         handover.apply(&mut authority, PrivateKey::generate(), new_keys)?;
         authorities.push(authority);
     }

@@ -149,6 +149,22 @@ fn a_revoked_key_is_not_enrolled_again() {
 }
 
 #[test]
+fn retiring_after_a_revocation_replaces_the_key_in_use() {
+    let desk = Desk::founded();
+    desk.all("approve m.csr --net a --out m.pem");
+    let digests = desk.pki("digests --net m").succeeds();
+    let first = digests.split_whitespace().next().unwrap();
+    // As at a CA other than the one that revokes, the register still lists the key.
+    let register = desk.0.path().join("a/crypto/ca/register.json");
+    let before = fs::read(&register).unwrap();
+    desk.refuses(&format!("revoke 7-20 {first} --net a"), "no replica took it");
+    fs::write(register, before).unwrap();
+    desk.all("retire 7-20 --net a\n approve m.csr --net a --out next.pem");
+    let chain = tessa_trust::folder::read_chain(&desk.0.path().join("next.pem")).unwrap();
+    assert!(digests.lines().nth(2).unwrap().starts_with(&chain.key().digest()), "{digests}");
+}
+
+#[test]
 fn ten_trcs_may_be_given_as_a_shell_sorts_them() {
     let desk = Desk::founded();
     for serial in 2..=11 {

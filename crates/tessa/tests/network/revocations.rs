@@ -109,6 +109,20 @@ fn an_export_replaces_no_good_key_with_a_damaged_one() {
 }
 
 #[test]
+fn a_rollover_with_new_keys_also_replaces_the_key_that_followed_a_revoked_one() {
+    let lab = Lab::up(SMALL);
+    let (second, bob) = (lab.scratch("second"), lab.receiver(BOB));
+    lab.at(SECOND_CA, &["pki", "revoke", ALICE, &first_digest(&lab.net(ALICE))]).succeeds();
+    eventually(10, "her second key is in use", || pays(&lab, &lab.net(ALICE), &bob.address));
+    lab.at(ALICE, &["pki", "export", "replica"]).arg("--out").arg(&second).succeeds();
+    assert!(pays(&lab, &second, &bob.address));
+    lab.fault("{do: rollover, isd: 1, grace_s: 0, new_keys: true}");
+    std::thread::sleep(tessa_trust::CHANGEOVER);
+    eventually(15, "her third key is in use", || pays(&lab, &lab.net(ALICE), &bob.address));
+    assert!(!pays(&lab, &second, &bob.address));
+}
+
+#[test]
 fn a_revoked_host_stays_out_when_its_member_moves_to_the_next_key() {
     let lab = Lab::up(SMALL);
     let [stolen, other] = ["stolen", "other"].map(|name| new_host(&lab, name));

@@ -101,14 +101,16 @@ pub struct RetireArgs {
     net: Net,
 }
 
-pub fn retire(args: RetireArgs) -> Result<()> {
-    let mut authority = authority(&args.net)?;
+pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
+    let (mut authority, trust) = (authority(&args.net)?, args.net.current(now)?);
     let mut members =
         if args.all { authority.register.keys().copied().collect() } else { args.members };
     members.sort();
     members.dedup();
     for &member in &members {
         let entry = authority.register.get_mut(&member).ok_or(CannotIssue::NotEnrolled(member))?;
+        // Its CA has passed over revoked keys already, so the key in use is the first of the rest.
+        entry.catch_up(&[], |key| trust.is_revoked(member.isd(), key));
         ensure!(entry.retire_key(), "{member} has no next key enrolled; nothing was changed");
     }
     args.net.folder().save_authority(&authority)?;

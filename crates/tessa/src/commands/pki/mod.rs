@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Cert(args) => trc::cert(args, now),
         Command::Trc(command) => trc::run(command, now),
         Command::Pull(net) => member::pull(net, now),
-        Command::Retire(args) => ca::retire(args),
+        Command::Retire(args) => ca::retire(args, now),
         Command::Unenrol(args) => ca::unenrol(args),
         Command::Ban(args) => decide::ban(args, now),
         Command::Revoke(args) => decide::revoke(args, now),
