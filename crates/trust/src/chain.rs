@@ -2,6 +2,7 @@
 
 use tessa_wire::IsdAs;
 
+use crate::asn1::Cursor;
 use crate::error::{FormatError, require};
 use crate::{Certificate, Kind, MaterialId, PublicKey, Validity};
 
@@ -32,6 +33,11 @@ impl Chain {
         let covered = ca.validity().covers(member.validity());
         require(covered, "the CA's certificate does not span the member's")?;
         Ok(Chain { isd_as, id: MaterialId::of([member.signed(), ca.signed()]), member, ca })
+    }
+
+    /// The id that a chain of these two would have. Only the member's envelope is read.
+    pub(crate) fn id_of(member: &[u8], ca: &Certificate) -> Result<MaterialId, FormatError> {
+        Ok(MaterialId::of([Cursor::sequence(member)?.whole()?, ca.signed()]))
     }
 
     /// Whose it is.

@@ -31,6 +31,7 @@ pub fn pack<'a>(store: &TrustStore, pieces: impl IntoIterator<Item = &'a Materia
 /// Adds what a replica sent to `store`, and returns why pieces were refused.
 pub fn receive(store: &mut TrustStore, message: TrustMessage, now: Wall) -> Vec<TrustError> {
     let Some(Kind::Batch(batch)) = message.kind else { return Vec::new() };
+    let pieces = Material::unpack(&batch, store);
     let mut add = |piece: Result<Material, _>| store.learn(piece?, now);
-    Material::unpack(&batch).filter_map(|piece| add(piece).err()).collect()
+    pieces.into_iter().filter_map(|piece| add(piece).err()).collect()
 }

@@ -66,16 +66,9 @@ impl Material {
         Material::decode_beside(raw, &TrustStore::new())
     }
 
-    /// The same, without parsing again a TRC or a CA certificate that `held` has.
+    /// The same, without parsing again what `held` has.
     pub fn decode_beside(raw: &[u8], held: &TrustStore) -> Result<Material, FormatError> {
-        let batch = Batch::decode(raw)?;
-        if let Some(trc) = batch.trcs.first().and_then(|raw| held.parsed_trc(raw)) {
-            return Ok(Material::Trc(trc.clone()));
-        }
-        let read_ca = |raw: &[u8]| {
-            held.parsed_ca(raw).map_or_else(|| Certificate::parse(raw), |ca| Ok(ca.clone()))
-        };
-        let first = Material::pieces(&batch, read_ca).next();
+        let first = Material::unpack(&Batch::decode(raw)?, held).into_iter().next();
         first.unwrap_or(Err(FormatError::Rule("the trust record is empty")))
     }
 
@@ -97,25 +90,28 @@ impl Material {
         batches
     }
 
-    /// The pieces of a batch, each parsed when it is reached.
-    pub fn unpack(batch: &Batch) -> impl Iterator<Item = Result<Material, FormatError>> {
-        Material::pieces(batch, Certificate::parse)
-    }
-
-    fn pieces(
-        batch: &Batch,
-        read_ca: impl Fn(&[u8]) -> Result<Certificate, FormatError>,
-    ) -> impl Iterator<Item = Result<Material, FormatError>> {
-        let trcs = batch.trcs.iter().map(|raw| Trc::parse(raw).map(Material::Trc));
+    /// The pieces of a batch, up to the first that cannot be read. A process hears of each from
+    /// several others, so the TRCs and certificates that `held` has are not parsed again.
+    pub fn unpack(batch: &Batch, held: &TrustStore) -> Vec<Result<Material, FormatError>> {
+        let trcs = batch.trcs.iter().map(|raw| {
+            held.parsed_trc(raw).cloned().map_or_else(|| Trc::parse(raw), Ok).map(Material::Trc)
+        });
         let [decisions, revoked_hosts] = [&batch.decisions, &batch.revoked_hosts]
             .map(|list| list.iter().map(|raw| Decision::parse(raw).map(Material::Decision)));
         let rosters = batch.rosters.iter().map(|raw| Roster::parse(raw).map(Material::Roster));
-        let chains = batch.issued.iter().flat_map(move |issued| {
-            let ca = read_ca(&issued.ca);
-            let chain = move |raw: &Bytes| Chain::new(Certificate::parse(raw)?, ca.clone()?);
-            issued.members.iter().map(chain).map(|chain| chain.map(Material::Chain))
+        let chains = batch.issued.iter().flat_map(|Issued { ca, members }| {
+            let ca = held.parsed_ca(ca).cloned().map_or_else(|| Certificate::parse(ca), Ok);
+            members.iter().map(move |raw| {
+                let ca = ca.clone()?;
+                match held.piece(Chain::id_of(raw, &ca)?) {
+                    Some(piece) => Ok(piece.clone()),
+                    None => Chain::new(Certificate::parse(raw)?, ca).map(Material::Chain),
+                }
+            })
         });
-        trcs.chain(decisions).chain(rosters).chain(chains).chain(revoked_hosts)
+        let mut is_whole = true;
+        let pieces = trcs.chain(decisions).chain(rosters).chain(chains).chain(revoked_hosts);
+        pieces.take_while(|piece| std::mem::replace(&mut is_whole, piece.is_ok())).collect()
     }
 
     /// Returns the bytes added.

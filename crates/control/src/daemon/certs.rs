@@ -15,6 +15,8 @@ pub fn save(dir: &NetDir, lines: Vec<Line>) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let folder = Folder::new(dir.root());
     let write = move || {
+        // Nothing waits for this, and all replicas do it while new certificates spread.
+        let _ = rustix::process::nice(19);
         let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
         for Line { trcs, admitted } in lines {
             if let Err(error) = folder.keep_trcs(&trcs, admitted) {

@@ -37,8 +37,7 @@ const MESSAGE_BYTES: usize = 256;
 
 pub struct Flood {
     neighbours: BTreeMap<Peer, Neighbour>,
-    /// Whom each missing piece was asked of, and until when we wait.
-    asked: BTreeMap<MaterialId, (Peer, Mono)>,
+    asked: BTreeMap<MaterialId, Asked>,
     next_timeout: Mono,
     /// The generation up to which offers have gone out.
     offered_up_to: u64,
@@ -52,10 +51,16 @@ pub struct Flood {
     budgets: BTreeMap<Option<IfId>, Budget>,
     /// Whether any neighbour has said what it holds, and whether all of that has since come.
     offered: bool,
-    /// The pieces that have come and are still being asked for, as those that were refused are.
-    seen: BTreeSet<MaterialId>,
     caught_up: bool,
     pub over_budget: u64,
+}
+
+/// Whom a missing piece was asked of, and until when we wait.
+struct Asked {
+    peer: Peer,
+    until: Mono,
+    /// It has come, and was refused or waits for another piece.
+    has_come: bool,
 }
 
 struct Neighbour {
@@ -81,7 +86,6 @@ impl Flood {
             digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
             offered: false,
-            seen: BTreeSet::new(),
             caught_up: false,
             over_budget: 0,
         }
@@ -108,7 +112,7 @@ impl Flood {
 
     pub fn on_gone(&mut self, cx: &mut Cx, peer: Peer) {
         if self.neighbours.remove(&peer).is_some() {
-            self.asked.retain(|_, (asked, _)| *asked != peer);
+            self.asked.retain(|_, asked| asked.peer != peer);
             self.ask_around(cx);
         }
     }
@@ -174,10 +178,10 @@ impl Flood {
             && !cx.trust.holds(id)
         {
             neighbour.holds.insert(id);
-            self.seen.insert(id);
             // If it is refused, it is not to be asked of the same neighbour again.
-            self.asked.entry(id).or_insert((from.peer, cx.now.mono + ANSWER_TIMEOUT));
-            self.next_timeout = self.next_timeout.min(cx.now.mono + ANSWER_TIMEOUT);
+            let (peer, until) = (from.peer, cx.now.mono + ANSWER_TIMEOUT);
+            self.asked.entry(id).or_insert(Asked { peer, until, has_come: true }).has_come = true;
+            self.next_timeout = self.next_timeout.min(until);
         }
     }
 
@@ -198,8 +202,8 @@ impl Flood {
 
     /// Whether, since the start, it has once seen all that the neighbours offered.
     pub fn has_caught_up(&mut self, cx: &Cx) -> bool {
-        let has_come = |id: &MaterialId| cx.trust.holds(*id) || self.seen.contains(id);
-        self.caught_up = self.caught_up || self.offered && self.asked.keys().all(has_come);
+        let has_come = |(&id, asked): (_, &Asked)| asked.has_come || cx.trust.holds(id);
+        self.caught_up = self.caught_up || self.offered && self.asked.iter().all(has_come);
         self.caught_up
     }
 
@@ -262,7 +266,6 @@ impl Flood {
         }
         if self.next_timeout <= now {
             self.give_up_on_silent(cx);
-            self.seen.retain(|id| self.asked.contains_key(id));
         }
         if self.next_compare <= now {
             self.compare(cx);
@@ -315,7 +318,7 @@ impl Flood {
         let ids: Vec<MaterialId> = neighbour.holds.iter().copied().filter(open).collect();
         if !ids.is_empty() {
             let until = cx.now.mono + ANSWER_TIMEOUT;
-            self.asked.extend(ids.iter().map(|&id| (id, (peer, until))));
+            self.asked.extend(ids.iter().map(|&id| (id, Asked { peer, until, has_come: false })));
             self.next_timeout = self.next_timeout.min(until);
             send(cx, peer, Kind::Want(MaterialId::join(ids)));
         }
@@ -327,10 +330,10 @@ impl Flood {
     }
 
     fn give_up_on_silent(&mut self, cx: &mut Cx) {
-        for (id, (peer, _)) in self.asked.extract_if(.., |_, (_, until)| *until <= cx.now.mono) {
+        for (id, Asked { peer, .. }) in self.asked.extract_if(.., |_, it| it.until <= cx.now.mono) {
             self.neighbours.entry(peer).and_modify(|silent| _ = silent.holds.remove(&id));
         }
-        let waits = self.asked.values().map(|&(_, until)| until);
+        let waits = self.asked.values().map(|asked| asked.until);
         self.next_timeout = waits.min().unwrap_or(Mono::NEVER);
         self.ask_around(cx);
     }

@@ -45,11 +45,13 @@ pub(crate) fn since(cx: &Cx, theirs: &Serials) -> Vec<Batch> {
 
 /// Verifies and adds what [`since`] gave.
 pub(crate) fn take(cx: &mut Cx, from: Sender, batches: &[Batch]) {
-    for piece in batches.iter().flat_map(Material::unpack) {
-        if let Err(error) =
-            piece.map_err(Into::into).and_then(|piece| cx.trust.learn(piece, cx.now.wall))
-        {
-            return tracing::debug!(from = ?from.peer, %error, "trust material refused");
+    for batch in batches {
+        for piece in Material::unpack(batch, &cx.trust) {
+            if let Err(error) =
+                piece.map_err(Into::into).and_then(|piece| cx.trust.learn(piece, cx.now.wall))
+            {
+                return tracing::debug!(from = ?from.peer, %error, "trust material refused");
+            }
         }
     }
 }

@@ -152,7 +152,7 @@ impl Trust {
 
     fn receive(&mut self, cx: &mut Cx, from: Sender, batch: &Batch) {
         let before = cx.trust.generation();
-        for piece in Material::unpack(batch) {
+        for piece in Material::unpack(batch, &cx.trust) {
             let piece = match piece {
                 Ok(piece) => piece,
                 Err(error) => return self.refuse(from.peer, error.into()),

@@ -165,18 +165,17 @@ impl TrustStore {
         chains.push(chain.clone());
         self.domains.entry(isd_as.isd()).and_modify(|roots| roots.keep_ca(ca));
         self.wake_for(Validity { from: chain.validity().from, until }, now);
-        self.record(Material::Chain(chain));
-        if is_new_key
-            && let [older @ .., _] = self.chains(isd_as)
-            && !older.is_empty()
-        {
-            let superseded = |old: &Chain| self.is_superseded(isd_as, old.key_id(), now);
-            let (any, all) = (older.iter().any(superseded), older.iter().all(superseded));
-            if any {
-                self.warn_of(isd_as.isd());
-                self.superseded_at.insert(isd_as.isd(), now);
-            }
-            self.member(isd_as)?.warned = all;
+        self.record(Material::Chain(chain.clone()));
+        let chains = self.chains(isd_as);
+        let others = Vec::from_iter(chains.iter().filter(|it| it.key_id() != chain.key_id()));
+        let superseded = |old: &&Chain| self.is_superseded(isd_as, old.key_id(), now);
+        let (any, all) = (others.iter().any(superseded), others.iter().all(superseded));
+        // A later chain for a key that was superseded brings it back, and its loss is news again.
+        let warned = &mut self.member(isd_as)?.warned;
+        *warned = any && all && (is_new_key || *warned);
+        if any && is_new_key {
+            self.warn_of(isd_as.isd());
+            self.superseded_at.insert(isd_as.isd(), now);
         }
         Ok(true)
     }

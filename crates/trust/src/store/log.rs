@@ -8,7 +8,8 @@ use crate::{Material, MaterialId};
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     pieces: BTreeMap<u64, (MaterialId, Material)>,
-    positions: BTreeMap<MaterialId, u64>,
+    /// Every neighbour offers every piece, so this is looked into often.
+    positions: foldhash::HashMap<MaterialId, u64>,
     pub removed: u64,
 }
 
@@ -28,6 +29,10 @@ impl Log {
 
     pub fn position(&self, id: MaterialId) -> Option<u64> {
         self.positions.get(&id).copied()
+    }
+
+    pub fn get(&self, id: MaterialId) -> Option<&Material> {
+        self.pieces.get(&self.position(id)?).map(|(_, piece)| piece)
     }
 
     pub fn select(&self, ids: impl IntoIterator<Item = MaterialId>) -> Vec<&Material> {

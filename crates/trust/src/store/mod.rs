@@ -144,6 +144,30 @@ impl TrustStore {
             && !self.is_banned(isd_as)
     }
 
+    /// The last moment at which the key vouches for all of `covering`, if that is past or the key is
+    /// superseded. A ban or a revocation leaves it no such moment, and gives the earliest time.
+    pub fn key_ends(
+        &self,
+        isd_as: IsdAs,
+        key_id: &[u8],
+        covering: Validity,
+        now: Wall,
+    ) -> Option<Wall> {
+        let latest = match self.key(isd_as, key_id, covering, now) {
+            Ok(_) if !self.is_superseded(isd_as, key_id, now) => return None,
+            Ok(_) => now + LOOKAHEAD,
+            Err(TrustError::Banned(_)) => return Some(Wall(0)),
+            Err(_) => now,
+        };
+        let chains = self.chains(isd_as).iter().filter(|chain| {
+            chain.key_id() == key_id
+                && chain.validity().covers(covering)
+                && !self.rests_on_revoked(chain)
+        });
+        let ends = chains.map(|chain| self.trusted_until(chain));
+        Some(ends.filter(|&end| end <= latest).max().unwrap_or_default())
+    }
+
     /// When a member of the domain last moved on from a key, as far as this store has seen.
     pub fn last_superseded(&self, isd: Isd) -> Option<Wall> {
         self.superseded_at.get(&isd).copied()
@@ -248,6 +272,11 @@ impl TrustStore {
     /// When [`TrustStore::tick`] next has something to do.
     pub fn next_change(&self) -> Wall {
         self.next_change.unwrap_or(Wall::NEVER)
+    }
+
+    /// The held piece with this id.
+    pub(crate) fn piece(&self, id: MaterialId) -> Option<&Material> {
+        self.log.get(id)
     }
 
     /// The held TRC with these very bytes.

@@ -27,7 +27,7 @@ fn a_listed_chain_costs_no_check_in_whatever_order_it_is_packed() {
     let pieces =
         [Material::Chain(listed.clone()), Material::Roster(roster(&domain, &[&listed], NOW))];
     let before = store.signatures_checked();
-    for piece in Material::unpack(&Material::pack(&pieces)[0]) {
+    for piece in Material::unpack(&Material::pack(&pieces)[0], &TrustStore::new()) {
         assert_eq!(store.add(piece.unwrap(), NOW), Ok(true));
     }
     // The CA's certificate and the roster.

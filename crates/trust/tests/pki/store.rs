@@ -189,7 +189,9 @@ fn the_log_rebuilds_the_store_in_batches() {
 
     let (batches, mut copy) = (Material::pack(store.since(0).map(|(_, p)| p)), TrustStore::new());
     assert!(batches.len() > 1);
-    for piece in batches.iter().flat_map(Material::unpack).map(Result::unwrap) {
+    for piece in
+        batches.iter().flat_map(|it| Material::unpack(it, &TrustStore::new())).map(Result::unwrap)
+    {
         assert_eq!(Material::decode(&piece.encode()).as_ref(), Ok(&piece));
         assert_eq!(copy.add(piece, NOW), Ok(true));
     }

@@ -36,7 +36,8 @@ pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<usize> {
         batches.map(|b| TrustMessage { kind: Some(Kind::Batch(b)) }).collect();
     messages.push(feed::subscribe(&TrustStore::new()));
     let holds = |message: &TrustMessage| match &message.kind {
-        Some(Kind::Batch(batch)) => Material::unpack(batch)
+        Some(Kind::Batch(batch)) => Material::unpack(batch, &TrustStore::new())
+            .into_iter()
             .any(|piece| piece.ok().map(|it| it.id()) == pieces.last().map(Material::id)),
         _ => false,
     };
