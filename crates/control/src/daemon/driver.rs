@@ -20,7 +20,7 @@ use tokio::task::yield_now;
 
 use super::alarm::Alarm;
 use super::edge::Edge;
-use super::listen::{Front, listen};
+use super::listen::{Front, bind};
 use super::silence::Silence;
 use super::{Error, IsIsolated, Logic, load};
 use crate::context::{Action, Sender};
@@ -106,7 +106,7 @@ impl<L: Logic> Driver<L> {
             Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
         let socket =
             HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
-        let listener = listen(addr).map_err(|error| Error::Listen(addr, error))?;
+        let listener = bind(addr).map_err(|error| Error::Listen(addr, error))?;
 
         let (data_dir, for_disk) = (member.data_dir(name), handle.clone());
         let (disk, log) =
@@ -120,13 +120,13 @@ impl<L: Logic> Driver<L> {
         let secret = setup.internal_key.as_bytes().to_vec();
         let mesh = Mesh::new(ScionAddr::new(member.topology.isd_as, addr), &secret);
         let front = Rc::new(Front::new(handle, index as u8, replicas, &secret, is_isolated)?);
-        front.open(listener);
 
         let mut seed = [0; 8];
         aws_lc_rs::rand::fill(&mut seed).map_err(|_| io::Error::other("no random bytes"))?;
         let mut replica =
             Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
         let memo = Memo::open(&data_dir, &secret, front.index, replica.verifier(), clock.mono());
+        front.open(listener).map_err(|error| Error::Listen(addr, error))?;
         tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
         let arrivals = Edge::of(&socket)?;
         Ok(Driver {

@@ -28,11 +28,13 @@ const TLS_HANDSHAKE: u8 = 0x16;
 /// Linux's usual `somaxconn`. A connection that finds the backlog full waits a second.
 const BACKLOG: u32 = 4096;
 
-pub(super) fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
+/// Takes the address, but refuses callers until [`Front::open`]: they would wait in vain while the
+/// log is read, and a sibling may be running.
+pub(super) fn bind(addr: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(addr)?;
-    socket.listen(BACKLOG)
+    Ok(socket)
 }
 
 /// What every connection's task needs.
@@ -67,11 +69,12 @@ impl Front {
     }
 
     /// Starts to take connections, and to call the siblings.
-    pub fn open(self: &Rc<Front>, listener: TcpListener) {
-        spawn_local(self.clone().accept(listener));
+    pub fn open(self: &Rc<Front>, socket: TcpSocket) -> io::Result<()> {
+        spawn_local(self.clone().accept(socket.listen(BACKLOG)?));
         for sibling in self.siblings.other_than(self.index) {
             spawn_local(self.clone().call_sibling(sibling));
         }
+        Ok(())
     }
 
     async fn accept(self: Rc<Front>, listener: TcpListener) {

@@ -30,8 +30,9 @@ const RECHECK_AFTER: Duration = Duration::from_secs(30);
 /// The same, while a link that is down keeps segments out of the set, or a lifted ban may have.
 const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 
-/// A part that is in doubt, and not watched, serves only the requests that arrive within about one
-/// round trip of asking for it. So does a round with a majority, for sets that do not claim to be whole.
+/// A part that is in doubt, and not watched, serves only the requests that arrive before it does or
+/// this soon after, as those do that were told "busy" while it was on its way. So does a round with a
+/// majority, from its start, for sets that do not claim to be whole.
 pub(super) const JUST_READ: Duration = Duration::from_millis(300);
 
 /// After this long, a request is answered with the parts that there are, marked partial.
@@ -146,7 +147,7 @@ impl Entry {
         if fetched.forged + fetched.lapsed > 0 || was_unconfirmed && fetched.gaps.partial {
             part.retry_at = cx.now.mono + JUST_READ;
         }
-        part.replace(fetched);
+        part.replace(fetched, cx.now.mono);
     }
 
     /// A question for `source` has failed.
@@ -203,6 +204,7 @@ impl Entry {
                 need,
                 max_age,
                 made: now,
+                verify_by: Mono::NEVER,
                 held,
                 park: park.then_some(gaps),
                 avoid,
@@ -316,7 +318,7 @@ impl Entry {
             && request.max_age < MAX_AGE;
         let doubtful = empty || restorable || part.is_doubtful() || self.view.expired;
         part.age_at(request.arrived) <= max_age(request)
-            && (!doubtful || part.is_watched() || request.arrived - fetched.asked <= JUST_READ)
+            && (!doubtful || part.is_watched() || request.arrived - part.received <= JUST_READ)
     }
 
     /// That of the oldest part.

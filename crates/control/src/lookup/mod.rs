@@ -40,9 +40,10 @@ use self::upstream::Upstreams;
 use crate::context::links::Freshness;
 use crate::context::{Cx, Event, Module, Sender};
 
-/// A question that has waited this long is told "busy". What was asked for it is still cached. Of
-/// the 2 s in which a reply is promised, the rest is left for a starved machine to read and to send.
-const DEADLINE: Duration = Duration::from_millis(1_200);
+/// A question that has waited this long is told "busy". What was asked for it is still cached. With
+/// the tick that is half of the 2 s in which a reply is promised. The other half is for a starved
+/// machine, where the question is read late, the reply sent late, and that read late.
+const DEADLINE: Duration = Duration::from_millis(900);
 
 /// How often deadlines and parked questions are looked at. A set that changes many times in this
 /// time is passed on once.
@@ -73,7 +74,8 @@ pub(crate) struct Lookup {
     /// Rounds with a majority, and when each began.
     syncs: VecDeque<(Ticket, Mono)>,
     wants_sync: bool,
-    next_tick: Mono,
+    /// `None` while there is nothing to do.
+    next_tick: Option<Mono>,
     /// The trust store's count, when it was last acted on.
     warnings: u64,
 }
@@ -92,7 +94,7 @@ impl Lookup {
             next_round: Mono(0),
             syncs: VecDeque::new(),
             wants_sync: false,
-            next_tick: Mono(0),
+            next_tick: None,
             warnings: 0,
         }
     }
@@ -263,10 +265,16 @@ impl Lookup {
     /// Tells "busy" to those who have waited too long, and gives the others another try.
     fn tick(&mut self, cx: &mut Cx, readiness: Freshness) {
         let now = cx.now.mono;
-        self.next_tick = now + TICK;
+        // If this tick is late, so will the next be, and so was reading a question, and so will
+        // reading its reply be.
+        let late = now - self.next_tick.replace(now + TICK).unwrap_or(now);
         self.upstreams.check_patience(now);
         self.take_replies(cx);
-        let wait = if readiness == Freshness::Stale { Duration::ZERO } else { DEADLINE };
+        let wait = if readiness == Freshness::Stale {
+            Duration::ZERO
+        } else {
+            DEADLINE.saturating_sub(3 * late).max(TICK)
+        };
         let queued = self.admission.take_overdue(wait, now);
         let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
         // A replica that has no round with a majority to show is cut off from its siblings.
@@ -346,7 +354,7 @@ impl Module for Lookup {
             self.sync(cx);
             self.upstreams.client.discard(|(name, _)| !self.awaited.contains(name));
             self.take_replies(cx);
-            if self.next_tick <= cx.now.mono {
+            if self.next_tick <= Some(cx.now.mono) {
                 self.tick(cx, readiness);
             }
             if readiness == Freshness::Fresh {
@@ -360,7 +368,8 @@ impl Module for Lookup {
             deadline = deadline.min(self.upstreams.client.verify(verifier, trust, work, *now));
         }
         self.replies.flush(cx);
-        if self.is_idle() { Mono::NEVER } else { deadline.min(self.next_tick) }
+        self.next_tick = self.next_tick.filter(|_| !self.is_idle());
+        self.next_tick.map_or(Mono::NEVER, |tick| tick.min(deadline))
     }
 
     fn report(&self, _: &Cx, snapshot: &mut Snapshot) {

@@ -5,7 +5,7 @@
 
 use tessa_clock::Mono;
 use tessa_path::set::Standing;
-use tessa_path::{Approaches, Segment, Verified};
+use tessa_path::{Approaches, Risk, Segment, Verified};
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
@@ -31,7 +31,7 @@ pub(super) struct Near {
 }
 
 impl Near {
-    /// Chooses again, among the cores that are not `shunned` if there are any.
+    /// Chooses again. Cores that are `shunned` come last, and only where a spare needs them.
     pub fn choose(&mut self, cx: &Cx, shunned: &[IsdAs]) {
         let mut ups = Vec::from_iter(cx.store.segments(Shelf::Up).cloned());
         let all = Approaches::of(&ups).count();
@@ -43,10 +43,18 @@ impl Near {
         prefer(&|up| up.servable(cx.now.wall));
         prefer(&|up| !cx.store.link_states().blocks(up));
         prefer(&|up| Standing::of(up, &cx.trust, cx.now.wall) == Standing::Good);
-        prefer(&|up| !shunned.contains(&up.first()));
-        let approaches = Approaches::of(&ups);
-        let cores = approaches.near_cores(NEAR_CORES);
+        let risks = |ups: &[Verified<Segment>]| Risk::common(ups.iter().map(|up| up.risks()));
+        let heard = Vec::from_iter(ups.iter().filter(|up| !shunned.contains(&up.first())).cloned());
+        let mut approaches = Approaches::of(&heard);
+        let mut cores = approaches.near_cores(NEAR_CORES);
         self.for_few = approaches.near_cores(NEAR_CORES - 1).len();
+        // A core that was only slow must not take with it the one way round a router or a member.
+        if risks(&heard) != risks(&ups) {
+            approaches = Approaches::of(&ups);
+            let needed = approaches.near_cores(1).into_iter().filter(|it| !cores.contains(it));
+            cores.extend(Vec::from_iter(needed));
+            self.for_few = cores.len();
+        }
         self.generation += u64::from((&approaches, &cores) != (&self.approaches, &self.cores));
         (self.approaches, self.cores, self.cores_above) = (approaches, cores, all);
     }

@@ -12,6 +12,8 @@ use crate::context::Cx;
 pub(super) struct Part {
     /// `None` until the source has answered.
     pub fetched: Option<Fetched>,
+    /// When that answer had been verified.
+    pub received: Mono,
     /// The greatest need of the open questions: of those that are answered at once, and of the
     /// parked ones.
     pub open: [Option<Need>; 2],
@@ -36,9 +38,9 @@ pub(super) struct Part {
 
 impl Part {
     /// Takes an answer, unless a later question was answered first.
-    pub fn replace(&mut self, fetched: Fetched) {
+    pub fn replace(&mut self, fetched: Fetched, now: Mono) {
         if self.fetched.as_ref().is_none_or(|old| old.asked <= fetched.asked) {
-            (self.fetched, self.distrusted) = (Some(fetched), (None, false));
+            (self.fetched, self.received, self.distrusted) = (Some(fetched), now, (None, false));
         }
     }
 

@@ -53,6 +53,8 @@ struct Trusted {
     to_replace: bool,
     /// Some have a signer that has moved on to a new key.
     superseded: bool,
+    /// Some have lost their trust, or are about to, before their time.
+    refilling: bool,
     lacks_pair: bool,
     unheard: bool,
 }
@@ -91,9 +93,9 @@ impl View {
         if made_of.is_none_or(|(old, _)| Versions { links: versions.links, ..old } != versions) {
             self.trusted = trusted(cx, name, starting, candidates());
         }
-        let Trusted { superseded, unheard, .. } = self.trusted;
+        let Trusted { superseded: detouring, unheard, refilling, .. } = self.trusted;
         let (segments, truncated) = (self.trusted.set.segments(), self.gaps.truncated);
-        self.gaps = Gaps { truncated, unheard, detouring: superseded, ..Gaps::default() };
+        self.gaps = Gaps { truncated, unheard, detouring, refilling, ..Gaps::default() };
         let lives = |segment: &&Verified<Segment>| segment.servable(cx.now.wall + LIFE);
         let mut expired = BTreeSet::new();
         let is_servable = |segment: &&Verified<Segment>| {
@@ -149,6 +151,7 @@ fn trusted<'a>(
         if standing != Standing::Banned {
             found.worst = found.worst.max(Some(standing));
             found.superseded |= standing == Standing::Superseded;
+            found.refilling |= standing > Standing::Good && segment.servable(cx.now.wall);
             left_out.extend((least < standing).then(|| (segment.first(), segment.last())));
         }
         standing <= least

@@ -2,7 +2,7 @@
 //!
 //! | It | When |
 //! | --- | --- |
-//! | Parks its questions | It has no path or no spare, and beaconing may still bring one |
+//! | Parks its questions | It lacks something that beaconing, or a source that was out of reach, may still bring |
 //! | Takes the next [`Step`] | It lacks something, and the servers have more |
 //! | Rests | Otherwise: until its segments near their end, or for a growing pause if it lacks something |
 
@@ -18,7 +18,7 @@ use super::held::Sets;
 use super::host::{Host, Stock};
 use super::refresh::REFILL_AFTER;
 use super::route::{ANY_AGE, Plan, RECENT, RouteState, SECOND, Step, backoff, is_current, spread};
-use super::verdicts::{Verdict, next_review};
+use super::verdicts::next_review;
 
 /// How many paths a route makes of [`Step::Few`], or around failures: as many spares as fast ones.
 pub(super) const FEW_PATHS: usize = 8;
@@ -26,9 +26,6 @@ pub(super) const FEW_PATHS: usize = 8;
 /// The least pause between two parked lookups of a route, whatever its server does: without a path,
 /// and with one. Sets change many times while beaconing fills them, and each time paths are made anew.
 const PARK_GAPS: [Duration; 2] = [Duration::from_millis(100), SECOND];
-
-/// A route asks for a partial set so many more times before it asks for a wider one.
-const PARTIAL_TRIES: u32 = 3;
 
 /// The longest pauses between lookups: of a route that lacks something, and of one that does not.
 const LONGEST_RETRY: Duration = Duration::from_secs(300);
@@ -52,8 +49,10 @@ struct Reading {
 }
 
 impl RouteState {
-    /// The sets of its lookup are in. Unless it `has_news`, they are the ones that the host held.
-    pub fn on_answer(&mut self, sets: &Sets, has_news: bool, host: &mut Host, now: Now) {
+    /// The sets of its lookup are in.
+    pub fn on_answer(&mut self, sets: &Sets, host: &mut Host, now: Now) {
+        let stamp = sets.stamp(&self.names);
+        let has_news = std::mem::replace(&mut self.stamp, stamp) != stamp;
         let mut reading = self.read(sets, host, now.wall);
         let Plan { step, park: was_parked, .. } = self.plan;
         let limit = if step == Step::Few { FEW_PATHS } else { host.options.paths };
@@ -64,7 +63,7 @@ impl RouteState {
                 self.may_be_misled(&reading, forbidden.is_some(), host, now.wall);
         }
         let Reading { gaps, rejected, .. } = reading;
-        let in_flux = gaps.partial || gaps.detouring;
+        let in_flux = gaps.partial || gaps.detouring || gaps.refilling;
         let mut excused = self.unavoidable.clone();
         if !in_flux {
             // An answer holds a way round whatever its server knows a way round.
@@ -74,24 +73,21 @@ impl RouteState {
         }
         let mut need = RouteState::need_with(found.iter(), &excused, host);
 
-        // A parked lookup that ends with no news has waited for beaconing long enough.
-        let is_owed = need <= Need::NoSpare
-            && forbidden.is_none()
-            && (gaps.partial || gaps.detouring && self.is_rekeyed)
-            && (has_news
-                || !was_parked
-                || need == Need::NoPath && step == Step::Few && gaps.detouring);
-        let is_waiting = is_owed && (need == Need::NoPath || step == Step::Few);
-        let next =
-            self.next_step(need, &reading, forbidden.is_some(), host).filter(|_| !is_waiting);
-        // Servers that are overloaded give partial answers, which wider questions would make worse.
-        let is_explained = need == Need::NoPath && (gaps.reduced || forbidden.is_some());
-        let is_put_off =
-            gaps.partial && !is_explained && step > Step::Few && self.partials < PARTIAL_TRIES;
-        self.partials = if gaps.partial { self.partials + u32::from(next.is_some()) } else { 0 };
-        let is_unsettled = next.is_some();
-        let next = next.filter(|_| !is_put_off);
-        let is_final = !is_unsettled && !is_owed;
+        let is_renewing = self.is_rekeyed && (gaps.detouring || gaps.refilling);
+        let next = self.next_step(need, &reading, forbidden.is_some());
+        // A parked lookup that ends with no news has waited long enough to try the next step.
+        let is_patient = has_news || !was_parked;
+        let is_owed = match need {
+            _ if forbidden.is_some() => false,
+            Need::NoPath if self.is_rekeyed && gaps.detouring => true,
+            Need::NoSpare if is_renewing => is_patient || next.is_none(),
+            // Servers that are overloaded give partial answers, which wider questions would make worse.
+            Need::NoPath | Need::NoSpare => gaps.partial && is_patient,
+            Need::TooFew => gaps.partial && is_patient && !(self.is_rekeyed || self.is_cut),
+            Need::Refresh => false,
+        };
+        let next = next.filter(|_| !is_owed);
+        let is_final = next.is_none() && !is_owed;
         if is_final && need != Need::NoPath {
             self.unavoidable = Risk::common(found.iter().map(Path::risks));
             need = RouteState::need_with(found.iter(), &self.unavoidable, host);
@@ -100,16 +96,14 @@ impl RouteState {
         let is_replaced = is_final && need > Need::NoPath && !in_flux;
         self.take_paths(found, is_replaced, host, now);
 
+        let is_unsettled = next.is_some() || is_owed && need > Need::NoPath;
         let is_first = !std::mem::replace(&mut self.settled, !is_unsettled);
         let why = self.paths.is_empty().then(|| self.why_none(gaps, rejected, forbidden));
         self.why = why.filter(|_| next.is_none());
-        self.failures = 0;
+        (self.failures, self.failed_since) = (0, None);
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
         self.reduced = gaps.reduced || reading.stock.0.iter().flatten().any(is_blocked);
 
-        if step == Step::Few && self.plan.need == Need::NoPath && need > Need::NoPath {
-            host.refreshes.on_replaced(now.mono);
-        }
         if let Some(step) = next {
             let need = match need {
                 Need::NoPath if gaps.partial && step == Step::All => Need::NoSpare,
@@ -122,9 +116,7 @@ impl RouteState {
                 _ => Need::TooFew,
             };
             self.plan = Plan { due: now.mono, need, step, park: false, ..self.plan };
-        } else if is_owed && !is_unsettled
-            || need == Need::NoPath && !matches!(self.why, Some(NoPaths::Policy(_)))
-        {
+        } else if is_owed || need == Need::NoPath && !matches!(self.why, Some(NoPaths::Policy(_))) {
             // A server that sends what does not verify would send it again at once.
             self.shortfalls = if rejected { self.shortfalls.saturating_add(1) } else { 0 };
             let gap = backoff(
@@ -137,34 +129,34 @@ impl RouteState {
         } else {
             let is_filling =
                 reading.settling && (is_first || self.is_rekeyed || self.shortfalls > 0);
-            // Where lookups are cheap, it follows beaconing for as long as that may be at work.
-            let follows = self.is_rekeyed && gaps.detouring && host.refreshes.are_cheap();
-            let amiss =
-                gaps.partial || is_filling || follows || need < Need::Refresh && !self.is_cut;
-            let pause = match (amiss, self.is_rekeyed && gaps.detouring) {
-                (true, true) => REFILL_AFTER,
-                // Its sender may wait for it to settle, which takes only a few such tries.
-                (true, false) if is_unsettled && !self.is_rekeyed => SECOND,
+            let amiss = gaps.partial
+                || gaps.refilling
+                || is_renewing
+                || is_filling
+                || need < Need::Refresh && !self.is_cut;
+            let pause = match (amiss, gaps.refilling || is_renewing) {
+                (true, true) if gaps.detouring || need < Need::Refresh => REFILL_AFTER,
+                (true, true) => backoff(REFILL_AFTER, 2, self.shortfalls, LONGEST_RETRY),
                 (true, false) => backoff(
                     SECOND,
                     if gaps.partial { 2 } else { 4 },
                     self.shortfalls,
                     LONGEST_RETRY,
                 ),
-                // Beaconing takes up to a minute over the segments that nobody lacks.
-                (false, _) if self.is_rekeyed => LONGEST_RETRY / 2,
                 (false, _) => LONGEST_REST,
             };
             self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
             (self.is_rekeyed, self.is_cut) =
                 (self.is_rekeyed && amiss, self.is_cut && self.reduced);
-            let pause = spread(pause, &mut host.rng).min(renew_in);
+            // It has a last look before its old paths end.
+            let last_look = Some((self.doubted.1 - now.wall).saturating_sub(RECENT));
+            let last_look = last_look.filter(|it| *it > RECENT).unwrap_or(Duration::MAX);
+            let pause = spread(pause, &mut host.rng).min(last_look).min(renew_in);
             // Servers fetch the missing part of a partial set again without being told to.
             let only_partial = gaps.partial && need == Need::Refresh && pause < renew_in;
             let max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
-            // Paths that near their end cannot wait for their turn, nor can a sender that has to settle.
-            let is_pressing = pause == renew_in || is_unsettled && !self.is_rekeyed;
-            let need = if is_pressing { Need::TooFew } else { Need::Refresh };
+            // Paths that near their end cannot wait for their turn.
+            let need = if pause == renew_in { Need::TooFew } else { Need::Refresh };
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
         }
     }
@@ -194,36 +186,29 @@ impl RouteState {
     }
 
     /// The step that may give what the route lacks.
-    fn next_step(
-        &self,
-        need: Need,
-        reading: &Reading,
-        is_forbidden: bool,
-        host: &Host,
-    ) -> Option<Step> {
+    fn next_step(&self, need: Need, reading: &Reading, is_forbidden: bool) -> Option<Step> {
         let next = match self.plan.step {
             Step::Few => return Some(Step::Usual),
             Step::Usual => Step::Wide,
             Step::Wide => Step::All,
             Step::All => return None,
         };
-        // While keys are being replaced, everybody lacks what nobody has yet.
-        let is_early = self.is_rekeyed && reading.gaps.detouring && !is_forbidden;
+        // While keys are being replaced, everybody lacks what nobody has yet. Only a policy is
+        // reason to think that the servers have more, and a first pause to think that they will.
+        let Gaps { partial, truncated, detouring, refilling, .. } = reading.gaps;
+        let is_early = self.is_rekeyed
+            && !is_forbidden
+            && (detouring || refilling && self.policy == Policy::default());
         let helps = match need {
-            Need::NoPath | Need::NoSpare if is_early => false,
+            Need::NoPath if is_early && detouring => false,
+            Need::NoSpare if is_early => false,
+            Need::TooFew if is_early && self.shortfalls == 0 => false,
             // Only whole sets show that there is no path.
             Need::NoPath => reading.has_both_ends || reading.has_more_downs,
             // Everybody looks up at once after a cut, so a route that it hit makes do with a spare.
-            Need::NoSpare => reading.gaps.truncated && !(self.is_cut && next == Step::All),
-            // Where new keys cost much, beaconing puts off all but the spares too.
-            Need::TooFew
-                if self.is_rekeyed
-                    && !host.refreshes.are_cheap()
-                    && self.shortfalls < PARTIAL_TRIES =>
-            {
-                false
-            }
-            Need::TooFew => reading.gaps.truncated && !self.is_cut,
+            // Nor are whole sets fetched for what a partial one may merely have missed.
+            Need::NoSpare => truncated && !(next == Step::All && (self.is_cut || partial)),
+            Need::TooFew => truncated && !self.is_cut,
             Need::Refresh => false,
         };
         helps.then_some(next)
@@ -250,28 +235,27 @@ impl RouteState {
     /// until all `is_replaced`, and the last few that avoid the sender's suspects in any case.
     fn take_paths(&mut self, mut paths: Vec<Path>, is_replaced: bool, host: &mut Host, now: Now) {
         let mut clear = paths.iter().filter(|path| self.detour.is_clear(path, host)).count();
-        let mut verdicts = Vec::new();
+        let mut ends = Vec::new();
         for old in self.detour.clear_first(&self.paths, host) {
             if !is_current(old, now.wall) || paths.iter().any(|it| it.hops() == old.hops()) {
                 continue;
             }
-            let verdict = host.verdicts.of_path(old, &host.trust, now.wall);
-            let is_wanted = match verdict {
-                Verdict::Good => {
+            let end = host.verdicts.of_path(old, &host.trust, now.wall);
+            let is_wanted = match end {
+                Wall::NEVER => {
                     paths.len() < host.options.paths
                         || clear < FEW_PATHS / 2 && self.detour.is_clear(old, host)
                 }
-                Verdict::Superseded | Verdict::InGrace => !is_replaced && paths.len() < MOST_PATHS,
-                Verdict::Unusable => false,
+                end => now.wall < end && !is_replaced && paths.len() < MOST_PATHS,
             };
             if is_wanted {
                 clear += 1;
-                verdicts.push(verdict);
+                ends.push(end);
                 paths.push(old.clone());
             }
         }
         paths.sort_by_key(Path::latency);
-        (self.paths, self.doubted) = (paths.into(), next_review(verdicts, now.mono));
+        (self.paths, self.doubted) = (paths.into(), next_review(ends));
     }
 
     fn why_none(&self, gaps: Gaps, rejected: bool, forbidden: Option<Rejection>) -> NoPaths {

@@ -26,7 +26,12 @@ pub(super) const MOST_PATHS: usize = 64;
 
 /// The lookups that all senders of a host may cause. To a sender, overload and a dead peer look the
 /// same as failed links, and lookups would make those worse. The burst is for real failures.
-pub(super) const PLEAS: Budget = Budget::one_in(Duration::from_secs(2), 16);
+pub(super) const PLEAS: Budget = Budget::one_in(Duration::from_secs(2), PLEA_BURST as u64);
+const PLEA_BURST: usize = 16;
+
+/// Only the first of a burst go ahead of the servers' budgets. A failure strands few routes of a
+/// host, and overload all of them.
+const URGENT_PLEAS: usize = 2;
 
 /// The longest pause between the lookups that one route's sender causes, while its trouble lasts.
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -61,8 +66,10 @@ impl Directory {
             let has_suspects = !route.detour.avoid.is_empty();
             let is_helped =
                 route.patch(sets, host, now) || has_suspects && route.has_clear_path(host);
+            // While keys are being replaced, servers have little to give and no time to spare.
+            let has_no_need = route.plan.due == Mono::NEVER || host.refreshes.is_lacking(now.mono);
             let detour = &mut route.detour;
-            if is_helped || now.mono < detour.ask_from || route.plan.due == Mono::NEVER {
+            if is_helped || now.mono < detour.ask_from || has_no_need {
                 return;
             }
             // When plenty of diverse paths fail for no known cause, that is nearly always overload.
@@ -87,6 +94,7 @@ impl Directory {
     /// Asks for segments that avoid the route's suspects: from the near cores, or with
     /// [`Breadth::All`] from every core.
     fn ask_around(&mut self, id: RouteId, breadth: Breadth, now: Now) {
+        let is_rare = self.host.pleas.available(now.mono) + URGENT_PLEAS >= PLEA_BURST;
         let (Some(route), host) = (self.routes.get(id), &self.host) else { return };
         // No answer can avoid all of our own ways up, or help below a core that is not above `dst`.
         let (sets, suspects) = (&self.fetcher.sets, &route.detour.avoid);
@@ -101,8 +109,8 @@ impl Directory {
         names.extend(origins.map(|core| host.name(SetKind::Origin(core), breadth)));
         let avoid = avoid.into();
         // What the caches hold is tried first, since many hosts may ask at once.
-        let (need, max_age) =
-            if breadth == Breadth::All { (Need::NoSpare, RECENT) } else { (Need::NoPath, ANY_AGE) };
+        let max_age = if breadth == Breadth::All { RECENT } else { ANY_AGE };
+        let need = if is_rare && breadth < Breadth::All { Need::NoPath } else { Need::NoSpare };
         let (replica, losses) = (self.fetcher.replicas.primary(), host.trust.losses());
         let (owner, park) = (Owner::Detour(id), false);
         self.fetcher.start(Fetch {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_trust::TrustStore;
-use tessa_wire::Isd;
 
 use super::routes::Routes;
 use super::verdicts::DISTRUST_GRACE;
@@ -19,15 +18,13 @@ pub(super) struct Doubts {
     /// The trust store's count, when it was last acted on.
     warnings: u64,
     routes: Vec<RouteId>,
-    domains: Vec<Isd>,
     since: Mono,
     due: Mono,
 }
 
 impl Doubts {
     pub fn new(trust: &TrustStore) -> Doubts {
-        let (routes, domains) = (Vec::new(), Vec::new());
-        Doubts { warnings: trust.warnings(), routes, domains, since: Mono(0), due: Mono::NEVER }
+        Doubts { warnings: trust.warnings(), routes: Vec::new(), since: Mono(0), due: Mono::NEVER }
     }
 
     /// The trust store has changed.
@@ -37,16 +34,13 @@ impl Doubts {
             return;
         }
         if self.routes.is_empty() {
-            (self.domains, self.since) = (Vec::new(), now);
+            (self.since, self.due) = (now, Mono::NEVER);
         }
-        self.domains.extend(trust.warned_of(before));
-        self.domains.sort_unstable();
-        self.domains.dedup();
-        self.routes = routes.iter().map(|(id, _)| id).collect();
+        self.routes = routes.by_destination().collect();
         // A host that hears of new roots late has no time left for the old paths.
-        let mut trcs = self.domains.iter().filter_map(|&isd| trust.latest(isd, wall));
-        self.due = if trcs
-            .any(|trc| trc.payload().replaces_at() + DISTRUST_GRACE < wall + LONGEST_DELAY)
+        let mut trcs = trust.warned_of(before).filter_map(|isd| trust.latest(isd, wall));
+        self.due = if self.due <= now - OVERDUE
+            || trcs.any(|trc| trc.payload().replaces_at() + DISTRUST_GRACE < wall + LONGEST_DELAY)
         {
             now - OVERDUE
         } else {
@@ -58,8 +52,8 @@ impl Doubts {
         if self.routes.is_empty() { Mono::NEVER } else { self.due }
     }
 
-    /// A route to judge now, and the domains that are in doubt.
-    pub fn take_due(&mut self, now: Mono) -> Option<(RouteId, &[Isd])> {
-        Some((self.routes.pop_if(|_| self.due <= now)?, &self.domains))
+    /// A route to judge now.
+    pub fn take_due(&mut self, now: Mono) -> Option<RouteId> {
+        self.routes.pop_if(|_| self.due <= now)
     }
 }

@@ -17,10 +17,15 @@ use tessa_wire::{IfId, IsdAs};
 
 use super::held::Sets;
 use super::replicas::Replicas;
+use super::window::Queue;
 use super::{LookupId, Outcome, Output, RouteId};
 
 /// A replica that owes a reply and sends none for this long is left.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+
+/// An application that has asked for a lookup is told "busy" if the answer is still being verified
+/// after this long. The rest of [`PATIENCE`] is for a starved host to get round to that.
+const VERIFY_WITHIN: Duration = Duration::from_millis(1_200);
 
 pub(super) type Names = SmallVec<[SetName; 3]>;
 
@@ -41,8 +46,8 @@ pub(super) struct Fetch {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Owner {
-    /// With the number of the route's lookup.
-    Route(RouteId, u32),
+    /// With the number of the route's lookup, and the queue that it came from.
+    Route(RouteId, u32, Queue),
     Detour(RouteId),
     Uncached(LookupId),
 }
@@ -55,7 +60,7 @@ pub(super) struct Answers {
     /// In the order of their names. A parked fetch may end without some.
     pub sets: SmallVec<[Option<Fetched>; 3]>,
     /// One of them is not what the host held.
-    pub has_news: bool,
+    has_news: bool,
 }
 
 pub(super) struct Fetcher {
@@ -193,7 +198,16 @@ impl Fetcher {
         let Some(other) = self.replicas.on_stale(replica, now) else { return };
         let held = self.sets.fetched(SetName::UP).map(|it| it.set.clone()).unwrap_or_default();
         let (name, need, max_age) = (SetName::UP, Need::Refresh, Duration::MAX);
-        let ask = Ask { name, need, max_age, made: now, held, park: None, avoid: Arc::default() };
+        let ask = Ask {
+            name,
+            need,
+            max_age,
+            made: now,
+            verify_by: Mono::NEVER,
+            held,
+            park: None,
+            avoid: Arc::default(),
+        };
         let number = self.number();
         self.client.ask(other, ask, number, now);
     }
@@ -223,6 +237,10 @@ impl Fetcher {
             need,
             max_age,
             made: fetch.started.mono,
+            verify_by: match fetch.owner {
+                Owner::Uncached(_) => fetch.started.mono + VERIFY_WITHIN,
+                Owner::Route(..) | Owner::Detour(_) => Mono::NEVER,
+            },
             held: fetched.map(|it| it.set.clone()).unwrap_or_default(),
             park: fetched.map(|it| it.gaps).filter(|_| fetch.park),
             avoid: Arc::clone(&fetch.avoid),

@@ -1,8 +1,10 @@
 //! The sets that a host holds. Its routes share them, and make their paths of them.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use tessa_clock::{Mono, Wall};
 use tessa_path::set::{Breadth, Fetched, SegmentSet, SetKind, SetName};
 use tessa_path::{Segment, Verified};
@@ -34,6 +36,12 @@ impl Sets {
 
     pub fn fetched(&self, name: SetName) -> Option<&Fetched> {
         self.get(name)?.fetched.as_ref()
+    }
+
+    /// Changes when any of these sets does, or its gaps.
+    pub fn stamp(&self, names: &[SetName]) -> u64 {
+        let each = |&name| self.fetched(name).map(|it| (it.set.digest(), it.gaps.bits()));
+        FixedState::default().hash_one(Vec::from_iter(names.iter().map(each)))
     }
 
     /// Every segment of this kind, whatever breadth it came in. Some may have lapsed.

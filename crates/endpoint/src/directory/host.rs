@@ -11,7 +11,7 @@ use tessa_wire::{IfId, IsdAs};
 use super::Options;
 use super::held::Sets;
 use super::refresh::Refreshes;
-use super::verdicts::{Verdict, Verdicts};
+use super::verdicts::Verdicts;
 
 /// Making this many paths takes about as long as one signature check.
 const PATHS_PER_CHECK: usize = 4;
@@ -51,7 +51,7 @@ impl Host {
     }
 
     pub fn is_good(&mut self, segment: &Verified<Segment>, now: Wall) -> bool {
-        self.verdicts.of(segment, &self.trust, now) == Verdict::Good
+        self.verdicts.of(segment, &self.trust, now) == Wall::NEVER
     }
 
     /// Whether no link of the path is signed down.

@@ -11,6 +11,7 @@ use tessa_wire::IsdAs;
 use super::fetch::{Ending, Fetch, Names, Owner};
 use super::route::{Plan, Step};
 use super::verdicts::Verdicts;
+use super::window::Queue;
 use super::{Directory, Event, Outcome};
 
 /// Uncached lookups that one poll starts, so that messages are not kept waiting.
@@ -35,11 +36,8 @@ impl Directory {
                 self.stats.route_answers += u64::from(ending.is_ok());
                 route.patch(sets, host, now);
             }),
-            Owner::Route(id, number) => {
-                if fetch.need == Need::Refresh {
-                    host.refreshes.on_end(now.mono - fetch.started.mono, now.mono);
-                }
-                let window = &mut self.windows[fetch.need as usize];
+            Owner::Route(id, number, queue) => {
+                let window = &mut self.windows[queue.place()];
                 match &ending {
                     _ if fetch.park => {}
                     Ok(answers) => {
@@ -54,9 +52,20 @@ impl Directory {
                 let replicas = self.fetcher.replicas.count() as u32;
                 self.routes.update(id, &mut self.events, now, |route| {
                     if route.lookups == number && std::mem::take(&mut route.fetching) {
+                        if route.awaits_new_keys() {
+                            host.refreshes.on_lack(now.mono);
+                        }
                         match ending {
-                            Ok(answers) => route.on_answer(sets, answers.has_news, host, now),
-                            Err(outcome) => route.on_failure(outcome, replicas, host, now),
+                            Ok(_) => {
+                                route.on_answer(sets, host, now);
+                                if queue == Queue::Renewal && route.awaits_new_keys() {
+                                    window.on_too_early(now.mono);
+                                }
+                            }
+                            Err(outcome) => {
+                                route.failed_since.get_or_insert(fetch.started.mono);
+                                route.on_failure(outcome, replicas, host, now)
+                            }
                         }
                     }
                 });
@@ -69,10 +78,11 @@ impl Directory {
         }
     }
 
-    /// Starts a batch of the lookups that have this need.
-    pub(super) fn start_routes(&mut self, need: Need, now: Now) -> Mono {
-        let Some((due, _)) = self.routes.next_lookup(need) else { return Mono::NEVER };
-        let window = &self.windows[need as usize];
+    /// Starts a batch of the lookups that wait in this queue.
+    pub(super) fn start_routes(&mut self, queue: Queue, now: Now) -> Mono {
+        let need = queue.need();
+        let Some((due, _)) = self.routes.next_lookup(queue) else { return Mono::NEVER };
+        let window = &self.windows[queue.place()];
         let due = if need == Need::Refresh { due.max(self.host.refreshes.not_before) } else { due };
         if !window.has_room_for_batch() {
             return Mono::NEVER;
@@ -86,8 +96,8 @@ impl Directory {
         if let Err(at) = go {
             return at;
         }
-        while let Some((due, id)) = self.routes.next_lookup(need) {
-            if self.windows[need as usize].is_full() {
+        while let Some((due, id)) = self.routes.next_lookup(queue) {
+            if self.windows[queue.place()].is_full() {
                 break;
             }
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
@@ -95,18 +105,24 @@ impl Directory {
                 (route.dst, route.lookups + 1, route.plan);
             // With no policy in the way, the nearest cores have all the paths that a route can use.
             let is_near_enough = !route.paths.is_empty() && route.policy == Policy::default();
+            // What a server has fetched for a try that it called busy must do for the next.
+            let since = route.failed_since.unwrap_or(now.mono);
+            let max_age = max_age.saturating_add(now.mono - since);
+            let stamp = route.stamp;
             let all = self.names(dst, step, is_near_enough && need > Need::NoPath, now);
-            let is_wanted = |name: &SetName| park || !self.is_intact(*name, max_age, now);
+            // A question is parked on what the host holds, which another route may have renewed.
+            let has_news = self.fetcher.sets.stamp(&all) != stamp;
+            let is_wanted = |name: &SetName| match park {
+                true => !has_news,
+                false => !self.is_intact(*name, max_age, now),
+            };
             let names = Names::from_iter(all.iter().copied().filter(is_wanted));
             self.stats.route_lookups += u64::from(!names.is_empty());
             if !park {
-                self.windows[need as usize].on_start();
-            }
-            if need == Need::Refresh {
-                self.host.refreshes.on_start(now.mono);
+                self.windows[queue.place()].on_start();
             }
             self.fetcher.start(Fetch {
-                owner: Owner::Route(id, number),
+                owner: Owner::Route(id, number, queue),
                 names,
                 need,
                 max_age,
@@ -119,13 +135,17 @@ impl Directory {
             self.routes.update(id, &mut self.events, now, |route| {
                 (route.lookups, route.fetching, route.names) = (number, true, all);
             });
+            if need == Need::Refresh {
+                self.host.refreshes.on_start(now.mono);
+                return self.host.refreshes.not_before;
+            }
         }
         Mono::NEVER
     }
 
     pub(super) fn start_uncached(&mut self, now: Now) -> Mono {
         for _ in 0..UNCACHED_PER_POLL {
-            let Some((id, lookup)) = self.uncached.take_due(now.mono) else { break };
+            let Some((id, (lookup, since))) = self.uncached.take_due(now.mono) else { break };
             let dst = lookup.dst;
             let breadth = if lookup.wide { Breadth::All } else { Breadth::Usual };
             let kinds = [SetKind::Up, SetKind::Core(dst.isd()), SetKind::Down(dst)];
@@ -140,7 +160,7 @@ impl Directory {
                 owner: Owner::Uncached(id),
                 names: names.into(),
                 need: Need::NoPath,
-                max_age: if lookup.fresh { Duration::ZERO } else { Duration::MAX },
+                max_age: if lookup.fresh { now.mono - since } else { Duration::MAX },
                 park: false,
                 avoid: Arc::default(),
                 replica: lookup.replica.map_or(replicas.primary(), |at| at % replicas.count()),
@@ -196,7 +216,11 @@ impl Directory {
             let (segments, gaps) = (fetched.set.segments(), fetched.gaps);
             let host = &mut self.host;
             now.mono + fetched.age - fetched.asked <= max_age
-                && !(gaps.partial || gaps.reduced || gaps.detouring || gaps.unheard)
+                && !(gaps.partial
+                    || gaps.reduced
+                    || gaps.detouring
+                    || gaps.unheard
+                    || gaps.refilling)
                 && (!segments.is_empty() || name == SetName::UP && host.core)
                 && segments.iter().all(|it| {
                     it.servable(now.wall)

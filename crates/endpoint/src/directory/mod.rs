@@ -30,7 +30,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_config::Topology;
-use tessa_path::set::{Breadth, Need, Work};
+use tessa_path::set::{Breadth, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
@@ -47,7 +47,7 @@ use self::route::RouteState;
 use self::routes::Routes;
 use self::uncached::Uncached;
 use self::verdicts::Verdicts;
-use self::window::Window;
+use self::window::{Queue, Window};
 
 /// The routes that one poll makes paths for, in about a millisecond, so that messages are not kept waiting.
 const ROUTES_PER_POLL: usize = 4;
@@ -87,7 +87,7 @@ pub struct Directory {
     routes: Routes,
     uncached: Uncached,
     events: VecDeque<Event>,
-    windows: [Window; Need::ALL.len()],
+    windows: [Window; Queue::ALL.len()],
     /// When it last asked to be polled.
     deadline: Mono,
     next_sweep: Mono,
@@ -135,7 +135,7 @@ impl Directory {
             routes: Routes::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
-            windows: Need::ALL.map(Window::new),
+            windows: Queue::ALL.map(Window::new),
             deadline: Mono::NEVER,
             next_sweep: now.mono,
             generation,
@@ -247,8 +247,10 @@ impl Directory {
     pub fn poll(&mut self, now: Now) -> Mono {
         self.host.work.on_late(now.mono - self.deadline, now.mono);
         let mut deadline = self.follow_trust(now).min(self.follow_links(now));
-        let Host { trust, work, .. } = &mut self.host;
+        let Host { trust, work, refreshes, .. } = &mut self.host;
+        let before = self.verifier.signatures_checked();
         deadline = deadline.min(self.fetcher.client.verify(&mut self.verifier, trust, work, now));
+        refreshes.on_checks((self.verifier.signatures_checked() - before) as u32, now.mono);
         self.fetcher.take_replies(trust, now);
         let mut routes = 0;
         while routes < ROUTES_PER_POLL
@@ -260,15 +262,16 @@ impl Directory {
         while let Some((due, id)) = self.routes.next_review() {
             if due <= now.mono {
                 let host = &mut self.host;
-                self.routes.update(id, &mut self.events, now, |r| r.review(&[], host, now));
+                self.routes.update(id, &mut self.events, now, |r| r.review(host, now));
             }
             if now.mono - due < OVERDUE {
                 deadline = deadline.min(due);
                 break;
             }
         }
-        for need in Need::ALL {
-            deadline = deadline.min(self.start_routes(need, now));
+        self.windows[Queue::Renewal.place()].fit(self.routes.waiting_in(Queue::Renewal));
+        for queue in Queue::ALL {
+            deadline = deadline.min(self.start_routes(queue, now));
         }
         deadline = deadline.min(self.start_uncached(now));
         self.fetcher.flush(&self.host.trust, now.mono);
@@ -352,9 +355,9 @@ impl Directory {
         }
         let is_overdue = now.mono - self.doubts.next_due() >= OVERDUE;
         for _ in 0..if is_overdue { usize::MAX } else { 4 * ROUTES_PER_POLL } {
-            let Some((id, domains)) = self.doubts.take_due(now.mono) else { break };
+            let Some(id) = self.doubts.take_due(now.mono) else { break };
             let host = &mut self.host;
-            self.routes.update(id, &mut self.events, now, |route| route.review(domains, host, now));
+            self.routes.update(id, &mut self.events, now, |route| route.review(host, now));
         }
         next_change.min(self.doubts.next_due())
     }

@@ -1,70 +1,63 @@
 //! When a host looks up routes that lack nothing urgent.
 //!
-//! After new keys, half of all routes on all hosts want their usual sets again. The budget counts only
-//! this host's signature checks, but each lookup costs the servers on its way several times as much,
-//! and other hosts may still wait for their first paths. How long this host waited for its own shows
-//! how little the network has to spare, so the waits here follow from that.
+//! After new keys, half of all routes on all hosts want their usual sets again, while other hosts may
+//! still wait for their first paths. Each signature that this host checks has cost the servers on its
+//! way as much or more, so every check puts the next refresh off. How long this host waited for its
+//! own first paths shows how little the network has to spare, and says by how much.
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
+use super::fetch::PATIENCE;
+use super::verdicts::DISTRUST_GRACE;
+
 /// After new keys, beaconing makes the spares first and the rest in about this time, where the
 /// machines are fast enough.
 pub(super) const REFILL_AFTER: Duration = Duration::from_secs(3);
 
-/// What first new paths take on idle machines: beaconing, and a round trip between domains.
-const PROMPT: Duration = Duration::from_millis(700);
+/// Refreshes get so many checks in the time that first paths took, which is half of what those need
+/// on a host with a hundred routes. So they load the network half as much as it has just been.
+const CHECKS_PER_WAIT: u32 = 150;
 
-/// A longer wait than this says no more.
-const SLOWEST: Duration = Duration::from_secs(4);
-
-/// The least pause for each lookup.
-const LEAST_GAP: Duration = Duration::from_millis(120);
+/// An answer with nothing new takes about as long as so many checks, at its servers and here
+/// (`journal/new-keys-by-cause.md`).
+const CHECKS_PER_LOOKUP: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct Refreshes {
     /// No lookup starts before this.
     pub not_before: Mono,
-    /// When routes began to lose trust, and how long so many of them have waited in all.
+    /// When routes began to lack paths under new keys, and when one last did.
     began: Mono,
-    waits: (Duration, u32),
-    /// Until then, a route that loses trust does so for the same cause.
-    lasts_until: Mono,
+    lacked: Option<Mono>,
 }
 
 impl Refreshes {
-    pub fn on_distrust(&mut self, now: Mono) {
-        if self.lasts_until <= now {
-            (self.began, self.waits) = (now, Default::default());
-            self.not_before = self.not_before.max(now + REFILL_AFTER);
+    /// A route lacks paths under new keys, or did until now.
+    pub fn on_lack(&mut self, now: Mono) {
+        if self.lacked.is_none_or(|lacked| lacked + DISTRUST_GRACE <= now) {
+            self.began = now;
         }
-        self.lasts_until = now + SLOWEST;
+        self.lacked = Some(now);
+        self.not_before = self.not_before.max(self.began + REFILL_AFTER).max(now + self.wait());
     }
 
-    /// A route has its first new path.
-    pub fn on_replaced(&mut self, now: Mono) {
-        let wait = (now - self.began).min(SLOWEST);
-        self.waits = (self.waits.0 + wait, self.waits.1 + 1);
-        self.not_before = self.not_before.max(now + 4 * self.late());
+    /// Whether this host, or others that are as slow again, may still wait for first paths.
+    pub fn is_lacking(&self, now: Mono) -> bool {
+        self.lacked.is_some_and(|lacked| now < lacked + PATIENCE / 2 + self.wait())
     }
 
-    /// A refresh has ended after this long. Servers that are slow get a rest.
-    pub fn on_end(&mut self, took: Duration, now: Mono) {
-        self.not_before = self.not_before.max(now + 4 * took.saturating_sub(PROMPT).min(SLOWEST));
-    }
-
-    /// Whether first new paths came about as fast as they can.
-    pub fn are_cheap(&self) -> bool {
-        self.late() < PROMPT
+    pub fn on_checks(&mut self, checks: u32, now: Mono) {
+        let until = self.not_before.max(now) + self.wait() * checks / CHECKS_PER_WAIT;
+        self.not_before = until.min(now + DISTRUST_GRACE);
     }
 
     pub fn on_start(&mut self, now: Mono) {
-        self.not_before = self.not_before.max(now) + LEAST_GAP + self.late() / 2;
+        self.on_checks(CHECKS_PER_LOOKUP, now);
     }
 
-    /// How much longer than [`PROMPT`] routes have waited on average.
-    fn late(&self) -> Duration {
-        (self.waits.0 / self.waits.1.max(1)).saturating_sub(PROMPT)
+    fn wait(&self) -> Duration {
+        (self.lacked.unwrap_or_default() - self.began).min(DISTRUST_GRACE)
     }
 }

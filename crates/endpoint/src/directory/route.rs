@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::set::{Breadth, Need};
-use tessa_path::{Path, PathHop, Policy, Risk};
-use tessa_wire::{Isd, IsdAs};
+use tessa_path::{Path, Policy, Risk};
+use tessa_wire::IsdAs;
 
 use super::detour::Detour;
 use super::fetch::Names;
 use super::host::Host;
-use super::verdicts::{Verdict, next_review};
+use super::verdicts::next_review;
+use super::window::Queue;
 use super::{NoPaths, Outcome};
 
 /// How old a cached answer may be when nothing is amiss, and when something is.
@@ -62,6 +63,8 @@ pub(super) struct RouteState {
     pub lookups: u32,
     pub fetching: bool,
     pub names: Names,
+    /// The stamp of the sets that it last made its paths of.
+    pub stamp: u64,
     /// Whether it has had an answer, and no wider lookup is under way.
     pub settled: bool,
     pub detour: Detour,
@@ -70,15 +73,15 @@ pub(super) struct RouteState {
     /// Lookups in a row that got no answer, and answers in a row that left something to wish for.
     pub failures: u32,
     pub shortfalls: u32,
-    /// Partial answers in a row after which it would have asked for more.
-    pub partials: u32,
+    /// When the first of those failures began.
+    pub failed_since: Option<Mono>,
     /// Links that are down kept paths out when it last made them.
     pub reduced: bool,
     /// It has lost paths to a link, or to a loss of trust, since it last lacked nothing.
     pub is_cut: bool,
     pub is_rekeyed: bool,
-    /// How many of its paths are losing trust, and when they are next judged.
-    pub doubted: (usize, Mono),
+    /// How many of its paths are losing trust, and when the first of them must go.
+    pub doubted: (usize, Wall),
 }
 
 impl RouteState {
@@ -99,16 +102,17 @@ impl RouteState {
             lookups: 0,
             fetching: false,
             names: Names::new(),
+            stamp: 0,
             settled: false,
             detour: Detour::default(),
             unavoidable: Vec::new(),
             failures: 0,
             shortfalls: 0,
-            partials: 0,
+            failed_since: None,
             reduced: false,
             is_cut: false,
             is_rekeyed: false,
-            doubted: (0, Mono::NEVER),
+            doubted: (0, Wall::NEVER),
         }
     }
 
@@ -132,9 +136,19 @@ impl RouteState {
     pub fn need(&self, host: &mut Host, now: Wall) -> Need {
         let mut usable = Vec::from_iter(self.paths.iter().filter(|path| host.is_up(path)));
         if self.doubted.0 > 0 {
-            usable.retain(|path| host.verdicts.of_path(path, &host.trust, now) == Verdict::Good);
+            usable.retain(|path| host.verdicts.of_path(path, &host.trust, now) == Wall::NEVER);
         }
         RouteState::need_with(usable.into_iter(), &self.unavoidable, host)
+    }
+
+    /// Whether it is being looked up for its first path under new keys.
+    pub fn awaits_new_keys(&self) -> bool {
+        self.is_rekeyed && (self.plan.step, self.plan.need) == (Step::Few, Need::NoPath)
+    }
+
+    pub fn queue(&self) -> Queue {
+        let is_renewal = self.awaits_new_keys() && !self.plan.park;
+        if is_renewal { Queue::Renewal } else { Queue::Of(self.plan.need) }
     }
 
     /// Has it looked up now, unless a lookup that is as urgent is under way. It has none to make if
@@ -143,7 +157,7 @@ impl RouteState {
         let is_pending = self.plan.due <= now && !self.plan.park && self.plan.need <= need;
         if self.plan.due != Mono::NEVER && !is_pending {
             self.plan = Plan { due: now, need, step, max_age, park: false };
-            (self.fetching, self.shortfalls) = (false, 0);
+            (self.fetching, self.shortfalls, self.failed_since) = (false, 0, None);
         }
     }
 
@@ -172,34 +186,30 @@ impl RouteState {
     }
 
     /// Drops the paths that have expired or whose trust is gone for good, and hurries the next
-    /// lookup if need be. Keys of the `doubted` domains may have lost trust since the last review.
-    pub fn review(&mut self, doubted: &[Isd], host: &mut Host, now: Now) {
-        let is_doubted = |hop: &PathHop| doubted.contains(&hop.isd_as.isd());
-        let judge = |path: &Path| match self.doubted.0 > 0 || path.hops().iter().any(is_doubted) {
-            true => host.verdicts.of_path(path, &host.trust, now.wall),
-            false => Verdict::Good,
-        };
-        let current = Vec::from_iter(self.paths.iter().filter(|path| is_current(path, now.wall)));
-        let verdicts = Vec::from_iter(current.iter().copied().map(judge));
-        let has_news = verdicts.iter().filter(|&&it| it != Verdict::Good).count() > self.doubted.0;
-        let has_expired = current.len() < self.paths.len();
-        if has_expired || verdicts.contains(&Verdict::Unusable) {
-            let kept =
-                current.into_iter().zip(&verdicts).filter(|(_, it)| **it < Verdict::Unusable);
-            self.paths = kept.map(|(path, _)| path.clone()).collect();
+    /// lookup if need be.
+    pub fn review(&mut self, host: &mut Host, now: Now) {
+        let current = self.paths.iter().filter(|path| is_current(path, now.wall));
+        let mut ends = Vec::from_iter(
+            current.map(|path| (path, host.verdicts.of_path(path, &host.trust, now.wall))),
+        );
+        let has_news = next_review(ends.iter().map(|it| it.1)).0 > self.doubted.0;
+        let has_expired = ends.len() < self.paths.len();
+        ends.retain(|&(_, end)| now.wall < end);
+        self.doubted = next_review(ends.iter().map(|it| it.1));
+        if ends.len() < self.paths.len() {
+            self.paths = ends.into_iter().map(|(path, _)| path.clone()).collect();
             if self.paths.is_empty() {
                 let silent = self.failures > 0;
                 self.why =
                     Some(if silent { NoPaths::NoReply } else { NoPaths::Unverified(self.dst) });
             }
         }
-        self.doubted = next_review(verdicts, now.mono);
         if has_news {
             let (need, step) = match self.need(host, now.wall) {
                 need @ (Need::NoPath | Need::NoSpare) => (need, Step::Few),
                 Need::TooFew | Need::Refresh => (Need::Refresh, self.plan.step.max(Step::Usual)),
             };
-            host.refreshes.on_distrust(now.mono);
+            host.refreshes.on_lack(now.mono);
             self.is_rekeyed = true;
             self.hurry(need, step, ANY_AGE, now.mono);
         } else if has_expired && self.failures == 0 {
@@ -213,7 +223,7 @@ impl RouteState {
     /// When [`RouteState::review`] has a path to drop, whether or not a lookup has ended by then.
     pub fn review_due(&self, now: Now) -> Mono {
         let expiry = self.paths.iter().map(Path::expiry).min().unwrap_or(Wall::NEVER);
-        self.doubted.1.min(now.mono + ((expiry - MAX_SKEW) - now.wall))
+        now.mono + (self.doubted.1.min(expiry - MAX_SKEW) - now.wall)
     }
 }
 

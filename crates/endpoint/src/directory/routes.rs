@@ -1,4 +1,4 @@
-//! All routes of a host, their timers, and the one queue in which they wait for lookups.
+//! All routes of a host, their timers, and the queues in which they wait for lookups.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -9,21 +9,22 @@ use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
 
 use super::route::RouteState;
+use super::window::Queue;
 use super::{Event, RouteId};
 
 #[derive(Default)]
 pub(super) struct Routes {
     by_key: BTreeMap<(IsdAs, Policy), RouteId>,
     slots: BTreeMap<RouteId, Slot>,
-    /// When each route that is not being looked up will be, by its need, and when each is next reviewed.
-    lookups: [BTreeSet<(Mono, RouteId)>; Need::ALL.len()],
+    /// When each route that is not being looked up will be, by its queue, and when each is next reviewed.
+    lookups: [BTreeSet<(Mono, RouteId)>; Queue::ALL.len()],
     reviews: BTreeSet<(Mono, RouteId)>,
     next_id: u32,
 }
 
 struct Slot {
     route: RouteState,
-    need: Need,
+    queue: Queue,
     lookup: Mono,
     review: Mono,
 }
@@ -40,8 +41,12 @@ impl Routes {
             self.next_id += 1;
             RouteId(self.next_id)
         });
-        let slot =
-            || Slot { route: new(), need: Need::NoPath, lookup: Mono::NEVER, review: Mono::NEVER };
+        let slot = || Slot {
+            route: new(),
+            queue: Queue::Of(Need::NoPath),
+            lookup: Mono::NEVER,
+            review: Mono::NEVER,
+        };
         self.slots.entry(id).or_insert_with(slot).route.users += 1;
         id
     }
@@ -50,7 +55,7 @@ impl Routes {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         slot.route.users -= 1;
         if slot.route.users == 0 {
-            self.lookups[slot.need as usize].remove(&(slot.lookup, id));
+            self.lookups[slot.queue.place()].remove(&(slot.lookup, id));
             self.reviews.remove(&(slot.review, id));
             self.by_key.remove(&(slot.route.dst, slot.route.policy.clone()));
             self.slots.remove(&id);
@@ -73,7 +78,7 @@ impl Routes {
         now: Now,
         change: impl FnOnce(&mut RouteState),
     ) {
-        let Some(Slot { route, need, lookup, review }) = self.slots.get_mut(&id) else { return };
+        let Some(Slot { route, queue, lookup, review }) = self.slots.get_mut(&id) else { return };
         let (paths, why, settled) = (Arc::clone(&route.paths), route.why.clone(), route.settled);
         change(route);
         if !Arc::ptr_eq(&paths, &route.paths) && are_same(&paths, &route.paths) {
@@ -84,15 +89,24 @@ impl Routes {
             events.extend(news(id, route));
         }
         let due = if route.fetching { Mono::NEVER } else { route.plan.due };
-        reschedule(&mut self.lookups[*need as usize], lookup, Mono::NEVER, id);
-        *need = route.plan.need;
-        reschedule(&mut self.lookups[*need as usize], lookup, due, id);
+        reschedule(&mut self.lookups[queue.place()], lookup, Mono::NEVER, id);
+        *queue = route.queue();
+        reschedule(&mut self.lookups[queue.place()], lookup, due, id);
         reschedule(&mut self.reviews, review, route.review_due(now), id);
     }
 
     /// The route that is next to be looked up, and when.
-    pub fn next_lookup(&self, need: Need) -> Option<(Mono, RouteId)> {
-        self.lookups[need as usize].first().copied()
+    pub fn next_lookup(&self, queue: Queue) -> Option<(Mono, RouteId)> {
+        self.lookups[queue.place()].first().copied()
+    }
+
+    pub fn waiting_in(&self, queue: Queue) -> usize {
+        self.lookups[queue.place()].len()
+    }
+
+    /// Those to one domain come together.
+    pub fn by_destination(&self) -> impl Iterator<Item = RouteId> {
+        self.by_key.values().copied()
     }
 
     /// The route that is next to be reviewed, and when.

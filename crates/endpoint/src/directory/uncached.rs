@@ -18,8 +18,9 @@ const MAX_OPEN: usize = 65_536;
 /// A lookup is not tried again once it is this old.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
-/// The pause after a try that got no reply, and the least after any.
-const NO_REPLY_PAUSE: Duration = Duration::from_millis(100);
+/// After a try that got no reply, a lookup waits half as long as it has been open, within these
+/// bounds. The least pause after any other.
+const NO_REPLY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(800)];
 const LEAST_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -46,9 +47,10 @@ impl Uncached {
         self.due.first().map_or(Mono::NEVER, |(due, _)| *due)
     }
 
-    pub fn take_due(&mut self, now: Mono) -> Option<(LookupId, Lookup)> {
+    /// A lookup to try now, and when it was first asked for.
+    pub fn take_due(&mut self, now: Mono) -> Option<(LookupId, (Lookup, Mono))> {
         let (_, id) = (self.next_due() <= now).then(|| self.due.pop_first())??;
-        Some((id, self.open.get(&id)?.0))
+        Some((id, *self.open.get(&id)?))
     }
 
     /// The try that `fetch` was. It has yet to pass [`Directory::hand_over`].
@@ -80,7 +82,9 @@ impl Uncached {
     fn follow_up(&mut self, mut attempt: Attempt, now: Mono) -> Attempt {
         let pause = match attempt.outcome {
             Outcome::Busy { retry } => retry.max(LEAST_PAUSE),
-            Outcome::NoReply => NO_REPLY_PAUSE,
+            Outcome::NoReply => {
+                ((now - attempt.wish.1) / 2).clamp(NO_REPLY_PAUSES[0], NO_REPLY_PAUSES[1])
+            }
             Outcome::Answered { .. } | Outcome::Refused(_) => return attempt,
         };
         attempt.last = now - attempt.wish.1 >= GIVE_UP_AFTER;

@@ -1,8 +1,10 @@
-//! How many lookups of one need a host has open.
+//! The queues in which routes wait for lookups, and how many lookups of each a host has open.
 //!
 //! When a whole network starts, every host needs hundreds of answers at once. A server goes on
 //! fetching what it has said "busy" to, so a window only limits its work if those lookups are tried
 //! again before others, and if it shrinks when servers fall behind.
+
+use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_path::set::Need;
@@ -12,6 +14,43 @@ use tessa_path::set::Need;
 const SMALLEST: usize = 4;
 const FIRST: usize = 8;
 const LARGEST: [usize; Need::ALL.len()] = [48, 16, 8, SMALLEST];
+
+/// After new keys a host asks for its first paths in so many round trips, which at 400 ms take half
+/// of the time that its old paths last. All hosts ask at once, and more in flight would only make
+/// every process on the way wait longer for a processor, with its messages and its "busy".
+const ROUNDS: usize = 10;
+
+/// A round in which beaconing had nothing yet puts the next off for this long. Those lookups are
+/// parked, where no window limits them.
+const EMPTY_ROUND: Duration = Duration::from_millis(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Queue {
+    Of(Need),
+    /// For first paths under new keys. Their senders still have the old ones.
+    Renewal,
+}
+
+impl Queue {
+    pub const ALL: [Queue; 5] = [
+        Queue::Of(Need::NoPath),
+        Queue::Of(Need::NoSpare),
+        Queue::Of(Need::TooFew),
+        Queue::Of(Need::Refresh),
+        Queue::Renewal,
+    ];
+
+    pub fn place(self) -> usize {
+        match self {
+            Queue::Of(need) => need as usize,
+            Queue::Renewal => Need::ALL.len(),
+        }
+    }
+
+    pub fn need(self) -> Need {
+        if let Queue::Of(need) = self { need } else { Need::NoPath }
+    }
+}
 
 pub(super) struct Window {
     size: usize,
@@ -25,8 +64,8 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(need: Need) -> Window {
-        let largest = LARGEST[need as usize];
+    pub fn new(queue: Queue) -> Window {
+        let largest = LARGEST.get(queue.place()).copied().unwrap_or(SMALLEST);
         Window {
             size: FIRST.min(largest),
             largest,
@@ -34,6 +73,14 @@ impl Window {
             halved: Mono(0),
             closed_until: Mono(0),
         }
+    }
+
+    /// Sizes the window of [`Queue::Renewal`] for the most routes that have waited there since it
+    /// was last empty.
+    pub fn fit(&mut self, waiting: usize) {
+        let before = if waiting + self.open == 0 { SMALLEST } else { self.largest };
+        self.largest = before.max(waiting.div_ceil(ROUNDS));
+        self.size = self.largest;
     }
 
     /// One message costs far less than many, so a batch waits until half of the window is free.
@@ -53,6 +100,11 @@ impl Window {
     pub fn on_answer(&mut self, is_whole: bool) {
         self.open -= 1;
         self.size = (self.size + usize::from(is_whole)).min(self.largest);
+    }
+
+    /// An answer has given no path, since beaconing is not that far.
+    pub fn on_too_early(&mut self, now: Mono) {
+        self.closed_until = self.closed_until.max(now) + EMPTY_ROUND / self.size as u32;
     }
 
     /// A lookup that `started` then got no answer, and may be tried again at `retry_at`.

@@ -37,6 +37,10 @@ const TIMERS_WAIT: Duration = Duration::from_millis(200);
 /// Buffers are freed as often as in routers, or each would keep the size of its largest burst.
 const SHED_EVERY: Duration = Duration::from_secs(60);
 
+/// A host that has not looked at its directory for this long does so before it sends: the second
+/// that promise 3 leaves after paths under replaced keys have ended.
+const STALL: Duration = Duration::from_secs(1);
+
 /// How a host is set up.
 #[derive(Clone)]
 pub struct HostOptions {
@@ -331,7 +335,13 @@ impl Driver {
 
     /// Sends what is queued, as before the host is dropped.
     pub fn flush(&mut self) {
-        let now = self.clock.now();
+        let mut now = self.clock.now();
+        // Paths may have lost their trust meanwhile, and again while the news of that was read.
+        while now.mono - self.round.0 > STALL {
+            self.round.0 = now.mono;
+            self.drive_directory(now);
+            now = self.clock.now();
+        }
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
         socket.flush();

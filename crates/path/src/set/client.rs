@@ -44,6 +44,9 @@ pub struct Ask {
     pub max_age: Duration,
     /// When it was made.
     pub made: Mono,
+    /// An answer that is not verified by then ends in [`Reply::Busy`]. Its checks are not lost. Of
+    /// equal needs, the earliest is verified first.
+    pub verify_by: Mono,
     /// What the asker holds of the set. It is not sent again.
     pub held: SegmentSet,
     /// Has the question parked for as long as the answer would be `held` with these gaps.
@@ -84,7 +87,7 @@ pub struct Client<S, T> {
     window: usize,
     patience: Duration,
     servers: BTreeMap<S, Server<T>>,
-    intakes: BTreeMap<(Need, u64), (S, Open<T>, Intake)>,
+    intakes: BTreeMap<Turn, (S, Open<T>, Intake)>,
     ended: VecDeque<Ended<S, T>>,
     next_id: u64,
     /// How many questions were sent.
@@ -92,6 +95,9 @@ pub struct Client<S, T> {
     /// How many segments in answers did not verify.
     pub rejected_segments: u64,
 }
+
+/// An answer's need, its [`Ask::verify_by`] and its question's number.
+type Turn = (Need, Mono, u64);
 
 struct Server<T> {
     queued: BTreeMap<(Need, u64), Open<T>>,
@@ -180,7 +186,8 @@ impl<S: Copy + Ord, T> Client<S, T> {
                 Some(Outcome::Segments(segments)) => {
                     let intake = Intake::new(&open.ask, self.asker, segments, now);
                     if !intake.is_free() {
-                        self.intakes.insert((open.ask.need, id), (name, open, intake));
+                        let order = (open.ask.need, open.ask.verify_by, id);
+                        self.intakes.insert(order, (name, open, intake));
                         continue;
                     }
                     Reply::Fetched(intake.finish())
@@ -207,7 +214,10 @@ impl<S: Copy + Ord, T> Client<S, T> {
         work: &mut Work,
         now: Now,
     ) -> Mono {
-        let Some(&(need, _)) = self.intakes.keys().next() else { return Mono::NEVER };
+        // Past its patience, "busy" would hide from the owner how late the answer is.
+        let patience = self.patience;
+        self.abandon(|Open { ask, .. }| (ask.verify_by..ask.made + patience).contains(&now.mono));
+        let Some(&(need, ..)) = self.intakes.keys().next() else { return Mono::NEVER };
         if let Err(at) = work.allows(need, now.mono) {
             return at;
         }
@@ -227,9 +237,11 @@ impl<S: Copy + Ord, T> Client<S, T> {
     /// Ends the parked questions whose answers wait to be verified, if nobody wants those any more,
     /// as if the server had been busy.
     pub fn discard(&mut self, mut is_unwanted: impl FnMut(&T) -> bool) {
-        let unwanted = self
-            .intakes
-            .extract_if(.., |_, (_, open, _)| open.ask.park.is_some() && is_unwanted(&open.tag));
+        self.abandon(|open| open.ask.park.is_some() && is_unwanted(&open.tag));
+    }
+
+    fn abandon(&mut self, mut is_unwanted: impl FnMut(&Open<T>) -> bool) {
+        let unwanted = self.intakes.extract_if(.., |_, (_, open, _)| is_unwanted(open));
         let end = |(_, (server, open, _)): (_, (S, Open<T>, _))| {
             open.end(server, Reply::Busy(Cause::Fetching, Duration::ZERO))
         };

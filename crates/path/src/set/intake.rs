@@ -58,20 +58,23 @@ pub struct Gaps {
     /// A core that the TRC names has no segment in it, not even one that was left out. That core may
     /// be gone for good, so this matters only to those who find no path.
     pub unheard: bool,
+    /// Some segments have lost their signers' trust, and beaconing has yet to replace them.
+    pub refilling: bool,
 }
 
 impl Gaps {
     /// As the protocol writes them.
     pub fn bits(self) -> u32 {
-        let flags = [self.partial, self.truncated, self.reduced, self.detouring, self.unheard];
+        let Gaps { partial, truncated, reduced, detouring, unheard, refilling } = self;
+        let flags = [partial, truncated, reduced, detouring, unheard, refilling];
         (0..).zip(flags).map(|(bit, flag)| u32::from(flag) << bit).sum()
     }
 
     /// The inverse of [`Gaps::bits`].
     pub fn from_bits(bits: u32) -> Gaps {
-        let [partial, truncated, reduced, detouring, unheard] =
+        let [partial, truncated, reduced, detouring, unheard, refilling] =
             std::array::from_fn(|bit| bits >> bit & 1 == 1);
-        Gaps { partial, truncated, reduced, detouring, unheard }
+        Gaps { partial, truncated, reduced, detouring, unheard, refilling }
     }
 }
 

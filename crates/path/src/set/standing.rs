@@ -1,7 +1,8 @@
 //! Whether a segment is still worth having.
 
 use tessa_clock::Wall;
-use tessa_trust::{TrustError, TrustStore};
+use tessa_trust::{TrustError, TrustStore, Validity};
+use tessa_wire::{Isd, hop_expiry};
 
 use crate::{Rejected, Segment, Verified};
 
@@ -31,5 +32,18 @@ impl Standing {
             true => Standing::Superseded,
             false => Standing::Good,
         }
+    }
+}
+
+impl Verified<Segment> {
+    /// When the first of its signers in these `domains` loses trust, if one has or is superseded.
+    pub fn trust_ends(&self, domains: &[Isd], trust: &TrustStore, now: Wall) -> Option<Wall> {
+        let from = Wall::from_secs(self.timestamp().into());
+        let hops = self.hops().iter().enumerate();
+        let ends = hops.filter(|(_, hop)| domains.contains(&hop.isd_as.isd())).map(|(at, hop)| {
+            let life = Validity { from, until: hop_expiry(self.timestamp(), hop.exp_time) };
+            trust.key_ends(hop.isd_as, self.key_id(at), life, now)
+        });
+        ends.flatten().min()
     }
 }

@@ -6,7 +6,7 @@ mod rollover;
 use std::collections::BTreeMap;
 
 use tessa_config::{Router, Service};
-use tessa_path::set::{Gaps, PARK_FOR, SegmentSet, SetName};
+use tessa_path::set::{Gaps, Need, PARK_FOR, SegmentSet, SetName};
 use tessa_path::testing::{Link, Net, ia};
 use tessa_proto::tessa::links::States;
 use tessa_proto::tessa::lookup::{self as pb, answer};
