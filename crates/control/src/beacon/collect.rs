@@ -37,7 +37,7 @@ const CONDITIONS_BATCH: Duration = Duration::from_millis(30);
 
 /// The work of one poll, a few milliseconds of each. Neighbours' wants, registrations and lookups
 /// have their turn in between, so they never wait for a review of the whole store.
-const POOLS_PER_POLL: usize = 4;
+const ROUTES_PER_POLL: usize = 4_096;
 const BEACONS_PER_POLL: usize = 32;
 
 pub(super) struct Collector {
@@ -127,7 +127,7 @@ impl Collector {
     pub fn on_upstream_changed(&mut self, cx: &Cx, local: &Local, ingress: IfId) {
         let Some(upstream) = self.upstreams.get_mut(&ingress) else { return };
         upstream.asked.clear();
-        upstream.compare_at = cx.now.mono;
+        (upstream.compare_at, upstream.last_offers) = (cx.now.mono, 0);
         self.pools.values_mut().for_each(|pool| pool.on_upstream_changed(cx, local, ingress));
         self.look_at_conditions_by(cx.now.mono + CONDITIONS_BATCH);
         self.wake_at = cx.now.mono;
@@ -148,6 +148,7 @@ impl Collector {
         offers: Offers,
         counters: &mut Counters,
     ) {
+        self.upstreams.entry(ingress).and_modify(|upstream| upstream.last_offers = offers.number);
         if offers.reset {
             self.forget_offers(cx, ingress);
         }
@@ -250,9 +251,12 @@ impl Collector {
         };
         let now = cx.now.mono;
         let mut due = self.pools.range_mut(self.next_pool..).filter(|(_, it)| it.due_at() <= now);
-        for (&id, pool) in due.by_ref().take(POOLS_PER_POLL) {
+        let mut routes = 0;
+        while routes < ROUTES_PER_POLL
+            && let Some((&id, pool)) = due.next()
+        {
             let refill_after = self.shares.refill_after(if id == IsdAs(0) { cx.me } else { id });
-            pool.review(cx, local, refill_after, is_asked);
+            routes += pool.review(cx, local, refill_after, is_asked);
             self.may_withdraw |= pool.has_displaced();
         }
         let next = due.next().map(|(&id, _)| id);

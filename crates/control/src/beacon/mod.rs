@@ -70,6 +70,8 @@ pub(crate) struct Beaconing {
 #[derive(Default)]
 struct Counters {
     offers_sent: u64,
+    /// How often a subscriber was sent all offers.
+    offers_reset: u64,
     beacons_sent: u64,
     signatures_made: u64,
     withdrawn: u64,
@@ -127,7 +129,7 @@ impl Beaconing {
         match (kind, collector) {
             (Kind::Hello(hello), _) => self.greetings.on_hello(cx, from.peer, link, hello),
             (Kind::Subscribe(subscribe), _) => {
-                self.supply.on_subscribe(cx, from.peer, link, subscribe.digest)
+                self.supply.on_subscribe(cx, from.peer, link, subscribe)
             }
             (Kind::Want(want), _) => self.supply.on_want(cx, from.peer, &want.routes),
             (Kind::Offers(offers), Some(collector)) => {
@@ -285,9 +287,16 @@ impl Module for Beaconing {
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
-        let Counters { offers_sent, beacons_sent, signatures_made, withdrawn, refused } =
-            self.counters;
+        let Counters {
+            offers_sent,
+            offers_reset,
+            beacons_sent,
+            signatures_made,
+            withdrawn,
+            refused,
+        } = self.counters;
         snapshot.counter("tessa_offers_sent_total", &[], offers_sent);
+        snapshot.counter("tessa_offers_reset_total", &[], offers_reset);
         snapshot.counter("tessa_beacons_sent_total", &[], beacons_sent);
         snapshot.counter("tessa_segments_withdrawn_total", &[], withdrawn);
         snapshot.counter("tessa_signatures_made_total", &[("for", "segments")], signatures_made);

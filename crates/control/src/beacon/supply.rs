@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessa_clock::{Budget, Mono};
 use tessa_path::{Segment, SegmentId, Stamp, Verified};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
-use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers};
+use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers, Subscribe};
 use tessa_rpc::Peer;
 use tessa_store::{Shelf, State};
 use tessa_wire::{IfId, LinkTo};
@@ -68,7 +68,9 @@ struct Subscriber {
     /// By the ID under which we store the segment.
     offered: BTreeMap<SegmentId, (Verified<Segment>, Stamp)>,
     /// The digest that it last sent, until we have compared it with ours.
-    digest: Option<u64>,
+    subscribe: Option<Subscribe>,
+    /// How many messages of offers it has been sent.
+    last_offers: u64,
     reset_after: Mono,
     wants: VecDeque<Itinerary>,
 }
@@ -89,7 +91,7 @@ impl Supply {
         }
     }
 
-    pub fn on_subscribe(&mut self, cx: &mut Cx, peer: Peer, egress: IfId, digest: u64) {
+    pub fn on_subscribe(&mut self, cx: &mut Cx, peer: Peer, egress: IfId, subscribe: Subscribe) {
         let others = self.subscribers.iter().filter(|(p, s)| **p != peer && s.egress == egress);
         let others = Vec::from_iter(others.map(|(&other, _)| other));
         if let Some(&oldest) = others.first().filter(|_| others.len() >= MAX_SUBSCRIBERS) {
@@ -99,11 +101,12 @@ impl Supply {
         let subscriber = self.subscribers.entry(peer).or_insert_with(|| Subscriber {
             egress,
             offered: BTreeMap::new(),
-            digest: None,
+            subscribe: None,
+            last_offers: 0,
             reset_after: Mono(0),
             wants: VecDeque::new(),
         });
-        subscriber.digest = Some(digest);
+        subscriber.subscribe = Some(subscribe);
         self.offer_at = self.offer_at.min(subscriber.reset_after.max(cx.now.mono));
     }
 
@@ -187,7 +190,7 @@ impl Supply {
                 for (id, segment) in &changes {
                     subscriber.update(cx, local, *id, segment.as_ref(), &mut offers);
                 }
-                send_offers(cx, peer, offers, counters);
+                subscriber.send_offers(cx, peer, offers, counters);
             }
         }
     }
@@ -210,13 +213,18 @@ impl Supply {
 
     fn compare_digests(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) {
         for (&peer, subscriber) in &mut self.subscribers {
-            let Some(theirs) = subscriber.digest else { continue };
+            let Some(Subscribe { digest: theirs, last_offers }) = subscriber.subscribe else {
+                continue;
+            };
             if cx.now.mono < subscriber.reset_after {
                 self.offer_at = self.offer_at.min(subscriber.reset_after);
                 continue;
             }
-            subscriber.digest = None;
-            if subscriber.reset_after != Mono(0) && theirs == subscriber.own_digest() {
+            subscriber.subscribe = None;
+            // Offers that are still on their way explain any difference.
+            let is_behind = (1..subscriber.last_offers).contains(&last_offers);
+            if subscriber.reset_after != Mono(0) && (is_behind || theirs == subscriber.own_digest())
+            {
                 continue;
             }
             subscriber.reset_after = cx.now.mono + RESET_GAP;
@@ -232,7 +240,7 @@ impl Supply {
                 }
             }
             if theirs != subscriber.own_digest() {
-                send_offers(cx, peer, offers, counters);
+                subscriber.send_offers(cx, peer, offers, counters);
             }
         }
     }
@@ -301,6 +309,31 @@ impl Subscriber {
         }
     }
 
+    fn send_offers(
+        &mut self,
+        cx: &mut Cx,
+        peer: Peer,
+        mut offers: Offers,
+        counters: &mut Counters,
+    ) {
+        counters.offers_sent += offers.added.len() as u64;
+        counters.offers_reset += u64::from(offers.reset);
+        while offers.reset || !offers.added.is_empty() || !offers.removed.is_empty() {
+            self.last_offers += 1;
+            let part = Offers {
+                number: self.last_offers,
+                reset: mem::take(&mut offers.reset),
+                added: offers
+                    .added
+                    .split_off(offers.added.len().saturating_sub(OFFERS_PER_MESSAGE)),
+                removed: offers
+                    .removed
+                    .split_off(offers.removed.len().saturating_sub(OFFERS_PER_MESSAGE)),
+            };
+            send(cx, peer, Kind::Offers(part));
+        }
+    }
+
     /// What we could make of a stored segment for this subscriber.
     fn offer(&self, cx: &Cx, local: &Local, segment: &Segment) -> Option<(Itinerary, Terms)> {
         let (egress, to) = local.egress(self.egress)?;
@@ -365,18 +398,4 @@ fn is_trusted(cx: &Cx, segment: &Verified<Segment>) -> bool {
 
 fn has_old_key(cx: &Cx, segment: &Segment) -> bool {
     (0..segment.hops().len()).any(|hop| has_moved_on(cx, segment, hop))
-}
-
-fn send_offers(cx: &mut Cx, peer: Peer, mut offers: Offers, counters: &mut Counters) {
-    counters.offers_sent += offers.added.len() as u64;
-    while offers.reset || !offers.added.is_empty() || !offers.removed.is_empty() {
-        let part = Offers {
-            reset: mem::take(&mut offers.reset),
-            added: offers.added.split_off(offers.added.len().saturating_sub(OFFERS_PER_MESSAGE)),
-            removed: offers
-                .removed
-                .split_off(offers.removed.len().saturating_sub(OFFERS_PER_MESSAGE)),
-        };
-        send(cx, peer, Kind::Offers(part));
-    }
 }

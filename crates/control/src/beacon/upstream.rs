@@ -32,6 +32,8 @@ pub(super) type PoolId = IsdAs;
 pub(super) struct Upstream {
     /// The wrapping sum of its offers' stamps.
     pub digest: u64,
+    /// The number of its last message of offers on the present connection.
+    pub last_offers: u64,
     pub offer_counts: BTreeMap<PoolId, usize>,
     pub compare_at: Mono,
     pub asked: BTreeMap<SegmentId, Asked>,
@@ -49,6 +51,7 @@ impl Upstream {
     pub fn new() -> Upstream {
         Upstream {
             digest: 0,
+            last_offers: 0,
             offer_counts: BTreeMap::new(),
             compare_at: Mono(0),
             asked: BTreeMap::new(),
@@ -62,7 +65,8 @@ impl Upstream {
         if self.compare_at <= now {
             self.compare_at = cx.next_round();
             if cx.is_connected(peer) {
-                send(cx, peer, Kind::Subscribe(Subscribe { digest: self.digest }));
+                let Upstream { digest, last_offers, .. } = *self;
+                send(cx, peer, Kind::Subscribe(Subscribe { digest, last_offers }));
             }
         }
         let refilled = (self.budget.available(now) == 0).then(|| self.budget.ready_at(WINDOW / 4));

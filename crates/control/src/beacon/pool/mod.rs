@@ -279,15 +279,15 @@ impl Pool {
     }
 
     /// Chooses anew if that is due, and works out the [`Pool::tasks`].
-    /// `is_asked` tells which routes are on their way.
+    /// `is_asked` tells which routes are on their way. Returns about how many routes it has judged.
     pub fn review(
         &mut self,
         cx: &mut Cx,
         local: &Local,
         refill_after: Duration,
         is_asked: impl Fn(IfId, SegmentId) -> bool,
-    ) {
-        let now = cx.now;
+    ) -> usize {
+        let (now, mut judged) = (cx.now, self.chosen.len());
         if std::mem::take(&mut self.has_news) {
             self.take_news(cx, local);
         }
@@ -299,6 +299,7 @@ impl Pool {
         if self.select_at.iter().any(|&at| at <= now.mono) {
             cx.work.spend(self.entries.len() / ROUTES_PER_CHECK, now.mono);
             self.select(cx, local, &is_asked);
+            judged += self.entries.len();
             self.review_at = now.mono;
         }
         if self.review_at <= now.mono {
@@ -308,6 +309,7 @@ impl Pool {
                 wake_for(self.stale_at, now).min(self.plan(cx, local, refill_after, &is_asked));
             self.pass_on_needs(cx, local);
         }
+        judged
     }
 
     pub fn has_displaced(&self) -> bool {

@@ -33,8 +33,9 @@ impl Pool {
     ) -> Mono {
         self.tasks.iter_mut().for_each(Vec::clear);
         self.lacks_spare = false;
-        let is_superseded = |entry: &Entry| entry.has_old_key(cx);
-        let any = self.chosen.iter().filter_map(|id| self.entries.get(id)).any(is_superseded);
+        // A new connection takes the old offers away, and others are chosen in their places.
+        let displaced = self.displaced.iter().filter_map(|id| self.entries.get(id));
+        let any = self.kept().chain(displaced).any(|entry| entry.has_old_key(cx));
         self.superseded_at = any.then(|| self.superseded_at.unwrap_or(cx.now.mono));
         let refill_at = self.superseded_at.map_or(Mono(0), |at| at + refill_after);
         let (mut in_hand, mut open, mut next) = (Vec::new(), Vec::new(), Mono::NEVER);

@@ -53,7 +53,7 @@ fn connections_that_were_closed_during_cuts_do_not_lock_a_neighbour_out() {
     for peer in (1_000..1_010).map(Peer::Caller) {
         let sender = Sender { peer, isd_as: ia("1-2"), interface: Some(1) };
         replica.on_opened(sender, chain.clone(), now);
-        let kind = Some(Kind::Subscribe(Subscribe { digest: 0 }));
+        let kind = Some(Kind::Subscribe(Subscribe::default()));
         replica.on_message(peer, Body::Beacon(BeaconMessage { kind }), now);
         replica.poll(now);
         let is_offer = |action: &Action| matches!(action, Action::Send(to, Body::Beacon(BeaconMessage { kind: Some(Kind::Offers(_)) })) if *to == peer);

@@ -60,6 +60,17 @@ fn a_spare_that_no_neighbour_has_among_its_own_is_asked_for() {
     assert!(shortfall.no_path + shortfall.no_spare == 0 && shortfall.too_few > 0, "{shortfall:?}");
 }
 
+#[test]
+fn offers_that_are_on_their_way_do_not_have_all_sent_again() {
+    let mut topology = core_mesh(5, 4);
+    topology.links.iter_mut().for_each(|link| link.latency_ms += 100.0);
+    let mut world = settled(topology, secs(20));
+    let resets = world.metric_sum("tessa_offers_reset_total");
+    world.run_for(secs(40));
+    assert!(resets > 0.0);
+    assert_eq!(world.metric_sum("tessa_offers_reset_total"), resets);
+}
+
 /// With 164 more cores in one domain. They have no links, and fill the stores' budget at little cost.
 fn among_many_cores(text: &str, isd: u16) -> World {
     let absent = (0..164).map(|i| {

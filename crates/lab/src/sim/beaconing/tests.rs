@@ -226,7 +226,7 @@ fn a_neighbour_that_offers_wonders_and_delivers_nothing_displaces_no_path() {
             routine: false,
         };
         let offers =
-            Offers { reset: true, added: (0..500).map(offer).collect(), removed: Vec::new() };
+            Offers { reset: true, added: (0..500).map(offer).collect(), ..Offers::default() };
         let body = Body::Beacon(BeaconMessage { kind: Some(Kind::Offers(offers)) });
         let callers =
             world.nodes[liar].connections.keys().filter(|peer| matches!(peer, Peer::Caller(_)));
