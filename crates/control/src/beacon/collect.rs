@@ -310,7 +310,7 @@ impl Collector {
         }
         let earlier = earlier.map_or(0, |terms| terms.stamp.0);
         upstream.digest = upstream.digest.wrapping_sub(earlier).wrapping_add(terms.stamp.0);
-        self.pool(pool_id).on_offer(cx, id, route, terms);
+        self.pool(pool_id).on_offer(cx, local, id, route, terms);
         Ok(())
     }
 

@@ -21,7 +21,6 @@ const MAX_SPARE: Duration = Duration::from_secs(3600);
 pub(super) struct Entry {
     pub route: Itinerary,
     pub offer: Option<Terms>,
-    pub offered_at: Mono,
     /// Most entries are only offered.
     pub held: Option<Box<Held>>,
     /// Not to be fetched or signed again before this.
@@ -64,7 +63,6 @@ impl Entry {
         Entry {
             route,
             offer: None,
-            offered_at: Mono(0),
             held: None,
             not_before: Mono(0),
             failed: false,
@@ -118,6 +116,11 @@ impl Entry {
         }
     }
 
+    /// Whether the offer rests on a superseded key, so that it would not be honoured.
+    pub fn has_old_offer(&self, local: &Local) -> bool {
+        self.offer.is_some_and(|offer| local.old_keys.are_among(self.route.beacon(), offer.keys))
+    }
+
     /// Whether a signer of what is held has a new key.
     pub fn has_old_key(&self, cx: &Cx) -> bool {
         self.held.as_deref().is_some_and(|held| held.has_old_key(cx))
@@ -147,7 +150,9 @@ impl Entry {
         {
             return Standing::Useless;
         }
+        // What is held under old keys keeps its place for as long as it is offered.
         let obtainable = cx.is_connected(Peer::Neighbour(self.ingress()))
+            && (self.held.is_some() || !self.has_old_offer(local))
             && (!self.failed || self.not_before <= now.mono);
         let offer = self.offer.as_ref().filter(|_| obtainable);
         let held = self.sound_beacon(cx).map(|held| &held.terms);
@@ -167,6 +172,7 @@ impl Entry {
         };
         if self.offer.is_some_and(|offer| offer.servable(cx.now.wall) && is_newer(&offer))
             && cx.is_connected(Peer::Neighbour(self.ingress()))
+            && !self.has_old_offer(local)
         {
             return Some(Job::Fetch(&self.route));
         }

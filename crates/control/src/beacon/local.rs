@@ -11,12 +11,13 @@ use tessa_store::Shelf;
 use tessa_trust::Validity;
 use tessa_wire::{IfId, LinkTo};
 
+use super::keys::OldKeys;
 use crate::context::Cx;
 
 /// How often to look again while [`can_sign`] says no. A clock may be set right unannounced.
 pub(super) const UNSIGNED_RETRY: Duration = Duration::from_secs(5);
 
-/// The member's links, as its entries describe them.
+/// The member's links, as its entries describe them, and the keys that nobody signs onto any more.
 pub(super) struct Local {
     ports: BTreeMap<IfId, (Port, LinkTo)>,
     /// All peering links, up or not: link states say which are usable. Otherwise each one that
@@ -26,10 +27,12 @@ pub(super) struct Local {
     pub shelf: Shelf,
     /// Grows whenever the member's links, keys or certificate may have changed.
     pub version: u64,
+    pub old_keys: OldKeys,
 }
 
 impl Local {
-    pub fn new(member: &Member, version: u64) -> Local {
+    pub fn new(cx: &Cx, version: u64) -> Local {
+        let member = &cx.member;
         let ports: BTreeMap<_, _> = member
             .topology
             .interfaces()
@@ -37,7 +40,7 @@ impl Local {
             .collect();
         let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        Local { peers: peers.collect(), ports, shelf, version }
+        Local { peers: peers.collect(), ports, shelf, version, old_keys: OldKeys::of(cx) }
     }
 
     /// The link at `id`, if beacons come in by it.

@@ -16,6 +16,7 @@ mod collect;
 mod entry;
 mod held;
 mod hello;
+mod keys;
 mod local;
 mod originate;
 mod parts;
@@ -42,6 +43,7 @@ use tessa_wire::IsdAs;
 
 use self::collect::Collector;
 use self::hello::Greetings;
+use self::keys::OldKeys;
 use self::local::Local;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
@@ -73,6 +75,8 @@ struct Counters {
     /// How often a subscriber was sent all offers.
     offers_reset: u64,
     beacons_sent: u64,
+    /// Wanted beacons that could not be made.
+    unavailable: u64,
     signatures_made: u64,
     withdrawn: u64,
     refused: [u64; Refusal::NAMES.len()],
@@ -105,7 +109,7 @@ impl Counters {
 impl Beaconing {
     pub fn new(cx: &mut Cx) -> Beaconing {
         Beaconing {
-            local: Local::new(&cx.member, 0),
+            local: Local::new(cx, 0),
             greetings: Greetings::default(),
             supply: Supply::new(),
             shares: Shares::default(),
@@ -240,12 +244,13 @@ impl Module for Beaconing {
                 self.collector.iter_mut().for_each(|collector| collector.on_links_changed(now))
             }
             Event::TrustChanged => {
+                self.local.old_keys = OldKeys::of(cx);
                 self.supply.on_trust_changed(now);
                 self.collector.iter_mut().for_each(|collector| collector.on_trust_changed(cx));
             }
             Event::SignerChanged => self.on_signer_changed(cx),
             Event::Reloaded => {
-                self.local = Local::new(&cx.member, self.local.version + 1);
+                self.local = Local::new(cx, self.local.version + 1);
                 self.greetings.judge(cx);
                 self.supply.review_all(cx, &self.local);
                 self.collector
@@ -291,6 +296,7 @@ impl Module for Beaconing {
             offers_sent,
             offers_reset,
             beacons_sent,
+            unavailable,
             signatures_made,
             withdrawn,
             refused,
@@ -298,6 +304,7 @@ impl Module for Beaconing {
         snapshot.counter("tessa_offers_sent_total", &[], offers_sent);
         snapshot.counter("tessa_offers_reset_total", &[], offers_reset);
         snapshot.counter("tessa_beacons_sent_total", &[], beacons_sent);
+        snapshot.counter("tessa_beacons_unavailable_total", &[], unavailable);
         snapshot.counter("tessa_segments_withdrawn_total", &[], withdrawn);
         snapshot.counter("tessa_signatures_made_total", &[("for", "segments")], signatures_made);
         let checked = cx.verifier.signatures_checked() + cx.trust.signatures_checked();

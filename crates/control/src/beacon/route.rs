@@ -7,6 +7,8 @@ use tessa_path::{Port, Segment, SegmentId, Stamp};
 use tessa_proto::tessa::beacon as pb;
 use tessa_wire::{IfId, Isd, IsdAs};
 
+use super::keys::KeyTags;
+
 /// The most networks in a segment. Three such segments fit one packet's header.
 const MAX_NETWORKS: usize = 21;
 
@@ -149,6 +151,7 @@ pub(super) struct Terms {
     pub stamp: Stamp,
     /// Whether the origin replaced the one before only for its age, so that there is no hurry.
     pub routine: bool,
+    pub keys: KeyTags,
 }
 
 impl Terms {
@@ -156,7 +159,8 @@ impl Terms {
     pub fn new(segment: &Segment, latency_us: u32, stamp: Stamp, expiry: Wall) -> Terms {
         let stale_at = point_in_life(segment.originated_at(), expiry, STALE_AFTER);
         let routine = segment.hops()[0].beta % 2 == 1;
-        Terms { latency_us, timestamp: segment.timestamp(), stale_at, expiry, stamp, routine }
+        let (timestamp, keys) = (segment.timestamp(), KeyTags::of(segment));
+        Terms { latency_us, timestamp, stale_at, expiry, stamp, routine, keys }
     }
 
     /// The terms of the beacon that a terminated segment was made from.
@@ -173,6 +177,7 @@ impl Terms {
             expiry: Wall::from_secs(offer.expiry.into()),
             stamp: Stamp(offer.stamp),
             routine: offer.routine,
+            keys: KeyTags(offer.keys.to_le_bytes()),
         }
     }
 
@@ -188,6 +193,7 @@ impl Terms {
             stale_at_ms: self.stale_at.0 / 1_000_000,
             expiry: self.expiry.as_secs().try_into().unwrap_or(u32::MAX),
             stamp: self.stamp.0,
+            keys: u64::from_le_bytes(self.keys.0),
             routine: self.routine,
         }
     }

@@ -355,7 +355,9 @@ impl Subscriber {
         let foreseen = local.extender(cx, to).foresee(segment, Some(ingress), Some(egress));
         let (stamp, expiry) = foreseen.ok()?;
         let latency_us = segment.latency_us().saturating_add(egress.latency_us);
-        Some((route.leaving_by(egress), Terms::new(segment, latency_us, stamp, expiry)))
+        let terms = Terms::new(segment, latency_us, stamp, expiry);
+        let keys = terms.keys.with(segment.hops().len() - 1, cx.signer.key_id());
+        Some((route.leaving_by(egress), Terms { keys, ..terms }))
     }
 
     fn answer(&mut self, cx: &Cx, local: &Local, count: usize, counters: &mut Counters) -> Beacons {
@@ -380,6 +382,7 @@ impl Subscriber {
                 None => answer.unavailable.push(Itinerary::encode(route.steps())),
             }
         }
+        counters.unavailable += answer.unavailable.len() as u64;
         counters.beacons_sent += answer.beacons.len() as u64;
         answer
     }

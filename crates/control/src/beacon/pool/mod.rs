@@ -131,7 +131,14 @@ impl Pool {
     }
 
     /// A neighbour offers a route, whose ID is `id`.
-    pub fn on_offer(&mut self, cx: &Cx, id: SegmentId, route: Itinerary, terms: Terms) {
+    pub fn on_offer(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        id: SegmentId,
+        route: Itinerary,
+        terms: Terms,
+    ) {
         let adds = self.cover.need_of(&route, terms.latency_us);
         let entry = self.entries.entry(id).or_insert_with(|| Entry::new(route.clone()));
         let was_current = entry.terms().any(|terms| cx.now.wall < terms.stale_at);
@@ -139,14 +146,13 @@ impl Pool {
         if !entry.failed {
             entry.not_before = entry.fetch_at(cx, id, &terms);
         }
-        if entry.offer.is_none_or(|earlier| earlier.stamp != terms.stamp) {
-            entry.offered_at = cx.now.mono;
-            // The last offer may have been overtaken by news of a key.
-            entry.failed &= !entry.has_old_key(cx);
-        }
+        // The last offer may have been overtaken by news of a key.
+        let was_old = entry.has_old_offer(local);
+        entry.failed &= !was_old;
+        let was_passed_over = self.hindered && was_old && entry.held.is_none();
         (entry.route, entry.offer) = (route, Some(terms));
         // A mere refresh changes nothing that the choice depends on.
-        if !was_current || !is_same || self.parked.contains(&id) {
+        if !was_current || !is_same || was_passed_over || self.parked.contains(&id) {
             let is_full = self.chosen.len() >= self.share;
             self.select_for(cx, if adds == Need::TooFew && is_full { Need::Refresh } else { adds });
         }

@@ -69,7 +69,9 @@ impl Pool {
                     next = next.min(refill_at);
                 }
             }
-            self.borrow_spares(cx, local, &mut cover);
+            if any {
+                self.borrow_spares(cx, local, &mut cover);
+            }
             if self.lacks_spare {
                 next = next.min(self.insist_on_spares(cx, cover));
             }
@@ -80,13 +82,11 @@ impl Pool {
     /// The chosen spares may be ones that their neighbours replace last. But each neighbour has
     /// replaced spares of its own, so those stand in until the next choice.
     fn borrow_spares(&mut self, cx: &Cx, local: &Local, cover: &mut Cover) {
-        // News of a key and the offers under it take different ways.
-        let Some(since) = self.superseded_at.map(|at| at - REPLACE_GAP) else { return };
         while cover.weak_points() > self.cover.weak_points() && self.chosen.len() < MAX_HELD {
             let is_new = |(id, entry): &(&SegmentId, &Entry)| {
-                since < entry.offered_at
-                    && entry.offer.is_some()
+                entry.offer.is_some()
                     && entry.held.is_none()
+                    && !entry.has_old_offer(local)
                     && cover.need_of(&entry.route, u32::MAX) <= Need::NoSpare
                     && !self.is_chosen(**id)
                     && entry.standing(cx, local) == Standing::Usable

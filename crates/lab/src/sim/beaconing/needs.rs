@@ -71,6 +71,19 @@ fn offers_that_are_on_their_way_do_not_have_all_sent_again() {
     assert_eq!(world.metric_sum("tessa_offers_reset_total"), resets);
 }
 
+#[test]
+fn a_cut_after_new_keys_has_no_offer_under_the_old_ones_asked_for() {
+    let mut world = among_many_cores(&core_mesh(10, 6).to_string(), 2);
+    world.roll_over(1, true);
+    world.run_for(secs(1));
+    let (before, made) =
+        (world.metric_sum("tessa_beacons_unavailable_total"), world.metric_sum(MADE));
+    [0, 6, 12].into_iter().for_each(|end| world.begin(Fault::Cut(end)));
+    world.run_for(secs(5));
+    assert!(world.metric_sum(MADE) > made);
+    assert_eq!(world.metric_sum("tessa_beacons_unavailable_total"), before);
+}
+
 /// With 164 more cores in one domain. They have no links, and fill the stores' budget at little cost.
 fn among_many_cores(text: &str, isd: u16) -> World {
     let absent = (0..164).map(|i| {

@@ -213,6 +213,7 @@ fn a_neighbour_that_offers_wonders_and_delivers_nothing_displaces_no_path() {
     let later = world.wall() + SIX_HOURS;
     for round in 0..100 {
         let offer = |i: u32| Offer {
+            keys: 0,
             route: Some(Route {
                 networks: vec![origin.0, link.a.isd_as.0],
                 interfaces: vec![0, 1000 + round * 500 + i, 1000, link.a.id.into()],

@@ -1,0 +1,55 @@
+//! Telling from an offer whether it rests on a superseded key.
+//!
+//! Such offers stay until they are replaced, so that no choice changes. But they would not be
+//! honoured, and must not be asked for. A case that is missed only costs a want.
+
+use std::collections::BTreeSet;
+
+use tessa_path::Segment;
+use tessa_wire::IsdAs;
+
+use super::route::Step;
+use crate::context::Cx;
+
+/// One byte of the key ID of each of a beacon's first entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct KeyTags(pub [u8; 8]);
+
+impl KeyTags {
+    pub fn of(segment: &Segment) -> KeyTags {
+        KeyTags(std::array::from_fn(|hop| tag(segment.key_id(hop))))
+    }
+
+    /// The same, with one entry signed by this key.
+    pub fn with(mut self, hop: usize, key_id: &[u8]) -> KeyTags {
+        self.0.get_mut(hop).into_iter().for_each(|own| *own = tag(key_id));
+        self
+    }
+}
+
+/// The tags of the keys that members have moved on from, unless a present key has the same.
+#[derive(Default)]
+pub(super) struct OldKeys(BTreeSet<(IsdAs, u8)>);
+
+impl OldKeys {
+    pub fn of(cx: &Cx) -> OldKeys {
+        let (mut old, trust) = (BTreeSet::new(), &cx.trust);
+        for member in trust.warned_of(0).flat_map(|isd| trust.members(isd)) {
+            let keys = trust.chains(member).iter().map(|chain| chain.key_id());
+            let (superseded, present): (Vec<_>, Vec<_>) =
+                keys.partition(|key| trust.is_superseded(member, key, cx.now.wall));
+            let is_telling = |old: &u8| present.iter().all(|key| tag(key) != *old);
+            old.extend(superseded.into_iter().map(tag).filter(is_telling).map(|it| (member, it)));
+        }
+        OldKeys(old)
+    }
+
+    /// Whether a beacon with these steps and tags has an entry under one of them.
+    pub fn are_among(&self, steps: &[Step], tags: KeyTags) -> bool {
+        steps.iter().zip(tags.0).any(|(step, tag)| self.0.contains(&(step.isd_as, tag)))
+    }
+}
+
+fn tag(key_id: &[u8]) -> u8 {
+    key_id.first().copied().unwrap_or(0)
+}
