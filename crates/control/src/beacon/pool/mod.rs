@@ -61,6 +61,8 @@ pub(super) struct Pool {
     lacks_trust: bool,
     /// Since when it has held a chosen segment under a superseded key.
     superseded_at: Option<Mono>,
+    /// Until then it makes do with its spares.
+    refill_at: Mono,
     /// Whether it would take any way round that is offered under new keys.
     lacks_spare: bool,
     /// When the choice is next undermined: a kept segment goes stale.
@@ -95,6 +97,7 @@ impl Pool {
             hindered: false,
             lacks_trust: false,
             superseded_at: None,
+            refill_at: Mono(0),
             lacks_spare: false,
             stale_at: Wall::NEVER,
             retry_at: Mono::NEVER,
@@ -280,8 +283,9 @@ impl Pool {
         let draw = self.entries.keys().next().map_or(0, |id| id.0[1]);
         let settle =
             Duration::from_millis(SETTLE_MS[need as usize]) * (512 + u32::from(draw)) / 512;
+        let not_before = if need > Need::NoSpare { self.refill_at } else { Mono(0) };
         let at = &mut self.select_at[need as usize];
-        *at = (*at).min(cx.now.mono + settle);
+        *at = (*at).min(not_before.max(cx.now.mono + settle));
     }
 
     /// Chooses anew if that is due, and works out the [`Pool::tasks`].

@@ -38,6 +38,7 @@ impl Pool {
         let any = self.kept().chain(displaced).any(|entry| entry.has_old_key(cx));
         self.superseded_at = any.then(|| self.superseded_at.unwrap_or(cx.now.mono));
         let refill_at = self.superseded_at.map_or(Mono(0), |at| at + refill_after);
+        self.refill_at = refill_at;
         let (mut in_hand, mut open, mut next) = (Vec::new(), Vec::new(), Mono::NEVER);
         for (rank, &id) in self.chosen.iter().enumerate() {
             let Some(entry) = self.entries.get(&id) else { continue };

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tessa_path::Policy;
+use tessa_path::set::Standing;
 use tessa_path::testing::ia;
+use tessa_store::Shelf;
 
 use super::tests::{MADE, SIX_HOURS, assert_sound, core_mesh, secs, settled};
 use super::{Census, Shortfall, Spares};
@@ -27,6 +29,10 @@ fn after_new_keys_every_origin_has_its_spares_before_the_rest_is_signed() {
     assert!(made_first < made_in_all / 4.0, "{made_first} of {made_in_all}");
     assert_eq!(Spares::of(&world).shortfall_since(&before), Shortfall::default());
     assert_sound(&world);
+    for replica in world.replicas().filter_map(|node| world.replica(node)) {
+        let mut held = replica.store().segments(Shelf::Core);
+        assert!(held.all(|it| Standing::of(it, replica.trust(), world.wall()) == Standing::Good));
+    }
 }
 
 /// The way from 1-1 to 2-1 round the origin's router A is through 3-2 and 3-1. The spare of 3-1 runs
