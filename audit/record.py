@@ -98,23 +98,25 @@ class Logged:
     id: str
     direction: str
     key: str
-    digest: str
-    size: int
+    digest: str | None
+    size: int | None
     outcome: str
     networks: list[str]
 
 
 @dataclass(slots=True)
 class Trial:
-    """A message between a host and a peer, on an open session, around the host's revocation."""
+    """A message between a host and a peer, on an open session, around the end of its authority."""
 
     host: str
     peer: str
     outward: bool
-    revoked: float
+    ended: float
     start: float
     end: float
     passed: bool
+    cause: str = "revoked"
+    """Or its grant has `expired`, or a rollover has `replaced` its member's key."""
 
 
 @dataclass(slots=True)

@@ -20,6 +20,9 @@ from audit.record import Recorder, Trouble
 from audit.schedule import Event
 from audit.workspace import Choices, Workspace
 
+_OLD_KEYS = 3
+"""So many hosts keep their old key at each change of keys."""
+
 
 def run(binary: Path, workspace: Workspace, choices: Choices) -> None:
     topology, events = workspace.draw(choices, scripted=False)
@@ -73,6 +76,10 @@ class _Play:
         # The lab's hosts end on time, even if the check-up does not.
         ends = start + duration_s + checkup.SETTLE_S + checkup.TAKES_S
         self._background(partial(self._sample_memory, ends - 1))
+        for event in [event for event in events if event.options.get("new_keys")] * _OLD_KEYS:
+            rng = random.Random(self._rng.getrandbits(64))
+            due = start + event.at_s
+            self._background(partial(revocation.keep_old_key, self._bench, event, due, rng))
         for event in events:
             time.sleep(max(0, start + event.at_s - time.time()))
             self._prober.watch(event)
@@ -102,6 +109,7 @@ class _Play:
         clients += [partial(paths.list_paths, bench)]
         clients += [partial(tunnel.transfer, bench, source, destination)]
         clients += [partial(severed.cut_streams, bench), partial(revocation.revoke_hosts, bench)]
+        clients += [partial(revocation.outlive_grants, bench)]
         payments = Payments(bench, self._rng)
         clients += payments.clients()
         for client in clients:

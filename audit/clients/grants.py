@@ -16,10 +16,10 @@ def make_host(bench: Bench, network: str) -> None:
     make_folder(bench, network, bench.hosts[network])
 
 
-def make_folder(bench: Bench, network: str, folder: Path) -> None:
+def make_folder(bench: Bench, network: str, folder: Path, lifetime: str = _LIFETIME) -> None:
     if error := bench.call(folder, "pki", "host", "key", "--out", f"{folder}.pub"):
         raise RuntimeError(error)
-    _grant(bench, network, folder)
+    _grant(bench, network, folder, lifetime)
 
 
 def renew(bench: Bench) -> None:
@@ -29,10 +29,10 @@ def renew(bench: Bench) -> None:
             _grant(bench, network, folder)
 
 
-def _grant(bench: Bench, network: str, host: Path) -> None:
+def _grant(bench: Bench, network: str, host: Path, lifetime: str = _LIFETIME) -> None:
     member = bench.lab.members[network]
     address = json.loads((member / "tessa.json").read_text())["host_ip"]
-    options = ["--ip", address, "--out", str(host), "--lifetime", _LIFETIME]
+    options = ["--ip", address, "--out", str(host), "--lifetime", lifetime]
     error = bench.call(member, "pki", "host", "grant", f"{host}.pub", *options)
     if flaw := error or _leak(member, host):
         bench.recorder.add(Trouble(time.time(), f"a grant of {network}: {flaw}"))

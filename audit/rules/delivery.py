@@ -8,7 +8,7 @@ from audit.topology import network_of, returns_to_a_domain
 
 LATENESS_S = 2
 _DEADLINE_S = 6
-_RESET_S = {"SIGKILL": 60, "SIGTERM": 5, "abort": 5}
+_RESET_S = {"SIGKILL": 45, "SIGTERM": 5, "abort": 5}
 
 
 def delivered_once_and_intact(case: Case) -> Findings:
@@ -121,7 +121,7 @@ def severed_streams_never_look_whole(case: Case) -> Findings:
 
 
 def severed_streams_are_reset(case: Case) -> Findings:
-    """Within a minute of a crash. Otherwise "at once": in 5 s, if the two ends have a way."""
+    """Within 45 s of a crash. Otherwise "at once": in 5 s, if the two ends have a way."""
     findings = Findings()
     for stream in case.record.all(Severed):
         ends, start, took = (

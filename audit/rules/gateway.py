@@ -117,7 +117,7 @@ def payments_get_through(case: Case) -> Findings:
 
 
 def audit_files_are_whole(case: Case) -> Findings:
-    """A message that moved has one true line at each end, through crashes and rotations."""
+    """One true line at each end, through crashes and rotations. A refusal has its sender's."""
     findings = Findings()
     bookings, lines = _bookings(case), defaultdict(list)
     for line in case.record.all(Logged):
@@ -138,7 +138,7 @@ def _lines_flaw(
 ) -> str | None:
     places = Counter((line.gateway, line.direction) for line in lines)
     needed = [(booking.instance, "received") for booking in bookings]
-    if bookings or payment.outcome in ("acknowledged", "unknown"):
+    if bookings or payment.outcome != "silent":
         needed.append((payment.sender, "sent"))
     if missing := [place for place in needed if not places[place]]:
         return f"no line at {missing}"
@@ -146,7 +146,8 @@ def _lines_flaw(
         return "two lines in one file"
     for line in lines:
         booked = [b for b in bookings if line.direction == "sent" or b.instance == line.gateway]
-        if (line.digest, line.size) != (payment.digest, payment.size):
+        unread = (line.outcome, line.digest, line.size) == ("not_sent", None, None)
+        if (line.digest, line.size) != (payment.digest, payment.size) and not unread:
             return "another digest or length"
         if line.outcome == "not_sent" and booked:
             return "logged as not sent, but delivered"

@@ -13,6 +13,7 @@ from audit.topology import domain_of, network_of, returns_to_a_domain
 _ROLLOVER_S = 5
 _LAST_USE_S = 10
 _REVOCATION_S = 5
+_LATE_CERTIFICATES_S = 6
 
 
 class _Sighting(NamedTuple):
@@ -70,13 +71,47 @@ def revoked_hosts_are_shut_out(case: Case) -> Findings:
     """
     findings = Findings()
     for trial in case.record.all(Trial):
-        start, ends = trial.revoked - _REVOCATION_S, (trial.host, trial.peer)
-        if trial.start > trial.revoked + _REVOCATION_S:
-            gone = case.without_majority(start, trial.end)
-            if gone.isdisjoint(ends) and case.findable(*ends, start, trial.end):
-                flaw = f"it passed {trial.start - trial.revoked:.1f} s after the revocation"
-                findings.check(flaw if trial.passed else None, trial.revoked, trial.end, trial)
+        if trial.cause == "revoked":
+            _judge_trial(case, findings, trial, trial.ended, _REVOCATION_S)
     return findings
+
+
+def replaced_keys_stop_paying(case: Case) -> Findings:
+    """Trust ends within 5 s of the grace period, and open sessions 6 s later at most."""
+    findings = Findings()
+    for trial in case.record.all(Trial):
+        rollovers = [
+            fault
+            for fault in case.changes_of_keys
+            if fault.options.get("new_keys")
+            and str(fault.options["isd"]) == domain_of(trial.host)
+            and fault.start < trial.start
+        ]
+        if trial.cause == "replaced" and rollovers:
+            ended = max(trial.ended, *map(grace_end, rollovers))
+            _judge_trial(case, findings, trial, ended, _ROLLOVER_S + _LATE_CERTIFICATES_S)
+    return findings
+
+
+def expired_grants_end_sessions(case: Case) -> Findings:
+    """Nobody needs to be told of this, so no fault excuses a message that began afterwards."""
+    findings = Findings()
+    for trial in case.record.all(Trial):
+        if trial.cause == "expired" and trial.start > trial.ended:
+            flaw = f"it passed {trial.start - trial.ended:.1f} s after the grant's end"
+            findings.check(flaw if trial.passed else None, trial.ended, trial.end, trial)
+    return findings
+
+
+def _judge_trial(
+    case: Case, findings: Findings, trial: Trial, ended: float, limit_s: float
+) -> None:
+    start, ends = ended - _REVOCATION_S, (trial.host, trial.peer)
+    if trial.start > ended + limit_s:
+        gone = case.without_majority(start, trial.end)
+        if gone.isdisjoint(ends) and case.findable(*ends, start, trial.end):
+            flaw = f"it passed {trial.start - ended:.1f} s after it was {trial.cause}"
+            findings.check(flaw if trial.passed else None, ended, trial.end, trial)
 
 
 def _ends_keys(fault: Fault, revoked: bool) -> bool:

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from audit.record import Booking, Delivery, Exit, Fault, Logged, Message, Payment, Severed, Trial
 from audit.rules import delivery, failover, gateway, validity
+from audit.schedule import Options
 from audit.tests.world import CORE, FAR, LEAF, REPLICA, RuleTest, Signer, fault, lookup
 
 MESSAGE = Message("m", f"{LEAF}/host-1", f"{CORE}/host-1", 101, 106, "unknown", warm=True)
@@ -47,7 +48,8 @@ class Messages(RuleTest):
         self.holds(rule, reset)
         self.breaks(rule, "end of file", replace(reset, ending="end of file"))
         rule = delivery.severed_streams_are_reset
-        self.holds(rule, reset, replace(reset, how="SIGKILL", end=159))
+        self.holds(rule, reset, replace(reset, how="SIGKILL", end=144.9))
+        self.breaks(rule, "45.1", replace(reset, how="SIGKILL", end=145.1))
         self.breaks(rule, "6.0", replace(reset, end=106))
         self.breaks(rule, "70.0", replace(reset, how="SIGKILL", end=170, ending="nothing"))
 
@@ -71,6 +73,20 @@ class Revocations(RuleTest):
         self.holds(rule, replace(late, start=104.9), replace(late, passed=False))
         self.breaks(rule, "6.0", late, fault("pause", REPLICA))
         self.holds(rule, late, fault("pause", REPLICA), fault("kill", f"{LEAF}/control-2"))
+
+    def test_replaced_keys_stop_paying(self) -> None:
+        rule = validity.replaced_keys_stop_paying
+        late = Trial(LEAF, CORE, True, 109, 121.1, 122, True, "replaced")
+        options: Options = {"isd": int(LEAF[0]), "new_keys": True, "grace_s": 10}
+        rollover = Fault("rollover", 99, 100, 100, options=options)
+        self.holds(rule, rollover, replace(late, start=120.9), replace(late, passed=False))
+        self.breaks(rule, "11.1", rollover, late)
+
+    def test_expired_grants_end_sessions(self) -> None:
+        rule = validity.expired_grants_end_sessions
+        late = Trial(LEAF, CORE, True, 100, 100.1, 101, True, "expired")
+        self.holds(rule, replace(late, start=99.9), replace(late, passed=False))
+        self.breaks(rule, "0.1", late, fault("pause", REPLICA), fault("kill", f"{LEAF}/control-2"))
 
 
 class Gateways(RuleTest):
@@ -116,7 +132,11 @@ class Gateways(RuleTest):
     def test_audit_files_are_whole(self) -> None:
         rule, moved = gateway.audit_files_are_whole, (PAID, BOOKING)
         self.holds(rule, *moved, SENT, RECEIVED)
-        self.holds(rule, REFUSED)
+        unread = replace(SENT, digest=None, size=None, outcome="not_sent", networks=[])
+        self.holds(rule, REFUSED, unread)
+        self.breaks(rule, "no line", REFUSED)
+        self.breaks(rule, "digest", REFUSED, replace(unread, digest="e", size=9))
+        self.breaks(rule, "digest", *moved, RECEIVED, replace(SENT, digest=None, size=None))
         self.breaks(rule, "no line", *moved, SENT)
         self.breaks(rule, "no line", SILENT, BOOKING, RECEIVED)
         self.breaks(rule, "two lines in", *moved, SENT, RECEIVED, replace(SENT, id="c"))
