@@ -259,3 +259,23 @@ fn a_protected_flow_does_not_notice_a_cut_of_either_path() {
         assert_all_delivered(&world, SECOND);
     }
 }
+
+/// Routers that begin to batch add a delay which varies, and which no sender can shorten.
+#[test]
+fn a_heavy_flow_and_large_messages_are_not_slowed_by_batching() {
+    for (wait, is_bulk) in [4, 12, 20].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let [a, b] = [11, 12].map(|asn| IsdAs::new(1, asn));
+        let mut world = warmed(&[(ALICE, a, 2), (a, NEAR, 2), (NEAR, b, 20), (b, BOB, 2)]);
+        (1..=4).for_each(|link| world.link(link).wait = ms(wait));
+        let sent = play(&mut world, 3 * SECOND, |world, tick| match is_bulk {
+            true => {
+                (0..usize::from(tick % 250 == 0)).for_each(|_| _ = world.send(ALICE, BOB, 4 << 20))
+            }
+            false => (0..40).for_each(|_| _ = world.send(ALICE, BOB, 500)),
+        });
+        world.run(6 * SECOND);
+        let worst = worst_delay(&world, sent);
+        println!("waits of {wait} ms, bulk {is_bulk}: {worst:?}");
+        assert!(worst < ms(if is_bulk { 2000 } else { 600 }));
+    }
+}

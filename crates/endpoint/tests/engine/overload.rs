@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tessa_endpoint::NotSent;
-use tessa_endpoint::sim::Fault;
+use tessa_endpoint::sim::{Fault, Line};
 
 use super::*;
 
@@ -260,4 +260,32 @@ fn many_quiet_flows_that_overload_every_path_are_held_back_together() {
     let packets = (world.host(ALICE).stats().packets_sent - before) as usize;
     println!("{delivered} delivered, {unknown} unknown, {packets} packets");
     assert!(delivered > 6 * 2000 && unknown == 0 && packets < 40_000);
+}
+
+/// A hundred peers lie behind two uplinks. For a second and a half the faster carries 60% of what is
+/// offered, and queues the rest, as a machine does that has lost its processors.
+#[test]
+fn a_queue_on_one_uplink_is_left_and_holds_nothing_back_afterwards() {
+    for has_spare in [true, false] {
+        let peers: Vec<_> = (10..110).map(|asn| IsdAs::new(1, asn)).collect();
+        let mut links = vec![(ALICE, NEAR, 2), (NEAR, BOB, 10)];
+        links.extend(has_spare.then_some((ALICE, NEAR, 12)));
+        links.extend(peers.iter().map(|&peer| (NEAR, peer, 15)));
+        let mut world = warmed(&links);
+        for &peer in &peers {
+            world.start(peer, Default::default());
+            world.send(ALICE, peer, 16);
+        }
+        world.run(2 * SECOND);
+        let (first, mut random) = (world.messages.len(), fastrand::Rng::with_seed(1));
+        for tick in 0..4000 {
+            world.link(1).line =
+                (500..2000).contains(&tick).then_some(Line { mbit: 72, queue: 5 * SECOND });
+            (0..20).for_each(|_| _ = world.send(ALICE, peers[random.usize(..100)], 600));
+            world.run(ms(1));
+        }
+        world.run(2 * SECOND);
+        assert_all_delivered(&world, if has_spare { ms(600) } else { ms(1200) });
+        assert!(world.messages[first + 20 * 3000..].iter().all(|it| it.delay() < Some(ms(40))));
+    }
 }

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 
 use super::MessageKey;
-use super::window::SMALL_WINDOW;
 
+/// Messages up to this size pass larger ones.
+pub(super) const SMALL: usize = 64 << 10;
 /// What a piece's headers add to it, roughly.
 const HEADERS: usize = 200;
 
@@ -18,13 +19,13 @@ pub(super) struct Piece {
     pub losses: u8,
     /// It has no bytes, and asks what has become of the message.
     pub is_ask: bool,
-    /// Its message does not fit a small window.
+    /// Its message is not [`SMALL`].
     pub is_large: bool,
 }
 
 impl Piece {
     pub fn whole(message: MessageKey, len: u32) -> Piece {
-        let is_large = len as usize > SMALL_WINDOW;
+        let is_large = len as usize > SMALL;
         Piece { message, offset: 0, len, losses: 0, is_ask: false, is_large }
     }
 
@@ -83,7 +84,7 @@ impl Backlog {
     pub fn served(&mut self, is_large: bool, bytes: usize) {
         self.lead = match is_large {
             true => self.lead.saturating_sub(bytes),
-            false => (self.lead + bytes).min(2 * SMALL_WINDOW),
+            false => (self.lead + bytes).min(2 * SMALL),
         };
     }
 
@@ -91,7 +92,7 @@ impl Backlog {
     pub fn pop(&mut self, may_be_large: bool) -> Option<Piece> {
         let order: &[usize] = match may_be_large {
             false => &[0],
-            true if self.lead > SMALL_WINDOW => &[1, 0],
+            true if self.lead > SMALL => &[1, 0],
             true => &[0, 1],
         };
         let pop = |&size: &usize| self.queues[size].iter_mut().find_map(VecDeque::pop_front);

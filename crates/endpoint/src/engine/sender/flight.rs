@@ -21,6 +21,8 @@ pub(super) struct Sent {
     pub path: PathKey,
     pub at: Mono,
     pub size: u16,
+    /// What the peer and the host had in flight with it.
+    pub in_flight: [u32; 2],
     pub cargo: Cargo,
 }
 
@@ -30,7 +32,9 @@ pub(super) enum Cargo {
     Probe,
     /// It counts against the window, and goes again if it is lost.
     Lead(Piece),
-    /// Another packet answers for its piece.
+    /// It has been given up, and another packet answers for its piece.
+    Given(Piece),
+    /// It goes beside a lead, on another path.
     Copy(Piece),
 }
 
@@ -43,7 +47,7 @@ impl Sent {
     /// Stops it from leading. Returns its piece, if it did lead.
     fn demote(&mut self) -> Option<Piece> {
         let Cargo::Lead(piece) = self.cargo else { return None };
-        self.cargo = Cargo::Copy(piece);
+        self.cargo = Cargo::Given(piece);
         Some(piece)
     }
 }
@@ -83,6 +87,17 @@ impl Flight {
     pub fn get(&self, number: u64) -> Option<&Sent> {
         let awaited = number.checked_sub(self.floor).and_then(|at| self.awaited.get(at as usize));
         awaited.and_then(Option::as_ref).or_else(|| self.overdue.get(&number))
+    }
+
+    /// Whether a packet that took the same path before `sent` is still awaited.
+    pub fn awaits_before(&self, sent: &Sent) -> bool {
+        let earlier = self.awaited.iter().flatten().take_while(|it| it.at < sent.at);
+        earlier.into_iter().any(|it| it.path == sent.path)
+    }
+
+    /// Whether one is overdue.
+    pub fn misses_before(&self, sent: &Sent) -> bool {
+        self.overdue.values().take_while(|it| it.at < sent.at).any(|it| it.path == sent.path)
     }
 
     /// Takes out a packet that `session` has had answered. Also says whether it was overdue.

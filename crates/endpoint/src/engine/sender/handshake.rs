@@ -12,7 +12,6 @@ use tessa_trust::TrustStore;
 use super::backlog::Piece;
 use super::flight::Cargo;
 use super::ladder::{FEW, RETRY};
-use super::losses::Miss;
 use super::peer::Peer;
 use super::session::{Session, Stage};
 use super::{Sender, SessionKey};
@@ -184,7 +183,7 @@ impl Sender {
     fn send_hellos(&mut self, key: SessionKey, is_urgent: bool, replaces: Option<u64>) {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
         let peer = &mut self.peers[cx.sessions[key].peer];
-        let Some(current) = peer.choice.path(cx) else { return peer.ask_for_more(cx) };
+        let Some(current) = peer.path(cx) else { return peer.ask_for_more(cx) };
         let Session { from, to, stage: Stage::Greeting(hello), .. } = &mut cx.sessions[key] else {
             return;
         };
@@ -204,10 +203,11 @@ impl Sender {
         if rung > 0 {
             let mut ranked = peer.choice.rank(cx);
             if let Some(base) = cx.paths[current].place.filter(|_| rung == 1) {
-                ranked = peer.choice.cover(base, &ranked, cx).into_vec();
+                ranked = peer.choice.cover(base, 2, &ranked, cx);
             } else if rung > 2 || !is_urgent {
-                ranked.sort_by_key(|it| it.key.map(|key| cx.paths[key].used_at));
-                ranked.truncate(FEW - 1);
+                ranked
+                    .sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
+                ranked.truncate(FEW);
             }
             for ranked in ranked.iter().filter(|it| it.key != Some(current)) {
                 if cx.searches.take_spare(now) {
@@ -256,18 +256,11 @@ impl Sender {
             peer.choice.current.filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
             && cx.paths[current].answered < first_at
         {
-            peer.choice.miss(
-                current,
-                Miss { sent: first_at, size: 0, is_message: false, is_cut: true },
-                false,
-                cx,
-            );
-            (peer.choice.current, peer.ladder.has_news) =
-                (path.filter(|&it| cx.paths[it].place.is_some()), true);
-            peer.review_at = now.mono;
+            cx.paths[current].record.miss((first_at, 0), Mono(0));
+            peer.has_news = true;
         }
         if cx.sessions[key].messages.is_empty()
-            && let Some(path) = peer.choice.path(cx)
+            && let Some(path) = peer.path(cx)
         {
             // Proves to the peer that the hello was ours, so that it keeps the session.
             peer.prober = key;

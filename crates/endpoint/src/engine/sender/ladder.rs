@@ -3,417 +3,347 @@
 //! | Rung | After | The peer is sent |
 //! | --- | --- | --- |
 //! | 1 | An RTO on the current path, or a report of its failure | Messages on a cover |
-//! | 2 | An RTO more, with no answer | One probe on every path. What is lost follows the first answer |
-//! | 3 | Still no answer | The same, and then a few probes at a time. The directory is asked for more |
+//! | 2 | An RTO more, with no answer | The same, and one probe on every path |
+//! | 3 | Still no answer | A few probes at a time. The directory is asked for more |
 //!
 //! No rung depends on knowing what has failed. `docs/promises.md` derives the bound from this.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use super::Context;
-use super::choice::{Ranked, is_gain};
+use super::backlog::Piece;
 use super::flight::{Cargo, Sent};
 use super::links::Name;
 use super::losses::GRACE;
-use super::peer::Peer;
+use super::peer::{Peer, TIMER_GRAIN};
+use super::rank::Ranking;
 use super::route::{PathKey, Request, SAFE_MTU};
-use super::trial::PROOF;
+use super::{Context, PROMISE};
 
 /// The time between rungs from the second on, unless the RTO is longer: a few tries in the second
 /// that promise 4 allows, and no burden to a peer that is only stalled.
 pub(super) const RETRY: Duration = Duration::from_millis(250);
-/// A peer that has answered nothing for as long as that promise allows is sent no more messages,
-/// which can then end as "not sent".
-const SILENCE: Duration = Duration::from_secs(1);
-/// The most copies and probes that a host saves up for searches.
-pub(super) const SEARCH_BURST: usize = 1400;
-/// So many packets of a search go with copies: the largest usual payment, and as much again.
-const COPIED: u8 = 32;
-/// The probes of each rung after the third.
-pub(super) const FEW: usize = 4;
+/// So many packets of a rung go with copies: two payments. The rest follow the first answer, since the
+/// copies of all who lose a link together can overload its spares. A last try covers the largest usual payment.
+const COPIED: (u8, u8) = (4, 32);
+/// The paths that each rung after the third probes, besides the current one.
+pub(super) const FEW: usize = 3;
 /// Once large packets were lost twice over, they shrink to the safe size for this long.
 const NARROW_FOR: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 pub(super) struct Ladder {
-    pub search: Option<Search>,
-    /// Answers to packets that left in this time can still decide the last search.
-    searched: RangeInclusive<Mono>,
-    /// When the first of the searches began that have followed each other closely.
-    episode: Mono,
-    /// When the last search began, and when every path was last probed.
-    pub began: Mono,
-    widened: Mono,
+    /// It is 0 unless a search is on.
+    pub rung: u8,
+    /// When the next rung is due.
+    pub next_at: Mono,
     /// How many more packets may go with copies.
     pub copies: u8,
+    /// What is lost has no time for another try.
+    pub is_late: bool,
+    /// When every path was last probed.
+    pub widened: Mono,
     pub narrow_until: Mono,
-    /// An answer or a timeout may have changed which path is best.
-    pub has_news: bool,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Search {
-    /// When the first lost packet left, and the size of the largest. A smaller one proves nothing.
-    since: Mono,
-    pub size: u16,
-    pub rung: u8,
-    /// Something has been answered since it began, if not what would end it.
-    pub is_heard: bool,
-    pub next_at: Mono,
-    /// When an answer that has been put off counts.
-    pub decide_at: Mono,
+    /// The current path is barred, so messages wait for its answer until then.
+    pub wait_until: Mono,
 }
 
 impl Ladder {
-    pub fn new() -> Ladder {
-        let never = Mono(0);
-        let (searched, began, narrow_until) = (never..=never, never, never);
-        Ladder {
-            search: None,
-            searched,
-            began,
-            episode: never,
-            widened: never,
-            copies: 0,
-            narrow_until,
-            has_news: false,
+    /// The least copies of a packet. Two nearly always avoid one fault; a last try gets many.
+    pub fn width(&self) -> usize {
+        match self.copies {
+            0 => 1,
+            _ if self.is_late => 8,
+            _ => 2,
         }
-    }
-
-    pub fn rung(&self) -> u8 {
-        self.search.map_or(0, |search| search.rung)
-    }
-
-    /// Whether the answer to a packet that left at `sent` bears on a search.
-    pub fn is_open_to(&self, sent: Mono) -> bool {
-        self.search.is_some() || self.searched.contains(&sent)
-    }
-
-    /// Whether two RTOs have passed with no answer of any kind.
-    pub fn is_unheard(&self) -> bool {
-        self.search.is_some_and(|search| search.rung > 1 && !search.is_heard)
-    }
-
-    pub fn is_silent(&self, now: Mono) -> bool {
-        self.search.is_some_and(|search| search.rung > 2 && now - search.since >= SILENCE)
-    }
-
-    /// Whether a packet on the current path waits for the search, and not for its own RTO. Sending
-    /// it again where nothing answers would gain nothing.
-    pub fn holds(&self, sent: &Sent) -> bool {
-        let is_waiting = |search: Search| search.rung > 1 || sent.at >= self.began;
-        matches!(sent.cargo, Cargo::Lead(_)) && self.search.is_some_and(is_waiting)
     }
 }
 
 impl Peer {
-    /// A packet on the current path is overdue. It `is_repeat` if it was a resend.
-    pub fn on_miss(&mut self, sent: &Sent, is_repeat: bool, cx: &mut Context) {
-        if let Some(search) = &mut self.ladder.search {
-            search.size = search.size.max(sent.size);
-            return;
-        }
-        let is_unsteady = cx.is_unsteady();
-        // A lossy path answers now and then. That must not keep a search at the foot of the ladder.
-        let (now, is_new) = (cx.now.mono, sent.at >= self.ladder.began);
-        let is_relapse = is_new
-            && now - self.ladder.began < SILENCE
-            && self.choice.losses.any_since(self.ladder.began);
-        let widens = (is_repeat || is_relapse) && !is_unsteady && now - self.ladder.widened > RETRY;
-        if !is_new && !widens && cx.paths[sent.path].answered > sent.at {
-            return;
-        }
-        let state = &cx.paths[sent.path];
-        let is_stray =
-            state.answered > sent.at && state.run.is_fair() && self.choice.losses.are_common();
-        if is_stray {
-            // Where all paths lose a little, a trial decides whether this one is worse.
-            (self.ladder.copies, self.review_at) = (COPIED, now);
-            return self.choice.find_spares(cx);
-        }
-        let ranked = self.choice.rank(cx);
-        let base = cx.paths[sent.path].place;
-        let mut cover = base.map(|base| self.choice.cover(base, &ranked, cx)).unwrap_or_default();
-        if is_unsteady {
-            // Most timeouts are false, and moving would spread a queue to longer paths. So the peer stays,
-            // and one other path gets a copy, unless the network is overloaded.
-            cover.truncate(usize::from(!cx.is_stormy()));
-            let own = ranked.iter().find(|it| it.key == Some(sent.path));
-            cover.insert_many(0, own.map(|&it| Ranked { is_trusted: true, ..it }));
-        }
-        // On long paths there is no time for one rung after the other.
-        let state = &cx.paths[sent.path];
-        let is_late = !is_unsteady
-            && state.answered < sent.at
-            && now + 3 * state.rtt.rto(&cx.rtt, now) > sent.at + SILENCE;
-        self.begin(sent.at, sent.size.max(self.choice.losses.size()), &cover, cx);
-        if widens || is_late && now - self.ladder.widened > SILENCE {
-            self.ladder.search.iter_mut().for_each(|search| search.is_heard = widens);
-            self.climb(cx);
-        } else {
-            let covering = cover.iter().map(|it| self.choice.state(it, cx)).collect();
-            self.probe_round(covering, cx);
-        }
+    /// Whether it has answered nothing for as long as promise 4 allows. It is then sent no more
+    /// messages, which can end as "not sent".
+    pub fn is_silent(&self, now: Mono) -> bool {
+        self.ladder.rung > 2 && now - self.choice.troubled_at >= PROMISE
     }
 
-    /// Some link has been reported down. What is in flight on a failed
-    /// path goes again at once, if there is a better one.
-    pub fn on_report(&mut self, cx: &mut Context) {
-        let current = self.choice.current;
-        self.choice.drop_failed(cx);
-        if self.choice.current != current {
-            self.review_at = cx.now.mono;
-        }
-
-        // Overloaded routers raise false alarms, and sending everything twice would keep them so.
-        if self.flight.bytes == 0 || cx.is_stormy() {
-            return;
-        }
-        let has_failed =
-            |key: PathKey| cx.paths[key].links.iter().any(|&id| cx.links[id].is_reported());
-        let failed: Vec<_> =
-            self.choice.known.iter().copied().filter(|&it| has_failed(it)).collect();
-        if !failed.iter().any(|&key| cx.paths[key].awaited > 0 || Some(key) == current) {
-            return;
-        }
-        let ranked = self.choice.rank(cx);
-        if ranked.first().is_none_or(|best| best.is_noticed) {
-            return self.ask_for_more(cx);
-        }
-        let pieces = self.flight.recall(|sent| failed.contains(&sent.path));
-        cx.out.stats.rescued += pieces.len() as u64;
-        if self.choice.current.is_none() {
-            // The culprit is known. The copies are for whatever has failed with it.
-            let lead = *ranked.iter().find(|it| it.is_trusted).unwrap_or(&ranked[0]);
-            let mut cover = self.choice.cover(lead.place, &ranked, cx);
-            cover.truncate(2);
-            cover.insert(0, lead);
-            self.begin(cx.now.mono, 0, &cover, cx);
-        }
-        pieces.into_iter().for_each(|piece| self.send_again(piece, cx));
+    fn is_queued(&self, cx: &Context) -> bool {
+        self.choice.current.is_some_and(|key| cx.paths[key].rtt.is_queued(&cx.rtt))
     }
 
-    /// Steps onto the first rung, and moves to the first path of `cover` that needs no test.
-    fn begin(&mut self, since: Mono, size: u16, cover: &[Ranked], cx: &mut Context) {
-        let now = cx.now.mono;
-        if let Some(lead) = cover.iter().find(|it| it.is_trusted) {
-            let lead = self.choice.state(lead, cx);
-            if self.choice.current.replace(lead) != Some(lead) {
-                self.rate.on_move(now);
+    /// Deals with the packets that are overdue.
+    pub fn expire(&mut self, cx: &mut Context) {
+        let (now, current, is_held) = (cx.now.mono, self.choice.current, self.ladder.rung > 1);
+        let is_congested = self.rate.window.is_congested(now) || cx.rate.window.is_congested(now);
+        let (in_flight, mut dropped) = (self.flight.bytes, None);
+        let mut last = (PathKey::default(), Duration::ZERO);
+        let overdue = self.flight.expire(now, |sent| {
+            if last.0 != sent.path {
+                last = (sent.path, cx.paths[sent.path].rtt.rto(&cx.rtt, now));
+            }
+            // Sending a message again while nothing answers would gain nothing.
+            let is_recent = |piece: Piece| {
+                (piece.losses > 0 || sent.at >= self.ladder.widened)
+                    && cx.messages.contains_key(piece.message)
+            };
+            match is_held && matches!(sent.cargo, Cargo::Lead(piece) if is_recent(piece)) {
+                true => Mono::NEVER,
+                false if is_congested => sent.at + last.1,
+                false => cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt),
+            }
+        });
+        self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
+        let (mut first, mut is_repeat, mut oldest) = (None, false, now);
+        for sent in overdue {
+            self.on_timeout(&sent, cx);
+            let Cargo::Lead(piece) = sent.cargo else { continue };
+            // A path that has been left, or that delivers nothing, has failed and is not congested.
+            if current == Some(sent.path) && cx.paths[sent.path].answered > sent.at {
+                let used = in_flight.max(sent.in_flight[0] as usize);
+                self.rate.window.on_lost(sent.size.into(), used);
+                cx.rate.window.on_lost(sent.size.into(), sent.in_flight[1] as usize);
+                dropped = Some((used, sent.at));
+            }
+            if self.send_again(piece, cx) && !cx.is_disowned(sent.session) {
+                // What is lost on a path that has been left is old news, once a sound one works.
+                let is_settled = self.ladder.rung == 0 && self.choice.is_sound;
+                let is_news = current == Some(sent.path) || piece.losses > 0 && !is_settled;
+                first = first.or(is_news.then_some(sent));
+                is_repeat |= piece.losses > 0;
+                oldest = oldest.min(cx.messages[piece.message].submitted);
+                if piece.losses > 0 {
+                    self.rate.on_lost_again(&sent, &mut cx.rate, now);
+                }
             }
         }
-        let rto = self.choice.path(cx).map_or(RETRY, |key| cx.paths[key].rtt.rto(&cx.rtt, now));
-        self.choice.set_spares(cover, cx);
-        self.log("a search begins", self.choice.current, cx);
-        let search = self.ladder.search.get_or_insert(Search {
-            since,
-            size,
-            rung: 1,
-            is_heard: false,
-            next_at: now + rto,
-            decide_at: Mono::NEVER,
-        });
-        search.next_at = search.next_at.min(now + rto);
-        if now - *self.ladder.searched.end() > rto {
-            self.ladder.episode = now;
+        if let Some((used, sent)) = dropped {
+            self.rate.window.overflow(used, sent, self.is_queued(cx), now);
         }
-        (self.ladder.began, self.ladder.copies, self.trial) = (now, COPIED, None);
-        self.ladder.has_news = true;
+        if let Some(sent) = first {
+            self.on_miss(sent.at, oldest, is_repeat, cx);
+        }
+    }
+
+    /// A message that left at `sent` is overdue. The `oldest` of those with it was submitted then.
+    fn on_miss(&mut self, sent: Mono, oldest: Mono, is_repeat: bool, cx: &mut Context) {
+        let now = cx.now.mono;
+        let is_first_rung = self.ladder.rung <= 1;
+        if self.ladder.rung == 0 {
+            self.begin(sent, COPIED.0, cx);
+        }
+        // On long paths there is no time for one rung after the other.
+        let is_late = !cx.is_unsteady() && now + 2 * self.rto(cx) > oldest + PROMISE;
+        if is_late && !self.ladder.is_late {
+            (self.ladder.is_late, self.ladder.copies, self.has_news) = (true, COPIED.1, true);
+        }
+        if is_first_rung && (is_repeat || is_late) && now - self.ladder.widened > RETRY {
+            self.ladder.rung = 1;
+            self.climb(cx);
+        }
+    }
+
+    /// Whether the loss of a packet counts against links. A search's copy only explores, but those of
+    /// protected messages keep coming.
+    pub fn is_message(&self, sent: &Sent) -> bool {
+        match sent.cargo {
+            Cargo::Lead(_) | Cargo::Given(_) => true,
+            Cargo::Copy(_) => self.is_protected,
+            Cargo::Hello | Cargo::Probe => false,
+        }
+    }
+
+    /// Notes what an overdue packet says of its path.
+    fn on_timeout(&mut self, sent: &Sent, cx: &mut Context) {
+        cx.paths[sent.path].awaited -= 1;
+        // Hellos have their own timer, and a session that the peer disowns says nothing of paths.
+        if matches!(sent.cargo, Cargo::Hello) || cx.is_disowned(sent.session) {
+            return;
+        }
+        cx.out.stats.timeouts += 1;
+        self.log("a packet is overdue", Some(sent.path), cx);
+        let (state, route) = (&mut cx.paths[sent.path], &cx.routes.all[self.choice.route]);
+        state.record.miss((sent.at, sent.size), state.answered);
+        if !matches!(sent.cargo, Cargo::Probe) && state.answered < sent.at {
+            state.passed = Mono(0);
+        }
+        let avoidable = state.place.into_iter().flat_map(|place| route.avoidable(place));
+        if self.is_message(sent)
+            && self.choice.losses.add(sent.path, (sent.at, sent.size), avoidable, &mut cx.links)
+        {
+            self.plan_at = self.plan_at.min(sent.at + GRACE);
+            self.has_news |= self.choice.current != Some(sent.path);
+        }
+        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !cx.is_unsteady() {
+            self.has_news = true;
+        }
+    }
+
+    /// The longest RTO of the paths that messages take.
+    fn rto(&self, cx: &Context) -> Duration {
+        let paths = self.choice.current.iter().chain(self.choice.spares.iter().take(2));
+        paths.map(|&key| cx.paths[key].rtt.rto(&cx.rtt, cx.now.mono)).max().unwrap_or(RETRY)
+    }
+
+    /// Steps onto the first rung, for a packet that left at `since`.
+    ///
+    /// A host whose budget is spent has too many timeouts for most to be failures. It resends on the
+    /// same path, which costs little and spreads no queue, and moves on the second rung.
+    fn begin(&mut self, since: Mono, copies: u8, cx: &mut Context) {
+        let now = cx.now.mono;
+        (self.ladder.rung, self.ladder.is_late) = (1, false);
+        self.choice.troubled_at = since;
+        self.choice.resize(cx);
+        self.log("a search begins", self.choice.current, cx);
+        if cx.searches.take(now) || self.choice.current.is_none() {
+            self.ladder.copies = copies;
+            let ranking = self.plan(cx);
+            // Messages may not take a barred path, so a probe stands in for their copy.
+            let base = self.choice.current.and_then(|key| cx.paths[key].place);
+            if let Some(base) = base.filter(|_| ranking.iter().any(|it| it.is_barred)) {
+                let mut cover = self.choice.cover(base, 0, &ranking, cx);
+                cover.insert_many(0, ranking.iter().copied().filter(|it| it.place == base));
+                cover.retain(|it| it.is_barred);
+                self.search(&cover, cx);
+            }
+        }
+        let rto = self.choice.current.map(|key| cx.paths[key].rtt.rto(&cx.rtt, now));
+        self.ladder.next_at = now + rto.unwrap_or(RETRY);
     }
 
     /// The rung has brought no answer.
     pub fn climb(&mut self, cx: &mut Context) {
         let now = cx.now.mono;
-        let Some(search) = &mut self.ladder.search else { return };
-        if self.held == 0 && search.rung > 1 {
+        if self.held == 0 && self.ladder.rung > 1 {
             // Nothing waits. The next message takes the search up again.
-            search.next_at = Mono::NEVER;
+            self.ladder.next_at = Mono::NEVER;
             return;
         }
-        let rto = self.choice.current.map(|key| cx.paths[key].rtt.rto(&cx.rtt, now));
-        (search.rung, search.next_at) = (
-            if search.rung == u8::MAX { 128 } else { search.rung + 1 },
-            now + rto.unwrap_or(RETRY).max(RETRY),
-        );
-        let rung = search.rung;
-        self.ladder.widened = now;
-        if search.size > SAFE_MTU {
+        if cx.is_unsteady() && !cx.searches.take(now) {
+            // Comparing paths and probing them would add to the overload.
+            self.ladder.next_at = now + self.rto(cx).max(RETRY);
+            if let Some(current) = self.choice.current.filter(|_| self.ladder.rung > 1) {
+                self.probe(current, self.choice.size, cx);
+            }
+            return;
+        }
+        let rung = self.ladder.rung.checked_add(1).unwrap_or(128);
+        (self.ladder.rung, self.ladder.widened) = (rung, now);
+        self.choice.resize(cx);
+        if self.choice.size > SAFE_MTU {
             self.ladder.narrow_until = now + NARROW_FOR;
         }
-        self.log("the search widens", self.choice.current, cx);
-        let mut ranked = self.choice.rank(cx);
-        let unreported = ranked.iter().filter(|it| !it.is_noticed).count();
-        let is_mostly_cut = 2 * unreported <= cx.routes.all[self.choice.route].candidates.len();
-        // Where timeouts are mostly false, the whole ladder is climbed one rung later.
-        let late = u8::from(cx.is_unsteady());
-        if rung > 3 || rung < 2 + late || cx.is_stormy() {
-            // Those that have waited longest have their turn.
-            ranked.sort_by_key(|it| it.key.map(|key| cx.paths[key].used_at));
-            ranked.truncate(if cx.is_stormy() { 1 } else { FEW - 1 });
+        if rung == 2 {
+            self.ladder.copies = self.ladder.copies.max(COPIED.0);
+            self.recall(|sent| matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 0), cx);
         }
-        let is_due =
-            rung > 2 + late && (rung - 2).is_power_of_two() || rung == 2 + late && is_mostly_cut;
-        if is_due && !cx.is_stormy() {
+        let mut ranking = self.plan(cx);
+        if self.ladder.rung == 0 && rung > 2 {
+            return;
+        }
+        self.log("the search widens", self.choice.current, cx);
+        self.ladder.next_at = now + self.rto(cx).max(RETRY);
+        let unreported = ranking.iter().filter(|it| !it.is_noticed).count();
+        let is_mostly_cut = 2 * unreported <= cx.routes.all[self.choice.route].candidates.len();
+        if rung > 2 && (rung - 2).is_power_of_two() || rung == 2 && is_mostly_cut {
             self.ask_for_more(cx);
         }
-        let paths = ranked.iter().map(|it| self.choice.state(it, cx)).collect();
-        self.probe_round(paths, cx);
+        // Those that have waited longest have their turn, as far as the budget goes.
+        ranking.retain(|it| it.key != self.choice.current);
+        ranking.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
+        ranking.truncate(if rung > 3 || rung == 2 && cx.is_unsteady() { FEW } else { usize::MAX });
+        if let Some(current) = self.choice.current {
+            self.probe(current, self.choice.size, cx);
+        }
+        self.search(&ranking, cx);
+    }
+
+    /// Probes `paths`: the first of them always, the rest as the budget allows.
+    fn search(&mut self, paths: &Ranking, cx: &mut Context) {
+        for (place, ranked) in paths.iter().enumerate() {
+            if place == 0 || cx.may_search(self.ladder.rung < 3) {
+                let path = self.choice.state(ranked, cx);
+                self.probe(path, self.choice.size, cx);
+            }
+        }
     }
 
     /// Probes the paths that the directory has just added, if the search is past its cover.
     pub fn probe_new_paths(&mut self, cx: &mut Context) {
-        if self.ladder.rung() > 1 && self.held > 0 {
-            let new = self.choice.rank(cx).into_iter().filter(|it| it.key.is_none());
-            for ranked in new.collect::<Vec<_>>() {
-                let path = self.choice.state(&ranked, cx);
-                self.search_on(path, cx);
-            }
+        if self.ladder.rung > 1 && self.held > 0 {
+            let mut new = self.choice.rank(cx);
+            new.retain(|it| it.key.is_none());
+            self.search(&new, cx);
         }
     }
 
-    /// Probes the current path and `paths`: the first of them always, the rest as the budget allows.
-    fn probe_round(&mut self, mut paths: Vec<PathKey>, cx: &mut Context) {
-        paths.retain(|&key| Some(key) != self.choice.current);
-        let size = self.ladder.search.map_or(0, |search| search.size);
-        for (place, path) in self.choice.current.into_iter().chain(paths).enumerate() {
-            if place < 2 {
-                self.probe(path, size, cx);
-            } else {
-                self.search_on(path, cx);
-            }
+    /// The current path has answered. What has waited for that goes again.
+    pub fn end_search(&mut self, cx: &mut Context) {
+        let (rung, current) = (std::mem::take(&mut self.ladder.rung), self.choice.current);
+        self.ladder.wait_until = Mono(0);
+        self.log("a path is chosen", current, cx);
+        if rung > 2 && self.choice.losses.all.iter().any(|it| Some(it.path) == current) {
+            // The peer was away, which says nothing against any path.
+            self.choice.losses.all.retain(|it| it.first < self.choice.troubled_at);
+            self.has_news = true;
+        }
+        if rung > 1 {
+            let is_at_risk =
+                |sent: &Sent| matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 1);
+            self.recall(|sent| Some(sent.path) != current && is_at_risk(sent), cx);
+            self.flight.due = self.flight.due.min(cx.now.mono);
         }
     }
 
-    fn search_on(&mut self, path: PathKey, cx: &mut Context) {
-        let Some(Search { size, rung, .. }) = self.ladder.search else { return };
-        // Probes must leave enough for copies, and peers that stay silent for those that have just lost
-        // their path.
-        let now = cx.now.mono;
-        let reserved = if rung > 2 { SEARCH_BURST / 2 } else { SEARCH_BURST / 4 };
-        if cx.searches.available(now) > reserved && cx.searches.take(now) {
-            self.probe(path, size, cx);
+    /// Some link has been reported down. What is in flight over it goes again at once, if there is a
+    /// better path.
+    pub fn on_report(&mut self, cx: &mut Context) {
+        let has_failed = |&key: &PathKey| {
+            let is_used = cx.paths[key].awaited > 0
+                || self.choice.current == Some(key)
+                || self.choice.spares.contains(&key);
+            is_used && cx.paths[key].links.iter().any(|&id| cx.links[id].is_reported())
+        };
+        let failed: Vec<_> = self.choice.known.iter().copied().filter(has_failed).collect();
+        if failed.is_empty() {
+            return;
+        }
+        self.plan_at = cx.now.mono;
+        // Overloaded routers raise false alarms, and sending everything twice would keep them so.
+        if self.flight.bytes == 0 || cx.rate.window.is_congested(cx.now.mono) {
+            return;
+        }
+        if self.choice.rank(cx).iter().all(|it| it.is_noticed) {
+            return self.ask_for_more(cx);
+        }
+        cx.out.stats.rescued += self.recall(|sent| failed.contains(&sent.path), cx);
+        if self.ladder.rung == 0 && self.choice.current.is_some_and(|it| failed.contains(&it)) {
+            // The culprit is known, and many peers hear of it at once. Their copies would swamp the spares.
+            self.begin(cx.now.mono, 0, cx);
         }
     }
 
     /// Asks the directory for paths round the likeliest culprits.
     pub fn ask_for_more(&mut self, cx: &mut Context) {
         let (key, now) = (self.choice.route, cx.now.mono);
+        // Where answers come late, the network is slow and not broken. Lookups would make it slower.
+        let is_slow = self.choice.current.is_some() && cx.is_unsteady();
         let route = &mut cx.routes.all[key];
-        if route.paths.is_empty() || now < route.ask_at {
+        if route.paths.is_empty() || now < route.ask_at || is_slow {
             return;
         }
         route.ask_at = now + RETRY;
-        let mut ids: Vec<_> = (0..route.candidates.len()).flat_map(|it| route.links(it)).collect();
+        let mut ids: Vec<_> =
+            (0..route.candidates.len()).flat_map(|it| route.links(it)).copied().collect();
         ids.sort_unstable();
         ids.dedup();
-        let weights = self.choice.losses.weigh(now);
-        let weigh = |&id| {
-            let reported = f32::from(u8::from(cx.links[id].is_reported()));
-            (100.0 * reported + weights.of(id), cx.links[id].name)
+        let blame = |&id: &_| {
+            let losses = self.choice.losses.all.iter().filter(|it| it.suspects.contains(&id));
+            (cx.links[id].is_reported(), losses.count())
         };
-        let mut suspects: Vec<_> = ids.into_iter().map(weigh).filter(|it| it.0 > 0.0).collect();
-        suspects.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let mut avoid = Vec::new();
-        for (_, name) in suspects {
-            if let Name::Link([end, _]) = name {
-                avoid.push(end);
-            }
-        }
+        ids.retain(|id| blame(id) > (false, 0));
+        ids.sort_by_cached_key(|id| std::cmp::Reverse(blame(id)));
+        let end = |id| if let Name::Link([end, _]) = cx.links[id].name { Some(end) } else { None };
+        let avoid = ids.into_iter().filter_map(end).collect();
         cx.routes.requests.push_back(Request::More { route: key, avoid });
-    }
-
-    /// Moves to the best path that has answered, which ends a search.
-    pub fn reconsider(&mut self, cx: &mut Context) {
-        let now = cx.now.mono;
-        self.choice.losses.confirm(self.answered_in_time, &mut cx.links, now);
-        let ranked = self.choice.rank(cx);
-        let (choice, search) = (&self.choice, self.ladder.search);
-        let is_current = |it: &Ranked| it.key.is_some() && it.key == choice.current;
-        let has_passed = |it: &&Ranked| {
-            let Some(key) = it.key else { return false };
-            let (passed, is_in_doubt) = (cx.paths[key].passed, choice.losses.is_in_doubt(key));
-            match search {
-                Some(search) if is_current(it) => passed >= search.since,
-                // A doubtful path waits for a round trip, by when a late answer would have come.
-                Some(search) => {
-                    !is_in_doubt
-                        && passed
-                            >= self.ladder.episode.min(if it.is_trusted {
-                                search.since
-                            } else {
-                                Mono::NEVER
-                            })
-                }
-                None if is_in_doubt || it.is_noticed || now - passed > SILENCE => false,
-                None if self.ladder.searched.contains(&passed) => true,
-                None => it.is_trusted && !choice.losses.suspect(&cx.paths[key].links),
-            }
-        };
-        let passed: Vec<_> = ranked.iter().filter(has_passed).copied().collect();
-        let Some(mut best) = passed.first() else { return };
-        // One loss is no reason to take a path that may well be worse.
-        let run = |it: &Ranked| it.key.map(|key| cx.paths[key].run).unwrap_or_default();
-        let current = ranked.iter().find(|it| is_current(it) && run(it).is_fair());
-        if let Some(current) = current.filter(|&it| search.is_none() || has_passed(&it))
-            && (!best.is_trusted && run(best).passes < PROOF / 3
-                || choice.losses.are_common() && !is_gain(best.delay, current.delay))
-        {
-            best = current;
-        }
-        if let Some(search) = search {
-            // A path that may be lossy is taken only once the better ones have had their chance.
-            let is_lossy = best.key.is_some_and(|key| choice.losses.on(key).next().is_some());
-            let is_untold = |key| {
-                let state = &cx.paths[key];
-                let is_in_time = state.used_at + state.rtt.rto(&cx.rtt, now) < search.since + GRACE;
-                state.awaited > 0
-                    && (is_in_time || Some(key) == choice.current)
-                    && state.run.missed < search.since
-            };
-            let mut better = ranked.iter().take_while(|it| it.place != best.place);
-            let may_wait = !is_current(best) && search.rung < 3 && (is_lossy || !best.is_trusted);
-            // A timeout may be false, and the suspect path merely quicker to answer.
-            let rto =
-                choice.current.map_or(Duration::ZERO, |key| cx.paths[key].rtt.rto(&cx.rtt, now));
-            let is_early =
-                !best.is_trusted && run(best).passes < PROOF / 3 && now < self.ladder.began + rto;
-            if may_wait && is_early {
-                self.ladder.search = Some(Search { decide_at: self.ladder.began + rto, ..search });
-                return;
-            }
-            if may_wait && better.any(|it| it.key.is_some_and(is_untold)) {
-                return;
-            }
-            if is_lossy && search.rung > 2 {
-                self.choice.losses.withdraw_all();
-            }
-            (self.ladder.search, self.ladder.searched) =
-                (None, search.since.min(self.ladder.episode)..=now);
-            self.flight.due = self.flight.due.min(now);
-        } else if ranked
-            .iter()
-            .any(|it| is_current(it) && !it.is_noticed && !is_gain(best.cost(), it.cost()))
-        {
-            self.choice.set_spares(&passed[..passed.len().min(3)], cx);
-            return;
-        }
-        let left = std::mem::replace(&mut self.choice.current, best.key);
-        if let Some((left, taken)) = left.zip(best.key).filter(|(left, taken)| left != taken) {
-            self.rate.on_move(now);
-            // What is under way on a far slower path arrives sooner if it goes again, and what has been
-            // lost before has no time to be lost again.
-            let [slow, fast] = [left, taken].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
-            let is_at_risk = |sent: &Sent| match sent.cargo {
-                Cargo::Lead(piece) if piece.losses > 1 => true,
-                _ => slow > fast + RETRY && sent.at + slow > now + fast,
-            };
-            let pieces = self.flight.recall(|sent| sent.path == left && is_at_risk(sent));
-            pieces.into_iter().for_each(|piece| self.send_again(piece, cx));
-        }
-        self.log("a path is chosen", best.key, cx);
-        self.choice.set_spares(&passed[..passed.len().min(3)], cx);
-        self.review(cx);
     }
 }

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
-/// A score halves in this time, so that a few of them outlast the longest hold-down.
+/// Scores halve in this time, and a notice ends that a link state would long have followed.
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
 /// One end of a link.
@@ -36,11 +36,10 @@ pub(super) struct Part {
     pub noticed_at: Option<Mono>,
     /// Losses before this time no longer count against it.
     pub cleared_at: Mono,
-    /// Since when it has been down, noticed or blamed without a break.
-    pub avoided_since: Mono,
-    /// Its share of recent losses, as of `blamed_at`, and the largest packet among them.
-    score: f32,
-    blamed_at: Mono,
+    /// Since when it has been down or noticed without a break.
+    pub reported_since: Mono,
+    /// Its share of recent losses, up to 8, and the largest packet among them.
+    pub score: f32,
     lost_size: u16,
 }
 
@@ -50,22 +49,19 @@ impl Part {
         self.down || self.noticed_at.is_some()
     }
 
-    /// From 0 for no recent loss, to 1 for a whole one.
-    pub fn score(&self, now: Mono) -> f32 {
-        if self.score == 0.0 {
-            return 0.0;
-        }
-        self.score * (-(now - self.blamed_at).div_duration_f32(HALF_LIFE)).exp2()
+    /// Whether packets that cross it can clear it. A network stands for all its routers.
+    pub fn is_link(&self) -> bool {
+        !matches!(self.name, Name::Network(_))
     }
 
     fn avoid(&mut self, now: Mono) {
-        if !self.is_reported() && self.score(now) < 0.01 {
-            self.avoided_since = now;
+        if !self.is_reported() {
+            self.reported_since = now;
         }
     }
 
     fn clear(&mut self, at: Mono) {
-        (self.score, self.lost_size, self.cleared_at) = (0.0, 0, at);
+        (self.score, self.lost_size, self.cleared_at) = (0.0, 0, self.cleared_at.max(at));
     }
 }
 
@@ -77,8 +73,8 @@ pub(super) struct Links {
     by_end: HashMap<End, PartId>,
     down: BTreeSet<End>,
     noticed: Vec<PartId>,
-    /// When any part was last blamed.
-    blamed_at: Mono,
+    /// When the scores last halved.
+    halved_at: Mono,
 }
 
 impl Links {
@@ -94,9 +90,8 @@ impl Links {
                 down,
                 noticed_at: None,
                 cleared_at: Mono(0),
-                avoided_since: now,
+                reported_since: now,
                 score: 0.0,
-                blamed_at: now,
                 lost_size: 0,
             });
             id
@@ -105,6 +100,10 @@ impl Links {
 
     pub fn find(&self, end: End) -> Option<PartId> {
         self.by_end.get(&end).copied()
+    }
+
+    pub fn count(&self) -> usize {
+        self.parts.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Part> {
@@ -142,8 +141,13 @@ impl Links {
         is_news
     }
 
-    /// Ends the notices that a link state would long have followed, had they been true.
-    pub fn expire_notices(&mut self, now: Mono) {
+    /// Lets scores and notices fade.
+    pub fn age(&mut self, now: Mono) {
+        let halvings = (now - self.halved_at).as_secs() / HALF_LIFE.as_secs();
+        if halvings > 0 {
+            self.halved_at = now;
+            self.parts.iter_mut().for_each(|part| part.score *= 0.5f32.powi(halvings as i32));
+        }
         self.noticed.retain(|&id| {
             let noticed_at = &mut self.parts[id as usize].noticed_at;
             noticed_at.take_if(|at| now - *at > HALF_LIFE);
@@ -159,31 +163,22 @@ impl Links {
     }
 
     /// One of these parts has had so many more `losses`, of up to `size`. Each takes an equal share.
-    pub fn blame(&mut self, ids: &[PartId], losses: f32, size: u16, now: Mono) {
-        self.blamed_at = now;
+    pub fn blame(&mut self, ids: &[PartId], losses: f32, size: u16) {
         for &id in ids {
             let part = &mut self.parts[id as usize];
-            part.avoid(now);
-            part.score = (part.score(now) + losses / ids.len() as f32).clamp(0.0, 1.0);
-            (part.blamed_at, part.lost_size) = (now, part.lost_size.max(size));
+            part.score = (part.score + losses / ids.len() as f32).clamp(0.0, 8.0);
+            part.lost_size = part.lost_size.max(size);
         }
     }
 
-    /// A long run of packets of up to `size` has just crossed these parts with no loss.
-    pub fn prove(&mut self, ids: &[PartId], size: u16, now: Mono) {
+    /// A long run of packets of up to `size` has crossed these parts with no loss, `since` then.
+    pub fn prove(&mut self, ids: &[PartId], size: u16, since: Mono) {
         for &id in ids {
             let part = &mut self.parts[id as usize];
             if size >= part.lost_size {
-                part.clear(now);
+                part.clear(since);
             }
         }
-    }
-
-    /// Whether one of these parts has taken most of the blame for a loss since `time`.
-    #[inline]
-    pub fn has_worsened(&self, ids: &[PartId], time: Mono, now: Mono) -> bool {
-        self.blamed_at > time
-            && ids.iter().any(|&id| self[id].blamed_at > time && self[id].score(now) > 0.5)
     }
 
     /// The packet size that a proof of these parts needs.

@@ -3,7 +3,7 @@
 //! | Job | Modules |
 //! | --- | --- |
 //! | When to resend | [`ladder`], timed by [`rtt`] over the packets in [`flight`] |
-//! | Where to send | [`choice`] and [`trial`], from a peer's [`losses`] and the host's [`links`] |
+//! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the host's [`links`] |
 //! | How much to send | [`rate`] and [`window`], from the [`backlog`] |
 //!
 //! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
@@ -11,7 +11,6 @@
 
 mod backlog;
 mod choice;
-mod diagnosis;
 mod flight;
 mod handshake;
 mod ladder;
@@ -20,12 +19,13 @@ mod losses;
 mod message;
 mod numbered;
 mod peer;
+mod rank;
 mod rate;
+mod record;
 mod reports;
 mod route;
 mod rtt;
 mod session;
-mod storm;
 mod timers;
 mod transmit;
 mod trial;
@@ -44,6 +44,7 @@ use tessa_path::Path;
 use self::links::Links;
 use self::message::{Message, charge};
 use self::peer::Peer;
+use self::rank::Mark;
 use self::rate::HostRate;
 use self::route::{PathKey, PathState, Routes};
 pub use self::route::{Request, RouteKey};
@@ -61,6 +62,8 @@ new_key_type! {
     struct MessageKey;
 }
 
+/// The time in which promise 4 has traffic leave a failed link.
+const PROMISE: Duration = Duration::from_secs(1);
 /// The most that the unsettled messages of one host count for. No peer gets more than is left for
 /// the others. Past either, senders are told "busy".
 const MAX_HOST_BYTES: usize = 256 << 20;
@@ -68,9 +71,10 @@ const MAX_HOST_BYTES: usize = 256 << 20;
 const MAX_SESSIONS: usize = 100_000;
 /// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Answers
 /// earn more, so that this floor matters only when few come.
-const SEARCHES: Budget = Budget::new(100, ladder::SEARCH_BURST as u64);
+const SEARCH_BURST: usize = 1400;
+const SEARCHES: Budget = Budget::new(100, SEARCH_BURST as u64);
 /// Probes that prove a path: enough for 10 proofs at once. Answers earn more of these too.
-const TRIALS: Budget = Budget::new(25, trial::BURST as u64);
+const TRIALS: Budget = Budget::new(25, 720);
 
 pub(super) struct Sender {
     pub cx: Context,
@@ -99,6 +103,8 @@ pub(super) struct Context {
     routes: Routes,
     paths: SlotMap<PathKey, PathState>,
     links: Links,
+    /// Room for one peer at a time to compare paths in, by part.
+    marks: Vec<Mark>,
     rtt: HostRtt,
     rate: HostRate,
     searches: Budget,
@@ -110,13 +116,22 @@ pub(super) struct Context {
 }
 
 impl Context {
-    /// Whether timeouts are more likely a sign of slowness than of a failure.
+    /// Whether timeouts are more likely a sign of overload than of a failure. Detours would spread it.
     fn is_unsteady(&self) -> bool {
-        self.rtt.is_unsteady(self.now.mono) || self.is_stormy()
+        self.rtt.is_unsteady(self.now.mono) || self.rate.window.is_congested(self.now.mono)
     }
 
-    fn is_stormy(&self) -> bool {
-        self.rate.storm.is_on(self.now.mono)
+    /// Pays for a copy or a probe, if that leaves enough for peers to move, and for what is more urgent.
+    fn may_search(&mut self, is_urgent: bool) -> bool {
+        let now = self.now.mono;
+        self.searches.available(now) > SEARCH_BURST / if is_urgent { 7 } else { 2 }
+            && !self.rate.window.is_congested(now)
+            && self.searches.take(now)
+    }
+
+    /// Whether a session has ended, or its peer says that it has.
+    fn is_disowned(&self, key: SessionKey) -> bool {
+        self.sessions.get(key).is_none_or(|it| it.is_disowned)
     }
 }
 
@@ -135,6 +150,7 @@ impl Sender {
             routes: Routes::default(),
             paths: SlotMap::default(),
             links: Links::default(),
+            marks: Vec::new(),
             rtt: HostRtt::new(),
             rate: HostRate::new(),
             searches: SEARCHES,
@@ -285,7 +301,7 @@ impl Sender {
     /// Acts on the deadlines that have passed.
     pub fn advance(&mut self) {
         self.act_on_reports();
-        self.cx.links.expire_notices(self.cx.now.mono);
+        self.cx.links.age(self.cx.now.mono);
         self.cx.routes.release_unused(self.cx.now.mono);
         for key in self.cx.timers.take_due(self.cx.now.mono) {
             self.peers[key].timer = None;

@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use super::backlog::{Backlog, Piece};
+use super::backlog::{Backlog, Piece, SMALL};
 use super::choice::Choice;
-use super::flight::{Cargo, Flight, Sent};
+use super::flight::{Cargo, Flight, REMEMBER, Sent};
 use super::ladder::{Ladder, RETRY};
-use super::losses::Miss;
+use super::losses::GRACE;
+use super::rank::Ranking;
 use super::rate::Rate;
+use super::record::{HEAVY, PROOF};
 use super::route::{PathKey, RouteKey};
 use super::timers::TimerKey;
-use super::trial::{PROOF, Trial};
-use super::window::SMALL_WINDOW;
-use super::{Context, PeerKey, SessionKey};
+use super::trial::Trials;
+use super::{Context, PROMISE, PeerKey, SessionKey};
 
 /// Timeouts that fall within this time of each other are handled together.
 pub(super) const TIMER_GRAIN: Duration = Duration::from_millis(2);
@@ -34,11 +35,15 @@ pub(super) struct Peer {
     pub flight: Flight,
     pub ladder: Ladder,
     pub choice: Choice,
-    pub trial: Option<Trial>,
-    pub review_at: Mono,
+    pub trials: Trials,
     pub rate: Rate,
-    /// When the latest packet that was answered before its RTO had left.
-    pub answered_in_time: Mono,
+    /// Its paths are compared again by the next flush, or else for the first message from this time on.
+    pub has_news: bool,
+    pub plan_at: Mono,
+    /// When they last were.
+    planned: Mono,
+    /// It has been sent protected messages, so it always needs a spare.
+    pub is_protected: bool,
     /// When pacing lets the backlog go on.
     pub resume_at: Mono,
     pub timer: Option<(TimerKey, Mono)>,
@@ -56,16 +61,80 @@ impl Peer {
             held: 0,
             backlog: Backlog::default(),
             flight: Flight::new(),
-            ladder: Ladder::new(),
+            ladder: Ladder::default(),
             choice: Choice::new(route, salt),
-            trial: None,
-            review_at: Mono(0),
+            trials: Trials::default(),
             rate: Rate::new(),
-            answered_in_time: Mono(0),
+            has_news: false,
+            plan_at: Mono(0),
+            planned: Mono(0),
+            is_protected: false,
             resume_at: Mono::NEVER,
             timer: None,
             is_listed: false,
         }
+    }
+
+    /// The path for a message.
+    #[inline]
+    pub fn path(&mut self, cx: &mut Context) -> Option<PathKey> {
+        let now = cx.now.mono;
+        self.choice.current.take_if(|&mut key| cx.now.wall >= cx.paths[key].expiry);
+        if self.choice.current.is_none() || self.has_news || self.plan_at <= now {
+            self.plan(cx);
+        }
+        self.choice.current
+    }
+
+    /// Picks the paths for messages, their copies and probes. Nothing else moves a peer on.
+    pub fn plan(&mut self, cx: &mut Context) -> Ranking {
+        self.choice.prune(2 * REMEMBER, |key| self.trials.has(key), cx);
+        let (now, ranking) = (cx.now.mono, self.choice.rank(cx));
+        (self.has_news, self.planned) = (false, now);
+        self.choice.spares.clear();
+        let Some(best) = self.choice.best(&ranking, &self.ladder, cx) else {
+            self.choice.current = None;
+            return ranking;
+        };
+        let path = self.choice.state(&best, cx);
+        self.choice.is_sound = best.is_sound();
+        if self.choice.current.is_none() {
+            self.log("the peer picks", Some(path), cx);
+        }
+        if let Some(left) = self.choice.current.replace(path).filter(|&left| left != path) {
+            // What is under way on a far slower path arrives sooner if it goes again.
+            let [slow, fast] = [left, path].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
+            self.recall(|sent| sent.path == left && sent.at + slow > now + fast + RETRY, cx);
+            // Messages wait for a barred path's answer, for as long as they can afford.
+            let waits = self.ladder.rung > 0 && best.is_barred && best.is_suspect;
+            let rto = cx.paths[path].rtt.rto(&cx.rtt, now);
+            self.ladder.wait_until =
+                if waits { self.choice.troubled_at + PROMISE - rto } else { Mono(0) };
+            self.log("the peer moves", Some(path), cx);
+        }
+        if self.ladder.rung > 0 && best.has_answered {
+            self.end_search(cx);
+        }
+        if self.ladder.rung == 0 && self.backlog.is_empty() && now - self.choice.troubled_at > GRACE
+        {
+            self.ladder.copies = 0;
+        }
+        if self.ladder.copies > 0 || self.is_protected {
+            let mut open = ranking.clone();
+            open.retain(|it| {
+                !it.is_barred || self.ladder.is_late && it.has_answered && it.loss < HEAVY / 2.0
+            });
+            for spare in self.choice.cover(best.place, self.ladder.width(), &open, cx) {
+                let spare = self.choice.state(&spare, cx);
+                self.choice.spares.push(spare);
+            }
+            self.choice.spares.truncate(if cx.is_unsteady() { 1 } else { usize::MAX });
+        }
+        let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
+        self.rate.start(rtt - cx.paths[path].rtt.queued(rtt).min(rtt), now);
+        let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
+        self.plan_at = review_at.min(self.choice.changes_at(now));
+        ranking
     }
 
     /// Learns what there is to learn from the answer to packet `number`, which the receiver `held`.
@@ -77,83 +146,108 @@ impl Peer {
     ) -> Option<Sent> {
         let (sent, is_late) = self.flight.answer(number, session)?;
         let (now, mtu) = (cx.now.mono, self.mtu(sent.path, cx)?);
-        let (state, rtt) = (&mut cx.paths[sent.path], now - sent.at);
-        let is_hello = matches!(sent.cargo, Cargo::Hello);
-        let is_usual = self.choice.current == Some(sent.path) && self.ladder.search.is_none();
         self.prober = session;
-        let is_overtaken = is_late && state.answered > sent.at;
+        // A handshake's round trip includes its cryptography, and a straggler's is not the path's.
+        let is_overtaken = is_late && cx.paths[sent.path].answered > sent.at;
+        if !matches!(sent.cargo, Cargo::Hello) && !is_overtaken {
+            self.measure(&sent, is_late, held, cx);
+        }
+        if is_late && !matches!(sent.cargo, Cargo::Hello) {
+            self.on_false_timeout(&sent, cx);
+        }
+        let (state, is_current) =
+            (&mut cx.paths[sent.path], self.choice.current == Some(sent.path));
+        let size = if sent.size >= mtu || matches!(sent.cargo, Cargo::Hello) {
+            u16::MAX
+        } else {
+            sent.size
+        };
+        state.awaited -= u32::from(!is_late);
         state.answered = state.answered.max(sent.at);
-        let needed = self
-            .ladder
-            .search
-            .map_or_else(|| if is_usual { 0 } else { self.choice.losses.size() }, |it| it.size);
-        if is_hello || sent.size >= needed.min(mtu) {
+        let needed = self.choice.losses.size();
+        if size >= self.choice.size {
             state.passed = state.passed.max(sent.at);
         }
-        if is_late {
-            // Those that come together count as one.
-            if !is_hello && state.run.last_at < now {
-                cx.rtt.on_false_timeout(now);
-            }
-            cx.out.stats.false_alarms += u64::from(!is_hello);
-            self.choice.losses.withdraw(sent.path, sent.at, &mut cx.links, now);
-        } else {
-            state.awaited -= 1;
-            self.answered_in_time = self.answered_in_time.max(sent.at);
+        state.record.pass((sent.at, size), needed, || !self.flight.awaits_before(&sent), now);
+        if !is_current || matches!(sent.cargo, Cargo::Probe) {
+            cx.links.crossed(&state.links, sent.at);
         }
-        // A handshake's round trip includes its cryptography, and a straggler's is not the path's.
-        if !is_hello && !is_overtaken {
-            if self.flight.bytes < SMALL_WINDOW && state.run.last_at < now {
-                cx.rtt.observe(&state.rtt, rtt);
-            }
-            state.rtt.observe(rtt, is_late, &cx.rtt, now);
-            // A path that slows down without a timeout is left too, if another is faster.
-            if is_usual && 4 * state.rtt.surplus() > rtt {
-                self.review_at = self.review_at.min(now + RETRY / 2);
-            }
-            if is_late
-                && !cx.rtt.is_unsteady(now)
-                && 2 * (now - state.run.last_at) > state.rtt.queued(rtt)
-            {
-                self.rate.resume(state.rtt.queued(rtt), self.flight.bytes, now);
+        self.has_news |= self.trials.on_answer(sent.path, state.record.run, now);
+        if state.record.run >= PROOF {
+            cx.links.prove(&state.links, state.record.largest, state.record.since);
+            state.record.run = 0;
+            if state.record.largest >= needed {
+                state.record.lost = 0.0;
             }
         }
-        self.ladder.search.iter_mut().for_each(|search| search.is_heard = true);
-        // An overdue packet has left the window, but it tells most about the queue.
-        if sent.charge() > 0 || is_late && !is_overtaken && matches!(sent.cargo, Cargo::Copy(_)) {
-            let (net, in_flight) = (rtt.saturating_sub(held), self.flight.bytes);
+        if self.ladder.rung > 0 && state.passed >= self.choice.troubled_at {
+            if is_current { self.end_search(cx) } else { self.has_news = true }
+        }
+        Some(sent)
+    }
 
-            let host = (&mut cx.rate, &cx.rtt);
-            self.rate.on_answer((sent.size.into(), sent.at, net), in_flight, &state.rtt, host, now);
+    /// Takes a round trip, for the timers and the windows.
+    #[inline]
+    fn measure(&mut self, sent: &Sent, is_late: bool, held: Duration, cx: &mut Context) {
+        let current = self.choice.current.filter(|&it| it != sent.path).map(|it| &cx.paths[it].rtt);
+        let elsewhere = current.map(|it| it.queued(it.smoothed(&cx.rtt)));
+        let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
+        let rtt = now - sent.at;
+        if self.flight.bytes < SMALL && state.record.heard < now {
+            cx.rtt.observe(&state.rtt, rtt);
+        }
+        state.rtt.observe(rtt, is_late, &cx.rtt, now);
+        // A path that slows down without a timeout is left too, if another is faster.
+        // That takes a trial, so a copy of the budget is asked first.
+        if elsewhere.is_none() && !state.rtt.surplus(&cx.rtt).is_zero() && { cx.trials }
+            .take_spare(now)
+        {
+            self.plan_at = self.plan_at.min(self.planned + RETRY / 2);
+        }
+        // A queue of our making grows while answers keep coming, and only where our messages go. A small
+        // step is left to the window's tolerance.
+        let is_jump = is_late && 2 * (now - state.record.heard) > state.rtt.queued(rtt);
+        let step = state.rtt.queued(rtt).saturating_sub(elsewhere.unwrap_or_default());
+        let is_calm = !self.rate.window.is_congested(now) && !cx.rate.window.is_congested(now);
+        if step > RETRY / 2
+            && is_calm
+            && (is_jump && !self.flight.misses_before(sent)
+                || state.record.heard == Mono(0)
+                || elsewhere.is_some())
+        {
+            state.rtt.lengthen(step);
+            self.rate.window.reopen(2 * self.flight.bytes, now);
+        }
+        // An overdue packet has left the window, but it tells most about the queue.
+        if sent.charge() > 0 || is_late && matches!(sent.cargo, Cargo::Given(_)) {
+            let (packet, host) = ((sent, rtt.saturating_sub(held)), (&mut cx.rate, &cx.rtt));
+            self.rate.on_answer(packet, self.flight.bytes, &state.rtt, host, now);
             cx.searches.earn_one_in(ANSWERS_PER_PROBE);
             cx.trials.earn_one_in(ANSWERS_PER_PROBE);
         }
-        if !is_usual || matches!(sent.cargo, Cargo::Probe) {
-            cx.links.crossed(&state.links, sent.at);
+    }
+
+    /// Takes back what a timeout has done, as Eifel does (RFC 4015).
+    fn on_false_timeout(&mut self, sent: &Sent, cx: &mut Context) {
+        let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
+        cx.out.stats.false_alarms += 1;
+        if state.record.heard < now {
+            cx.rtt.on_false_timeout(now);
         }
-        let run = &mut state.run;
-        let was_unchecked = run.is_unchecked;
-        run.pass(if sent.size >= mtu { u16::MAX } else { sent.size }, is_late, now);
-        if is_usual && was_unchecked && !run.is_unchecked {
-            self.review_at = now;
+        if state.record.heard < now {
+            state.record.pardon();
         }
-        let is_proven = run.passes >= PROOF;
-        if is_proven {
-            cx.links.prove(&state.links, run.largest, now);
-            (run.passes, run.largest) = (0, 0);
-            self.log("a path is proven", Some(sent.path), cx);
+        if self.is_message(sent)
+            && (self.choice.current == Some(sent.path) || now - sent.at < GRACE)
+            && self.choice.losses.withdraw(sent.path, sent.at, &mut cx.links)
+        {
+            state.record.lost = 0.0;
+            if self.choice.current == Some(sent.path) {
+                self.trials.check(sent.path, now);
+            } else {
+                self.has_news = true;
+            }
         }
-        self.ladder.has_news |= self.choice.losses.can_confirm(self.answered_in_time)
-            || match self.trial.as_mut().filter(|trial| trial.path == sent.path) {
-                Some(_) if is_proven => self.trial.take().is_some(),
-                Some(trial) if !trial.is_answered => {
-                    (trial.is_answered, trial.next_at) = (true, now);
-                    true
-                }
-                Some(_) => false,
-                None => !is_usual && self.ladder.is_open_to(sent.at),
-            };
-        Some(sent)
     }
 
     /// Acts on whatever is due.
@@ -162,103 +256,45 @@ impl Peer {
         if self.flight.due <= now {
             self.expire(cx);
         }
-        if let Some(search) = self.ladder.search.as_mut().filter(|it| it.decide_at <= now) {
-            (search.decide_at, self.ladder.has_news) = (Mono::NEVER, true);
+        if self.has_news {
+            self.plan(cx);
         }
-        if self.ladder.search.is_some_and(|search| search.next_at <= now) {
-            self.reconsider(cx);
-            if self.ladder.rung() == 1 || self.ladder.rung() == 2 && cx.is_stormy() {
-                self.rate.count(true, &mut cx.rate, now);
-            }
+        if self.ladder.rung > 0 && self.ladder.next_at <= now {
             self.climb(cx);
         }
-        if self.trial.is_some_and(|trial| trial.next_at <= now) {
+        if self.trials.due() <= now {
             self.go_on_trial(cx);
         }
         self.list(cx);
     }
 
-    fn expire(&mut self, cx: &mut Context) {
-        let (now, current) = (cx.now.mono, self.choice.current);
-        let mut last = (PathKey::default(), Duration::ZERO);
-        let overdue = self.flight.expire(now, |sent| {
-            if last.0 != sent.path {
-                last = (sent.path, cx.paths[sent.path].rtt.rto(&cx.rtt, now));
-            }
-            let is_held = current == Some(sent.path) && self.ladder.holds(sent);
-            if is_held {
-                Mono::NEVER
-            } else if cx.is_stormy() {
-                sent.at + last.1 + RETRY
-            } else {
-                cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt)
-            }
-        });
-        self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
-        let (mut missed, mut is_repeat) = (None::<Sent>, false);
-        for sent in overdue {
-            cx.paths[sent.path].awaited -= 1;
-            if let Cargo::Lead(piece) = sent.cargo {
-                cx.rate.on_lost(sent.charge(), sent.at, now);
-                if piece.losses > 0 {
-                    self.rate.count(true, &mut cx.rate, now);
-                }
-                self.send_again(piece, cx);
-            }
-            self.fail_trial(sent.path, cx);
-            // Hellos have their own timer, and a session that the peer disowns says nothing of paths.
-            let session = cx.sessions.get(sent.session).filter(|it| !it.is_disowned);
-            if matches!(sent.cargo, Cargo::Hello) || session.is_none() {
-                continue;
-            }
-            cx.out.stats.timeouts += 1;
-            self.log("a packet is overdue", Some(sent.path), cx);
-            let is_current = current == Some(sent.path);
-            // A path that has been left, or that delivers nothing, has failed and is not congested.
-            if is_current && cx.paths[sent.path].answered > sent.at && sent.charge() > 0 {
-                self.rate.on_lost(sent.charge(), sent.at);
-            }
-            let explored = !is_current && matches!(sent.cargo, Cargo::Probe);
-            self.choice.miss(
-                sent.path,
-                Miss {
-                    sent: sent.at,
-                    size: sent.size,
-                    is_message: !matches!(sent.cargo, Cargo::Probe),
-                    is_cut: cx.paths[sent.path].answered < sent.at,
-                },
-                explored && self.ladder.search.is_none(),
-                cx,
-            );
-            self.choice.spares.retain(|&mut spare| spare != sent.path);
-            self.ladder.has_news |= self.ladder.search.is_some();
-            if is_current {
-                let first = missed.get_or_insert(sent);
-                first.size = first.size.max(sent.size);
-                is_repeat |= matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 0);
-            }
-        }
-        if let Some(sent) = missed {
-            self.on_miss(&sent, is_repeat, cx);
-        }
-    }
-
     pub fn log(&self, what: &str, path: Option<PathKey>, cx: &Context) {
         tracing::trace!(
-            at_ms = cx.now.mono.0 / 1_000_000,
-            from = %cx.out.local.isd_as,
-            to = %cx.routes.all[self.choice.route].dst,
-            rung = self.ladder.rung(),
-            path = path.map(|key| tracing::field::display(&*cx.paths[key].path)),
-            "{what}"
-        );
+                   at_ms = cx.now.mono.0 / 1_000_000,
+                   from = %cx.out.local.isd_as,
+                   to = %cx.routes.all[self.choice.route].dst,
+                   rung = self.ladder.rung,
+                   path = path.map(|key| tracing::field::display(&*cx.paths[key].path)),
+                   lost = path.map(|key| cx.paths[key].record.lost as u8),
+        passed = path.map(|key| cx.paths[key].record.passed as u8),
+                   window = self.rate.window.limit(),
+                   "{what}"
+               );
     }
 
-    /// Queues a piece that was sent in vain.
-    pub fn send_again(&mut self, piece: Piece, cx: &Context) {
-        if cx.messages.get(piece.message).is_some_and(|message| message.needs(&piece)) {
+    /// Queues a piece that was sent in vain, if it is still needed.
+    pub fn send_again(&mut self, piece: Piece, cx: &Context) -> bool {
+        let is_needed = cx.messages.get(piece.message).is_some_and(|message| message.needs(&piece));
+        if is_needed {
             self.backlog.push(Piece { losses: piece.losses.saturating_add(1), ..piece });
         }
+        is_needed
+    }
+
+    /// Sends again, without waiting for their RTO, the messages that `is_lost` picks. Counts them.
+    pub fn recall(&mut self, is_lost: impl Fn(&Sent) -> bool, cx: &Context) -> u64 {
+        let pieces = self.flight.recall(is_lost).into_iter();
+        pieces.map(|piece| u64::from(self.send_again(piece, cx))).sum()
     }
 
     /// Has the next flush serve it.
@@ -271,11 +307,8 @@ impl Peer {
     /// Decides what the answers so far allow, and sends what waits.
     pub fn serve(&mut self, cx: &mut Context) {
         self.is_listed = false;
-        if std::mem::take(&mut self.ladder.has_news) {
-            self.reconsider(cx);
-            if self.flight.due <= cx.now.mono {
-                self.expire(cx);
-            }
+        if self.has_news {
+            self.plan(cx);
         }
         self.pump(false, cx);
     }
@@ -283,7 +316,7 @@ impl Peer {
     /// Ends any change: has the peer served if there is a reason, and sets its timer.
     #[inline]
     pub fn settle(&mut self, cx: &mut Context) {
-        if self.ladder.has_news || !self.backlog.is_empty() {
+        if self.has_news || !self.backlog.is_empty() {
             self.list(cx);
         }
         self.arm(cx);
@@ -292,12 +325,10 @@ impl Peer {
     #[inline]
     pub fn arm(&mut self, cx: &mut Context) {
         // A dead peer must not take up the host's window.
-        let is_silent = self.ladder.is_silent(cx.now.mono);
+        let is_silent = self.is_silent(cx.now.mono);
         self.rate.charge(if is_silent { 0 } else { self.flight.bytes }, &mut cx.rate);
-        let search =
-            self.ladder.search.map_or(Mono::NEVER, |search| search.next_at.min(search.decide_at));
-        let trial = self.trial.map_or(Mono::NEVER, |trial| trial.next_at);
-        let due = self.flight.due.min(search).min(trial).min(self.resume_at);
+        let search = if self.ladder.rung > 0 { self.ladder.next_at } else { Mono::NEVER };
+        let due = self.flight.due.min(search).min(self.trials.due()).min(self.resume_at);
         cx.timers.set(&mut self.timer, self.key, due);
     }
 }

@@ -9,6 +9,7 @@ use tessa_path::{Link, Path};
 use tessa_wire::{IfId, IsdAs};
 
 use super::Sender;
+use super::backlog::SMALL;
 use super::links::{Name, PartId};
 use super::route::RouteKey;
 use crate::directory::NoPaths;
@@ -49,8 +50,12 @@ impl Sender {
         for peer in cx.routes.all[key].peers.values().copied().collect::<Vec<_>>() {
             let peer = &mut self.peers[peer];
             peer.choice.known.iter().for_each(|&it| cx.routes.renew(key, &mut cx.paths[it], now));
-            peer.choice.drop_withdrawn(cx);
-            peer.review_at = now;
+            // A peer with no trouble starts afresh, since the new paths may be faster.
+            let is_calm = peer.ladder.rung == 0
+                && peer.choice.losses.all.is_empty()
+                && peer.flight.bytes < SMALL;
+            peer.choice.current.take_if(|&mut it| is_calm || cx.paths[it].place.is_none());
+            peer.plan_at = now;
             peer.probe_new_paths(cx);
             peer.settle(cx);
         }
@@ -91,9 +96,23 @@ impl Sender {
         Some(())
     }
 
+    /// The links that keep losing packets, and since when.
+    fn culprits(&self) -> BTreeMap<PartId, Mono> {
+        let losses = self.peers.values().flat_map(|peer| &peer.choice.losses.all);
+        let mut culprits = BTreeMap::new();
+        for loss in losses.filter(|it| it.convictions > 0) {
+            for &id in loss.culprits.iter().filter(|&&id| self.cx.links[id].cleared_at <= loss.last)
+            {
+                let since = culprits.entry(id).or_insert(loss.first);
+                *since = loss.first.min(*since);
+            }
+        }
+        culprits
+    }
+
     /// The sender's part of a host's status.
     pub fn status(&self, now: Mono) -> Status {
-        let (links, culprits) = (&self.cx.links, self.culprits(now));
+        let (links, culprits) = (&self.cx.links, self.culprits());
         let is_avoided = |id: PartId| links[id].is_reported() || culprits.contains_key(&id);
         let routes = self.cx.routes.all.values().map(|route| {
             let is_sound = |&it: &usize| !route.links(it).iter().any(|&id| is_avoided(id));
@@ -107,7 +126,7 @@ impl Sender {
         let avoided =
             (0..).zip(links.iter()).filter(|&(id, _)| is_avoided(id)).filter_map(|(id, part)| {
                 let Name::Link(ends) = part.name else { return None };
-                let since = culprits.get(&id).copied().unwrap_or(part.avoided_since);
+                let since = culprits.get(&id).copied().unwrap_or(part.reported_since);
                 let (avoided_for, declared_down) = (now - since, part.down);
                 Some(AvoidedLink { link: Link(ends), avoided_for, declared_down })
             });

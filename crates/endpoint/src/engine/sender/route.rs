@@ -14,8 +14,8 @@ use tessa_wire::{IfId, IsdAs};
 
 use super::PeerKey;
 use super::links::{Links, Name, PartId};
+use super::record::Record;
 use super::rtt::PathRtt;
-use super::trial::Run;
 use crate::SharedPath;
 use crate::directory::NoPaths;
 
@@ -81,6 +81,8 @@ pub(super) struct Route {
     /// Those of `paths` that can be used, laid out so that all can be compared in one sweep.
     pub candidates: Vec<Candidate>,
     parts: Vec<PartId>,
+    /// The parts that all candidates have.
+    unavoidable: Vec<PartId>,
 }
 
 pub(super) struct Candidate {
@@ -115,7 +117,7 @@ pub(super) struct PathState {
     /// end a search.
     pub answered: Mono,
     pub passed: Mono,
-    pub run: Run,
+    pub record: Record,
 }
 
 impl Routes {
@@ -190,6 +192,9 @@ impl Routes {
             });
         }
         route.parts.shrink_to_fit();
+        let all = || (0..route.candidates.len()).map(|place| route.parts(place));
+        let first = all().next().unwrap_or_default().iter().copied();
+        route.unavoidable = first.filter(|id| all().all(|parts| parts.contains(id))).collect();
         route.paths = paths;
     }
 
@@ -210,7 +215,7 @@ impl Routes {
             used_at: now,
             answered: Mono(0),
             passed: Mono(0),
-            run: Run::default(),
+            record: Record::default(),
             path,
         }
     }
@@ -241,9 +246,9 @@ impl Route {
         &self.parts[range.start as usize..range.end as usize]
     }
 
-    /// Whether some candidate does without `part`.
-    pub fn can_avoid(&self, part: PartId) -> bool {
-        (0..self.candidates.len()).any(|place| !self.parts(place).contains(&part))
+    /// Those of them that some other candidate does without.
+    pub fn avoidable(&self, place: usize) -> impl Iterator<Item = PartId> + Clone {
+        self.parts(place).iter().copied().filter(|id| !self.unavoidable.contains(id))
     }
 }
 

@@ -10,7 +10,8 @@ use tessa_clock::Mono;
 
 /// The RTO exceeds the smoothed round trip by four mean deviations (RFC 9002, 6.2.1), within these
 /// limits. The least is what a busy scheduler may cost; the most leaves time for two more rungs.
-const MARGIN_MS: (f32, f32) = (30.0, 200.0);
+pub(super) const LEAST_MARGIN: Duration = Duration::from_millis(30);
+const MARGIN_MS: (f32, f32) = (LEAST_MARGIN.as_millis() as f32, 200.0);
 /// What a node is taken to add to a round trip before anything is measured, and at most.
 const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
 /// A path's samples are believed for this long, or for two round trips. After that only a delay that
@@ -41,6 +42,8 @@ pub(super) struct HostRtt {
     /// How much of that the samples have seen.
     extra_seen: f32,
     samples: u8,
+    /// The share of recent answers that came after their RTO.
+    late: f32,
     /// What recent false timeouts add to every RTO, and when the last one was.
     patience: (f32, Mono),
 }
@@ -54,6 +57,7 @@ impl HostRtt {
             extra_wait: 0.0,
             extra_seen: 0.0,
             samples: 0,
+            late: 0.0,
             patience: (0.0, Mono(0)),
         }
     }
@@ -64,7 +68,11 @@ impl HostRtt {
 
     /// A packet was answered after its RTO.
     pub fn on_false_timeout(&mut self, now: Mono) {
-        self.patience = ((self.patience(now) + PATIENCE_MS).min(MARGIN_MS.1), now);
+        self.late += (1.0 - self.late) / 32.0;
+        // One stalled peer must not make the host slow to notice a failure.
+        let (patience, most) =
+            (self.patience(now), if self.late > 0.5 { ms(FADES_IN) } else { MARGIN_MS.1 });
+        self.patience = ((patience + PATIENCE_MS).min(most).max(patience), now);
     }
 
     fn patience(&self, now: Mono) -> f32 {
@@ -74,12 +82,7 @@ impl HostRtt {
 
     /// Whether so many timeouts have been false of late that the next one probably is too.
     pub fn is_unsteady(&self, now: Mono) -> bool {
-        self.patience(now) > MARGIN_MS.0
-    }
-
-    /// The round trip of a path that has never been measured.
-    pub fn estimate(&self, announced: Duration, nodes: u8) -> Duration {
-        announced + self.batching(nodes)
+        self.patience(now) > 3.0 * PATIENCE_MS
     }
 
     /// What so many nodes add to a round trip when nothing is congested.
@@ -96,6 +99,7 @@ impl HostRtt {
     /// Takes a sample that its own sender cannot have queued. No single one moves the estimate far,
     /// so that one slow link does not slow down the timers of all paths.
     pub fn observe(&mut self, path: &PathRtt, rtt: Duration) {
+        self.late -= self.late / 64.0;
         self.samples = (self.samples + 1).min(32);
         let gain = 1.0 / f32::from(self.samples + 1);
         let each = (ms(rtt) - path.announced).max(0.0) / f32::from(path.nodes);
@@ -173,16 +177,30 @@ impl PathRtt {
         from_ms(ms(rtt) - self.least.min(self.likely_least))
     }
 
+    /// Whether a queue stands on it, beyond the usual noise.
+    pub fn is_queued(&self, host: &HostRtt) -> bool {
+        ms(self.queued(self.smoothed(host))) > self.margin(0.0, host)
+    }
+
+    /// Adds `step` to its round trip with no queue.
+    pub fn lengthen(&mut self, step: Duration) {
+        (self.least, self.likely_least) = (self.least.min(self.likely_least) + ms(step), f32::MAX);
+    }
+
     /// Takes what `other`, to the same peer, says of the round trip with no queue. A path that is first
     /// used under load may never show its own.
     pub fn compare(&mut self, other: &PathRtt) {
-        let unannounced = other.least.min(other.likely_least - MARGIN_MS.0) - other.announced;
-        self.likely_least = self.announced + unannounced.max(0.0) + MARGIN_MS.0;
+        let unannounced = other.least.min(other.likely_least) - other.announced;
+        self.likely_least = self.announced + unannounced.max(0.0);
     }
 
-    /// How much slower than a path of its kind it is, beyond the usual noise.
-    pub fn surplus(&self) -> Duration {
-        from_ms(self.offset - MARGIN_MS.0)
+    /// How much slower than a path of its kind it is, if that is a quarter or more, and beyond the noise.
+    pub fn surplus(&self, host: &HostRtt) -> Duration {
+        from_ms(if 4.0 * (self.offset - MARGIN_MS.0) > self.smoothed_ms(host) {
+            self.offset
+        } else {
+            0.0
+        })
     }
 
     pub fn rto(&self, host: &HostRtt, now: Mono) -> Duration {
@@ -193,15 +211,16 @@ impl PathRtt {
         }
 
         let unseen = 1.5 * (host.extra_wait - host.extra_seen) * f32::from(self.nodes);
-        let margin = self.margin(own, host).max(host.patience(now)).max(MARGIN_MS.0 + unseen);
-        from_ms(smoothed + margin.min(MARGIN_MS.1))
+        let margin = self.margin(own, host).max(MARGIN_MS.0 + unseen);
+        from_ms(smoothed + margin.min(MARGIN_MS.1).max(host.patience(now)))
     }
 
     /// When a packet that left at `sent` is overdue. The whole RTO is for a path whose answers keep
     /// coming, as behind a queue. A silent one is not given far more than the delay that lasts.
     pub fn due(&self, sent: Mono, rto: Duration, host: &HostRtt) -> Mono {
-        let silent_at = self.sampled_at + from_ms(MARGIN_MS.1);
-        (sent + rto).min(silent_at.max(sent + from_ms(self.lasting_ms(host) + MARGIN_MS.1)))
+        let margin = host.patience(sent).max(MARGIN_MS.1);
+        let silent_at = self.sampled_at + from_ms(margin);
+        (sent + rto).min(silent_at.max(sent + from_ms(self.lasting_ms(host) + margin)))
     }
 
     fn lasting_ms(&self, host: &HostRtt) -> f32 {

@@ -177,7 +177,9 @@ impl Sender {
                         let Some(sent) = peer.on_answer((key, number), receipt.held, cx) else {
                             continue;
                         };
-                        let (Cargo::Lead(piece) | Cargo::Copy(piece)) = sent.cargo else {
+                        let (Cargo::Lead(piece) | Cargo::Given(piece) | Cargo::Copy(piece)) =
+                            sent.cargo
+                        else {
                             continue;
                         };
                         let Some(message) = cx.messages.get_mut(piece.message) else { continue };
@@ -305,7 +307,7 @@ impl Sender {
         }
         let (peer, mut next) = (&mut self.peers[session.peer], session.heard + SENDER_IDLE);
         // Asking a peer that does not answer would only fill its backlog.
-        let mut asks = if peer.ladder.rung() > 1 { 0 } else { ASKS_AT_ONCE };
+        let mut asks = if peer.ladder.rung > 1 { 0 } else { ASKS_AT_ONCE };
         for &key in session.messages.values() {
             let message = &mut cx.messages[key];
             if message.ask_at <= now && asks > 0 {
@@ -327,7 +329,7 @@ impl Sender {
     /// What has kept a session's messages from leaving.
     pub(super) fn hindrance(&mut self, key: SessionKey) -> NotSent {
         let peer = &mut self.peers[self.cx.sessions[key].peer];
-        let has_path = peer.choice.path(&mut self.cx).is_some();
+        let has_path = peer.path(&mut self.cx).is_some();
         let route = &self.cx.routes.all[peer.choice.route];
         match &self.cx.sessions[key].stage {
             _ if route.paths.is_empty() => {
@@ -335,7 +337,7 @@ impl Sender {
             }
             _ if !has_path => NotSent::PathsDown,
             Stage::Greeting(hello) => hello.obstacle.clone().unwrap_or(NotSent::NoAnswer),
-            Stage::Open(_) if peer.ladder.rung() > 1 => NotSent::NoAnswer,
+            Stage::Open(_) if peer.ladder.rung > 1 => NotSent::NoAnswer,
             Stage::Open(_) => NotSent::Busy,
         }
     }

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use super::backlog::Piece;
+use super::backlog::{Piece, SMALL};
 use super::flight::{Cargo, Sent};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::{PathKey, PathState, SAFE_MTU};
 use super::session::{Session, Stage};
-use super::window::LEAST_WINDOW;
 use super::{Context, SessionKey};
 use crate::engine::channel::{Channel, Part};
 use crate::engine::outbox::Way;
@@ -44,7 +43,7 @@ impl Peer {
     /// receipt can answer.
     pub fn pump(&mut self, mut has_turn: bool, cx: &mut Context) {
         self.resume_at = Mono::NEVER;
-        let turn_ends = self.flight.bytes + LEAST_WINDOW;
+        let turn_ends = self.flight.bytes + SMALL / 8;
         while !self.backlog.is_empty()
             && let Some((path, rtt, clearance)) = self.clearance(has_turn, cx)
             && clearance != Clearance::Nothing
@@ -69,27 +68,28 @@ impl Peer {
         cx: &mut Context,
     ) -> Option<(PathKey, Duration, Clearance)> {
         let now = cx.now.mono;
-        if let Some(search) =
-            self.ladder.search.as_mut().filter(|it| it.next_at == Mono::NEVER && self.held > 0)
-        {
-            search.next_at = now;
+        if self.ladder.rung > 0 && self.ladder.next_at == Mono::NEVER && self.held > 0 {
+            self.ladder.next_at = now;
+            if self.ladder.rung == 2 {
+                (self.choice.troubled_at, self.has_news) = (now, true);
+            }
         }
-        let Some(path) = self.choice.path(cx) else {
+        let Some(path) = self.path(cx) else {
             self.ask_for_more(cx);
             return None;
         };
-        if self.review_at <= now {
-            self.review(cx);
-        }
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
-        let clearance = if self.ladder.is_silent(now) {
+        let clearance = if self.is_silent(now) {
+            Clearance::Nothing
+        } else if self.ladder.wait_until > now {
+            self.resume_at = self.ladder.wait_until;
             Clearance::Nothing
         } else if self.rate.next_at(rtt, now) > now {
             self.resume_at = self.rate.next_at(rtt, now).max(now + TIMER_GRAIN / 2);
             Clearance::Nothing
-        } else if self.rate.is_open(self.flight.bytes) {
+        } else if self.flight.bytes < self.rate.window.limit() {
             Clearance::Anything
-        } else if self.ladder.is_unheard() {
+        } else if self.ladder.rung > 1 {
             // What waits for the search may only be on a longer way.
             Clearance::SmallMessages
         } else {
@@ -127,25 +127,29 @@ impl Peer {
         if message.sent == 0 && !piece.is_ask {
             let needed = self.rate.time_for(piece.len as usize, rtt, &cx.rate, now);
             let is_stale = !piece.is_large && self.rate.is_stale(message.submitted, now);
-            if is_stale || !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline {
+            // A window that has only just shrunk will have grown again long before a large message ends.
+            let is_lasting = !piece.is_large || self.rate.window.is_overloaded(now);
+            if is_stale
+                || is_lasting && !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline
+            {
                 self.held -= cx.settle(piece.message, Outcome::NotSent(NotSent::Busy));
                 return None;
             }
         }
-        let is_searching = piece.losses > 0 || self.ladder.search.is_some() && !cx.is_unsteady();
-        let copies = if is_searching && self.ladder.copies > 0 && self.choice.has_spares(now) {
+        if is_protected && !std::mem::replace(&mut self.is_protected, true) {
+            self.plan_at = now;
+            return Some(piece);
+        }
+        let mut copies = 0;
+        if (piece.losses > 0 || self.ladder.rung > 0) && self.ladder.copies > 0 {
             self.ladder.copies -= 1;
-            let most = if cx.is_unsteady() {
-                usize::from(!self.rate.is_overloaded(now) && !cx.is_stormy())
-            } else {
-                usize::MAX
-            };
-            self.choice.spares.iter().take(most).take_while(|_| cx.searches.take(now)).count()
-        } else {
-            0
-        };
-        if is_protected {
-            self.choice.find_spares(cx);
+            copies = self
+                .choice
+                .spares
+                .iter()
+                .enumerate()
+                .take_while(|it| cx.may_search(it.0 < 3))
+                .count();
         }
         let copies = copies.max(is_protected.into()).min(self.choice.spares.len());
         let paths = || [path].into_iter().chain(self.choice.spares[..copies].iter().copied());
@@ -233,7 +237,9 @@ impl Peer {
             state.numbers.start = own;
         }
         (state.numbers.end, state.used_at, state.awaited) = (own + 1, now, state.awaited + 1);
-        let sent = Sent { session: key, path, at: now, size, cargo };
+        let in_flight =
+            [self.flight.bytes, cx.rate.in_flight].map(|it| it as u32 + u32::from(size));
+        let sent = Sent { session: key, path, at: now, size, in_flight, cargo };
         self.flight.push(sent, state.rtt.due(now, state.rtt.rto(&cx.rtt, now), &cx.rtt));
         Some(size)
     }

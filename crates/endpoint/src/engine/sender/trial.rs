@@ -1,181 +1,183 @@
-//! Probes that earn a path its place: the current one, if it shares a suspect link with a path that
-//! has lost packets, and otherwise a faster one.
+//! Probes that earn a path its place: the current one while it is in doubt, and else a faster one.
+//!
+//! Failed trials also tell the operator which link keeps losing packets. Delivery never depends on that.
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tessa_clock::Mono;
 
-use super::Context;
-use super::choice::{Ranked, is_gain};
-use super::flight::REMEMBER;
-use super::ladder::RETRY;
+use super::losses::{FORGOTTEN, Loss};
 use super::peer::Peer;
+use super::rank::Ranked;
+use super::record::{CHECK, PROOF};
 use super::route::PathKey;
+use super::{Context, PROMISE};
 
-/// So many answers in a row clear a path's links. With a loss of 20%, the least that promise 4
-/// covers, 62 come once in a million; the last few may overtake the timeout of an earlier packet.
-pub(super) const PROOF: u8 = 72;
-/// So many answers follow any timeout on the current path, even one that proved false. They show up
-/// all but one in 35 of the paths that lose 20%, and nearly all that lose more.
-const CHECK: u8 = 16;
-/// The most probes that a host saves up for trials.
-pub(super) const BURST: usize = 720;
-/// The least time between two probes. Those that leave together are lost together.
+/// The least time between two probes on a path. Those that leave together are lost together.
 const GAP: Duration = Duration::from_millis(4);
-/// How often a peer in use compares its paths: while it is kept off a faster one, and otherwise.
-const REVIEW: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
+/// While the current path is suspect and others have failed, so many more are probed beside it.
+const RIVALS: usize = 2;
 
-/// A loss weighs as much as so many answers: the ratio of their likelihoods, for a path that loses
-/// 20% against one that loses 2%.
-const LOSS_WEIGHT: u8 = 10;
-
-/// A path's recent record.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Run {
-    /// The answers since its last loss, and the largest packet among them.
-    pub passes: u8,
-    pub largest: u16,
-    pub last_at: Mono,
-    /// Its losses less its answers, by weight (a CUSUM).
-    debt: u8,
-    /// It has had a timeout, and too few answers since.
-    pub is_unchecked: bool,
-    /// When its latest overdue packet left. Those that leave together count as one.
-    pub missed: Mono,
+#[derive(Default)]
+pub(super) struct Trials {
+    /// The paths on trial, and the run of answers that each is to reach.
+    paths: SmallVec<[(PathKey, u8); RIVALS + 1]>,
+    /// They are only for a return, so they can wait.
+    is_leisurely: bool,
+    next_at: Mono,
+    /// The hold-down: how long it was last, and when it ends. Each failure doubles it.
+    held_for: Duration,
+    held_until: Mono,
 }
 
-impl Run {
-    pub fn pass(&mut self, size: u16, is_late: bool, now: Mono) {
-        // Answers that come together may have shared a datagram all the way, so they count as one.
-        let counts = std::mem::replace(&mut self.last_at, now) < now;
-        self.passes += u8::from(counts && !is_late);
-        self.debt = self.debt.saturating_sub(if is_late { LOSS_WEIGHT } else { counts.into() });
-        self.largest = self.largest.max(size);
-        self.is_unchecked &= self.passes < CHECK;
+impl Trials {
+    pub fn due(&self) -> Mono {
+        if self.paths.is_empty() { Mono::NEVER } else { self.next_at }
     }
 
-    pub fn miss(&mut self, sent: Mono) {
-        let counts = std::mem::replace(&mut self.missed, sent) != sent;
-        self.debt = (self.debt + LOSS_WEIGHT * u8::from(counts)).min(PROOF);
-        (self.passes, self.largest, self.is_unchecked) = (0, 0, true);
+    pub fn has(&self, path: PathKey) -> bool {
+        self.paths.iter().any(|it| it.0 == path)
     }
 
-    /// How many losses its answers have yet to outweigh.
-    pub fn losses(&self) -> f32 {
-        f32::from(self.debt) / f32::from(LOSS_WEIGHT)
+    /// `path` has answered. Returns whether that ends its trial.
+    pub fn on_answer(&mut self, path: PathKey, run: u8, now: Mono) -> bool {
+        let Some(at) = self.paths.iter().position(|it| it.0 == path) else { return false };
+        self.next_at = self.next_at.min(now + GAP);
+        let has_passed = run >= self.paths[at].1;
+        if has_passed {
+            self.paths.remove(at);
+            self.held_for = if self.is_leisurely { Duration::ZERO } else { self.held_for };
+        }
+        has_passed
     }
 
-    /// Whether its losses may still be bad luck.
-    pub fn is_fair(&self) -> bool {
-        self.debt <= LOSS_WEIGHT + LOSS_WEIGHT / 2
+    /// Probes the current path, whose timeout has proved false, unless others are on trial.
+    pub fn check(&mut self, path: PathKey, now: Mono) {
+        if self.paths.is_empty() || self.is_leisurely {
+            self.paths = smallvec::smallvec![(path, CHECK)];
+            (self.is_leisurely, self.next_at) = (false, now);
+        }
     }
-}
 
-#[derive(Clone, Copy)]
-pub(super) struct Trial {
-    pub path: PathKey,
-    /// After several losses the next best paths are probed too, so that one is ready if this fails.
-    pub rivals: [Option<PathKey>; 2],
-    /// When the next probe goes. After the first, that waits for an answer.
-    pub next_at: Mono,
-    pub is_answered: bool,
+    fn hold_down(&mut self, now: Mono) {
+        if now >= self.held_until {
+            self.held_for = (2 * self.held_for).clamp(PROMISE, FORGOTTEN / 2);
+            self.held_until = now + self.held_for;
+        }
+    }
 }
 
 impl Peer {
-    /// Compares the paths, and starts the trial that is due, if any.
-    pub fn review(&mut self, cx: &mut Context) {
-        let now = cx.now.mono;
-        let Some(current) = self.choice.current.filter(|_| self.ladder.search.is_none()) else {
-            return;
+    /// Picks the paths to put on trial. Returns when to look again.
+    pub fn pick_trials(&mut self, own: &Ranked, ranking: &[Ranked], cx: &mut Context) -> Mono {
+        let (now, others) = (cx.now.mono, || ranking.iter().filter(|it| it.place != own.place));
+        let record = |it: &Ranked| it.key.map(|key| cx.paths[key].record).unwrap_or_default();
+        let faster = || others().filter(|it| it.delay < own.delay + own.surplus);
+        let is_leisurely = !(own.is_suspect || own.is_noticed || record(own).is_unchecked);
+        let mut picked = SmallVec::<[&Ranked; 4]>::new();
+        if !is_leisurely {
+            let is_open = |it: &&Ranked| !record(it).is_known();
+            picked.extend(Some(own).filter(is_open));
+            let is_contested =
+                !own.is_sound() || own.is_suspect && self.choice.losses.all.len() > 1;
+            if is_contested && !cx.is_unsteady() {
+                let mut rivals: Vec<_> =
+                    others().filter(|it| !it.is_noticed).filter(is_open).collect();
+                rivals.retain(|it| !it.has_answered || record(it).run < CHECK);
+                rivals.sort_unstable_by_key(|it| it.cost.to_bits());
+                rivals.truncate(if own.is_sound() { RIVALS } else { 3 * RIVALS });
+                picked.extend(rivals);
+            }
+        } else if now >= self.trials.held_until {
+            let going = others().find(|it| it.key.is_some_and(|key| self.trials.has(key)));
+            let cheapest = || faster().min_by_key(|it| (it.is_noticed, it.cost.to_bits()));
+            let going = going.filter(|_| self.trials.is_leisurely);
+            picked.extend(going.or_else(|| self.telling(ranking, cx)).or_else(cheapest));
+        }
+        let goal = |it: &Ranked| match record(it) {
+            record if !is_leisurely && it.place != own.place => CHECK.max(record.run + 1),
+            _ if it.is_suspect || !it.is_sound() => PROOF,
+            record if record.is_unchecked => CHECK,
+            record => record.run + 1,
         };
-        let rtt = cx.paths[current].rtt.smoothed(&cx.rtt);
-        self.rate.reopen(rtt - cx.paths[current].rtt.queued(rtt).min(rtt), now);
-        let ranked = self.choice.rank(cx);
-        let (route, losses) = (&cx.routes.all[self.choice.route], &self.choice.losses);
-        let Some(own) = ranked.iter().find(|it| it.key == Some(current)) else { return };
-        let faster = || ranked.iter().filter(|it| is_gain(it.delay, own.delay));
-        let is_content = faster().next().is_none() && losses.is_empty();
-        self.review_at = now + if is_content { REVIEW.1 } else { REVIEW.0 };
-        let is_unchecked = cx.paths[current].run.is_unchecked;
-        let wanted = if own.is_noticed || is_unchecked || losses.suspect(route.links(own.place)) {
-            Some(own)
-        } else if self.trial.is_some_and(|trial| faster().any(|it| it.key == Some(trial.path))) {
-            return;
+        let goals: SmallVec<[_; 4]> = picked.iter().map(|it| (**it, goal(it))).collect();
+        let paths = goals.iter().map(|(it, goal)| (self.choice.state(it, cx), *goal)).collect();
+        let next_at = if self.trials.due() == Mono::NEVER {
+            now + GAP * is_leisurely.into()
         } else {
-            let free = faster().filter(|it| !losses.hold_down(route.links(it.place), now));
-            let best = free.min_by_key(|it| (it.is_noticed, it.delay + it.risk / 8));
-            self.sifting(&ranked, cx).or(best).or_else(|| self.retrying(&ranked, cx))
+            self.trials.next_at
         };
-        let is_contested = wanted.is_some_and(|it| it.place == own.place) && losses.count() > 1;
-        let is_rival = |it: &&Ranked| {
-            is_contested
-                && it.place != own.place
-                && !it.is_noticed
-                && it.key.is_none_or(|key| cx.paths[key].run.is_fair())
+        self.trials = Trials { paths, is_leisurely, next_at, ..self.trials };
+        let is_content = faster().next().is_none() && self.choice.losses.all.is_empty();
+        match self.trials.held_until {
+            _ if is_content => Mono::NEVER,
+            until if until > now => until,
+            _ => now + PROMISE,
+        }
+    }
+
+    /// For the operator: a path that crosses some of a loss's culprits, and as few as possible.
+    fn telling<'a>(&self, ranking: &'a [Ranked], cx: &Context) -> Option<&'a Ranked> {
+        let crossed = |it: &Ranked| {
+            let links = cx.routes.all[self.choice.route].links(it.place);
+            let culprits = self.choice.losses.all.iter().flat_map(|loss| &loss.culprits);
+            culprits.filter(|id| links.contains(id)).count()
         };
-        let mut rivals = ranked.iter().filter(is_rival);
-        let [path, first, second] =
-            [wanted, rivals.next(), rivals.next()].map(|it| it.map(|it| self.choice.state(it, cx)));
-        let new =
-            |path| Trial { path, rivals: [None; 2], next_at: now, is_answered: path == current };
-        let trial = self.trial.filter(|trial| Some(trial.path) == path).or(path.map(new));
-        self.trial = trial.map(|trial| Trial { rivals: [first, second], ..trial });
-        self.choice.prune(now - 2 * REMEMBER, &[path, first, second], cx);
+        let telling = ranking.iter().filter(|it| cx.diagnose && !it.is_noticed && crossed(it) > 0);
+        telling.min_by_key(|it| (crossed(it), it.delay.to_bits()))
     }
 
-    /// A packet on `path` is overdue, which ends its trial.
-    pub fn fail_trial(&mut self, path: PathKey, cx: &Context) {
-        self.trial.take_if(|trial| trial.path == path);
-        let mut rivals = self.trial.iter_mut().flat_map(|trial| &mut trial.rivals);
-        if let Some(rival) = rivals.find(|it| **it == Some(path) && !cx.paths[path].run.is_fair()) {
-            (*rival, self.review_at) = (None, cx.now.mono);
-        }
-    }
-
-    /// Sends the trial's next probes.
-    pub fn go_on_trial(&mut self, cx: &mut Context) {
-        let now = cx.now.mono;
-        if self.review_at <= now {
-            self.review(cx);
-        }
-        let Some(trial) = self.trial.take() else { return };
-        let gap = GAP.max(cx.rtt.batching(1) / 2);
-        if self.test(trial.path, cx) {
-            trial.rivals.into_iter().flatten().for_each(|rival| _ = self.test(rival, cx));
-            self.trial = Some(Trial {
-                next_at: if trial.is_answered { now + gap } else { Mono::NEVER },
-                ..trial
-            });
-        }
-    }
-
-    /// Sends one probe, if the budget allows. A path that carries messages comes first.
-    fn test(&mut self, path: PathKey, cx: &mut Context) -> bool {
-        let (state, now) = (&cx.paths[path], cx.now.mono);
-        if self.rate.is_congested(now) && self.choice.current == Some(path)
-            || state.links.iter().any(|&id| cx.links[id].down)
-        {
+    /// A packet on `path` is overdue. Returns whether that ends a trial.
+    pub fn fail_trial(&mut self, path: PathKey, cx: &Context) -> bool {
+        if !self.trials.has(path) {
             return false;
         }
-        // One packet of the lost size shows that such packets fit. The rest may be small.
-        let needed = cx.links.lost_size(&state.links).max(self.choice.losses.size());
-        let size =
-            if state.run.largest < needed || now - state.passed > RETRY { needed } else { 0 };
-        // A lossy path gives itself away early, so the first probes of the current one come first.
-        let reserved = match self.choice.current == Some(path) {
-            _ if cx.is_stormy() => return false,
-            true if state.run.passes < CHECK => 0,
-            _ if cx.rtt.is_unsteady(now) => return false,
-            true => BURST / 4,
-            // A return gains most for a busy peer.
-            false
-                if self.choice.current.is_some_and(|it| now - cx.paths[it].used_at < RETRY / 2) =>
-            {
-                BURST / 2
+        self.trials.paths.retain(|it| it.0 != path);
+        if self.trials.is_leisurely {
+            self.trials.hold_down(cx.now.mono);
+            let links = &cx.paths[path].links;
+            let is_crossed = |it: &&mut Loss| it.culprits.iter().any(|id| links.contains(id));
+            for loss in self.choice.losses.all.iter_mut().filter(is_crossed) {
+                loss.culprits.retain(|id| cx.links[*id].is_link());
+                let before = loss.culprits.len();
+                loss.culprits.retain(|id| links.contains(id));
+                loss.convictions =
+                    loss.convictions.saturating_add((loss.culprits.len() == before).into());
+                loss.renewed = cx.now.mono;
             }
-            false => BURST * 7 / 8,
-        };
-        let is_paid = cx.trials.available(now) > reserved && cx.trials.take(now);
-        is_paid && self.probe(path, size, cx)
+        }
+        true
+    }
+
+    /// Sends each path on trial its next probe. The more it has answered, the more may be under way.
+    pub fn go_on_trial(&mut self, cx: &mut Context) {
+        let now = cx.now.mono;
+        self.trials.next_at = Mono::NEVER;
+        for (path, goal) in self.trials.paths.clone() {
+            let state = &cx.paths[path];
+            let run = if now - state.record.heard > PROMISE { 0 } else { state.record.run };
+            let most = (if self.trials.is_leisurely { 1 } else { CHECK / 2 } + 2 * run)
+                .min(goal.saturating_sub(run).max(1));
+            if state.awaited >= most.into() {
+                continue;
+            }
+            // One packet of the lost size shows that such packets fit. The rest may be small.
+            let needed = cx.links.lost_size(&state.links).max(self.choice.losses.size());
+            let size = if state.record.largest < needed || state.passed < self.choice.troubled_at {
+                needed
+            } else {
+                0
+            };
+            let is_paid = match self.trials.is_leisurely || cx.is_unsteady() {
+                true => cx.trials.take_spare(now),
+                false => cx.trials.take(now),
+            };
+            let is_down = state.links.iter().any(|&id| cx.links[id].down);
+            if !(is_paid && !is_down && self.probe(path, size, cx)) {
+                return self.trials.paths.clear();
+            }
+            self.trials.next_at = now + GAP.max(cx.rtt.batching(1) / 2);
+        }
     }
 }

@@ -1,327 +1,237 @@
 //! How much to send: one congestion controller, used for each peer and for the host as a whole.
 //!
-//! Like Swift, it keeps the queueing delay under a target. It backs off to the rate that gets through,
-//! times the round trip less that excess. Like Copa, it doubles its step in each round with no queue.
+//! | An answer or a timeout shows | The window | As in |
+//! | --- | --- | --- |
+//! | A queue | Moves towards what would have fitted without it, plus a fixed allowance | FAST TCP |
+//! | Loss beyond noise | Shrinks to a little less than got through, once in a round trip | CUBIC |
+//! | Neither | Grows faster the longer that lasts, until it doubles each round trip | CUBIC |
 //!
-//! A longer path looks like a queue. So delay slows only a sender that fills its window, and a delay
-//! is tolerated from then on if it is plainly not of the sender's making: it came with a silence, it
-//! holds steady while all that is offered gets through, or sending much less has not shortened it.
+//! So senders share a line equally, and one with less than its allowance in flight is never slowed.
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
-/// A window of this size is never in the way of a few payments. Only severe or lasting congestion
-/// makes it smaller, down to an eighth.
-pub(super) const SMALL_WINDOW: usize = 64 << 10;
-pub(super) const LEAST_WINDOW: usize = SMALL_WINDOW / 8;
-/// The least and the most that one back-off leaves of what was in flight.
-const BACK_OFF: (f32, f32) = (0.125, 0.85);
-/// A queue this far over the target calls for a back-off even if the window is not full. A round is
-/// judged after half as long, since waiting for its own packets would let the queue double.
-const SEVERE: Duration = Duration::from_millis(200);
-/// A round is congested if it loses more than this share, as in BBRv2, and more than a few packets.
-const LOSS: f32 = 0.02;
-/// A delay is steady once it has not grown by a twentieth in this time. One that creeps up more
-/// slowly than that is tolerated only up to the second value.
-const STEADY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(400));
-/// A window counts as congested for this long after its last congested round. A spell that is
-/// shorter may be a failure, which the ladder mends within this time.
-const SPELL: Duration = Duration::from_secs(1);
+use super::PROMISE;
+
+/// The least window: a few packets, which one receipt can answer.
+pub(super) const LEAST: usize = 8 << 10;
+/// A queue that leaves no time for a resend.
+pub(super) const SEVERE: Duration = Duration::from_millis(200);
+/// Loss up to this share is noise, as in BBRv2.
+const NOISE: f32 = 0.02;
 
 pub(super) struct Window {
-    limit: usize,
-    /// What a round adds to a limit that is in use.
-    step: usize,
-    round: Round,
-    /// The bytes a second that the last round delivered.
-    rate: f32,
-    /// The mean round trip of the last round that was judged.
-    rtt: Duration,
-    tolerated: Duration,
-    was_queued: bool,
-    had_lost: bool,
-    /// When a queue last overflowed, which shows that it is one.
-    overflowed_at: Option<Mono>,
-    /// Since when the round trip has been over the target and no longer than this.
-    steady: Option<(Mono, Duration)>,
-    /// The limit and the queue before the back-offs that have yet to shorten it.
-    descent: Option<(usize, Duration)>,
-    /// The limit before the first back-off after a calm time.
-    before_spell: Option<usize>,
-    /// The first and the last congested round of the latest spell.
+    limit: f32,
+    /// The bytes that it may keep queued.
+    allowance: f32,
+    /// After a queue has overflowed, growth takes this long to reach its full speed, since only the next
+    /// loss will say when to stop. After a mere delay it takes a second.
+    careful: Duration,
+    /// The share of recent packets that were lost.
+    loss: f32,
+    /// The allowance as things stand.
+    share: f32,
+    /// When it last saw a queue, and when it last lost more than noise.
+    queued_at: Mono,
+    lost_at: Mono,
+    /// The first and the last time that such loss was taken for an overflow.
+    overflows: Option<(Mono, Mono)>,
+    /// The first and the last time that congestion held the sender back, in the latest spell.
     spell: Option<(Mono, Mono)>,
 }
 
-#[derive(Default)]
-struct Round {
-    began: Mono,
-    /// Its packets left before the last back-off, so it cannot show the effect.
-    is_void: bool,
-    /// The most in flight, in this round and in the one before.
-    peak: [usize; 2],
-    delivered: usize,
-    lost: usize,
-    losses: u32,
-    samples: u32,
-    over_target: u32,
-    rtts: Duration,
-    queued: Duration,
-}
-
-/// A round trip, the part of it that was spent waiting, and how much waiting is harmless.
+/// What an answer says.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
+    pub bytes: usize,
+    /// What was in flight when its packet left.
+    pub in_flight: usize,
+    /// Its round trip, and the part of that which was spent in queues that should not be there.
     pub rtt: Duration,
-    pub queued: Duration,
-    pub target: Duration,
+    pub excess: Duration,
+    /// The same part of the smoothed round trip.
+    pub standing: Duration,
 }
 
 impl Window {
-    pub fn new(limit: usize) -> Window {
-        let (tolerated, round) = (Duration::ZERO, Round::default());
+    pub fn new(limit: usize, allowance: usize, careful: Duration) -> Window {
+        let (loss, queued_at, lost_at, overflows, spell) = Default::default();
         Window {
-            limit,
-            step: limit,
-            round,
-            rate: 0.0,
-            rtt: Duration::ZERO,
-            tolerated,
-            was_queued: false,
-            had_lost: false,
-            overflowed_at: None,
-            steady: None,
-            descent: None,
-            before_spell: None,
-            spell: None,
+            limit: limit as f32,
+            allowance: allowance as f32,
+            careful,
+            loss,
+            share: allowance as f32,
+            queued_at,
+            lost_at,
+            overflows,
+            spell,
         }
     }
 
     pub fn limit(&self) -> usize {
-        self.limit
+        self.limit as usize
     }
 
-    pub fn round_began(&self) -> Mono {
-        self.round.began
+    /// Whether a queue has overflowed of late.
+    pub fn is_losing(&self, now: Mono) -> bool {
+        self.overflows.is_some_and(|(_, at)| now - at < self.careful)
     }
 
     pub fn is_congested(&self, now: Mono) -> bool {
-        self.spell.is_some_and(|(_, last)| {
-            now - last < SPELL || self.round.is_void && now - last < 4 * SPELL
-        })
+        self.spell.is_some_and(|(_, last)| now - last < PROMISE)
     }
 
+    /// Whether the line is probably full, so that bursts would do harm.
+    pub fn is_tight(&self, now: Mono) -> bool {
+        self.is_losing(now) || self.is_congested(now)
+    }
+
+    /// Whether congestion has outlasted a failover.
     pub fn is_overloaded(&self, now: Mono) -> bool {
-        self.is_congested(now) && self.spell.is_some_and(|(first, _)| now - first > SPELL)
-    }
-
-    /// Whether it has been congested in the last few seconds.
-    pub fn is_wary(&self, now: Mono) -> bool {
-        self.spell.is_some_and(|(_, last)| now - last < 8 * SPELL)
+        self.is_congested(now) && self.spell.is_some_and(|(first, last)| last - first > PROMISE)
     }
 
     /// How long `bytes` take to leave, with round trips of `rtt`.
     pub fn time_for(&self, bytes: usize, rtt: Duration) -> Duration {
-        Duration::from_nanos(
-            (rtt.as_nanos() as u64 as f32 * bytes as f32 / self.limit as f32) as u64,
-        )
+        Duration::from_nanos((rtt.as_nanos() as u64 as f32 * bytes as f32 / self.limit) as u64)
     }
 
     /// How long congestion will keep `bytes` from having left. Without any, that is no time at all.
     pub fn wait_for(&self, bytes: usize, rtt: Duration, now: Mono) -> Duration {
-        if !self.is_congested(now) {
-            return Duration::ZERO;
-        }
-        // Just after a back-off the round trip still holds the old queue, and says too little.
-        self.time_for(bytes, rtt).min(Duration::from_secs_f32(bytes as f32 / self.rate.max(1.0)))
+        if self.is_tight(now) { self.time_for(bytes, rtt) } else { Duration::ZERO }
     }
 
-    /// Raises the limit to that of a fresh start, unless there has been a sign of congestion of late.
-    pub fn reopen(&mut self, initial: usize, now: Mono) {
-        if self.steady.is_none() && !self.is_wary(now) {
-            self.limit = self.limit.max(initial);
-            self.step = self.limit;
+    /// Raises the limit, unless there has been a queue or loss of late.
+    pub fn reopen(&mut self, limit: usize, now: Mono) {
+        if now - self.queued_at > PROMISE && !self.is_losing(now) {
+            self.limit = self.limit.max(limit as f32);
         }
     }
 
-    /// An answer has ended a silence. A queue of our making grows while answers keep coming, so this
-    /// delay is not one, and what has gathered in flight is what the path now holds.
-    pub fn resume(&mut self, queued: Duration, in_flight: usize, now: Mono) {
-        if !self.is_congested(now) {
-            self.round =
-                Round { began: now, is_void: true, peak: [in_flight; 2], ..Round::default() };
-            (self.tolerated, self.limit) = (queued, self.limit.max(2 * in_flight));
-            self.step = self.limit;
-        }
+    /// Takes a loss of `bytes`, out of so many `used`.
+    pub fn on_lost(&mut self, bytes: usize, used: usize) {
+        self.loss += (1.0 - self.loss) * bytes as f32 / used.max(16 * LEAST) as f32;
     }
 
-    pub fn on_sent(&mut self, in_flight: usize) {
-        self.round.peak[0] = self.round.peak[0].max(in_flight);
-    }
-
-    pub fn on_lost(&mut self, bytes: usize, sent: Mono) {
-        if self.spell.is_none_or(|(_, backed_off)| sent >= backed_off) {
-            self.round.lost += bytes;
-            self.round.losses += 1;
-        }
-    }
-
-    /// Another path has been taken. It may well have room, so the first move in a spell undoes its
-    /// back-offs.
-    pub fn on_move(&mut self, now: Mono) {
-        (self.round.lost, self.round.losses) = (0, 0);
-        if let Some(limit) = self.before_spell.take().filter(|_| self.is_congested(now)) {
-            self.limit = self.limit.max(limit);
-            self.step = self.limit;
-        }
-    }
-
-    pub fn on_delivered(&mut self, bytes: usize, sample: Sample) {
-        self.round.delivered += bytes;
-        let is_calm = !self.round.is_void
-            && self.round.losses == 0
-            && sample.queued <= sample.target + self.tolerated;
-        if is_calm && 2 * self.peak() >= self.limit {
-            self.limit += (bytes * self.step.min(self.limit)).div_ceil(self.limit);
-        }
-    }
-
-    pub fn on_sample(&mut self, sample: Sample) {
-        let round = &mut self.round;
-        round.samples += 1;
-        round.over_target += u32::from(sample.queued > sample.target + self.tolerated);
-        round.rtts += sample.rtt;
-        round.queued += sample.queued;
-    }
-
-    fn peak(&self) -> usize {
-        self.round.peak[0].max(self.round.peak[1])
-    }
-
-    /// Whether the answer to a packet that left at `sent` ends the round. That takes `count` samples
-    /// and losses, so that a share of them means something.
-    pub fn is_round_over(&self, sent: Mono, count: u32, now: Mono) -> bool {
-        let round = &self.round;
-        match round.is_void {
-            true => sent >= round.began,
-            false => {
-                round.samples + round.losses >= count
-                    && (sent >= round.began || now - round.began > SEVERE / 2)
-            }
-        }
-    }
-
-    /// Judges the round, and begins the next.
-    pub fn end_round(&mut self, target: Duration, in_flight: usize, now: Mono) {
-        let (used, peak) = (self.peak().min(self.limit), [in_flight, self.round.peak[0]]);
-        let since = self.spell.filter(|_| self.is_congested(now)).map_or(now, |(first, _)| first);
-        let round =
-            std::mem::replace(&mut self.round, Round { began: now, peak, ..Round::default() });
-        self.rate = round.delivered as f32 / (now - round.began).as_secs_f32().max(1e-6);
-        if round.is_void {
+    /// Backs off from an overflow, unless it has done so since the lost packet was `sent`.
+    pub fn overflow(&mut self, used: usize, sent: Mono, is_queued: bool, now: Mono) {
+        // Loss with no queue is a link's fault, which a small window does not mend.
+        let least = self.share;
+        if self.loss <= NOISE || sent <= self.lost_at {
             return;
         }
-        let [rtt, queued] = [round.rtts, round.queued].map(|sum| sum / round.samples.max(1));
-        self.rtt = rtt;
-        let excess = queued.saturating_sub(target + self.tolerated);
-        let loss = round.lost as f32 / (round.delivered + round.lost).max(1) as f32;
-        // Batching delays some packets and not others. A standing queue delays nearly all.
-        let is_queued = 4 * round.over_target > 3 * round.samples;
-        let has_lost = round.losses > 3 && loss > LOSS;
-        // A stall or a line's noise spoils one round, and congestion the next one too.
-        let was_queued = std::mem::replace(&mut self.was_queued, is_queued);
-        let had_lost = std::mem::replace(&mut self.had_lost, has_lost);
-        let has_lasted = was_queued || self.is_congested(now) || queued > STEADY.1;
-        // The limit grows as answers come, so what is in flight trails it a little.
-        let is_full = used >= self.limit - self.limit / 8 || excess > SEVERE && used > LEAST_WINDOW;
-        let in_vain = self.in_vain(queued, is_queued && round.losses > 0, now);
-
-        if has_lost && (had_lost || is_queued || self.is_wary(now)) {
-            // Loss with no queue is noise, and brief loss a failure. A tiny window mends neither.
-            let is_severe = now - since > SPELL && queued > rtt / 3;
-            if is_severe || self.tolerated < SEVERE / 2 {
-                self.tolerated = Duration::ZERO;
+        // A burst of noise spoils one round trip, and congestion the next one too.
+        if now - std::mem::replace(&mut self.lost_at, now) < PROMISE
+            || is_queued
+            || self.is_losing(now)
+        {
+            let first = self.overflows.filter(|_| self.is_losing(now)).map_or(now, |it| it.0);
+            self.overflows = Some((first, now));
+            tracing::trace!(
+                at_ms = now.0 / 1_000_000,
+                used,
+                self.limit,
+                self.loss,
+                "a window backs off"
+            );
+            if used as f32 > least {
+                let kept = (0.9 - self.loss).max(if least < self.allowance { 0.25 } else { 0.5 });
+                self.hold_back((self.limit.min(used as f32) * kept).max(least), now);
             }
-            // A full queue drops the packets of one sender and not another's, so loss tells no share.
-            self.back_off(used, if loss > 0.25 { 0.5 } else { 0.7 }, is_severe, since, now);
-        } else if !is_queued {
-            self.grow(queued, used, now);
-        } else if let Some(limit) = in_vain {
-            (self.tolerated, self.limit, self.step) = (queued, limit, limit);
-            (self.descent, self.spell) = (None, None);
-        } else if !(is_full && has_lasted) {
-            self.watch(rtt, queued, used, round.losses == 0, now);
-        } else if self.limit <= if queued < SEVERE { SMALL_WINDOW } else { LEAST_WINDOW } {
-            (self.tolerated, self.spell) = (queued, Some((since, now)));
-        } else {
-            self.descent.get_or_insert((used, queued));
-            let fitting = self.rate * rtt.saturating_sub(excess).as_secs_f32();
-            let is_severe = queued >= SEVERE && (was_queued || self.is_wary(now));
-            self.back_off(used, fitting / used.max(1) as f32, is_severe, since, now);
         }
     }
 
-    /// The limit to go back to, if sending a third less has not shortened the queue. One that has
-    /// overflowed is real, and others have only taken up the slack.
-    fn in_vain(&mut self, queued: Duration, overflows: bool, now: Mono) -> Option<usize> {
-        if overflows {
-            self.overflowed_at = Some(now);
-        }
-        let is_real = self.overflowed_at.is_some_and(|at| now - at < 8 * SPELL);
-        self.descent.take_if(|&mut (_, was)| is_real || queued < was * 2 / 3 || queued > was * 2);
-        let (limit, _) = self.descent?;
-        (self.limit < limit * 2 / 3 && queued < SEVERE / 2).then_some(limit)
-    }
-
-    fn grow(&mut self, queued: Duration, used: usize, now: Mono) {
-        self.tolerated = self.tolerated.min(queued);
-        if 2 * used < self.limit {
-            self.limit = self.limit.max(SMALL_WINDOW);
-        }
-        let careful = (self.limit / 4).min(SMALL_WINDOW).max(self.limit / 8);
-        let most = if self.is_wary(now) { careful } else { self.limit };
-        (self.step, self.steady) = ((2 * self.step).min(most), None);
-    }
-
-    /// Backs off to what gets through without waiting for the round's end, unless it has only just done so.
-    pub fn cut(&mut self, now: Mono) {
-        let spell = self.spell.filter(|_| self.is_congested(now));
-        if spell.is_none_or(|(_, last)| now - last >= STEADY.1) {
-            let used = self.peak().min(self.limit);
-            self.round = Round { began: now, peak: [used / 2; 2], ..Round::default() };
-            self.tolerated = Duration::ZERO;
-            let fitting = self.rate * self.rtt.as_secs_f32();
-            // After a back-off the rate is that of a closed window, and says nothing.
-            let share = if spell.is_some() { BACK_OFF.1 } else { fitting / used.max(1) as f32 };
-            self.back_off(used, share, false, spell.map_or(now, |(first, _)| first), now);
-        }
-    }
-
-    /// Leaves a `share` of what was `used`, in a spell that has lasted `since` then.
-    fn back_off(&mut self, used: usize, share: f32, is_severe: bool, since: Mono, now: Mono) {
-        if !self.is_wary(now) {
-            self.before_spell = Some(self.limit);
-        }
-        let least = if is_severe { LEAST_WINDOW } else { SMALL_WINDOW.min(self.limit) };
-        self.limit = ((used as f32 * share.clamp(BACK_OFF.0, BACK_OFF.1)) as usize).max(least);
-        (self.step, self.steady, self.spell) = (LEAST_WINDOW, None, Some((since, now)));
-        self.round.is_void = true;
-        tracing::trace!(at_ms = now.0 / 1_000_000, used, self.limit, ?self.tolerated, "a window backs off");
-    }
-
-    /// The delay is over the target, but the window is not what limits the sender. It keeps room to
-    /// double: a queue that goes on growing will soon fill that.
-    fn watch(&mut self, rtt: Duration, queued: Duration, used: usize, is_clean: bool, now: Mono) {
-        match self.steady {
-            None => self.limit = self.limit.min((2 * used).max(SMALL_WINDOW)),
-            Some((since, was)) if is_clean && rtt <= was + was / 20 => {
-                if now - since >= STEADY.0 && queued < STEADY.1 {
-                    (self.tolerated, self.steady) = (queued, None);
-                }
-                return;
+    /// Takes an answer, which leaves `in_flight`.
+    #[inline]
+    pub fn on_answer(&mut self, sample: Sample, in_flight: usize, now: Mono) {
+        let (bytes, used) = (sample.bytes as f32, sample.in_flight as f32);
+        self.loss = (self.loss - self.loss * bytes / used.max(2.0 * LEAST as f32) - 1e-9).max(0.0);
+        // Many senders' allowances can add up to more than a queue holds, or than anyone can wait for.
+        let keeps_losing = self.overflows.is_some_and(|(first, last)| last - first > PROMISE / 2)
+            && self.is_losing(now);
+        self.share = match sample.standing {
+            standing if keeps_losing && 2 * standing > sample.rtt => LEAST as f32,
+            standing if standing > SEVERE / 2 => (self.allowance / 4.0).max(LEAST as f32),
+            _ => self.allowance,
+        };
+        if !sample.excess.is_zero() {
+            self.queued_at = now;
+            let allowance = self.share;
+            let goal =
+                used * (1.0 - sample.excess.div_duration_f32(sample.rtt)).max(0.0) + allowance;
+            if goal < used {
+                self.hold_back(2.0 * used, now);
             }
-            Some(_) => {}
+            if goal < used || goal > self.limit {
+                self.limit += (goal - self.limit) * bytes / used.max(allowance);
+            }
+        } else if self.loss <= NOISE && 2 * in_flight.max(sample.in_flight) >= self.limit() {
+            let since = |spell: Option<(Mono, Mono)>, time| {
+                spell.map_or(1.0, |(_, last)| (now - last).div_duration_f32(time))
+            };
+            let calm = since(self.spell, PROMISE).min(since(self.overflows, self.careful));
+            self.limit +=
+                bytes * (calm * calm).max(self.share / 4.0 / self.limit).clamp(NOISE / 2.0, 1.0);
         }
-        self.steady = Some((now, rtt));
+    }
+
+    /// Notes congestion, and takes away the room beyond `most`.
+    fn hold_back(&mut self, most: f32, now: Mono) {
+        let first = self.spell.filter(|_| self.is_congested(now)).map_or(now, |it| it.0);
+        (self.spell, self.limit) = (Some((first, now)), self.limit.min(most));
+    }
+}
+
+/// The delay that a peer does not back off from. A longer path and batching routers both look like a queue.
+///
+/// | Tolerated is | Since |
+/// | --- | --- |
+/// | Nothing, once a queue has overflowed | That proves it one |
+/// | Half of a severe queue, while only small messages go | Holding them back would only move the queue here |
+/// | Else up to that, what packets meet that leave nearly alone | They cannot have caused it |
+/// | More, if it holds steady while nothing is held back | A queue of ours would grow |
+#[derive(Default)]
+pub(super) struct Tolerance {
+    alone: Duration,
+    steady: Duration,
+    large_at: Mono,
+    /// When the round began, its answers, and the sum of their delays; and their mean in the last round.
+    round: (Mono, u32, Duration),
+    before: Duration,
+}
+
+impl Tolerance {
+    /// Takes a sample, and returns it less the tolerated delay.
+    #[inline]
+    pub fn apply(
+        &mut self,
+        sample: Sample,
+        is_large: bool,
+        is_held: bool,
+        window: &Window,
+        now: Mono,
+    ) -> Sample {
+        let (began, count, sum) = &mut self.round;
+        (*count, *sum) = (*count + 1, *sum + sample.excess);
+        if now - *began > sample.rtt.max(SEVERE / 2) {
+            let mean = *sum / *count;
+            if !is_held && mean > SEVERE / 2 && mean.abs_diff(self.before) < mean / 20 {
+                // A queue may creep up too slowly to be told from a steady delay.
+                self.steady = mean.min(2 * SEVERE);
+            }
+            (self.steady, self.before, self.round) =
+                (self.steady.min(mean), mean, (now, 0, Duration::ZERO));
+        }
+        if (sample.in_flight as f32) < window.allowance {
+            self.alone = (2 * sample.excess).max(self.alone - self.alone / 64).min(SEVERE / 2);
+        }
+        self.large_at = if is_large { now } else { self.large_at };
+        let usual = if now - self.large_at < PROMISE { self.alone } else { SEVERE / 2 };
+        let tolerated = if window.is_losing(now) { Duration::ZERO } else { usual.max(self.steady) };
+        let [excess, standing] =
+            [sample.excess, sample.standing].map(|it| it.saturating_sub(tolerated));
+        Sample { excess, standing, ..sample }
     }
 }

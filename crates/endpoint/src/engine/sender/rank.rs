@@ -1,0 +1,202 @@
+//! What a peer knows of each of its paths: how slow it is, and how likely to lose a message.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tessa_clock::Mono;
+
+use super::choice::Choice;
+use super::losses::{AFTERMATH, GRACE};
+use super::record::{CHECK, HEAVY, PROOF};
+use super::route::PathKey;
+use super::rtt::LEAST_MARGIN;
+use super::{Context, PROMISE};
+use crate::spread;
+
+/// What it costs, in seconds, to pick a path that turns out to be bad: about two rungs of the ladder.
+pub(super) const PENALTY: f32 = 0.5;
+/// What a busy network adds to a round trip.
+const TOLL: Duration = Duration::from_millis(4);
+/// The rounds of the estimate. More would make it surer than a few packets allow.
+const ROUNDS: usize = 4;
+
+/// A candidate that is neither expired nor signed down.
+#[derive(Clone, Copy)]
+pub(super) struct Ranked {
+    pub place: usize,
+    pub key: Option<PathKey>,
+    /// Its usual round trip, how much slower it is just now, and both with the price of its risk, in seconds.
+    pub delay: f32,
+    pub surplus: f32,
+    pub cost: f32,
+    /// The share of its packets that it is estimated to lose.
+    pub loss: f32,
+    pub is_noticed: bool,
+    /// One of its links is suspect.
+    pub is_suspect: bool,
+    /// A message that takes it may break promise 4.
+    pub is_barred: bool,
+    /// It is barred, and its own record is that of a hostile link.
+    pub is_convicted: bool,
+    /// It loses few packets, and enough in a row have passed to show that this still holds.
+    pub is_tested: bool,
+    /// It has answered since the trouble began, and not long ago.
+    pub has_answered: bool,
+}
+
+impl Ranked {
+    pub fn is_sound(&self) -> bool {
+        !self.is_barred && self.loss < HEAVY
+    }
+}
+
+pub(super) type Ranking = SmallVec<[Ranked; 64]>;
+
+/// What a peer notes of each part while it compares paths. All zero in between.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Mark {
+    /// Its estimated rate of loss, the losses that are put down to it, and the packets that crossed it.
+    rate: f32,
+    lost: f32,
+    crossed: f32,
+    is_suspect: bool,
+    is_barred: bool,
+    /// The paths of a cover that have it.
+    pub uses: u8,
+}
+
+impl Choice {
+    /// Judges the usable candidates.
+    pub fn rank(&mut self, cx: &mut Context) -> Ranking {
+        self.losses.refresh(&cx.links, cx.now.mono);
+        cx.marks.resize(cx.links.count(), Mark::default());
+        self.estimate(cx);
+        let cut_at = self.mark_suspects(cx);
+        let route = &cx.routes.all[self.route];
+        let mut keys: SmallVec<[_; 64]> = smallvec::smallvec![None; route.candidates.len()];
+        for &key in &self.known {
+            cx.paths[key].place.into_iter().for_each(|place| keys[place] = Some(key));
+        }
+        let judge = |(place, key)| self.judge(place, key, cut_at, cx);
+        let ranking = keys.into_iter().enumerate().filter_map(judge).collect();
+        let suspects = self.losses.all.iter().flat_map(|it| &it.suspects);
+        let recorded =
+            self.known.iter().filter_map(|&key| cx.paths[key].place).flat_map(|it| route.parts(it));
+        suspects.chain(recorded).for_each(|&id| cx.marks[id as usize] = Mark::default());
+        ranking
+    }
+
+    /// Marks each part with the rate of loss that best explains the paths' records: the EM algorithm of
+    /// network tomography. Each loss is shared out by the rates so far, which are equal at first.
+    fn estimate(&self, cx: &mut Context) {
+        let (route, marks) = (&cx.routes.all[self.route], &mut cx.marks);
+        let states = || self.known.iter().map(|&key| &cx.paths[key]);
+        let records = || states().filter_map(|it| Some((route.avoidable(it.place?), &it.record)));
+        for (parts, it) in records().filter(|(_, it)| it.lost > 0.0 || it.heard >= self.troubled_at)
+        {
+            parts.for_each(|id| marks[id as usize].crossed += it.packets());
+        }
+        let lossy = || records().filter(|(_, it)| it.lost > 0.0);
+        for _ in 0..ROUNDS {
+            lossy().flat_map(|it| it.0).for_each(|id| marks[id as usize].lost = 0.0);
+            for (parts, record) in lossy() {
+                let share = |mark: &Mark| mark.rate + f32::EPSILON;
+                let total: f32 = parts.clone().map(|id| share(&marks[id as usize])).sum();
+                for id in parts {
+                    marks[id as usize].lost += record.lost * share(&marks[id as usize]) / total;
+                }
+            }
+            for id in lossy().flat_map(|it| it.0) {
+                marks[id as usize].rate = marks[id as usize].lost / marks[id as usize].crossed;
+            }
+        }
+    }
+
+    /// Marks the suspect links. Returns when a path fell silent, if that bars those not heard from since:
+    /// links fail together, and their link states take a while.
+    fn mark_suspects(&self, cx: &mut Context) -> Option<Mono> {
+        let mut cut_at = None;
+        for loss in &self.losses.all {
+            let age = cx.now.mono - loss.first;
+            for &id in loss.suspects.iter().filter(|&&id| cx.links[id].is_link()) {
+                cx.marks[id as usize].is_suspect = true;
+                cx.marks[id as usize].is_barred |= age >= GRACE;
+            }
+            if cx.paths[loss.path].answered < loss.last && (GRACE..AFTERMATH).contains(&age) {
+                cut_at = cut_at.max(Some(loss.first));
+            }
+        }
+        cut_at
+    }
+
+    fn judge(
+        &self,
+        place: usize,
+        key: Option<PathKey>,
+        cut_at: Option<Mono>,
+        cx: &Context,
+    ) -> Option<Ranked> {
+        let (route, now, is_current) =
+            (&cx.routes.all[self.route], cx.now.mono, key == self.current);
+        let (candidate, state) = (&route.candidates[place], key.map(|key| &cx.paths[key]));
+        let (mut loss, mut blame, mut hash) = (0.0, 0.0, self.salt);
+        let [mut is_noticed, mut is_suspect, mut is_barred] = [false; 3];
+        for &id in route.parts(place) {
+            let (part, mark) = (&cx.links[id], &cx.marks[id as usize]);
+            if part.down || cx.now.wall >= candidate.expiry {
+                return None;
+            }
+            // What other peers have lost is weaker evidence: their paths had other links too.
+            (loss, blame) = (loss + mark.rate, blame + part.score / 2.0);
+            hash = (hash ^ id).wrapping_mul(0x9e37_79b1);
+            is_noticed |= part.noticed_at.is_some();
+            is_suspect |= mark.is_suspect;
+            is_barred |= mark.is_barred;
+        }
+        let record = state.map(|it| it.record).unwrap_or_default();
+        let quiet_for = if state.is_some() { now - record.heard } else { Duration::MAX };
+        // Half a proof will do for a path that has never lost anything itself.
+        let is_spotless = record.lost == 0.0 && record.largest >= self.losses.size();
+        is_barred &= !(is_spotless && record.run >= PROOF / 2 && quiet_for < PROMISE);
+        is_barred |= cut_at.is_some_and(|at| state.is_none_or(|it| it.answered <= at));
+        // Queues change quickly, so a calm peer moves only on an answer that has just come.
+        let is_calm = self.losses.all.is_empty() && now - self.troubled_at > PROMISE;
+        let is_fresh = is_current || quiet_for < if is_calm { LEAST_MARGIN } else { PROMISE };
+        let has_answered = is_fresh && state.is_some_and(|it| it.passed >= self.troubled_at);
+
+        // Ordinary batching is left out, so that a calm network's paths can be forecast.
+        let toll = TOLL * candidate.nodes.into();
+        let batching = cx.rtt.batching(candidate.nodes).saturating_sub(4 * toll);
+        let usual = candidate.announced + toll;
+        let delay = (usual + spread(usual, (hash >> 24) as u8) + batching).as_secs_f32();
+        // A move must halve the surplus. A path that was left for it soon gets another chance.
+        let surplus = match state.map(|it| it.rtt.surplus(&cx.rtt).as_secs_f32()) {
+            Some(surplus) if is_current => surplus / 2.0,
+            Some(surplus) if quiet_for < PROMISE => surplus,
+            _ => 0.0,
+        };
+        // Among unsound paths the chance of breaking the promise outweighs any delay. That takes two
+        // losses in a row, or one barred link that is hostile. The estimate may have acquitted such a
+        // link, which only the path's own answers rule out.
+        let doubt = HEAVY * (1.0 - HEAVY).powi(if has_answered { record.run.into() } else { 0 });
+        let risk = match is_barred {
+            false if loss < HEAVY => loss,
+            false => 8.0 * loss * loss,
+            true => 8.0 - 4.0 / (0.5 + loss + blame / 4.0 + doubt),
+        };
+        Some(Ranked {
+            place,
+            key,
+            delay,
+            surplus,
+            cost: delay + surplus + PENALTY * (risk + if state.is_some() { 0.0 } else { blame }),
+            loss,
+            is_noticed,
+            is_suspect,
+            is_barred,
+            is_convicted: is_barred && record.is_known() && record.lost > record.passed * HEAVY,
+            is_tested: record.run >= CHECK && loss < HEAVY / 2.0,
+            has_answered,
+        })
+    }
+}
