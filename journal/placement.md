@@ -155,7 +155,9 @@ it had then and on what was slow. **No forecast can know that.**
 | **Count the senders during the run** | Chosen for links. Each machine tells the first, which picks as a lone lab does |
 | **Share the senders' function** | Chosen for placement, which must be settled beforehand |
 
-With the count, six runs on 64 to 123 machines hit 10,141 to 12,287 endpoints. The forecast now
+At first the count looked back 5 s from its own time, 3 s before the cut, and aimed a tenth high. Where flows had left a slow
+machine early in the run, the cut still hit only 4,533 or 6,162. It now counts only what was sent in the 5 s before the cut itself, which is a lower bound.
+The forecast now
 enumerates the nearly fastest paths and calls the senders' `spread`, in place of its 16 noisy copies of
 the topology. A test holds it against the paths that simulated replicas and directories really give.
 

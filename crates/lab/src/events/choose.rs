@@ -57,15 +57,6 @@ pub(crate) fn depends_on_traffic(action: &Action) -> bool {
         || matches!(action.nodes(), Some(NodeChoice::BusiestRouter | NodeChoice::BusiestMachine))
 }
 
-/// The action with a tenth more `min_endpoints`, for senders that were forecast or counted seconds ahead.
-pub(crate) fn with_margin(action: &Action) -> Action {
-    let mut action = action.clone();
-    if let Action::Cut { min_endpoints: Some(least), .. } = &mut action {
-        *least = least.saturating_add(*least / 10);
-    }
-    action
-}
-
 /// Settles an action's targets. Where nothing is in use, every link counts as equally busy.
 pub(crate) fn choose(
     action: &Action,

@@ -8,7 +8,7 @@ pub(crate) mod rollover;
 use std::time::Duration;
 
 use anyhow::Result;
-pub(crate) use choose::{Choice, NEEDS_MACHINES, Senders, choose, depends_on_traffic, with_margin};
+pub(crate) use choose::{Choice, NEEDS_MACHINES, Senders, choose, depends_on_traffic};
 use fastrand::Rng;
 use tessa_check::history::{Rollover, SECOND};
 use tessa_clock::{Clock, Wall};

@@ -178,11 +178,13 @@ impl Load {
         Wall(time_0)
     }
 
-    /// By slot: the endpoints whose messages left by that link end in the last 5 s.
-    pub fn senders_by_slot(&self) -> Vec<Vec<u32>> {
+    /// By slot: the endpoints whose messages left by that link end in the 5 s that end so far `ahead`.
+    pub fn senders_by_slot(&self, ahead: Duration) -> Vec<Vec<u32>> {
         let mut senders = vec![Vec::new(); self.layout.end_routers.len()];
         self.with(|collector| {
-            for (sender, slot) in collector.judge.traffic().recent(now()) {
+            for (sender, slot) in
+                collector.judge.traffic().recent(now() + ahead.as_nanos() as Nanos)
+            {
                 let over: &mut Vec<u32> = &mut senders[slot as usize];
                 if over.last() != Some(&sender) {
                     over.push(sender);

@@ -8,9 +8,11 @@ use anyhow::Result;
 use crate::events::{self, Choice, Senders};
 use crate::forecast::{Forecast, Traffic};
 use crate::load::Flows;
-use crate::scenario::Event;
+use crate::scenario::{Action, Event};
 use crate::{Layout, Scenario};
 
+/// A forecast can be too high, so a cut aims at this many times `min_endpoints`.
+const FORECAST_MARGIN: f64 = 1.1;
 /// Flows stay off a link for a while after its fault has ended.
 const SHUNNED_S: f64 = 5.0;
 /// The placement leaves room for the detours of so many of the first link and router faults.
@@ -76,7 +78,10 @@ pub(super) fn settle_events(
             let down = earlier.flat_map(|(other, choice)| choice.links_out(&other.action, layout));
             senders = outlook.without(down.collect())?.senders();
         }
-        let action = events::with_margin(&event.action);
+        let mut action = event.action.clone();
+        if let Action::Cut { min_endpoints: Some(least), .. } = &mut action {
+            *least = (f64::from(*least) * FORECAST_MARGIN) as u32;
+        }
         choices[index] =
             events::choose(&action, layout, &senders, &mut events::rng(scenario, index))?;
     }

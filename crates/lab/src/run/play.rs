@@ -15,7 +15,7 @@ use crate::events::{self, Choice, Senders};
 use crate::load::Target;
 use crate::measure;
 use crate::report::{Control, Cost, Measured};
-use crate::scenario::{Action, Event};
+use crate::scenario::Event;
 
 /// How long after `duration_s` a run ends at the latest.
 const GRACE: Duration = Duration::from_secs(10);
@@ -175,12 +175,13 @@ impl Stage<'_> {
     /// The targets of the event at `index`, which is due `at` that time.
     fn choose(&self, index: usize, at: Instant) -> Result<Choice> {
         let (layout, action) = (&self.lab.layout, &self.scenario.events[index].action);
-        let choose = |action: &Action, senders: &Senders| {
+        let choose = |senders: &Senders| {
             events::choose(action, layout, senders, &mut events::rng(self.scenario, index))
         };
         if let Some(census) = self.census_for(index) {
-            let by_all = |senders: &Senders| choose(&events::with_margin(action), senders);
-            match census.settle(index, self.load.senders_by_slot(), at, by_all)? {
+            // Only those senders count that still will at the event, whoever moves meanwhile.
+            let own = self.load.senders_by_slot(CENSUS_AHEAD);
+            match census.settle(index, own, at, choose)? {
                 Some(choice) => return Ok(choice),
                 None => self.load.remark(format!(
                     "{} did not hear from the first machine which links event {} hits, and took \
@@ -193,8 +194,9 @@ impl Stage<'_> {
         if let Some(planned) = layout.choices.get(index) {
             return Ok(planned.clone());
         }
-        let measured = events::depends_on_traffic(action).then(|| self.load.senders_by_slot());
-        choose(action, &measured.unwrap_or_default())
+        let measured =
+            events::depends_on_traffic(action).then(|| self.load.senders_by_slot(Duration::ZERO));
+        choose(&measured.unwrap_or_default())
     }
 }
 
