@@ -88,6 +88,9 @@ impl Cx {
             self.work.spend(HANDSHAKE, self.now.mono);
             self.act(Action::Dial(Peer::Member(member)));
         }
+        if self.sessions.knocks(Peer::Member(member), self.now.mono) {
+            self.send(Peer::Member(member), Body::Lookup(Default::default()));
+        }
         self.is_connected(Peer::Member(member))
     }
 

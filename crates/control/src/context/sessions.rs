@@ -19,6 +19,8 @@ use super::Sender;
 
 /// How long a connection to a member is kept after it was last asked for.
 const DIAL_LIFETIME: Duration = Duration::from_secs(60);
+/// How often a connection that is waited for is tried while its far end is unproven.
+const KNOCK_GAP: Duration = Duration::from_millis(500);
 /// How much an unproven peer's messages may take up. Past that, it is hung up on.
 const MAX_HELD_BYTES: usize = 1 << 20;
 
@@ -36,6 +38,7 @@ struct Session {
     announced: bool,
     held: Vec<Body>,
     held_bytes: usize,
+    knock_from: Mono,
 }
 
 /// What becomes of a message.
@@ -58,8 +61,15 @@ pub(crate) struct Proven {
 
 impl Sessions {
     pub fn open(&mut self, sender: Sender, chain: Option<Chain>) {
-        let session =
-            Session { sender, chain, proven: false, announced: false, held: vec![], held_bytes: 0 };
+        let session = Session {
+            sender,
+            chain,
+            proven: false,
+            announced: false,
+            held: vec![],
+            held_bytes: 0,
+            knock_from: Mono(0),
+        };
         self.open.insert(sender.peer, session);
     }
 
@@ -112,6 +122,13 @@ impl Sessions {
     /// Judges every connection's key.
     pub fn judge_all(&mut self, trust: &TrustStore, now: Wall) -> Vec<Proven> {
         self.open.values_mut().filter_map(|session| session.judge(trust, now)).collect()
+    }
+
+    /// Whether it is time to send something, anything, to a peer that has never been proven. Nothing
+    /// else is sent to it, so its restart with a better key would go unnoticed until a keepalive.
+    pub fn knocks(&mut self, peer: Peer, now: Mono) -> bool {
+        let session = self.open.get_mut(&peer).filter(|it| !it.announced && it.knock_from <= now);
+        session.map(|it| it.knock_from = now + KNOCK_GAP).is_some()
     }
 
     /// Returns whether `member` was not wanted before.

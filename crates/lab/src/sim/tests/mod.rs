@@ -7,6 +7,7 @@ mod known_seeds;
 mod lookups;
 mod no_path;
 mod replicas;
+mod restarts;
 mod revocation;
 mod spreading;
 

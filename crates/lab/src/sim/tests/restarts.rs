@@ -1,0 +1,85 @@
+//! Lookups after restarts, and behind sources that are slow.
+
+use tessa_endpoint::directory::{Event, Lookup};
+
+use super::*;
+use crate::sim::{DiskAfter, Fault, Observation};
+
+const THREE_CORES: &str = r#"
+ASes:
+  "1-ff00:0:a": {core: true, voting: true, authoritative: true, issuing: true, replicas: 5}
+  "1-ff00:0:b": {core: true, voting: true, authoritative: true, issuing: true}
+  "2-ff00:0:1": {core: true, voting: true, authoritative: true, issuing: true}
+links:
+  - {a: "1-ff00:0:a-A#1", b: "1-ff00:0:b-A#1", linkAtoB: CORE, latency_ms: 1.6}
+  - {a: "1-ff00:0:a-B#2", b: "2-ff00:0:1-A#1", linkAtoB: CORE, latency_ms: 33.2}
+  - {a: "1-ff00:0:b-B#2", b: "2-ff00:0:1-B#2", linkAtoB: CORE, latency_ms: 34.6}
+"#;
+
+/// Some of these leave a connection that was opened under the lapsed key, to a process that is gone.
+#[test]
+fn a_lone_ca_that_keeps_crashing_while_it_replaces_its_keys_answers_again() {
+    let mut failed = Vec::new();
+    for case in 70..135 {
+        let mut rng = fastrand::Rng::with_seed(case);
+        let mut script = Script::of(THREE_CORES, 30);
+        script.run_ms(rng.u64(10_000..45_000));
+        let crash = |script: &mut Script, down_ms, up_ms| {
+            let kills = [0, 1, 2].map(|at| Fault::Kill(script.replica(X, at), DiskAfter::Synced));
+            kills.into_iter().for_each(|kill| script.world.begin(kill));
+            script.ask(A, None, X);
+            script.ask(X, None, A);
+            script.run_ms(down_ms);
+            kills.into_iter().for_each(|kill| script.world.end(kill));
+            script.run_ms(up_ms);
+        };
+        crash(&mut script, 1_347, rng.u64(50..400));
+        script.checker.rolled_over = true;
+        script.world.roll_over(2, true);
+        script.run_ms(rng.u64(0..2_500));
+        crash(&mut script, 822, rng.u64(100..800));
+        crash(&mut script, rng.u64(500..5_200), 5_000);
+        for (from, to) in [(A, X), (B, X), (X, A), (A, B)] {
+            let answer = script.look_up(from, None, to);
+            if !answer.is_some_and(|it| matches!(it.outcome, Outcome::Answered { .. })) {
+                failed.push((case, from, to));
+            }
+        }
+    }
+    assert_eq!(failed, []);
+}
+
+#[test]
+fn a_source_that_is_slower_than_the_deadline_for_busy_still_gets_its_answer_through() {
+    let far = TOPOLOGY.replace("latency_ms: 80", "latency_ms: 480").replace("ms: 90", "ms: 490");
+    let mut script = Script::of(&far, 21_600);
+    script.run_ms(20_000);
+    script.ask(D, None, Y);
+    script.run_ms(4_900);
+    let answers = script.answers();
+    assert!(answers.iter().any(|it| it.segments().any(|it| it.last() == ia(Y))), "{answers:?}");
+}
+
+/// Only B leads round C, so E's paths need B's core segments, however late those once were.
+#[test]
+fn a_core_that_was_silent_for_a_moment_is_asked_again_where_a_spare_needs_it() {
+    let mut script = Script::new();
+    script.run_ms(60_000);
+    let pauses = [0, 1, 2].map(|at| Fault::Pause(script.replica(B, at)));
+    pauses.into_iter().for_each(|pause| script.world.begin(pause));
+    let (directory, now) = script.world.directory(script.host(E));
+    directory.lookup(Lookup { dst: ia(X), replica: Some(1), ..Lookup::default() }, now);
+    script.run_ms(2_500);
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    script.run_ms(5_000);
+    let (directory, now) = script.world.directory(script.host(E));
+    directory.lookup(Lookup { dst: ia(X), replica: Some(1), ..Lookup::default() }, now);
+    let until = script.world.elapsed() + Duration::from_secs(1);
+    let mut observed = std::iter::from_fn(|| script.world.next_observation(until));
+    let answer = observed.find_map(|seen| match seen {
+        Observation::Directory(_, Event::Lookup(attempt)) => Some(attempt),
+        _ => None,
+    });
+    let answer = answer.unwrap();
+    assert!(answer.segments().any(|it| (it.first(), it.last()) == (ia(X), ia(B))), "{answer:?}");
+}
