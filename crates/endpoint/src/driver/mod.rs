@@ -205,6 +205,7 @@ impl Driver {
 
     /// The same as of `now`, which saves reading the clock for each of a batch.
     pub fn submit_at(&mut self, submission: Submission, now: Now) {
+        let now = self.catch_up(now);
         self.round.1 += Batch { packets: 1, bytes: submission.body.len(), more: false };
         self.engine.follow_trust(self.directory.trust(), now);
         self.engine.submit(submission, now);
@@ -335,13 +336,7 @@ impl Driver {
 
     /// Sends what is queued, as before the host is dropped.
     pub fn flush(&mut self) {
-        let mut now = self.clock.now();
-        // Paths may have lost their trust meanwhile, and again while the news of that was read.
-        while now.mono - self.round.0 > STALL {
-            self.round.0 = now.mono;
-            self.drive_directory(now);
-            now = self.clock.now();
-        }
+        let now = self.catch_up(self.clock.now());
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
         socket.flush();
@@ -355,6 +350,18 @@ impl Driver {
             self.ask(request, now);
             self.directory_due = now.mono;
         }
+    }
+
+    /// Returns the time. After a stall, paths may have lost their trust, and again while the news of
+    /// that was read.
+    #[inline]
+    fn catch_up(&mut self, mut now: Now) -> Now {
+        while now.mono - self.round.0 > STALL {
+            self.round.0 = now.mono;
+            self.drive_directory(now);
+            now = self.clock.now();
+        }
+        now
     }
 
     /// The process, or the application, may have stalled since the directory was driven.

@@ -25,6 +25,7 @@ mod revocations;
 mod routers;
 mod runbooks;
 mod sessions;
+mod stalls;
 mod stock_router;
 mod trust;
 mod tunnels;

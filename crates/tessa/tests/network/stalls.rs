@@ -1,0 +1,31 @@
+//! A host that is kept from running.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use tessa_endpoint::{Address, Driver, Event, Submission};
+
+use crate::harness::{ALICE, BOB, Lab, SMALL};
+
+#[test]
+fn a_host_that_stalls_through_new_keys_sends_nothing_on_its_old_paths() {
+    let lab = Lab::up(SMALL);
+    let bob = lab.receiver(BOB);
+    let to: Address = bob.address.parse().unwrap();
+    let mut driver = Driver::open(lab.net(ALICE), Default::default()).unwrap();
+    let from = driver.add_endpoint(Default::default()).unwrap().endpoint;
+    let clock = tessa_clock::Clock::system();
+    driver.trace(true);
+    driver.submit(Submission::new(from, to, "first"));
+    while !std::iter::from_fn(|| driver.next_event()).any(|it| matches!(it, Event::Settled(_))) {
+        driver.turn(clock.mono() + Duration::from_millis(100)).unwrap();
+    }
+    assert!(driver.paths(from, to).is_some_and(|paths| !paths.is_empty()));
+
+    lab.fault("{do: rollover, isd: 2, grace_s: 0, new_keys: true}");
+    sleep(Duration::from_secs(10));
+    driver.submit(Submission::new(from, to, "second"));
+    driver.flush();
+    let mut events = std::iter::from_fn(|| driver.next_event());
+    assert!(!events.any(|it| matches!(it, Event::Transmitted { .. })));
+}
