@@ -45,6 +45,10 @@ use crate::context::{Cx, Event, Module, Sender};
 /// machine, where the question is read late, the reply sent late, and that read late.
 const DEADLINE: Duration = Duration::from_millis(900);
 
+/// A whole set that is gathered from other members has this much longer, for one more hop past a
+/// silent core. It may have to be read anew for each try.
+const FOR_WHOLE_SETS: Duration = Duration::from_millis(300);
+
 /// How often deadlines and parked questions are looked at. A set that changes many times in this
 /// time is passed on once.
 const TICK: Duration = Duration::from_millis(100);
@@ -285,8 +289,9 @@ impl Lookup {
             let stale = unsynced && sources::uses_shelf(cx, name);
             let cause = if stale { Cause::Stale } else { Cause::Fetching };
             let owed_from = |it: &Request| it.arrived + PARK_FOR * u32::from(it.is_parked);
-            let late =
-                entry.waiting.extract_if(.., |it| wait.is_zero() || owed_from(it) + wait <= now);
+            let longer = FOR_WHOLE_SETS * u32::from(name.breadth == Breadth::All && !name.local);
+            let is_late = |it: &mut Request| wait.is_zero() || owed_from(it) + wait + longer <= now;
+            let late = entry.waiting.extract_if(.., is_late);
             overdue.extend(late.map(|request| (request, cause)));
             if is_round || entry.waiting.iter().any(|request| owed_from(request) <= now) {
                 self.stirred.insert(name);

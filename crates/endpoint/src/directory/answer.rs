@@ -24,8 +24,9 @@ use super::verdicts::next_review;
 pub(super) const FEW_PATHS: usize = 8;
 
 /// The least pause between two parked lookups of a route, whatever its server does: without a path,
-/// and with one. Sets change many times while beaconing fills them, and each time paths are made anew.
-const PARK_GAPS: [Duration; 2] = [Duration::from_millis(100), SECOND];
+/// with only those that are losing trust, and with a good one. Sets change many times while beaconing
+/// fills them, and each time paths are made anew.
+const PARK_GAPS: [Duration; 3] = [Duration::from_millis(100), Duration::from_millis(300), SECOND];
 
 /// The longest pauses between lookups: of a route that lacks something, and of one that does not.
 const LONGEST_RETRY: Duration = Duration::from_secs(300);
@@ -96,8 +97,7 @@ impl RouteState {
         let is_replaced = is_final && need > Need::NoPath && !in_flux;
         self.take_paths(found, is_replaced, host, now);
 
-        let is_unsettled = next.is_some() || is_owed && need > Need::NoPath;
-        let is_first = !std::mem::replace(&mut self.settled, !is_unsettled);
+        let is_first = !std::mem::replace(&mut self.settled, next.is_none());
         let why = self.paths.is_empty().then(|| self.why_none(gaps, rejected, forbidden));
         self.why = why.filter(|_| next.is_none());
         (self.failures, self.failed_since) = (0, None);
@@ -120,7 +120,8 @@ impl RouteState {
             // A server that sends what does not verify would send it again at once.
             self.shortfalls = if rejected { self.shortfalls.saturating_add(1) } else { 0 };
             let gap = backoff(
-                PARK_GAPS[usize::from(need > Need::NoPath)],
+                PARK_GAPS
+                    [usize::from(self.doubted.0 > 0).max(2 * usize::from(need > Need::NoPath))],
                 4,
                 self.shortfalls,
                 SECOND * 8,

@@ -160,7 +160,12 @@ impl Directory {
                 owner: Owner::Uncached(id),
                 names: names.into(),
                 need: Need::NoPath,
-                max_age: if lookup.fresh { now.mono - since } else { Duration::MAX },
+                max_age: match (lookup.fresh, lookup.wide) {
+                    (false, _) => Duration::MAX,
+                    // What was fetched for an earlier try will do, unless it must be all there is.
+                    (true, false) => now.mono - since,
+                    (true, true) => Duration::ZERO,
+                },
                 park: false,
                 avoid: Arc::default(),
                 replica: lookup.replica.map_or(replicas.primary(), |at| at % replicas.count()),

@@ -206,9 +206,10 @@ impl Directory {
         &self.host.trust
     }
 
-    /// How many routes still wait for their first answer, or for a wider one.
+    /// How many routes still wait for their first answer, for a wider one, or for the rest of a partial one.
     pub fn unsettled(&self) -> usize {
-        self.routes.iter().filter(|(_, route)| !route.settled).count()
+        let is_owed = |route: &RouteState| route.plan.park && !route.paths.is_empty();
+        self.routes.iter().filter(|(_, route)| !route.settled || is_owed(route)).count()
     }
 
     /// Running counts.

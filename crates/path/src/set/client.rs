@@ -214,9 +214,6 @@ impl<S: Copy + Ord, T> Client<S, T> {
         work: &mut Work,
         now: Now,
     ) -> Mono {
-        // Past its patience, "busy" would hide from the owner how late the answer is.
-        let patience = self.patience;
-        self.abandon(|Open { ask, .. }| (ask.verify_by..ask.made + patience).contains(&now.mono));
         let Some(&(need, ..)) = self.intakes.keys().next() else { return Mono::NEVER };
         if let Err(at) = work.allows(need, now.mono) {
             return at;
@@ -231,6 +228,9 @@ impl<S: Copy + Ord, T> Client<S, T> {
             self.ended.push_back(open.end(server, Reply::Fetched(fetched)));
         }
         work.spend((verifier.signatures_checked() - before) as usize, now.mono);
+        // Past its patience, "busy" would hide from the owner how late the answer is.
+        let patience = self.patience;
+        self.abandon(|Open { ask, .. }| (ask.verify_by..ask.made + patience).contains(&now.mono));
         now.mono
     }
 

@@ -1,5 +1,6 @@
 //! The directory against scripted replicas, in virtual time.
 
+mod pacing;
 mod patches;
 mod rollover;
 

@@ -14,7 +14,7 @@ use super::super::answer::FEW_PATHS;
 use super::*;
 
 impl Bench {
-    fn roll_over(&mut self, new_keys: bool) {
+    pub(super) fn roll_over(&mut self, new_keys: bool) {
         self.roll_over_at(self.now.wall, new_keys);
     }
 
@@ -48,7 +48,7 @@ impl Bench {
     }
 
     /// Starts an uncached lookup, and keeps its questions from the replica that they are for.
-    fn ask(&mut self) -> (usize, Vec<pb::Question>) {
+    pub(super) fn ask(&mut self) -> (usize, Vec<pb::Question>) {
         self.directory.lookup(Lookup { dst: ia(BOB), ..Lookup::default() }, self.now);
         self.questions()
     }
@@ -64,7 +64,7 @@ impl Bench {
         asked.unwrap()
     }
 
-    fn attempts(&self) -> Vec<Attempt> {
+    pub(super) fn attempts(&self) -> Vec<Attempt> {
         let attempts = self.events.iter().filter_map(|event| match event {
             Event::Lookup(attempt) => Some(attempt.clone()),
             _ => None,

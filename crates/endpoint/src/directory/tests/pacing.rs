@@ -1,0 +1,95 @@
+//! How much a host asks for at once, and what it waits for.
+
+use super::*;
+
+impl Bench {
+    /// A host with a settled route to each of a hundred members, whose domain then replaces its keys.
+    fn rekeyed_among_many() -> (Bench, Vec<RouteId>) {
+        let mut bench = Bench::among(1, 100);
+        let members = Vec::from_iter((100..200).map(|n| ia(&format!("2-{n}"))));
+        let beacon = |bench: &mut Bench| {
+            bench.beacon();
+            bench.shelf.extend(members.iter().flat_map(|&member| bench.net.segments(member)));
+        };
+        beacon(&mut bench);
+        let want = |&dst| bench.directory.want(dst, &Policy::default(), bench.now);
+        let routes = Vec::from_iter(members.iter().map(want));
+        bench.run(SECOND * 20);
+        bench.roll_over(true);
+        bench.net.renew_signers();
+        beacon(&mut bench);
+        bench.asked.clear();
+        (bench, routes)
+    }
+}
+
+#[test]
+fn after_new_keys_a_tenth_of_the_routes_is_looked_up_at_a_time() {
+    let (mut bench, routes) = Bench::rekeyed_among_many();
+    bench.manners = [Manner::Hangs; 3];
+    let before = bench.lookups();
+    bench.run(SECOND * 2);
+    assert!((5..=10).contains(&(bench.lookups() - before)), "{}", bench.lookups() - before);
+    bench.manners = [Manner::Honest; 3];
+    bench.run(SECOND * 8);
+    assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+}
+
+#[test]
+fn while_first_new_paths_are_awaited_senders_cause_no_lookup() {
+    let (mut bench, routes) = Bench::rekeyed_among_many();
+    bench.manners = [Manner::Busy; 3];
+    bench.run(SECOND);
+    for &route in &routes {
+        let last_hop =
+            bench.directory.paths(route)[0].hops().last().map(|it| (it.isd_as, it.ingress));
+        bench.directory.more(route, Vec::from_iter(last_hop), bench.now);
+    }
+    bench.run(SECOND);
+    assert!(!bench.asked.is_empty() && bench.asked.iter().all(|it| it.avoid.is_empty()));
+}
+
+#[test]
+fn a_route_that_is_about_to_park_takes_the_news_that_another_has_fetched() {
+    let mut bench = Bench::new(1);
+    bench.shelf.retain(|segment| segment.last() != ia(BOB));
+    let route = bench.want();
+    bench.run(SECOND / 20);
+    bench.beacon();
+    bench.directory.lookup(Lookup { dst: ia(BOB), ..Lookup::default() }, bench.now);
+    bench.run(SECOND / 4);
+    assert!(!bench.directory.paths(route).is_empty());
+}
+
+#[test]
+fn a_route_that_a_partial_answer_leaves_short_waits_for_the_rest() {
+    let mut bench = Bench::new(6);
+    bench.shelf.retain(|segment| segment.last() == ia(BOB) || segment.hops().len() == 2);
+    let mut seen = BTreeSet::new();
+    bench.shelf.retain(|segment| seen.insert((segment.first(), segment.last())));
+    bench.manners = [Manner::CutOff; 3];
+    let route = bench.want();
+    bench.run(SECOND * 2);
+    assert_eq!((bench.directory.paths(route).len(), bench.directory.unsettled()), (4, 1));
+    bench.manners = [Manner::Honest; 3];
+    bench.beacon();
+    bench.run(SECOND * 3 / 2);
+    assert_eq!((bench.directory.paths(route).len(), bench.directory.unsettled()), (24, 0));
+}
+
+#[test]
+fn a_starved_host_says_busy_rather_than_verify_an_answer_too_late() {
+    let mut bench = Bench::new(20);
+    let (replica, questions) = bench.ask();
+    let answers = questions.iter().map(|it| bench.answer(it, Manner::Honest)).collect();
+    let message = pb::LookupMessage { answers, ..Default::default() };
+    bench.directory.on_message(replica, Body::Lookup(message), bench.now);
+    for _ in 0..2 {
+        bench.now = bench.now + SECOND * 7 / 10;
+        bench.directory.poll(bench.now);
+    }
+    bench.events.extend(std::iter::from_fn(|| bench.directory.next_event()));
+    assert!(matches!(bench.attempts()[0].outcome, Outcome::Busy { .. }), "{:?}", bench.events);
+    bench.run(SECOND / 10);
+    assert!(bench.attempts()[1].segments().count() > 64);
+}
