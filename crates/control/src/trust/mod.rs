@@ -7,6 +7,7 @@
 
 mod flood;
 mod health;
+mod hold;
 mod issuer;
 pub(crate) mod missed;
 #[cfg(test)]
