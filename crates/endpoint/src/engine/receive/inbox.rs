@@ -91,6 +91,9 @@ impl Inbox {
 
     /// The verdicts on all from the floor to the next, given that no more will be taken.
     pub fn verdicts(&self) -> impl Iterator<Item = (Verdict, Range<u32>)> {
+        let failed = self.failed.keys().map(|&message| message..message + 1);
+        let mut ended = self.acknowledged.as_slice().iter().cloned().chain(failed);
+        assert!(ended.all(|run| self.seen.covers(run)), "a gap holds no message that has ended");
         let seen = self.seen.as_slice().iter();
         let starts = std::iter::once(self.floor).chain(seen.clone().map(|run| run.end));
         let gaps = starts.zip(seen).map(|(start, run)| (Verdict::Returned, start..run.start));

@@ -224,6 +224,7 @@ impl Receiver {
             let whole = self.assemblies.remove(&name)?;
             (whole.bytes.into(), whole.networks)
         };
+        assert_eq!(body.len(), claim.len as usize, "a message is whole, and holds what it claimed");
         session.inbox.see(chunk.message);
         let label = if chunk.label > 0 { body.split_to(chunk.label.into()) } else { Bytes::new() };
         let token = self.handed.insert(Handed { name, claim });
