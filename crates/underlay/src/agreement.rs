@@ -294,7 +294,7 @@ mod tests {
             let (mut outbox, mut said) = (Outbox::default(), (None, false));
             (0..packets)
                 .for_each(|_| outbox.queue(SocketPair { socket: 0, remote }, |out| out.push(0)));
-            outbox.drain(None, |queue| {
+            outbox.drain(|queue| {
                 let terms = agreements.terms(queue, || true, start + Duration::from_millis(ms));
                 said = (terms.bundles.map(|(size, _)| size), terms.questions.is_some());
             });

@@ -8,7 +8,6 @@
 mod agreement;
 pub mod bundle;
 mod crowding;
-mod holding;
 mod host;
 mod join;
 mod line;
@@ -26,7 +25,6 @@ mod transmit;
 mod underlay;
 
 pub use agreement::{Agreement, Agreements, Bundling, overhead};
-pub use holding::Holding;
 pub use host::HostSocket;
 pub use join::{Joiner, Packets, Train};
 pub use outbox::{Outbox, SocketPair};

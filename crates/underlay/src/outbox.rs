@@ -3,9 +3,8 @@
 use std::net::SocketAddr;
 
 use foldhash::HashMap;
-use tessa_clock::Mono;
 
-use crate::{Holding, bundle, prefetch, prefetch_at, prefetch_each};
+use crate::{bundle, prefetch, prefetch_at, prefetch_each};
 
 /// Beyond this, a queue keeps memory between flushes only while it uses a good part of it.
 const KEPT_BYTES: usize = 256 << 10;
@@ -41,41 +40,24 @@ pub(crate) struct Queue {
     pub packets: usize,
     /// Joins the front of `body` when the queue is drained.
     urgent: Vec<u8>,
-    /// Whether all its packets were queued lazily.
-    may_stay: bool,
-    /// When it was last sent while others could stay.
-    sent: Mono,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Haste {
-    Urgent,
-    Usual,
-    Lazy,
 }
 
 impl Outbox {
     /// Queues the packet that `fill` appends to the buffer that it is given.
     #[inline]
     pub fn queue(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, Haste::Usual, fill);
-    }
-
-    /// Like [`queue`](Self::queue), for a packet that a [`Holding`] may keep until the next sweep.
-    #[inline]
-    pub fn queue_lazily(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, Haste::Lazy, fill);
+        self.append(route, false, fill);
     }
 
     /// Like [`queue`](Self::queue), but ahead of all packets that are not urgent.
     pub fn queue_urgent(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, Haste::Urgent, fill);
+        self.append(route, true, fill);
     }
 
     /// Takes out every packet, for a network that has no sockets.
     pub fn take_packets(&mut self) -> Vec<(SocketPair, Vec<u8>)> {
         let mut packets = Vec::new();
-        self.drain(None, |queue| {
+        self.drain(|queue| {
             packets
                 .extend(bundle::packets(&queue.body).map(|packet| (queue.route, packet.to_vec())));
         });
@@ -98,49 +80,40 @@ impl Outbox {
             .for_each(|queue| prefetch_at(queue.body.as_ptr().cast::<[u8; 128]>()));
     }
 
-    /// Empties every queue through `send`, but for those that `holding` keeps.
-    pub(crate) fn drain(&mut self, holding: Option<Holding>, mut send: impl FnMut(&Queue)) {
-        let holding = holding.filter(|_| self.queues.len() <= KEPT_QUEUES);
-        self.filled.retain(|&at| {
+    /// Empties every queue through `send`.
+    pub(crate) fn drain(&mut self, mut send: impl FnMut(&Queue)) {
+        for at in self.filled.drain(..) {
             let queue = &mut self.queues[at];
-            if let Some(holding) = holding {
-                if queue.may_stay && holding.keeps(queue.packets, queue.sent) {
-                    return true;
-                }
-                queue.sent = holding.now;
-            }
             if !queue.urgent.is_empty() {
                 queue.urgent.extend_from_slice(&queue.body);
                 std::mem::swap(&mut queue.urgent, &mut queue.body);
                 queue.urgent.clear();
             }
             send(queue);
-            self.bytes -= queue.body.len();
             queue.body.shrink_to(KEPT_BYTES.max(4 * queue.body.len()));
             queue.body.clear();
-            (queue.packets, queue.may_stay) = (0, true);
-            false
-        });
+            queue.packets = 0;
+        }
+        self.bytes = 0;
         if self.queues.len() > KEPT_QUEUES {
             *self = Outbox::default();
         }
     }
 
     #[inline]
-    fn append(&mut self, route: SocketPair, haste: Haste, fill: impl FnOnce(&mut Vec<u8>)) {
+    fn append(&mut self, route: SocketPair, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
         if self.latest.len() <= route.socket {
             self.latest.resize(route.socket + 1, 0);
         }
         let latest = &mut self.latest[route.socket];
         if self.queues.get(*latest).is_none_or(|queue| queue.route != route) {
             *latest = *self.index.entry(route).or_insert_with(|| {
-                let (body, urgent, sent) = (Vec::new(), Vec::new(), Mono(0));
-                self.queues.push(Queue { route, body, packets: 0, urgent, may_stay: true, sent });
+                self.queues.push(Queue { route, body: Vec::new(), packets: 0, urgent: Vec::new() });
                 self.queues.len() - 1
             });
         }
         let queue = &mut self.queues[*latest];
-        let buffer = if haste == Haste::Urgent { &mut queue.urgent } else { &mut queue.body };
+        let buffer = if is_urgent { &mut queue.urgent } else { &mut queue.body };
         let before = buffer.len();
         if bundle::append(buffer, fill) {
             self.bytes += buffer.len() - before;
@@ -148,7 +121,6 @@ impl Outbox {
                 self.filled.push(*latest);
             }
             queue.packets += 1;
-            queue.may_stay &= haste == Haste::Lazy;
         }
     }
 }

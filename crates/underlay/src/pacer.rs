@@ -8,7 +8,6 @@ use tessa_clock::{Clock, Mono};
 
 use crate::Batch;
 use crate::crowding::{Crowding, system_gauge};
-use crate::holding::{self, Holding};
 
 /// With less extra wait than this, the machine has time to spare.
 const SLACK: Duration = Duration::from_millis(3);
@@ -44,9 +43,6 @@ pub struct Pacer {
     empty_waits: u32,
     back_off: Duration,
     not_before: Mono,
-    last_round: Mono,
-    /// Only a router has one.
-    last_sweep: Option<Mono>,
 }
 
 /// What has happened since one round.
@@ -70,15 +66,7 @@ impl Pacer {
             empty_waits: 0,
             back_off: Duration::ZERO,
             not_before: Mono(0),
-            last_round: Mono(0),
-            last_sweep: None,
         }
-    }
-
-    /// Has it spend a grown wait as [`Holding`] describes. That is not for hosts: a busy router is on
-    /// the way of the slowest messages, which come from thin hosts, and a busy host is not.
-    pub fn for_router(self) -> Pacer {
-        Pacer { last_sweep: Some(Mono(0)), ..self }
     }
 
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
@@ -92,7 +80,6 @@ impl Pacer {
         self.window.rounds += 1;
         self.window.packets += batch.packets as u32;
         let length = began - self.window.began;
-        let waited = began - std::mem::replace(&mut self.last_round, began);
         if self.wait.is_zero() {
             let is_busy = self.window.rounds >= BUSY_ROUNDS && length < self.window_length();
             if is_busy && (began >= self.not_before || self.crowding.extra() >= SLACK) {
@@ -101,7 +88,7 @@ impl Pacer {
                 (self.window, self.empty_waits) = (Window { began, ..Window::default() }, 0);
             }
         } else {
-            self.fit_to(batch, waited);
+            self.fit_to(batch);
             if length >= self.window_length() / 2 || self.wait.is_zero() {
                 self.stop_if_throttling(began, length);
             }
@@ -116,16 +103,6 @@ impl Pacer {
             self.window = Window { began, ..Window::default() };
         }
         (!self.wait.is_zero() && !batch.more).then(|| began + self.wait)
-    }
-
-    /// What may stay unsent after the round that was noted last. Nothing may unless the wait has
-    /// grown, and the next round comes without waiting for packets.
-    pub fn holding(&mut self) -> Option<Holding> {
-        let (now, longest) = (self.last_round, self.longest_wait());
-        if self.wait.is_zero() || self.extra_wait().is_zero() {
-            return None;
-        }
-        Holding::new(now, self.wait, longest, self.last_sweep.as_mut()?)
     }
 
     /// Sleeps for at least three quarters of the time until `next`, and notes how late it woke.
@@ -163,18 +140,16 @@ impl Pacer {
         self.longest_wait() * (BUSY_ROUNDS - 1)
     }
 
-    fn fit_to(&mut self, batch: Batch, waited: Duration) {
+    fn fit_to(&mut self, batch: Batch) {
         self.empty_waits = if batch.packets == 0 { self.empty_waits + 1 } else { 0 };
         if self.empty_waits >= EMPTY_WAITS {
             (self.wait, self.window.rounds) = (Duration::ZERO, 0);
         } else if batch.more || batch.bytes >= FULL_BYTES || batch.packets >= FULL_PACKETS {
             self.wait = (self.wait * 3 / 4).max(MIN_WAIT);
         } else if batch.bytes < FULL_BYTES / 2 && batch.packets < FULL_PACKETS / 2 {
-            self.wait = self.wait * 5 / 4;
+            self.wait = self.wait * 9 / 8;
         }
-        let (longest, usual) = (self.longest_wait(), self.longest_wait() - self.extra_wait());
-        let by_traffic = |_| holding::node_wait(longest, batch.packets, waited).max(usual);
-        self.wait = self.wait.min(self.last_sweep.map_or(longest, by_traffic));
+        self.wait = self.wait.min(self.longest_wait());
     }
 
     fn stop_if_throttling(&mut self, now: Mono, length: Duration) {

@@ -14,7 +14,7 @@ use crate::line::Questions;
 use crate::sys::{self, Inbox};
 use crate::transmit::Datagrams;
 use crate::{Agreements, Arrival, Held, Joiner, Outbox, Packets, Seam, Socket, SocketPair, Train};
-use crate::{Holding, prefetch, prefetch_each};
+use crate::{prefetch, prefetch_each};
 
 /// Most sockets hold one bundle, so a turn's first read makes room for only so many datagrams.
 const FIRST_READ: usize = 4;
@@ -265,11 +265,6 @@ impl Underlay {
 
     /// Sends what is queued. What the kernel has no room for is dropped and counted.
     pub fn flush(&mut self) {
-        self.flush_but(None);
-    }
-
-    /// The same, but for the queues that `holding` keeps.
-    pub fn flush_but(&mut self, holding: Option<Holding>) {
         let PacketLayer {
             sockets, agreements, may_ask, outbox, talk, number, traffic, losses, ..
         } = &mut self.packets;
@@ -292,7 +287,7 @@ impl Underlay {
                 losses.entry(at).or_default().packets_unsent += traffic.packets_unsent - unsent;
             }
         };
-        outbox.drain(holding, |queue| {
+        outbox.drain(|queue| {
             let terms = agreements.terms(queue, || may_ask(queue.route), now);
             let mut datagrams = Datagrams::default();
             match terms.bundles {

@@ -60,7 +60,7 @@ impl Worker<'_> {
         let sockets = self.sockets.iter().map(|socket| socket.as_fd());
         let mut listener = Listener::new(sockets, listens, self.stop);
         let mut forwarder = Forwarder::new(self.table.clone());
-        let mut pacer = Pacer::new(self.batch_wait, self.batch_wait_grows).for_router();
+        let mut pacer = Pacer::new(self.batch_wait, self.batch_wait_grows);
         let (mut planned, mut rounds) = (self.clock.mono(), 0);
         let mut trimmer = Trimmer::new(planned);
         let mut unbound: Vec<_> =
@@ -104,17 +104,15 @@ impl Worker<'_> {
             board.workers[self.index] =
                 Totals { forwarding: forwarder.counters(), traffic: underlay.traffic(), rounds };
             drop(board);
+            underlay.flush();
             if is_stopped {
-                underlay.flush();
                 return Ok(());
             }
-            let next = pacer.next_round(now.mono, batch);
-            underlay.flush_but(pacer.holding());
             trimmer.keep_up(now.mono, || underlay.shed());
 
             let gather = (keepalives >= CHORUS && !self.batch_wait.is_zero())
                 .then(|| now.mono + self.batch_wait);
-            match next.or(gather) {
+            match pacer.next_round(now.mono, batch).or(gather) {
                 _ if batch.more => planned = self.clock.mono(),
                 Some(next) => {
                     planned = next;

@@ -188,7 +188,6 @@ impl Forwarder {
         }
 
         let original = Original { packet, route };
-        let is_udp = packet.next_header() == protocol::UDP;
         let (next, rewrite) = match verdict {
             Verdict::Forward(onward, rewrite) => {
                 (self.clear_to_send(now, original, onward, is_control, out)?, rewrite)
@@ -208,8 +207,6 @@ impl Forwarder {
         let fill = |out: &mut Vec<u8>| out.extend_from_slice(bytes);
         if is_control {
             out.queue_urgent(next, fill)
-        } else if is_udp {
-            out.queue_lazily(next, fill)
         } else {
             out.queue(next, fill)
         }
