@@ -13,7 +13,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Every chain everywhere, or only those that a member needs](chains-on-need.md)
 - [A checker that can fail](checker.md)
 - [What CI costs, and what the fuzzers ran](ci-and-fuzzing.md)
-- [Telling a queue from a longer path](congestion.md)
 - [Control traffic: one-way messages on QUIC over SCION](control-transport.md)
 - [What a message costs its two hosts](cost-of-a-host.md)
 - [Cores ask one delegate in each domain for reports](delegates.md)
@@ -26,14 +25,14 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Starting 2,700 processes, and leaving none behind](lab-processes.md)
 - [When it is safe to ask the receiver](late-delivery.md)
 - [Measuring two million messages a second, exactly](measuring.md)
-- [Naming the link that senders keep avoiding](naming-a-bad-link.md)
 - [Placing a lab on many machines](placement.md)
 - [The re-signing storm: spreading refreshes](refresh-spread.md)
 - [Replacing a replica, and a link that flapped](replacing-a-replica.md)
 - [Revoking a key, and what each machine holds](revocation.md)
 - [What a router costs, and what is left to save](router-roofline.md)
 - [The router's checks change nothing until all have passed](routing-checks.md)
-- [A sender whose delay has a bound](sender.md)
+- [One order over a peer's paths](one-order.md)
+- [Windows that forget an overload](windows.md)
 - [Sharing a receiver among members that distrust each other](sharing-a-receiver.md)
 - [Who gives way when a replica's connections are full](sharing-connections.md)
 - [Vouching for a link on our own terms](slow-neighbours.md)
@@ -52,6 +51,9 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [Beacon explosion: which beacons, and how often](beacon-selection.md) | The budget is in [work-by-need](work-by-need.md) |
 | [Cold caches: what a message costs when 2,700 processes share a machine](cold-caches.md) | Its sender is gone |
 | [What link states and freshness cost, and how it fell](cost-of-freshness.md) | See [delegates](delegates.md) |
+| [Telling a queue from a longer path](congestion.md) | The problem holds; the controller is in [windows](windows.md) |
+| [A sender whose delay has a bound](sender.md) | The ladder holds; the choice of paths is in [one-order](one-order.md) |
+| [Naming the link that senders keep avoiding](naming-a-bad-link.md) | Trials sift from the first loss, and a link is named once one fails that crosses no other suspect |
 | [Datagrams: one packet each, offload, or bundles](datagrams.md) | The format is in [full-datagrams](full-datagrams.md) |
 | [Keepalives: quick warnings, slow verdicts](keepalives.md) | See [slow-neighbours](slow-neighbours.md) |
 | [Link states, and why a server may trust them](link-states.md) | See [replacing-a-replica](replacing-a-replica.md) for the hold |
