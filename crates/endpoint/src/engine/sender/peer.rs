@@ -173,6 +173,8 @@ impl Peer {
             cx.links.crossed(&state.links, sent.at);
         }
         self.has_news |= self.trials.on_answer(sent.path, state.record.run, now);
+        // While the current path is in doubt, any other that answers may be better.
+        self.has_news |= !is_current && !self.choice.is_sound && state.record.run <= 1;
         if state.record.run >= PROOF {
             cx.links.prove(&state.links, state.record.largest, state.record.since);
             state.record.run = 0;

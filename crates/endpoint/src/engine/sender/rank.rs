@@ -194,7 +194,7 @@ impl Choice {
             is_noticed,
             is_suspect,
             is_barred,
-            is_convicted: is_barred && record.is_known() && record.lost > record.passed * HEAVY,
+            is_convicted: record.is_known() && record.lost > record.passed * HEAVY,
             is_tested: record.run >= CHECK && loss < HEAVY / 2.0,
             has_answered,
         })
