@@ -40,7 +40,7 @@ enum Standing {
     Doubtful,
     /// It is not sound, and nothing is on its way to tell more.
     Unheard,
-    /// It is barred and looks lossy, but a wide search has nothing better.
+    /// It looks lossy, but a wide search has nothing better.
     Poor,
     /// It has not answered, and is not expected to.
     Failed,
@@ -112,8 +112,7 @@ impl Choice {
                 Standing::Risky
             }
             (false, _) if !may_answer => Standing::Failed,
-            _ if path.is_convicted => Standing::Poor,
-            _ if is_new_bar && !path.has_answered && path.loss >= HEAVY => Standing::Poor,
+            _ if path.is_convicted || is_new_bar && path.loss >= HEAVY => Standing::Poor,
             (true, true) => Standing::Working,
             (false, true) => Standing::Untried,
             (false, false) if ladder.rung == 0 => Standing::Unheard,

@@ -36,7 +36,7 @@ pub(super) struct Ranked {
     pub is_suspect: bool,
     /// A message that takes it may break promise 4.
     pub is_barred: bool,
-    /// It is barred, and its own record is that of a hostile link.
+    /// Its own record is that of a hostile link.
     pub is_convicted: bool,
     /// It loses few packets, and enough in a row have passed to show that this still holds.
     pub is_tested: bool,
