@@ -136,6 +136,11 @@ impl Sessions {
         self.wanted_until.insert(member, now + DIAL_LIFETIME).is_none()
     }
 
+    /// The members that are dialled.
+    pub fn wanted(&self) -> Vec<IsdAs> {
+        self.wanted_until.keys().copied().collect()
+    }
+
     /// Forgets and returns the members that nobody has asked for lately.
     pub fn take_unwanted(&mut self, now: Mono) -> Vec<IsdAs> {
         self.wanted_until

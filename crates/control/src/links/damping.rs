@@ -52,7 +52,7 @@ impl Damping {
 }
 
 /// Whether this member is cut off without the link: from all cores, or as a core from that neighbour.
-pub(super) fn is_needed(cx: &Cx, id: IfId) -> bool {
+pub(crate) fn is_needed(cx: &Cx, id: IfId) -> bool {
     let Some(link) = cx.member.topology.interface(id) else { return false };
     let is_usable = |segment: &Verified<Segment>| {
         segment.servable(cx.now.wall) && !cx.store.link_states().blocks(segment)

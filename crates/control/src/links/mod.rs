@@ -33,6 +33,7 @@ use tessa_store::Event::{Changed, Removed};
 use tessa_store::{Record, Shelf};
 
 use self::clock::ClockGuard;
+pub(crate) use self::damping::is_needed;
 use self::flood::Flood;
 use self::followers::Followers;
 use self::gather::Gather;

@@ -1,6 +1,6 @@
 //! Which neighbours the speaker keeps a connection to, and in which order it opens them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessa_clock::Mono;
 use tessa_config::Interface;
@@ -10,6 +10,7 @@ use tessa_store::Shelf;
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use crate::context::{Action, Cx};
+use crate::links::is_needed;
 
 /// The neighbours that are always dialled at once. It takes two to outvote a clock that all of a
 /// member's replicas have wrong.
@@ -21,6 +22,10 @@ pub(super) struct Neighbours {
     dialled: BTreeSet<IfId>,
     /// Those that wait for the budget.
     waiting: BTreeSet<(Need, IfId)>,
+    /// Whether all links towards cores are down; `None` until one has been up.
+    is_cut_off: Option<bool>,
+    /// The number of each neighbour's link state when it was last called, or found not to matter.
+    called_at: BTreeMap<IfId, Option<u64>>,
 }
 
 impl Neighbours {
@@ -30,6 +35,8 @@ impl Neighbours {
             upstream: upstream.collect(),
             dialled: BTreeSet::new(),
             waiting: BTreeSet::new(),
+            is_cut_off: None,
+            called_at: BTreeMap::new(),
         }
     }
 
@@ -37,6 +44,7 @@ impl Neighbours {
     /// every link that only a connection can show to be up or agreed on. A link that has just become
     /// a peering link is dialled too: after a quick restart nothing else would tell its far end.
     pub fn choose(&mut self, cx: &mut Cx) {
+        self.redial_if_back(cx);
         let in_doubt = |cx: &Cx, id| cx.links.is_probed(id) || cx.links.disputed.contains(&id);
         let is_wanted = |link: &&Interface| {
             let is_used = link.link_to != LinkTo::Peer || self.upstream.contains(&link.id);
@@ -49,6 +57,7 @@ impl Neighbours {
         }
         let (open, mut new): (Vec<_>, Vec<_>) =
             wanted.into_iter().partition(|(id, ..)| self.dialled.contains(id));
+        self.call_again(cx, &open);
         let mut reached: BTreeSet<IsdAs> = open.iter().map(|link| link.1).collect();
         let supplying = if new.is_empty() { BTreeSet::new() } else { supplying(cx) };
         // Upwards first, which is where link states and beacons come from.
@@ -68,6 +77,35 @@ impl Neighbours {
         };
         self.waiting = new.into_iter().map(with_need).collect();
         self.poll(cx);
+    }
+
+    /// A member that was cut off dials its cores afresh. The old connections have backed off for
+    /// as long as the cut lasted, and so have the attempts to replace them.
+    fn redial_if_back(&mut self, cx: &mut Cx) {
+        let leads_to_cores = |link: &Interface| {
+            matches!(link.link_to, LinkTo::Parent | LinkTo::Core) && cx.links.is_up(link.id)
+        };
+        if !cx.member.topology.interfaces().any(leads_to_cores) {
+            self.is_cut_off = self.is_cut_off.map(|_| true);
+        } else if self.is_cut_off.replace(false) == Some(true) {
+            for core in cx.sessions.wanted().into_iter().map(Peer::Member) {
+                cx.act(Action::Release(core));
+                cx.act(Action::Dial(core));
+            }
+        }
+    }
+
+    /// A neighbour holds a flapping link down until it is called over it. If we missed the failure,
+    /// our connection is still the old one. So one that we need is opened anew when it lists any.
+    fn call_again(&mut self, cx: &mut Cx, open: &[(IfId, IsdAs, LinkTo)]) {
+        for &(id, neighbour, _) in open {
+            let state = cx.store.link_states().get(neighbour).filter(|it| !it.down().is_empty());
+            let number = state.map(|state| state.number());
+            let is_news = self.called_at.insert(id, number) != Some(number);
+            if is_news && number.is_some() && is_needed(cx, id) {
+                cx.hang_up(Peer::Neighbour(id));
+            }
+        }
     }
 
     /// Dials as many as the budget allows, and returns when it allows the next.

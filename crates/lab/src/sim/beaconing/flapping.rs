@@ -45,6 +45,28 @@ fn a_host_has_its_path_a_second_after_the_routers_find_the_link_up_whenever_it_a
 }
 
 #[test]
+fn a_parent_ends_its_hold_although_the_child_slept_through_the_failure() {
+    let mut world = pair();
+    let [parent, child] = ["1-1", "1-2"].map(|member| world.replicas_of(ia(member)).start);
+    let is_held =
+        |world: &World| world.replica(parent).unwrap().store().link_states().is_down(ia("1-1"), 1);
+    for flap in 0..9 {
+        world.begin(Fault::Cut(0));
+        if flap == 8 {
+            world.begin(Fault::Pause(child));
+        }
+        world.run_for(secs(2));
+        assert!(is_held(&world));
+        world.end(Fault::Cut(0));
+        world.run_for(secs(2));
+    }
+    assert!(is_held(&world));
+    world.end(Fault::Pause(child));
+    world.run_for(secs(2));
+    assert!(!is_held(&world));
+}
+
+#[test]
 fn connections_that_were_closed_during_cuts_do_not_lock_a_neighbour_out() {
     let mut world = pair();
     let [parent, child] = ["1-1", "1-2"].map(|member| world.replicas_of(ia(member)).start);
