@@ -89,8 +89,8 @@ impl Recent {
         let spent = self.earlier.pop_front_if(|slice| now >= slice.ends + RECENT);
         let mut slice = spent.unwrap_or_default();
         slice.ends = now + SLICE;
-        slice.notes.clear();
-        slice.headers.clear();
+        recycle(&mut slice.notes);
+        recycle(&mut slice.headers);
         self.earlier.push_back(std::mem::replace(&mut self.newest, slice));
         self.seen.clear();
     }
@@ -114,6 +114,30 @@ impl Slice {
     }
 }
 
+/// Empties a buffer. Each slice meets the largest burst sooner or later, so one that was mostly unused shrinks.
+fn recycle<T>(buffer: &mut Vec<T>) {
+    let used = buffer.len();
+    buffer.clear();
+    if buffer.capacity() > 4 * used {
+        buffer.shrink_to(buffer.capacity() / 2);
+    }
+}
+
 fn key(original: Original<'_>, egress: IfId) -> u64 {
     sender_key(&original.packet) ^ u64::from(egress)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_forgotten_within_seconds() {
+        let mut recent = Recent::default();
+        for slice in 0..250 {
+            recent.begin_slice(Mono(0) + SLICE * slice);
+            recent.newest.headers.resize(if slice < 20 { 100_000 } else { 1_000 }, 0);
+        }
+        assert!(recent.earlier.iter().all(|slice| slice.headers.capacity() <= 4_000));
+    }
 }
