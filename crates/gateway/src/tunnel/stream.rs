@@ -25,8 +25,8 @@ const FRAMES_UNDER_WAY: usize = 32;
 /// How long a ping may go unanswered: the 30 s of an outage that a connection outlasts, and 5 s for
 /// lookups to offer the way again.
 const PATIENCE: Duration = Duration::from_secs(35);
-/// With [`PATIENCE`], a peer that has gone is noticed within 45 s.
-const PING_GAP: Duration = Duration::from_secs(10);
+/// With [`PATIENCE`], a peer that has gone is noticed after 40 s, and the manual's 45 s have slack.
+const PING_GAP: Duration = Duration::from_secs(5);
 /// The wait after a send that failed: a quarter of the bound on a failover.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The limit that stands for [`Kind::Done`].

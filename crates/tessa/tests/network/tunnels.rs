@@ -44,13 +44,13 @@ fn a_transfer_that_was_cut_short_is_a_reset_however_the_tunnel_ends() {
 }
 
 #[test]
-fn the_far_end_of_a_killed_tunnel_resets_well_within_a_minute() {
+fn the_far_end_of_a_killed_tunnel_resets_within_45_s() {
     let lab = Lab::up(SMALL);
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let ([_serve, connect], listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
     let [_client, mut served] = connection(&listening, &server);
     connect.signal(Signal::SIGKILL);
-    served.set_read_timeout(Some(Duration::from_secs(55))).unwrap();
+    served.set_read_timeout(Some(Duration::from_secs(45))).unwrap();
     assert_eq!(served.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
