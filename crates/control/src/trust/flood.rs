@@ -283,7 +283,7 @@ impl Flood {
         let since = std::mem::replace(&mut self.offered_up_to, cx.trust.generation());
         self.next_offer = cx.now.mono + OFFER_GAP;
         let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
-        let hold = Hold::of(cx, since);
+        let hold = if self.push_overdue(cx, since) { None } else { Hold::of(cx, since) };
         for (&peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.link_to == LinkTo::Child)
         {
             if let Some(hold) = hold.as_ref().filter(|_| is_dialled(peer)) {
@@ -317,6 +317,25 @@ impl Flood {
         if self.asked.is_empty() {
             self.next_timeout = Mono::NEVER;
         }
+    }
+
+    /// Sends on unasked the TRCs that have come after their predecessors ended, and says whether
+    /// there were any. The flood is slow then, and an offer would make each hop three times as long.
+    fn push_overdue(&self, cx: &mut Cx, since: u64) -> bool {
+        let is_overdue = |(_, piece): &(_, &Material)| {
+            matches!(piece, Material::Trc(trc)
+                if trc.id().predecessor().is_some() && trc.payload().replaces_at() <= cx.now.wall)
+        };
+        let overdue =
+            Vec::from_iter(live(cx, since).filter(is_overdue).map(|(id, it)| (id, it.clone())));
+        for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
+            let is_held = |id| {
+                self.neighbours.values().any(|it| it.isd_as == to.isd_as && it.holds.contains(id))
+            };
+            let lacking = overdue.iter().filter(|(id, _)| !is_held(id));
+            send_batches(cx, peer, &Material::pack(lacking.map(|(_, trc)| trc)));
+        }
+        !overdue.is_empty()
     }
 
     /// Asks `peer` for those of its pieces that we lack and have asked of nobody.

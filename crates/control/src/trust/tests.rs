@@ -355,3 +355,19 @@ fn another_root_carries_over_what_a_dead_one_decided() {
     let signers = trust.decisions(1).map(|decision| (decision.signed_by(), decision.trc()));
     assert_eq!(signers.collect::<Vec<_>>(), [(NEIGHBOURS[1], domain.trc().id())]);
 }
+
+#[test]
+fn a_trc_that_comes_after_its_predecessor_ended_is_sent_on_unasked() {
+    for (after, is_pushed) in [(SECOND, false), (SECOND * 4, true)] {
+        let mut bench = Bench::new();
+        let child = Sender { peer: Peer::Neighbour(3), isd_as: NEIGHBOURS[2], interface: Some(3) };
+        bench.replica.on_opened(child, Some(bench.chain(NEIGHBOURS[2])), bench.now);
+        bench.domain.roll_over(Duration::ZERO, false, START).unwrap();
+        bench.sent_after(after);
+        bench.give(1, Material::Trc(bench.domain.trc().clone()));
+        let sent = bench.sent_after(SECOND / 10);
+        let is_batch =
+            |(to, kind): &(Peer, Kind)| *to == child.peer && matches!(kind, Kind::Batch(_));
+        assert_eq!(sent.iter().any(is_batch), is_pushed, "{sent:?}");
+    }
+}
