@@ -199,9 +199,11 @@ impl RouteState {
         if ends.len() < self.paths.len() {
             self.paths = ends.into_iter().map(|(path, _)| path.clone()).collect();
             if self.paths.is_empty() {
-                let silent = self.failures > 0;
-                self.why =
-                    Some(if silent { NoPaths::NoReply } else { NoPaths::Unverified(self.dst) });
+                self.why = Some(match (self.failures, self.is_rekeyed) {
+                    (1.., _) => NoPaths::NoReply,
+                    (0, true) => NoPaths::Partial(self.dst),
+                    (0, false) => NoPaths::Unverified(self.dst),
+                });
             }
         }
         if has_news {
