@@ -10,6 +10,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Sessions across new keys](renewing-sessions.md)
 - [The independent audit](audit.md)
 - [Lookup answers of a fixed size, and work by need](bounded-answers.md)
+- [New keys, counted by cause](new-keys-by-cause.md)
 - [Every chain everywhere, or only those that a member needs](chains-on-need.md)
 - [A checker that can fail](checker.md)
 - [What CI costs, and what the fuzzers ran](ci-and-fuzzing.md)
