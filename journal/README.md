@@ -15,7 +15,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A checker that can fail](checker.md)
 - [What CI costs, and what the fuzzers ran](ci-and-fuzzing.md)
 - [Control traffic: one-way messages on QUIC over SCION](control-transport.md)
-- [What a message costs its two hosts](cost-of-a-host.md)
 - [Cores ask one delegate in each domain for reports](delegates.md)
 - [Rates, queues and noise on emulated links](emulated-lines.md)
 - [Other people's faults, as our tests](fault-tests.md)
@@ -26,8 +25,10 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Starting 2,700 processes, and leaving none behind](lab-processes.md)
 - [When it is safe to ask the receiver](late-delivery.md)
 - [Measuring two million messages a second, exactly](measuring.md)
+- [One sender: its round trip and its rate](one-sender.md)
 - [Placing a lab on many machines](placement.md)
 - [The re-signing storm: spreading refreshes](refresh-spread.md)
+- [A million a second on one machine: what the cores buy](spending-the-wait.md)
 - [Replacing a replica, and a link that flapped](replacing-a-replica.md)
 - [Revoking a key, and what each machine holds](revocation.md)
 - [What a router costs, and what is left to save](router-roofline.md)
@@ -55,6 +56,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [Telling a queue from a longer path](congestion.md) | The problem holds; the controller is in [windows](windows.md) |
 | [A sender whose delay has a bound](sender.md) | The ladder holds; the choice of paths is in [one-order](one-order.md) |
 | [Naming the link that senders keep avoiding](naming-a-bad-link.md) | Trials sift from the first loss, and a link is named once one fails that crosses no other suspect |
+| [What a message costs its two hosts](cost-of-a-host.md) | See [spending-the-wait](spending-the-wait.md) and [one-sender](one-sender.md) |
 | [Datagrams: one packet each, offload, or bundles](datagrams.md) | The format is in [full-datagrams](full-datagrams.md) |
 | [Keepalives: quick warnings, slow verdicts](keepalives.md) | See [slow-neighbours](slow-neighbours.md) |
 | [Link states, and why a server may trust them](link-states.md) | See [replacing-a-replica](replacing-a-replica.md) for the hold |

@@ -2,7 +2,8 @@
 //!
 //! Waking a thread on an idle core takes about 40 µs in a virtual machine, and a round trip through
 //! three routers has twelve of them. Staying awake costs a core, so it is only for traffic that gains
-//! from it: where each packet answers the last, and so the delay sets the rate.
+//! from it: where each packet answers the last, and so the delay sets the rate. See
+//! `journal/one-sender.md`.
 
 use std::io;
 use std::time::{Duration, Instant};

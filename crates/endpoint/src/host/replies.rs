@@ -55,3 +55,39 @@ impl Drop for Batch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessa_clock::Mono;
+
+    use super::*;
+    use crate::Outcome;
+
+    fn flush(replies: [Reply; 3]) {
+        let (mut gathered, to) = (Replies::default(), "1-1,10.0.0.1:1/0".parse().unwrap());
+        for (tag, reply) in (0..).zip(replies) {
+            let (outcome, deadline, paths) = (Outcome::Acknowledged, Mono(0), Default::default());
+            let settled = Settled { tag, from: 0, to, outcome, deadline, resent: false, paths };
+            gathered.push(reply, settled);
+        }
+        gathered.flush();
+    }
+
+    #[test]
+    fn each_send_gets_its_own_outcome_whatever_has_become_of_its_runtime() {
+        for (in_task, shuts_down) in [(true, false), (true, true), (false, false)] {
+            let runtime = runtime::Builder::new_current_thread().build().unwrap();
+            let open = async { [channel(), channel(), channel()] };
+            let [(a, x), (b, y), (c, z)] = match in_task {
+                true => runtime.block_on(runtime.spawn(open)).unwrap(),
+                false => runtime.block_on(open),
+            };
+            let runtime = (!shuts_down).then_some(runtime);
+            flush([a, b, c]);
+            if let Some(runtime) = runtime.as_ref().filter(|_| in_task) {
+                runtime.block_on(tokio::task::yield_now());
+            }
+            assert_eq!([x, y, z].map(|mut it| it.try_recv().unwrap().tag), [0, 1, 2]);
+        }
+    }
+}
