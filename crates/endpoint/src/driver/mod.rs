@@ -204,8 +204,11 @@ impl Driver {
     }
 
     /// The same as of `now`, which saves reading the clock for each of a batch.
-    pub fn submit_at(&mut self, submission: Submission, now: Now) {
+    pub fn submit_at(&mut self, mut submission: Submission, now: Now) {
+        // Catching up takes time, and the bound on late delivery rests on the caller's deadline.
+        let deadline = now.mono + submission.timeout;
         let now = self.catch_up(now);
+        submission.timeout = deadline - now.mono;
         self.round.1 += Batch { packets: 1, bytes: submission.body.len(), more: false };
         self.engine.follow_trust(self.directory.trust(), now);
         self.engine.submit(submission, now);

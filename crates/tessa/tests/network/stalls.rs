@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use tessa_endpoint::{Address, Driver, Event, Submission};
+use tessa_endpoint::{Address, Driver, Event, NotSent, Outcome, Submission};
 
 use crate::harness::{ALICE, BOB, Lab, SMALL};
 
@@ -28,4 +28,24 @@ fn a_host_that_stalls_through_new_keys_sends_nothing_on_its_old_paths() {
     driver.flush();
     let mut events = std::iter::from_fn(|| driver.next_event());
     assert!(!events.any(|it| matches!(it, Event::Transmitted { .. })));
+}
+
+#[test]
+fn a_stall_while_a_message_is_submitted_does_not_move_its_deadline() {
+    let lab = Lab::up(SMALL);
+    let bob = lab.receiver(BOB);
+    let mut driver = Driver::open(lab.net(ALICE), Default::default()).unwrap();
+    let from = driver.add_endpoint(Default::default()).unwrap().endpoint;
+    let message = Submission::new(from, bob.address.parse().unwrap(), "late");
+    sleep(Duration::from_millis(1500));
+    let (now, timeout) = (driver.clock().now(), Duration::from_secs(1));
+    sleep(timeout);
+    driver.submit_at(Submission { timeout, ..message }, now);
+    let outcome = loop {
+        driver.turn(driver.clock().mono() + Duration::from_millis(100)).unwrap();
+        if let Some(Event::Settled(settled)) = driver.next_event() {
+            break settled.outcome;
+        }
+    };
+    assert_eq!(outcome, Outcome::NotSent(NotSent::Late));
 }
