@@ -73,7 +73,19 @@ peers, 32 packets each on two long paths, added 40. The design keeps the bar aft
 
 ## Old against new
 
-RESULTS
+On fresh seeds 1f31d39 was no better than the ladder it replaced: 31 of 6,000 `Tangle` runs broke, against 24. Two faults showed in those traces. The answers to a wide
+search were ignored if the lossy path had answered first, and a path could be convicted only once it was barred. Mending both (4f0a735) gave 12 to 16 on the same seeds.
+These are of 19,596 further seeds, on which neither was tuned:
+
+| Trial | de849a6 broke | 4f0a735 broke |
+| --- | --- | --- |
+| `Tangle` | 72 | 62 |
+| `Routers` | 15 | 8, of which 7 missed only the simulator's bound, by 45 ms at most |
+
+So against several hostile links it is about as good, and the target of none is missed. The gain is on real machines ([stolen-machines.md](stolen-machines.md)).
+
+**Staying put broke promise 4 outright.** With the rule that had calmed 120 machines, `bad-day.yaml` had 16 to 19 flows on each of three seeds stay on a lossy link for up to 6 s.
+A host with three false timeouts kept its path whatever the bar said. No simulated test had false timeouts and a hostile link together. The bar now comes first (3d7f1f4).
 
 ## What it costs
 

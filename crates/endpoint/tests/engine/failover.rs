@@ -97,7 +97,7 @@ fn broken(trouble: Trouble, seeds: std::ops::Range<u64>) -> Vec<String> {
     })
 }
 
-/// Several lossy links on long paths are outside the bound, and break about one run in 270.
+/// Several lossy links on long paths are outside the bound, and break about one run in 320.
 #[test]
 fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
     assert_eq!(broken(Trouble::Tangle, 0..24), [""; 0]);
@@ -562,4 +562,32 @@ fn protected_copies_leave_a_cut_link_too() {
     let last_use = world.messages.iter().filter_map(|it| it.last_use(4)).max().unwrap();
     assert!(last_use > cut && last_use - cut < SECOND);
     assert_eq!(world.messages.last().unwrap().packets.len(), 2);
+}
+
+/// Forty peers keep stalling behind noisy links, so that many of Alice's timeouts are false and her probes are spent.
+#[test]
+fn a_host_with_many_false_timeouts_still_leaves_a_lossy_link() {
+    let stalling: Vec<_> = (10..50).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 10), (NEAR, BOB, 10), (ALICE, FAR, 30), (FAR, BOB, 30)];
+    links.extend(stalling.iter().flat_map(|&it| [(ALICE, it, 5); 2]));
+    for gap in [20, 25, 30, 35, 40, 45] {
+        let mut world = warmed(&links);
+        stalling.iter().for_each(|&it| world.start(it, Default::default()));
+        (5..=84).for_each(|link| world.link(link).faults[0].loss = 0.1);
+        for tick in 0..1400 {
+            world.link(2).faults[0].loss = if tick < 800 { 0.0 } else { 0.21 };
+            let peer = stalling[tick / 10 % 40];
+            if tick % 10 == 0 && tick >= 100 {
+                world.stall(peer, ms(150 + tick as u64 % 97));
+            }
+            world.send(ALICE, peer, 100);
+            (0..usize::from(tick % gap == 0)).for_each(|_| _ = world.send(ALICE, BOB, 100));
+            world.run(ms(10));
+        }
+        assert!(world.host(ALICE).stats().false_alarms > 50);
+        let to_bob = || world.messages.iter().filter(|it| it.ends[1] == BOB);
+        let first_loss = to_bob().find(|it| it.resent_at.is_some()).unwrap().submitted;
+        let last_use = to_bob().filter_map(|it| it.last_use(2)).max().unwrap();
+        assert!(last_use - first_loss <= SECOND, "a message every {gap}0 ms");
+    }
 }
