@@ -188,7 +188,7 @@ impl Window {
 ///
 /// | Tolerated is | Since |
 /// | --- | --- |
-/// | Nothing, once a queue has overflowed | That proves it one |
+/// | Nothing, for a second after a queue has overflowed | That proves it one |
 /// | Half of a severe queue, while only small messages go | Holding them back would only move the queue here |
 /// | Else up to that, what packets meet that leave nearly alone | They cannot have caused it |
 /// | More, if it holds steady while nothing is held back | A queue of ours would grow |
@@ -229,7 +229,8 @@ impl Tolerance {
         }
         self.large_at = if is_large { now } else { self.large_at };
         let usual = if now - self.large_at < PROMISE { self.alone } else { SEVERE / 2 };
-        let tolerated = if window.is_losing(now) { Duration::ZERO } else { usual.max(self.steady) };
+        let has_overflowed = window.overflows.is_some_and(|(_, last)| now - last < PROMISE);
+        let tolerated = if has_overflowed { Duration::ZERO } else { usual.max(self.steady) };
         let [excess, standing] =
             [sample.excess, sample.standing].map(|it| it.saturating_sub(tolerated));
         Sample { excess, standing, ..sample }
