@@ -124,7 +124,7 @@ impl RouteState {
                     [usize::from(self.doubted.0 > 0).max(2 * usize::from(need > Need::NoPath))],
                 4,
                 self.shortfalls,
-                SECOND * 8,
+                if need == Need::NoPath { SECOND } else { SECOND * 8 },
             );
             self.plan = Plan { due: now.mono + gap, need, step, max_age: ANY_AGE, park: true };
         } else {

@@ -93,3 +93,16 @@ fn a_starved_host_says_busy_rather_than_verify_an_answer_too_late() {
     bench.run(SECOND / 10);
     assert!(bench.attempts()[1].segments().count() > 64);
 }
+
+#[test]
+fn a_route_without_a_path_has_one_soon_after_its_replicas_stop_lying() {
+    for lying_s in [3, 5, 9] {
+        let mut bench = Bench::new(1);
+        bench.manners = [Manner::Tampers; 3];
+        let route = bench.want();
+        bench.run(SECOND * lying_s);
+        bench.manners = [Manner::Honest; 3];
+        bench.run(SECOND * 2);
+        assert!(!bench.directory.paths(route).is_empty(), "after {lying_s} s");
+    }
+}
