@@ -45,9 +45,9 @@ use crate::context::{Cx, Event, Module, Sender};
 /// machine, where the question is read late, the reply sent late, and that read late.
 const DEADLINE: Duration = Duration::from_millis(900);
 
-/// A whole set that is gathered from other members has this much longer, for one more hop past a
+/// The same for a whole set that is gathered from other members, which allows one more hop past a
 /// silent core. It may have to be read anew for each try.
-const FOR_WHOLE_SETS: Duration = Duration::from_millis(300);
+const DEADLINE_FOR_ALL: Duration = Duration::from_millis(1_200);
 
 /// How often deadlines and parked questions are looked at. A set that changes many times in this
 /// time is passed on once.
@@ -274,11 +274,11 @@ impl Lookup {
         let late = now - self.next_tick.replace(now + TICK).unwrap_or(now);
         self.upstreams.check_patience(now);
         self.take_replies(cx);
-        let wait = if readiness == Freshness::Stale {
-            Duration::ZERO
-        } else {
-            DEADLINE.saturating_sub(3 * late).max(TICK)
+        let wait_for = |deadline: Duration, late: Duration| match readiness {
+            Freshness::Stale => Duration::ZERO,
+            _ => deadline.saturating_sub(3 * late).max(TICK),
         };
+        let wait = wait_for(DEADLINE, late.max(self.conditions.expected_lateness(now)));
         let queued = self.admission.take_overdue(wait, now);
         let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
         // A replica that has no round with a majority to show is cut off from its siblings.
@@ -289,8 +289,9 @@ impl Lookup {
             let stale = unsynced && sources::uses_shelf(cx, name);
             let cause = if stale { Cause::Stale } else { Cause::Fetching };
             let owed_from = |it: &Request| it.arrived + PARK_FOR * u32::from(it.is_parked);
-            let longer = FOR_WHOLE_SETS * u32::from(name.breadth == Breadth::All && !name.local);
-            let is_late = |it: &mut Request| wait.is_zero() || owed_from(it) + wait + longer <= now;
+            let is_gathered = name.breadth == Breadth::All && !name.local;
+            let wait = if is_gathered { wait_for(DEADLINE_FOR_ALL, late) } else { wait };
+            let is_late = |it: &mut Request| wait.is_zero() || owed_from(it) + wait <= now;
             let late = entry.waiting.extract_if(.., is_late);
             overdue.extend(late.map(|request| (request, cause)));
             if is_round || entry.waiting.iter().any(|request| owed_from(request) <= now) {
