@@ -43,6 +43,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Quorums without a leader](store-quorums.md)
 - [How a tunnel slows a writer, and how it ends](tunnel-credit.md)
 - [Beaconing by need, within one budget](work-by-need.md)
+- [Beaconing on a starved machine](starved-beaconing.md)
+- [What a cold start costs](cost-of-a-start.md)
 
 ## Entries that describe it in part
 

@@ -30,6 +30,19 @@ The test still failed twice on a starved machine, at 3.2 and 4.9 s. The log of t
 the call set a flag, and nothing looked at the link again. With that mended, 60 repairs (ten pairs of members, six cuts in a row, on a busy machine) took 0.05
 to 0.84 s until a message was acknowledged. The hold explains only 0.5 s of the 3.2, and we did not see the rest again.
 
+It came back, in 3 of 96 repairs. Eight pairs of members, cut 24 to 30 times each on a starved machine, showed five causes:
+
+| Cause | Cost | Now |
+| --- | --- | --- |
+| A replica answered with the link's segments before it passed on the link state. The route parked, and parked routes ignored link states | 3 s | They hear of them, and of "up" at once |
+| A stale replica told hosts to stay away for longer the longer it had been stale | Up to 1.8 s | One retry time |
+| The connection to the core had backed off, and its rivals allowed for a slow machine | Up to 4 s | A member that was cut off dials afresh |
+| The parent held the link, and the child had missed the failure and never called | Up to 32 s | It calls again when the parent lists a link |
+| Each cut left a connection open at the parent, and the sixth subscriber was refused | No beacons until one timed out | The oldest gives way |
+
+With the first two and the last mended, 384 repairs had two over 2 s. With all five, 240 took 0.83 s in the median and 1.56 s at most (6cf642d).
+One run in between had two repairs of 3.1 and 3.8 s that we could not explain, at a load average of 350. Asking a silent core again as soon as it answers gained nothing.
+
 Cores hand link states to their members at random times, to keep a machine with many nodes calm. That spread was 5 ms for each
 member of the network, and is now 100 ms for each member that reports to this core: about the same with 32 cores, and
 a third with 78. We did not measure the change by itself.

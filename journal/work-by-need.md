@@ -77,7 +77,7 @@ one in place of a table, and a network with few cores hardly sees it. We would r
 
 Putting off the rest broke something that the refill had hidden: a chosen spare may be one that its neighbour does not replace. A pool now takes
 any newly offered way round in its place. A few pools are still offered none, and wait for the refill; we suppose that their neighbours' spares
-run through them, and did not trace it. A want that tells the neighbour of its need would close that gap.
+run through them, and did not trace it. That gap is now [closed](starved-beaconing.md).
 
 At the hosts (`--example rollover -- tessaline.topo 10 1 refill`, 4,200 routes), no link and no router can strand a route at any sample from 2 to 90 s,
 where 16f9847 had 14% for a time. The price of the wait is in double failures: two links can take all paths of 1,466 routes at 10 s, and of 740
