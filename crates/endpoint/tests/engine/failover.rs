@@ -102,7 +102,7 @@ fn broken(trouble: Trouble, seeds: std::ops::Range<u64>) -> Vec<String> {
 fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
     assert_eq!(broken(Trouble::Tangle, 0..24), [""; 0]);
     let broken = broken(Trouble::Tangle, 24..800);
-    assert!(broken.len() <= 5, "{broken:#?}");
+    assert!(broken.len() <= 3, "{broken:#?}");
 }
 
 #[test]
@@ -590,4 +590,17 @@ fn a_host_with_many_false_timeouts_still_leaves_a_lossy_link() {
         let last_use = to_bob().filter_map(|it| it.last_use(2)).max().unwrap();
         assert!(last_use - first_loss <= SECOND, "a message every {gap}0 ms");
     }
+}
+
+#[test]
+fn a_quiet_flow_does_not_return_to_a_delaying_link_when_its_paths_are_renewed() {
+    let mut world = diamond();
+    world.link(1).faults[0].delay = 2 * SECOND;
+    for _ in 0..90 {
+        stream(&mut world, 100, SECOND, SECOND);
+        let (paths, now) = (world.paths(ALICE, BOB, &Default::default()), world.now);
+        let route = world.routes[0].1;
+        world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    }
+    assert_all_delivered(&world, ms(500));
 }

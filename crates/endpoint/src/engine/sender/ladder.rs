@@ -173,7 +173,7 @@ impl Peer {
             self.plan_at = self.plan_at.min(sent.at + GRACE);
             self.has_news |= self.choice.current != Some(sent.path);
         }
-        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !cx.is_unsteady() {
+        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !cx.is_overloaded() {
             self.has_news = true;
         }
     }
@@ -218,7 +218,7 @@ impl Peer {
             self.ladder.next_at = Mono::NEVER;
             return;
         }
-        if cx.is_unsteady() && !cx.searches.take(now) {
+        if cx.is_overloaded() && !cx.searches.take(now) {
             // Comparing paths and probing them would add to the overload.
             self.ladder.next_at = now + self.rto(cx).max(RETRY);
             if let Some(current) = self.choice.current.filter(|_| self.ladder.rung > 1) {
@@ -250,7 +250,11 @@ impl Peer {
         // Those that have waited longest have their turn, as far as the budget goes.
         ranking.retain(|it| it.key != self.choice.current);
         ranking.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
-        ranking.truncate(if rung > 3 || rung == 2 && cx.is_unsteady() { FEW } else { usize::MAX });
+        ranking.truncate(if rung > 3 || rung == 2 && cx.is_overloaded() {
+            FEW
+        } else {
+            usize::MAX
+        });
         if let Some(current) = self.choice.current {
             self.probe(current, self.choice.size, cx);
         }
@@ -325,8 +329,8 @@ impl Peer {
     /// Asks the directory for paths round the likeliest culprits.
     pub fn ask_for_more(&mut self, cx: &mut Context) {
         let (key, now) = (self.choice.route, cx.now.mono);
-        // Where answers come late, the network is slow and not broken. Lookups would make it slower.
-        let is_slow = self.choice.current.is_some() && cx.is_unsteady();
+        // Lookups would make a slow network slower.
+        let is_slow = self.choice.current.is_some() && cx.is_overloaded();
         let route = &mut cx.routes.all[key];
         if route.paths.is_empty() || now < route.ask_at || is_slow {
             return;

@@ -121,6 +121,11 @@ impl Context {
         self.rtt.is_unsteady(self.now.mono) || self.rate.window.is_congested(self.now.mono)
     }
 
+    /// Whether they have been false by the dozen, so that the network is slow and not broken.
+    fn is_overloaded(&self) -> bool {
+        self.rtt.is_very_unsteady(self.now.mono) || self.rate.window.is_congested(self.now.mono)
+    }
+
     /// Pays for a copy or a probe, if that leaves enough for peers to move, and for what is more urgent.
     fn may_search(&mut self, is_urgent: bool) -> bool {
         let now = self.now.mono;

@@ -169,12 +169,15 @@ impl Choice {
         let batching = cx.rtt.batching(candidate.nodes).saturating_sub(4 * toll);
         let usual = candidate.announced + toll;
         let delay = (usual + spread(usual, (hash >> 24) as u8) + batching).as_secs_f32();
-        // A move must halve the surplus. A path that was left for it soon gets another chance.
-        let surplus = match state.map(|it| it.rtt.surplus(&cx.rtt).as_secs_f32()) {
-            Some(surplus) if is_current => surplus / 2.0,
-            Some(surplus) if quiet_for < PROMISE => surplus,
-            _ => 0.0,
+        // A move must halve the surplus, so a slow peer counts all of another path's. A path that was
+        // left for it keeps it until a trial says otherwise.
+        let is_slow = |key: PathKey| !cx.paths[key].rtt.surplus(&cx.rtt).is_zero();
+        let surplus = match state.map(|it| &it.rtt) {
+            Some(rtt) if is_current => rtt.surplus(&cx.rtt) / 2,
+            Some(rtt) if self.current.is_some_and(is_slow) => rtt.offset(),
+            rtt => rtt.map_or(Duration::ZERO, |it| it.surplus(&cx.rtt)),
         };
+        let surplus = surplus.as_secs_f32();
         // Among unsound paths the chance of breaking the promise outweighs any delay. That takes two
         // losses in a row, or one barred link that is hostile. The estimate may have acquitted such a
         // link, which only the path's own answers rule out.

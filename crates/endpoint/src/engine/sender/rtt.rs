@@ -85,6 +85,11 @@ impl HostRtt {
         self.patience(now) > 3.0 * PATIENCE_MS
     }
 
+    /// Whether dozens have been.
+    pub fn is_very_unsteady(&self, now: Mono) -> bool {
+        self.patience(now) > MARGIN_MS.1 / 2.0
+    }
+
     /// What so many nodes add to a round trip when nothing is congested.
     pub fn batching(&self, nodes: u8) -> Duration {
         from_ms(self.node_delay.max(self.extra_wait) * f32::from(nodes))
@@ -194,7 +199,12 @@ impl PathRtt {
         self.likely_least = self.announced + unannounced.max(0.0);
     }
 
-    /// How much slower than a path of its kind it is, if that is a quarter or more, and beyond the noise.
+    /// How much slower than a path of its kind it is.
+    pub fn offset(&self) -> Duration {
+        from_ms(self.offset)
+    }
+
+    /// The same, if that is a quarter or more, and beyond the noise.
     pub fn surplus(&self, host: &HostRtt) -> Duration {
         from_ms(if 4.0 * (self.offset - MARGIN_MS.0) > self.smoothed_ms(host) {
             self.offset

@@ -89,9 +89,11 @@ impl Peer {
                 rivals.truncate(if own.is_sound() { RIVALS } else { 3 * RIVALS });
                 picked.extend(rivals);
             }
-        } else if now >= self.trials.held_until {
+        } else if now >= self.trials.held_until || own.surplus > 0.0 {
             let going = others().find(|it| it.key.is_some_and(|key| self.trials.has(key)));
-            let cheapest = || faster().min_by_key(|it| (it.is_noticed, it.cost.to_bits()));
+            // An old queue may be gone. But a peer that sits in one needs a path that has none.
+            let cost = |it: &Ranked| if own.surplus > 0.0 { it.cost } else { it.cost - it.surplus };
+            let cheapest = || faster().min_by_key(|it| (it.is_noticed, cost(it).to_bits()));
             let going = going.filter(|_| self.trials.is_leisurely);
             picked.extend(going.or_else(|| self.telling(ranking, cx)).or_else(cheapest));
         }
