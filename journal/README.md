@@ -7,6 +7,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [Which domains a member trusts](admission.md)
 - [Whether a test fails without its fix](tests-that-fail.md)
+- [Memory over a long run](memory.md)
 - [Sessions across new keys](renewing-sessions.md)
 - [The independent audit](audit.md)
 - [Lookup answers of a fixed size, and work by need](bounded-answers.md)
@@ -62,7 +63,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [Datagrams: one packet each, offload, or bundles](datagrams.md) | The format is in [full-datagrams](full-datagrams.md) |
 | [Keepalives: quick warnings, slow verdicts](keepalives.md) | See [slow-neighbours](slow-neighbours.md) |
 | [Link states, and why a server may trust them](link-states.md) | See [replacing-a-replica](replacing-a-replica.md) for the hold |
-| [Memory over a long run](memory.md) | Still open |
 | [Messages on QUIC, or on a light layer of our own](messages-on-quic.md) | The choice holds; the format is at version 2 |
 | [When "no path" may be said](no-path.md) | See [bounded-answers](bounded-answers.md) |
 | [Which segments a lookup returns, and which paths a host keeps](path-selection.md) | See [bounded-answers](bounded-answers.md) |

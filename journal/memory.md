@@ -36,6 +36,56 @@ The base run was stopped after 18 minutes and drew other faults; the audit's own
 
 That is the code of `c19c966`. On `90dda6e`, routers and replicas were both at 4.3 MiB by minute 18, and rising.
 
-**Nearly flat, and not proven flat.** Routers and replicas each gain 0.3 MiB from minute 20 to 48. A router's figure now
+**Nearly flat, and not proven flat** by that run. Routers and replicas each gain 0.3 MiB from minute 20 to 48. A router's figure now
 rises and falls with the last minute's bursts. Replicas' bytes in use stood still for the last 13 minutes; what they gained before
 is not traced. Hosts keep their high-water mark. `lab run` has had no long run since its fix.
+
+## Two hours, by owner
+
+Later audits still failed on memory: between minutes 10 and 30, replicas grew by 15 to 21% and tunnels by 13 to 24%. So de849a6 ran the audit's
+seed 11003 (`--heavy 50 --no-wait`: 27 members, 2,250 faults) for two hours with jemalloc preloaded, and every process dumped a sampled heap profile
+each five minutes. The machine was shared and often starved, which makes bursts larger. Mean live KiB of the processes that lived throughout:
+
+| Process | Owner | Minute 10 | 30 | 60 | 90 | 120 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 replicas | All | 5,040 | 5,525 | 5,729 | 5,763 | 5,809 |
+| | Segments and cached sets | 1,439 | 1,757 | 1,770 | 1,650 | 1,753 |
+| | Trust material | 165 | 244 | 355 | 456 | 474 |
+| | Connections | 632 | 664 | 625 | 679 | 696 |
+| 16 routers | All | 3,641 | 3,892 | 4,297 | 4,199 | 4,447 |
+| | **The log of recent senders** | 553 | 667 | 1,073 | 1,116 | 1,201 |
+| | Send queues | 324 | 461 | 395 | 321 | 490 |
+| 2 tunnels | All | 4,003 | 4,457 | 4,540 | 4,603 | 4,717 |
+| | Segments and paths | 224 | 503 | 474 | 473 | 509 |
+| | Trust material | 179 | 286 | 349 | 456 | 455 |
+| | Send queues | 779 | 827 | 867 | 867 | 867 |
+| 2 gateways | All | 6,210 | 6,396 | 6,506 | 6,590 | 6,657 |
+| | Trust material | 164 | 290 | 369 | 442 | 441 |
+| | **Send queues** | 2,955 | 2,955 | 2,960 | 3,011 | 3,011 |
+| 2 hosts, the last to be killed | All | 4,200 | 4,499 | 4,538 | 4,715 at 85 | |
+| | Trust material | 129 | 146 | 226 | 370 at 85 | |
+
+Each total includes a receive buffer of 2,560 KiB. A sample stands for 32 KiB, or 8 in tunnels and gateways, so differences under 100 KiB mean little.
+
+**Nothing leaks.** Three things grow:
+
+| What | Why | Bound, or fix |
+| --- | --- | --- |
+| Segments and cached sets | Detours and wider sets are fetched as faults come | Level from minute 30. A replica's cache holds 128 MiB at most |
+| Trust material | The audit revokes a host about every 40 s: some 160 in all, at about 2 KB each | Fixed counts, in [trust.md](../docs/protocol/trust.md) |
+| Buffers that keep the size of their largest burst | Hosts never freed their send queues. Each of a router's 14 slices of recent senders met the largest burst in turn | Hosts now free theirs once a minute, and a slice that was mostly unused is halved |
+
+**The rest is the allocator's.** The same seed under glibc, with `mallinfo2` logged each minute. KiB in use, and anonymous resident KiB:
+
+| Process | de849a6, minutes 10-15 | 25-30 | With hosts' fix, 10-15 | 25-30 | 55-60 |
+| --- | --- | --- | --- | --- | --- |
+| Replica | 4,833; 4,336 | 5,232; 4,844 | 4,800; 4,196 | 5,190; 4,687 | 5,489; 5,186 |
+| Gateway | 5,736; 9,158 | 6,161; 9,397 | 3,202; 8,000 | 3,359; 8,082 | 3,878; 8,567 |
+| Tunnel | 3,820; 3,256 | 4,192; 3,717 | 3,756; 3,094 | 3,965; 3,496 | 3,532; 3,034 |
+
+The fix frees a gateway's queues, and gateways and tunnels now trim their heaps as routers do. Resident memory falls by 13% in gateways and by 5% in tunnels, whose
+queues are always in use. A gateway still holds 4 to 5 MiB that are free, probably at the ends of its threads' heaps. In a replica, resident memory
+grows about a quarter faster than the live heap. **A replica's first half hour still adds about 12%,** close to the audit's 15%: its caches fill.
+
+A wrong guess: the router's growth was booked to the function that receives packets, into which the log is inlined, and we took it for send queues
+that were sampled just before their minute was up. The sizes of the blocks, 256 notes each, gave it away.
