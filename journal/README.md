@@ -58,7 +58,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [What link states and freshness cost, and how it fell](cost-of-freshness.md) | See [delegates](delegates.md) |
 | [Telling a queue from a longer path](congestion.md) | The problem holds; the controller is in [windows](windows.md) |
 | [A sender whose delay has a bound](sender.md) | The ladder holds; the choice of paths is in [one-order](one-order.md) |
-| [Naming the link that senders keep avoiding](naming-a-bad-link.md) | Trials sift from the first loss, and a link is named once one fails that crosses no other suspect |
+| [Naming the link that senders keep avoiding](naming-a-bad-link.md) | Trials sift from the first loss, and a link is named once two fail that narrow the suspects no further |
 | [What a message costs its two hosts](cost-of-a-host.md) | See [spending-the-wait](spending-the-wait.md) and [one-sender](one-sender.md) |
 | [Datagrams: one packet each, offload, or bundles](datagrams.md) | The format is in [full-datagrams](full-datagrams.md) |
 | [Keepalives: quick warnings, slow verdicts](keepalives.md) | See [slow-neighbours](slow-neighbours.md) |

@@ -107,6 +107,10 @@ impl Losses {
             }
             loss.suspects.retain(|&mut id| links[id].cleared_at <= loss.last);
             loss.culprits.retain(|id| loss.suspects.contains(id));
+            if loss.culprits.is_empty() {
+                // A stray timeout had led the trials to innocent links.
+                (loss.culprits, loss.convictions) = (loss.suspects.clone(), 0);
+            }
             let is_open = loss.suspects.iter().any(|&id| links[id].is_link());
             now - loss.renewed < if is_open { FORGOTTEN } else { AFTERMATH }
         });

@@ -96,11 +96,11 @@ impl Sender {
         Some(())
     }
 
-    /// The links that keep losing packets, and since when.
+    /// The links that keep losing packets, and since when. One failed trial may be bad luck.
     fn culprits(&self) -> BTreeMap<PartId, Mono> {
         let losses = self.peers.values().flat_map(|peer| &peer.choice.losses.all);
         let mut culprits = BTreeMap::new();
-        for loss in losses.filter(|it| it.convictions > 0) {
+        for loss in losses.filter(|it| it.convictions > 1) {
             for &id in loss.culprits.iter().filter(|&&id| self.cx.links[id].cleared_at <= loss.last)
             {
                 let since = culprits.entry(id).or_insert(loss.first);
