@@ -137,7 +137,7 @@ impl RouteState {
                 || need < Need::Refresh && !self.is_cut;
             let pause = match (amiss, gaps.refilling || is_renewing) {
                 (true, true) if gaps.detouring || need < Need::Refresh => REFILL_AFTER,
-                (true, true) => backoff(REFILL_AFTER, 2, self.shortfalls, LONGEST_RETRY),
+                (true, true) => backoff(REFILL_AFTER, 2, self.shortfalls, REFILL_AFTER * 6),
                 (true, false) => backoff(
                     SECOND,
                     if gaps.partial { 2 } else { 4 },
