@@ -5,7 +5,6 @@
 //! has no valid identity until it has been sent one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use prost::Message;
@@ -16,12 +15,14 @@ use tessa_rpc::Peer;
 use tessa_trust::{Material, MaterialId};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
-use super::hold::Hold;
 use super::{live, send, send_batches};
 use crate::context::{Cx, Sender};
 
 /// The least time between two rounds of offers.
 const OFFER_GAP: Duration = Duration::from_millis(50);
+/// How long a core keeps other domains' news from its children. A rollover's chains come from
+/// several CAs, and so wake the many processes below it once, and after the cores have had their turn.
+const FOREIGN_WAIT: Duration = Duration::from_millis(300);
 /// After this long, a piece is asked of the next neighbour that offered it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How soon holdings are compared when a neighbour sent what we cannot place.
@@ -41,8 +42,8 @@ pub struct Flood {
     /// The generation up to which offers have gone out.
     offered_up_to: u64,
     next_offer: Mono,
-    /// When the next child is due what has been kept from it.
-    next_release: Mono,
+    /// The news that children are yet to be offered, and when.
+    kept_back: (Vec<MaterialId>, Mono),
     next_compare: Mono,
     /// With the generation that it was made at.
     digest: (u64, [u8; 16]),
@@ -70,9 +71,6 @@ struct Neighbour {
     /// What it has sent of domains that we do not trust. That is not asked for again.
     declined: BTreeSet<MaterialId>,
     compare_at: Mono,
-    /// The news that it has yet to be offered, since when, and until when.
-    kept_back: Vec<MaterialId>,
-    kept: Range<Mono>,
 }
 
 impl Flood {
@@ -83,7 +81,7 @@ impl Flood {
             next_timeout: Mono::NEVER,
             offered_up_to: cx.trust.generation(),
             next_offer: cx.now.mono,
-            next_release: Mono::NEVER,
+            kept_back: (Vec::new(), Mono::NEVER),
             next_compare: Mono::NEVER,
             digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
@@ -103,8 +101,6 @@ impl Flood {
             holds: BTreeSet::new(),
             declined: BTreeSet::new(),
             compare_at: Mono::NEVER,
-            kept_back: Vec::new(),
-            kept: Mono::NEVER..Mono::NEVER,
         };
         self.neighbours.insert(sender.peer, neighbour);
         if is_dialled(sender.peer) {
@@ -260,13 +256,13 @@ impl Flood {
         if self.offered_up_to != cx.trust.generation() && self.next_offer <= now {
             self.offer_news(cx);
         }
-        if self.next_release <= now {
-            for (&peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.kept.end <= now) {
-                to.kept = Mono::NEVER..Mono::NEVER;
-                send(cx, peer, Kind::Have(MaterialId::join(std::mem::take(&mut to.kept_back))));
+        if self.kept_back.1 <= now {
+            let (ids, _) = std::mem::replace(&mut self.kept_back, (Vec::new(), Mono::NEVER));
+            let children = self.neighbours.iter().filter(|(_, to)| to.link_to == LinkTo::Child);
+            let ids = MaterialId::join(ids);
+            for (&peer, _) in children.filter(|(peer, _)| is_dialled(**peer)) {
+                send(cx, peer, Kind::Have(ids.clone()));
             }
-            let ends = self.neighbours.values().map(|to| to.kept.end);
-            self.next_release = ends.min().unwrap_or(Mono::NEVER);
         }
         if self.next_timeout <= now {
             self.give_up_on_silent(cx);
@@ -276,27 +272,24 @@ impl Flood {
         }
         let unoffered = self.offered_up_to != cx.trust.generation();
         let next_offer = if unoffered { self.next_offer } else { Mono::NEVER };
-        next_offer.min(self.next_release).min(self.next_timeout).min(self.next_compare)
+        next_offer.min(self.kept_back.1).min(self.next_timeout).min(self.next_compare)
     }
 
     fn offer_news(&mut self, cx: &mut Cx) {
         let since = std::mem::replace(&mut self.offered_up_to, cx.trust.generation());
         self.next_offer = cx.now.mono + OFFER_GAP;
         let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
-        let hold = if self.push_overdue(cx, since) { None } else { Hold::of(cx, since) };
-        for (&peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.link_to == LinkTo::Child)
-        {
-            if let Some(hold) = hold.as_ref().filter(|_| is_dialled(peer)) {
-                to.kept_back.extend(news.iter().filter(|id| !to.holds.contains(id)));
-                if !to.kept_back.is_empty() {
-                    let from = to.kept.start.min(cx.now.mono);
-                    to.kept = from..from + hold.of_child(cx, to.isd_as, to.kept_back.len());
-                    self.next_release = self.next_release.min(to.kept.end);
-                }
-            }
+        let waits = !self.push_overdue(cx, since)
+            && cx.member.topology.core
+            && live(cx, since).all(|(_, piece)| {
+                piece.isd() != cx.me.isd() && !matches!(piece, Material::Decision(_))
+            });
+        if waits && !news.is_empty() {
+            self.kept_back.0.extend(&news);
+            self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);
         }
         for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
-            if hold.is_some() && to.link_to == LinkTo::Child {
+            if waits && to.link_to == LinkTo::Child {
                 continue;
             }
             // What one parent has, the others get from the cores as well.

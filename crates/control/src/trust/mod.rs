@@ -7,7 +7,6 @@
 
 mod flood;
 mod health;
-mod hold;
 mod issuer;
 pub(crate) mod missed;
 #[cfg(test)]
