@@ -58,8 +58,8 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
 ///
 /// With equal shares the busiest routers starve first, their links are taken for dead, and the
 /// news of that starves more. Hosts come after routers, since a message that has not left yet sets
-/// off no timeout. A core's replicas work for a dozen members each, and at their members' rank would
-/// get no more than they use when nothing happens. All yield to the lab itself, which must play events on time.
+/// off no timeout. Other replicas come after even the idlest host, whose peers would take its stall
+/// for loss. A core's work for a dozen members each, and rank like a busy host. All yield to the lab itself, which must play events on time.
 /// Where the nodes are few, a low rank would only hand a replica's share to other programs, and
 /// leave a host waiting for seconds beside a few busy routers.
 fn niceness(spec: &NodeSpec) -> i32 {
@@ -69,7 +69,7 @@ fn niceness(spec: &NodeSpec) -> i32 {
         (Role::Router, false) => 5,
         // A host adds up to 9 to this, once it knows its load.
         (Role::Host, _) => 5,
-        (Role::Control, true) => 5,
-        (Role::Control, false) => 14,
+        (Role::Control, true) => 8,
+        (Role::Control, false) => 17,
     }
 }
