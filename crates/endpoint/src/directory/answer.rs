@@ -32,6 +32,10 @@ const PARK_GAPS: [Duration; 3] = [Duration::from_millis(100), Duration::from_mil
 const LONGEST_RETRY: Duration = Duration::from_secs(300);
 const LONGEST_REST: Duration = Duration::from_secs(3_600);
 
+/// The same for one whose policy forbids every path. Its messages are refused meanwhile, and a
+/// permitted path may come with no news that this host would hear.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(8);
+
 /// What the sets of a route's lookup say.
 struct Reading {
     stock: Stock,
@@ -146,6 +150,7 @@ impl RouteState {
                 ),
                 (false, _) => LONGEST_REST,
             };
+            let pause = if need == Need::NoPath { pause.min(LONGEST_REFUSAL) } else { pause };
             self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
             (self.is_rekeyed, self.is_cut) =
                 (self.is_rekeyed && amiss, self.is_cut && self.reduced);

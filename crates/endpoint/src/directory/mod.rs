@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_config::Topology;
 use tessa_path::set::{Breadth, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
@@ -94,6 +94,8 @@ pub struct Directory {
     /// The trust store's generation, when it was last acted on.
     generation: u64,
     doubts: Doubts,
+    /// When a ban was last lifted, as far as routes have been told.
+    lifting: Option<Wall>,
     /// When routes hear of link states, and whether links went down and came up.
     links_news: Option<(Mono, bool, bool)>,
     /// The routes that have yet to act on such news.
@@ -140,6 +142,7 @@ impl Directory {
             next_sweep: now.mono,
             generation,
             doubts,
+            lifting: None,
             links_news: None,
             concerned: BTreeSet::new(),
             stats: Stats::default(),
@@ -353,6 +356,10 @@ impl Directory {
         if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
             self.events.push_back(Event::Trust);
             self.doubts.on_trust(trust, &self.routes, now);
+            // A ban that is lifted brings links back.
+            if std::mem::replace(&mut self.lifting, trust.last_lifting()) != self.lifting {
+                self.links_news.get_or_insert((now.mono, false, false)).2 = true;
+            }
         }
         let is_overdue = now.mono - self.doubts.next_due() >= OVERDUE;
         for _ in 0..if is_overdue { usize::MAX } else { 4 * ROUTES_PER_POLL } {

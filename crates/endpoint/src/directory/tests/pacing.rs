@@ -1,5 +1,7 @@
 //! How much a host asks for at once, and what it waits for.
 
+use tessa_trust::Subject;
+
 use super::*;
 
 impl Bench {
@@ -104,5 +106,32 @@ fn a_route_without_a_path_has_one_soon_after_its_replicas_stop_lying() {
         bench.manners = [Manner::Honest; 3];
         bench.run(SECOND * 2);
         assert!(!bench.directory.paths(route).is_empty(), "after {lying_s} s");
+    }
+}
+
+#[test]
+fn a_refusal_by_policy_ends_soon_after_a_permitted_path_has_come() {
+    for is_ban in [true, false] {
+        let mut bench = Bench::new(1);
+        let decide = |bench: &mut Bench, lifted| {
+            let (domain, now) = (&bench.net.domains[&2], bench.now.wall);
+            let (root, member) = (domain.authority(ia("2-1")).unwrap(), Subject::Member(ia("2-2")));
+            let ban = root.decide(&member, lifted, now, domain.trc()).unwrap();
+            bench.directory.host.trust.add_decision(ban, now).unwrap();
+        };
+        if is_ban {
+            decide(&mut bench, false);
+        }
+        bench.shelf.retain(|it| it.hops().iter().all(|hop| hop.isd_as != ia("2-2")));
+        let policy = Policy::new(&["- 2-1", "+"], None).unwrap();
+        let route = bench.directory.want(ia(BOB), &policy, bench.now);
+        bench.run(SECOND * 200);
+        assert!(matches!(bench.last_refusal(), Some(NoPaths::Policy(_))));
+        if is_ban {
+            decide(&mut bench, true);
+        }
+        bench.beacon();
+        bench.run(if is_ban { SECOND / 2 } else { SECOND * 13 });
+        assert!(!bench.directory.paths(route).is_empty(), "{is_ban}");
     }
 }
