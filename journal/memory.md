@@ -75,6 +75,8 @@ Each total includes a receive buffer of 2,560 KiB. A sample stands for 32 KiB, o
 | Trust material | The audit revokes a host about every 40 s: some 160 in all, at about 2 KB each | Fixed counts, in [trust.md](../docs/protocol/trust.md) |
 | Buffers that keep the size of their largest burst | Hosts never freed their send queues. Each of a router's 14 slices of recent senders met the largest burst in turn | Hosts now free theirs once a minute, and a slice that was mostly unused is halved |
 
+With that, the routers' log holds 62 KiB at minute 5 of the same seed, against 790. That run went no further.
+
 **The rest is the allocator's.** The same seed under glibc, with `mallinfo2` logged each minute. KiB in use, and anonymous resident KiB:
 
 | Process | de849a6, minutes 10-15 | 25-30 | With hosts' fix, 10-15 | 25-30 | 55-60 |
