@@ -39,6 +39,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Sharing a receiver among members that distrust each other](sharing-a-receiver.md)
 - [Who gives way when a replica's connections are full](sharing-connections.md)
 - [Vouching for a link on our own terms](slow-neighbours.md)
+- [What turns one slow hop into refusals](scattering.md)
 - [Where the peak is late on virtual machines](stolen-machines.md)
 - [A checksummed log, not a database](store-disk-format.md)
 - [Quorums without a leader](store-quorums.md)

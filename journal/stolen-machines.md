@@ -1,5 +1,7 @@
 # Where the peak is late on virtual machines
 
+The senders here are gone. [scattering.md](scattering.md) has the later trace and runs.
+
 ## The problem
 At 2,000,000 messages a second on about 120 machines of 4 cores, the slowest message took over a second, and
 nobody knew why: a message between machines had no story. We had blamed packet loss on the busiest ways.
