@@ -49,6 +49,14 @@ def _is_alive(pid: int | None) -> bool:
         return Path(f"/proc/{pid}").exists()
 
 
+def _born(pid: int | None) -> str | None:
+    """When the process started. On a busy machine, another may have its number within seconds."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    except OSError:
+        return None
+
+
 class Lab:
     """Starts a scenario's routers and replicas; `down` stops them."""
 
@@ -81,12 +89,12 @@ class Lab:
             certain = time.time()
             time.sleep(event.for_s)
             return event.as_fault(start, certain, max(certain, start + event.for_s))
-        pids = [self.nodes[node].pid() for node in event.nodes]
+        born = {pid: _born(pid) for pid in (self.nodes[node].pid() for node in event.nodes)}
         self._signal(event.nodes, signal.SIGKILL if event.do == "kill" else signal.SIGSTOP)
         certain = time.time()
         time.sleep(event.for_s)
         # One that waits for a stalled disk dies only afterwards, and cannot be started until then.
-        while event.do == "kill" and any(map(_is_alive, pids)):
+        while event.do == "kill" and any(_born(p) == born[p] and _is_alive(p) for p in born):
             time.sleep(0.05)
         end = time.time()
         if event.do == "kill":

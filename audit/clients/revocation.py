@@ -62,7 +62,12 @@ def _revoke(bench: Bench, network: str, peer: str, folder: Path) -> None:
 def _outlive(bench: Bench, network: str, peer: str, folder: Path) -> None:
     grants.make_folder(bench, network, folder, f"{_GRANT_S}s")
     ended = time.time() + _GRANT_S
-    _try(bench, network, peer, folder, "expired", lambda: ended)
+    try:
+        _try(bench, network, peer, folder, "expired", lambda: ended)
+    except RuntimeError:
+        # A stall can outlast the grant, and the gateway is then right not to start.
+        if time.time() < ended - 1:
+            raise
 
 
 def _try(
