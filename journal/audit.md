@@ -7,6 +7,79 @@ verifies signatures and hop authenticators itself.
 
 ## Release 0.2
 
+On 69a2d2e, three runs of 30 minutes on new seeds gave no wrong answer in 1,974,836 messages and 82,306 payments
+through gateways. None was lost, doubled, handed over after its limit or sent against a policy. Every audit file was whole,
+and none of 518 severed streams looked whole. Nothing passed after a grant's end, and a replaced key last paid 2.7 s after the grace period.
+**All three still exit with 1:** memory grew too fast in each, and 173 of 1,757,158 judged messages were late or refused outside a stall.
+Most of the causes were fixed afterwards, and **the code with those fixes has had only minutes.**
+
+They ran side by side with `--no-wait`, at a raised priority, on a 32-core machine that builds and full-size labs were filling. Its load
+was 42 to 1,378, and once everything stalled for 9.5 s. "In stalls" counts the breaks of all limits on time that fell in one.
+
+| Commit | Seed | Minutes | Faults | Messages | Late | Longest | In stalls | Other breaks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 69a2d2e | 12001, `--rich --heavy 100` | 30 | 678 | 478,904 | 0 | 1.94 s, in a stall | 90 | Memory; 1 slow reset; 4 partial answers |
+| | 12002 | 30 | 647 | 658,842 | 13 | 2.01 s | 28 | Memory; 1 slow reset; 1 on a link; 29 † |
+| | 12003, `--heavy 300` | 30 | 651 | 837,090 | 160 | Refused | 74 | Memory; 5 large messages refused; 1 † |
+| | 12004, three machines | 3 | 45 | 60,635 | 0 | 0.43 s | Not seen | None |
+| 56d5104 | 12005 | 3.3 | 70 | 86,579 | 0 | 0.32 s | 0 | None |
+| | 12006, `--rich` | 3.3 | 68 | 87,713 | 0 | 0.13 s | 0 | None |
+
+† Faults of the audit itself; see [below](#where-the-extended-audit-was-wrong).
+
+| Break | Load | Cause | What became of it |
+| --- | --- | --- | --- |
+| A flow had no path for 16.7 s; 10 messages were refused and 5 late (12003) | 350 | Its replicas lied for 3 s while its receiver's key was revoked. Pauses after forged answers grew to 8 s | Fixed in 82279e9. In the repeat, paths were back 1.9 s after the lie |
+| After a ban of 12 s was lifted, a flow was refused for 26 s more: 153 messages and 5 large ones (12003) | 1,000 | The ban had left only forbidden paths. That refusal was final, and a lift hurried no lookup | Changed in e1e5fa1; not repeated |
+| 8 messages took 2.0 s, each sent once (12002) | 900 | A quiet flow went back to a link that delayed by 2 s, and its timeout had learned that delay | Changed in 36e7dcf; not repeated |
+| 2 messages, up to 2.32 s, with three dead routers (12003); 5, up to 1.98 s, with two paused (12002) | 430; 120 | 1 of 48 and 3 of 50 listed paths were whole. In the first, nothing left from 0.73 to 2.28 s | Not traced. 36e7dcf asks for more paths sooner; not repeated |
+| A flow used a link with 30% loss 2.55 s after its loss there (12002) | 330 | Probably the rule that keeps a host with false timeouts on its path | Changed in 3d7f1f4; not repeated |
+| Two resets came 45.01 s after a crash | | The ping's gap and its patience added up to just the 45 s of the manual | 40 s since a14d41d |
+| In the check-up, one member's replicas gave 4 partial answers, 4 s after a short stall (12001) | 56 | Not traced. They were whole 5 s later | **Open** |
+
+Reading the new sender found two more, both reproduced in the simulator and fixed in 1f31d39. While a peer was dead and messages kept coming, the log of
+awaited packets grew without end, by 25,000 entries in 52 minutes. And one stall of 400 ms barred a protected flow's spare for over 10 s, with no packet lost.
+
+### The rule on memory stays
+
+Growth of mean private memory from minutes 10-15 to minutes 25-30. **Bold** is over the 15% that the rule allows.
+
+| Seed | Replica | Router | Host | Tunnel | Gateway |
+| --- | --- | --- | --- | --- | --- |
+| 12001 | **23%**, to 23.8 MiB | 10% | **15.4%** | 14% | **15.1%** |
+| 12002 | **15.4%**, to 4.5 MiB | 11% | 6% | 2% | 10% |
+| 12003 | 13% | 7% | 7% | 9% | **17%** |
+
+[The count by owner](memory.md) found no leak in two hours. Caches fill for half an hour and the audit's own revocations
+add trust material, so the rule can fail with no leak, and often by under 1 MiB. But it is not wrong: it measures what an operator sees, and
+the count that followed it did find buffers that were never freed. A rule on the live heap would need the product's word, and a wider limit would be
+looser. So it stays, and fails. The count did not cover the rich topology, whose replicas gained 4.5 MiB and had not levelled off. Two hours there would settle it.
+
+### Rules that changed
+
+| Rule | Before | Now |
+| --- | --- | --- |
+| A reset after a tunnel's crash | 60 s | 45 s |
+| A grant that ends amid open sessions | Not checked | Nothing that begins later passes, whatever has failed |
+| A host that has only a replaced key | Not checked | Nothing passes 11 s after the grace period |
+| A gateway's "not sent" | Needed no line in the audit file | Needs one. Only such a line may lack its digest and length |
+
+The manual has since let a host whose timeouts are mostly false add 2 s to its timeout, and a starved network take 16 s over a TRC. The audit's limits did not follow.
+
+### Tests that changed since de849a6
+
+Each was held against its successor. None is ignored, and none of the sender's was loosened for the new one. These ask less:
+
+| Test | Asked | Asks now |
+| --- | --- | --- |
+| `a_cut_link_is_withdrawn_in_time…` | The alarm in 3 s | The link down in 3 s, and the alarm 1 s later |
+| `idle_connections_keep_no_host_out…` | A lookup once the alarm is up | A lookup first, perhaps before the replica has taken all connections. The payment still follows the alarm |
+
+`after_a_rollover_a_busy_host_renews…` and the three tests of waits by queue went with their mechanisms. The former's successors are stricter,
+as are `a_session_ends_when_either_members_key_loses_trust` (3 s, from 9) and the trials with hostile links (3 of 776 may break, from 5).
+
+## Release 0.2, with its first sender
+
 On 4a74cae, three runs of 30 minutes on new seeds gave no wrong answer in 1,984,286 messages and 89,464
 payments through gateways. None was lost, doubled, handed over after its limit or sent against a policy. Every
 audit file was whole, none of 445 severed streams looked whole, and no revoked key or host got through after 5 s.
@@ -85,6 +158,9 @@ first at a raised priority. None gave a wrong answer.
 
 - **A killed process that waits for a stalled disk dies late.** The audit started it again before that, which
   did nothing, and the next fault then found it dead. It now waits for the death.
+- **A busy machine reuses a pid within seconds.** A kill of 12 s at most lasted 125 s, probably waiting for a stranger. The next pause then
+  failed half way and left a replica stopped, which gave 27 unanswered lookups (seed 12002). It now compares the time of birth.
+- **A stall can outlast a grant of 8 s,** and the gateway is then right not to start (seed 12003).
 - **The lab's hosts end on time when the check-up does not.** They were then reported as dead.
 - **A successor that comes in a payment's last second** can leave it unknown, even after a planned stop.
 - **A reply may wait 1 s for the audit file,** which was the whole of the rule's slack.
