@@ -13,7 +13,7 @@ use super::route::PathKey;
 
 /// Messages may cross a suspect link for this long after the loss: promise 4's second, less what a
 /// busy host may take to send.
-pub(super) const GRACE: Duration = Duration::from_millis(800);
+pub(super) const GRACE: Duration = Duration::from_millis(700);
 /// Links fail together, and this is about twice the time that their link states take to come.
 pub(super) const AFTERMATH: Duration = Duration::from_secs(3);
 /// A loss is forgotten after twice the longest hold-down.
@@ -87,15 +87,18 @@ impl Losses {
 
     /// An overdue message was only late. Returns whether the path has then lost none.
     pub fn withdraw(&mut self, path: PathKey, sent: Mono, links: &mut Links) -> bool {
-        let Some(at) = self.all.iter().position(|it| it.path == path && it.first <= sent) else {
-            return false;
-        };
-        self.all[at].overdue -= 1;
-        let is_void = self.all[at].overdue == 0;
-        if is_void {
-            links.blame(&self.all.swap_remove(at).suspects, -1.0, 0);
+        let is_its = |it: &&mut Loss| it.path == path && it.first <= sent && it.overdue > 0;
+        let Some(loss) = self.all.iter_mut().find(is_its) else { return false };
+        loss.overdue -= 1;
+        if loss.overdue == 0 {
+            links.blame(&loss.suspects, -1.0, 0);
         }
-        is_void
+        loss.overdue == 0
+    }
+
+    /// Forgets the false timeouts of the paths that have been `checked`.
+    pub fn dismiss(&mut self, checked: impl Fn(PathKey) -> bool) {
+        self.all.retain(|it| it.overdue > 0 || !checked(it.path));
     }
 
     /// Drops the suspects that are cleared or explained away, and the losses that have none left.

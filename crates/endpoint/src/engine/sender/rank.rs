@@ -68,6 +68,14 @@ pub(super) struct Mark {
 impl Choice {
     /// Judges the usable candidates.
     pub fn rank(&mut self, cx: &mut Context) -> Ranking {
+        // A late packet may have hidden a lossy link, so a path stays in use only if it is checked. In an
+        // overload there are no probes for that, and detours would add to it.
+        let is_checked = |key| {
+            !cx.paths[key].record.is_unchecked
+                || self.current != Some(key)
+                    && cx.now.mono - cx.paths[key].record.missed > AFTERMATH
+        };
+        self.losses.dismiss(|key| cx.is_overloaded() || is_checked(key));
         self.losses.refresh(&cx.links, cx.now.mono);
         cx.marks.resize(cx.links.count(), Mark::default());
         self.estimate(cx);

@@ -97,8 +97,10 @@ impl Peer {
             let going = going.filter(|_| self.trials.is_leisurely);
             picked.extend(going.or_else(|| self.telling(ranking, cx)).or_else(cheapest));
         }
+        let is_real = self.choice.losses.all.iter().any(|it| it.overdue > 0);
         let goal = |it: &Ranked| match record(it) {
             record if !is_leisurely && it.place != own.place => CHECK.max(record.run + 1),
+            record if record.is_unchecked && !is_real => CHECK,
             _ if it.is_suspect || !it.is_sound() => PROOF,
             record if record.is_unchecked => CHECK,
             record => record.run + 1,
@@ -171,7 +173,7 @@ impl Peer {
             } else {
                 0
             };
-            let is_paid = match self.trials.is_leisurely || cx.is_unsteady() {
+            let is_paid = match self.trials.is_leisurely || cx.is_overloaded() {
                 true => cx.trials.take_spare(now),
                 false => cx.trials.take(now),
             };
