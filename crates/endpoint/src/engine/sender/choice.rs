@@ -36,6 +36,8 @@ enum Standing {
     Working,
     /// It is sound, and may answer.
     Untried,
+    /// Nothing speaks against it but that it has not been heard since another fell silent.
+    Clear,
     /// It is not sound, but has answered, or a search waits for it.
     Doubtful,
     /// It is not sound, and nothing is on its way to tell more.
@@ -109,6 +111,9 @@ impl Choice {
             _ => false,
         };
         match (has_answered, path.is_sound()) {
+            _ if ladder.rung == 0 && may_answer && path.is_barred && !path.is_suspect => {
+                Standing::Clear
+            }
             _ if !is_wide && is_new_bar && path.is_convicted => Standing::Shunned,
             _ if !is_wide && (path.is_convicted || is_new_bar && !path.is_tested) => {
                 Standing::Risky

@@ -46,7 +46,7 @@ pub(super) struct Ranked {
 
 impl Ranked {
     pub fn is_sound(&self) -> bool {
-        !self.is_barred && self.loss < HEAVY
+        !self.is_barred && !self.is_suspect && self.loss < HEAVY
     }
 }
 
@@ -191,8 +191,8 @@ impl Choice {
         // link, which only the path's own answers rule out.
         let doubt = HEAVY * (1.0 - HEAVY).powi(if has_answered { record.run.into() } else { 0 });
         let risk = match is_barred {
-            false if loss < HEAVY => loss,
-            false => 8.0 * loss * loss,
+            false if !is_suspect && loss < HEAVY => loss,
+            false => 8.0 * loss * loss.max(HEAVY),
             true => 8.0 - 4.0 / (0.5 + loss + blame / 4.0 + doubt),
         };
         Some(Ranked {
