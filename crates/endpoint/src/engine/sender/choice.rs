@@ -36,7 +36,7 @@ enum Standing {
     Working,
     /// It is sound, and may answer.
     Untried,
-    /// It is barred only for an older loss, or because it has not been heard since another fell silent.
+    /// Nothing speaks against it but that it has not been heard since another fell silent.
     Clear,
     /// It is not sound, but has answered, or a search waits for it.
     Doubtful,
@@ -110,13 +110,10 @@ impl Choice {
             2 => record.missed < ladder.widened,
             _ => false,
         };
-        let is_clear = path.is_barred
-            && !(path.is_prime_suspect || path.is_convicted)
-            && (ladder.rung == 0 && may_answer
-                || ladder.rung == 1 && path.is_suspect && path.loss < HEAVY);
         match (has_answered, path.is_sound()) {
-            _ if is_clear && self.is_current(path) => Standing::Untried,
-            _ if is_clear => Standing::Clear,
+            _ if ladder.rung == 0 && may_answer && path.is_barred && !path.is_suspect => {
+                Standing::Clear
+            }
             _ if !is_wide && is_new_bar && path.is_convicted => Standing::Shunned,
             _ if !is_wide && (path.is_convicted || is_new_bar && !path.is_tested) => {
                 Standing::Risky

@@ -106,7 +106,7 @@ impl Peer {
             let [slow, fast] = [left, path].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
             self.recall(|sent| sent.path == left && sent.at + slow > now + fast + RETRY, cx);
             // Messages wait for a barred path's answer, for as long as they can afford.
-            let waits = self.ladder.rung > 0 && best.is_barred && best.is_prime_suspect;
+            let waits = self.ladder.rung > 0 && best.is_barred && best.is_suspect;
             let rto = cx.paths[path].rtt.rto(&cx.rtt, now);
             self.ladder.wait_until =
                 if waits { self.choice.troubled_at + PROMISE - rto } else { Mono(0) };

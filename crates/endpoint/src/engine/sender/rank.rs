@@ -34,8 +34,6 @@ pub(super) struct Ranked {
     pub is_noticed: bool,
     /// One of its links is suspect.
     pub is_suspect: bool,
-    /// It is so for the latest loss, or one shortly before. Older faults may well be over.
-    pub is_prime_suspect: bool,
     /// A message that takes it may break promise 4.
     pub is_barred: bool,
     /// Its own record is that of a hostile link.
@@ -62,7 +60,6 @@ pub(super) struct Mark {
     lost: f32,
     crossed: f32,
     is_suspect: bool,
-    is_prime_suspect: bool,
     is_barred: bool,
     /// The paths of a cover that have it.
     pub uses: u8,
@@ -126,13 +123,11 @@ impl Choice {
     /// Marks the suspect links. Returns when a path fell silent, if that bars those not heard from since:
     /// links fail together, and their link states take a while.
     fn mark_suspects(&self, cx: &mut Context) -> Option<Mono> {
-        let (mut cut_at, latest) = (None, self.losses.all.iter().map(|it| it.last).max());
+        let mut cut_at = None;
         for loss in &self.losses.all {
             let age = cx.now.mono - loss.first;
             for &id in loss.suspects.iter().filter(|&&id| cx.links[id].is_link()) {
                 cx.marks[id as usize].is_suspect = true;
-                cx.marks[id as usize].is_prime_suspect |=
-                    latest.is_some_and(|at| at - loss.last < AFTERMATH);
                 cx.marks[id as usize].is_barred |= age >= GRACE;
             }
             if cx.paths[loss.path].answered < loss.last && (GRACE..AFTERMATH).contains(&age) {
@@ -153,7 +148,7 @@ impl Choice {
             (&cx.routes.all[self.route], cx.now.mono, key == self.current);
         let (candidate, state) = (&route.candidates[place], key.map(|key| &cx.paths[key]));
         let (mut loss, mut blame, mut hash) = (0.0, 0.0, self.salt);
-        let [mut is_noticed, mut is_suspect, mut is_prime_suspect, mut is_barred] = [false; 4];
+        let [mut is_noticed, mut is_suspect, mut is_barred] = [false; 3];
         for &id in route.parts(place) {
             let (part, mark) = (&cx.links[id], &cx.marks[id as usize]);
             if part.down || cx.now.wall >= candidate.expiry {
@@ -164,7 +159,6 @@ impl Choice {
             hash = (hash ^ id).wrapping_mul(0x9e37_79b1);
             is_noticed |= part.noticed_at.is_some();
             is_suspect |= mark.is_suspect;
-            is_prime_suspect |= mark.is_prime_suspect;
             is_barred |= mark.is_barred;
         }
         let record = state.map(|it| it.record).unwrap_or_default();
@@ -210,7 +204,6 @@ impl Choice {
             loss,
             is_noticed,
             is_suspect,
-            is_prime_suspect,
             is_barred,
             is_convicted: record.is_known() && record.lost > record.passed * HEAVY,
             is_tested: record.run >= CHECK && loss < HEAVY / 2.0,
