@@ -17,7 +17,7 @@ could move a peer, and two overload modes overlapped. Three measurements showed 
 One function, `Peer::plan`, ranks the paths and takes the first. Timeouts, answers and reports only change the
 evidence and ask for a plan, and a plan expires exactly when a bar begins. Evidence comes in two kinds, kept apart:
 
-- **Safety:** a lost message makes its links suspect, and 0.8 s later barred, whatever any estimate says.
+- **Safety:** a lost message makes its links suspect, and 0.7 s later barred, whatever any estimate says.
 - **Preference:** each link's rate of loss is estimated from all the peer's records, by the EM algorithm of network
   tomography, in a scratch array of the host's. No hash map and no allocation is on that way.
 
