@@ -86,10 +86,25 @@ So against several hostile links it is about as good, and the target of none is 
 
 **Staying put broke promise 4 outright.** With the rule that had calmed 120 machines, `bad-day.yaml` had 16 to 19 flows on each of three seeds stay on a lossy link for up to 6 s.
 A host with three false timeouts kept its path whatever the bar said. No simulated test had false timeouts and a hostile link together. The bar now comes first (3d7f1f4).
+That left 8, 9 and 8 flows, where de849a6 had one, so **`bad-day.yaml` is worse than before this design, and still breaks.**
+
+| Step | `bad-day.yaml`, seeds 1 to 3 | Three hostile faults in turn, one run on a shared machine |
+| --- | --- | --- |
+| The bar comes first (3d7f1f4) | 8, 9, 8 flows | |
+| A false timeout is taken back only once probes have checked the path; the bar begins at 0.7 s (9bb0c0f) | 5, 5, 5 | |
+| A suspect path is never sound (f4770c6) | See [performance.md](../docs/performance.md) | 10, and 7 in a second run. None in the first fault |
+| Where every path is suspect, those of older losses come first (5578d67, taken out) | Not run | 1 |
+| And the links that other peers blame most count as new (never committed) | Not run | 5 |
+
+The traces show one cause. A flow of a message every second or two loses one, and every link of that path becomes suspect. Its host's budget for trials is spent, so the innocent
+links stay so. At the next fault the flow has no path without a suspect, the estimate has two or three packets to go on, and it picks the hostile link.
+Preferring older suspects helps there, but where all links lose a little the latest loss is often an innocent link's, and
+`a_lossy_link_stands_out_from_loss_on_all_sides` then kept a flow on a link that lost half for 2.4 s. The order of losses is no evidence.
+What is left to try is to clear links for the host as a whole, from all its peers' answers, so that a sparse flow needs no trial of its own.
 
 ## What it costs
 
 **It is no shorter:** 4,630 lines with comments, as before, and 49 named constants in place of 59, with some unnamed factors
 in the cost of a path. The aim of 2,000 lines was missed a second time. Sessions, handshakes, routes and the log of packets alone
-take 2,000. The order has eight ranks, and each was added for a traced seed; a better estimator would need fewer.
+take 2,000. The order has nine ranks, and each was added for a traced seed; a better estimator would need fewer.
 Rules that are left to chance remain: with two or three links that each lose 20 to 30%, a few packets cannot tell which is which.
