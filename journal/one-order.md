@@ -86,13 +86,13 @@ So against several hostile links it is about as good, and the target of none is 
 
 **Staying put broke promise 4 outright.** With the rule that had calmed 120 machines, `bad-day.yaml` had 16 to 19 flows on each of three seeds stay on a lossy link for up to 6 s.
 A host with three false timeouts kept its path whatever the bar said. No simulated test had false timeouts and a hostile link together. The bar now comes first (3d7f1f4).
-That left 8, 9 and 8 flows, where de849a6 had one, so **`bad-day.yaml` is worse than before this design, and still breaks.**
+That left 8, 9 and 8 flows, where de849a6 had one, and two more rules brought it back to one. **`bad-day.yaml` still breaks.**
 
 | Step | `bad-day.yaml`, seeds 1 to 3 | Three hostile faults in turn, one run on a shared machine |
 | --- | --- | --- |
 | The bar comes first (3d7f1f4) | 8, 9, 8 flows | |
 | A false timeout is taken back only once probes have checked the path; the bar begins at 0.7 s (9bb0c0f) | 5, 5, 5 | |
-| A suspect path is never sound (f4770c6) | See [performance.md](../docs/performance.md) | 10, and 7 in a second run. None in the first fault |
+| A suspect path is never sound (f4770c6) | 1, 1, 1: for 1.5 to 1.9 s, each on the link that spoils hop fields. The lossy one is left in time | 10, and 7 in a second run. None in the first fault |
 | Where every path is suspect, those of older losses come first (5578d67, taken out) | Not run | 1 |
 | And the links that other peers blame most count as new (never committed) | Not run | 5 |
 
