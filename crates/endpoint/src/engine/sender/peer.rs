@@ -235,8 +235,6 @@ impl Peer {
         cx.out.stats.false_alarms += 1;
         if state.record.heard < now {
             cx.rtt.on_false_timeout(now);
-        }
-        if state.record.heard < now {
             state.record.pardon();
         }
         if self.is_message(sent)
@@ -272,16 +270,16 @@ impl Peer {
 
     pub fn log(&self, what: &str, path: Option<PathKey>, cx: &Context) {
         tracing::trace!(
-                   at_ms = cx.now.mono.0 / 1_000_000,
-                   from = %cx.out.local.isd_as,
-                   to = %cx.routes.all[self.choice.route].dst,
-                   rung = self.ladder.rung,
-                   path = path.map(|key| tracing::field::display(&*cx.paths[key].path)),
-                   lost = path.map(|key| cx.paths[key].record.lost as u8),
-        passed = path.map(|key| cx.paths[key].record.passed as u8),
-                   window = self.rate.window.limit(),
-                   "{what}"
-               );
+            at_ms = cx.now.mono.0 / 1_000_000,
+            from = %cx.out.local.isd_as,
+            to = %cx.routes.all[self.choice.route].dst,
+            rung = self.ladder.rung,
+            path = path.map(|key| tracing::field::display(&*cx.paths[key].path)),
+            lost = path.map(|key| cx.paths[key].record.lost as u8),
+            passed = path.map(|key| cx.paths[key].record.passed as u8),
+            window = self.rate.window.limit(),
+            "{what}"
+        );
     }
 
     /// Queues a piece that was sent in vain, if it is still needed.
