@@ -23,7 +23,7 @@ pub(super) struct Rules {
     pub acl: Option<Arc<Acl>>,
     #[serde(default, deserialize_with = "sequence")]
     pub sequence: Option<Arc<Sequence>>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "extends")]
     extends: Vec<String>,
 }
 
@@ -35,10 +35,17 @@ fn sequence<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<Sequence>>,
     given("sequence", Option::deserialize(from)?)
 }
 
+fn extends<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    Option::deserialize(from)?.ok_or_else(|| no_value("extends"))
+}
+
 /// A key that is written must have a value: `acl:` alone does not mean "allow all".
 fn given<T, E: de::Error>(key: &str, value: Option<T>) -> Result<Option<Arc<T>>, E> {
-    let missing = || E::custom(format!("{key} has no value; give it one, or remove it"));
-    value.map(Arc::new).ok_or_else(missing).map(Some)
+    value.map(Arc::new).ok_or_else(|| no_value(key)).map(Some)
+}
+
+fn no_value<E: de::Error>(key: &str) -> E {
+    E::custom(format!("{key} has no value; give it one, or remove it"))
 }
 
 #[derive(Default)]
@@ -50,13 +57,18 @@ pub(super) struct File {
 impl File {
     /// The policy called `name`, with what it extends. Without a name: the file's only policy, or
     /// the only one that no other extends.
+    ///
+    /// Every policy of the file must be sound, since a mistake in one can change which is chosen.
     pub fn choose(mut self, name: Option<&str>) -> Result<Rules, PolicyError> {
         let name = match name {
-            Some(name) => name.to_owned(),
+            Some(name) => Ok(name.to_owned()),
             None if self.named.is_empty() => return Ok(self.unnamed),
-            None => self.outermost()?,
+            None => self.outermost(),
         };
-        self.resolve(&name, 0)
+        for name in self.names() {
+            self.resolve(&name, 0)?;
+        }
+        self.resolve(&name?, 0)
     }
 
     fn outermost(&self) -> Result<String, PolicyError> {
@@ -81,6 +93,9 @@ impl File {
             let extended = self.resolve(&extended, depth + 1)?;
             rules.acl = rules.acl.or(extended.acl);
             rules.sequence = rules.sequence.or(extended.sequence);
+        }
+        if rules.acl.is_none() && rules.sequence.is_none() {
+            return Err(PolicyError::EmptyNamed(name.to_owned()));
         }
         self.named.insert(name.to_owned(), rules.clone());
         Ok(rules)

@@ -6,6 +6,7 @@ mod acl;
 mod file;
 mod predicate;
 mod sequence;
+mod tag;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use self::acl::Acl;
 pub(crate) use self::acl::Direction;
 use self::file::{File, Rules};
 use self::sequence::Sequence;
+pub use self::tag::YamlTag;
 use crate::PathHop;
 
 /// The longest policy text that is read.
@@ -70,6 +72,12 @@ pub enum PolicyError {
     /// The text sets no rule, as when a file was cut short.
     #[error("the policy has neither acl nor sequence; to allow every path, write acl: [\"+\"]")]
     Empty,
+    /// One of the named policies sets no rule and extends none.
+    #[error("the policy {0:?} has neither acl nor sequence")]
+    EmptyNamed(String),
+    /// The text has a `!` that YAML would skip.
+    #[error("line {}: {}", .0.line, .0)]
+    Tag(YamlTag),
     /// The text has named policies, and none of them is the obvious one.
     #[error("the file has the policies {0:?}; choose one, as in FILE#NAME")]
     WhichOne(Vec<String>),
@@ -107,6 +115,9 @@ pub enum PolicyError {
     /// An access list entry follows one that matches everything.
     #[error("acl entry {0:?} follows the default and would never apply; move the default last")]
     AfterDefault(String),
+    /// The sequence has no hop.
+    #[error("the sequence is blank; to allow any hops, write 0*")]
+    BlankSequence,
     /// The sequence is malformed.
     #[error("the sequence has {found} at character {column}, where a hop or \"(\" belongs")]
     Sequence {
@@ -127,7 +138,7 @@ impl Policy {
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let acl = (!entries.is_empty()).then(|| Acl::try_from(entries)).transpose()?;
         let sequence = sequence.map(str::parse).transpose()?;
-        Ok(Policy::of(acl.map(Arc::new), sequence.map(Arc::new)))
+        Ok(Policy { acl: acl.map(Arc::new), sequence: sequence.map(Arc::new) })
     }
 
     /// Reads a policy file's text, in YAML or JSON. Of named policies, it takes the only one that
@@ -141,17 +152,14 @@ impl Policy {
         if text.len() > MAX_TEXT_BYTES {
             return Err(PolicyError::TooLarge { what: "the size in bytes", limit: MAX_TEXT_BYTES });
         }
-        let file: Option<File> = serde_saphyr::from_str(text.trim_start_matches('\u{feff}'))
-            .map_err(|error| PolicyError::Syntax(error.to_string()))?;
+        let text = text.trim_start_matches('\u{feff}');
+        YamlTag::refuse(text).map_err(PolicyError::Tag)?;
+        let file: Option<File> =
+            serde_saphyr::from_str(text).map_err(|error| PolicyError::Syntax(error.to_string()))?;
         match file.unwrap_or_default().choose(name)? {
             Rules { acl: None, sequence: None, .. } => Err(PolicyError::Empty),
-            Rules { acl, sequence, .. } => Ok(Policy::of(acl, sequence)),
+            Rules { acl, sequence, .. } => Ok(Policy { acl, sequence }),
         }
-    }
-
-    fn of(acl: Option<Arc<Acl>>, sequence: Option<Arc<Sequence>>) -> Policy {
-        let sequence = sequence.filter(|sequence| !sequence.is_blank());
-        Policy { acl, sequence }
     }
 
     /// Whether a path with these hops is allowed, and if not, why.

@@ -25,7 +25,7 @@ pub(super) struct Sequence {
 }
 
 /// A subexpression: where a match of it may start and end, and whether it may be empty.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Part {
     first: States,
     last: States,
@@ -35,11 +35,6 @@ struct Part {
 impl Sequence {
     pub fn text(&self) -> &str {
         &self.text
-    }
-
-    /// A blank sequence sets no rule, as in SCION.
-    pub fn is_blank(&self) -> bool {
-        self.states.is_empty()
     }
 
     pub fn matches(&self, hops: &[PathHop]) -> bool {
@@ -62,10 +57,8 @@ impl FromStr for Sequence {
     type Err = PolicyError;
     fn from_str(text: &str) -> Result<Sequence, PolicyError> {
         let mut parser = Parser { text, rest: text, states: Vec::new() };
-        let whole = match parser.peek() {
-            Some(_) => parser.concatenation(0)?,
-            None => Part::default(),
-        };
+        parser.peek().ok_or(PolicyError::BlankSequence)?;
+        let whole = parser.concatenation(0)?;
         match parser.peek() {
             Some(_) => Err(PolicyError::Parenthesis(parser.column())),
             None => Ok(Sequence { text: text.trim().to_owned(), states: parser.states, whole }),

@@ -60,7 +60,6 @@ fn ends_are_denied_only_when_no_interface_is_left() {
 fn sequences_match_whole_paths() {
     let path = through("1-1 1-ff00:0:a 2-3 2-4");
     for (text, allowed) in [
-        ("", true),
         ("0*", true),
         ("0 0 0", false),
         ("1+ 2+", true),
@@ -146,11 +145,64 @@ fn files_that_might_allow_too_much_are_refused() {
     }
 }
 
+fn assert_refused(cause: &str, texts: &[&str]) {
+    for text in texts {
+        let error = Policy::parse(text).expect_err(text).to_string();
+        assert!(error.contains(cause), "{text:?}: {error}");
+    }
+}
+
+#[test]
+fn a_blank_sequence_is_refused() {
+    assert_refused(
+        "sequence is blank",
+        &[
+            "sequence: ''",
+            "sequence: '  '",
+            "sequence: >\n",
+            "acl: ['+']\nsequence: ''",
+            "strict: {sequence: 1*}\nmain: {extends: [strict], acl: ['+'], sequence: ''}",
+        ],
+    );
+    assert!(sequence("").is_err());
+}
+
+#[test]
+fn a_mistake_in_any_policy_of_a_file_refuses_the_file() {
+    let beside_open = |rest| format!("open: {{acl: ['+']}}\n{rest}");
+    for (rest, cause) in [
+        ("a: {acl: ['-'], extends: [a]}", "extends itself"),
+        ("a: {acl: ['-'], extends: [b]}\nb: {extends: [a]}", "extends itself"),
+        ("a: {extends: [open, b]}\nb: {}", "\"b\" has neither acl nor sequence"),
+        ("a: {extends: [open]}\nb: {sequence: 1*, extends: }", "extends has no value"),
+        ("a: {extends: [gone]}", "no policy is named \"gone\""),
+    ] {
+        assert_refused(cause, &[&beside_open(rest)]);
+        assert!(Policy::parse_named(&beside_open(rest), Some("open")).is_err(), "{rest}");
+    }
+}
+
+#[test]
+fn an_exclamation_mark_is_refused_and_not_skipped_as_a_tag() {
+    assert_refused(
+        "YAML tag",
+        &[
+            "sequence: !1-ff00:0:110 0*",
+            "sequence: ! 1-ff00:0:110 0*",
+            "sequence: !!1-ff00:0:110 0*",
+            "acl: [!1-ff00:0:110 '+']",
+            "acl: ! ['+']",
+            "a: {extends: [!b c]}\nc: {acl: ['+']}",
+        ],
+    );
+    assert!(Policy::parse("# Not through 3!\nacl: ['- 3', '+'] # !3").is_ok());
+}
+
 proptest! {
     #[test]
     fn any_sequence_is_refused_or_unchanged_by_parentheses(text in "[0-2 ()|?+*#,é-]{1,24}") {
         let path = through("1-1 1-2 2-1");
-        if let Ok(policy) = sequence(&text) && !text.trim().is_empty() {
+        if let Ok(policy) = sequence(&text) {
             let wrapped = sequence(&format!("({text})")).unwrap();
             prop_assert_eq!(policy.check(&path).is_ok(), wrapped.check(&path).is_ok());
         }
