@@ -3,6 +3,7 @@
 //! Protocol logic never reads a clock: the daemon or the simulator passes it a [`Now`].
 
 mod budget;
+mod text;
 
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub use budget::Budget;
+pub use text::{BadDuration, parse_duration};
 
 /// How far two members' wall clocks may differ.
 pub const MAX_SKEW: Duration = Duration::from_secs(2);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use crate::PortRange;
@@ -83,11 +83,21 @@ pub struct Bfd {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detect_mult: Option<u8>,
     /// The shortest gap between the keepalives that we send.
-    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "interval")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub desired_min_tx_interval: Option<Duration>,
     /// The shortest gap between the keepalives that we ask for.
-    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "interval")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub required_min_rx_interval: Option<Duration>,
+}
+
+fn interval<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+    let parse = |text: String| {
+        tessa_clock::parse_duration(&text)
+            .map_err(|error| de::Error::custom(format!("{text:?} is no interval: {error}")))
+    };
+    Option::deserialize(from)?.map(parse).transpose()
 }
 
 impl Bfd {

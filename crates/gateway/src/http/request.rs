@@ -159,7 +159,7 @@ impl Query {
 fn duration(text: &str) -> Result<Duration, String> {
     let time = match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
-        Err(_) => humantime::parse_duration(text).ok(),
+        Err(_) => tessa_clock::parse_duration(text).ok(),
     };
     time.filter(|time| !time.is_zero() && *time <= MAX_TIMEOUT).ok_or_else(|| {
         let most = MAX_TIMEOUT.as_secs();

@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, short, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
     count: u32,
     /// Time between requests.
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = tessa_clock::parse_duration)]
     interval: Duration,
     /// Bytes of data in each.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=64_000))]
@@ -46,7 +46,7 @@ pub struct Target {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=USUAL_PATHS.into()))]
     path: u16,
     /// How long to wait for each answer.
-    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2s", value_parser = tessa_clock::parse_duration)]
     pub timeout: Duration,
 }
 

@@ -31,7 +31,7 @@ pub struct ApproveArgs {
     #[arg(long, value_name = "N", default_value_t = 0)]
     rank: u8,
     /// How long each certificate lasts.
-    #[arg(long, value_name = "TIME", default_value = "3d", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "3d", value_parser = tessa_clock::parse_duration)]
     lifetime: Duration,
     /// Accept new keys for a member that is enrolled already.
     #[arg(long)]

@@ -63,7 +63,7 @@ pub struct GrantArgs {
     #[arg(long, value_name = "HOSTDIR")]
     out: PathBuf,
     /// How long the grant lasts.
-    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = tessa_clock::parse_duration)]
     lifetime: Duration,
     /// Refuse a key with any other digest.
     #[arg(long, value_name = "HEX")]

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use humantime::{format_duration, parse_duration};
-use tessa_clock::Wall;
+use humantime::format_duration;
+use tessa_clock::{Wall, parse_duration};
 use tessa_config::write_public;
 use tessa_trust::folder::{read_blocks, read_chain, read_one, read_trc, to_pem};
 use tessa_trust::{
