@@ -5,6 +5,7 @@ mod failover;
 mod forbidden;
 mod forgery;
 mod lines;
+mod outcomes;
 mod overload;
 mod policy;
 

@@ -280,8 +280,8 @@ impl Sender {
         if let Stage::Open(channel) = &session.stage
             && let Some(safe) = channel.never_arrived_from(replaced)
         {
-            let never_arrived =
-                self.select(old, |it| it.first_sent >= safe || !it.has_left_whole());
+            let never_arrived = self.select(old, |it| it.first_sent >= safe || !it.is_in_doubt());
+            never_arrived.iter().for_each(|&it| self.cx.messages[it].note_returned());
             let never_arrived = self.take_back(never_arrived);
             self.start_again(old, never_arrived, now);
             self.end(old, NotSent::NoAnswer);

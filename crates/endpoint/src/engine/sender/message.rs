@@ -5,6 +5,7 @@ use tessa_clock::Mono;
 
 use super::SessionKey;
 use super::backlog::Piece;
+use super::fate::Fate;
 use crate::SharedPath;
 use crate::engine::channel::Content;
 use crate::ranges::Ranges;
@@ -22,8 +23,9 @@ pub(super) struct Message {
     /// It is given up then, if none of it has left.
     pub leave_by: Mono,
     pub is_protected: bool,
+    fate: Fate,
     /// Its bytes up to here have left under this number, the first of them at `first_sent`.
-    pub sent: u32,
+    sent: u32,
     pub first_sent: Mono,
     pub arrived: Ranges,
     /// Once all of it has arrived: when to ask for the acknowledgement.
@@ -56,6 +58,7 @@ impl Message {
             deadline,
             leave_by: deadline,
             is_protected,
+            fate: Fate::Unsent,
             sent: 0,
             first_sent: Mono::NEVER,
             arrived: Ranges::default(),
@@ -68,6 +71,7 @@ impl Message {
 
     /// The same, for a new start: the peer does not have it, and never will under its old number.
     pub fn afresh(self) -> Message {
+        assert!(!self.is_in_doubt(), "a message that may have arrived never gets a second number");
         let (resent, paths) = (self.resent || self.has_left(), self.paths);
         Message {
             resent,
@@ -91,13 +95,24 @@ impl Message {
         if self.has_left() { self.deadline } else { self.leave_by }
     }
 
+    pub fn fate(&self) -> Fate {
+        self.fate
+    }
+
     pub fn has_left(&self) -> bool {
-        self.first_sent != Mono::NEVER
+        self.fate != Fate::Unsent
     }
 
     /// Whether the peer may have all of it.
-    pub fn has_left_whole(&self) -> bool {
-        self.has_left() && self.sent == self.len()
+    pub fn is_in_doubt(&self) -> bool {
+        self.fate == Fate::InDoubt
+    }
+
+    /// Takes the peer's authenticated word that it has not handed the message over, and never will.
+    pub fn note_returned(&mut self) {
+        if self.has_left() {
+            self.fate = Fate::Returned;
+        }
     }
 
     pub fn has_arrived(&self) -> bool {
@@ -118,6 +133,7 @@ impl Message {
         let is_resend = self.has_left() && (piece.offset < self.sent || piece.len == 0);
         assert!(piece.offset <= self.sent, "new bytes leave in order");
         self.sent = self.sent.max(piece.offset + piece.len);
+        self.fate = if self.sent == self.len() { Fate::InDoubt } else { Fate::Partly };
         self.first_sent = self.first_sent.min(now);
         self.resent |= is_resend;
         if !self.paths.iter().rev().any(|used| used.hops() == path.hops()) {

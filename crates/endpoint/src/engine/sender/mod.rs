@@ -11,6 +11,7 @@
 
 mod backlog;
 mod choice;
+mod fate;
 mod flight;
 mod handshake;
 mod ladder;
@@ -208,8 +209,10 @@ impl Sender {
         };
         match Content::new(&label, body).and_then(admit) {
             Ok((key, content)) => {
-                let message = Message::new(content, tag, [self.cx.now.mono, deadline], protected);
-                self.add(key, Message { leave_by: deadline - reserve, ..message });
+                let mut message =
+                    Message::new(content, tag, [self.cx.now.mono, deadline], protected);
+                message.leave_by = deadline - reserve;
+                self.add(key, message);
             }
             Err(why) => {
                 let (outcome, paths) = (Outcome::NotSent(why), Default::default());
@@ -297,7 +300,7 @@ impl Sender {
             !it.messages.is_empty() && matches!(&it.stage, Stage::Open(it) if it.is_revoked())
         };
         for key in self.sessions_where(is_revoked) {
-            let unfinished = self.take_back(self.select(key, |it| !it.has_left_whole()));
+            let unfinished = self.take_back(self.select(key, |it| !it.is_in_doubt()));
             self.start_again(key, unfinished, Mono(0));
             self.cx.wake_by(key, self.cx.now.mono);
         }

@@ -36,7 +36,7 @@ impl Sender {
         let sessions = peers.flat_map(|&peer| self.peers[peer].sessions.iter().copied());
         for key in sessions.collect::<Vec<_>>() {
             if let Some(why) = lack.clone().map(NotSent::NoPaths) {
-                self.give_up(self.select(key, |it| !it.has_left_whole()), &why, Unknown::TimedOut);
+                self.give_up(self.select(key, |it| !it.is_in_doubt()), &why, Unknown::TimedOut);
                 self.report_connection(key, Err(why));
             } else if !self.cx.sessions[key].is_open() {
                 self.cx.wake_by(key, self.cx.now.mono);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::backlog::Piece;
+use super::fate::End;
 use super::flight::Cargo;
 use super::handshake::Hello;
 use super::ladder::RETRY;
@@ -14,7 +15,7 @@ use super::{Context, MessageKey, PeerKey, Sender, SessionKey};
 use crate::engine::SENDER_IDLE;
 use crate::engine::channel::Channel;
 use crate::packet::{Prefix, Verdict};
-use crate::{Address, EndpointId, Event, NotSent, Outcome, Refusal, Settled, Unknown};
+use crate::{Address, EndpointId, Event, NotSent, Settled, Unknown};
 
 /// So many overdue acknowledgements are asked for at a time. One answer covers all before it.
 const ASKS_AT_ONCE: usize = 16;
@@ -122,7 +123,8 @@ impl Context {
 
     /// Ends a message. Returns its charge, which the caller takes off the peer.
     #[must_use]
-    pub(super) fn settle(&mut self, key: MessageKey, outcome: Outcome) -> usize {
+    pub(super) fn settle(&mut self, key: MessageKey, end: End) -> usize {
+        let outcome = self.messages[key].fate().outcome(end);
         let Message { session, content, tag, deadline, resent, paths, .. } = self.take(key);
         let Session { from, to, .. } = self.sessions[session];
         let settled = Settled { tag, from, to, outcome, deadline, resent, paths };
@@ -133,12 +135,13 @@ impl Context {
 
 impl Sender {
     /// Numbers a message, and sends it if nothing is in the way.
-    pub(super) fn add(&mut self, key: SessionKey, message: Message) {
+    pub(super) fn add(&mut self, key: SessionKey, mut message: Message) {
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
         let (number, len, deadline) = (session.next_message, message.len(), message.due());
         let (peer, hold_until) = (&mut self.peers[session.peer], message.hold_until);
-        let message = cx.messages.insert(Message { session: key, number, ..message });
+        (message.session, message.number) = (key, number);
+        let message = cx.messages.insert(message);
         session.next_message += 1;
         session.messages.insert(number, message);
         for held in [&mut session.held, &mut peer.held, &mut cx.held] {
@@ -170,7 +173,7 @@ impl Sender {
         let (peer, mut completed, mut returned) =
             (&mut self.peers[session.peer], false, Vec::new());
         for note in receipt.notes() {
-            let outcome = match note.verdict {
+            let answer = match note.verdict {
                 Verdict::Arrived | Verdict::Marked | Verdict::NoRoom => {
                     for number in note.numbers() {
                         let number = cx.sessions[key].at_peer(number);
@@ -195,21 +198,22 @@ impl Sender {
                     }
                     continue;
                 }
-                Verdict::Acknowledged => Some(Outcome::Acknowledged),
-                Verdict::Declined => {
-                    Some(Outcome::NotSent(NotSent::Declined(Refusal::ByApplication)))
-                }
-                Verdict::Dropped => Some(Outcome::Unknown(Unknown::Dropped)),
+                Verdict::Acknowledged => Some(End::Acknowledged),
+                Verdict::Declined => Some(End::Declined),
+                Verdict::Dropped => Some(End::Dropped),
                 Verdict::Returned | Verdict::Closed => None,
             };
             let end = if note.verdict == Verdict::Closed { u32::MAX } else { note.numbers().end };
             let mut first = note.first;
             while let Some((number, message)) = cx.sessions[key].messages.first_in(first..end) {
                 first = number + 1;
-                match &outcome {
-                    None => returned.push(message),
-                    Some(outcome) if cx.messages[message].has_left_whole() => {
-                        peer.held -= cx.settle(message, outcome.clone());
+                match &answer {
+                    None => {
+                        cx.messages[message].note_returned();
+                        returned.push(message);
+                    }
+                    Some(answer) if cx.messages[message].is_in_doubt() => {
+                        peer.held -= cx.settle(message, answer.clone());
                     }
                     Some(_) => {}
                 }
@@ -220,9 +224,9 @@ impl Sender {
         let (cx, peer) = (&mut self.cx, &mut self.peers[peer_key]);
         while let Some((number, message)) = cx.sessions[key].messages.first()
             && number < receipt.below
-            && cx.messages[message].has_left_whole()
+            && cx.messages[message].is_in_doubt()
         {
-            peer.held -= cx.settle(message, Outcome::Acknowledged);
+            peer.held -= cx.settle(message, End::Acknowledged);
         }
         if completed && !cx.sessions[key].messages.is_empty() {
             cx.wake_by(key, now + RETRY);
@@ -232,7 +236,7 @@ impl Sender {
         Some(())
     }
 
-    /// Takes messages out of their sessions, as if they had never been sent.
+    /// Takes messages that are not in doubt out of their sessions, as if they had never been sent.
     pub(super) fn take_back(&mut self, keys: Vec<MessageKey>) -> Vec<Message> {
         let take = |key| {
             let message = self.cx.messages.contains_key(key).then(|| self.cx.take(key))?;
@@ -251,11 +255,11 @@ impl Sender {
         messages: Vec<Message>,
         hold_until: Mono,
     ) {
-        for message in messages {
+        for mut message in messages {
             let Session { from, to, .. } = self.cx.sessions[old];
             let key = self.flow(from, to);
-            let hold_until = if key == old { hold_until } else { Mono(0) };
-            self.add(key, Message { hold_until, ..message });
+            message.hold_until = if key == old { hold_until } else { Mono(0) };
+            self.add(key, message);
         }
     }
 
@@ -274,11 +278,7 @@ impl Sender {
         for key in messages {
             let message = &self.cx.messages[key];
             let peer = &mut self.peers[self.cx.sessions[message.session].peer];
-            let outcome = match message.has_left_whole() {
-                true => Outcome::Unknown(unknown),
-                false => Outcome::NotSent(why.clone()),
-            };
-            peer.held -= self.cx.settle(key, outcome);
+            peer.held -= self.cx.settle(key, End::GivenUp(why.clone(), unknown));
         }
     }
 

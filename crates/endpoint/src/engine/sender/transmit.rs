@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::backlog::{Piece, SMALL};
+use super::fate::End;
 use super::flight::{Cargo, Sent};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::{PathKey, PathState, SAFE_MTU};
@@ -13,7 +14,7 @@ use super::session::{Session, Stage};
 use super::{Context, SessionKey};
 use crate::engine::channel::{Channel, Part};
 use crate::engine::outbox::Way;
-use crate::{Event, NotSent, Outcome};
+use crate::{Event, NotSent, Unknown};
 
 /// What may leave now.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,7 +125,7 @@ impl Peer {
             cx.wake_by(key, at);
             return None;
         }
-        if message.sent == 0 && !piece.is_ask {
+        if !message.has_left() && !piece.is_ask {
             let needed = self.rate.time_for(piece.len as usize, rtt, &cx.rate, now);
             let is_stale = !piece.is_large && self.rate.is_stale(message.submitted, now);
             // A window that has only just shrunk will have grown again long before a large message ends.
@@ -132,7 +133,8 @@ impl Peer {
             if is_stale
                 || is_lasting && !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline
             {
-                self.held -= cx.settle(piece.message, Outcome::NotSent(NotSent::Busy));
+                self.held -=
+                    cx.settle(piece.message, End::GivenUp(NotSent::Busy, Unknown::TimedOut));
                 return None;
             }
         }

@@ -1,0 +1,40 @@
+//! What a sender knows of a message, and so what it may tell its application.
+
+use crate::{NotSent, Outcome, Refusal, Unknown};
+
+/// How far a message has got under its present number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fate {
+    Unsent,
+    /// Its last byte has not left, so the peer cannot have it.
+    Partly,
+    /// It has left whole. Only the peer can say that its application does not have it.
+    InDoubt,
+    /// The peer has said so.
+    Returned,
+}
+
+/// Why the sender has finished with a message.
+#[derive(Clone, Debug)]
+pub(super) enum End {
+    /// The answers of the receiving application.
+    Acknowledged,
+    Declined,
+    Dropped,
+    /// The sender's own decision, with its reason for a message that cannot have arrived, and for one
+    /// that may have.
+    GivenUp(NotSent, Unknown),
+}
+
+impl Fate {
+    /// The outcome of every message that has joined a session.
+    pub fn outcome(self, end: End) -> Outcome {
+        match end {
+            End::Acknowledged => Outcome::Acknowledged,
+            End::Declined => Outcome::NotSent(NotSent::Declined(Refusal::ByApplication)),
+            End::Dropped => Outcome::Unknown(Unknown::Dropped),
+            End::GivenUp(_, why) if self == Fate::InDoubt => Outcome::Unknown(why),
+            End::GivenUp(why, _) => Outcome::NotSent(why),
+        }
+    }
+}
