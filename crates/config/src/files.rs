@@ -1,12 +1,12 @@
 //! Reading and writing the files that people edit.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessa_disk::{PRIVATE, PUBLIC};
 
 /// The largest text file that is read.
 pub const MAX_TEXT_BYTES: u64 = 32 << 20;
@@ -37,7 +37,7 @@ impl Error {
         Error::Invalid { path: path.to_owned(), problem: problem.to_string() }
     }
 
-    fn io(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    pub(crate) fn io(path: &Path) -> impl FnOnce(io::Error) -> Error {
         move |cause| Error::Io { path: path.to_owned(), cause }
     }
 }
@@ -60,28 +60,23 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     serde_json::from_str(&read_text(path)?).map_err(|problem| Error::invalid(path, problem))
 }
 
-pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+pub(crate) fn to_json(path: &Path, value: &impl Serialize) -> Result<Vec<u8>, Error> {
     let text = serde_json::to_string_pretty(value).map_err(|e| Error::invalid(path, e))?;
-    write_public(path, (text + "\n").as_bytes())
+    Ok((text + "\n").into_bytes())
 }
 
-/// Replaces a file in one step, so that a reader sees the old contents or the new.
+/// Replaces a file in one step, so that a reader sees the old contents or the new, and waits until
+/// it is on the disk.
 pub fn write_public(path: &Path, contents: &[u8]) -> Result<(), Error> {
-    replace(path, contents, 0o644).map_err(Error::io(path))
+    tessa_disk::replace(path, contents, PUBLIC).map_err(Error::io(path))
 }
 
 /// Like [`write_public`], for a file that only its owner may read.
 pub fn write_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
-    replace(path, contents, 0o600).map_err(Error::io(path))
+    tessa_disk::replace(path, contents, PRIVATE).map_err(Error::io(path))
 }
 
-fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    if let Some(folder) = path.parent() {
-        fs::create_dir_all(folder)?;
-    }
-    let draft = path.with_added_extension(format!("{}.tmp", std::process::id()));
-    let mut file =
-        OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-    file.write_all(contents)?;
-    fs::rename(draft, path)
+/// Like [`write_public`], for a file that need not outlast a power cut.
+pub fn write_scratch(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    tessa_disk::replace_scratch(path, contents, PUBLIC).map_err(Error::io(path))
 }

@@ -22,7 +22,9 @@ mod zone;
 
 use std::path::{Path, PathBuf};
 
-pub use files::{Error, MAX_TEXT_BYTES, read_json, read_text, write_private, write_public};
+pub use files::{
+    Error, MAX_TEXT_BYTES, read_json, read_text, write_private, write_public, write_scratch,
+};
 pub use netdir::{NetDir, Secret};
 pub use ports::PortRange;
 pub use settings::{NodeSettings, Settings};
@@ -52,8 +54,18 @@ impl Member {
 
     /// Writes both files, creating the folder if need be.
     pub fn save(&self) -> Result<(), Error> {
-        files::write_json(&self.dir.topology(), &self.topology)?;
-        files::write_json(&self.dir.settings(), &self.settings)
+        self.save_with(write_public)
+    }
+
+    /// The same, for a folder that need not outlast a power cut.
+    pub fn save_scratch(&self) -> Result<(), Error> {
+        self.save_with(write_scratch)
+    }
+
+    fn save_with(&self, write: fn(&Path, &[u8]) -> Result<(), Error>) -> Result<(), Error> {
+        let (topology, settings) = (self.dir.topology(), self.dir.settings());
+        write(&topology, &files::to_json(&topology, &self.topology)?)?;
+        write(&settings, &files::to_json(&settings, &self.settings)?)
     }
 
     /// Where the node called `name` keeps its data: `data/NAME` unless the settings name a folder.

@@ -106,6 +106,13 @@ impl Secret {
         write_private(path, STANDARD.encode(&self.0).as_bytes())
     }
 
+    /// The same, for a key that need not outlast a power cut.
+    pub fn write_scratch(&self, path: &Path) -> Result<(), Error> {
+        let text = STANDARD.encode(&self.0);
+        tessa_disk::replace_scratch(path, text.as_bytes(), tessa_disk::PRIVATE)
+            .map_err(Error::io(path))
+    }
+
     /// The key.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0

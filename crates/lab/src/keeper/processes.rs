@@ -92,7 +92,7 @@ impl Processes {
                     self.states[index] = State::Running(pid);
                     self.by_pid.insert(pid, index);
                     let file = self.dir.pid_file(&self.layout.nodes[index]);
-                    let written = tessa_config::write_public(&file, format!("{pid}\n").as_bytes());
+                    let written = tessa_config::write_scratch(&file, format!("{pid}\n").as_bytes());
                     outcome = outcome.and(written.map_err(Into::into));
                 }
                 Err(error) => outcome = outcome.and(Err(error)),

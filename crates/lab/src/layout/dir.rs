@@ -170,5 +170,5 @@ fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 fn write<T: Serialize>(path: &Path, content: &T) -> Result<()> {
     let bytes = serde_json::to_vec(&Versioned { version: VERSION, content })?;
-    Ok(tessa_config::write_public(path, &bytes)?)
+    Ok(tessa_config::write_scratch(path, &bytes)?)
 }

@@ -21,7 +21,7 @@ pub(super) fn issue(dir: &LabDir, scenario: &Scenario) -> Result<()> {
         domains[&isd_as.isd()].write(isd_as, netdir.root())?;
         // SCION's router does not start without the second forwarding key.
         for path in [netdir.master0_path(), netdir.master1_path(), netdir.internal_key_path()] {
-            Secret::generate().write(&path)?;
+            Secret::generate().write_scratch(&path)?;
         }
         Ok(())
     };

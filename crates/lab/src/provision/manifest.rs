@@ -48,5 +48,5 @@ pub(super) fn write(dir: &LabDir, layout: &Layout) -> Result<()> {
         "nodes": layout.nodes.iter().map(node).collect::<Vec<_>>(),
         "links": links.collect::<Vec<_>>(),
     });
-    Ok(tessa_config::write_public(&dir.manifest(), format!("{manifest:#}\n").as_bytes())?)
+    Ok(tessa_config::write_scratch(&dir.manifest(), format!("{manifest:#}\n").as_bytes())?)
 }

@@ -25,7 +25,9 @@ pub fn create(dir: &LabDir, layout: &Layout, scenario: &Scenario) -> Result<()> 
 /// Writes every member's `topology.json` and `tessa.json`.
 pub fn configure(dir: &LabDir, layout: &Layout) -> Result<()> {
     let members = member::all(dir, layout);
-    Ok(parallel::map(&members, |member| member.save()).into_iter().collect::<Result<_, _>>()?)
+    Ok(parallel::map(&members, |member| member.save_scratch())
+        .into_iter()
+        .collect::<Result<_, _>>()?)
 }
 
 /// Gives one machine's nodes empty disks and a clean fault table, and writes `lab.json`.

@@ -47,7 +47,7 @@ impl Stage<'_> {
         drop(backing);
         sleep_until(time_0);
         let (idle_s, at_start) = (idle_from.elapsed().as_secs_f64(), meter.cpu()?);
-        tessa_config::write_public(&self.lab.dir.run().join("started"), &[])?;
+        tessa_config::write_scratch(&self.lab.dir.run().join("started"), &[])?;
         progress.say(format_args!(
             "time 0: {} messages a second for {} s",
             scenario.load.messages_per_s, scenario.duration_s

@@ -1,7 +1,6 @@
 //! Writes, from the folder that has all of a member's secrets, one with only those of a role.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -90,7 +89,7 @@ impl Folder {
             Some(authority) => self.export_ca(authority, out, now)?,
             None => surplus.extend(Some(out.root.join(super::REGISTER)).filter(|it| it.exists())),
         }
-        surplus.iter().rev().try_for_each(|path| at(path, fs::remove_file(path)))?;
+        surplus.iter().rev().try_for_each(|path| at(path, tessa_disk::remove(path)))?;
         Ok(wanted.into_keys().collect())
     }
 

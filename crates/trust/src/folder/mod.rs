@@ -20,7 +20,7 @@ mod export;
 mod files;
 
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -28,7 +28,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessa_clock::Wall;
 pub use tessa_config::Error as FolderError;
-use tessa_config::{read_json, write_private, write_public};
+use tessa_config::read_json;
+use tessa_disk::{PRIVATE, PUBLIC};
 use tessa_wire::IsdAs;
 
 pub use self::export::Roles;
@@ -253,7 +254,7 @@ impl Folder {
             }
             // Newest first, and below oldest first, so that a crash leaves no gap.
             for (path, _) in saved.drain(..) {
-                at(&path, fs::rename(&path, path.with_added_extension("replaced")))?;
+                at(&path, tessa_disk::rename(&path, &path.with_added_extension("replaced")))?;
             }
         }
         let mut lacking = line.iter().filter(|trc| saved.iter().all(|(_, old)| old != *trc));
@@ -263,7 +264,7 @@ impl Folder {
     /// Removes the TRCs that `unwanted` picks.
     pub fn remove_trcs(&self, unwanted: impl Fn(&Trc) -> bool) -> Result<(), FolderError> {
         let remove = |path: &Path| match unwanted(&read_trc(path)?) {
-            true => at(path, fs::remove_file(path)),
+            true => at(path, tessa_disk::remove(path)),
             false => Ok(()),
         };
         self.each(CERTS, "trc", remove).map(drop)
@@ -335,16 +336,9 @@ impl Folder {
     /// Replaces the file `name` whole. A `.key` file is for its owner's eyes only.
     pub fn write(&self, name: &str, text: &str) -> Result<PathBuf, FolderError> {
         let path = self.root.join(name);
-        let write = if name.ends_with(".key") { write_private } else { write_public };
-        if !self.durable {
-            return write(&path, text.as_bytes()).map(|()| path);
-        }
-        let sync = |path: &Path| at(path, File::open(path).and_then(|file| file.sync_all()));
-        let draft = path.with_added_extension(std::process::id().to_string());
-        write(&draft, text.as_bytes())?;
-        sync(&draft)?;
-        at(&path, fs::rename(&draft, &path))?;
-        path.parent().map_or(Ok(()), sync)?;
+        let mode = if name.ends_with(".key") { PRIVATE } else { PUBLIC };
+        let replace = if self.durable { tessa_disk::replace } else { tessa_disk::replace_scratch };
+        at(&path, replace(&path, text.as_bytes(), mode))?;
         Ok(path)
     }
 
