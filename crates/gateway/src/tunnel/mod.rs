@@ -1,21 +1,26 @@
 //! Carries TCP over messages, so that unmodified programs get verified paths and failover.
 
+mod carry;
 mod frame;
+mod pace;
+mod peer;
 mod stream;
 mod switch;
+mod target;
 mod window;
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use socket2::SockRef;
 use tessa_endpoint::{Address, HostError, SendError};
 use tessa_ops::Snapshot;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep_until};
 
 use self::switch::Switch;
 use crate::meter::Outcome;
@@ -51,6 +56,21 @@ impl Listener {
     /// Where it listens.
     pub fn local_addr(&self) -> io::Result<std::net::SocketAddr> {
         self.0.local_addr()
+    }
+
+    /// The next connection. After a failure it tries again at `resume`. Safe to cancel.
+    async fn accept(&self, resume: &mut Option<Instant>) -> TcpStream {
+        loop {
+            if let Some(resume) = *resume {
+                sleep_until(resume).await;
+            }
+            *resume = None;
+            match self.0.accept().await {
+                Ok((socket, _)) => return socket,
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+            }
+            *resume = Some(Instant::now() + ACCEPT_PAUSE);
+        }
     }
 }
 
@@ -89,17 +109,11 @@ impl Tunnel {
         listener: Listener,
         stop: impl Future<Output = ()>,
     ) -> Result<(), HostError> {
-        let mut switch = Switch::new(Arc::clone(self), None);
+        let (mut switch, mut resume) = (Switch::new(Arc::clone(self), None), None);
         tokio::pin!(stop);
         loop {
             tokio::select! {
-                accepted = listener.0.accept(), if switch.has_room() => match accepted {
-                    Ok((socket, _)) => switch.dial(to, socket),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a connection");
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
-                    }
-                },
+                socket = listener.accept(&mut resume), if switch.has_room() => switch.dial(to, socket, Instant::now()),
                 step = switch.step() => step?,
                 () = &mut stop => return switch.stop().await,
             }

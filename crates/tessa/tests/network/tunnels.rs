@@ -54,6 +54,51 @@ fn the_far_end_of_a_killed_tunnel_resets_within_45_s() {
     assert_eq!(served.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
+fn abort(socket: TcpStream) {
+    socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
+}
+
+#[test]
+fn the_reset_of_a_stalled_or_half_closed_connection_is_passed_on() {
+    let lab = Lab::up(SMALL);
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
+    let stall = |mut socket: &TcpStream| {
+        socket.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        io::copy(&mut io::repeat(7), &mut socket).unwrap_err();
+    };
+    let [[uploading, unread], [unreading, downloading], [half_closed, idle]] =
+        [(); 3].map(|()| connection(&listening, &server));
+    stall(&uploading);
+    stall(&downloading);
+    half_closed.shutdown(Shutdown::Write).unwrap();
+    assert_eq!((&idle).read(&mut [0]).unwrap(), 0);
+    for (aborted, other) in [(uploading, unread), (downloading, unreading), (half_closed, idle)] {
+        abort(aborted);
+        eventually(10, "the other side is reset", || other.take_error().unwrap().is_some());
+    }
+}
+
+#[test]
+fn an_answer_just_before_a_reset_is_read_and_then_comes_the_reset() {
+    let lab = Lab::up(SMALL);
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
+    for _ in 0..40 {
+        let [client, mut served] = connection(&listening, &server);
+        let mut answer = Vec::new();
+        thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut io::repeat(7), &mut &client).unwrap_err());
+            served.read_exact(&mut [0; 100]).unwrap();
+            served.write_all(b"too large").unwrap();
+            abort(served);
+        });
+        // The writer has taken the reset's error.
+        (&client).read_to_end(&mut answer).unwrap();
+        assert_eq!(answer, b"too large");
+    }
+}
+
 #[test]
 fn a_slow_reader_gets_all_that_was_written_before_the_writer_left() {
     let lab = Lab::up(SMALL);

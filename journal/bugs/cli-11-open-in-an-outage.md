@@ -1,0 +1,9 @@
+# CLI-11: A new connection was reset during a short outage
+
+- **Found by** an independent model tester.
+- **Showed as** resets after 10 s, in an outage of 20 s that older connections outlasted.
+- **Cause.** The open was sent once, for 10 s.
+- **Fix.** It is sent again after "not sent", and under a new number after "unknown" (CLI-2), until the peer counts as
+  gone. A peer that does not admit the member, or is not who it should be, still ends it at the first try.
+- **Cost.** A client of a tunnel whose far end is down, or whose policy leaves no path, waits 40 s for its reset.
+- **Test.** `repro/tools/cli11_new_connection_is_reset_in_a_short_outage.py`.
