@@ -13,12 +13,12 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, Builder, SendRequest};
 use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
-use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
+use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::gate::{Gate, Gated};
+use super::gate::Gate;
 use super::threads::MAX_THREADS;
 
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
@@ -54,13 +54,13 @@ struct Connection {
 }
 
 /// `None` once the connection has ended.
-type Io = Option<Box<http1::Connection<TokioIo<Gated>, Full<Bytes>>>>;
+type Io = Option<Box<http1::Connection<TokioIo<Gate>, Full<Bytes>>>>;
 
 /// The application's answer.
 pub(super) struct Answer {
     pub status: StatusCode,
-    body: Incoming,
-    connection: Connection,
+    /// The reply's body, if the connection may serve again.
+    rest: Option<(Incoming, Connection)>,
 }
 
 /// Why there is no answer.
@@ -99,7 +99,8 @@ impl FromStr for Application {
 }
 
 impl Application {
-    /// POSTs a message once, and writes none of it after `limit`.
+    /// POSTs a message once, and writes none of it after `limit`. A 2xx is returned only once all of
+    /// the message has reached the application's machine.
     pub(super) async fn post(
         &self,
         thread: usize,
@@ -109,8 +110,9 @@ impl Application {
     ) -> Result<Answer, Failure> {
         // The library leaves out a length of 0, which a POST should have (RFC 9110, section 8.6).
         headers.extend([(HOST, self.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
-        let mut request = Request::new(Full::new(body));
+        let mut request = Request::new(Full::new(body.clone()));
         (*request.method_mut(), *request.uri_mut()) = (Method::POST, self.path.clone());
+        let len = head_len(&self.path, &headers) + body.len();
         *request.headers_mut() = headers;
         loop {
             if Instant::now() >= limit {
@@ -133,13 +135,7 @@ impl Application {
             connection.gate.open_until(limit);
             let sending = drive(&mut connection.io, connection.sender.try_send_request(request));
             let mut error = match timeout_at(limit, sending).await {
-                Ok(Ok(reply)) => {
-                    return Ok(Answer {
-                        status: reply.status(),
-                        body: reply.into_body(),
-                        connection,
-                    });
-                }
+                Ok(Ok(reply)) => return connection.conclude(reply, len, &body, limit).await,
                 Ok(Err(error)) => error,
                 Err(_) => {
                     return Err(Failure::Unanswered(
@@ -159,13 +155,13 @@ impl Application {
     }
 
     /// Reads the rest of an answer, and keeps its connection for the next message.
-    pub(super) async fn finish(&self, thread: usize, Answer { body, mut connection, .. }: Answer) {
+    pub(super) async fn finish(&self, thread: usize, answer: Answer) {
+        let Some((body, mut connection)) = answer.rest else { return };
         let rest = async {
             Limited::new(body, MAX_REPLY_BYTES).collect().await.ok()?;
             connection.sender.ready().await.ok()
         };
         if let Ok(Some(())) = timeout(KEEP_IDLE, drive(&mut connection.io, rest)).await {
-            connection.gate.close();
             lock(&self.idle[thread]).push_back((Instant::now(), connection));
         }
     }
@@ -187,9 +183,9 @@ impl Application {
         let connecting = async {
             let socket = timeout_at(limit, TcpStream::connect(&self.server)).await??;
             socket.set_nodelay(true)?;
-            let (gate, socket) = Gate::before(socket)?;
+            let gate = Gate::before(socket)?;
             let (sender, io) = (Builder::new().title_case_headers(true))
-                .handshake(TokioIo::new(socket))
+                .handshake(TokioIo::new(gate.clone()))
                 .await
                 .map_err(io::Error::other)?;
             io::Result::Ok(Connection { sender, gate, io: Some(Box::new(io)) })
@@ -200,6 +196,36 @@ impl Application {
         *lock(&self.failure) = result.as_ref().err().cloned();
         result
     }
+}
+
+impl Connection {
+    /// An application may answer before it has read the request, of `len` bytes with its `body`.
+    async fn conclude(
+        self,
+        reply: Response<Incoming>,
+        len: usize,
+        body: &[u8],
+        limit: Instant,
+    ) -> Result<Answer, Failure> {
+        let status = reply.status();
+        if self.gate.close_after(len).is_ok_and(|has_arrived| has_arrived) {
+            return Ok(Answer { status, rest: Some((reply.into_body(), self)) });
+        }
+        if status.is_success() {
+            let completing = async { timeout_at(limit, self.gate.complete(len, body)).await? };
+            completing.await.map_err(|error| {
+                let why = format!("the application answered {status}, but did not take the body");
+                Failure::Unanswered(format!("{why}: {error}"))
+            })?;
+        }
+        Ok(Answer { status, rest: None })
+    }
+}
+
+/// The length of a POST's head (RFC 9112, section 2.1). The library adds no header to these.
+fn head_len(path: &Uri, headers: &HeaderMap) -> usize {
+    let fields = headers.iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
+    format!("POST {path} HTTP/1.1\r\n\r\n").len() + fields.sum::<usize>()
 }
 
 /// Reads and writes a connection until `work` is done. If it ends first, `work` learns of that.

@@ -1,102 +1,160 @@
-//! A socket that writes nothing after a given time.
+//! A socket that writes nothing after a given time, and knows how much of a request has arrived.
 
-use std::io::{self, IoSlice};
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-/// When a [`Gated`] socket stops writing.
+use super::tcp;
+
+/// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
+const RECHECK: Duration = Duration::from_millis(5);
+
+/// A connection to the application. Clones share it, and it ends with the last.
 ///
-/// A timer would not do: after this process has been stalled, the timer and the write are both due,
-/// and either may run first.
+/// A timer would not do to stop it: after this process has been stalled, the timer and the write are
+/// both due, and either may run first.
 #[derive(Clone)]
-pub(super) struct Gate(Arc<Mutex<Option<Instant>>>);
+pub(super) struct Gate(Arc<Shared>);
 
-pub(super) struct Gated {
+struct Shared {
     socket: TcpStream,
-    gate: Gate,
+    opening: Mutex<Option<Opening>>,
+}
+
+/// The passage of one request.
+struct Opening {
+    limit: Instant,
+    written: usize,
 }
 
 impl Gate {
     /// The gate starts closed. If the socket ends while it is not, the connection is reset, so that
     /// bytes which the kernel still holds do not arrive later.
-    pub fn before(socket: TcpStream) -> io::Result<(Gate, Gated)> {
+    pub fn before(socket: TcpStream) -> io::Result<Gate> {
         socket.set_zero_linger()?;
-        let gate = Gate(Arc::default());
-        Ok((gate.clone(), Gated { socket, gate }))
+        Ok(Gate(Arc::new(Shared { socket, opening: Mutex::default() })))
     }
 
     pub fn open_until(&self, limit: Instant) {
-        *self.limit() = Some(limit);
+        *self.0.opening() = Some(Opening { limit, written: 0 });
     }
 
-    /// Call it once all that was written has been answered.
-    pub fn close(&self) {
-        *self.limit() = None;
+    /// How many bytes have passed since it was opened.
+    pub fn written(&self) -> usize {
+        self.0.opening().as_ref().map_or(0, |opening| opening.written)
     }
 
-    fn limit(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.0.lock().expect("nothing panics while it holds the gate")
+    /// Closes the gate if the request's `len` bytes have all reached the application's machine.
+    pub fn close_after(&self, len: usize) -> io::Result<bool> {
+        let has_arrived = self.written() == len && tcp::unacknowledged(&self.0.socket)? == 0;
+        self.0.opening().take_if(|_| has_arrived);
+        Ok(has_arrived)
+    }
+
+    /// Writes what is left of a request of `len` bytes that ends with `body`, and closes the gate
+    /// when all has arrived. What the application says meanwhile is dropped.
+    pub async fn complete(&self, len: usize, body: &[u8]) -> io::Result<()> {
+        let socket = &self.0.socket;
+        while !self.close_after(len)? {
+            let start = (body.len() + self.written()).checked_sub(len);
+            let rest = start.and_then(|at| body.get(at..)).ok_or(ErrorKind::WriteZero)?;
+            let write = poll_fn(|cx| self.poll_send(cx, &[IoSlice::new(rest)]));
+            tokio::select! {
+                written = write, if !rest.is_empty() => drop(written?),
+                () = sleep(RECHECK) => socket.take_error()?.map_or(Ok(()), Err)?,
+            }
+            match socket.try_read(&mut vec![0; 64 << 10]) {
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_send(&self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let socket = &self.0.socket;
+        loop {
+            ready!(socket.poll_write_ready(cx))?;
+            let mut opening = self.0.opening();
+            let opening = opening.as_mut().filter(|opening| Instant::now() < opening.limit);
+            let opening = opening.ok_or(ErrorKind::TimedOut)?;
+            let write = || SockRef::from(socket).send_vectored(slices);
+            match socket.try_io(Interest::WRITABLE, write) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written.inspect(|len| opening.written += len)),
+            }
+        }
     }
 }
 
-impl Drop for Gated {
+impl Shared {
+    fn opening(&self) -> MutexGuard<'_, Option<Opening>> {
+        self.opening.lock().expect("nothing panics while it holds the gate")
+    }
+}
+
+impl Drop for Shared {
     fn drop(&mut self) {
-        if self.gate.limit().is_none() {
+        if self.opening().is_none() {
             // Failing that, the application sees a reset of an idle connection.
             let _ = SockRef::from(&self.socket).set_linger(None);
         }
     }
 }
 
-impl AsyncRead for Gated {
+impl AsyncRead for Gate {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(cx, into)
+        loop {
+            ready!(self.0.socket.poll_read_ready(cx))?;
+            match self.0.socket.try_read_buf(into) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                read => return Poll::Ready(read.map(drop)),
+            }
+        }
     }
 }
 
-impl AsyncWrite for Gated {
+impl AsyncWrite for Gate {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+        self.poll_send(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        if self.gate.limit().is_none_or(|limit| Instant::now() >= limit) {
-            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-        }
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+        self.poll_send(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+    /// The socket stays open, since a request may have to be completed.
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::io::AsyncWriteExt;
 
     use super::*;
@@ -105,14 +163,14 @@ mod tests {
     async fn nothing_is_written_after_a_stall() {
         let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(server.local_addr().unwrap()).await.unwrap();
-        let (gate, mut socket) = Gate::before(socket).unwrap();
+        let mut gate = Gate::before(socket).unwrap();
         gate.open_until(Instant::now() + Duration::from_secs(60));
-        socket.write_all(b"in time").await.unwrap();
+        gate.write_all(b"in time").await.unwrap();
         gate.open_until(Instant::now() + Duration::from_millis(10));
         std::thread::sleep(Duration::from_millis(20));
-        assert!(socket.write_all(b"late").await.is_err());
-        gate.close();
-        drop(socket);
+        assert!(gate.write_all(b"late").await.is_err());
+        gate.complete(0, b"").await.unwrap();
+        drop(gate);
         assert_eq!(io::read_to_string(server.accept().unwrap().0).unwrap(), "in time");
     }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod examples;
+mod handover;
 mod input;
 mod outcomes;
 mod watching;

@@ -1,0 +1,15 @@
+//! What the kernel knows of a TCP connection, and no safe wrapper asks for.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+
+use nix::errno::Errno;
+use nix::libc;
+
+/// How many bytes have been written that the other end's kernel has not acknowledged.
+pub(super) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
+    let mut count: libc::c_int = 0;
+    // SAFETY: on a socket this is SIOCOUTQ (tcp(7)), which writes one int.
+    Errno::result(unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &mut count) })?;
+    Ok(count as usize)
+}
