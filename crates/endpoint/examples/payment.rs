@@ -4,6 +4,8 @@
 //! cargo run -p tessa-endpoint --example payment -- PAYER_NETDIR PAYEE_NETDIR
 //! ```
 
+#![allow(clippy::print_stdout)]
+
 use std::error::Error;
 
 use tessa_endpoint::{Endpoint, EndpointOptions, Host, SendError};

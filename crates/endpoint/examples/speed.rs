@@ -4,6 +4,8 @@
 //! cargo run --release -p tessa-endpoint --example speed -- FROM_NETDIR TO_NETDIR [BYTES AT_ONCE]
 //! ```
 
+#![allow(clippy::print_stdout)]
+
 use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -4,6 +4,8 @@
 //!
 //! With one seed, it shows each step that the senders take.
 
+#![allow(clippy::print_stdout)]
+
 use std::error::Error;
 use std::ops::Range;
 use std::thread;

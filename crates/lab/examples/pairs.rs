@@ -5,6 +5,8 @@
 //!
 //! Each member gets one host with routes to PEERS random others.
 
+#![allow(clippy::print_stdout)]
+
 use std::time::Duration;
 
 use anyhow::Result;

@@ -3,6 +3,8 @@
 //!
 //! `cargo run --release -p tessa-lab --example replica_faults TOPOLOGY`
 
+#![allow(clippy::print_stdout)]
+
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;

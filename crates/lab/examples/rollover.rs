@@ -3,6 +3,8 @@
 //!
 //! `cargo run --release -p tessa-lab --example rollover -- TOPOLOGY PEERS_PER_MEMBER SEED [refill]`
 
+#![allow(clippy::print_stdout)]
+
 use std::time::Duration;
 
 use anyhow::{Result, bail};

@@ -10,6 +10,8 @@
 //! Senders are a model: every 100 ms they learn of the first dead link of each path that they have,
 //! and ask for paths that avoid all that they know of.
 
+#![allow(clippy::print_stdout)]
+
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;

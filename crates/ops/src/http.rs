@@ -37,7 +37,8 @@ impl Page {
 
     /// Whether to answer 200 rather than 503, the content type, and the body.
     pub fn render(self, snapshot: Snapshot) -> (bool, &'static str, String) {
-        let snapshot = snapshot.with_build();
+        let mut snapshot = snapshot.with_build();
+        crate::log::report(&mut snapshot);
         match (self, snapshot.alarms()) {
             (Page::Metrics, _) => (true, "text/plain; version=0.0.4", snapshot.metrics_text()),
             (Page::Status, _) => (true, "application/json", snapshot.into_status().to_string()),

@@ -16,8 +16,10 @@ struct Cli {
 
 fn main() -> ExitCode {
     tessa_ops::Build { version: env!("CARGO_PKG_VERSION"), commit: env!("TESSA_COMMIT") }.declare();
-    Cli::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("tessa: {error:#}");
+    let code = Cli::parse().command.run().unwrap_or_else(|error| {
+        tessa_ops::note!("tessa: {error:#}");
         ExitCode::from(2)
-    })
+    });
+    tessa_ops::flush_logs();
+    code
 }

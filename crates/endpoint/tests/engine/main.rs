@@ -1,5 +1,7 @@
 //! Engines on a simulated network, in virtual time.
 
+#![allow(clippy::print_stderr, clippy::print_stdout)]
+
 mod delivery;
 mod failover;
 mod forbidden;

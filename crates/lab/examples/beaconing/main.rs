@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p tessa-lab --example beaconing -- STUDY TOPOLOGY [NUMBER]`
 
+#![allow(clippy::print_stdout)]
+
 mod catch_up;
 
 use std::path::Path;

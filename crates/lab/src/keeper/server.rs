@@ -40,7 +40,8 @@ struct Server {
 
 /// Runs the keeper of the lab in `dir` until that is stopped.
 pub fn serve(dir: &LabDir, temporary: bool) -> Result<()> {
-    let (_lock, inputs) = listen(dir).inspect_err(|error| println!("{error:#}"))?;
+    let (_lock, inputs) =
+        listen(dir).inspect_err(|error| _ = writeln!(io::stdout(), "{error:#}"))?;
     let _ = writeln!(io::stdout(), "{GREETING}");
     let mut server = Server { dir: dir.clone(), lab: None, run: None, released: false };
     let asker = server.until_stopped(&inputs);
@@ -182,6 +183,6 @@ impl Server {
 
 fn log_failure(outcome: Result<()>) {
     if let Err(error) = outcome {
-        eprintln!("cannot undo a fault: {error:#}");
+        tessa_ops::note!("cannot undo a fault: {error:#}");
     }
 }

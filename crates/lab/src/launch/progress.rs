@@ -1,7 +1,6 @@
 //! Telling the person at the terminal how far a lab has come.
 
 use std::fmt::Display;
-use std::io::Write;
 use std::time::{Duration, Instant};
 
 /// Writes lines with the time since the command started to standard error.
@@ -28,8 +27,7 @@ impl Progress {
 
     /// Writes one line. A closed terminal is no reason to stop a run.
     pub fn say(&self, line: impl Display) {
-        let line = format!("{:6.1} s  {line}\n", self.elapsed().as_secs_f64());
-        let _ = std::io::stderr().write_all(line.as_bytes());
+        tessa_ops::note!("{:6.1} s  {line}", self.elapsed().as_secs_f64());
     }
 
     pub(crate) fn waiting(&self) -> Waiting<'_> {

@@ -9,6 +9,8 @@
 //! load is open: a payment's delay runs from when it was due until its client has the reply. The
 //! receiving application checks every payment's bytes and headers, and that it comes once.
 
+#![allow(clippy::print_stderr, clippy::print_stdout)]
+
 mod ends;
 mod setup;
 

@@ -6,6 +6,8 @@
 //! cargo run --release --example lookup_load -- --dir DIR breadth
 //! ```
 
+#![allow(clippy::print_stdout)]
+
 mod breadth;
 mod grpc;
 mod overload;

@@ -9,6 +9,8 @@
 //! sends transit packets in by one link, keeps a window of them in flight, and compares every
 //! packet that comes out of another link with what it must be.
 
+#![allow(clippy::print_stdout)]
+
 mod lane;
 mod subject;
 

@@ -63,7 +63,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     super::print(&output)?;
     if let Err(why) = found {
-        eprintln!("tessa: {why}");
+        tessa_ops::note!("tessa: {why}");
         return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)

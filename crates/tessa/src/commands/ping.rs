@@ -86,7 +86,7 @@ impl Target {
         let paths = match client.find(dst, &policy, &clock, timeout) {
             Ok(paths) => paths,
             Err(why) => {
-                eprintln!("tessa: {why}");
+                tessa_ops::note!("tessa: {why}");
                 return Ok(None);
             }
         };

@@ -60,7 +60,12 @@ async fn receive(endpoint: &Endpoint, out: Option<&Path>, count: Option<u64>) ->
             pending.decline();
             continue;
         };
-        writeln!(io::stdout(), "{} {} bytes {shown}", message.from, message.body.len())?;
+        let printed =
+            writeln!(io::stdout(), "{} {} bytes {shown}", message.from, message.body.len());
+        // A saved message has been delivered, whatever becomes of its line.
+        if out.is_none() {
+            printed?;
+        }
         pending.acknowledge();
         received += 1;
     }

@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let body = match read(file) {
                 Ok(body) => body,
                 Err(error) => {
-                    eprintln!("{}: not sent: {error}", file.display());
+                    tessa_ops::note!("{}: not sent: {error}", file.display());
                     code = code.max(NOT_SENT);
                     continue;
                 }
@@ -59,12 +59,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             match endpoint.send_within(args.address, body, timeout).await {
                 Ok(it) => say!("{name}: acknowledged, {len} bytes over {}", listed(&it.paths)),
                 Err(error @ SendError::NotSent(_)) => {
-                    eprintln!("{name}: {error}");
+                    tessa_ops::note!("{name}: {error}");
                     code = code.max(NOT_SENT);
                 }
                 Err(SendError::Unknown(Unsettled { why, safe_from, paths })) => {
                     let (after, paths) = (format_rfc3339_millis(safe_from), listed(&paths));
-                    eprintln!(
+                    tessa_ops::note!(
                         "{name}: outcome unknown: {why}; ask the receiver after {after}; sent over {paths}"
                     );
                     code = UNKNOWN;

@@ -1,5 +1,7 @@
 //! End-to-end tests: the `tessa` binary against real labs.
 
+#![allow(clippy::print_stderr, clippy::print_stdout)]
+
 mod beaconing;
 mod callers;
 mod ceremony;

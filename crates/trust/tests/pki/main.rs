@@ -1,5 +1,7 @@
 //! The trust crate through its public interface.
 
+#![allow(clippy::print_stderr)]
+
 mod decisions;
 mod files;
 mod grants;

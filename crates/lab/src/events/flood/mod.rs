@@ -72,7 +72,7 @@ pub fn play(
                 left = lasts.saturating_sub(began.elapsed());
             }
             Err(error) => {
-                eprintln!("tessa: {from} did not flood: {error:#}");
+                tessa_ops::note!("tessa: {from} did not flood: {error:#}");
                 return Ok(Some(0.0));
             }
         }

@@ -72,7 +72,7 @@ pub fn fault(event: &str, dir: &Path) -> Result<()> {
 
 pub fn start(node: &str, dir: &Path) -> Result<()> {
     if !Lab::attach(dir)?.start_node(node)? {
-        eprintln!("{node} is running already");
+        tessa_ops::note!("{node} is running already");
     }
     Ok(())
 }
@@ -83,6 +83,6 @@ pub fn down(dir: &Path) -> Result<()> {
         return Keeper::connect(&dir)?.down();
     }
     dir.layout()?;
-    eprintln!("the lab is down already");
+    tessa_ops::note!("the lab is down already");
     Ok(())
 }

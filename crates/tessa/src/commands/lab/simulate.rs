@@ -33,7 +33,7 @@ pub fn run(args: Args) -> ExitCode {
 }
 
 fn one(seed: u64) -> bool {
-    tessa_ops::init_logs();
+    tessa_ops::print_logs();
     let run = sim::run_seed(seed);
     run.story.iter().for_each(|line| say!("{line}"));
     print_checks(&run.checked);
@@ -60,7 +60,7 @@ fn many(args: &Args) -> bool {
             failure.into_iter().for_each(|failure| say!("seed {seed}: {failure}"));
             let done = done.fetch_add(1, Ordering::Relaxed) + 1;
             if shows_progress {
-                eprint!("{done} of {}\r", args.seeds);
+                tessa_ops::write_note(format_args!("{done} of {}\r", args.seeds));
             }
         },
     );
