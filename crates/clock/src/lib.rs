@@ -3,6 +3,7 @@
 //! Protocol logic never reads a clock: the daemon or the simulator passes it a [`Now`].
 
 mod budget;
+mod deadline;
 mod text;
 
 use std::fmt;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub use budget::Budget;
+pub use deadline::Deadline;
 pub use text::{BadDuration, parse_duration};
 
 /// How far two members' wall clocks may differ.
@@ -93,7 +95,7 @@ macro_rules! instant {
 }
 
 instant! {
-    /// Nanoseconds on one process's monotonic clock.
+    /// Nanoseconds on one process's monotonic clock, which counts time spent suspended.
     Mono
 }
 
@@ -134,19 +136,19 @@ impl fmt::Display for Wall {
 /// Where a daemon reads the time. Clones share one monotonic origin.
 #[derive(Clone)]
 pub struct Clock {
-    origin: Instant,
+    origin: Deadline,
     offset_ns: Option<Arc<dyn Fn() -> i64 + Send + Sync>>,
 }
 
 impl Clock {
     /// The machine's clocks.
     pub fn system() -> Clock {
-        Clock { origin: Instant::now(), offset_ns: None }
+        Clock { origin: Deadline::now(), offset_ns: None }
     }
 
     /// The machine's clocks, with the wall clock shifted by what `offset_ns` returns.
     pub fn skewed(offset_ns: impl Fn() -> i64 + Send + Sync + 'static) -> Clock {
-        Clock { origin: Instant::now(), offset_ns: Some(Arc::new(offset_ns)) }
+        Clock { origin: Deadline::now(), offset_ns: Some(Arc::new(offset_ns)) }
     }
 
     /// Reads both clocks.
@@ -159,13 +161,24 @@ impl Clock {
     /// Reads the monotonic clock alone.
     #[inline]
     pub fn mono(&self) -> Mono {
-        Mono::START + self.origin.elapsed()
+        self.mono_at(Deadline::now())
+    }
+
+    /// What the monotonic clock shows at `deadline`. No clock is read, so no pause can move it.
+    #[inline]
+    pub fn mono_at(&self, deadline: Deadline) -> Mono {
+        Mono::START + (deadline - self.origin) - (self.origin - deadline)
+    }
+
+    /// The reverse of that.
+    #[inline]
+    pub fn deadline(&self, at: Mono) -> Deadline {
+        self.origin + (at - Mono::START) - (Mono::START - at)
     }
 
     /// `at` as the standard library's type, for sleeping. Capped at a day from now.
     pub fn instant(&self, at: Mono) -> Instant {
-        let latest = self.mono() + Duration::from_secs(86_400);
-        self.origin + (at.min(latest) - Mono::START)
+        self.deadline(at).min(Deadline::after(Duration::from_secs(86_400))).instant()
     }
 }
 

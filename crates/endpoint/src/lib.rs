@@ -41,8 +41,8 @@ pub use address::{Address, BadAddress, EndpointId};
 pub use driver::{Answer, Driver, HostOptions, OpenError, Pinger, Waker};
 pub use engine::{Engine, NumberTaken, Request, RouteKey};
 pub use host::{
-    Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, SendError,
-    SendOptions, Unsettled,
+    Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, Permit, Report,
+    SendError, SendOptions, Terms, Unsettled,
 };
 pub use message::{
     Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE, Networks, NotSent,
@@ -51,5 +51,6 @@ pub use message::{
 pub use packet::{Kind, Prefix};
 pub use spread::spread;
 pub use status::{AvoidedLink, RouteStatus, Stats, Status};
+pub use tessa_clock::Deadline;
 pub use tessa_path::{Path, Policy};
 pub use tessa_wire::IsdAs;

@@ -21,6 +21,12 @@ pub const MAX_MESSAGE: usize = 16 << 20;
 pub const MAX_LABEL: usize = 1 << 10;
 /// No message is handed over later than this after its sender's deadline.
 pub const MAX_LATENESS: Duration = Duration::from_secs(2);
+/// How far past its deadline a message may be handed over, so that a receipt that was held up does
+/// not make it expire early. With the drift over a session's 10 idle minutes that is 1.1 s of
+/// [`MAX_LATENESS`], and the rest is the application's.
+pub(crate) const GRACE: Duration = Duration::from_millis(500);
+/// What an answer may lose to scheduling at both ends, and to queues on its way.
+const ANSWER_MARGIN: Duration = Duration::from_millis(100);
 
 /// Networks in the order of a path, each named once.
 pub type Networks = SmallVec<[IsdAs; 6]>;
@@ -122,6 +128,14 @@ pub struct Delivery {
     pub networks: Networks,
     /// What to acknowledge once the application has the message.
     pub token: Token,
+}
+
+impl Delivery {
+    /// An answer that is given by then reaches the sender before its deadline. The limit rests on a
+    /// clock reading that a receipt has carried there, so it allows for the way back already.
+    pub fn answer_by(&self) -> Mono {
+        self.limit - GRACE - ANSWER_MARGIN
+    }
 }
 
 slotmap::new_key_type! {

@@ -203,7 +203,8 @@ impl Driver {
         self.submit_at(submission, self.clock.now());
     }
 
-    /// The same as of `now`, which saves reading the clock for each of a batch.
+    /// The same, with the timeout counted from `now`, however long ago that was read. So no pause can
+    /// move the deadline, and a batch needs one reading.
     pub fn submit_at(&mut self, mut submission: Submission, now: Now) {
         // Catching up takes time, and the bound on late delivery rests on the caller's deadline.
         let deadline = now.mono + submission.timeout;

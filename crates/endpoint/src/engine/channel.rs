@@ -15,6 +15,7 @@ use tessa_trust::TrustStore;
 
 use super::SENDER_IDLE;
 use super::outbox::{Outbox, Way};
+use crate::message::GRACE;
 use crate::packet::{Chunk, Frame, Kind, Prefix, Receipt, Verdict};
 use crate::session::{
     Authorities, Authority, HandshakeError, Identity, Keys, Opening, TAG_LEN, millis,
@@ -24,10 +25,6 @@ use crate::{Address, EndpointId, MAX_LABEL, MAX_MESSAGE, NotSent};
 /// Two monotonic clocks differ in rate by one part in so many at most: NTP slews each by up to
 /// 500 ppm.
 const DRIFT: u32 = 1000;
-/// How far past its deadline a message may be handed over, so that a receipt that was held up does
-/// not make it expire early. With the drift over [`SENDER_IDLE`] that is 1.1 s of the promised
-/// [`MAX_LATENESS`](crate::MAX_LATENESS), and the rest is the application's.
-const GRACE: Duration = Duration::from_millis(500);
 /// A session takes no new messages past this age or this many packets, so keys do not grow old.
 const RETIRE_AGE: Duration = Duration::from_secs(12 * 3600);
 const RETIRE_PACKETS: u32 = 1 << 24;

@@ -125,10 +125,13 @@ impl Engine {
         Ok(address)
     }
 
-    /// Replaces an endpoint's policy. It binds every packet from now on, resends included.
+    /// Replaces an endpoint's policy. It binds every packet that has yet to be flushed, resends included.
     pub fn set_policy(&mut self, number: EndpointId, policy: Policy, now: Now) {
-        if let Some(endpoint) = self.sender(now).cx.endpoints.get_mut(&number) {
+        let cx = &mut self.sender.cx;
+        cx.now = now;
+        if let Some(endpoint) = cx.endpoints.get_mut(&number).filter(|it| it.policy != policy) {
             endpoint.policy = policy;
+            cx.out.withdraw(number);
             self.sender.reroute(number);
         }
     }

@@ -7,7 +7,7 @@ use tessa_wire::{Header, RawPath, ScionAddr};
 
 use crate::packet::{Kind, Prefix};
 use crate::session::Key;
-use crate::{Event, Stats};
+use crate::{EndpointId, Event, Stats};
 
 /// Where a packet goes.
 #[derive(Clone, Copy)]
@@ -24,8 +24,8 @@ pub(super) struct Outbox {
     /// The host's key and present credential.
     pub renewal: Vec<u8>,
     bytes: Vec<u8>,
-    /// Each packet's next hop and length.
-    packets: Vec<(SocketAddr, usize)>,
+    /// Each packet's next hop and length, and the endpoint whose policy has permitted its path.
+    packets: Vec<(SocketAddr, usize, Option<EndpointId>)>,
 }
 
 impl Outbox {
@@ -79,10 +79,35 @@ impl Outbox {
         let before = self.bytes.len();
         Header::new(self.local, way.dst, way.path).write_udp_with(&mut self.bytes, fill);
         let size = self.bytes.len() - before;
-        self.packets.push((way.next_hop, size));
+        self.packets.push((way.next_hop, size, None));
         self.stats.packets_sent += 1;
         self.stats.bytes_sent += size as u64;
         size as u16
+    }
+
+    /// How many packets are queued.
+    pub fn queued(&self) -> usize {
+        self.packets.len()
+    }
+
+    /// Notes that the packets from the `first` on rest on the policy of `endpoint`.
+    pub fn ascribe(&mut self, first: usize, endpoint: EndpointId) {
+        self.packets[first..].iter_mut().for_each(|packet| packet.2 = Some(endpoint));
+    }
+
+    /// Drops the packets that do.
+    pub fn withdraw(&mut self, endpoint: EndpointId) {
+        let mut rest = &std::mem::take(&mut self.bytes)[..];
+        self.packets.retain(|&(_, size, of)| {
+            let packet = rest.split_off(..size).expect("each packet has its bytes");
+            if of == Some(endpoint) {
+                self.stats.packets_sent -= 1;
+                self.stats.bytes_sent -= size as u64;
+                return false;
+            }
+            self.bytes.extend_from_slice(packet);
+            true
+        });
     }
 
     pub fn shed(&mut self) {
@@ -93,7 +118,7 @@ impl Outbox {
 
     pub fn drain(&mut self, mut send: impl FnMut(SocketAddr, &[u8])) {
         let mut rest = &self.bytes[..];
-        for (next_hop, size) in self.packets.drain(..) {
+        for (next_hop, size, _) in self.packets.drain(..) {
             let (packet, after) = rest.split_at(size);
             send(next_hop, packet);
             rest = after;

@@ -1,49 +1,89 @@
 //! Passes an endpoint's deliveries to its application, a turn's worth at a time.
 //!
 //! One by one, an application that is quicker than the host's thread would fall asleep, and be
-//! woken by a system call, for each.
+//! woken by a system call, for each. No lock is held across a wait, so a `recv` that nobody polls is
+//! in nobody's way.
 
-use tokio::sync::mpsc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tokio::sync::Notify;
 
 use crate::Delivery;
 
-pub(super) fn channel() -> (Inbox, Arrivals) {
-    let (sender, batches) = mpsc::unbounded_channel();
-    (Inbox { sender, gathered: Vec::new() }, Arrivals { batches, batch: Vec::new().into_iter() })
+/// A burst's buffer is kept up to so many deliveries.
+const KEPT: usize = 1024;
+
+pub(super) fn channel() -> (Inbox, Arc<Arrivals>) {
+    let arrivals = Arc::<Arrivals>::default();
+    (Inbox { arrivals: Arc::clone(&arrivals), gathered: Vec::new() }, arrivals)
 }
 
 /// The end that the host's thread holds.
 pub(super) struct Inbox {
-    sender: mpsc::UnboundedSender<Vec<Delivery>>,
+    arrivals: Arc<Arrivals>,
     pub gathered: Vec<Delivery>,
 }
 
 impl Inbox {
-    /// Passes on what has gathered. Returns it, if the application's end has gone.
+    /// Passes on what has gathered. Returns it, if the application's end is closed.
     pub fn flush(&mut self) -> Vec<Delivery> {
-        let batch = std::mem::take(&mut self.gathered);
-        self.sender.send(batch).err().map_or_else(Vec::new, |unsent| unsent.0)
+        let mut queue = self.arrivals.lock();
+        if !queue.is_closed {
+            queue.waiting.extend(self.gathered.drain(..));
+            drop(queue);
+            self.arrivals.changed.notify_waiters();
+        }
+        std::mem::take(&mut self.gathered)
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.arrivals.lock().is_closed = true;
+        self.arrivals.changed.notify_waiters();
     }
 }
 
 /// The application's end.
+#[derive(Default)]
 pub(super) struct Arrivals {
-    batches: mpsc::UnboundedReceiver<Vec<Delivery>>,
-    batch: std::vec::IntoIter<Delivery>,
+    queue: Mutex<Queue>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Delivery>,
+    is_closed: bool,
 }
 
 impl Arrivals {
-    /// The next delivery, unless the other end has gone. Safe to cancel.
-    pub async fn next(&mut self) -> Option<Delivery> {
-        while self.batch.len() == 0 {
-            self.batch = self.batches.recv().await?.into_iter();
+    /// The next delivery, unless no more will come. Safe to cancel.
+    pub async fn next(&self) -> Option<Delivery> {
+        loop {
+            // It hears of every change from here on, polled or not.
+            let changed = self.changed.notified();
+            {
+                let mut queue = self.lock();
+                if !queue.waiting.is_empty() || queue.is_closed {
+                    return queue.waiting.pop_front();
+                }
+                queue.waiting.shrink_to(KEPT);
+            }
+            changed.await;
         }
-        self.batch.next()
     }
 
-    /// Takes no more, and yields what is left.
-    pub fn close(&mut self) -> impl Iterator<Item = Delivery> {
-        self.batches.close();
-        self.batch.by_ref().chain(std::iter::from_fn(|| self.batches.try_recv().ok()).flatten())
+    /// Takes no more, and returns what is left.
+    pub fn close(&self) -> VecDeque<Delivery> {
+        let closed = Queue { waiting: VecDeque::new(), is_closed: true };
+        let left = std::mem::replace(&mut *self.lock(), closed).waiting;
+        self.changed.notify_waiters();
+        left
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

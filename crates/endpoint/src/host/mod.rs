@@ -13,16 +13,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tessa_clock::Deadline;
 use tessa_path::Policy;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{oneshot, watch};
 
 use self::arrivals::Arrivals;
-pub use self::outcome::{Acknowledged, SendError, Unsettled};
-pub use self::received::{Message, Pending};
+pub use self::outcome::{Acknowledged, Report, SendError, Unsettled};
+pub use self::received::{Message, Pending, Permit};
 use self::worker::{Command, Worker};
 use crate::{
     Address, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError, Outcome, Stats,
-    Status, Submission,
+    Status, Submission, Unknown,
 };
 
 /// How long [`Endpoint::send`] keeps trying.
@@ -44,10 +45,11 @@ pub struct Host {
 pub struct Endpoint {
     worker: Arc<Worker>,
     address: Address,
-    deliveries: Mutex<Arrivals>,
+    deliveries: Arc<Arrivals>,
     is_stopped: AtomicBool,
-    /// Its number may be another endpoint's by now.
     is_closed: AtomicBool,
+    /// Ends when the host has removed it. Its number may then be another endpoint's.
+    life: watch::Receiver<()>,
 }
 
 /// How one message is sent.
@@ -72,6 +74,26 @@ impl Default for SendOptions {
             protected: false,
             label: Bytes::new(),
         }
+    }
+}
+
+/// How one message is sent, with its times fixed as instants.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// Until when to keep trying, any wait for room included.
+    pub deadline: Deadline,
+    /// If none of it has left by then, it ends as not sent. That leaves time to try another receiver.
+    pub leave_by: Deadline,
+    /// Whether it goes on two paths at once, which share as little as the topology allows.
+    pub protected: bool,
+    /// At most [`MAX_LABEL`](crate::MAX_LABEL) bytes that travel with the body, such as its type.
+    pub label: Bytes,
+}
+
+impl Terms {
+    /// With no reserve, no protection and no label.
+    pub fn by(deadline: Deadline) -> Terms {
+        Terms { deadline, leave_by: deadline, protected: false, label: Bytes::new() }
     }
 }
 
@@ -105,16 +127,16 @@ impl Host {
     /// Opens an endpoint.
     pub async fn endpoint(&self, options: EndpointOptions) -> Result<Endpoint, HostError> {
         let (inbox, deliveries) = arrivals::channel();
-        let (reply, answer) = oneshot::channel();
-        self.worker.tell(Command::Open(options, inbox, reply));
+        let ((reply, answer), (alive, life)) = (oneshot::channel(), watch::channel(()));
+        self.worker.tell(Command::Open(options, inbox, alive, reply));
         let address = answer.await.map_err(|_| HostError::Stopped)??;
-        let (worker, deliveries) = (Arc::clone(&self.worker), deliveries.into());
         Ok(Endpoint {
-            worker,
+            worker: Arc::clone(&self.worker),
             address,
             deliveries,
             is_stopped: false.into(),
             is_closed: false.into(),
+            life,
         })
     }
 
@@ -166,25 +188,38 @@ impl Endpoint {
         body: impl Into<Bytes>,
         SendOptions { timeout, reserve, protected, label }: SendOptions,
     ) -> Result<Acknowledged, SendError> {
-        let (from, clock) = (self.address.endpoint, &self.worker.clock);
-        let submission =
-            Submission { from, to, body: body.into(), label, tag: 0, timeout, reserve, protected };
-        let (deadline, mut pause) = (clock.mono() + timeout, BUSY_PAUSE.0);
-        loop {
+        let deadline = Deadline::after(timeout);
+        let terms = Terms { deadline, leave_by: deadline - reserve, protected, label };
+        self.send_by(to, body, terms).await.result
+    }
+
+    /// Like [`send_with`](Self::send_with), but no pause can move its deadline, and every outcome
+    /// comes with its paths.
+    pub async fn send_by(&self, to: Address, body: impl Into<Bytes>, terms: Terms) -> Report {
+        let Terms { deadline, leave_by, protected, label } = terms;
+        let plain = Submission::new(self.address.endpoint, to, body);
+        let submission = Submission { label, reserve: deadline - leave_by, protected, ..plain };
+        let (mut paths, mut resent, mut pause) = (Vec::new(), false, BUSY_PAUSE.0);
+        let outcome = loop {
             if self.is_closed.load(Ordering::Relaxed) {
-                return Err(SendError::NotSent(NotSent::Closed));
+                break Outcome::NotSent(NotSent::Closed);
             }
             let (reply, answer) = replies::channel();
             self.worker.tell(Command::Send(submission.clone(), deadline, reply));
-            let settled = answer.await.map_err(|_| SendError::host_stopped(deadline, clock))?;
-            if settled.outcome != Outcome::NotSent(NotSent::Busy)
-                || clock.mono() + pause >= deadline - reserve
-            {
-                return outcome::of(settled, clock);
+            let Ok(settled) = answer.await else { break Outcome::Unknown(Unknown::SessionEnded) };
+            resent |= settled.resent || !paths.is_empty() && !settled.paths.is_empty();
+            for path in settled.paths {
+                if !paths.contains(&path) {
+                    paths.push(path);
+                }
+            }
+            if settled.outcome != Outcome::NotSent(NotSent::Busy) || leave_by.left() <= pause {
+                break settled.outcome;
             }
             tokio::time::sleep(pause).await;
             pause = (pause * 2).min(BUSY_PAUSE.1);
-        }
+        };
+        Report::new(outcome, paths, resent, deadline)
     }
 
     /// Finds paths and opens a session ahead of need, unless one is open. It tries for `timeout`.
@@ -206,23 +241,23 @@ impl Endpoint {
     /// Waits for a message, and leaves the acknowledgement until the application has, say, saved
     /// it. Safe to cancel.
     pub async fn recv_pending(&self) -> Result<Pending, HostError> {
-        let mut deliveries = self.deliveries.lock().await;
-        while let Some(delivery) = deliveries.next().await {
-            let Worker { clock, recalled, .. } = &*self.worker;
-            if !recalled.contains(delivery.token) && clock.mono() <= delivery.limit {
-                return Ok(Pending::new(delivery, &self.worker));
+        while let Some(delivery) = self.deliveries.next().await {
+            if let Some(pending) = Pending::new(delivery, &self.worker) {
+                return Ok(pending);
             }
-            self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
         }
         let is_stopped = self.is_stopped.load(Ordering::Relaxed);
         Err(if is_stopped { HostError::Closed } else { HostError::Stopped })
     }
 
-    /// Replaces the policy. It binds every later send, and every later packet of earlier ones.
+    /// Replaces the policy. It binds every packet that leaves once this has returned, also while the
+    /// endpoint closes. That takes a turn of the host's thread, for which this one blocks.
     pub fn set_policy(&self, policy: Policy) {
-        if !self.is_closed.load(Ordering::Relaxed) {
-            self.worker.tell(Command::SetPolicy(self.address.endpoint, policy));
-        }
+        let (reply, bound) = std::sync::mpsc::channel();
+        let life = self.life.clone();
+        self.worker.tell(Command::SetPolicy(self.address.endpoint, life, policy, reply));
+        // A host that has stopped sends nothing.
+        let _ = bound.recv();
     }
 
     /// Takes no more messages, and gives back those that no `recv` has taken. Their senders wait
@@ -232,8 +267,11 @@ impl Endpoint {
         if !self.is_stopped.swap(true, Ordering::Relaxed) {
             self.worker.tell(Command::StopReceiving(self.address.endpoint));
         }
-        let mut deliveries = self.deliveries.lock().await;
-        while let Some(delivery) = deliveries.next().await {
+        self.give_all_back();
+    }
+
+    fn give_all_back(&self) {
+        for delivery in self.deliveries.close() {
             self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
         }
     }
@@ -243,19 +281,16 @@ impl Endpoint {
     pub async fn close(&self) {
         self.stop_receiving().await;
         if !self.is_closed.swap(true, Ordering::Relaxed) {
-            let (reply, closed) = oneshot::channel();
-            self.worker.tell(Command::Close(self.address.endpoint, reply));
-            // A host that has stopped has nothing left to close.
-            let _ = closed.await;
+            self.worker.tell(Command::Close(self.address.endpoint));
         }
+        // Nothing is ever sent on it, so this waits for its end.
+        let _ = self.life.clone().changed().await;
     }
 }
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        for delivery in self.deliveries.get_mut().close() {
-            self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
-        }
+        self.give_all_back();
         if !*self.is_closed.get_mut() {
             self.worker.tell(Command::Remove(self.address.endpoint));
         }

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use tessa_clock::{Clock, Mono};
+use tessa_clock::Deadline;
 
-use crate::{MAX_LATENESS, NotSent, Outcome, Settled, SharedPath, Unknown};
+use crate::{MAX_LATENESS, NotSent, Outcome, SharedPath, Unknown};
 
 /// The receiving application has the message, once and intact.
 #[derive(Clone, Debug)]
@@ -46,22 +46,31 @@ impl Unsettled {
     }
 }
 
-impl SendError {
-    pub(super) fn host_stopped(deadline: Mono, clock: &Clock) -> SendError {
-        unknown(Unknown::SessionEnded, deadline + MAX_LATENESS, Vec::new(), clock)
-    }
+/// How a send ended, and where it went.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// Its outcome.
+    pub result: Result<Acknowledged, SendError>,
+    /// Every path that a part of it was sent on. One that is "not sent" may have crossed networks, and
+    /// come back.
+    pub paths: Vec<SharedPath>,
 }
 
-pub(super) fn of(settled: Settled, clock: &Clock) -> Result<Acknowledged, SendError> {
-    let (safe_from, paths) = (settled.safe_from(), settled.paths.into_vec());
-    match settled.outcome {
-        Outcome::Acknowledged => Ok(Acknowledged { paths, resent: settled.resent }),
-        Outcome::NotSent(why) => Err(SendError::NotSent(why)),
-        Outcome::Unknown(why) => Err(unknown(why, safe_from, paths, clock)),
+impl Report {
+    pub(super) fn new(
+        outcome: Outcome,
+        paths: Vec<SharedPath>,
+        resent: bool,
+        deadline: Deadline,
+    ) -> Report {
+        let result = match outcome {
+            Outcome::Acknowledged => Ok(Acknowledged { paths: paths.clone(), resent }),
+            Outcome::NotSent(why) => Err(SendError::NotSent(why)),
+            Outcome::Unknown(why) => {
+                let safe_from = (deadline + MAX_LATENESS).wall_at_least();
+                Err(SendError::Unknown(Unsettled { why, safe_from, paths: paths.clone() }))
+            }
+        };
+        Report { result, paths }
     }
-}
-
-fn unknown(why: Unknown, safe_from: Mono, paths: Vec<SharedPath>, clock: &Clock) -> SendError {
-    let wait = safe_from - clock.mono();
-    SendError::Unknown(Unsettled { why, safe_from: SystemTime::now() + wait, paths })
 }

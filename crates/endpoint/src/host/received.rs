@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use tessa_clock::Deadline;
 
 use super::worker::{Command, Worker};
+use crate::engine::Recalled;
 use crate::{Address, Delivery, Driver, Networks, Token};
 
 /// A received message.
@@ -17,8 +19,8 @@ pub struct Message {
     pub body: Bytes,
     /// What its sender gave as its label.
     pub label: Bytes,
-    /// The last moment at which it may be handed on. After that its sender may ask whether it
-    /// arrived, and act on a no.
+    /// [`Permit::hand_over_by`], on a clock that stands still while the machine is suspended. Before
+    /// handing the message on, ask [`Pending::still_holds`].
     pub limit: Instant,
     /// The networks of the paths that it came by, both ends included, as its sender states them.
     pub networks: Networks,
@@ -29,7 +31,29 @@ pub struct Message {
 pub struct Pending {
     /// The message.
     pub message: Message,
+    permit: Permit,
     answer: Answer,
+}
+
+/// Says whether a message may still be handed on. Cheap to clone.
+#[derive(Clone)]
+pub struct Permit {
+    /// The last moment at which it may be handed on. After that its sender may ask whether it
+    /// arrived, and act on a no.
+    pub hand_over_by: Deadline,
+    /// An answer that is given by then reaches the sender before its deadline. So a wait that may end in
+    /// declining the message should end then.
+    pub answer_by: Deadline,
+    token: Token,
+    recalled: Recalled,
+}
+
+impl Permit {
+    /// Whether its time has not run out, and its sender has not lost trust. Trust is followed until
+    /// the message is answered.
+    pub fn still_holds(&self) -> bool {
+        !self.recalled.contains(self.token) && !self.hand_over_by.has_passed()
+    }
 }
 
 /// Tells the host when it is dropped.
@@ -40,12 +64,30 @@ struct Answer {
 }
 
 impl Pending {
-    pub(super) fn new(delivery: Delivery, worker: &Arc<Worker>) -> Pending {
-        let Delivery { from, body, label, limit, networks, token, .. } = delivery;
-        Pending {
-            message: Message { from, body, label, limit: worker.clock.instant(limit), networks },
-            answer: Answer { token, with: Driver::discard, worker: Arc::clone(worker) },
+    /// Gives the delivery back if it no longer holds.
+    pub(super) fn new(delivery: Delivery, worker: &Arc<Worker>) -> Option<Pending> {
+        let [hand_over_by, answer_by] =
+            [delivery.limit, delivery.answer_by()].map(|at| worker.clock.deadline(at));
+        let Delivery { from, body, label, networks, token, .. } = delivery;
+        let message = Message { from, body, label, limit: hand_over_by.instant(), networks };
+        let permit = Permit { hand_over_by, answer_by, token, recalled: worker.recalled.clone() };
+        let mut answer = Answer { token, with: Driver::give_back, worker: Arc::clone(worker) };
+        if !permit.still_holds() {
+            return None;
         }
+        answer.with = Driver::discard;
+        Some(Pending { message, permit, answer })
+    }
+
+    /// Whether it may still be handed on. Ask after every wait, just before acting on it, and decline
+    /// it if not.
+    pub fn still_holds(&self) -> bool {
+        self.permit.still_holds()
+    }
+
+    /// Its times, and that question, for code that does not own the message.
+    pub fn permit(&self) -> &Permit {
+        &self.permit
     }
 
     /// Tells the sender that the application has the message.

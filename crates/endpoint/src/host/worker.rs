@@ -3,7 +3,7 @@
 //! Its queues need no bound of their own: each command has a caller waiting for it or answers a
 //! delivery, and deliveries count against their endpoint's inbox until they are answered.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
-use tessa_clock::{Clock, Mono, Now};
+use tessa_clock::{Clock, Deadline, Mono, Now};
 use tessa_path::Policy;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::arrivals::Inbox;
 use super::mailbox::Mailbox;
@@ -33,14 +33,15 @@ const COMMANDS_PER_TURN: usize = 256;
 type Connecting = oneshot::Sender<Result<(), NotSent>>;
 
 pub(super) enum Command {
-    Open(EndpointOptions, Inbox, oneshot::Sender<Result<Address, NumberTaken>>),
+    Open(EndpointOptions, Inbox, watch::Sender<()>, oneshot::Sender<Result<Address, NumberTaken>>),
     StopReceiving(EndpointId),
-    Close(EndpointId, oneshot::Sender<()>),
+    Close(EndpointId),
     Remove(EndpointId),
-    SetPolicy(EndpointId, Policy),
+    /// It holds only during that life of the endpoint.
+    SetPolicy(EndpointId, watch::Receiver<()>, Policy, std::sync::mpsc::Sender<()>),
     Connect(EndpointId, Address, Duration, Connecting),
     /// With its deadline, which the wait in this queue must not move.
-    Send(Submission, Mono, Reply),
+    Send(Submission, Deadline, Reply),
     Answer(Token, fn(&mut Driver, Token)),
     Status(oneshot::Sender<Status>),
     Stop,
@@ -60,16 +61,18 @@ impl Worker {
         let mut state = State {
             driver,
             mailbox: Arc::clone(&mailbox),
+            lives: BTreeMap::new(),
             inboxes: BTreeMap::new(),
             filled: Vec::new(),
             sends: SlotMap::new(),
             replies: Replies::default(),
             connecting: BTreeMap::new(),
-            closing: BTreeMap::new(),
+            closing: BTreeSet::new(),
         };
         let thread = std::thread::Builder::new().name("tessa-host".into()).spawn(move || {
             if let Err(error) = state.run() {
                 tracing::error!(%error, "the host's socket failed");
+                state.end_sends();
             }
         })?;
         Ok(Worker { clock, recalled, mailbox, thread: Some(thread) })
@@ -94,13 +97,16 @@ impl Drop for Worker {
 struct State {
     driver: Driver,
     mailbox: Arc<Mailbox<Command>>,
+    /// Each is dropped when its endpoint has gone.
+    lives: BTreeMap<EndpointId, watch::Sender<()>>,
     inboxes: BTreeMap<EndpointId, Inbox>,
     /// The endpoints for which this turn has gathered deliveries.
     filled: Vec<EndpointId>,
     sends: SlotMap<DefaultKey, (EndpointId, Reply)>,
     replies: Replies,
-    connecting: BTreeMap<(EndpointId, Address), Vec<Connecting>>,
-    closing: BTreeMap<EndpointId, oneshot::Sender<()>>,
+    /// The calls that wait, in the order of their deadlines. Each gets one event.
+    connecting: BTreeMap<(EndpointId, Address), VecDeque<(Mono, Connecting)>>,
+    closing: BTreeSet<EndpointId>,
 }
 
 /// However the thread ends, nobody waits for it for ever.
@@ -118,15 +124,7 @@ impl State {
             if until == Mono::NEVER {
                 self.mailbox.wake_up();
             }
-            let now = self.driver.clock().mono();
-            while let Some(event) = self.driver.next_event_at(now) {
-                self.publish(event);
-            }
-            self.replies.flush();
-            for number in self.filled.drain(..) {
-                let unsent = self.inboxes.get_mut(&number).map(Inbox::flush).unwrap_or_default();
-                unsent.into_iter().for_each(|delivery| self.driver.give_back(delivery.token));
-            }
+            self.publish_all();
             self.close();
             until = Mono(0);
             if commands.is_empty() && !self.mailbox.take_or_doze(&mut commands) {
@@ -143,17 +141,36 @@ impl State {
         }
     }
 
+    fn publish_all(&mut self) {
+        let now = self.driver.clock().mono();
+        while let Some(event) = self.driver.next_event_at(now) {
+            self.publish(event);
+        }
+        self.replies.flush();
+        for number in self.filled.drain(..) {
+            let unsent = self.inboxes.get_mut(&number).map(Inbox::flush).unwrap_or_default();
+            unsent.into_iter().for_each(|delivery| self.driver.give_back(delivery.token));
+        }
+    }
+
+    /// Tells each send what is known of it, before the thread ends.
+    fn end_sends(&mut self) {
+        self.inboxes.clear();
+        self.lives.keys().for_each(|&number| self.driver.remove_endpoint(number));
+        self.publish_all();
+    }
+
     /// Closes the endpoints whose own sends have ended, and reports those that are gone.
     fn close(&mut self) {
-        for (number, reply) in std::mem::take(&mut self.closing) {
+        for number in std::mem::take(&mut self.closing) {
             if !self.driver.has_endpoint(number) {
                 self.driver.flush();
-                let _ = reply.send(());
+                self.lives.remove(&number);
                 continue;
             } else if !self.sends.values().any(|&(from, _)| from == number) {
                 self.driver.close_endpoint(number);
             }
-            self.closing.insert(number, reply);
+            self.closing.insert(number);
         }
     }
 
@@ -172,8 +189,12 @@ impl State {
                 }
             }
             Event::Connected { from, to, result } => {
-                for reply in self.connecting.remove(&(from, to)).unwrap_or_default() {
-                    let _ = reply.send(result.clone().map(drop));
+                let calls = self.connecting.entry((from, to)).or_default();
+                if let Some((_, reply)) = calls.pop_front() {
+                    let _ = reply.send(result.map(drop));
+                }
+                if calls.is_empty() {
+                    self.connecting.remove(&(from, to));
                 }
             }
             Event::Transmitted { .. } | Event::Directory(_) => {}
@@ -182,10 +203,13 @@ impl State {
 
     fn obey(&mut self, command: Command, now: Now) -> ControlFlow<()> {
         match command {
-            Command::Open(options, inbox, reply) => {
+            Command::Open(options, inbox, alive, reply) => {
                 let opened = self.driver.add_endpoint(options);
                 match (reply.send(opened), opened) {
-                    (Ok(()), Ok(address)) => drop(self.inboxes.insert(address.endpoint, inbox)),
+                    (Ok(()), Ok(address)) => {
+                        self.inboxes.insert(address.endpoint, inbox);
+                        self.lives.insert(address.endpoint, alive);
+                    }
                     (Err(_), Ok(address)) => self.driver.remove_endpoint(address.endpoint),
                     (_, Err(_)) => {}
                 }
@@ -194,19 +218,27 @@ impl State {
                 self.inboxes.remove(&number);
                 self.driver.stop_receiving(number);
             }
-            Command::Close(number, reply) => drop(self.closing.insert(number, reply)),
+            Command::Close(number) => _ = self.closing.insert(number),
             Command::Remove(number) => {
                 self.inboxes.remove(&number);
+                self.lives.remove(&number);
                 self.driver.remove_endpoint(number);
             }
-            Command::SetPolicy(number, policy) => self.driver.set_policy(number, policy),
+            Command::SetPolicy(number, life, policy, reply) => {
+                if life.has_changed().is_ok() {
+                    self.driver.set_policy(number, policy);
+                }
+                let _ = reply.send(());
+            }
             Command::Connect(from, to, timeout, reply) => {
-                self.connecting.entry((from, to)).or_default().push(reply);
+                let until = self.driver.clock().mono() + timeout;
+                let calls = self.connecting.entry((from, to)).or_default();
+                calls.insert(calls.partition_point(|it| it.0 <= until), (until, reply));
                 self.driver.connect_within(from, to, timeout);
             }
             Command::Send(submission, deadline, reply) => {
                 let tag = self.sends.insert((submission.from, reply)).data().as_ffi();
-                let timeout = deadline - now.mono;
+                let timeout = self.driver.clock().mono_at(deadline) - now.mono;
                 self.driver.submit_at(Submission { tag, timeout, ..submission }, now);
             }
             Command::Answer(token, with) => with(&mut self.driver, token),

@@ -40,3 +40,18 @@ fn no_probe_follows_up_a_loss_on_a_path_that_is_forbidden_by_now() {
         assert!(world.link(1).sessions.is_subset(&others), "round {round}");
     }
 }
+
+#[test]
+fn what_was_submitted_or_queued_before_a_new_policy_leaves_under_that() {
+    // From 32 on, submissions are turned into packets at once.
+    for count in [10, 100] {
+        let mut world = diamond();
+        let (now, before) = (world.now, world.link(1).packets);
+        (0..count).for_each(|_| _ = world.send(ALICE, BOB, 256));
+        let without_near = Policy::new(&[format!("- {}", NEAR.isd()), "+".into()], None).unwrap();
+        world.host(ALICE).set_policy(0, without_near, now);
+        world.run(SECOND);
+        assert_eq!(world.link(1).packets, before);
+        assert_all_delivered(&world, SECOND);
+    }
+}

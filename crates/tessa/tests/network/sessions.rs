@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use tessa_endpoint::{
-    Address, Endpoint, Host, HostError, HostOptions, NotSent, Refusal, SendError, SendOptions,
-    Unknown,
+    Address, Deadline, Endpoint, EndpointOptions, Host, HostError, HostOptions, NotSent, Refusal,
+    SendError, SendOptions, Terms, Unknown,
 };
 use tokio::time::{sleep, timeout};
 
@@ -80,4 +80,81 @@ async fn a_receiver_that_is_replaced_under_load_leaves_none_unknown_and_none_twi
     sending.await.unwrap().into_iter().for_each(|outcome| drop(outcome.unwrap()));
     received.sort_unstable();
     assert!(received.into_iter().eq(0..1500));
+}
+
+#[tokio::test]
+async fn a_deadline_that_passed_before_the_call_is_not_moved_and_a_refusal_names_its_paths() {
+    let lab = Lab::up(PAIR);
+    let (alice, bob) = pair(&lab).await;
+    let terms = Terms::by(Deadline::after(SECOND / 100));
+    sleep(SECOND / 50).await;
+    let report = alice.send_by(bob.address(), "late", terms).await;
+    assert_eq!(report.result.unwrap_err(), SendError::NotSent(NotSent::Late));
+    assert!(report.paths.is_empty());
+
+    let deadline = Deadline::after(20 * SECOND);
+    let decline = async {
+        let pending = bob.recv_pending().await.unwrap();
+        let permit = pending.permit();
+        assert!(pending.still_holds() && pending.message.body == "unwanted");
+        assert!(permit.answer_by < deadline && permit.hand_over_by < deadline + SECOND);
+        pending.decline();
+    };
+    let (report, ()) =
+        tokio::join!(alice.send_by(bob.address(), "unwanted", Terms::by(deadline)), decline);
+    assert!(matches!(report.result, Err(SendError::NotSent(NotSent::Declined(_)))));
+    assert_eq!(report.paths.len(), 1);
+}
+
+#[tokio::test]
+async fn a_recv_that_nobody_polls_holds_up_neither_another_nor_close() {
+    let lab = Lab::up(PAIR);
+    let (alice, bob) = pair(&lab).await;
+    let mut idle = std::pin::pin!(bob.recv());
+    assert!(timeout(SECOND / 100, &mut idle).await.is_err());
+    let exchange = async { tokio::join!(alice.send(bob.address(), "next"), bob.recv()) };
+    let (sent, received) = timeout(20 * SECOND, exchange).await.unwrap();
+    assert!(sent.is_ok() && received.is_ok());
+    timeout(20 * SECOND, bob.close()).await.unwrap();
+    assert_eq!(idle.await, Err(HostError::Closed));
+}
+
+#[tokio::test]
+async fn a_second_close_waits_for_the_first() {
+    let lab = Lab::up(PAIR);
+    let (alice, bob) = pair(&lab).await;
+    let stop = async {
+        let pending = bob.recv_pending().await.unwrap();
+        for _ in 0..2 {
+            assert!(timeout(SECOND / 10, bob.close()).await.is_err(), "an answer is still owed");
+        }
+        pending.acknowledge();
+        bob.close().await;
+    };
+    tokio::join!(alice.send(bob.address(), "last"), stop).0.unwrap();
+}
+
+#[tokio::test]
+async fn each_connect_tries_for_its_own_timeout() {
+    let lab = Lab::up(PAIR);
+    let alice = open(&lab, "1-1", None).await;
+    for is_short_first in [true, false] {
+        let host = Host::open(lab.net("1-2")).unwrap();
+        let to =
+            Address { endpoint: 1, ..host.endpoint(Default::default()).await.unwrap().address() };
+        let short = async {
+            assert!(alice.connect(to, SECOND / 4).await.is_err());
+            let options = EndpointOptions { number: Some(1), ..Default::default() };
+            host.endpoint(options).await.unwrap()
+        };
+        let long = alice.connect(to, 20 * SECOND);
+        let (_bob, result) = match is_short_first {
+            true => tokio::join!(biased; short, long),
+            false => {
+                let (result, bob) = tokio::join!(biased; long, short);
+                (bob, result)
+            }
+        };
+        assert_eq!(result, Ok(()));
+    }
 }

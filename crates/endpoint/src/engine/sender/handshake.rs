@@ -31,8 +31,8 @@ pub(super) struct Hello {
     pub greeting: Option<Greeting>,
     /// Why it has not succeeded, if the peer has given a sign.
     pub obstacle: Option<NotSent>,
-    /// Until when the application waits to hear that the session is open.
-    pub connect_until: Option<Mono>,
+    /// Until when each call of `connect` waits to hear that the session is open.
+    pub connects: Vec<Mono>,
     /// The older session that the peer seems to have forgotten.
     replaces: Option<SessionKey>,
     attempts: u8,
@@ -138,12 +138,18 @@ impl Sender {
         }
     }
 
+    /// Answers every call of `connect` that waits for a session.
     pub(super) fn report_connection(&mut self, key: SessionKey, result: Result<u64, NotSent>) {
+        self.answer_connects(key, Mono::NEVER, result);
+    }
+
+    /// Answers those whose time runs out `by` then.
+    fn answer_connects(&mut self, key: SessionKey, by: Mono, result: Result<u64, NotSent>) {
         let Session { from, to, stage, .. } = &mut self.cx.sessions[key];
-        if let Stage::Greeting(hello) = stage
-            && hello.connect_until.take().is_some()
-        {
-            self.cx.out.events.push_back(Event::Connected { from: *from, to: *to, result });
+        if let Stage::Greeting(hello) = stage {
+            let event = Event::Connected { from: *from, to: *to, result };
+            let ended = hello.connects.extract_if(.., |until| *until <= by);
+            self.cx.out.events.extend(ended.map(|_| event.clone()));
         }
     }
 
@@ -155,19 +161,19 @@ impl Sender {
     /// Sends a session's hello, if that is due. Returns whether anything still waits for the session.
     pub(super) fn greet(&mut self, key: SessionKey) -> bool {
         let now = self.cx.now.mono;
-        if self.hello(key).is_some_and(|it| it.connect_until.is_some_and(|until| until <= now)) {
+        if self.hello(key).is_some_and(|it| it.connects.iter().any(|&until| until <= now)) {
             let why = self.hindrance(key);
-            self.report_connection(key, Err(why));
+            self.answer_connects(key, now, Err(why));
         }
         let session = &self.cx.sessions[key];
         let Stage::Greeting(hello) = &session.stage else { return true };
         let replaced = hello.replaces.and_then(|old| self.cx.sessions.get(old));
         let is_urgent = !session.messages.is_empty() || replaced.is_some_and(|it| it.held > 0);
-        if !is_urgent && hello.connect_until.is_none() {
+        if !is_urgent && hello.connects.is_empty() {
             return false;
         }
         let deadlines = session.messages.values().map(|&it| self.cx.messages[it].due());
-        let deadline = deadlines.chain(hello.connect_until).min().unwrap_or(Mono::NEVER);
+        let deadline = deadlines.chain(hello.connects.iter().copied()).min().unwrap_or(Mono::NEVER);
         let due = |hello: &Hello| if is_urgent { hello.overdue_at } else { hello.leisure_at };
         if due(hello) <= now {
             self.send_hellos(key, is_urgent, replaced.and_then(Session::id));

@@ -228,7 +228,7 @@ impl Sender {
             Ok(key) => match &mut self.cx.sessions[key].stage {
                 Stage::Open(channel) => Ok(channel.id()),
                 Stage::Greeting(hello) => {
-                    hello.connect_until = Some(now + timeout);
+                    hello.connects.push(now + timeout);
                     return self.cx.wake_by(key, now);
                 }
             },

@@ -211,7 +211,7 @@ impl Peer {
         let number = u32::try_from(own.wrapping_sub(session.offset)).ok()?;
         assert!(u64::from(number) >= session.next_number, "a nonce would be used twice");
         session.next_number = u64::from(number) + 1;
-        let (way, floor) = (way(session, state), session.floor());
+        let (way, floor, first) = (way(session, state), session.floor(), cx.out.queued());
         let size = match (&mut session.stage, cargo) {
             (Stage::Greeting(hello), Cargo::Hello) => {
                 hello.greeting.as_mut()?.send(&mut cx.out, way, number)
@@ -235,6 +235,7 @@ impl Peer {
                 unreachable!("only a greeting sends hellos, and only an open session anything else")
             }
         };
+        cx.out.ascribe(first, session.from);
         if state.numbers.is_empty() {
             state.numbers.start = own;
         }
