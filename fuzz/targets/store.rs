@@ -24,7 +24,8 @@ libfuzzer_sys::fuzz_target!(init: TRUST.with(|_| {}), |bytes: &[u8]| TRUST.with_
             store.poll(checks, NOW + Duration::from_secs(1));
         }
         Err(_) => {
-            _ = Soundness::of(bytes);
+            let (_, intact) = recover(bytes);
+            assert_eq!(Soundness::of(&intact), Soundness::Sound(intact.len()));
             Store::new(Config::new(0, 1, 1, b"key"), &with_checksums(bytes), checks, NOW).poll(checks, NOW);
         }
     }
@@ -65,13 +66,13 @@ fn seeds() -> TrustStore {
 }
 
 fn with_checksums(log: &[u8]) -> Vec<u8> {
-    let (mut log, mut at) = (log.to_vec(), 16);
+    let (mut log, mut at) = (log.to_vec(), 20);
     while let Some(length) = log.get(at..).and_then(<[u8]>::first_chunk::<4>).copied()
-        && let Some(payload) = log.get(at + 8..at + 8 + u32::from_be_bytes(length) as usize)
+        && let Some(payload) = log.get(at + 12..at + 12 + u32::from_be_bytes(length) as usize)
     {
-        let (sum, next) =
-            (crc32fast::hash(&[&length[..], payload].concat()), at + 8 + payload.len());
-        log[at + 4..at + 8].copy_from_slice(&sum.to_be_bytes());
+        let sums = [&length[..], &[&length[..], payload].concat()].map(crc32fast::hash);
+        let next = at + 12 + payload.len();
+        log[at + 4..at + 12].copy_from_slice(sums.map(u32::to_be_bytes).as_flattened());
         at = next;
     }
     log

@@ -1,17 +1,19 @@
 //! The store's real disk: one file, `store.log`, written by a thread of its own.
 //!
 //! A failed or interrupted append leaves a tail that is cut off before the next. A replacement is
-//! written to `store.new` and renamed. A damaged log is copied to `store.damaged` and cut back to
-//! its sound part; catching up restores the rest.
+//! written to `store.new` and renamed. The first write after a start is always one: what was read
+//! may be in the page cache alone, marked clean after a failed sync, where no later sync finds it.
+//! A damaged log is replaced only once there is a copy of it; catching up restores what it lost.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Read};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
-use crate::log::{DiskWrite, Soundness};
+use crate::format::{Soundness, recover};
+use crate::log::DiskWrite;
 
 const LOG: &str = "store.log";
 const REPLACEMENT: &str = "store.new";
@@ -48,7 +50,7 @@ pub enum DiskError {
 }
 
 impl Disk {
-    /// Opens or creates the log in `dir`, and returns its sound part for [`Store::new`].
+    /// Opens the log in `dir`, and returns what is intact of it for [`Store::new`].
     /// `on_done` is called from another thread with the outcome of each write.
     ///
     /// [`Store::new`]: crate::Store::new
@@ -57,44 +59,26 @@ impl Disk {
         on_done: impl Fn(io::Result<()>) + Send + 'static,
     ) -> Result<(Disk, Vec<u8>), DiskError> {
         let failed = |cause| DiskError::Io { dir: dir.to_owned(), cause };
-        fs::create_dir_all(dir).map_err(failed)?;
+        tessa_disk::create_folder(dir).map_err(failed)?;
         let folder = File::open(dir).map_err(failed)?;
-        folder.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => DiskError::InUse(dir.to_owned()),
-            TryLockError::Error(cause) => failed(cause),
-        })?;
-        let mut file = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(dir.join(LOG))
-            .map_err(failed)?;
-        let mut contents = Vec::new();
-        file.read_to_end(&mut contents).map_err(failed)?;
-        let length = match Soundness::of(&contents) {
-            Soundness::Sound(length) => length,
+        if !tessa_disk::try_lock(&folder).map_err(failed)? {
+            return Err(DiskError::InUse(dir.to_owned()));
+        }
+        let found = read_if_there(&dir.join(LOG)).map_err(failed)?.unwrap_or_default();
+        let (soundness, contents) = recover(&found);
+        let damaged = match soundness {
+            Soundness::Sound(_) => None,
             Soundness::Newer(version) => {
                 return Err(DiskError::Newer { file: dir.join(LOG), version });
             }
-            Soundness::Damaged(length) => {
-                let copy = dir.join(DAMAGED);
-                let kept = fs::write(&copy, &contents).is_ok();
-                tracing::error!(at_byte = length, copy = %copy.display(), kept, "the store's log is damaged; catching up");
-                length
+            Soundness::Damaged(at_byte) => {
+                let copy = set_aside(dir, &found);
+                tracing::error!(at_byte, ?copy, "the store's log is damaged; catching up");
+                copy.is_err().then_some(found)
             }
         };
-        let has_tail = length < contents.len();
-        contents.truncate(length);
-
-        let mut log = LogFile {
-            dir: dir.to_owned(),
-            folder,
-            file,
-            length: length as u64,
-            has_tail,
-            name_synced: false,
-        };
+        let state = State::Read { intact: contents.clone(), damaged };
+        let mut log = LogFile { dir: dir.to_owned(), _lock: folder, state };
         let (writes, requests) = mpsc::channel();
         let work = move || requests.into_iter().for_each(|write| on_done(log.write(write)));
         let thread = thread::Builder::new().name("disk".into()).spawn(work).map_err(failed)?;
@@ -118,58 +102,84 @@ impl Drop for Disk {
 
 struct LogFile {
     dir: PathBuf,
-    /// Holds the lock.
-    folder: File,
-    file: File,
-    length: u64,
-    /// Bytes may follow `length` that are no part of the log.
-    has_tail: bool,
-    name_synced: bool,
+    _lock: File,
+    state: State,
+}
+
+enum State {
+    /// Nothing has been written since the start. `damaged` is a file of which there is no copy yet.
+    Read { intact: Vec<u8>, damaged: Option<Vec<u8>> },
+    /// With `has_tail`, bytes may follow `length` that are no part of the log.
+    Written { file: File, length: u64, has_tail: bool, name_synced: bool },
 }
 
 impl LogFile {
     fn write(&mut self, write: DiskWrite) -> io::Result<()> {
-        match write {
-            DiskWrite::Append(bytes) => self.append(&bytes),
-            DiskWrite::Replace(bytes) => self.replace(&bytes),
+        match (write, &mut self.state) {
+            (DiskWrite::Replace(bytes), _) => self.replace(&bytes),
+            (DiskWrite::Append(bytes), State::Read { intact, .. }) => {
+                let whole = [&intact[..], &bytes].concat();
+                let intact = intact.len() as u64;
+                let outcome = self.replace(&whole);
+                if let (Err(_), State::Written { length, has_tail, .. }) =
+                    (&outcome, &mut self.state)
+                {
+                    (*length, *has_tail) = (intact, true);
+                }
+                outcome
+            }
+            (DiskWrite::Append(bytes), State::Written { file, length, has_tail, name_synced }) => {
+                if std::mem::replace(has_tail, true) {
+                    file.set_len(*length)?;
+                }
+                file.write_all_at(&bytes, *length)?;
+                file.sync_data()?;
+                if !*name_synced {
+                    tessa_disk::sync_name(&self.dir.join(LOG))?;
+                }
+                (*length, *has_tail, *name_synced) = (*length + bytes.len() as u64, false, true);
+                Ok(())
+            }
         }
-    }
-
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.has_tail {
-            self.file.set_len(self.length)?;
-        }
-        self.has_tail = true;
-        self.file.write_all_at(bytes, self.length)?;
-        self.file.sync_data()?;
-        self.sync_name()?;
-        self.length += bytes.len() as u64;
-        self.has_tail = false;
-        Ok(())
     }
 
     fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let path = self.dir.join(REPLACEMENT);
-        let file = File::create(&path)?;
+        if let State::Read { damaged: damaged @ Some(_), .. } = &mut self.state {
+            set_aside(&self.dir, damaged.as_deref().unwrap_or_default())?;
+            *damaged = None;
+        }
+        let (draft, log) = (self.dir.join(REPLACEMENT), self.dir.join(LOG));
+        let file = File::create(&draft)?;
         let renamed = file
             .write_all_at(bytes, 0)
             .and_then(|()| file.sync_data())
-            .and_then(|()| fs::rename(&path, self.dir.join(LOG)));
+            .and_then(|()| fs::rename(&draft, &log));
         if let Err(cause) = renamed {
             // Gives the room back. If that fails too, the next attempt truncates the file.
-            fs::remove_file(&path).ok();
+            fs::remove_file(&draft).ok();
             return Err(cause);
         }
-        (self.file, self.length, self.has_tail, self.name_synced) =
-            (file, bytes.len() as u64, false, false);
-        self.sync_name()
+        let synced = tessa_disk::sync_name(&log);
+        let (length, name_synced) = (bytes.len() as u64, synced.is_ok());
+        self.state = State::Written { file, length, has_tail: false, name_synced };
+        synced
     }
+}
 
-    fn sync_name(&mut self) -> io::Result<()> {
-        if !self.name_synced {
-            self.folder.sync_all()?;
-            self.name_synced = true;
-        }
-        Ok(())
+/// Keeps a damaged log under the first of `store.damaged`, `store.damaged.2` and so on that no
+/// other has.
+fn set_aside(dir: &Path, damaged: &[u8]) -> io::Result<PathBuf> {
+    let (mut path, mut number) = (dir.join(DAMAGED), 1);
+    while read_if_there(&path)?.is_some_and(|other| other != damaged) {
+        number += 1;
+        path = dir.join(format!("{DAMAGED}.{number}"));
+    }
+    tessa_disk::replace(&path, damaged, tessa_disk::PUBLIC).map(|()| path)
+}
+
+fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
     }
 }

@@ -7,7 +7,8 @@ use tessa_clock::{Now, Wall};
 use tessa_path::Segment;
 use tessa_proto::tessa::store::Entry;
 
-use crate::log::{self, Sealer, Soundness};
+use crate::format::{self, Soundness};
+use crate::log::Sealer;
 use crate::record::{Checks, Head, Key, Kind, Record};
 use crate::store::Store;
 
@@ -21,7 +22,7 @@ impl Store {
         now: Now,
     ) -> Soundness {
         let mut newest = BTreeMap::new();
-        let soundness = log::scan(log, |payload| {
+        let soundness = format::scan(log, |payload| {
             if let Ok(entry) = Entry::decode(payload)
                 && let Some(head) = Head::from_bytes(&entry.head)
             {

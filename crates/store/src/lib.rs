@@ -10,6 +10,7 @@
 //! [`Store`] touches no socket, disk or clock. [`Disk`] carries out its writes in a daemon.
 
 mod disk;
+mod format;
 mod group;
 mod ingest;
 mod log;
@@ -21,8 +22,9 @@ mod table;
 mod write;
 
 pub use disk::{Disk, DiskError};
+pub use format::{Soundness, recover};
 pub use group::State;
-pub use log::{DiskWrite, Soundness};
+pub use log::DiskWrite;
 pub use memo::Memo;
 pub use record::{Checks, Record, Shelf};
 pub use store::{Config, Counters, Event, Output, Store, Ticket};

@@ -10,8 +10,9 @@ use tessa_proto::tessa::store::{Entry, StoreMessage, store_message::Kind};
 use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
+use crate::format::Soundness;
 use crate::group::{Group, State};
-use crate::log::{DiskWrite, Log, Sealer, Soundness};
+use crate::log::{DiskWrite, Log, Sealer};
 use crate::pull::Pulls;
 use crate::record::{Checks, Key, Record, Shelf};
 use crate::table::{Quotas, Table};
@@ -137,7 +138,7 @@ pub struct Counters {
 }
 
 impl Store {
-    /// Starts from the contents of the log.
+    /// Starts from a log that [`recover`](crate::recover) has made, to which its writes then add.
     pub fn new(config: Config, log: &[u8], checks: &mut Checks, now: Now) -> Store {
         let mut store = Store {
             // The clock only makes a good first guess: siblings tell us if it is not the greatest.

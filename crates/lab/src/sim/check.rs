@@ -387,15 +387,15 @@ fn slots<'a>(world: &'a World, segment: &'a Segment) -> impl Iterator<Item = usi
 /// The newest version of each segment in a log, read from the documented format alone.
 fn versions_on(log: &[u8]) -> BTreeMap<(Shelf, SegmentId), Version> {
     const SHELVES: [Shelf; 4] = [Shelf::Beacon, Shelf::Up, Shelf::Core, Shelf::Down];
-    let (mut versions, mut rest) = (BTreeMap::new(), log.get(16..).unwrap_or_default());
+    let (mut versions, mut rest) = (BTreeMap::new(), log.get(20..).unwrap_or_default());
     while let Some((frame, after)) = rest
         .first_chunk()
-        .and_then(|&length| rest.split_at_checked(8 + u32::from_be_bytes(length) as usize))
+        .and_then(|&length| rest.split_at_checked(12 + u32::from_be_bytes(length) as usize))
     {
         // After the frame's header come the tag and length of the entry's head, and then its kind.
         if let Some(&shelf) =
-            frame.get(10).and_then(|kind| SHELVES.get(usize::from(kind.checked_sub(3)?)))
-            && let Some((&id, version)) = frame.get(19..55).and_then(<[u8]>::split_first_chunk)
+            frame.get(14).and_then(|kind| SHELVES.get(usize::from(kind.checked_sub(3)?)))
+            && let Some((&id, version)) = frame.get(23..59).and_then(<[u8]>::split_first_chunk)
             && let Ok(version) = version.try_into()
         {
             versions.insert((shelf, SegmentId(id)), Version::from_bytes(version));

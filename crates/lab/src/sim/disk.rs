@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessa_store::{DiskWrite, Soundness, State};
+use tessa_store::{DiskWrite, State, recover};
 
 use super::world::{Happening, Input, NodeId, World};
 
@@ -22,6 +22,8 @@ pub(super) struct Disk {
     /// It has lost data, and has not yet been given all of it again.
     pub has_lost: bool,
     pub has_failed: bool,
+    /// What the process read at its start, until its first write puts that in place of the file.
+    read: Option<Vec<u8>>,
     /// The write under way, and whether the store had caught up when it began.
     writing: Option<(DiskWrite, bool)>,
 }
@@ -29,24 +31,16 @@ pub(super) struct Disk {
 impl Disk {
     /// What a starting process reads.
     pub fn open(&mut self) -> Vec<u8> {
-        let mut log = [&self.durable[..], &self.cached].concat();
-        let length = match Soundness::of(&log) {
-            Soundness::Sound(length) | Soundness::Damaged(length) => length,
-            // The damage hit the version. The daemon asks the operator to move the file away.
-            Soundness::Newer(_) => 0,
-        };
-        log.truncate(length);
-        self.durable.truncate(length);
-        self.cached.truncate(length - self.durable.len());
-        self.has_failed = false;
-        log
+        let (_, intact) = recover(&[&self.durable[..], &self.cached].concat());
+        (self.read, self.has_failed) = (Some(intact.clone()), false);
+        intact
     }
 
     /// The process has died. Its last write reached the page cache whole, in part or not at all.
     pub fn on_killed(&mut self, reached: u8) {
         if let Some((DiskWrite::Append(bytes), _)) = self.writing.take().filter(|_| !self.full) {
             let length = [0, bytes.len().min(20), bytes.len()][usize::from(reached % 3)];
-            self.cached.extend(&bytes[..length]);
+            self.cached.extend(bytes[..length].iter().filter(|_| self.read.is_none()));
         }
     }
 }
@@ -68,8 +62,14 @@ impl World {
         match write {
             _ if disk.full => disk.has_failed = true,
             _ if disk.forgetful => {}
-            DiskWrite::Append(bytes) => disk.durable.extend(disk.cached.drain(..).chain(bytes)),
-            DiskWrite::Replace(bytes) => (disk.durable, disk.cached) = (bytes, Vec::new()),
+            DiskWrite::Append(bytes) => {
+                disk.durable = disk.read.take().unwrap_or(std::mem::take(&mut disk.durable));
+                disk.durable.extend(bytes);
+            }
+            DiskWrite::Replace(bytes) => disk.durable = bytes,
+        }
+        if succeeded {
+            (disk.read, disk.cached) = (None, Vec::new());
         }
         disk.has_lost &= !(succeeded && was_ready);
         self.give(node, Input::Written(succeeded));

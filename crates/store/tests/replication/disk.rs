@@ -1,6 +1,7 @@
 //! The real disk.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::mpsc;
 
@@ -46,7 +47,8 @@ fn a_damaged_log_is_set_aside_and_the_replica_catches_up() {
     cluster.run_ms(200);
     cluster.kill(0);
     let mut damaged = cluster.replicas[0].log.clone();
-    damaged[100] ^= 1;
+    let near_the_end = damaged.len() - 100;
+    damaged[near_the_end] ^= 1;
     fs::write(dir.path().join("store.log"), &damaged).unwrap();
 
     cluster.replicas[0].log = open(dir.path(), []);
@@ -63,8 +65,10 @@ fn a_folder_in_use_or_from_a_later_release_is_refused() {
     let first = Disk::open(dir.path(), drop).unwrap();
     assert!(matches!(Disk::open(dir.path(), drop), Err(DiskError::InUse(_))));
     drop(first);
-    fs::write(dir.path().join("store.log"), b"tessa-store\n\0\0\0\x02").unwrap();
-    assert!(matches!(Disk::open(dir.path(), drop), Err(DiskError::Newer { version: 2, .. })));
+    let start = b"tessa-store\n\0\0\0\x03";
+    let header = [&start[..], &crc32fast::hash(start).to_be_bytes()].concat();
+    fs::write(dir.path().join("store.log"), header).unwrap();
+    assert!(matches!(Disk::open(dir.path(), drop), Err(DiskError::Newer { version: 3, .. })));
 }
 
 #[test]
@@ -88,12 +92,41 @@ fn an_altered_entry_with_a_good_checksum_is_rejected() {
     let frame = &mut log[before.len()..];
     // The segment's last signature ends shortly before the entry's time and seal.
     frame[frame.len() - 50] ^= 1;
-    let checksum = crc32fast::hash(&[&frame[..4], &frame[8..]].concat());
-    frame[4..8].copy_from_slice(&checksum.to_be_bytes());
+    let checksum = crc32fast::hash(&[&frame[..4], &frame[12..]].concat());
+    frame[8..12].copy_from_slice(&checksum.to_be_bytes());
     let mut cluster = Cluster::new(1);
     cluster.kill(0);
     cluster.replicas[0].log = log;
     cluster.start(0);
     let counters = cluster.store(0).counters();
     assert_eq!((counters.segments, counters.rejected), (0, 1));
+}
+
+#[test]
+fn a_damaged_length_or_version_is_set_aside_and_costs_no_other_record() {
+    let (dir, (short, long)) = (tempfile::tempdir().unwrap(), two_logs());
+    let header = 20;
+    // The first frame's length then points past the end of the file.
+    for (at, copy) in [(header + 1, "store.damaged"), (14, "store.damaged.2")] {
+        let mut damaged = long.clone();
+        damaged[at] ^= 1;
+        fs::write(dir.path().join("store.log"), &damaged).unwrap();
+        open(dir.path(), []);
+        assert!(open(dir.path(), [DiskWrite::Append(Vec::new())]).ends_with(&long[short.len()..]));
+        assert_eq!(fs::read(dir.path().join(copy)).unwrap(), damaged);
+    }
+    assert_eq!(open(dir.path(), []), long);
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 3);
+}
+
+/// After a failed sync the kernel takes pages for written that are not, so syncing them is no use.
+#[test]
+fn what_a_start_has_read_is_written_again_before_anything_counts_as_saved() {
+    let (dir, (short, long)) = (tempfile::tempdir().unwrap(), two_logs());
+    let path = dir.path().join("store.log");
+    fs::write(&path, &short).unwrap();
+    let read = fs::File::open(&path).unwrap();
+    open(dir.path(), [DiskWrite::Append(long[short.len()..].to_vec())]);
+    assert_ne!(fs::metadata(&path).unwrap().ino(), read.metadata().unwrap().ino());
+    assert_eq!(fs::read(&path).unwrap(), long);
 }
