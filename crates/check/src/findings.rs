@@ -41,7 +41,8 @@ pub struct Promises {
     pub failover_1s: Tally,
     /// Lookups exclude a cut link within 5 s.
     pub revoked_excluded_5s: Tally,
-    /// Servers answer or say that they are busy, and do not stay busy.
+    /// Servers answer or say that they are busy, and do not stay busy. No outcome is unknown without
+    /// a fault.
     pub busy_when_overloaded: Tally,
     /// A message arrives once and intact, or its sender learns otherwise.
     pub delivered_once: Tally,

@@ -1,12 +1,13 @@
 //! Promise 4, first half: the delays around each event, and how soon flows leave a failed link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::excuses::{Judged, RECOVERY};
 use super::messages::Span;
-use super::traffic::{Flow, Traffic};
+use super::traffic::Traffic;
 use super::windows::Seen;
-use super::world::{Reach, World};
+use super::world::{Fault, World};
 use crate::findings::{EventFindings, FAILOVER, Tally};
 use crate::history::{Attempt, Harm, Nanos, SECOND};
 use crate::ranges::Runs;
@@ -23,12 +24,18 @@ pub(crate) struct Window {
 pub(crate) struct Losses {
     /// The fault's position among those played.
     pub fault: usize,
-    /// By flow: its first loss, and its last message over those links.
-    flows: BTreeMap<u32, (Nanos, Nanos)>,
+    /// By flow, and by time in units of [`SLOT`].
+    flows: BTreeMap<u32, BTreeMap<Nanos, Slot>>,
 }
 
-/// A flow that had no path, or a stopped end, gets this long after the repair before it is judged.
-const RECOVERY: Nanos = 5 * SECOND;
+/// What a flow did on a fault's links in one [`SLOT`].
+#[derive(Default)]
+struct Slot {
+    first_loss: Option<Nanos>,
+    last_use: Nanos,
+}
+
+const SLOT: Nanos = SECOND / 10;
 
 impl Window {
     /// Works out the worst delay, once every message of the window has had its time.
@@ -111,12 +118,19 @@ impl Losses {
         let lost = lost.filter(|lost| lost.t < fault.during.end && crosses(lost.path));
         // On a cut link every message is lost, or its receipt is; no resend need prove it.
         let lost = lost.or((over && fault.event.harm == Harm::Cut).then_some(now));
-        if over || lost.is_some() {
-            let (first_loss, last) = self.flows.entry(flow).or_insert((Nanos::MAX, 0));
-            *first_loss =
-                lost.map_or(*first_loss, |lost| lost.t.max(fault.during.start).min(*first_loss));
-            *last = if over { now.t } else { *last };
+        if let Some(lost) = lost {
+            let t = lost.t.max(fault.during.start);
+            let first = &mut self.slot(flow, t).first_loss;
+            *first = Some(first.map_or(t, |first| first.min(t)));
         }
+        if over {
+            let last = &mut self.slot(flow, now.t).last_use;
+            *last = now.t.max(*last);
+        }
+    }
+
+    fn slot(&mut self, flow: u32, t: Nanos) -> &mut Slot {
+        self.flows.entry(flow).or_default().entry(t / SLOT).or_default()
     }
 
     pub fn close(
@@ -127,19 +141,32 @@ impl Losses {
         tally: &mut Tally,
     ) {
         let fault = &world.faults[self.fault];
-        let period = fault.during.start.saturating_sub(RECOVERY)..fault.during.end;
-        let down = world.links_down(period.clone());
-        let mut judged = Judged::new(world, &down, period);
+        let stretches = stretches(world, &fault.during);
+        let downs: Vec<_> = stretches.iter().map(|it| world.links_down(excusing(it))).collect();
+        let mut judged: Vec<_> = (stretches.iter().zip(&downs))
+            .map(|(stretch, down)| Judged::new(world, down, excusing(stretch)))
+            .collect();
         let mut longest = 0;
-        for (number, (first_loss, last)) in self.flows {
+        for (number, slots) in self.flows {
             let flow = &traffic.flows[number as usize];
-            let stayed = last.saturating_sub(first_loss);
-            if first_loss < Nanos::MAX && (stayed <= longest.min(FAILOVER) || judged.includes(flow))
-            {
-                longest = longest.max(stayed);
-                tally.check(stayed <= FAILOVER, || {
+            let mut worst = Stay::within(&slots, &fault.during);
+            // Searching for a flow's path is dear, and only needed where it can change the result.
+            if worst.is_some_and(|stay| stay.lasted > longest.min(FAILOVER)) {
+                let mut since = fault.during.start;
+                worst = None;
+                for (stretch, judged) in stretches.iter().zip(&mut judged) {
+                    if judged.includes(flow) {
+                        worst = worst.max(Stay::within(&slots, &(since..stretch.end)));
+                    } else {
+                        since = stretch.end;
+                    }
+                }
+            }
+            if let Some(Stay { lasted, first_loss }) = worst {
+                longest = longest.max(lasted);
+                tally.check(lasted <= FAILOVER, || {
                     let (event, flow) = (fault.event.index + 1, flow.describe(number as usize));
-                    let [lost, ms] = [first_loss - fault.during.start, stayed].map(|t| t / 1_000_000);
+                    let [lost, ms] = [first_loss - fault.during.start, lasted].map(|t| t / 1_000_000);
                     format!("event {event}: {flow} lost a message after {lost} ms and used the link {ms} ms later")
                 });
             }
@@ -148,23 +175,33 @@ impl Losses {
     }
 }
 
-/// Picks the flows that had a permitted path and two running ends all through a period.
-struct Judged<'a> {
-    reach: Reach<'a>,
-    stopped_hosts: Vec<&'a str>,
+/// Cuts `during` wherever another fault begins or ceases to excuse flows.
+fn stretches(world: &World, during: &Range<Nanos>) -> Vec<Range<Nanos>> {
+    let ends = |fault: &Fault| [fault.during.start, fault.during.end.saturating_add(RECOVERY + 1)];
+    let inside = world.faults.iter().flat_map(ends).filter(|t| during.contains(t));
+    let cuts = Vec::from_iter(BTreeSet::from_iter(inside.chain([during.start, during.end])));
+    cuts.windows(2).map(|pair| pair[0]..pair[1]).collect()
 }
 
-impl<'a> Judged<'a> {
-    fn new(world: &'a World, down: &'a [usize], period: Range<Nanos>) -> Judged<'a> {
-        let out = world.faults_in(period).flat_map(|fault| &fault.event.stopped);
-        let mut stopped_hosts: Vec<_> =
-            out.map(String::as_str).filter(|n| n.contains("/host")).collect();
-        stopped_hosts.sort_unstable();
-        Judged { reach: world.reach(down), stopped_hosts }
-    }
+/// The time in which a fault excuses a flow for `stretch`.
+fn excusing(stretch: &Range<Nanos>) -> Range<Nanos> {
+    stretch.start.saturating_sub(RECOVERY)..stretch.start
+}
 
-    fn includes(&mut self, flow: &Flow) -> bool {
-        let runs = |host: &str| self.stopped_hosts.binary_search(&host).is_err();
-        runs(&flow.from_host) && runs(&flow.to_host) && self.reach.has_path(flow.from, flow.to)
+/// A flow's time on a failed link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Stay {
+    lasted: Nanos,
+    first_loss: Nanos,
+}
+
+impl Stay {
+    /// From the first loss in `period` to the last message in it.
+    fn within(slots: &BTreeMap<Nanos, Slot>, period: &Range<Nanos>) -> Option<Stay> {
+        let slots = slots.range(period.start / SLOT..=period.end / SLOT).map(|(_, slot)| slot);
+        let first_loss =
+            slots.clone().find_map(|slot| slot.first_loss.filter(|t| period.contains(t)))?;
+        let last_use = slots.map(|slot| slot.last_use).rfind(|t| period.contains(t));
+        Some(Stay { lasted: last_use.unwrap_or(0).saturating_sub(first_loss), first_loss })
     }
 }

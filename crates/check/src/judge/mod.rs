@@ -1,6 +1,7 @@
 //! Reads a history line by line, in bounded memory, and holds it against each promise.
 
 mod crossings;
+mod excuses;
 mod failover;
 mod lookups;
 pub(crate) mod messages;
@@ -8,6 +9,7 @@ mod revocations;
 mod saved;
 mod segments;
 mod traffic;
+mod unknowns;
 mod windows;
 mod world;
 
@@ -28,6 +30,7 @@ use messages::{Book, Ledger, MAX_SPANS};
 use saved::Shelves;
 use segments::Segments;
 use traffic::Flow;
+use unknowns::Unknowns;
 use windows::Windows;
 use world::Fault;
 
@@ -46,6 +49,7 @@ pub struct Judge {
     wanting: Vec<usize>,
     room_for_doubt: usize,
     losses: Vec<Losses>,
+    unknowns: Unknowns,
     /// By link: whether one of `losses` has ever been about it.
     harmed: Vec<bool>,
     crossings: Crossings,
@@ -104,6 +108,7 @@ impl Judge {
             wanting: Vec::new(),
             room_for_doubt: 2 * MAX_SPANS,
             losses: Vec::new(),
+            unknowns: Unknowns::default(),
             harmed: vec![false; setup.links.len()],
             crossings: Crossings::default(),
             shelves: Shelves::default(),
@@ -197,7 +202,10 @@ impl Judge {
                 self.book.tally.check(false, || format!("{host} was handed a damaged message"));
             }
             Fact::Refuse { flow, seq } => _ = self.ledger(*flow)?.failed().refused.insert(*seq),
-            Fact::Unknown { flow, seq } => _ = self.ledger(*flow)?.failed().unknown.insert(*seq),
+            Fact::Unknown { flow, seq } => {
+                self.ledger(*flow)?.failed().unknown.insert(*seq);
+                self.unknowns.note(t, *flow);
+            }
             Fact::Abandon { flow, below, killed } => {
                 let ledger = self.ledger(*flow)?;
                 ledger.offered = ledger.offered.max(*below);
@@ -299,6 +307,8 @@ impl Judge {
                 self.wanting.push(index);
             }
         }
+        let (settled, limit) = (now.saturating_sub(SETTLED), self.limit.unwrap_or(SETTLED));
+        self.unknowns.judge(settled, limit, world, traffic, &mut promises.busy_when_overloaded);
         self.shelves.advance(world, now, &mut promises.saved_segments_stay);
         self.segments.advance(now, &mut promises.only_valid_segments);
         let over = |losses: &mut Losses| {
@@ -418,7 +428,7 @@ impl Judge {
         found.endpoints_hit =
             (!event.links.is_empty()).then(|| self.traffic.senders_over(t, &event.links));
         self.windows.played(event.index, t);
-        if matches!(event.harm, Harm::Cut | Harm::Lossy) {
+        if event.harm != Harm::Slight && !event.links.is_empty() {
             self.losses.push(Losses::new(self.world.faults.len()));
             event.links.iter().for_each(|link| self.harmed[*link] = true);
             self.traffic.mark_harmed(&self.harmed);

@@ -13,7 +13,7 @@ pub struct Traffic {
     pub(crate) flows: Vec<Flow>,
     /// Each as the slots of the link ends that it leaves by.
     pub(crate) paths: Vec<Box<[u32]>>,
-    /// By path: whether it crosses a link that has been cut or lossy.
+    /// By path: whether it crosses a link that has failed.
     pub(crate) is_harmed: Vec<bool>,
     names: HashSet<Arc<str>>,
 }

@@ -109,3 +109,46 @@ fn a_pause_from_outside_excuses_only_its_own_replica_and_time() {
     silent_at(4_000, "1-1/control-2").breaks("busy_when_overloaded");
     silent_at(9_000, "1-1/control-1").breaks("busy_when_overloaded");
 }
+
+/// Link 0 suffers `harm` from 10 s on, and flow 0 loses a message on it at each of these times.
+fn losing(harm: &str, times: &[u64]) -> History {
+    let fault = json!({"type": "event", "do": "degrade", "links": [0], "harm": harm});
+    (0..).zip(times).fold(History::new().with(10_000, fault), |history, (seq, &ms)| {
+        let resend = json!({"type": "transmit", "flow": 0, "seq": seq, "path": 1, "lost": {"t": at(ms), "path": 0}});
+        history.delivered(seq, ms, 0, ms + 200).with(ms + 100, resend)
+    })
+}
+
+#[test]
+fn failover_1s_is_broken_by_a_flow_that_returns_to_a_link_that_drops_large_packets() {
+    losing("unusable", &[10_100, 11_000]).keeps("failover_1s");
+    losing("unusable", &[10_100, 14_000]).breaks("failover_1s");
+}
+
+#[test]
+fn a_stopped_end_excuses_only_the_time_on_a_failed_link_that_is_near_it() {
+    let paused_at = |ms| {
+        losing("lossy", &[20_000, 23_000])
+            .with(ms, json!({"type": "outside", "stopped": ["2-1/host-1"]}))
+            .with(ms + 50, json!({"type": "outside_end", "index": 0}))
+    };
+    assert!(paused_at(22_000).verdict().promises.held());
+    assert!(paused_at(16_000).verdict().promises.held());
+    paused_at(14_000).breaks("failover_1s");
+    paused_at(32_000).breaks("failover_1s");
+}
+
+#[test]
+fn busy_when_overloaded_is_broken_by_an_unknown_that_no_fault_explains() {
+    let unknown = |history: History| {
+        history.message(25_000, "send", 0, 25_000).message(30_000, "unknown", 0, 25_000)
+    };
+    let stopped = |node| json!({"type": "outside", "stopped": [node]});
+    let cut = |links| json!({"type": "outside", "links": links, "harm": "cut"});
+    unknown(History::new()).breaks("busy_when_overloaded");
+    unknown(History::new().with(24_000, stopped("3-1/host-1"))).breaks("busy_when_overloaded");
+    unknown(History::new().with(24_000, stopped("2-1/host-1"))).keeps("busy_when_overloaded");
+    unknown(History::new().with(24_000, cut(json!([0])))).keeps("busy_when_overloaded");
+    unknown(History::new().with(1_000, cut(json!([0])))).breaks("busy_when_overloaded");
+    unknown(History::new().with(1_000, cut(json!([0, 1])))).keeps("busy_when_overloaded");
+}

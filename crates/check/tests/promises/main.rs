@@ -74,6 +74,11 @@ impl History {
         self.with(10_000, json!({"type": "event", "do": "cut", "links": [0], "harm": "cut"}))
     }
 
+    /// Link 0 fails for a moment at time 0, which explains an unknown outcome.
+    fn flapped(self) -> History {
+        self.with(0, json!({"type": "outside", "links": [0], "harm": "cut", "momentary": true}))
+    }
+
     /// A lookup at 1-1's first replica from `start` to `end`, with the fields of `more`.
     fn lookup(self, start: u64, end: u64, mut more: Value) -> History {
         let fields = json!({"type": "lookup", "asked": at(start), "start": at(start), "replica": "1-1/control-1"});

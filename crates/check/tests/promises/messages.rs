@@ -7,7 +7,7 @@ use crate::{History, at, broken};
 
 #[test]
 fn delivered_once_holds_when_every_sender_is_told_the_truth() {
-    let history = History::new().delivered(0, 5, 0, 9);
+    let history = History::new().flapped().delivered(0, 5, 0, 9);
     let history = history.message(6, "send", 1, 6).message(6, "refuse", 1, 6);
     let history =
         history.message(7, "send", 2, 7).message(8, "deliver", 2, 7).message(5007, "unknown", 2, 7);
@@ -35,7 +35,7 @@ fn delivered_once_is_broken_by_a_twin_a_loss_a_false_refusal_or_damage() {
 
 #[test]
 fn delivered_once_is_broken_by_a_message_handed_over_more_than_2_s_after_its_deadline() {
-    let sent = || History::new().message(0, "send", 0, 0).message(5000, "unknown", 0, 0);
+    let sent = || History::new().flapped().message(0, "send", 0, 0).message(5000, "unknown", 0, 0);
     let pause =
         |host: &str| sent().with(1, json!({"type": "outside", "do": "pause", "stopped": [host]}));
     sent().message(7000, "deliver", 0, 0).keeps("delivered_once");
@@ -52,7 +52,8 @@ fn two_machines(told: impl Fn(u32) -> &'static str, arrives: impl Fn(u32) -> boo
         (History::on_machine(true, false).cut(), History::on_machine(false, true).cut());
     for seq in 0..2000 {
         let due = 9500 + u64::from(seq);
-        sender = sender.message(due, "send", seq, due).message(due + 9, told(seq), seq, due);
+        let settled = due + if told(seq) == "ack" { 9 } else { 5000 };
+        sender = sender.message(due, "send", seq, due).message(settled, told(seq), seq, due);
         if arrives(seq) {
             receiver = receiver.message(due + 5, "deliver", seq, due);
         }
