@@ -3,6 +3,7 @@
 
 mod http;
 mod meter;
+mod reach;
 mod station;
 pub mod tunnel;
 

@@ -6,7 +6,6 @@ mod pace;
 mod peer;
 mod stream;
 mod switch;
-mod target;
 mod window;
 
 use std::io;

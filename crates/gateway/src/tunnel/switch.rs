@@ -16,7 +16,7 @@ use super::carry::carry;
 use super::frame::{Frame, Kind};
 use super::peer::Peer;
 use super::stream::{Broken, Opening, Stream};
-use super::target::reach;
+use crate::reach::reach;
 
 /// The most connections at once. Past it, local ones wait to be accepted. One from another member
 /// displaces a connection of the member that holds the most, or is declined and asks again.
@@ -25,6 +25,8 @@ const MAX_STREAMS: usize = 1024;
 const OTHER_FILES: u64 = 64;
 /// The most resets being sent at once. Past it, the other side learns of one by its next frame.
 const MAX_RESETS: usize = 2 * MAX_STREAMS;
+/// How long the serving side tries to reach its target.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a tunnel that stops waits for its next reset to arrive: a backlog and a failover.
 const FAREWELL: Duration = Duration::from_secs(2);
 /// How long it then waits for its endpoint to close. Frames that are left in doubt do no harm.
@@ -112,7 +114,7 @@ impl Switch {
             let stream = Stream::new(self.peer(name.0), name.1, Instant::now());
             self.spawn(name, Arc::clone(&stream), async move {
                 let socket = tokio::select! {
-                    socket = reach(&target) => socket?,
+                    socket = reach(&target, CONNECT_TIMEOUT) => socket?,
                     why = stream.broken() => return Err(why),
                 };
                 carry(&stream, socket).await.map(|()| End::Completed)
