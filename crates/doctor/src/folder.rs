@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tessa_config::Member;
 use tessa_trust::Credentials;
+use tessa_trust::folder::Folder;
 
 use crate::{Cause, Evidence, Finding};
 
@@ -21,10 +22,11 @@ enum Role {
 /// Also returns the folder's credentials, if it has any that can be read.
 pub(crate) fn check(member: &Member, evidence: &Evidence) -> (Vec<Finding>, Option<Credentials>) {
     let (dir, root) = (&member.dir, member.dir.root());
-    let has_keys = |folder| key_files(root, folder).next().is_some();
-    let role = match (has_keys("crypto/as"), has_keys("crypto/host")) {
+    let has = |folder, extension| files(root, folder, extension).next().is_some();
+    let has_chain_or_ca = has("crypto/as", "pem") || has("crypto/ca", "key");
+    let role = match (has("crypto/as", "key"), has("crypto/host", "key")) {
         (false, true) => Role::Host,
-        (false, false) if !root.join("crypto").exists() => Role::Router,
+        (false, false) if !has_chain_or_ca => Role::Router,
         _ => Role::Replica,
     };
     let mut findings = Vec::new();
@@ -46,19 +48,28 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> (Vec<Finding>, Opti
         }));
         return (findings, None);
     }
-    let credentials = Credentials::load(root).inspect_err(|error| {
+    if let Err(error) = Folder::new(root).check_governing_keys() {
+        findings.push(Cause::BadFolder.finding(error.to_string(), "restore it from a backup"));
+    }
+    let credentials = Credentials::of(member).inspect_err(|error| {
         findings.push(Cause::BadFolder.finding(error.to_string(), "see docs/joining.md"));
     });
     (findings, credentials.ok())
 }
 
-fn key_files(root: &Path, folder: &str) -> impl Iterator<Item = PathBuf> + use<> {
+fn files(
+    root: &Path,
+    folder: &str,
+    extension: &'static str,
+) -> impl Iterator<Item = PathBuf> + use<> {
     let files = fs::read_dir(root.join(folder)).into_iter().flatten().flatten();
-    files.map(|entry| entry.path()).filter(|path| path.extension().is_some_and(|it| it == "key"))
+    files
+        .map(|entry| entry.path())
+        .filter(move |path| path.extension().is_some_and(|it| it == extension))
 }
 
 fn exposed_keys(root: &Path) -> impl Iterator<Item = PathBuf> {
     let folders = ["keys", "crypto/as", "crypto/ca", "crypto/host", "crypto/voting"];
-    (folders.into_iter().flat_map(|folder| key_files(root, folder)))
+    (folders.into_iter().flat_map(|folder| files(root, folder, "key")))
         .filter(|path| fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o004 != 0))
 }

@@ -257,3 +257,39 @@ fn we_accept_what_scion_pki_makes() {
     desk.stock(&programs, "trc sign 2.pld v.crt v.key --out 2.v");
     desk.all("trc combine 2.a 2.b 2.v --out 2.trc\n trc verify 1.trc 2.trc");
 }
+
+#[test]
+fn approvals_side_by_side_all_reach_the_register() {
+    let (desk, members) = (Desk::founded(), 30..46);
+    for n in members.clone() {
+        desk.all(&format!("keys --net {n}\n request 7-{n} --net {n} --out {n}.csr"));
+    }
+    let approve = |n| desk.pki(&format!("approve {n}.csr --net a --out {n}.pem")).background();
+    for mut approval in Vec::from_iter(members.clone().map(approve)) {
+        assert!(approval.finish().0.success());
+    }
+    let ca = tessa_trust::folder::Folder::new(&desk.0.path().join("a")).authority();
+    assert_eq!(ca.unwrap().unwrap().register.len(), members.len());
+}
+
+#[test]
+fn out_replaces_no_secret_and_no_link() {
+    let desk = Desk::founded();
+    let ca_key = || fs::read(desk.0.path().join("a/crypto/ca/cp-ca.key")).unwrap();
+    let before = ca_key();
+    desk.refuses("request 7-20 --net m --out m/crypto/as/cp-as.key", "secret key");
+    desk.refuses("request 7-20 --net m --out m/keys/master0.key", "secret key");
+    desk.refuses("cert 7-1 root --net a --out m", "it is a folder");
+    assert_eq!(ca_key(), before);
+    std::os::unix::fs::symlink("/proc/self/fd/1", desk.0.path().join("shown")).unwrap();
+    assert!(desk.pki("request 7-20 --net m --out shown").succeeds().contains("-----BEGIN"));
+}
+
+#[test]
+fn digests_that_cannot_be_written_are_an_error() {
+    let desk = Desk::founded();
+    for line in ["digests --net m", "trc digest 1.trc"] {
+        let full = fs::File::options().write(true).open("/dev/full").unwrap();
+        assert!(desk.pki(line).stdout(full).fails(2).contains("No space"), "{line}");
+    }
+}

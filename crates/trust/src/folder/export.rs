@@ -1,19 +1,24 @@
 //! Writes, from the folder that has all of a member's secrets, one with only those of a role.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_config::{NetDir, read_text};
+use tessa_disk::FileId;
 
 use super::{CA, CA_KEY, Folder, FolderError, MEMBER, VOTING, at, label, read_certificate};
-use super::{read_key, to_pem};
+use super::{HOST_KEY, REGISTER, read_key, to_pem};
 use crate::{Authority, BACKDATE, Credentials, Kind, PublicKey, TrustStore, Validity};
 
 /// How long a CA works without its root: as long as a TRC lasts by default, so that one ceremony
 /// renews both.
 const CA_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
+
+/// Where all secrets are but a host's.
+const KEY_PLACES: [&str; 4] = ["keys", MEMBER, VOTING, CA];
 
 /// What runs from a folder.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,10 +43,7 @@ impl Folder {
         trust: &TrustStore,
         now: Wall,
     ) -> Result<Vec<String>, FolderError> {
-        let (dir, out_dir) = (NetDir::new(&self.root), NetDir::new(&out.root));
-        if out.root.canonicalize().ok() == Some(at(&self.root, self.root.canonicalize())?) {
-            return at(&out.root, Err("is the folder that is exported from"));
-        }
+        let dir = NetDir::new(&self.root);
         let mut wanted = vec![dir.master0_path(), dir.internal_key_path()];
         wanted.extend(Some(dir.master1_path()).filter(|path| roles.router && path.exists()));
         let own = roles.replica.then(|| Credentials::load(&self.root)).transpose()?;
@@ -58,25 +60,27 @@ impl Folder {
         let wanted = wanted.iter().map(|path| Ok((self.name_of(path), read_text(path)?)));
         let wanted = wanted.collect::<Result<BTreeMap<_, _>, FolderError>>()?;
 
-        // A secret that is only there must not be lost. A former forwarding key is meant to be.
-        let kept = self.secrets()?.iter().map(read_text).collect::<Result<Vec<_>, _>>()?;
-        let mut surplus = Vec::new();
-        for path in out.secrets()? {
-            let is_wanted = wanted.contains_key(&out.name_of(&path));
-            let is_replaceable = path.parent() == out_dir.master0_path().parent()
-                || is_wanted && path == out.root.join(CA_KEY);
-            if !is_replaceable && !kept.contains(&read_text(&path)?) {
-                let from = self.root.display();
-                return at(
-                    &path,
-                    Err(format!("is a key that {from} lacks; move it there or away")),
-                );
-            }
-            surplus.extend((!is_wanted).then_some(path));
+        let mut surplus = self.surplus_secrets(out, &wanted)?;
+        if !roles.replica {
+            surplus.extend(out.list(MEMBER, "pem")?);
         }
+        if !roles.ca && out.root.join(REGISTER).exists() {
+            let lacks = format!("is a CA's register, and {} has none", self.root.display());
+            at(
+                &out.root.join(REGISTER),
+                self.root.join(REGISTER).exists().then_some(()).ok_or(lacks),
+            )?;
+            surplus.push(out.root.join(REGISTER));
+        }
+        self.check_apart(out, &surplus)?;
 
-        for path in [dir.topology(), dir.settings()].iter().filter(|path| path.exists()) {
-            out.write(&self.name_of(path), &read_text(path)?)?;
+        for path in [dir.topology(), dir.settings()] {
+            let name = self.name_of(&path);
+            if at(&path, path.try_exists())? {
+                out.write(&name, &read_text(&path)?)?;
+            } else if path == dir.settings() {
+                surplus.extend(Some(out.root.join(name)).filter(|it| it.exists()));
+            }
         }
         wanted.iter().try_for_each(|(name, text)| out.write(name, text).map(drop))?;
         if let Some((own, signer)) = own.zip(signer) {
@@ -85,12 +89,64 @@ impl Folder {
             decisions.try_for_each(|decision| out.save_decision(decision).map(drop))?;
             out.save_chain(signer.chain())?;
         }
-        match authority {
-            Some(authority) => self.export_ca(authority, out, now)?,
-            None => surplus.extend(Some(out.root.join(super::REGISTER)).filter(|it| it.exists())),
-        }
+        authority.map_or(Ok(()), |authority| self.export_ca(authority, out, now))?;
         surplus.iter().rev().try_for_each(|path| at(path, tessa_disk::remove(path)))?;
-        Ok(wanted.into_keys().collect())
+        let of_host = out.root.join(HOST_KEY).exists().then(|| HOST_KEY.to_owned());
+        Ok(wanted.into_keys().chain(of_host).collect())
+    }
+
+    /// The secrets in `out` that are not `wanted`. One that is only there must not be lost, unless
+    /// it is of a kind that `keys --replace` replaces.
+    fn surplus_secrets(
+        &self,
+        out: &Folder,
+        wanted: &BTreeMap<String, String>,
+    ) -> Result<Vec<PathBuf>, FolderError> {
+        let read = |path: &Path| at(path, fs::read(path));
+        let kept = KEY_PLACES.iter().map(|place| self.each(place, "key", read));
+        let kept = kept.collect::<Result<Vec<_>, _>>()?.concat();
+        let dir = NetDir::new(&out.root);
+        let mut replaceable = vec![dir.master0_path(), dir.master1_path(), dir.internal_key_path()];
+        replaceable.extend(wanted.contains_key(CA_KEY).then(|| out.root.join(CA_KEY)));
+        let mut surplus = out.secrets()?;
+        for path in &surplus {
+            let text = read(path)?;
+            // A draft may be cut short.
+            if !replaceable.contains(&meant_for(path))
+                && !kept.iter().any(|it| it.starts_with(&text))
+            {
+                let from = self.root.display();
+                return at(path, Err(format!("is a key that {from} lacks; move it there or away")));
+            }
+        }
+        surplus.retain(|path| !wanted.contains_key(&out.name_of(path)));
+        Ok(surplus)
+    }
+
+    /// Refuses if a link or a mount makes a folder of `out` with keys, one of those keys, or a file
+    /// that is to be removed the same as one here. A second name is no second copy.
+    fn check_apart(&self, out: &Folder, surplus: &[PathBuf]) -> Result<(), FolderError> {
+        let folders = |of: &Folder| {
+            Vec::from_iter(KEY_PLACES.iter().map(|it| of.root.join(it)).chain([of.root.clone()]))
+        };
+        let (mut own, mut ids) = (folders(self), HashSet::new());
+        for place in KEY_PLACES {
+            own.extend(self.entries(place)?);
+        }
+        own.push(self.root.join(HOST_KEY));
+        for path in own {
+            ids.extend(at(&path, FileId::at(&path))?);
+        }
+        for path in folders(out).iter().rev().chain(&out.secrets()?).chain(surplus) {
+            if at(path, FileId::at(path))?.is_some_and(|id| ids.contains(&id)) {
+                let from = self.root.display();
+                return at(
+                    path,
+                    Err(format!("is part of {from}, the folder that is exported from")),
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The files of the key `in_use`, of the next one if it is wanted or needed, and of later ones
@@ -138,9 +194,25 @@ impl Folder {
         out.save_register(&ca)
     }
 
-    /// The files of all keys but a host's.
+    /// The files of all keys but a host's, with their drafts and copies.
     fn secrets(&self) -> Result<Vec<PathBuf>, FolderError> {
-        let lists = ["keys", MEMBER, VOTING, CA].map(|place| self.list(place, "key"));
-        Ok(lists.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+        let lists = KEY_PLACES.map(|place| self.entries(place));
+        let mut paths = lists.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
+        paths.retain(|path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            name.split('.').skip(1).any(|extension| extension == "key")
+        });
+        Ok(paths)
+    }
+}
+
+/// The key that `path` is an unfinished draft of, or else `path` itself.
+fn meant_for(path: &Path) -> PathBuf {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    match name.split_once(".key.") {
+        Some((stem, rest)) if rest.ends_with(".tmp") || rest.parse::<u32>().is_ok() => {
+            path.with_file_name(format!("{stem}.key"))
+        }
+        _ => path.to_owned(),
     }
 }

@@ -28,7 +28,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessa_clock::Wall;
 pub use tessa_config::Error as FolderError;
-use tessa_config::read_json;
+use tessa_config::{Member, read_json};
 use tessa_disk::{PRIVATE, PUBLIC};
 use tessa_wire::IsdAs;
 
@@ -72,6 +72,15 @@ struct RegisterFile {
 }
 
 impl Credentials {
+    /// Like [`Credentials::load`], but refuses keys that are not this member's.
+    pub fn of(member: &Member) -> Result<Credentials, FolderError> {
+        let (root, me) = (member.dir.root(), member.topology.isd_as);
+        let own = Credentials::load(root)?;
+        let owner = own.installed.isd_as();
+        let foreign = format!("holds the certificate of {owner}, but topology.json is for {me}");
+        at(&root.join(MEMBER), (owner == me).then_some(own).ok_or(foreign))
+    }
+
     /// Reads a member's TRCs, keys and chains. The TRCs must verify, but nothing need be valid
     /// any more.
     pub fn load(netdir: &Path) -> Result<Credentials, FolderError> {
@@ -210,6 +219,25 @@ impl Folder {
             }
         }
         Ok(identities)
+    }
+
+    /// Reads the keys of the CA, the roots and the voters, and looks for those that are missing.
+    pub fn check_governing_keys(&self) -> Result<(), FolderError> {
+        if self.authority()?.is_none() && self.ca_key_path().exists() {
+            return at(&self.root.join(REGISTER), Err("is missing, though the CA's key is there"));
+        }
+        let (held, trcs) = (self.identities(None)?, self.trcs()?);
+        for path in [self.list(VOTING, "crt")?, self.list(CA, "crt")?].concat() {
+            let cert = read_certificate(&path)?;
+            let own = trcs.iter().filter(|trc| Some(trc.id().isd) == cert.isd_as().map(IsdAs::isd));
+            let newest = own.max_by_key(|trc| trc.id());
+            if newest.is_some_and(|trc| trc.payload().certificates.contains(&cert))
+                && held.iter().all(|identity| identity.cert != cert)
+            {
+                return at(&path, Err("is in the newest TRC, and its key is missing"));
+            }
+        }
+        Ok(())
     }
 
     /// The member's CA, if it has a register.
@@ -357,12 +385,17 @@ impl Folder {
     }
 
     fn list(&self, place: &str, extension: &str) -> Result<Vec<PathBuf>, FolderError> {
+        let mut paths = self.entries(place)?;
+        paths.retain(|path| path.extension().is_some_and(|found| found == extension));
+        Ok(paths)
+    }
+
+    fn entries(&self, place: &str) -> Result<Vec<PathBuf>, FolderError> {
         let place = self.root.join(place);
         let mut paths: Vec<PathBuf> = match fs::read_dir(&place) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             entries => at(&place, at(&place, entries)?.map(|e| e.map(|e| e.path())).collect())?,
         };
-        paths.retain(|path| path.extension().is_some_and(|found| found == extension));
         paths.sort();
         Ok(paths)
     }

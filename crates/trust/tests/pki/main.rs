@@ -3,6 +3,7 @@
 #![allow(clippy::print_stderr)]
 
 mod decisions;
+mod export;
 mod files;
 mod grants;
 mod parsing;

@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
-use tessa_config::write_public;
 use tessa_trust::folder::{chain_pem, read_blocks};
 use tessa_trust::{Authority, CannotIssue, Enrolment, PublicKey, Trc, TrustStore};
 use tessa_wire::IsdAs;
 
 use super::member::{REQUEST_LABEL, request_digest};
-use super::{Net, check_digest, parse_member};
+use super::{Net, check_digest, out, parse_member};
 
 const RELOAD: &str = "the CA's replicas take it up on SIGHUP, once their folders have it";
 
@@ -20,9 +19,9 @@ pub struct ApproveArgs {
     /// The file from `tessa pki request`.
     request: PathBuf,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Where to write the member's chain.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = out::parse)]
     out: PathBuf,
     /// Refuse unless the request has this digest, as the member told it to you.
     #[arg(long, value_name = "HEX")]
@@ -69,7 +68,7 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
     authority.register.insert(member, entry);
     let chain = authority.issue(member, trc, now)?;
     trust.verify_chain(&chain, now)?;
-    write_public(&args.out, chain_pem(&chain).as_bytes())?;
+    out::write(&args.out, &chain_pem(&chain))?;
     args.net.folder().save_issued(&chain)?;
     args.net.folder().save_authority(&authority)?;
     say!("enrolled {member}, digest {digest}; {RELOAD}");
@@ -98,7 +97,7 @@ pub struct RetireArgs {
     #[arg(long, conflicts_with = "members")]
     all: bool,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
 }
 
 pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
@@ -124,7 +123,7 @@ pub struct UnenrolArgs {
     #[arg(value_name = "ISD-AS", value_parser = parse_member)]
     member: IsdAs,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
 }
 
 pub fn unenrol(args: UnenrolArgs) -> Result<()> {

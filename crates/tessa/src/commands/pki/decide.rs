@@ -18,7 +18,7 @@ pub struct BanArgs {
     #[arg(value_name = "ISD-AS", value_parser = parse_member)]
     member: IsdAs,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Let the member back in.
     #[arg(long)]
     lift: bool,
@@ -55,7 +55,7 @@ pub struct RevokeArgs {
     #[arg(value_name = "HEX")]
     digest: String,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
 }
 
 pub fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
@@ -93,7 +93,7 @@ pub struct AdmitArgs {
     /// The other domain's base TRC.
     trc: PathBuf,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Refuse unless the TRC has this digest, as that domain told it to you.
     #[arg(long, value_name = "HEX")]
     digest: Option<String>,
@@ -119,7 +119,7 @@ pub struct WithdrawArgs {
     #[arg(value_name = "ISD")]
     isd: Isd,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Go ahead although neither the folder nor the replicas know of the domain.
     #[arg(long)]
     force: bool,

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::Member;
+use tessa_trust::Credentials;
 use tessa_trust::folder::{Folder, Roles};
 
 use super::{Net, decide};
+use crate::commands::print;
 
 #[derive(clap::Args)]
 pub struct ExportArgs {
@@ -15,7 +17,7 @@ pub struct ExportArgs {
     #[arg(required = true)]
     roles: Vec<Role>,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// The machine's folder. Secrets that its roles do not need are removed from it.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -40,8 +42,9 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     let roles = Roles { router, replica: ca || has(Role::Replica), next_key, ca };
     ensure!(roles.replica || !next_key, "a router has no signing key, so --next does not apply");
     // A damaged file must not replace a machine's good one.
-    let dir = Member::load(&args.net.dir)?.dir;
-    dir.master0().and(dir.master1()).and(dir.internal_key())?;
+    let member = Member::load(&args.net.dir)?;
+    member.dir.master0().and(member.dir.master1()).and(member.dir.internal_key())?;
+    roles.replica.then(|| Credentials::of(&member)).transpose()?;
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
     let secrets = args.net.folder().export(roles, &Folder::new(&args.out), &trust, now)?;
@@ -52,6 +55,6 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
 pub fn digests(net: Net) -> Result<()> {
     let keys = net.folder().key_files()?;
     ensure!(!keys.is_empty(), "{} has no signing key, CA key or host key", net.dir.display());
-    keys.iter().for_each(|(name, key)| say!("{}  {name}", key.digest()));
-    Ok(())
+    let lines = keys.iter().map(|(name, key)| format!("{}  {name}\n", key.digest()));
+    Ok(print(&lines.collect::<String>())?)
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tessa_clock::Wall;
-use tessa_config::{Member, NetDir, write_public};
+use tessa_config::{Member, NetDir};
 use tessa_trust::folder::{Folder, read_one, to_pem};
 use tessa_trust::{Credentials, Decision, PublicKey, Subject, Validity};
 
-use super::{Net, check_digest, decide, digest};
+use super::{Net, check_digest, decide, digest, out};
 
 const KEY_LABEL: &str = "PUBLIC KEY";
 
@@ -37,15 +37,15 @@ pub fn run(command: Command, now: Wall) -> Result<()> {
 pub struct KeyArgs {
     /// The host's folder.
     #[arg(long, value_name = "HOSTDIR")]
-    net: PathBuf,
+    pub(super) net: PathBuf,
     /// Where to write the public key.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = out::parse)]
     out: PathBuf,
 }
 
 fn key(args: KeyArgs) -> Result<()> {
     let spki = host_folder(&args.net)?.keep_host_key()?.public().spki();
-    write_public(&args.out, to_pem(KEY_LABEL, [&spki]).as_bytes())?;
+    out::write(&args.out, &to_pem(KEY_LABEL, [&spki]))?;
     say!("digest {}", digest(&spki));
     Ok(())
 }
@@ -58,7 +58,7 @@ pub struct GrantArgs {
     #[arg(long)]
     ip: IpAddr,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// The host's folder, or one to be copied over it. Nothing secret is written.
     #[arg(long, value_name = "HOSTDIR")]
     out: PathBuf,
@@ -106,7 +106,7 @@ pub struct RevokeArgs {
     /// The host's public key. The member's folder has a copy in crypto/granted/.
     key: PathBuf,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
 }
 
 fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {

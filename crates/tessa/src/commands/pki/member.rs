@@ -4,19 +4,19 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tessa_clock::Wall;
-use tessa_config::{NetDir, Secret, write_public};
+use tessa_config::{NetDir, Secret};
 use tessa_trust::folder::{read_chain, to_pem};
 use tessa_trust::{Authority, Credentials, PrivateKey, PublicKey};
 use tessa_wire::IsdAs;
 
-use super::{Net, digest, parse_member, replicas};
+use super::{Net, digest, out, parse_member, replicas};
 
 pub const REQUEST_LABEL: &str = "CERTIFICATE REQUEST";
 
 #[derive(clap::Args)]
 pub struct KeysArgs {
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// How many replacement signing keys to have in all, used ones included.
     #[arg(long, value_name = "N", default_value_t = 2)]
     next: u8,
@@ -73,9 +73,9 @@ pub struct RequestArgs {
     #[arg(value_name = "ISD-AS", value_parser = parse_member)]
     member: IsdAs,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Where to write the request.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = out::parse)]
     out: PathBuf,
 }
 
@@ -87,7 +87,7 @@ pub fn request(args: RequestArgs) -> Result<()> {
         args.net.dir.display()
     );
     let requests = keys.iter().map(|key| key.signing_request(args.member));
-    write_public(&args.out, to_pem(REQUEST_LABEL, requests).as_bytes())?;
+    out::write(&args.out, &to_pem(REQUEST_LABEL, requests))?;
     say!("{} asks to enrol {} keys", args.member, keys.len());
     say!("digest {}", request_digest(args.member, keys.iter().map(PrivateKey::public)));
     Ok(())
@@ -104,7 +104,7 @@ pub struct AcceptArgs {
     /// The chain from `tessa pki approve`.
     chain: PathBuf,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
 }
 
 pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {

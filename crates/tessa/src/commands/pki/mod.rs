@@ -5,18 +5,25 @@ mod decide;
 mod export;
 mod host;
 mod member;
+mod out;
 mod replicas;
 mod trc;
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tessa_clock::{Clock, Wall};
 use tessa_config::{Member, NetDir};
 use tessa_trust::folder::Folder;
 use tessa_trust::{Hash, TrustStore};
 use tessa_wire::IsdAs;
+
+/// How long a command waits for others to finish with its folder.
+const LOCK_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,7 +69,48 @@ enum Command {
     Withdraw(decide::WithdrawArgs),
 }
 
+impl Command {
+    /// Takes the folder that this command changes or copies, so that no other writes back what it
+    /// read before.
+    fn lock_folder(&self) -> Result<Option<File>> {
+        use {host::Command as Host, trc::Command as Trc};
+        let (dir, may_be_new) = match self {
+            Command::Keys(args) => (&args.net.dir, true),
+            Command::Cert(args) => (&args.net.dir, true),
+            Command::Trc(Trc::Publish(args)) => (&args.net.dir, true),
+            Command::Host(Host::Key(args)) => (&args.net, true),
+            Command::Host(Host::Grant(args)) => (&args.net.dir, false),
+            Command::Host(Host::Revoke(args)) => (&args.net.dir, false),
+            Command::Approve(args) => (&args.net.dir, false),
+            Command::Accept(args) => (&args.net.dir, false),
+            Command::Export(args) => (&args.net.dir, false),
+            Command::Pull(net) => (&net.dir, false),
+            Command::Retire(args) => (&args.net.dir, false),
+            Command::Unenrol(args) => (&args.net.dir, false),
+            Command::Ban(args) => (&args.net.dir, false),
+            Command::Revoke(args) => (&args.net.dir, false),
+            Command::Admit(args) => (&args.net.dir, false),
+            Command::Withdraw(args) => (&args.net.dir, false),
+            Command::Request(_) | Command::Digests(_) | Command::Trc(_) => return Ok(None),
+        };
+        lock(dir, may_be_new).map(Some).with_context(|| dir.display().to_string())
+    }
+}
+
+fn lock(dir: &Path, may_be_new: bool) -> Result<File> {
+    if may_be_new {
+        tessa_disk::create_folder(dir)?;
+    }
+    let (folder, began) = (File::open(dir)?, Instant::now());
+    while !tessa_disk::try_lock(&folder)? {
+        ensure!(began.elapsed() < LOCK_WAIT, "another command has held it for {LOCK_WAIT:?}");
+        thread::sleep(Duration::from_millis(10));
+    }
+    Ok(folder)
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
+    let _turn = args.command.lock_folder()?;
     let now = Clock::system().now().wall;
     match args.command {
         Command::Keys(args) => member::keys(args),

@@ -6,14 +6,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use humantime::format_duration;
 use tessa_clock::{Wall, parse_duration};
-use tessa_config::write_public;
 use tessa_trust::folder::{read_blocks, read_chain, read_one, read_trc, to_pem};
 use tessa_trust::{
     Authority, Certificate, Draft, Identity, Kind, Material, Payload, PrivateKey, Trc, TrustStore,
 };
 use tessa_wire::IsdAs;
 
-use super::{Net, check_digest, decide, digest, parse_member, replicas};
+use super::{Net, check_digest, decide, digest, out, parse_member, replicas};
+use crate::commands::print;
 
 const PAYLOAD_LABEL: &str = "TRC PAYLOAD";
 
@@ -26,9 +26,9 @@ pub struct CertArgs {
     #[arg(required = true)]
     roles: Vec<Role>,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Where to write the new certificates.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = out::parse)]
     out: PathBuf,
 }
 
@@ -64,7 +64,7 @@ pub fn cert(args: CertArgs, now: Wall) -> Result<()> {
         }
         certs.push(identity.cert.raw().clone());
     }
-    Ok(write_public(&args.out, to_pem("CERTIFICATE", certs).as_bytes())?)
+    out::write(&args.out, &to_pem("CERTIFICATE", certs))
 }
 
 #[derive(clap::Subcommand)]
@@ -84,7 +84,7 @@ pub enum Command {
         #[arg(required = true)]
         parts: Vec<PathBuf>,
         /// Where to write the TRC.
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", value_parser = out::parse)]
         out: PathBuf,
     },
     /// Verify a base TRC, or each update against the one before it.
@@ -103,7 +103,7 @@ pub enum Command {
 pub fn run(command: Command, now: Wall) -> Result<()> {
     match command {
         Command::Build(args) => build(args, now),
-        Command::Digest { file } => read_payload(&file).map(|trc| describe(&trc)),
+        Command::Digest { file } => describe(&read_payload(&file)?),
         Command::Sign(args) => sign(args, now),
         Command::Combine { parts, out } => combine(&parts, &out),
         Command::Verify { trcs, chain } => verify(&trcs, chain.as_deref(), now),
@@ -117,7 +117,7 @@ pub struct BuildArgs {
     #[arg(value_name = "CERTS")]
     certs: Vec<PathBuf>,
     /// Where to write the payload.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = out::parse)]
     out: PathBuf,
     /// The TRC to update. What is not given stays as it is there.
     #[arg(long, value_name = "TRC")]
@@ -197,11 +197,11 @@ fn build(args: BuildArgs, now: Wall) -> Result<()> {
         ),
     };
     let der = payload.encode()?;
-    describe(&Trc::unsigned(&der)?);
+    describe(&Trc::unsigned(&der)?)?;
     for signer in payload.follows(before.as_ref().map(Trc::payload))?.signers {
         say!("must sign      {signer}");
     }
-    Ok(write_public(&args.out, to_pem(PAYLOAD_LABEL, [der]).as_bytes())?)
+    out::write(&args.out, &to_pem(PAYLOAD_LABEL, [der]))
 }
 
 /// Reads a payload, signed or not.
@@ -209,7 +209,7 @@ fn read_payload(path: &Path) -> Result<Trc> {
     Ok(read_trc(path).or_else(|_| read_one(path, PAYLOAD_LABEL, Trc::unsigned))?)
 }
 
-fn describe(trc: &Trc) {
+fn describe(trc: &Trc) -> Result<()> {
     let Payload { id, validity, grace, quorum, description, .. } = trc.payload();
     let list =
         |members: &[IsdAs]| members.iter().map(IsdAs::to_string).collect::<Vec<_>>().join(",");
@@ -222,7 +222,7 @@ fn describe(trc: &Trc) {
     for cert in &trc.payload().certificates {
         say!("certificate    {cert}, key {}", hex::encode(cert.key().id()));
     }
-    say!("digest         {}", digest(trc.raw_payload()));
+    Ok(print(&format!("digest         {}\n", digest(trc.raw_payload())))?)
 }
 
 #[derive(clap::Args)]
@@ -230,9 +230,9 @@ pub struct SignArgs {
     /// The file from `build`.
     payload: PathBuf,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Where to write the signed part.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = out::parse)]
     out: PathBuf,
     /// The TRC that it updates, if that is not in the folder.
     #[arg(long, value_name = "TRC")]
@@ -259,7 +259,7 @@ fn sign(args: SignArgs, now: Wall) -> Result<()> {
         part.id(),
         args.net.dir.display()
     );
-    describe(&part);
+    describe(&part)?;
     signers.iter().for_each(|signer| say!("signed as      {}", signer.cert));
     write_trc(&args.out, &part)
 }
@@ -275,7 +275,7 @@ fn combine(parts: &[PathBuf], out: &Path) -> Result<()> {
 }
 
 fn write_trc(path: &Path, trc: &Trc) -> Result<()> {
-    Ok(write_public(path, to_pem("TRC", [trc.raw()]).as_bytes())?)
+    out::write(path, &to_pem("TRC", [trc.raw()]))
 }
 
 /// By domain and oldest first, since a shell puts S10 before S2.
@@ -322,7 +322,7 @@ pub struct PublishArgs {
     #[arg(required = true)]
     trcs: Vec<PathBuf>,
     #[command(flatten)]
-    net: Net,
+    pub(super) net: Net,
     /// Trust this base TRC in place of the one that its domain has here.
     #[arg(long)]
     reset: bool,

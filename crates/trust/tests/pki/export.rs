@@ -1,0 +1,90 @@
+//! What `export` removes from a machine's folder, and what it must not.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+
+use tessa_config::{NetDir, Secret};
+use tessa_trust::TrustStore;
+use tessa_trust::folder::{Folder, FolderError, Roles};
+
+use crate::{CORES, NOW, founded};
+
+const ROUTER: Roles = Roles { router: true, replica: false, next_key: false, ca: false };
+const CA: Roles = Roles { router: false, replica: true, next_key: false, ca: true };
+
+/// A CA's own folder, and a machine's that is empty.
+struct Folders {
+    own: PathBuf,
+    out: PathBuf,
+    trust: TrustStore,
+    _dir: tempfile::TempDir,
+}
+
+impl Folders {
+    fn new() -> Folders {
+        let ((domain, trust), dir) = (founded(), tempfile::tempdir().unwrap());
+        let [own, out] = ["own", "out"].map(|name| dir.path().join(name));
+        domain.write(CORES[0], &own).unwrap();
+        for path in [NetDir::new(&own).master0_path(), NetDir::new(&own).internal_key_path()] {
+            Secret::generate().write_scratch(&path).unwrap();
+        }
+        fs::create_dir(&out).unwrap();
+        Folders { own, out, trust, _dir: dir }
+    }
+
+    fn export(&self, roles: Roles) -> Result<Vec<String>, FolderError> {
+        Folder::scratch(&self.own).export(roles, &Folder::scratch(&self.out), &self.trust, NOW)
+    }
+
+    fn left_in(&self, place: &str) -> usize {
+        let entries = fs::read_dir(self.out.join(place)).unwrap();
+        entries.filter(|entry| entry.as_ref().unwrap().path().is_file()).count()
+    }
+}
+
+#[test]
+fn a_file_that_both_folders_share_is_no_second_copy() {
+    let cases = [
+        ("crypto", false, "crypto/as/cp-as.key"),
+        ("crypto/ca", true, "crypto/ca/cp-ca.key"),
+        ("crypto/as/next-001.key", true, "crypto/as/next-001.key"),
+        ("crypto/ca/register.json", true, "crypto/ca/register.json"),
+    ];
+    for (linked, is_moved, precious) in cases {
+        let folders = Folders::new();
+        let (own, out) = (folders.own.join(linked), folders.out.join(linked));
+        fs::create_dir_all(out.parent().unwrap()).unwrap();
+        if is_moved {
+            fs::rename(&own, &out).and_then(|()| symlink(&out, &own)).unwrap();
+        } else {
+            symlink(&own, &out).unwrap();
+        }
+        assert!(folders.export(ROUTER).is_err(), "{linked}");
+        assert!(folders.own.join(precious).exists(), "{linked}");
+    }
+}
+
+#[test]
+fn a_key_that_is_nowhere_else_stays_whatever_its_place_and_name() {
+    for name in ["keys/backup.key", "crypto/as/cp-as.key.bak", "crypto/voting/x.key.7.tmp"] {
+        let folders = Folders::new();
+        let path = Folder::scratch(&folders.out).write(name, "the only copy").unwrap();
+        let refusal = folders.export(ROUTER).unwrap_err().to_string();
+        assert!(refusal.contains(name) && path.exists(), "{refusal}");
+    }
+}
+
+#[test]
+fn a_routers_folder_keeps_no_draft_chain_or_setting_of_an_earlier_export() {
+    let folders = Folders::new();
+    fs::write(folders.own.join("tessa.json"), "{}").unwrap();
+    folders.export(CA).unwrap();
+    let key = fs::read(folders.out.join("crypto/as/cp-as.key")).unwrap();
+    fs::write(folders.out.join("crypto/as/cp-as.key.77"), &key).unwrap();
+    fs::write(folders.out.join("crypto/as/cp-as.key.x1Yz.tmp"), &key[..100]).unwrap();
+    fs::write(folders.out.join("keys/master0.key.77.tmp"), "a former one").unwrap();
+    fs::remove_file(folders.own.join("tessa.json")).unwrap();
+    assert_eq!(folders.export(ROUTER).unwrap(), ["keys/internal.key", "keys/master0.key"]);
+    assert_eq!(["crypto/as", "keys", "."].map(|place| folders.left_in(place)), [0, 2, 0]);
+}
