@@ -8,7 +8,7 @@ mod snapshot;
 mod version;
 
 pub use histogram::Histogram;
-pub use http::{Page, get, serve};
+pub use http::{Page, Pages, get, serve};
 pub use log::{flush_logs, init_logs, print_logs, write_note};
 pub use memory::{Trimmer, map_large_blocks};
 pub use snapshot::{Snapshot, metric_sum};

@@ -42,7 +42,7 @@ impl Socket {
     pub fn connect(local: SocketAddr, peer: SocketAddr) -> io::Result<Socket> {
         let socket = Socket::new(local, Some(peer))?;
         socket.unbound.store(libc::EADDRNOTAVAIL, Relaxed);
-        socket.try_to_bind();
+        socket.mend();
         Ok(socket)
     }
 
@@ -66,18 +66,32 @@ impl Socket {
             .map(io::Error::from_raw_os_error)
     }
 
-    /// Takes its address, if it has not yet and now can. Returns whether it has it.
-    pub fn try_to_bind(&self) -> bool {
-        let Some(peer) = self.peer.filter(|_| self.why_unbound().is_some()) else { return true };
-        let errno = match SockRef::from(&self.udp).bind(&self.local.into()) {
-            Ok(()) => {
-                self.connected.store(self.udp.connect(peer).is_ok(), Relaxed);
-                0
+    /// Whether [`mend`](Self::mend) could ever do anything.
+    pub fn may_need_mending(&self) -> bool {
+        self.peer.is_some() && (self.why_unbound().is_some() || self.local.ip().is_unspecified())
+    }
+
+    /// Takes its address, if it has not yet and now can. On the any-address, where the kernel keeps
+    /// the source address of the route that it was connected by, it takes that of today's route.
+    /// Returns whether it did either.
+    pub fn mend(&self) -> bool {
+        let Some(peer) = self.peer.filter(|_| self.may_need_mending()) else { return false };
+        if self.why_unbound().is_some() {
+            if let Err(error) = SockRef::from(&self.udp).bind(&self.local.into()) {
+                self.unbound.store(error.raw_os_error().unwrap_or(libc::EINVAL), Release);
+                return false;
             }
-            Err(error) => error.raw_os_error().unwrap_or(libc::EINVAL),
-        };
-        self.unbound.store(errno, Release);
-        errno == 0
+        } else {
+            let source = |socket: &UdpSocket| socket.local_addr().ok().map(|addr| addr.ip());
+            if self.asker(peer).is_none_or(|asker| source(&asker) == source(&self.udp)) {
+                return false;
+            }
+            self.connected.store(false, Relaxed);
+            _ = rustix::net::connect_unspec(&self.udp);
+        }
+        self.connected.store(self.udp.connect(peer).is_ok(), Relaxed);
+        self.unbound.store(0, Release);
+        true
     }
 
     /// The address that it is bound to.
@@ -130,12 +144,15 @@ impl Socket {
 
     /// The longest datagram that the kernel's route to `remote` carries whole.
     pub(crate) fn route_limit(&self, remote: SocketAddr) -> Option<u16> {
+        let mtu = sys::route_mtu(self.asker(remote)?.as_fd(), remote).ok()?;
+        u16::try_from(mtu).ok()?.checked_sub(overhead(remote))
+    }
+
+    /// Another socket, by which to ask the kernel about its route to `remote`.
+    fn asker(&self, remote: SocketAddr) -> Option<UdpSocket> {
         let mut any_port = self.local;
         any_port.set_port(0);
-        let asker = UdpSocket::bind(any_port).ok()?;
-        asker.connect(remote).ok()?;
-        let mtu = sys::route_mtu(asker.as_fd(), remote).ok()?;
-        u16::try_from(mtu).ok()?.checked_sub(overhead(remote))
+        UdpSocket::bind(any_port).ok().filter(|asker| asker.connect(remote).is_ok())
     }
 }
 

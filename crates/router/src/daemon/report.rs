@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
+use tessa_clock::Mono;
 use tessa_config::Interface;
 use tessa_ops::Snapshot;
 use tessa_underlay::{Agreement, Agreements, Socket, Traffic, overhead};
@@ -68,7 +69,8 @@ impl Board {
         self.sockets.clear();
     }
 
-    pub fn snapshot(&self) -> Snapshot {
+    pub fn snapshot(&mut self, now: Mono) -> Snapshot {
+        self.watch.age(now);
         let mut snapshot = Snapshot::default();
         for ((name, reason), count) in self.counters() {
             snapshot.counter(name, reason.map(|reason| ("reason", reason)).as_slice(), count);
@@ -110,7 +112,7 @@ impl Board {
         snapshot.gauge(
             "tessa_link_up",
             &label,
-            u8::from(watched.state == InterfaceState::Up).into(),
+            u8::from(watched.state == InterfaceState::Up && !watched.overdue).into(),
         );
         snapshot.counter("tessa_link_packets_in_total", &label, watched.packets_in);
         snapshot.counter("tessa_link_packets_out_total", &label, watched.packets_out);
@@ -140,10 +142,14 @@ impl Board {
             (_, Some(to)) => Some(cause(self.watch.table().isd_as, to, watched, refused)),
             (_, None) => Some(format!("nothing arrives from {}", link.route.remote)),
         };
-        if let Some(cause) = &cause
-            && (watched.state == InterfaceState::Down || unbound.is_some())
-        {
-            snapshot.alarm(format!("{subject} is down: {cause}"));
+        if let Some(cause) = &cause {
+            let is_starting = watched.state == InterfaceState::Unknown && unbound.is_none();
+            let note = if is_starting { ", and may still be starting" } else { "" };
+            snapshot.alarm(format!("{subject} is down{note}: {cause}"));
+        } else if watched.overdue {
+            snapshot.alarm(format!(
+                "{subject} is overdue: a router has stalled, and nothing shows yet that the link works"
+            ));
         }
 
         let remote = link.route.remote;
@@ -171,6 +177,7 @@ impl Board {
                 InterfaceState::Down => "down",
             },
             "in_doubt": watched.condition == Condition::InDoubt,
+            "overdue": watched.overdue,
             "cause": cause,
             "remote": link.route.remote,
             "bundles": declared.is_some(),
@@ -232,8 +239,8 @@ fn cause(us: IsdAs, interface: &Interface, watched: &Watched, refused: bool) -> 
             format!("wrong neighbour: {isd_as} takes this end for {}, not {us}", claim.to)
         }
         _ if let Some(interval) = watched.too_slow() => format!(
-            "{remote} sends keepalives only every {interval:?} and answers no BFD poll, so a cut \
-             would go unnoticed; ask {isd_as} to shorten its bfd intervals"
+            "{remote} sends or wants keepalives only every {interval:?} and answers no BFD poll, so a \
+             cut would go unnoticed; ask {isd_as} to shorten its bfd intervals"
         ),
         _ if watched.hears_far_end() => {
             format!("{remote} does not hear us: the link works in one direction only")

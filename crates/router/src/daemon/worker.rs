@@ -12,10 +12,11 @@ use tessa_ops::Trimmer;
 use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Seam, Socket, SocketPair, Underlay};
 
 use super::listener::Listener;
-use super::lock;
 use super::report::{Board, Totals};
+use super::{MEND_EVERY, lock};
 use crate::forward::Forwarder;
 use crate::table::Table;
+use crate::watch::Watch;
 
 /// Waking so much later than planned means that the process, or the whole machine, was stalled.
 const STALL: Duration = Duration::from_millis(20);
@@ -25,13 +26,15 @@ const EXPECTED_WAIT: Duration = Duration::from_millis(12);
 const LONG_ROUND: Duration = Duration::from_millis(10);
 /// Neighbours send their keepalives when we send ours. So many are worth reading in one round.
 const CHORUS: usize = 4;
-/// How often a link whose local address was not available tries again.
-const BIND_EVERY: Duration = Duration::from_millis(500);
+/// What a round takes beyond this is a stall.
+const LONGEST_ROUND: Duration = Duration::from_millis(100);
 
 /// Listens to every `threads`th socket, and may send on any.
 pub struct Worker<'a> {
     pub index: usize,
     pub threads: usize,
+    /// When the workers before it were told to stop.
+    pub since: Mono,
     pub batch_wait: Duration,
     pub batch_wait_grows: bool,
     pub table: Arc<Table>,
@@ -55,24 +58,36 @@ impl Worker<'_> {
         result.inspect_err(|_| _ = self.stop.shutdown(Shutdown::Read))
     }
 
+    /// Sees to the sockets of the links that are not proven. Returns how soon to do so again.
+    fn mend(&self, watch: &mut Watch, listens: impl Fn(usize) -> bool) -> Option<Duration> {
+        let mut again = None;
+        for (at, link) in self.table.links.iter().enumerate() {
+            let socket = &self.sockets[link.route.socket];
+            if listens(link.route.socket) && socket.may_need_mending() {
+                let is_proven = watch.is_proven(at);
+                if !is_proven && socket.mend() {
+                    watch.resend(at);
+                }
+                let wait = if is_proven { MEND_EVERY * 10 } else { MEND_EVERY };
+                again = again.into_iter().chain([wait]).min();
+            }
+        }
+        again
+    }
+
     fn work(&self, underlay: &mut Underlay) -> io::Result<()> {
         let listens = |socket| socket % self.threads == self.index;
         let sockets = self.sockets.iter().map(|socket| socket.as_fd());
         let mut listener = Listener::new(sockets, listens, self.stop);
         let mut forwarder = Forwarder::new(self.table.clone());
         let mut pacer = Pacer::new(self.batch_wait, self.batch_wait_grows);
-        let (mut planned, mut rounds) = (self.clock.mono(), 0);
+        let (mut planned, mut rounds) = (self.since, 0);
+        forwarder.take_over(&lock(self.board).watch);
         let mut trimmer = Trimmer::new(planned);
-        let mut unbound: Vec<_> =
-            self.sockets.iter().skip(self.index).step_by(self.threads).collect();
-        let mut bind_at = planned;
+        let mut mend_at = planned;
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
-            if now.mono >= bind_at {
-                unbound.retain(|socket| !socket.try_to_bind());
-                bind_at = if unbound.is_empty() { Mono::NEVER } else { now.mono + BIND_EVERY };
-            }
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
             let mut handle = |route: SocketPair, packets: &mut [&mut [u8]], out: &mut Outbox| {
                 packets.iter_mut().for_each(|packet| forwarder.handle(now, route, packet, out));
@@ -92,12 +107,19 @@ impl Worker<'_> {
 
             let mut board = lock(self.board);
             if now.mono - planned > STALL {
-                board.watch.excuse(now.mono, now.mono - planned);
+                board.watch.excuse(now.mono, now.mono - planned, listens);
             }
+            if now.mono >= mend_at {
+                mend_at = self
+                    .mend(&mut board.watch, listens)
+                    .map_or(Mono::NEVER, |wait| now.mono + wait);
+            }
+            // A question may have come after `now`, even long after.
+            board.watch.advance_to(self.clock.mono());
             board.watch.be_patient(now.mono, pacer.longest_wait().saturating_sub(EXPECTED_WAIT));
             board.watch.set_extra_wait(pacer.extra_wait());
             let keepalives = forwarder.consult(now, &mut board.watch, listens, underlay.outbox());
-            let deadline = board.watch.deadline(now.mono, listens).min(bind_at);
+            let deadline = board.watch.deadline(now.mono, listens).min(mend_at);
             for (socket, losses) in underlay.take_losses() {
                 board.watch.count_losses(socket, losses);
             }
@@ -113,7 +135,7 @@ impl Worker<'_> {
             let gather = (keepalives >= CHORUS && !self.batch_wait.is_zero())
                 .then(|| now.mono + self.batch_wait);
             match pacer.next_round(now.mono, batch).or(gather) {
-                _ if batch.more => planned = self.clock.mono(),
+                _ if batch.more => planned = self.clock.mono().min(now.mono + LONGEST_ROUND),
                 Some(next) => {
                     planned = next;
                     pacer.nap(next, self.clock);

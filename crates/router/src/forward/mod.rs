@@ -79,6 +79,11 @@ impl Forwarder {
         }
     }
 
+    /// Takes the links as `watch` last found them.
+    pub(crate) fn take_over(&mut self, watch: &Watch) {
+        self.conditions = watch.conditions().collect();
+    }
+
     /// Starts loading what a round will touch.
     pub(crate) fn warm(&self) {
         prefetch(self);
@@ -115,7 +120,7 @@ impl Forwarder {
         listens: impl Fn(usize) -> bool,
         out: &mut Outbox,
     ) -> usize {
-        watch.observe(now.mono, &mut self.activity, self.heard.drain(..), out);
+        watch.observe(now.mono, &mut self.activity, self.heard.drain(..));
         self.questions = 0;
         while let Some(((link, reason), count)) = self.link_drops.pop_first() {
             watch.count_drops(link, reason, count);
@@ -184,6 +189,7 @@ impl Forwarder {
         is_control &= !demote;
         if let Some(link) = sender.link() {
             self.activity[link].received += 1;
+            self.activity[link].received_for_endpoints += u64::from(!is_control);
             self.activity[link].bytes_received += len as u64;
         }
 

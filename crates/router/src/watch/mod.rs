@@ -40,7 +40,13 @@ pub struct Watch {
     links: Vec<Watched>,
     /// Each replica's latest nonce.
     replicas: BTreeMap<SocketAddr, u64>,
+    /// The questions that have not been answered yet.
+    questions: Vec<(SocketAddr, u64)>,
+    /// Whether an interface has changed since the replicas were last told.
+    has_news: bool,
     reports: u64,
+    /// The latest time that any thread has seen.
+    present: Mono,
     /// The longest recent stall of this process, and until when it counts.
     stall: (Duration, Mono),
     extra_wait: Duration,
@@ -54,7 +60,7 @@ pub(crate) struct Watched {
     starting_until: Mono,
     pub state: InterfaceState,
     /// It is up, but has been silent for longer than replicas may take on trust.
-    overdue: bool,
+    pub overdue: bool,
     pub condition: Condition,
     /// What the latest keepalive said of its two ends, even if it was refused.
     pub claim: Option<Claim>,
@@ -80,6 +86,7 @@ pub(crate) enum Condition {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Activity {
     pub received: u64,
+    pub received_for_endpoints: u64,
     pub sent: u64,
     pub sent_for_endpoints: u64,
     pub bytes_received: u64,
@@ -119,7 +126,10 @@ impl Watch {
             table,
             links,
             replicas: BTreeMap::new(),
+            questions: Vec::new(),
+            has_news: false,
             reports: 0,
+            present: now.mono,
             stall: Default::default(),
             extra_wait: Duration::ZERO,
             rng,
@@ -128,8 +138,11 @@ impl Watch {
 
     /// Switches to `table`. A link that still leads to the same place keeps its session.
     pub fn reload(&mut self, table: Arc<Table>, now: Now) {
-        let ends =
-            |link: &Link| (link.route.remote, link.interface().map(|i| (i.id, i.local, i.isd_as)));
+        // A zone's number changes when its device is made anew.
+        let place = |addr: SocketAddr| (addr.ip(), addr.port());
+        let ends = |link: &Link| {
+            (place(link.route.remote), link.interface().map(|i| (i.id, place(i.local), i.isd_as)))
+        };
         let carry_over = |link: &Link| {
             let old = self.table.links.iter().position(|old| ends(old) == ends(link));
             let mut watched = old.map_or_else(
@@ -144,10 +157,41 @@ impl Watch {
         self.table = table;
     }
 
-    /// This process did not run for `stall`, so that much silence says nothing about the links.
-    pub fn excuse(&mut self, now: Mono, stall: Duration) {
-        self.links.iter_mut().for_each(|link| link.session.excuse(now, stall));
+    /// The thread that `listens` to some sockets did not run for `stall`, so that much silence says
+    /// nothing about their links.
+    pub fn excuse(&mut self, now: Mono, stall: Duration, listens: impl Fn(usize) -> bool) {
+        for (link, watched) in self.table.links.iter().zip(&mut self.links) {
+            if listens(link.route.socket) {
+                watched.session.excuse(now, stall);
+            }
+        }
         self.be_patient(now, stall);
+    }
+
+    /// What the watch says after its next [`age`](Self::age) is true at `now`, or later.
+    pub(crate) fn advance_to(&mut self, now: Mono) {
+        self.present = self.present.max(now);
+    }
+
+    /// Stops vouching for the links whose proof is too old, whichever thread listens to them.
+    pub(crate) fn age(&mut self, now: Mono) {
+        self.advance_to(now);
+        for (link, watched) in self.table.links.iter().zip(&mut self.links) {
+            watched.session.age(self.present);
+            let overdue = !link.bfd().disable && watched.session.is_overdue();
+            self.has_news |= overdue != watched.overdue && link.interface().is_some();
+            watched.overdue = overdue;
+        }
+    }
+
+    /// Whether BFD shows that a link works.
+    pub(crate) fn is_proven(&self, link: usize) -> bool {
+        self.links[link].session.is_up() && !self.links[link].overdue
+    }
+
+    /// A link's socket has been mended, so what was sent on it before has not arrived.
+    pub(crate) fn resend(&mut self, link: usize) {
+        self.links[link].session.resend();
     }
 
     /// The router waits so much longer between rounds than usual, for lack of a free core.
@@ -219,20 +263,18 @@ impl Watch {
         now: Mono,
         activity: &mut [Activity],
         heard: impl Iterator<Item = Heard>,
-        out: &mut Outbox,
     ) {
         for (link, activity) in self.links.iter_mut().zip(activity) {
-            let Activity { received, sent, sent_for_endpoints, bytes_received, bytes_sent, .. } =
-                std::mem::take(activity);
-            if received > 0 {
-                link.packets_in += received;
-                link.bytes_in += bytes_received;
-                link.session.heard(now);
+            let activity = std::mem::take(activity);
+            if activity.received > 0 {
+                link.packets_in += activity.received;
+                link.bytes_in += activity.bytes_received;
+                link.session.received(now, activity.received_for_endpoints, self.extra_wait);
             }
-            if sent > 0 {
-                link.packets_out += sent;
-                link.bytes_out += bytes_sent;
-                link.session.sent(now, sent_for_endpoints, self.extra_wait);
+            if activity.sent > 0 {
+                link.packets_out += activity.sent;
+                link.bytes_out += activity.bytes_sent;
+                link.session.sent(now, activity.sent_for_endpoints, self.extra_wait);
             }
         }
         for heard in heard {
@@ -244,7 +286,7 @@ impl Watch {
                 }
                 Heard::Question { replica, nonce } => {
                     self.replicas.insert(replica, nonce);
-                    self.report(replica, nonce, out);
+                    self.questions.push((replica, nonce));
                 }
             }
         }
@@ -260,23 +302,25 @@ impl Watch {
     ) -> usize {
         let stall = if now.mono < self.stall.1 { self.stall.0 } else { Duration::ZERO };
         let grace = (stall * GRACE_PER_STALL).min(MAX_GRACE);
-        let mut changed = false;
         for (link, watched) in self.table.links.iter().zip(&mut self.links) {
             if listens(link.route.socket) {
                 watched.session.judge(now.mono, grace);
-                changed |= watched.judge(link, now.mono) && link.interface().is_some();
+                self.has_news |= watched.judge(link, now.mono) && link.interface().is_some();
             }
         }
-        if changed {
-            for (replica, nonce) in self.replicas.clone() {
-                self.report(replica, nonce, out);
-            }
+        let keepalives = self.keep_alive(now, out);
+        let mut told = std::mem::take(&mut self.questions);
+        if std::mem::take(&mut self.has_news) {
+            let others = self.replicas.clone().into_iter().filter(|it| !told.contains(it));
+            told.extend(Vec::from_iter(others));
         }
-        self.keep_alive(now, out)
+        told.into_iter().for_each(|(replica, nonce)| self.report(replica, nonce, out));
+        keepalives
     }
 
     /// Sends the keepalives that are due, and judges nothing. Returns how many they were.
     pub(crate) fn keep_alive(&mut self, now: Now, out: &mut Outbox) -> usize {
+        self.age(now.mono);
         let mut keepalives = 0;
         for (link, watched) in self.table.links.iter().zip(&mut self.links) {
             while !link.bfd().disable
@@ -357,8 +401,7 @@ impl Watched {
             }
         }
         (self.state, self.condition) = (state, condition);
-        let overdue = !link.bfd().disable && self.session.is_overdue();
-        std::mem::replace(&mut self.overdue, overdue) != overdue || changed
+        changed
     }
 }
 

@@ -61,6 +61,9 @@ const PATH_DOWN: u8 = 5;
 pub struct Session {
     settings: Bfd,
     discriminator: u32,
+    /// Another by which the far end calls us. The reference router keeps the one from before our
+    /// restart for as long as it hears us, and the socket names the session anyway.
+    alias: u32,
     /// The wall clock less the monotonic one.
     phase_ns: u64,
     /// Added to the detection time.
@@ -74,6 +77,8 @@ pub struct Session {
     /// The far end was heard at this time or later. Unlike `last_heard`, no excuse moves it.
     proven_at: Mono,
     overdue: bool,
+    /// Silence up to this time has been judged or excused.
+    accounted_until: Mono,
     /// When the last stall began, and until when packets may date from then.
     backlog: (Mono, Mono),
     /// The longest silence of the period before and of this one, and when this one ends.
@@ -89,7 +94,8 @@ pub struct Session {
     busy: bool,
     busy_packets: u64,
     window_ends: Mono,
-    window_packets: u64,
+    /// Sent and received.
+    window_packets: [u64; 2],
 }
 
 impl Session {
@@ -98,6 +104,7 @@ impl Session {
         Session {
             settings,
             discriminator,
+            alias: 0,
             phase_ns: wall.0.saturating_sub(now.0),
             grace: Duration::ZERO,
             state: State::Down,
@@ -107,6 +114,7 @@ impl Session {
             silent: false,
             proven_at: now,
             overdue: false,
+            accounted_until: now,
             backlog: Default::default(),
             silences: ([SLOW; 2], now),
             false_alarm: Default::default(),
@@ -117,7 +125,7 @@ impl Session {
             busy: false,
             busy_packets: *BUSY_PACKETS.start(),
             window_ends: now,
-            window_packets: 0,
+            window_packets: [0; 2],
         }
     }
 
@@ -129,10 +137,10 @@ impl Session {
         self.state == State::Up && self.polling.is_none_or(|polling| !polling.has_lapsed)
     }
 
-    /// The far end's interval, if that is why the link is not up.
+    /// The interval that the far end sends at or asks for, if that is why the link is not up.
     pub fn too_slow(&self) -> Option<Duration> {
         self.polling.filter(|polling| polling.has_lapsed && !polling.answers)?;
-        Some(self.far_interval(self.far?)).filter(|interval| *interval >= self.own_detection())
+        Some(self.slower_interval(self.far?)).filter(|interval| *interval >= self.own_detection())
     }
 
     pub fn is_busy(&self) -> bool {
@@ -160,7 +168,7 @@ impl Session {
 
     /// Any packet that passed its checks shows that the link works, even if an overloaded
     /// socket dropped the keepalives.
-    pub fn heard(&mut self, now: Mono) {
+    fn heard(&mut self, now: Mono) {
         if self.silent {
             self.false_alarm = (now - self.last_heard, now + FALSE_ALARM_COUNTS_FOR);
         }
@@ -177,24 +185,41 @@ impl Session {
     /// Packets went over the link, `for_endpoints` of them not control traffic. The router
     /// waits so much `extra` between rounds for lack of a free core.
     pub fn sent(&mut self, now: Mono, for_endpoints: u64, extra: Duration) {
-        let raised = BUSY_PACKETS.start() + extra.as_millis() as u64 * BUSY_PACKETS_PER_MS;
-        self.busy_packets = raised.min(*BUSY_PACKETS.end());
         self.last_sent = self.last_sent.max(now);
-        self.turn_window(now);
-        self.window_packets += for_endpoints;
-        self.busy |= self.window_packets >= self.busy_packets;
+        self.count(now, [for_endpoints, 0], extra);
+    }
+
+    /// Packets came over the link, `for_endpoints` of them not control traffic. Their senders are
+    /// warned by our silence, so they make the link busy too.
+    pub fn received(&mut self, now: Mono, for_endpoints: u64, extra: Duration) {
+        self.heard(now);
+        self.count(now, [0, for_endpoints], extra);
+    }
+
+    /// The link's socket could not send until now.
+    pub fn resend(&mut self) {
+        self.last_keepalive = None;
     }
 
     /// This process did not run for `stall`, and the far end may have been stopped with it.
     pub fn excuse(&mut self, now: Mono, stall: Duration) {
-        self.last_heard = (self.last_heard + stall).min(now);
-        self.backlog = (now - stall, now + BACKLOG_LASTS.min(stall));
+        let stall = stall.min(now - self.accounted_until);
+        if stall.is_zero() {
+            return;
+        }
+        (self.last_heard, self.accounted_until) = ((self.last_heard + stall).min(now), now);
+        if now >= self.backlog.1 {
+            self.backlog = (now - stall, now + BACKLOG_LASTS.min(stall));
+        }
     }
 
     /// Section 6.8.6.
     pub fn receive(&mut self, now: Mono, far: Control) {
-        if ![0, self.discriminator].contains(&far.your_discriminator) {
-            return;
+        if ![0, self.discriminator, self.alias].contains(&far.your_discriminator) {
+            if self.state == State::Up {
+                return;
+            }
+            self.alias = far.your_discriminator;
         }
         self.heard(now);
         self.far = Some(far);
@@ -207,10 +232,11 @@ impl Session {
             (State::Down, State::Init) | (State::Init, State::Init | State::Up) => (State::Up, 0),
             _ => (self.state, self.diagnostic),
         };
-        let notices_ours = micros(far.required_min_rx_us) * 3;
+        let notices_ours =
+            micros(far.required_min_rx_us) * self.settings.detect_mult.unwrap_or(0).max(3).into();
         let is_slow = self.far_detection(far).max(notices_ours) > self.own_detection();
-        self.polling = (is_slow && [self.state, far.state] == [State::Up; 2])
-            .then(|| self.polling.unwrap_or(Polling::new(now)));
+        self.polling = (is_slow && self.state == State::Up)
+            .then(|| self.polling.unwrap_or(Polling::new(self.proven_at)));
         if let Some(polling) = self.polling.as_mut().filter(|_| far.is_final) {
             polling.answered(self.proven_at);
         }
@@ -219,12 +245,11 @@ impl Session {
     /// Judges the silence. Call it only after reading what waits at the link's socket. `grace` is
     /// added to the detection time, and a little of it to the time before doubt.
     pub fn judge(&mut self, now: Mono, grace: Duration) {
-        self.grace = grace;
+        (self.grace, self.accounted_until) = (grace, self.accounted_until.max(now));
         if now >= self.false_alarm.1 {
             self.false_alarm.0 = Duration::ZERO;
         }
         self.turn_window(now);
-        self.overdue = now >= self.overdue_at();
         if let Some((doubt_at, down_at)) = self.verdicts_at() {
             self.silent = now >= doubt_at;
             if now >= down_at {
@@ -235,6 +260,11 @@ impl Session {
         }
         let has_lapsed = now >= self.lapses_at();
         self.polling.iter_mut().for_each(|polling| polling.has_lapsed = has_lapsed);
+    }
+
+    /// Lets the proof of the link grow old. Unlike judging, this is right whatever waits unread.
+    pub fn age(&mut self, now: Mono) {
+        self.overdue = now >= self.overdue_at();
     }
 
     /// The keepalive to send now, if one is due.
@@ -262,10 +292,19 @@ impl Session {
         self.keepalive_at().min(verdict.unwrap_or(Mono::NEVER)).min(overdue_at).min(polling)
     }
 
+    fn count(&mut self, now: Mono, [sent, received]: [u64; 2], extra: Duration) {
+        let raised = BUSY_PACKETS.start() + extra.as_millis() as u64 * BUSY_PACKETS_PER_MS;
+        self.busy_packets = raised.min(*BUSY_PACKETS.end());
+        self.turn_window(now);
+        self.window_packets[0] += sent;
+        self.window_packets[1] += received;
+        self.busy |= self.window_packets.iter().any(|count| *count >= self.busy_packets);
+    }
+
     fn turn_window(&mut self, now: Mono) {
         if now >= self.window_ends {
-            self.busy &= self.window_packets >= self.busy_packets / 2;
-            (self.window_ends, self.window_packets) = (now + BUSY_WINDOW, 0);
+            self.busy &= self.window_packets.iter().any(|count| *count >= self.busy_packets / 2);
+            (self.window_ends, self.window_packets) = (now + BUSY_WINDOW, [0; 2]);
         }
     }
 
@@ -295,7 +334,7 @@ impl Session {
 
     fn unproven_at(&self, heard: Mono) -> Option<Mono> {
         let (polling, detection) = (self.polling?, self.own_detection());
-        Some(polling.proven_at(heard, self.far_interval(self.far?) < detection) + detection)
+        Some(polling.proven_at(heard, self.slower_interval(self.far?) < detection) + detection)
     }
 
     /// The longest that our own settings let a cut go unnoticed.
@@ -312,6 +351,10 @@ impl Session {
 
     fn far_interval(&self, far: Control) -> Duration {
         micros(far.desired_min_tx_us).max(self.required_rx())
+    }
+
+    fn slower_interval(&self, far: Control) -> Duration {
+        self.far_interval(far).max(micros(far.required_min_rx_us))
     }
 
     fn keepalive(&self) -> Control {
@@ -339,6 +382,9 @@ impl Session {
     fn keepalive_at(&self) -> Mono {
         let Some((last, _)) = self.last_keepalive else { return Mono(0) };
         let interval = self.interval();
+        if let Some(mult) = self.shortened_mult() {
+            return self.next_multiple(last, interval * mult.into() * 3 / 10);
+        }
         let regular = self
             .next_multiple(last, interval.max(interval * self.detect_mult().into() / 3) * 9 / 10);
         if interval >= SLOW || interval <= GRID {
@@ -369,6 +415,18 @@ impl Session {
     }
 
     fn detect_mult(&self) -> u8 {
+        self.shortened_mult().unwrap_or_else(|| self.plain_mult())
+    }
+
+    /// A neighbour that answers no poll proves our direction only by not missing us, so it has to
+    /// miss us within our own detection time. It then gets more keepalives than it asked for.
+    fn shortened_mult(&self) -> Option<u8> {
+        self.polling.filter(|polling| !polling.answers)?;
+        let fits = self.own_detection().as_micros() / self.interval().as_micros();
+        u8::try_from(fits).ok().filter(|fits| (1..self.plain_mult()).contains(fits))
+    }
+
+    fn plain_mult(&self) -> u8 {
         let usual = || {
             ((SLOW * 3).as_micros() as u64 / self.interval().as_micros() as u64).clamp(3, 255) as u8
         };

@@ -157,7 +157,7 @@ fn a_router_that_keeps_stalling_causes_one_false_alarm_and_not_a_series() {
 fn an_overloaded_link_that_loses_every_keepalive_stays_up_until_really_cut() {
     let mut net = Net::new(Routers::One);
     net.load(1000);
-    net.lose_keepalives = true;
+    net.lose_keepalive = |_, _| true;
     assert_eq!(net.load(10_000), []);
     net.cut.extend([(1, 2), (2, 1)]);
     assert_ne!(net.load(80), []);
@@ -169,7 +169,7 @@ fn a_stall_of_the_whole_machine_kills_no_link() {
     net.load(1000);
     let stall = Duration::from_secs(5);
     net.now = net.now + stall;
-    net.nodes.iter_mut().for_each(|node| node.watch.excuse(net.now.mono, stall));
+    net.nodes.iter_mut().for_each(|node| node.watch.excuse(net.now.mono, stall, |_| true));
     assert_eq!(net.load(500), []);
 }
 
@@ -179,7 +179,9 @@ fn a_patient_router_stops_vouching_for_a_cut_link_as_soon_as_any_other() {
         let mut net = Net::new(Routers::OnePerLink);
         net.wait(2000);
         let now = net.now.mono;
-        net.nodes.iter_mut().for_each(|node| node.watch.excuse(now, Duration::from_millis(200)));
+        net.nodes
+            .iter_mut()
+            .for_each(|node| node.watch.excuse(now, Duration::from_millis(200), |_| true));
         net.wait(500);
         net.cut.extend(cut);
         net.wait(1500);
@@ -199,7 +201,7 @@ fn keepalives_that_waited_through_a_stall_vouch_for_nothing() {
     net.cut.extend([(1, 2), (2, 1)]);
     net.wait(2000);
     let now = net.now.mono;
-    net.node(1, 2).watch.excuse(now, Duration::from_millis(2400));
+    net.node(1, 2).watch.excuse(now, Duration::from_millis(2400), |_| true);
     net.node(1, 2).paused = false;
     net.wait(1);
     assert_eq!(net.state(1, 2), Unknown);

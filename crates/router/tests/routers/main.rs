@@ -7,6 +7,7 @@ mod forwarding;
 mod keepalives;
 mod net;
 mod refusals;
+mod vouching;
 
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::{Packet, RawPath, Scmp};

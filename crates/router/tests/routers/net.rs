@@ -82,7 +82,10 @@ pub struct Net {
     pub nodes: Vec<Node>,
     /// What the first network sends to the second is lost.
     pub cut: BTreeSet<(u16, u16)>,
-    pub lose_keepalives: bool,
+    /// Picks keepalives to lose, by the network that sends them.
+    pub lose_keepalive: fn(u16, &bfd::Control) -> bool,
+    /// A network that goes on calling its neighbour by one number, as the reference router does.
+    pub keeps_first_discriminator: Option<(u16, Option<u32>)>,
     /// Whether BFD polls are discarded, as the reference router does.
     pub lose_polls: bool,
     pub keepalives: usize,
@@ -165,7 +168,8 @@ impl Net {
             now,
             nodes,
             cut,
-            lose_keepalives: false,
+            lose_keepalive: |_, _| false,
+            keeps_first_discriminator: None,
             lose_polls: false,
             keepalives: 0,
             received,
@@ -242,18 +246,26 @@ impl Net {
         }
     }
 
-    fn carry(&mut self, network: u16, from: SocketAddr, to: SocketAddr, packet: Vec<u8>) {
+    fn carry(&mut self, network: u16, from: SocketAddr, to: SocketAddr, mut packet: Vec<u8>) {
         let is_keepalive = Packet::parse(&packet).is_ok_and(|p| p.next_header() == protocol::BFD);
         self.keepalives += usize::from(is_keepalive);
-        let control = || bfd::Control::parse(Packet::parse(&packet).unwrap().payload()).unwrap();
-        if self.lose_polls && is_keepalive && control().poll {
-            return;
+        if is_keepalive {
+            let start = packet.len() - Packet::parse(&packet).unwrap().payload().len();
+            let mut control = bfd::Control::parse(&packet[start..]).unwrap();
+            if self.lose_polls && control.poll || (self.lose_keepalive)(network, &control) {
+                return;
+            }
+            if let Some((_, first)) =
+                self.keeps_first_discriminator.as_mut().filter(|(keeper, _)| *keeper == network)
+            {
+                control.your_discriminator = *first.get_or_insert(control.your_discriminator);
+                packet.truncate(start);
+                control.write(&mut packet);
+            }
         }
         for node in &mut self.nodes {
             let Some(socket) = node.sockets().position(|addr| addr == to) else { continue };
-            if !(self.cut.contains(&(network, node.network))
-                || is_keepalive && self.lose_keepalives)
-            {
+            if !self.cut.contains(&(network, node.network)) {
                 node.waiting.push_back((SocketPair { socket, remote: from }, packet));
             }
             return;

@@ -1,0 +1,134 @@
+//! The configuration that a router runs on, and the sockets for it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_config::{Interface, Member, Topology, read_text};
+use tessa_ops::Pages;
+use tessa_underlay::{Agreements, Bundling, Socket, overhead};
+use tessa_wire::HopKey;
+use tessa_wire::status::StatusKey;
+
+use super::Error;
+use crate::table::{Keys, Table};
+
+/// What one reading of the member's folder says.
+#[derive(Clone)]
+pub struct Setup {
+    pub table: Arc<Table>,
+    pub bundling: Bundling,
+    /// The longest datagram on each link, by its far end.
+    pub limits: Vec<(SocketAddr, u16)>,
+    pub batch_wait: Duration,
+    pub batch_wait_grows: bool,
+    pub threads: usize,
+    name: String,
+    member: Member,
+    /// The topology's text, if one of this router's links has a zone. Its name stands only there.
+    zoned: Option<String>,
+}
+
+impl Setup {
+    pub fn read(member: &Member, name: &str) -> Result<Setup, Error> {
+        let dir = &member.dir;
+        let internal = dir.internal_key_path().exists().then(|| dir.internal_key()).transpose()?;
+        let keys = Keys {
+            current: HopKey::derive(dir.master0()?.as_bytes()),
+            other: dir.master1()?.map(|master| HopKey::derive(master.as_bytes())),
+            status: internal.map(|secret| StatusKey::new(secret.as_bytes())),
+        };
+        let links = member.topology.router(name).into_iter().flat_map(|router| &router.interfaces);
+        let has_zones = links
+            .flat_map(|link| [link.local, link.remote])
+            .any(|addr| matches!(addr, SocketAddr::V6(addr) if addr.ip().is_unicast_link_local()));
+        let zoned = has_zones.then(|| read_text(dir.topology())).transpose()?;
+        Setup::new(member.clone(), name, keys, zoned)
+    }
+
+    /// Reads the folder again.
+    pub fn reread(&self) -> Result<Setup, Error> {
+        Setup::read(&Member::load(self.member.dir.root())?, &self.name)
+    }
+
+    pub fn has_zones(&self) -> bool {
+        self.zoned.is_some()
+    }
+
+    /// The same for the devices that the links' zones name now, if those are others.
+    pub fn rezoned(&self) -> Option<Setup> {
+        let today: Topology = serde_json::from_str(self.zoned.as_ref()?).ok()?;
+        let mut member = self.member.clone();
+        let ours = member.topology.routers.iter_mut().filter(|router| router.name == self.name);
+        let mut has_changed = false;
+        for link in ours.flat_map(|router| &mut router.interfaces) {
+            let now = today.interface(link.id)?;
+            for pair in [(&mut link.local, now.local), (&mut link.remote, now.remote)] {
+                if let (SocketAddr::V6(old), SocketAddr::V6(new)) = pair {
+                    has_changed |= old.scope_id() != new.scope_id();
+                    old.set_scope_id(new.scope_id());
+                }
+            }
+        }
+        let keys = has_changed.then(|| self.table.keys.clone())?;
+        Setup::new(member, &self.name, keys, self.zoned.clone()).ok()
+    }
+
+    fn new(member: Member, name: &str, keys: Keys, zoned: Option<String>) -> Result<Setup, Error> {
+        let Member { topology, settings, .. } = &member;
+        let table = Table::new(topology, name, keys).ok_or_else(|| Error::UnknownRouter {
+            name: name.to_owned(),
+            known: topology.routers.iter().map(|router| router.name.clone()).collect(),
+        })?;
+        let limit = |Interface { id, remote, mtu, .. }: &Interface| {
+            let most = settings.underlay_mtu - overhead(*remote);
+            (*remote, if settings.wide_lines.contains(id) { most } else { most.min(*mtu) })
+        };
+        Ok(Setup {
+            limits: table.links.iter().filter_map(|link| link.interface()).map(limit).collect(),
+            batch_wait_grows: settings.batch_wait_grows,
+            table: Arc::new(table),
+            batch_wait: settings.batch_wait(),
+            bundling: Bundling { enabled: settings.bundles, mtu: settings.underlay_mtu },
+            threads: settings.nodes.get(name).and_then(|node| node.threads).map_or(1, usize::from),
+            name: name.to_owned(),
+            member,
+            zoned,
+        })
+    }
+
+    /// Moves the pages to their address. If that fails, they stay where they were.
+    pub fn serve(&self, pages: &mut Pages) -> Result<(), Error> {
+        let Some(addr) = self.member.metrics_addr(&self.name) else {
+            pages.close();
+            return Ok(());
+        };
+        pages.move_to(addr).map(drop).map_err(|cause| Error::Address { addr, cause })
+    }
+
+    pub fn agreements(&self) -> Arc<Agreements> {
+        Arc::new(Agreements::new(self.bundling).with_limits(self.limits.iter().copied()))
+    }
+
+    /// The table's sockets. Those among `existing` are used again, with what waits in them; one
+    /// whose address is needed for another peer is closed.
+    pub fn open(&self, existing: &mut Vec<Arc<Socket>>) -> Result<Vec<Arc<Socket>>, Error> {
+        let links = self.table.links.iter().filter_map(|link| link.interface());
+        let wanted =
+            [(self.table.addr, None)].into_iter().chain(links.map(|i| (i.local, Some(i.remote))));
+        let mut opened: Vec<Arc<Socket>> = Vec::new();
+        for (addr, peer) in wanted {
+            let fits =
+                |socket: &Arc<Socket>| (socket.local_addr(), socket.peer_addr()) == (addr, peer);
+            if let Some(socket) = existing.iter().find(|socket| fits(socket)) {
+                opened.push(socket.clone());
+                continue;
+            }
+            existing.retain(|socket| socket.local_addr() != addr);
+            let socket =
+                peer.map_or_else(|| Socket::bind(addr), |peer| Socket::connect(addr, peer));
+            opened.push(Arc::new(socket.map_err(|cause| Error::Address { addr, cause })?));
+        }
+        Ok(opened)
+    }
+}
