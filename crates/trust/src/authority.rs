@@ -103,6 +103,14 @@ impl Authority {
         earlier.into_iter().filter(still_holds).filter_map(again).collect()
     }
 
+    /// Fails if it has neither a root in `trc` nor a valid certificate by one.
+    pub fn check_can_issue(&self, trc: &Trc, now: Wall) -> Result<(), CannotIssue> {
+        let is_certified = self.certs_under(trc).any(|cert| cert.validity().contains(now));
+        (is_certified || self.root(trc).is_some())
+            .then_some(())
+            .ok_or(CannotIssue::NoRoot(trc.id()))
+    }
+
     /// When the CA's own certificates under `trc` run out. `None` if it has none, or renews them.
     pub fn certified_until(&self, trc: &Trc) -> Option<Wall> {
         let until = self.certs_under(trc).map(|cert| cert.validity().until).max();

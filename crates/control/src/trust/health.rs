@@ -51,7 +51,7 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
         let valid = trc.payload().validity;
         snapshot.gauge("tessa_trc_serial", &[], trc.id().serial as f64);
         snapshot.gauge("tessa_trc_seconds_left", &[], (valid.until - now).as_secs_f64());
-        if valid.until - now < notice(valid).min(NOTICE) {
+        if valid.until - now < ((valid.until - valid.from) / 4).min(NOTICE) {
             snapshot.alarm(format!("TRC {} expires at {}, with no update", trc.id(), valid.until));
         }
     }
@@ -97,7 +97,7 @@ fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
     }
 }
 
-/// A quarter of the life that was ahead of it when it was issued. Every CA in line has had its
+/// A quarter of the life that was ahead of a certificate when it was issued. Every CA in line has had its
 /// turn by then.
 fn notice(valid: Validity) -> Duration {
     let whole = valid.until - valid.from;

@@ -39,6 +39,8 @@ pub struct Issuer {
     next: Wall,
     issued: u64,
     failure: Option<String>,
+    /// A sibling speaks, and may have the CA's key too. So this replica is the next in line.
+    is_standby: bool,
 }
 
 impl Issuer {
@@ -55,6 +57,13 @@ impl Issuer {
             next: Wall(0),
             issued: 0,
             failure: None,
+            is_standby: false,
+        }
+    }
+
+    pub fn set_standby(&mut self, is_standby: bool) {
+        if std::mem::replace(&mut self.is_standby, is_standby) != is_standby {
+            self.next = Wall(0);
         }
     }
 
@@ -75,7 +84,6 @@ impl Issuer {
         }
         let carry_at = self.carry_over(trust, &trc, now);
         if trust.is_revoked(trc.id().isd, self.authority.key.public()) {
-            self.failure = Some("its key is revoked; see `tessa pki keys --replace ca`".into());
             (self.next, self.looked_at) = (carry_at, trust.generation());
             return carry_at;
         }
@@ -119,14 +127,15 @@ impl Issuer {
         let current = chains.iter().filter(|chain| {
             entry.keys.first() == Some(chain.key()) && trust.standing(chain, now) == Ok(self.trc)
         });
+        let place = entry.rank.saturating_add(self.is_standby.into());
         let due = match current.max_by_key(|chain| chain.validity().until) {
             Some(chain) => {
                 self.lacking_since.remove(&member);
-                renewal_time(chain, entry)
+                renewal_time(chain, entry, place)
             }
             None => {
                 let turn = if chains.is_empty() { TURN_UNSEEN } else { TURN };
-                *self.lacking_since.entry(member).or_insert(now) + turn * entry.rank.into()
+                *self.lacking_since.entry(member).or_insert(now) + turn * place.into()
             }
         };
         due.max(self.resting.get(&member).copied().unwrap_or_default())
@@ -195,10 +204,16 @@ impl Issuer {
     pub fn report(&self, trust: &TrustStore, now: Wall, snapshot: &mut Snapshot) {
         snapshot.counter("tessa_certificates_issued_total", &[], self.issued);
         snapshot.gauge("tessa_members_enrolled", &[], self.authority.register.len() as f64);
-        if let Some(failure) = &self.failure {
+        let isd = self.authority.isd_as.isd();
+        let obstacle = if trust.is_revoked(isd, self.authority.key.public()) {
+            Some("its key is revoked; see `tessa pki keys --replace ca`".to_owned())
+        } else {
+            let unfit = |trc| self.authority.check_can_issue(trc, now).err();
+            trust.latest(isd, now).and_then(unfit).map(|error| error.to_string())
+        };
+        if let Some(failure) = obstacle.as_ref().or(self.failure.as_ref()) {
             snapshot.alarm(format!("the CA cannot issue: {failure}"));
         }
-        let isd = self.authority.isd_as.isd();
         for (member, entry) in &self.authority.register {
             if let Some(newer) = self.outdated_by(*member, trust) {
                 snapshot.alarm(format!(
@@ -223,12 +238,12 @@ impl Issuer {
 
 /// The first CA renews at a random point between 40% and 60% of a chain's life, so that renewals
 /// drift apart. The others follow between 62% and 74%.
-fn renewal_time(chain: &Chain, entry: &Enrolment) -> Wall {
+fn renewal_time(chain: &Chain, entry: &Enrolment, place: u8) -> Wall {
     let until = chain.validity().until;
     let jitter = fastrand::Rng::with_seed(chain.isd_as().0 ^ until.0).f64();
-    let spent = match entry.rank {
+    let spent = match place {
         0 => 0.4 + 0.2 * jitter,
-        rank => 0.58 + 0.04 * f64::from(rank.min(3)) + 0.03 * jitter,
+        place => 0.58 + 0.04 * f64::from(place.min(3)) + 0.03 * jitter,
     };
     until - Duration::from_secs(entry.lifetime_s.into()).mul_f64(1.0 - spent)
 }

@@ -23,6 +23,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
+use tessa_store::State;
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
     Authority, Decision, Material, MaterialId, Signer, Subject, TrustError, TrustStore, feed,
@@ -214,7 +215,12 @@ impl Trust {
             Some(_) if cx.now.mono < self.deaf_until && !self.flood.has_caught_up(cx) => {
                 cx.now.wall + (self.deaf_until - cx.now.mono)
             }
-            Some(issuer) if cx.speaker => issuer.poll(&mut cx.trust, cx.now),
+            Some(issuer)
+                if cx.speaker || cx.store.state() == State::Ready && cx.links.clock_ok() =>
+            {
+                issuer.set_standby(!cx.speaker);
+                issuer.poll(&mut cx.trust, cx.now)
+            }
             _ => Wall::NEVER,
         }
     }

@@ -312,6 +312,47 @@ fn a_register_from_a_backup_certifies_no_replaced_key_and_raises_an_alarm() {
 }
 
 #[test]
+fn a_standby_renews_what_the_speaker_has_not_and_nothing_else() {
+    for speaker_has_key in [true, false] {
+        let (domain, mut trust) = founded();
+        let [mut speaker, mut standby] = [(); 2]
+            .map(|()| Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone(), Vec::new()));
+        standby.set_standby(true);
+        let (mut now, mut by_standby) = (START, 0);
+        while now < START + 7 * 86_400 * SECOND {
+            trust.tick(now);
+            assert_ne!(trusted_keys(&trust, now), [].into());
+            let before = trust.generation();
+            let next = standby.poll(&mut trust, at(now));
+            by_standby += trust.generation() - before;
+            now = if speaker_has_key { speaker.poll(&mut trust, at(now)).min(next) } else { next };
+        }
+        assert_eq!(by_standby == 0, speaker_has_key);
+    }
+}
+
+#[test]
+fn a_ca_that_cannot_issue_says_so_before_anything_is_due() {
+    let (mut domain, mut trust) = founded();
+    let ca = domain.authority(NEIGHBOURS[1]).unwrap().clone();
+    let issuer = Issuer::new(ca.clone(), Vec::new());
+    let says = |trust: &TrustStore, cause: &str| {
+        let mut snapshot = Snapshot::default();
+        issuer.report(trust, START, &mut snapshot);
+        snapshot.alarms().iter().any(|it| it.contains("cannot issue") && it.contains(cause))
+    };
+    assert!(!says(&trust, ""));
+    let mut revoked = TrustStore::new();
+    domain.add_to(&mut revoked, START).unwrap();
+    let key = Subject::Key(NEIGHBOURS[1], ca.key.public().clone());
+    revoked.add_decision(ca.decide(&key, false, START, domain.trc()).unwrap(), START).unwrap();
+    assert!(says(&revoked, "revoked"));
+    domain.roll_over(Duration::ZERO, false, START).unwrap();
+    domain.add_to(&mut trust, START).unwrap();
+    assert!(says(&trust, "root"));
+}
+
+#[test]
 fn a_ca_moves_on_from_a_revoked_key_at_once() {
     let (domain, mut trust) = founded();
     let ca = domain.authority(NEIGHBOURS[0]).unwrap();

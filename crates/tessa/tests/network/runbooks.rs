@@ -64,6 +64,52 @@ fn no_stolen_folder_survives_its_runbook() {
 }
 
 #[test]
+fn a_stolen_router_folder_does_not_survive_its_runbook() {
+    let runbook = section("A router");
+    let (now, a_day_later) = runbook.split_at(runbook.find("rm bank/keys").unwrap());
+    let steps = [
+        "cp -r bank-router thief",
+        now,
+        "pays teller",
+        a_day_later,
+        "sleep 1; pays teller; share_nothing thief bank-router; share_nothing thief bank-replica",
+    ];
+    run_after_joining(31, &steps);
+}
+
+#[test]
+fn the_runbooks_end_if_the_next_key_was_stolen_too() {
+    let steps = [
+        "tessa pki export replica --next --net bank --out bank-replica
+         tessa pki export ca --next --net house --out house-replica
+         reload bank-replica house-replica; cp -r bank-replica thief; cp -r house-replica ca-thief",
+        &section("A replica"),
+        "pays teller; cannot_pay thief; share_nothing thief bank-replica",
+        &section("A CA replica"),
+        "pays teller; share_nothing ca-thief house-replica",
+    ];
+    run_after_joining(32, &steps);
+}
+
+#[test]
+fn the_runbook_ends_if_the_keys_are_revoked_first() {
+    let runbook = section("A replica");
+    let [digests, revoke] = ["> stolen-keys", "< stolen-keys"]
+        .map(|word| runbook.lines().find(|line| line.ends_with(word)).unwrap());
+    let (replace, _) = runbook.split_once("until tessa paths").unwrap();
+    let (_, finish) = runbook.split_once(revoke).unwrap();
+    let steps = [
+        "cp -r bank-replica thief",
+        digests,
+        revoke,
+        &replace.replace(digests, ""),
+        finish,
+        "pays teller; cannot_pay thief; share_nothing thief bank-replica",
+    ];
+    run_after_joining(33, &steps);
+}
+
+#[test]
 fn a_restored_ca_serves_again_and_undoes_no_revocation() {
     let backup = section("Back up and restore");
     let (backup, restore) = backup.split_at(backup.find("tar -xzf").unwrap());
