@@ -37,6 +37,11 @@ impl Deadline {
         self - Deadline::now()
     }
 
+    /// What the boot clock shows then, for the kernel's timers.
+    pub fn since_boot(self) -> Duration {
+        Duration::from_nanos(self.0)
+    }
+
     /// For timers. A pause in here makes it earlier, but a suspend afterwards makes it later, so only
     /// [`has_passed`](Self::has_passed) says whether there is still time.
     pub fn instant(self) -> Instant {

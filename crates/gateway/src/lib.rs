@@ -1,13 +1,15 @@
 //! Ways in for programs that do not link the endpoint library: an HTTP [`Gateway`] for messages,
 //! and a [`tunnel`] for TCP.
 
+#[allow(unsafe_code)]
+pub mod cutoff;
 mod http;
 mod meter;
 mod reach;
 mod station;
 pub mod tunnel;
 
-pub use http::{Application, Audit, BadUrl, Gateway, Options, Token};
+pub use http::{Application, Audit, BadUrl, Gateway, Options, RunError, Token, Unsaved};
 pub use station::Station;
 
 /// The pause after a failed accept, which mostly means that descriptors have run out.

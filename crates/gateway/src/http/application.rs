@@ -15,6 +15,7 @@ use hyper::client::conn::http1::{self, Builder, SendRequest};
 use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
+use tessa_endpoint::{Deadline, Permit};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -26,7 +27,7 @@ use super::threads::MAX_THREADS;
 pub(super) const KEEP_IDLE: Duration = Duration::from_secs(1);
 /// The most of a reply's body that is read for the sake of keeping its connection.
 const MAX_REPLY_BYTES: usize = 64 << 10;
-/// How long a health check tries to reach an application that was down.
+/// How long a health check tries to reach the application, and at least a message that has the time.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The HTTP server that messages are delivered to. Parse its URL.
@@ -36,7 +37,7 @@ pub struct Application {
     host_header: HeaderValue,
     path: Uri,
     /// By the thread that opened them, and oldest first.
-    idle: [Mutex<VecDeque<(Instant, Connection)>>; MAX_THREADS],
+    idle: [Mutex<VecDeque<(Deadline, Connection)>>; MAX_THREADS],
     /// Why the last attempt to connect failed, if it did.
     failure: Mutex<Option<String>>,
 }
@@ -99,14 +100,15 @@ impl FromStr for Application {
 }
 
 impl Application {
-    /// POSTs a message once, and writes none of it after `limit`. A 2xx is returned only once all of
-    /// the message has reached the application's machine.
+    /// POSTs a message once, and writes it only while `permit` holds. No wait before its first byte
+    /// lasts past `begin_by`. A 2xx is returned only once all of it has reached the application's machine.
     pub(super) async fn post(
         &self,
         thread: usize,
         mut headers: HeaderMap,
         body: Bytes,
-        limit: Instant,
+        permit: &Permit,
+        begin_by: Deadline,
     ) -> Result<Answer, Failure> {
         // The library leaves out a length of 0, which a POST should have (RFC 9110, section 8.6).
         headers.extend([(HOST, self.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
@@ -114,42 +116,40 @@ impl Application {
         (*request.method_mut(), *request.uri_mut()) = (Method::POST, self.path.clone());
         let len = head_len(&self.path, &headers) + body.len();
         *request.headers_mut() = headers;
+        let limit = Instant::from_std(permit.hand_over_by.instant());
         loop {
-            if Instant::now() >= limit {
-                return Err(Failure::Unseen(
-                    "its time ran out before the application was free".into(),
-                ));
-            }
+            lapse(permit).map_or(Ok(()), Err)?;
             let kept = lock(&self.idle[thread])
                 .pop_back()
-                .filter(|(since, _)| since.elapsed() < KEEP_IDLE);
+                .filter(|(since, _)| Deadline::now() - *since < KEEP_IDLE);
             let is_new = kept.is_none();
             let mut connection = match kept {
                 Some((_, connection)) => connection,
-                None => self.connect(limit).await.map_err(Failure::Unseen)?,
+                None => {
+                    // The other half is left for the sender's next instance.
+                    let left = begin_by.left();
+                    let patience = (left / 2).max(left.min(CHECK_TIMEOUT));
+                    self.connect(patience).await.map_err(Failure::Unseen)?
+                }
             };
             // This finds out whether the application has closed it meanwhile.
             if drive(&mut connection.io, connection.sender.ready()).await.is_err() && !is_new {
                 continue;
             }
-            connection.gate.open_until(limit);
+            connection.gate.open(permit.clone());
             let sending = drive(&mut connection.io, connection.sender.try_send_request(request));
-            let mut error = match timeout_at(limit, sending).await {
+            let (unwritten, why) = match timeout_at(limit, sending).await {
                 Ok(Ok(reply)) => return connection.conclude(reply, len, &body, limit).await,
-                Ok(Err(error)) => error,
-                Err(_) => {
-                    return Err(Failure::Unanswered(
-                        "the application did not answer in time".into(),
-                    ));
+                Ok(Err(mut error)) => {
+                    let (unwritten, why) = (error.take_message(), error.into_error());
+                    (unwritten, format!("the application gave no answer: {why}"))
                 }
+                Err(_) => (None, "the application did not answer in time".to_owned()),
             };
-            // The request comes back only if none of it was written.
-            let (unwritten, why) = (error.take_message(), error.into_error());
-            let why = format!("the application gave no answer: {why}");
             request = match unwritten {
-                Some(_) if is_new => return Err(Failure::Unseen(why)),
-                Some(request) => request,
-                None => return Err(Failure::Unanswered(why)),
+                _ if connection.gate.written() > 0 => return Err(Failure::Unanswered(why)),
+                Some(request) if !is_new => request,
+                _ => return Err(lapse(permit).unwrap_or(Failure::Unseen(why))),
             };
         }
     }
@@ -162,26 +162,26 @@ impl Application {
             connection.sender.ready().await.ok()
         };
         if let Ok(Some(())) = timeout(KEEP_IDLE, drive(&mut connection.io, rest)).await {
-            lock(&self.idle[thread]).push_back((Instant::now(), connection));
+            lock(&self.idle[thread]).push_back((Deadline::now(), connection));
         }
     }
 
     /// Closes the connections that have been idle for too long.
     pub(super) fn tidy(&self) {
         for idle in &self.idle {
-            lock(idle).retain(|(since, _)| since.elapsed() < KEEP_IDLE);
+            lock(idle).retain(|(since, _)| Deadline::now() - *since < KEEP_IDLE);
         }
     }
 
     /// Why it cannot be reached. It is tried again here, so that the alarm ends without a message.
     pub(super) async fn trouble(&self) -> Option<String> {
         lock(&self.failure).as_ref()?;
-        self.connect(Instant::now() + CHECK_TIMEOUT).await.err()
+        self.connect(CHECK_TIMEOUT).await.err()
     }
 
-    async fn connect(&self, limit: Instant) -> Result<Connection, String> {
+    async fn connect(&self, patience: Duration) -> Result<Connection, String> {
         let connecting = async {
-            let socket = timeout_at(limit, TcpStream::connect(&self.server)).await??;
+            let socket = timeout(patience, TcpStream::connect(&self.server)).await??;
             socket.set_nodelay(true)?;
             let gate = Gate::before(socket)?;
             let (sender, io) = (Builder::new().title_case_headers(true))
@@ -220,6 +220,15 @@ impl Connection {
         }
         Ok(Answer { status, rest: None })
     }
+}
+
+/// Why a message may no longer be handed over, if so.
+fn lapse(permit: &Permit) -> Option<Failure> {
+    (!permit.still_holds()).then(|| {
+        let is_late = permit.hand_over_by.has_passed();
+        let why = if is_late { "its time ran out" } else { "its sender lost trust" };
+        Failure::Unseen(format!("{why} before it was handed over"))
+    })
 }
 
 /// The length of a POST's head (RFC 9112, section 2.1). The library adds no header to these.

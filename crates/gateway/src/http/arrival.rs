@@ -2,99 +2,153 @@
 //!
 //! A message's timeout runs from then. If it ran from when the request is read, a gateway that was
 //! stalled would send what its clients had long given up, and perhaps paid by other means.
+//!
+//! The kernel knows only when a socket's newest data came. So where several segments have waited, they
+//! are dated by the last moment at which the socket is known to have been empty.
 
-use std::io::{self, ErrorKind, IoSliceMut};
-use std::os::fd::{AsFd, AsRawFd};
+use std::cell::Cell;
+use std::io;
+use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tessa_clock::Deadline;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::task::coop::has_budget_remaining;
 
-/// Has the kernel note when bytes arrive on the connections of `listener`, accepted or not.
-pub(super) fn stamp(listener: &impl AsFd) -> io::Result<()> {
-    Ok(setsockopt(listener, sockopt::ReceiveTimestampns, &true)?)
+use super::tcp;
+
+/// How often a thread notes that it is attending to its sockets.
+pub(super) const PULSE: Duration = Duration::from_millis(100);
+/// Segments that came within so long of each other count as one. It is over two pulses, so that only a
+/// stall dates a request early, and within what the library leaves of `MAX_LATENESS`.
+const TOLERANCE: Duration = Duration::from_millis(250);
+/// The kernel's ages are exact to a tick, of which this is the longest.
+const TICK: Duration = Duration::from_millis(10);
+
+thread_local! {
+    /// The thread has since asked for its sockets' events, and run the tasks that they woke.
+    static ATTENDED: Cell<Option<Moment>> = const { Cell::new(None) };
 }
 
-/// When the bytes last read from a [`Stamped`] socket arrived, in Unix nanoseconds; 0 if unknown.
-#[derive(Clone, Default)]
-pub(super) struct Arrival(Arc<AtomicU64>);
+/// A moment on the boot clock, and on the one that leaves suspends out, as the kernel's ages do.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    at: Deadline,
+    awake: Instant,
+}
 
-pub(super) struct Stamped {
+impl Moment {
+    pub fn now() -> Moment {
+        Moment { at: Deadline::now(), awake: Instant::now() }
+    }
+
+    /// When a connection was made that has sent nothing yet. Its listener's queue was empty at `self`.
+    pub fn opening_of(self, socket: &impl AsFd) -> io::Result<Moment> {
+        let now = Instant::now();
+        Ok(self.then(now, tcp::info(socket)?.tcpi_last_data_sent))
+    }
+
+    /// The moment `age_ms` before `now`. A suspend since `self` is taken to have come after it.
+    fn then(self, now: Instant, age_ms: u32) -> Moment {
+        let age = Duration::from_millis(age_ms.into()).saturating_sub(TICK);
+        let awake = now.checked_sub(age).unwrap_or(self.awake);
+        Moment { at: self.at + (awake - self.awake) - (self.awake - awake), awake }
+    }
+}
+
+/// Runs on each thread that serves clients. Its runtime takes tasks in the order of their waking, and
+/// wakes those of sockets before those of timers.
+pub(super) async fn pulse() {
+    loop {
+        let before = Moment::now();
+        tokio::time::sleep(PULSE).await;
+        ATTENDED.set(Some(before));
+    }
+}
+
+/// When the bytes last read from a [`Dated`] socket arrived: at most [`TOLERANCE`] later than they did.
+#[derive(Clone)]
+pub(super) struct Arrival(Arc<Mutex<Deadline>>);
+
+pub(super) struct Dated {
     socket: TcpStream,
     arrival: Arrival,
+    /// From when the runtime has watched the socket.
+    registered: Deadline,
+    /// Every byte that is yet to be read came after this.
+    empty: Moment,
+    /// How many segments had come when it was last seen empty.
+    segments: u32,
+    bytes_read: u64,
+    /// Whether the runtime has been asked to wake the reader.
+    is_waiting: bool,
 }
 
 impl Arrival {
-    pub fn of(socket: TcpStream) -> (Arrival, Stamped) {
-        let arrival = Arrival::default();
-        (arrival.clone(), Stamped { socket, arrival })
+    /// For a connection that was made at `opened`.
+    pub fn of(socket: TcpStream, opened: Moment) -> (Arrival, Dated) {
+        let (arrival, registered) = (Arrival(Arc::new(Mutex::new(opened.at))), Deadline::now());
+        let (empty, segments, bytes_read, is_waiting) = (opened, 0, 0, false);
+        (
+            arrival.clone(),
+            Dated { socket, arrival, registered, empty, segments, bytes_read, is_waiting },
+        )
     }
 
-    pub fn instant(&self) -> Instant {
-        let (now, at) = (Instant::now(), Some(self.0.load(Relaxed)).filter(|&it| it != 0));
-        let age = at.and_then(|ns| (UNIX_EPOCH + Duration::from_nanos(ns)).elapsed().ok());
-        age.and_then(|age| now.checked_sub(age)).unwrap_or(now)
-    }
-}
-
-impl Stamped {
-    fn receive(&self, into: &mut [u8]) -> io::Result<usize> {
-        // One control message with a `timespec`, as in cmsg(3), with room to spare.
-        let (mut slices, mut control) = ([IoSliceMut::new(into)], [0; 64]);
-        let fd = self.socket.as_raw_fd();
-        let read = recvmsg::<()>(fd, &mut slices, Some(&mut control), MsgFlags::empty())?;
-        let stamp = read.cmsgs()?.find_map(|message| match message {
-            ControlMessageOwned::ScmTimestampns(at) => Some(Duration::from(at).as_nanos() as u64),
-            _ => None,
-        });
-        self.arrival.0.store(stamp.unwrap_or(0), Relaxed);
-        Ok(read.bytes)
+    pub fn time(&self) -> Deadline {
+        *self.0.lock().expect("nothing panics while it holds a time")
     }
 }
 
-impl AsyncRead for Stamped {
+impl Dated {
+    /// Returns a date for all that has come since the socket was last empty, and notes if it is so now.
+    fn look(&mut self) -> io::Result<Deadline> {
+        let now = Moment::now();
+        let info = tcp::info(&self.socket)?;
+        let newest = self.empty.then(now.awake, info.tcpi_last_data_recv).at.max(self.empty.at);
+        let is_alone = info.tcpi_data_segs_in.wrapping_sub(self.segments) <= 1;
+        let is_close = is_alone || newest - self.empty.at <= TOLERANCE;
+        let date = if is_close { newest } else { self.empty.at };
+        if info.tcpi_bytes_received == self.bytes_read {
+            (self.empty, self.segments) = (now, info.tcpi_data_segs_in);
+        }
+        Ok(date)
+    }
+}
+
+impl AsyncRead for Dated {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        loop {
-            ready!(self.socket.poll_read_ready(cx))?;
-            let (room, mut read) = (into.initialize_unfilled(), None);
-            // A short read has emptied the socket (epoll(7)). Saying so saves a call that finds nothing.
-            let result = self.socket.try_io(Interest::READABLE, || {
-                let len = *read.insert(self.receive(room)?);
-                if (1..room.len()).contains(&len) {
-                    Err(ErrorKind::WouldBlock.into())
-                } else {
-                    Ok(())
-                }
-            });
-            match (read, result) {
-                (Some(len), _) => {
-                    into.advance(len);
-                    return Poll::Ready(Ok(()));
-                }
-                (None, Err(error)) if error.kind() == ErrorKind::WouldBlock => {}
-                (None, result) => return Poll::Ready(result),
-            }
+        // What came before then would have woken the reader.
+        let attended = ATTENDED.get().filter(|it| it.at > self.registered.max(self.empty.at));
+        self.empty = attended.filter(|_| self.is_waiting).unwrap_or(self.empty);
+        let (had, may_read) = (into.filled().len(), has_budget_remaining());
+        let polled = Pin::new(&mut self.socket).poll_read(cx, into)?;
+        self.is_waiting = polled.is_pending() && may_read;
+        if into.filled().len() > had {
+            self.bytes_read += (into.filled().len() - had) as u64;
+            let date = self.look()?;
+            *self.arrival.0.lock().expect("nothing panics while it holds a time") = date;
         }
+        polled.map(Ok)
     }
 }
 
-impl AsyncWrite for Stamped {
+impl AsyncWrite for Dated {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        // Nobody has read while the request was served, and the next may follow this reply at once.
+        self.look()?;
         Pin::new(&mut self.socket).poll_write(cx, bytes)
     }
 

@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
-use tessa_endpoint::{HostError, IsdAs, Message, Pending};
+use tessa_endpoint::{Deadline, HostError, IsdAs, Message, Pending};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::application::{Failure, KEEP_IDLE};
 use super::audit::{Direction, Record};
@@ -24,6 +24,8 @@ use crate::meter::Outcome;
 pub(super) const MAX_POSTS: usize = 1024;
 /// The most of them from one member, which also has no more than that waiting ahead of others'.
 const MAX_POSTS_A_MEMBER: usize = MAX_POSTS / 4;
+/// A message whose sender's time is nearly up may still wait so long for the disk and a connection.
+const LEAST_WAIT: Duration = Duration::from_millis(100);
 
 const FROM: HeaderName = HeaderName::from_static("tessa-from");
 const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
@@ -70,19 +72,21 @@ async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slot
     let application = gateway.options.application.as_ref();
     let (answered, answer) = oneshot::channel();
     let settle = async {
-        let (began, message) = (Instant::now(), &pending.message);
-        let limit = Instant::from_std(message.limit);
+        let (began, message) = (Deadline::now(), &pending.message);
+        // A wait that ends in declining must end while the sender still listens.
+        let permit = pending.permit();
+        let begin_by = permit.answer_by.max(began + LEAST_WAIT).min(permit.hand_over_by);
         let post = async {
             let unseen = |why: &str| Failure::Unseen(why.to_owned());
             let application =
                 application.ok_or_else(|| unseen("the gateway has no --deliver-to"))?;
             let label = label.as_ref().map_err(|why| unseen(why))?;
             let turn = async { (slots[0].acquire().await, slots[1].acquire().await) };
-            // If its time runs out first, the POST is refused for that.
-            let turn = timeout_at(limit, turn).await;
-            let answer = application
-                .post(thread, headers(message, label), message.body.clone(), limit)
-                .await?;
+            let turn = (timeout(begin_by.left(), turn).await)
+                .map_err(|_| unseen("its time ran out before the application was free"))?;
+            let (headers, body) =
+                (headers(message, label, permit.hand_over_by), message.body.clone());
+            let answer = application.post(thread, headers, body, permit, begin_by).await?;
             let status = answer.status;
             let _ = answered.send((application, answer, turn));
             Ok(status)
@@ -97,10 +101,10 @@ async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slot
                 let (from, body) = (message.from, &message.body);
                 let record =
                     Record::new(Direction::Received, from, &[to], &label, Some(body), unsettled);
-                audit.around(record, limit, attempt).await
+                audit.around(record, (begin_by, Some(begin_by)), attempt).await
             }
         };
-        gateway.received.record(verdict.outcome, began.elapsed());
+        gateway.received.record(verdict.outcome, Deadline::now() - began);
         tell(&gateway, pending, verdict);
     };
     // Neither waits for the other: the sender for a reply's body, or the next POST for the disk.
@@ -127,9 +131,8 @@ fn tell(gateway: &Gateway, pending: Pending, verdict: Verdict) {
     }
 }
 
-fn headers(message: &Message, label: &Label) -> HeaderMap {
-    let left = message.limit.saturating_duration_since(std::time::Instant::now());
-    let deadline = humantime::format_rfc3339_millis(SystemTime::now() + left);
+fn headers(message: &Message, label: &Label, limit: Deadline) -> HeaderMap {
+    let deadline = humantime::format_rfc3339_millis(limit.wall_at_most());
     let text = |text: String| HeaderValue::try_from(text).expect("addresses and times are ASCII");
     let ours = [(FROM, text(message.from.to_string())), (DEADLINE, text(deadline.to_string()))];
     ours.into_iter().chain(label.headers()).collect()

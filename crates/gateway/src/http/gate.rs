@@ -1,4 +1,4 @@
-//! A socket that writes nothing after a given time, and knows how much of a request has arrived.
+//! A socket that writes a message only while that may be handed over, and knows how much of a request has arrived.
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
@@ -8,19 +8,18 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::SockRef;
+use tessa_endpoint::Permit;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::tcp;
+use crate::cutoff;
 
 /// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
 const RECHECK: Duration = Duration::from_millis(5);
 
 /// A connection to the application. Clones share it, and it ends with the last.
-///
-/// A timer would not do to stop it: after this process has been stalled, the timer and the write are
-/// both due, and either may run first.
 #[derive(Clone)]
 pub(super) struct Gate(Arc<Shared>);
 
@@ -31,7 +30,7 @@ struct Shared {
 
 /// The passage of one request.
 struct Opening {
-    limit: Instant,
+    permit: Permit,
     written: usize,
 }
 
@@ -43,8 +42,8 @@ impl Gate {
         Ok(Gate(Arc::new(Shared { socket, opening: Mutex::default() })))
     }
 
-    pub fn open_until(&self, limit: Instant) {
-        *self.0.opening() = Some(Opening { limit, written: 0 });
+    pub fn open(&self, permit: Permit) {
+        *self.0.opening() = Some(Opening { permit, written: 0 });
     }
 
     /// How many bytes have passed since it was opened.
@@ -84,9 +83,14 @@ impl Gate {
         loop {
             ready!(socket.poll_write_ready(cx))?;
             let mut opening = self.0.opening();
-            let opening = opening.as_mut().filter(|opening| Instant::now() < opening.limit);
+            let opening = opening.as_mut().filter(|opening| opening.permit.still_holds());
             let opening = opening.ok_or(ErrorKind::TimedOut)?;
-            let write = || SockRef::from(socket).send_vectored(slices);
+            let limit = opening.permit.hand_over_by;
+            // The kernel resends by itself, also while this process is paused. Zero would mean no limit.
+            let patience = limit.left().max(Duration::from_millis(1));
+            SockRef::from(socket).set_tcp_user_timeout(Some(patience))?;
+            let write =
+                || cutoff::before(limit, socket, |fd| SockRef::from(&fd).send_vectored(slices));
             match socket.try_io(Interest::WRITABLE, write) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 written => return Poll::Ready(written.inspect(|len| opening.written += len)),
@@ -150,27 +154,5 @@ impl AsyncWrite for Gate {
     /// The socket stays open, since a request may have to be completed.
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::io::AsyncWriteExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn nothing_is_written_after_a_stall() {
-        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let socket = TcpStream::connect(server.local_addr().unwrap()).await.unwrap();
-        let mut gate = Gate::before(socket).unwrap();
-        gate.open_until(Instant::now() + Duration::from_secs(60));
-        gate.write_all(b"in time").await.unwrap();
-        gate.open_until(Instant::now() + Duration::from_millis(10));
-        std::thread::sleep(Duration::from_millis(20));
-        assert!(gate.write_all(b"late").await.is_err());
-        gate.complete(0, b"").await.unwrap();
-        drop(gate);
-        assert_eq!(io::read_to_string(server.accept().unwrap().0).unwrap(), "in time");
     }
 }

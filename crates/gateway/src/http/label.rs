@@ -29,6 +29,14 @@ impl Label {
         Ok(label)
     }
 
+    /// The key alone, if it is good, of a request that may have other faults.
+    pub fn key_of(headers: &HeaderMap) -> Label {
+        Label([
+            None,
+            headers.get(&NAMES[1]).and_then(|key| checked(&NAMES[1], key.as_bytes()).ok()),
+        ])
+    }
+
     /// Reads the label of a message, whose sender may be any member.
     pub fn parse(mut bytes: &[u8]) -> Result<Label, String> {
         let (mut label, foreign) = (Label::default(), || "its label is not a gateway's".to_owned());

@@ -9,6 +9,7 @@
 mod application;
 mod arrival;
 mod audit;
+mod clients;
 mod deliver;
 mod gate;
 mod guard;
@@ -32,7 +33,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 pub use self::application::{Application, BadUrl};
-pub use self::audit::Audit;
+pub use self::audit::{Audit, Unsaved};
 pub use self::guard::Token;
 use self::threads::Threads;
 use crate::Station;
@@ -56,6 +57,17 @@ pub struct Options {
     pub token: Option<Token>,
     /// Where each message is recorded.
     pub audit: Option<Audit>,
+}
+
+/// Why a gateway did not stop in order.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// Its host has failed.
+    #[error(transparent)]
+    Host(#[from] HostError),
+    /// Its audit file could not be completed.
+    #[error(transparent)]
+    Audit(#[from] Unsaved),
 }
 
 /// Sends what local programs POST, and POSTs what arrives.
@@ -100,7 +112,6 @@ impl Gateway {
     pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        arrival::stamp(&socket)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     }
@@ -112,7 +123,7 @@ impl Gateway {
         listener: TcpListener,
         max_files: usize,
         stop: impl Future<Output = ()>,
-    ) -> Result<(), HostError> {
+    ) -> Result<(), RunError> {
         // Clients are served until the last delivery is over, since it may be waiting for a reply
         // that its application sends through this gateway.
         let mut deliveries = self.threads.pick(0).1.spawn(deliver::all(Arc::clone(self)));
@@ -130,12 +141,12 @@ impl Gateway {
         };
         let kept_back = (deliver::MAX_POSTS + OWN_FILES).min(max_files / 2);
         let max_clients = (max_files - kept_back).min(MAX_CLIENTS);
-        server::serve(self, listener, max_clients, delivered).await;
+        clients::serve(self, listener, max_clients, delivered).await;
         self.station.endpoint.close().await;
         if let Some(audit) = &self.options.audit {
-            audit.close().await;
+            audit.close().await?;
         }
-        result
+        Ok(result?)
     }
 
     /// Its metrics and alarms.

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
-use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
-use hyper::header::CONTENT_ENCODING;
+use hyper::header::{CONTENT_ENCODING, TRANSFER_ENCODING};
 use hyper::http::request::Parts;
-use tessa_endpoint::{Address, DEFAULT_TIMEOUT, MAX_MESSAGE};
+use hyper::{HeaderMap, StatusCode};
+use tessa_endpoint::{Address, DEFAULT_TIMEOUT, Deadline, MAX_MESSAGE};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::label::Label;
 
@@ -45,8 +45,8 @@ impl Refusal {
 pub(super) struct Order {
     /// The receiver's instances, in the order to try them. Never empty.
     pub to: Vec<Address>,
-    pub began: Instant,
-    pub deadline: Instant,
+    pub began: Deadline,
+    pub deadline: Deadline,
     pub protected: bool,
     pub label: Label,
     pub body: Bytes,
@@ -65,15 +65,12 @@ impl Order {
     pub async fn read(
         head: &Parts,
         body: &mut Incoming,
-        began: Instant,
+        began: Deadline,
         room: &Arc<Semaphore>,
     ) -> Result<Order, Refusal> {
         let query = Query::parse(head.uri.query().unwrap_or("")).map_err(Refusal::bad)?;
         let label = Label::of(&head.headers).map_err(Refusal::bad)?;
-        if head.headers.get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
-            let why = "Content-Encoding is not passed on; say it in Content-Type instead";
-            return Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why));
-        }
+        check_codings(&head.headers)?;
         let (body, _room) =
             timeout(BODY_TIMEOUT, read_body(body, room)).await.map_err(|_| {
                 let why = format!("the body did not arrive within {} s", BODY_TIMEOUT.as_secs());
@@ -91,6 +88,28 @@ pub(super) fn receivers(head: &Parts) -> Vec<Address> {
     let pairs = form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes());
     let named = pairs.filter(|(name, _)| name == "to").filter_map(|(_, to)| to.parse().ok());
     named.take(MAX_RECEIVERS).collect()
+}
+
+/// Refuses a body that would reach the application packed, and unmarked. The library undoes one
+/// `chunked`, and nothing else.
+fn check_codings(headers: &HeaderMap) -> Result<(), Refusal> {
+    let codings = |name| {
+        let lists = headers.get_all(name).iter().map(|list| list.as_bytes());
+        let codings =
+            lists.flat_map(|list| list.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii);
+        codings.filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case(b"identity"))
+    };
+    let mut transfer = codings(TRANSFER_ENCODING);
+    let why = if codings(CONTENT_ENCODING).next().is_some() {
+        "Content-Encoding is not passed on; say it in Content-Type instead"
+    } else if transfer.next().is_some_and(|it| !it.eq_ignore_ascii_case(b"chunked"))
+        || transfer.next().is_some()
+    {
+        "the only Transfer-Encoding is chunked; say any other in Content-Type instead"
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why))
 }
 
 async fn read_body(

@@ -1,6 +1,5 @@
-//! Clients' connections, and the way of each request.
+//! The way of each request.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -12,37 +11,18 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper::header::{ALLOW, CONNECTION, CONTENT_TYPE, EXPECT, HeaderValue, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use tessa_clock::Deadline;
 use tessa_ops::{Page, Snapshot};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
-use super::arrival::Arrival;
 use super::audit::{Direction, Record};
 use super::label::Label;
 use super::request::{BODY_TIMEOUT, Order, Refusal, receivers};
 use super::send::{Verdict, send};
 use super::{Gateway, guard};
-use crate::ACCEPT_PAUSE;
 use crate::meter::Outcome;
 
-/// How long a connection may wait for its next request. Clients' pools give theirs up sooner (Go's
-/// after 90 s, Java 17's after 20 minutes), so a request seldom meets a closing connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-/// How long a new connection has to make a request that is admitted.
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// The most that one read takes, and so the longest head of a request.
-const BUFFER_BYTES: usize = 64 << 10;
-/// How long a stopping gateway answers "not sent" before it closes idle connections. A client cannot
-/// tell a request that met a closing connection from one that was sent.
-const LAST_CALL: Duration = Duration::from_millis(250);
-/// How long clients then have to read their replies.
-const LAST_REPLIES: Duration = Duration::from_secs(2);
 /// A reason may quote a request's head, of which the audit file keeps no more than this.
 const MAX_REASON_CHARS: usize = 255;
 
@@ -50,17 +30,11 @@ type Reply = Response<Full<Bytes>>;
 
 #[derive(Default)]
 pub(super) struct State {
-    is_stopping: AtomicBool,
+    pub is_stopping: AtomicBool,
     /// Requests that were let in before that, and have no outcome yet.
-    under_way: AtomicUsize,
-    connections: AtomicUsize,
-    turned_away: AtomicU64,
-}
-
-/// The listener's end of one connection. Dropping it closes the connection after its present reply.
-struct Client {
-    is_admitted: Arc<AtomicBool>,
-    _open: oneshot::Sender<Infallible>,
+    pub under_way: AtomicUsize,
+    pub connections: AtomicUsize,
+    pub turned_away: AtomicU64,
 }
 
 /// Counts a request as under way.
@@ -83,110 +57,11 @@ impl State {
     }
 }
 
-/// Serves clients until `stop`, and then until every request has its reply.
-///
-/// With `max_clients` connections open, the oldest that has had no request admitted gives way. If
-/// there is none, the new one is closed unread.
-pub(super) async fn serve(
-    gateway: &Arc<Gateway>,
-    listener: TcpListener,
-    max_clients: usize,
-    stop: impl Future<Output = ()>,
-) {
-    let state = &gateway.server;
-    let (mut tasks, mut clients) = (JoinSet::new(), BTreeMap::<u64, Client>::new());
-    // Clients are numbered as they come. All before `first_stranger` have had a request admitted.
-    let (mut accepted, mut first_stranger) = (0, 0);
-    let drained = async {
-        stop.await;
-        state.is_stopping.store(true, SeqCst);
-        while {
-            sleep(LAST_CALL).await;
-            state.under_way.load(SeqCst) > 0
-        } {}
-    };
-    tokio::pin!(drained);
-    loop {
-        state.connections.store(tasks.len(), Relaxed);
-        let socket = tokio::select! {
-            biased;
-            () = &mut drained => break,
-            Some(ended) = tasks.join_next() => {
-                ended.ok().and_then(|number| clients.remove(&number));
-                continue;
-            }
-            socket = listener.accept() => socket.and_then(|(socket, _)| socket.into_std()),
-        };
-        let Ok(socket) = socket.inspect_err(|error| tracing::warn!(%error, "cannot accept")) else {
-            sleep(ACCEPT_PAUSE).await;
-            continue;
-        };
-        if clients.len() >= max_clients {
-            state.turned_away.fetch_add(1, Relaxed);
-            let oldest =
-                clients.range(first_stranger..).find(|(_, it)| !it.is_admitted.load(Relaxed));
-            first_stranger = oldest.map_or(accepted, |(&number, _)| number);
-            if clients.remove(&first_stranger).is_none() {
-                continue;
-            }
-        }
-        let (number, is_admitted, (_open, closing)) =
-            (accepted, Arc::default(), oneshot::channel());
-        let talk = converse(Arc::clone(gateway), socket, Arc::clone(&is_admitted), closing);
-        clients.insert(number, Client { is_admitted, _open });
-        accepted += 1;
-        let talk = async move {
-            talk.await;
-            number
-        };
-        tasks.spawn_on(talk, gateway.threads.pick(number).1);
-    }
-    drop((listener, clients));
-    let _ = timeout(LAST_REPLIES, tasks.join_all()).await;
-}
-
-async fn converse(
-    gateway: Arc<Gateway>,
-    socket: std::net::TcpStream,
-    is_admitted: Arc<AtomicBool>,
-    closing: oneshot::Receiver<Infallible>,
-) {
-    let socket = match socket.set_nodelay(true).and_then(|()| TcpStream::from_std(socket)) {
-        Ok(socket) => socket,
-        Err(error) => return tracing::warn!(%error, "cannot serve a connection"),
-    };
-    let (arrival, socket) = Arrival::of(socket);
-    let service = service_fn(|request| answer(&gateway, &is_admitted, request, arrival.instant()));
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES)
-        .half_close(true)
-        .title_case_headers(true)
-        .serve_connection(TokioIo::new(socket), service);
-    let unwelcome = async {
-        sleep(FIRST_REQUEST_TIMEOUT).await;
-        if is_admitted.load(Relaxed) {
-            std::future::pending().await
-        }
-    };
-    tokio::pin!(connection);
-    tokio::select! {
-        biased;
-        _ = &mut connection => return,
-        () = unwelcome => return,
-        _ = closing => connection.as_mut().graceful_shutdown(),
-    }
-    if is_admitted.load(Relaxed) {
-        let _ = connection.await;
-    }
-}
-
-async fn answer(
+pub(super) async fn answer(
     gateway: &Arc<Gateway>,
     is_admitted: &AtomicBool,
     request: Request<Incoming>,
-    arrived: Instant,
+    arrived: Deadline,
 ) -> Result<Reply, Infallible> {
     let (head, mut body) = request.into_parts();
     let mut reply = match route(gateway, is_admitted, &head, &mut body, arrived).await {
@@ -214,7 +89,7 @@ async fn route(
     is_admitted: &AtomicBool,
     head: &Parts,
     body: &mut Incoming,
-    arrived: Instant,
+    arrived: Deadline,
 ) -> Result<Reply, Refusal> {
     guard::admit(&head.headers, gateway.options.token.as_ref())?;
     is_admitted.store(true, Relaxed);
@@ -239,16 +114,16 @@ async fn post(
     gateway: &Arc<Gateway>,
     head: &Parts,
     body: &mut Incoming,
-    arrived: Instant,
+    arrived: Deadline,
 ) -> Result<Reply, Refusal> {
     // Counted first, so that a stop either waits for it or is seen by it.
     gateway.server.under_way.fetch_add(1, SeqCst);
     let under_way = UnderWay(Arc::clone(gateway));
     if gateway.server.is_stopping.load(SeqCst) {
         drop(under_way);
-        let order = timeout(LAST_CALL, Order::read(head, body, arrived, &gateway.room)).await;
+        let order = Order::read(head, body, arrived, &gateway.room).await;
         let refusal = Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is stopping");
-        return Err(Refusal { body: order.ok().and_then(Result::ok).map(|it| it.body), ..refusal });
+        return Err(Refusal { body: order.ok().map(|it| it.body), ..refusal });
     }
     let order = Order::read(head, body, arrived, &gateway.room).await?;
     let sending = async move {
@@ -277,9 +152,20 @@ async fn record(gateway: &Gateway, head: &Parts, refusal: &Refusal) {
         return;
     }
     let (from, to) = (gateway.station.endpoint.address(), receivers(head));
-    let (label, body) = (Label::of(&head.headers).unwrap_or_default(), refusal.body.as_deref());
+    let (label, body) = (Label::key_of(&head.headers), refusal.body.as_deref());
     let verdict = Verdict::not_sent(refusal.reason.chars().take(MAX_REASON_CHARS).collect());
     audit.refused(Record::new(Direction::Sent, from, &to, &label, body, verdict)).await;
+}
+
+/// The library has answered a head that it could not read, with 400, 414 or 431. That may have been a
+/// POST, and by anybody.
+pub(super) async fn record_unreadable(gateway: &Gateway, error: &hyper::Error) {
+    gateway.bad_requests.fetch_add(1, Relaxed);
+    if let Some(audit) = gateway.options.audit.as_ref().filter(|it| it.has_room_for_stranger()) {
+        let (from, label) = (gateway.station.endpoint.address(), Label::default());
+        let verdict = Verdict::not_sent(format!("the request's head cannot be read: {error}"));
+        audit.refused(Record::new(Direction::Sent, from, &[], &label, None, verdict)).await;
+    }
 }
 
 fn refuse(gateway: &Gateway, Refusal { status, reason, .. }: Refusal) -> Reply {

@@ -13,3 +13,16 @@ pub(super) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
     Errno::result(unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &mut count) })?;
     Ok(count as usize)
 }
+
+/// The connection's counters and ages (tcp(7)).
+pub(super) fn info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
+    let (fd, mut len) =
+        (socket.as_fd().as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the structure holds only integers, and the kernel writes at most `len` bytes of it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        Errno::result(libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len))?;
+        Ok(info)
+    }
+}

@@ -1,13 +1,15 @@
 //! `tessa gateway`: messages over HTTP.
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tessa_endpoint::IsdAs;
-use tessa_gateway::{Audit, Gateway, Options, Token};
+use tessa_gateway::{Audit, Gateway, Options, RunError, Token};
 
 use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
@@ -39,16 +41,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         listen.ip().is_loopback() || token_file.is_some(),
         "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file"
     );
-    let open = |path: PathBuf| Audit::open(&path).with_context(|| path.display().to_string());
-    let options = Options {
-        application: deliver_to.map(|url| url.parse()).transpose().context("--deliver-to")?,
-        token: token_file.as_deref().map(read_token).transpose()?,
-        audit: audit.map(open).transpose()?,
-    };
+    let application = deliver_to.map(|url| url.parse()).transpose().context("--deliver-to")?;
+    let token = token_file.as_deref().map(read_token).transpose()?;
     tessa_ops::init_logs();
     let descriptors = tessa_ops::raise_file_limit()?;
     block_on(async {
         let signals = Signals::catch()?;
+        let open = |path: PathBuf| Audit::open(&path).with_context(|| path.display().to_string());
+        let options = Options { application, token, audit: audit.map(open).transpose()? };
         let listener =
             Gateway::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let station = service.open(allow).await?;
@@ -57,13 +57,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let addresses =
             [gateway.station().address().to_string(), listener.local_addr()?.to_string()];
         service.announce(&addresses, async move || watched.snapshot().await)?;
-        let stop = signals.until_stop(|| {
-            service.reload_policy(gateway.station());
-            gateway.reopen_audit();
+        let (reloaded, reload_policy) = (Arc::clone(&gateway), service.policy_reloader());
+        let stop = signals.until_stop(move || {
+            reload_policy(reloaded.station());
+            reloaded.reopen_audit();
         });
-        gateway.run(listener, descriptors, stop).await?;
-        Ok(ExitCode::SUCCESS)
+        let ended = gateway.run(listener, descriptors, stop).await;
+        if let Err(RunError::Audit(unsaved)) = &ended {
+            print_last(unsaved.lines.clone());
+        }
+        Ok(ended.map(|()| ExitCode::SUCCESS)?)
     })
+}
+
+/// Prints lines that exist nowhere else. The log would drop some of so many, but nobody may be reading.
+fn print_last(lines: Vec<u8>) {
+    let (done, printed) = mpsc::channel();
+    tessa_ops::flush_logs();
+    std::thread::spawn(move || done.send(io::stderr().write_all(&lines)));
+    let _ = printed.recv_timeout(Duration::from_secs(5));
 }
 
 fn read_token(file: &Path) -> Result<Token> {

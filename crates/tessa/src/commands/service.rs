@@ -53,8 +53,10 @@ impl ServiceArgs {
         Ok(io::stdout().write_all(lines.map(|line| line + "\n").collect::<String>().as_bytes())?)
     }
 
-    pub fn reload_policy(&self, station: &Station) {
-        station.reload(read_policy(self.policy.as_deref()).map_err(|error| format!("{error:#}")));
+    /// What reads the policy again, and gives it to a station.
+    pub fn policy_reloader(&self) -> impl Fn(&Station) + Send + use<> {
+        let file = self.policy.clone();
+        move |station| station.reload(read_policy(file.as_deref()).map_err(|it| format!("{it:#}")))
     }
 }
 
@@ -68,15 +70,17 @@ impl Signals {
         Ok(Signals([hangup?, terminate?, interrupt?]))
     }
 
-    /// Calls `reload` at each SIGHUP, and returns at SIGTERM or SIGINT.
-    pub async fn until_stop(self, mut reload: impl FnMut()) {
+    /// Calls `reload` at each SIGHUP, also while the service stops, and returns at SIGTERM or SIGINT.
+    pub async fn until_stop(self, mut reload: impl FnMut() + Send + 'static) {
         let [mut hangup, mut terminate, mut interrupt] = self.0;
-        loop {
-            tokio::select! {
-                _ = hangup.recv() => reload(),
-                _ = terminate.recv() => return,
-                _ = interrupt.recv() => return,
+        tokio::spawn(async move {
+            while hangup.recv().await.is_some() {
+                reload();
             }
+        });
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
         }
     }
 }

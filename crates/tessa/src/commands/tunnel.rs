@@ -56,7 +56,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let tunnel = Tunnel::new(station);
         let watched = Arc::clone(&tunnel);
         let snapshot = async move || watched.snapshot().await;
-        let stop = signals.until_stop(|| common.reload_policy(tunnel.station()));
+        let (reloaded, reload_policy) = (Arc::clone(&tunnel), common.policy_reloader());
+        let stop = signals.until_stop(move || reload_policy(reloaded.station()));
         match &args.side {
             Side::Serve { to, .. } => {
                 let _ =

@@ -28,7 +28,7 @@ fn grant(lab: &Lab, host: &Path) -> Command {
 }
 
 /// The folder of a new host of Alice's. Its public key lies beside it.
-fn new_host(lab: &Lab, name: &str) -> PathBuf {
+pub fn new_host(lab: &Lab, name: &str) -> PathBuf {
     let host = lab.scratch(name);
     from(&host, &["pki", "host", "key"]).arg("--out").arg(host.with_extension("pub")).succeeds();
     grant(lab, &host).succeeds();

@@ -1,105 +1,126 @@
-//! The audit file, and the write-ahead log beside it.
+//! The audit file, and the order in which it and its log are written.
 //!
-//! `FILE` gets one line for each message, when that has ended. `FILE.wal` starts with a [`Mark`],
-//! and gets a line before a message moves and another when it has ended. Only the log is synced for
-//! each batch. A checkpoint syncs `FILE`, and starts a new log with the messages still under way.
+//! A message moves once the log has its record, and room for its final line. That line is synced in
+//! the log, added to the audit file and synced there, and then a mark in the log says so. Until then it
+//! stays in memory, since no sync is tried twice: a file whose sync has failed is cut back to its
+//! mark, and such a log is replaced.
 //!
-//! So after a crash, each message's last line in the log is added to `FILE`, unless it is there
-//! already. A write that fails is cut off again, so neither file keeps half a line.
+//! `FILE.lock` keeps a second gateway away from both, whatever they are called at the time.
 
-use std::collections::{BTreeMap, HashMap};
-use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, BufRead, BufReader, ErrorKind, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-/// A log of this size causes a checkpoint. Messages wait while half as much is synced.
-const MAX_LOG_BYTES: usize = 4 << 20;
+use super::disk::{Disk, Handle, Mode, if_found};
+use super::log::{self, Entries, Log, Mark};
+use super::recovery;
+
+/// A log is replaced when so much of it is of no more use.
+const MAX_SPENT: u64 = 4 << 20;
 const USUAL_LINE_BYTES: usize = 640;
+/// What a final line may add to a message's first record: paths, a reason, and a mark after it.
+const GROWTH: u64 = 2 << 10;
+/// Room in the log for some 300 refusals, once the disk is full.
+const MARGIN: u64 = 128 << 10;
+/// What refusals leave of that, for marks.
+const LAST_ROOM: u64 = 4 << 10;
+/// How often a rotated file is cut back in vain before it is given up.
+const MAX_CUTS: u32 = 3;
 
 /// Lines that are written together.
 #[derive(Default)]
-pub(super) struct Batch {
-    text: Vec<u8>,
-    entries: Vec<Entry>,
-}
+pub(super) struct Batch(Vec<Entry>);
 
 /// A message's line, before it moves or after it has ended.
 struct Entry {
     number: u64,
-    len: usize,
+    line: Vec<u8>,
     is_final: bool,
 }
 
 impl Batch {
     pub fn add(&mut self, number: u64, record: &impl Serialize, is_final: bool) {
-        let start = self.text.len();
-        self.text.reserve(USUAL_LINE_BYTES);
-        serde_json::to_writer(&mut self.text, record).expect("a record is plain data");
-        self.text.push(b'\n');
-        self.entries.push(Entry { number, len: self.text.len() - start, is_final });
+        let mut line = Vec::with_capacity(USUAL_LINE_BYTES);
+        serde_json::to_writer(&mut line, record).expect("a record is plain data");
+        line.push(b'\n');
+        self.0.push(Entry { number, line, is_final });
     }
 }
 
-/// The audit file at the last checkpoint.
-#[derive(Serialize, Deserialize)]
-struct Mark {
-    version: u32,
-    inode: u64,
-    len: u64,
+/// What the audit file holds after its mark.
+#[derive(Clone, Copy, PartialEq)]
+enum Tail {
+    Nothing,
+    /// All of `logged`, not yet synced.
+    Written,
+    /// Any part of that, and so many attempts to cut it off have failed.
+    Spoilt(u32),
 }
 
-#[derive(Deserialize)]
-struct Named {
-    id: String,
-}
-
-pub(super) struct Files {
+pub(super) struct Files<D: Disk> {
+    disk: D,
     path: PathBuf,
-    audit: File,
-    log: File,
-    /// What the log has gained since the last checkpoint.
-    logged: usize,
-    under_way: BTreeMap<u64, Vec<u8>>,
-    /// Final lines that the audit file has yet to take.
-    unwritten: Vec<u8>,
-    unwritten_lines: usize,
-    added: usize,
+    lock: D::File,
+    /// `None` between letting go of one file and marking the next.
+    audit: Option<D::File>,
+    mark: Mark,
+    tail: Tail,
     must_reopen: bool,
+    /// `None` once a write to it has failed.
+    log: Option<Log<D::File>>,
+    /// The records in the log that no final line has followed, and their length together.
+    under_way: BTreeMap<u64, Vec<u8>>,
+    under_way_len: u64,
+    /// Final lines that the log lacks: for those messages, and for messages that never moved.
+    ended: Vec<Entry>,
+    refused: VecDeque<Entry>,
+    /// Final lines that are on disk only in the log, and how many this process has made.
+    logged: Vec<u8>,
+    logged_lines: usize,
+    added: usize,
     has_failed: bool,
 }
 
-impl Files {
-    pub fn open(path: &Path) -> io::Result<Files> {
-        let audit = open_audit(path)?;
-        let missing = missing_lines(&log_path(path), &audit)?;
-        let len = audit.metadata()?.len();
-        let mut last = [b'\n'];
-        audit.read_at(&mut last, len.saturating_sub(1))?;
-        let separator = if last == [b'\n'] { Vec::new() } else { vec![b'\n'] };
-        append(&audit, &[separator, missing].concat(), true)?;
-        let (under_way, unwritten) = Default::default();
-        let (log, path) = (start_log(path, &audit, &under_way)?, path.to_owned());
-        let (must_reopen, has_failed) = (false, false);
-        Ok(Files {
-            path,
-            audit,
-            log,
-            logged: 0,
-            under_way,
-            unwritten,
-            unwritten_lines: 0,
+impl<D: Disk> Files<D> {
+    /// Opens or makes the file, and adds the lines that a crash kept out of it.
+    pub fn open(disk: D, path: &Path) -> io::Result<Files<D>> {
+        check_kind(&disk, path)?;
+        let lock = disk.take(&lock_of(path), Mode::Write)?;
+        let logged = recovery::missing_lines(&disk, path)?;
+        let mut files = Files {
+            disk,
+            path: path.to_owned(),
+            lock,
+            audit: None,
+            mark: Mark::default(),
+            tail: Tail::Nothing,
+            must_reopen: false,
+            log: None,
+            under_way: BTreeMap::new(),
+            under_way_len: 0,
+            ended: Vec::new(),
+            refused: VecDeque::new(),
+            logged,
+            logged_lines: 0,
             added: 0,
-            must_reopen,
-            has_failed,
-        })
+            has_failed: false,
+        };
+        files.take_up_audit()?;
+        files.write_audit()?;
+        files.secure()?;
+        Ok(files)
     }
 
-    /// How many lines the audit file has gained since it was opened.
+    /// How many lines have reached the audit file's disk since it was opened.
     pub fn added(&self) -> usize {
         self.added
+    }
+
+    /// The final lines that a crash would lose.
+    pub fn unsaved(&self) -> impl Iterator<Item = &[u8]> {
+        self.ended.iter().chain(&self.refused).map(|entry| &entry.line[..])
     }
 
     /// Has the next commit open the audit file by its name again.
@@ -107,210 +128,230 @@ impl Files {
         self.must_reopen = true;
     }
 
-    /// After an error, the entries are kept in memory and written with a later commit.
-    pub fn commit(&mut self, batches: &[Batch]) -> io::Result<()> {
-        let lines = batches.iter().map(|it| &it.text[..]).collect::<Vec<_>>().concat();
-        let mut rest = &lines[..];
-        for &Entry { number, len, is_final } in batches.iter().flat_map(|it| &it.entries) {
-            let line = rest.split_off(..len).expect("each entry has its line");
-            if is_final {
-                self.under_way.remove(&number);
-                self.unwritten.extend_from_slice(line);
-                self.unwritten_lines += 1;
+    /// After an error, the messages that were about to move must not. Final lines are never dropped:
+    /// a later commit writes them.
+    pub fn commit(&mut self, batches: Vec<Batch>) -> io::Result<()> {
+        let mut starting = BTreeMap::new();
+        for entry in batches.into_iter().flat_map(|batch| batch.0) {
+            if !entry.is_final {
+                starting.insert(entry.number, entry.line);
+            } else if self.under_way.contains_key(&entry.number) {
+                self.ended.push(entry);
             } else {
-                self.under_way.insert(number, line.to_vec());
+                starting.remove(&entry.number);
+                self.refused.push_back(entry);
             }
         }
-        self.logged += lines.len();
-        let result = if self.has_failed {
-            // The log may lack lines, or be the one that a failed checkpoint replaced.
-            self.write_finals().and_then(|()| self.checkpoint())
-        } else {
-            append(&self.log, &lines, true).and_then(|()| self.write_finals())
-        };
+        // Each step does what it can, so that a line is in the log though the file has failed.
+        let ready = self.secure().and_then(|()| self.prepare_audit());
+        starting.retain(|_, _| ready.is_ok());
+        let logged = self.write_log(starting);
+        let result = ready.and_then(|()| self.write_audit()).and(logged);
+        // A file that has failed must prove itself before a message moves.
+        let result = result.and_then(|()| if self.has_failed { self.secure() } else { Ok(()) });
         self.has_failed = result.is_err();
-        result?;
-        if self.logged >= MAX_LOG_BYTES || self.must_reopen { self.checkpoint() } else { Ok(()) }
+        result
     }
 
-    fn write_finals(&mut self) -> io::Result<()> {
-        append(&self.audit, &self.unwritten, false)?;
-        self.unwritten = Vec::new();
-        self.added += std::mem::take(&mut self.unwritten_lines);
+    /// Syncs what the last commit added to the audit file. No message need wait for that.
+    pub fn secure(&mut self) -> io::Result<()> {
+        let Some(audit) = self.audit.as_ref().filter(|_| self.tail == Tail::Written) else {
+            return Ok(());
+        };
+        audit.sync().or_else(|error| self.spoil(error))?;
+        self.mark.len += std::mem::take(&mut self.logged).len() as u64;
+        self.added += std::mem::take(&mut self.logged_lines);
+        self.tail = Tail::Nothing;
+        let mark = self.mark;
+        self.with_log(|log| log.mark(mark, true))
+    }
+
+    /// Succeeds if every final line is on disk in the audit file. Then the log is removed, unless a
+    /// message is under way.
+    pub fn close(&mut self) -> io::Result<()> {
+        self.secure()?;
+        if !self.logged.is_empty() || self.unsaved().next().is_some() {
+            return Err(io::Error::other("it lacks lines"));
+        }
+        self.with_log(Log::sync)?;
+        if self.under_way.is_empty() {
+            let path = log::path_of(&self.path);
+            self.log = None;
+            if_found(self.disk.remove(&path))?;
+            self.disk.sync_name(&path)?;
+        }
         Ok(())
     }
 
-    /// Call it only after a commit that succeeded.
-    pub fn checkpoint(&mut self) -> io::Result<()> {
-        debug_assert!(self.unwritten.is_empty());
-        if self.logged == 0 && !self.must_reopen && !self.has_failed {
+    /// Leaves an open audit file that ends at its mark, or fails.
+    fn prepare_audit(&mut self) -> io::Result<()> {
+        if let Some(audit) = &self.audit {
+            let stat = audit.stat()?;
+            if let Tail::Spoilt(cuts) = self.tail
+                && let Err(error) = self.cut_back()
+                && !(stat.is_deleted || self.must_reopen && cuts >= MAX_CUTS)
+                && error.kind() != ErrorKind::PermissionDenied
+            {
+                return Err(error);
+            }
+            // Somebody else may have cut it, or added to it.
+            let len = self.audit.as_ref().map(Handle::stat).transpose()?.map(|stat| stat.len);
+            let is_sound = self.tail == Tail::Nothing && len == Some(self.mark.len);
+            if is_sound && !stat.is_deleted && !self.must_reopen {
+                return Ok(());
+            }
+            // It is let go of first, since it may be what fills the disk.
+            (self.audit, self.tail) = (None, Tail::Nothing);
+        }
+        self.take_up_audit()
+    }
+
+    /// Opens the audit file by its name, and marks its end.
+    fn take_up_audit(&mut self) -> io::Result<()> {
+        self.must_reopen = false;
+        self.hold_lock()?;
+        check_kind(&self.disk, &self.path)?;
+        let audit = self.disk.take(&self.path, Mode::AppendOrCreate)?;
+        let stat = audit.stat()?;
+        let last = audit.read_from(stat.len.saturating_sub(1))?;
+        let separator: &[u8] = if last.last().is_some_and(|&it| it != b'\n') { b"\n" } else { b"" };
+        if !separator.is_empty() {
+            let ended = audit.append(separator).and_then(|()| audit.sync());
+            ended.inspect_err(|_| drop(audit.cut(stat.len)))?;
+        }
+        audit.sync()?;
+        self.disk.sync_name(&self.path)?;
+        self.mark = Mark { inode: stat.inode, len: stat.len + separator.len() as u64 };
+        match &self.log {
+            Some(log) if self.disk.names(&log::path_of(&self.path), &log.file)? => {
+                let mark = self.mark;
+                self.with_log(|log| log.mark(mark, false).and_then(|()| log.sync()))?;
+            }
+            _ => self.replace_log()?,
+        }
+        self.audit = Some(audit);
+        Ok(())
+    }
+
+    /// The folder may have been replaced.
+    fn hold_lock(&mut self) -> io::Result<()> {
+        let path = lock_of(&self.path);
+        if !self.disk.names(&path, &self.lock)? {
+            self.lock = self.disk.take(&path, Mode::Write)?;
+        }
+        Ok(())
+    }
+
+    fn write_audit(&mut self) -> io::Result<()> {
+        // The log that failed may lack the last mark.
+        let audit = self.audit.as_ref().filter(|_| self.log.is_some() && !self.logged.is_empty());
+        if let Some(audit) = audit {
+            audit.append(&self.logged).or_else(|error| self.spoil(error))?;
+            self.tail = Tail::Written;
+        }
+        Ok(())
+    }
+
+    /// Returns `error`, of a write to the audit file.
+    fn spoil(&mut self, error: io::Error) -> io::Result<()> {
+        (self.tail, self.has_failed) = (Tail::Spoilt(0), true);
+        // At once, so that nobody copies half a line. The next commit tries again.
+        let _ = self.cut_back();
+        Err(error)
+    }
+
+    fn cut_back(&mut self) -> io::Result<()> {
+        if let (Some(audit), Tail::Spoilt(cuts)) = (&self.audit, self.tail) {
+            self.tail = Tail::Spoilt(cuts.saturating_add(1));
+            audit.cut(audit.stat()?.len.min(self.mark.len))?;
+            audit.sync()?;
+            self.tail = Tail::Nothing;
+        }
+        Ok(())
+    }
+
+    /// Logs the final lines that there is room for. It logs `starting` too, unless it fails.
+    fn write_log(&mut self, mut starting: BTreeMap<u64, Vec<u8>>) -> io::Result<()> {
+        self.renew_log(starting.is_empty() && self.ended.is_empty() && self.refused.is_empty())?;
+        let owed = self.owed();
+        let for_starting = starting.values().map(|line| 2 * line.len() as u64 + GROWTH);
+        let for_refused = self.refused.iter().map(|entry| entry.line.len() as u64 + 1);
+        let needed = owed + for_starting.sum::<u64>() + for_refused.clone().sum::<u64>() + MARGIN;
+        let log = self.log.as_mut().expect("it has just been renewed");
+        let reserved = log.reserve(needed);
+        starting.retain(|_, _| reserved.is_ok());
+        let mut room = log.room().saturating_sub(owed + LAST_ROOM);
+        let fitting = for_refused.map_while(|len| room.checked_sub(len).map(|left| room = left));
+        let refusals = fitting.count();
+
+        let mut entries = Entries::default();
+        starting.values().for_each(|line| entries.add(line, false));
+        let finals = self.ended.iter().chain(self.refused.range(..refusals));
+        finals.for_each(|entry| entries.add(&entry.line, true));
+        self.with_log(|log| log.add(&entries).and_then(|()| log.sync()))?;
+
+        for entry in self.ended.drain(..).chain(self.refused.drain(..refusals)) {
+            let first = self.under_way.remove(&entry.number);
+            self.under_way_len -= first.map_or(0, |line| line.len() as u64);
+            self.logged.extend_from_slice(&entry.line);
+            self.logged_lines += 1;
+        }
+        self.under_way_len += starting.values().map(|line| line.len() as u64).sum::<u64>();
+        self.under_way.extend(starting);
+        reserved
+    }
+
+    /// The room that the final lines of the messages under way are owed.
+    fn owed(&self) -> u64 {
+        self.under_way_len + self.under_way.len() as u64 * GROWTH
+    }
+
+    /// Replaces a log that has failed, or that takes up much room for nothing.
+    fn renew_log(&mut self, is_idle: bool) -> io::Result<()> {
+        let Some(log) = &self.log else { return self.replace_log() };
+        let spent = log.len().saturating_sub(self.under_way_len + self.logged.len() as u64);
+        let most = if is_idle || self.has_failed { MARGIN } else { MAX_SPENT };
+        if spent < most && !log.file.stat()?.is_deleted {
             return Ok(());
         }
-        self.has_failed = true;
-        self.audit.sync_data()?;
-        let inode = self.audit.metadata()?.ino();
-        if self.must_reopen && !fs::metadata(&self.path).is_ok_and(|file| file.ino() == inode) {
-            self.audit = open_audit(&self.path)?;
-        }
-        self.log = start_log(&self.path, &self.audit, &self.under_way)?;
-        (self.logged, self.must_reopen, self.has_failed) = (0, false, false);
+        // If there is no room for another, a log that is only long serves on.
+        self.replace_log().or_else(|error| match &self.log {
+            Some(log) if !log.file.stat()?.is_deleted => Ok(()),
+            _ => Err(error),
+        })
+    }
+
+    fn replace_log(&mut self) -> io::Result<()> {
+        self.hold_lock()?;
+        let mut entries = Entries::mark(self.mark, 0);
+        self.under_way.values().for_each(|line| entries.add(line, false));
+        log::pieces(&self.logged).for_each(|line| entries.add(line, true));
+        let path = log::path_of(&self.path);
+        let draft = Log::draft(&self.disk, &path, &entries, self.owed() + MARGIN)?;
+        self.log = None;
+        self.log = Some(draft.install(&self.disk, &path)?);
         Ok(())
     }
 
-    pub fn close(&mut self) -> io::Result<()> {
-        self.checkpoint()?;
-        if self.under_way.is_empty() { fs::remove_file(log_path(&self.path)) } else { Ok(()) }
+    /// Gives the log up if `write` fails.
+    fn with_log(
+        &mut self,
+        write: impl FnOnce(&mut Log<D::File>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut log = self.log.take().ok_or_else(|| io::Error::other("its log has failed"))?;
+        write(&mut log)?;
+        self.log = Some(log);
+        Ok(())
     }
 }
 
-fn log_path(path: &Path) -> PathBuf {
-    path.with_added_extension("wal")
+fn lock_of(audit: &Path) -> PathBuf {
+    audit.with_added_extension("lock")
 }
 
-fn create(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).append(true).create(true).mode(0o640).open(path)
-}
-
-fn open_audit(path: &Path) -> io::Result<File> {
-    let file = create(path)?;
-    if !file.metadata()?.is_file() {
+fn check_kind(disk: &impl Disk, path: &Path) -> io::Result<()> {
+    if if_found(disk.stat(path))?.is_some_and(|file| !file.is_regular) {
         return Err(io::Error::other("it is not a regular file, so it cannot be synced"));
     }
-    file.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => io::Error::other("another gateway is writing to it"),
-        TryLockError::Error(error) => error,
-    })?;
-    Ok(file)
-}
-
-/// Adds all of `bytes`, or none.
-fn append(mut file: &File, bytes: &[u8], sync: bool) -> io::Result<()> {
-    if bytes.is_empty() {
-        return Ok(());
-    }
-    let len = file.metadata()?.len();
-    let written = file.write_all(bytes).and_then(|()| if sync { file.sync_data() } else { Ok(()) });
-    written.or_else(|error| file.set_len(len).and(Err(error)))
-}
-
-/// Replaces the log in one step. All that the audit file holds must be on disk.
-fn start_log(path: &Path, audit: &File, under_way: &BTreeMap<u64, Vec<u8>>) -> io::Result<File> {
-    let (audit, draft) = (audit.metadata()?, log_path(path).with_added_extension("new"));
-    let mut lines = serde_json::to_vec(&Mark { version: 1, inode: audit.ino(), len: audit.len() })?;
-    lines.push(b'\n');
-    under_way.values().for_each(|line| lines.extend_from_slice(line));
-    let log = create(&draft)?;
-    log.set_len(0)?;
-    append(&log, &lines, true)?;
-    fs::rename(draft, log_path(path))?;
-    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
-    Ok(log)
-}
-
-/// The lines of an old log that the audit file lacks. Cuts off what a crash has torn in that file.
-fn missing_lines(log: &Path, mut audit: &File) -> io::Result<Vec<u8>> {
-    let text = match fs::read(log) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        text => text?,
-    };
-    let mut lines = text.split_inclusive(|&byte| byte == b'\n');
-    let mark = lines.next().and_then(|line| serde_json::from_slice::<Mark>(line).ok());
-    let mark = mark.filter(|mark| mark.version == 1).ok_or_else(|| {
-        io::Error::other(format!("{} is not a log of this release; move it away", log.display()))
-    })?;
-    // A torn line was never synced, so nothing was done on the strength of it.
-    let mut last: HashMap<_, _> =
-        lines.enumerate().filter_map(|(at, line)| Some((id_of(line)?, (at, line)))).collect();
-
-    // If the file has been rotated since, lines may be repeated in the new one, but none is lost.
-    let file = audit.metadata()?;
-    if file.ino() == mark.inode && file.len() >= mark.len {
-        let mut whole = audit.seek(SeekFrom::Start(mark.len))?;
-        let (mut reader, mut line) = (BufReader::new(audit), Vec::new());
-        while reader.read_until(b'\n', &mut line)? > 0 {
-            let Some(id) = id_of(&line) else {
-                audit.set_len(whole)?;
-                break;
-            };
-            last.remove(&id);
-            whole += line.drain(..).count() as u64;
-        }
-        audit.sync_data()?;
-    }
-    let mut missing: Vec<_> = last.into_values().collect();
-    missing.sort_unstable();
-    Ok(missing.into_iter().flat_map(|(_, line)| line).copied().collect())
-}
-
-fn id_of(line: &[u8]) -> Option<String> {
-    Some(serde_json::from_slice::<Named>(line.strip_suffix(b"\n")?).ok()?.id)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn line(number: u64, is_final: bool) -> String {
-        String::from_utf8(entry(number, is_final).text).unwrap()
-    }
-
-    fn entry(number: u64, is_final: bool) -> Batch {
-        let mut batch = Batch::default();
-        let record = serde_json::json!({"a": number, "id": number.to_string(), "final": is_final});
-        batch.add(number, &record, is_final);
-        batch
-    }
-
-    #[test]
-    fn however_much_of_the_file_a_power_loss_takes_each_message_has_one_line() {
-        let synced = line(0, true);
-        let expected = [synced.clone(), line(1, true), line(2, true), line(3, false)];
-        for kept in synced.len()..=3 * synced.len() {
-            let folder = tempfile::tempdir().unwrap();
-            let path = folder.path().join("audit");
-            let mut files = Files::open(&path).unwrap();
-            files.commit(&[entry(0, false), entry(3, false), entry(0, true)]).unwrap();
-            files.checkpoint().unwrap();
-            files.commit(&[entry(1, false), entry(2, false)]).unwrap();
-            files.commit(&[entry(1, true), entry(2, true)]).unwrap();
-            files.audit.set_len(kept as u64).unwrap();
-            append(&files.log, b"{\"id\":\"4\",\"fi", false).unwrap();
-            drop(files);
-            for _restart in 0..2 {
-                drop(Files::open(&path).unwrap());
-                let text = fs::read_to_string(&path).unwrap();
-                let mut lines: Vec<_> = text.split_inclusive('\n').collect();
-                lines.sort_unstable();
-                assert_eq!(lines, expected, "with {kept} bytes kept");
-            }
-        }
-    }
-
-    #[test]
-    fn lines_that_could_not_be_written_follow_when_they_can() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("audit");
-        let mut files = Files::open(&path).unwrap();
-        files.commit(&[entry(1, false)]).unwrap();
-        let writable = std::mem::replace(&mut files.audit, File::open(&path).unwrap());
-        assert!(files.commit(&[entry(1, true)]).is_err());
-        assert!(files.commit(&[entry(2, false)]).is_err(), "a message would move");
-        files.audit = writable;
-        files.commit(&[entry(2, true)]).unwrap();
-        files.close().unwrap();
-        assert_eq!(fs::read_to_string(&path).unwrap(), line(1, true) + &line(2, true));
-        assert!(!log_path(&path).exists());
-    }
-
-    #[test]
-    fn a_file_is_written_by_one_gateway_and_keeps_what_it_held() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("audit");
-        fs::write(&path, "a note with no line end").unwrap();
-        let mut files = Files::open(&path).unwrap();
-        assert!(Files::open(&path).err().unwrap().to_string().contains("another gateway"));
-        files.commit(&[entry(1, true)]).unwrap();
-        let text = fs::read_to_string(&path).unwrap();
-        assert_eq!(text, format!("a note with no line end\n{}", line(1, true)));
-    }
+    Ok(())
 }

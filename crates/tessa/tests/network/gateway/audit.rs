@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use super::bob;
+use super::{bob, holding};
 use crate::harness::http::{Application, Gateway};
-use crate::harness::{ALICE, BOB, Lab, SMALL, eventually};
+use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually};
 
 fn records(file: &Path) -> Vec<Value> {
     let text = fs::read_to_string(file).unwrap();
@@ -71,6 +71,9 @@ fn each_message_has_one_line_at_each_end_even_after_a_crash() {
     assert_eq!(outcomes(&files[0]), json!(["acknowledged", "unknown"]));
     assert_eq!(outcomes(&files[1]), json!(["acknowledged", "unknown", "acknowledged", "unknown"]));
     assert!(files.iter().all(|file| records(file).last().unwrap()["key"] == "open"));
+    // Only the receiver knew them before the crash. An empty list would say that it crossed none.
+    let networks = files.each_ref().map(|file| records(file).last().unwrap()["networks"].clone());
+    assert!(networks[0].is_null() && networks[1][0] == ALICE, "{networks:?}");
 }
 
 #[test]
@@ -116,4 +119,66 @@ fn no_message_moves_while_the_audit_file_cannot_be_written() {
     assert_eq!(application.texts(), ["recorded"]);
     assert_eq!(outcomes(files[0].as_ref()), json!(["not_sent", "not_sent", "acknowledged"]));
     assert_eq!(outcomes(files[1].as_ref()), json!(["not_sent", "acknowledged"]));
+}
+
+#[test]
+fn a_rotation_that_a_second_start_and_a_crash_interrupt_leaves_one_line_a_message() {
+    let (lab, (application, hold)) = (Lab::up(SMALL), holding());
+    let ((_bob, to), [file, rotated]) =
+        (bob(&lab, &application, &[]), ["audit", "audit.1"].map(|it| lab.scratch(it)));
+    let args = ["gateway", "--audit", file.to_str().unwrap(), "--listen"];
+    let mut alice = Gateway::start(&lab, ALICE, &args[1..3]);
+    assert_eq!(alice.post(&to, &[], b"before").0, 200);
+    fs::rename(&file, &rotated).unwrap();
+    lab.at(ALICE, &args).arg(alice.listen.to_string()).fails(2);
+    assert_eq!(alice.post(&to, &[], b"between").0, 200);
+    thread::scope(|scope| {
+        let _held = hold.write();
+        scope.spawn(|| alice.try_post(&to, &[], b"hold").unwrap_err());
+        eventually(10, "it arrives", || application.requests().len() == 3);
+        alice.process.signal(Signal::SIGKILL);
+    });
+    alice.process.finish();
+    let _restarted = Gateway::start(&lab, ALICE, &args[1..3]);
+    assert_eq!(outcomes(&rotated), json!(["acknowledged", "acknowledged"]));
+    assert_eq!(outcomes(&file), json!(["unknown"]));
+}
+
+#[test]
+fn a_line_names_the_networks_of_attempts_that_were_declined() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let (file, declining) = (lab.scratch("audit"), Gateway::start(&lab, BOB, &[]));
+    let near = Gateway::start(&lab, "1-ff00:0:110", &["--deliver-to", &application.url]);
+    let alice = Gateway::start(&lab, ALICE, &["--audit", file.to_str().unwrap()]);
+    let alone = format!("to={}&timeout=20", declining.address);
+    for (query, status) in [(alone.clone(), 503), (format!("{alone}&to={}", near.address), 200)] {
+        let (got, reply) = alice.post(&query, &[], b"pay");
+        assert_eq!(got, status, "{reply}");
+        for said in [reply, records(&file).pop().unwrap()] {
+            assert!(said["networks"].as_array().unwrap().contains(&json!(BOB)), "{said}");
+        }
+    }
+}
+
+#[test]
+fn a_head_that_cannot_be_read_and_a_packed_body_are_refused_with_a_line() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((_bob, to), file) = (bob(&lab, &application, &[]), lab.scratch("audit"));
+    let alice = Gateway::start(&lab, ALICE, &["--audit", file.to_str().unwrap()]);
+    let (chunks, post) = (b"3\r\npay\r\n0\r\n\r\n", format!("POST /v1/messages?{to}"));
+    let chunked = "Transfer-Encoding: chunked";
+    let cases: [(&[&str], u16); 7] = [
+        (&[chunked, "Content-Encoding: identity", "Content-Encoding: gzip"], 415),
+        (&["Transfer-Encoding: gzip, chunked"], 415),
+        (&[chunked, chunked], 415),
+        (&["Content-Length: seven"], 400),
+        (&["Content-Length: 7", "Content-Length: 8"], 400),
+        (&["X: 1"; 101], 431),
+        (&["Transfer-Encoding: Chunked", "Content-Encoding: Identity"], 200),
+    ];
+    for (done, (headers, status)) in cases.into_iter().enumerate() {
+        assert_eq!(alice.ask(&post, headers, chunks).unwrap().0, status, "{headers:?}");
+        eventually(5, headers[0], || records(&file).len() == done + 1);
+    }
+    assert_eq!(application.texts(), ["pay"]);
 }

@@ -1,13 +1,18 @@
 //! What counts as handed to the application, and until when it may be.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use crate::harness::http::Gateway;
-use crate::harness::{ALICE, BOB, Lab, SMALL};
+use nix::sys::signal::Signal;
+use nix::sys::socket::{Backlog, listen};
+
+use super::{begin_post, bob, holding, status_from};
+use crate::harness::http::{Application, Gateway};
+use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, tessa};
+use crate::revocations::new_host;
 
 #[test]
 fn a_2xx_counts_only_once_the_application_has_the_whole_body() {
@@ -39,4 +44,95 @@ fn a_2xx_counts_only_once_the_application_has_the_whole_body() {
         let is_whole = bodies.recv().unwrap() == body;
         assert_eq!((status, is_whole), if reads { (200, true) } else { (504, false) }, "{reply}");
     }
+}
+
+#[test]
+fn nothing_that_a_client_sends_later_restarts_the_timeout_in_a_stalled_gateway() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let connect = || TcpStream::connect(alice.listen).unwrap();
+    let kept = [(); 3].map(|()| connect());
+    for socket in &kept {
+        begin_post(socket, &to, 0);
+        assert_eq!(status_from(socket), 200);
+    }
+    alice.process.signal(Signal::SIGSTOP);
+    thread::sleep(Duration::from_millis(200));
+    let (query, new) = (format!("{to}&timeout=3"), [(); 2].map(|()| connect()));
+    let (hanging_up, slow) = ([&kept[0], &new[0]], [&kept[1], &new[1]]);
+    for mut socket in hanging_up.into_iter().chain(slow) {
+        begin_post(socket, &query, 4);
+        socket.write_all(b"la").unwrap();
+    }
+    hanging_up.into_iter().for_each(|mut socket| socket.write_all(b"te").unwrap());
+    thread::sleep(Duration::from_secs(4));
+    hanging_up.iter().for_each(|socket| socket.shutdown(Shutdown::Write).unwrap());
+    slow.into_iter().for_each(|mut socket| socket.write_all(b"te").unwrap());
+    // These have waited for no time, and the kernel can show that.
+    let timely = [&kept[2], &connect()];
+    timely.iter().for_each(|socket| begin_post(socket, &query, 0));
+    alice.process.signal(Signal::SIGCONT);
+    assert_eq!(
+        [hanging_up, slow, timely].map(|it| it.map(status_from)),
+        [[503; 2], [503; 2], [200; 2]]
+    );
+    assert_eq!(application.texts(), [""; 5]);
+}
+
+#[test]
+fn a_request_on_a_kept_connection_has_its_whole_timeout() {
+    let (lab, (application, hold)) = (Lab::up(SMALL), holding());
+    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let mut socket = &TcpStream::connect(alice.listen).unwrap();
+    // After a slow reply, and after an idle time, and each in two segments.
+    let held = hold.write();
+    begin_post(socket, &format!("{to}&timeout=20"), 4);
+    socket.write_all(b"hold").unwrap();
+    thread::sleep(Duration::from_secs(3));
+    drop(held);
+    for idle in [0, 3] {
+        assert_eq!(status_from(socket), 200);
+        thread::sleep(Duration::from_secs(idle));
+        begin_post(socket, &format!("{to}&timeout=2"), 4);
+        socket.write_all(b"next").unwrap();
+    }
+    assert_eq!(status_from(socket), 200);
+}
+
+#[test]
+fn an_application_whose_machine_is_silent_leaves_time_for_the_next_instance() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    // Linux drops the SYNs to a listener whose queue is full.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    listen(&silent, Backlog::new(0).unwrap()).unwrap();
+    let place = silent.local_addr().unwrap();
+    let _queued = TcpStream::connect(place).unwrap();
+    let first = Gateway::start(&lab, BOB, &["--deliver-to", &format!("http://{place}")]);
+    let ((second, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let (status, reply) = alice.post(&format!("to={}", first.address), &[], b"alone");
+    assert_eq!(status, 503, "{reply}");
+    let (status, reply) = alice.post(&format!("to={}&{to}", first.address), &[], b"passed on");
+    assert_eq!((status, reply["to"].as_str()), (200, Some(&*second.address)), "{reply}");
+}
+
+#[test]
+fn a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked() {
+    let (lab, (application, hold)) = (Lab::up(SMALL), holding());
+    let ((bob, to), host) = (bob(&lab, &application, &[]), new_host(&lab, "stolen"));
+    let mut stolen = tessa(&["gateway", "--listen", "127.0.0.1:0", "--net"]);
+    let stolen = Gateway::of(stolen.arg(&host).background());
+    let (query, held) = (format!("{to}&timeout=60"), hold.write());
+    let sockets = [(); 300].map(|()| TcpStream::connect(stolen.listen).unwrap());
+    for mut socket in &sockets {
+        begin_post(socket, &query, 4);
+        socket.write_all(b"hold").unwrap();
+    }
+    eventually(20, "a member's share is under way", || application.requests().len() == 256);
+    thread::sleep(Duration::from_secs(1));
+    lab.at(ALICE, &["pki", "host", "revoke"]).arg(host.with_extension("pub")).succeeds();
+    // A revocation has 5 s to reach every host.
+    thread::sleep(Duration::from_secs(8));
+    drop(held);
+    eventually(20, "all have ended", || bob.metric("tessa_messages_received_total") == 300.0);
+    assert_eq!(application.requests().len(), 256);
 }

@@ -88,7 +88,7 @@ impl Gateway {
 }
 
 impl Http {
-    fn read(socket: &mut impl BufRead) -> io::Result<Http> {
+    pub fn read(socket: &mut impl BufRead) -> io::Result<Http> {
         let mut lines = socket.lines();
         let mut line = || lines.next().unwrap_or(Err(io::ErrorKind::UnexpectedEof.into()));
         let (first_line, mut headers) = (line()?, BTreeMap::new());

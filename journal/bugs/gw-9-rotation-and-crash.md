@@ -1,0 +1,16 @@
+# GW-9: A crash during rotation doubled audit lines
+
+- **Found by** an independent model tester.
+- **Showed as** 200 of 200 lines in both files after a rename, SIGKILL and a start.
+- **Cause.** The log did not say which lines the file had taken, and a file with another inode counted as having none.
+- **Fix.** A mark in the log follows each sync of the file. For the last batch, a start looks through the folder for the
+  file that holds those lines after the mark. So it is found under any name, and after a copy to another disk.
+- **What is left.** Two files cannot be written in one step. If the crash comes between the file's write and the mark, and
+  the file also leaves the folder before the next start, that batch is added again with the same ids, and a warning says so.
+  The other choice would risk losing it.
+- **Tried.** A hard link beside the log would keep the file within reach, but gzip and logrotate refuse files with other
+  links.
+- **Test.** `a_rotation_that_a_second_start_and_a_crash_interrupt_leaves_one_line_a_message`, and
+  `the_files_of_release_0_2_are_taken_up_whole_under_either_name` on files that release wrote. The three tests of orders in
+  `audit/tests/orders.rs` run the files on a simulated disk that fails as Linux's do: every order of five of 14 events, each
+  of six faults at each system call of every order of four, and 50,000 long histories.
