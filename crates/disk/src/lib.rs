@@ -37,6 +37,11 @@ impl Draft {
         Ok(self)
     }
 
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
     /// Gives the draft the name `path`, in place of any file of that name.
     pub fn replace(self, path: &Path) -> io::Result<File> {
         let file = self.0.persist(path)?;

@@ -1,4 +1,4 @@
-//! One module per command. `host`, `lookup` and `service` hold what several share.
+//! One module per command. `host`, `interrupt`, `lookup` and `service` hold what several share.
 
 /// Prints a line on what a command has done. A reader that has gone is no reason to stop half way,
 /// as `println!` would.
@@ -12,6 +12,8 @@ mod control;
 mod doctor;
 mod gateway;
 mod host;
+mod inbox;
+mod interrupt;
 #[cfg(feature = "lab")]
 mod lab;
 mod lookup;

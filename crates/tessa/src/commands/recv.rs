@@ -1,16 +1,17 @@
 //! `tessa recv`: messages as lines, and as files.
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tessa_clock::Clock;
-use tessa_endpoint::{Endpoint, EndpointOptions, IsdAs, Message};
+use tessa_endpoint::{Endpoint, EndpointOptions, IsdAs, Message, Pending};
+use tessa_gateway::cutoff;
+use tessa_ops::note;
 
 use super::host::{HostArgs, block_on};
+use super::inbox::{Inbox, Unsaved};
+use super::interrupt::Interrupt;
 
 /// How much of a message its line shows.
 const PREVIEW_BYTES: usize = 60;
@@ -31,86 +32,83 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    if let Some(folder) = &args.out {
-        fs::create_dir_all(folder)
-            .with_context(|| format!("cannot create {}", folder.display()))?;
-    }
+    let open = |folder: PathBuf| {
+        Inbox::open(&folder).with_context(|| format!("cannot save files in {}", folder.display()))
+    };
+    let inbox = args.out.map(open).transpose()?;
+    let interrupt = Interrupt::catch(2)?;
     block_on(async {
         let options = EndpointOptions { allow: args.allow, ..Default::default() };
         let endpoint = args.host.endpoint(options).await?;
         writeln!(io::stdout(), "{}", endpoint.address())?;
-        let result = receive(&endpoint, args.out.as_deref(), args.count).await;
+        let result = receive(&endpoint, inbox, args.count, interrupt).await;
         endpoint.close().await;
-        result.map(|()| ExitCode::SUCCESS)
+        result
     })
 }
 
-async fn receive(endpoint: &Endpoint, out: Option<&Path>, count: Option<u64>) -> Result<()> {
-    let (mut received, mut file_number) = (0, 0);
+async fn receive(
+    endpoint: &Endpoint,
+    mut inbox: Option<Inbox>,
+    count: Option<u64>,
+    mut interrupt: Interrupt,
+) -> Result<ExitCode> {
+    let mut received = 0;
     while Some(received) != count {
-        let pending = endpoint.recv_pending().await?;
-        let message = &pending.message;
-        let shown = match out {
-            Some(folder) => save(folder, &mut file_number, message)
-                .with_context(|| format!("cannot save a message in {}", folder.display()))?
-                .map(|path| path.display().to_string()),
-            None => Some(preview(&message.body)),
+        let pending = match interrupt.unless_caught(endpoint.recv_pending()).await {
+            Ok(pending) => pending?,
+            Err(code) => return Ok(code.into()),
         };
-        let Some(shown) = shown else {
-            pending.decline();
-            continue;
-        };
-        let printed =
-            writeln!(io::stdout(), "{} {} bytes {shown}", message.from, message.body.len());
-        // A saved message has been delivered, whatever becomes of its line.
-        if out.is_none() {
-            printed?;
-        }
-        pending.acknowledge();
-        received += 1;
+        received += u64::from(match &mut inbox {
+            Some(inbox) => save(inbox, pending),
+            None => show(pending)?,
+        });
     }
-    Ok(())
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns whether the message is acknowledged. It is answered before any line can hold that up.
+fn save(inbox: &mut Inbox, pending: Pending) -> bool {
+    let (from, saved) = (pending.message.from, inbox.save(&pending));
+    match &saved {
+        Ok(path) => say!("{}", line(&pending.acknowledge(), &path.display().to_string())),
+        Err(Unsaved::Absent(error)) => {
+            pending.decline();
+            note!("declined a message from {from}, since it cannot be saved: {error}");
+        }
+        Err(Unsaved::Unsynced(path, error)) => {
+            drop(pending);
+            note!("{}, from {from}, may not be on disk: {error}", path.display());
+        }
+    }
+    saved.is_ok()
+}
+
+/// Returns whether the message is acknowledged. Its line is what hands it over.
+fn show(pending: Pending) -> io::Result<bool> {
+    let line = line(&pending.message, &preview(&pending.message.body)) + "\n";
+    let begun = cutoff::before(pending.permit().hand_over_by, io::stdout(), |out| {
+        Ok(nix::unistd::write(out, line.as_bytes())?)
+    });
+    match begun {
+        Ok(written) => {
+            io::stdout().write_all(&line.as_bytes()[written..])?;
+            pending.acknowledge();
+            Ok(true)
+        }
+        Err(error) => {
+            pending.decline();
+            if error.kind() == ErrorKind::TimedOut { Ok(false) } else { Err(error) }
+        }
+    }
+}
+
+fn line(message: &Message, shown: &str) -> String {
+    format!("{} {} bytes {shown}", message.from, message.body.len())
 }
 
 /// The start of a message, quoted and escaped, so that it cannot break the line or the terminal.
 fn preview(body: &[u8]) -> String {
     let (shown, rest) = body.split_at(body.len().min(PREVIEW_BYTES));
     format!("{:?}{}", String::from_utf8_lossy(shown), if rest.is_empty() { "" } else { "…" })
-}
-
-/// Writes a message to a file that appears whole, and replaces none. If the disk is so slow that
-/// its sender has given it up meanwhile, no file appears.
-///
-/// Its name is the time in nanoseconds. A count would have to be kept somewhere, and would start
-/// again once the folder was emptied or restored.
-fn save(folder: &Path, number: &mut u64, message: &Message) -> io::Result<Option<PathBuf>> {
-    let draft = folder.join(format!(".draft-{}", std::process::id()));
-    let saved = publish(&draft, folder, number, message);
-    let removed = fs::remove_file(&draft);
-    let path = saved?;
-    removed?;
-    File::open(folder)?.sync_all()?;
-    Ok(path)
-}
-
-fn publish(
-    draft: &Path,
-    folder: &Path,
-    number: &mut u64,
-    message: &Message,
-) -> io::Result<Option<PathBuf>> {
-    // A draft left by a crash may still be linked to a saved message, and must not be written to.
-    let _ = fs::remove_file(draft);
-    let mut file = File::create_new(draft)?;
-    file.write_all(&message.body)?;
-    file.sync_all()?;
-    while Instant::now() <= message.limit {
-        *number = (*number + 1).max(Clock::system().now().wall.0);
-        let path = folder.join(number.to_string());
-        match fs::hard_link(draft, &path) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            linked => return linked.map(|()| Some(path)),
-        }
-    }
-    Ok(None)
 }

@@ -3,19 +3,29 @@
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use humantime::format_rfc3339_millis;
-use tessa_endpoint::{Address, EndpointOptions, MAX_MESSAGE, SendError, SharedPath, Unsettled};
+use tessa_endpoint::{
+    Address, Deadline, Endpoint, EndpointOptions, MAX_LATENESS, MAX_MESSAGE, SendError, SharedPath,
+    Terms, Unsettled,
+};
+use tessa_ops::note;
+use tokio::sync::oneshot;
 
 use super::host::{HostArgs, block_on};
+use super::interrupt::Interrupt;
 use super::lookup::read_policy;
 
 /// Exit codes. The higher wins, since a script must not retry while any outcome is unknown.
 const NOT_SENT: u8 = 1;
 const UNKNOWN: u8 = 3;
+/// How long the file in flight has to end after a signal.
+const LAST_WAIT: Duration = Duration::from_secs(2);
+const INTERRUPTED: &str = "a signal stopped the command";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,39 +50,56 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for file in &args.files {
         check(file).with_context(|| format!("{}; nothing was sent", file.display()))?;
     }
+    let mut interrupt = Interrupt::catch(UNKNOWN)?;
     block_on(async {
         let endpoint = args.host.endpoint(EndpointOptions { policy, ..Default::default() }).await?;
         let mut code = 0;
         for file in &args.files {
-            // Exit code 2 would say that nothing was sent, and earlier files may have been.
-            let body = match read(file) {
-                Ok(body) => body,
-                Err(error) => {
-                    tessa_ops::note!("{}: not sent: {error}", file.display());
-                    code = code.max(NOT_SENT);
-                    continue;
-                }
-            };
-            let (name, len) = (file.display(), body.len());
-            let timeout =
-                Duration::from_secs(args.timeout.map_or(5 + (len as u64 >> 20), u64::from));
-            match endpoint.send_within(args.address, body, timeout).await {
-                Ok(it) => say!("{name}: acknowledged, {len} bytes over {}", listed(&it.paths)),
-                Err(error @ SendError::NotSent(_)) => {
-                    tessa_ops::note!("{name}: {error}");
-                    code = code.max(NOT_SENT);
-                }
-                Err(SendError::Unknown(Unsettled { why, safe_from, paths })) => {
-                    let (after, paths) = (format_rfc3339_millis(safe_from), listed(&paths));
-                    tessa_ops::note!(
-                        "{name}: outcome unknown: {why}; ask the receiver after {after}; sent over {paths}"
-                    );
-                    code = UNKNOWN;
-                }
-            }
+            code = code.max(send(&args, &endpoint, file, &mut interrupt).await);
         }
         Ok(ExitCode::from(code))
     })
+}
+
+/// Sends one file, prints its line, and returns its exit code.
+async fn send(args: &Args, endpoint: &Endpoint, file: &Path, interrupt: &mut Interrupt) -> u8 {
+    let name = file.display();
+    let reading = interrupt.unless_caught(read_aside(file)).await;
+    let body = match reading.unwrap_or_else(|_| Err(anyhow!(INTERRUPTED))) {
+        Ok(body) => body,
+        // Exit code 2 would say that nothing was sent, and earlier files may have been.
+        Err(error) => {
+            note!("{name}: not sent: {error}");
+            return NOT_SENT;
+        }
+    };
+    let len = body.len();
+    let timeout = Duration::from_secs(args.timeout.map_or(5 + (len as u64 >> 20), u64::from));
+    let deadline = Deadline::after(timeout);
+    let mut sending = pin!(endpoint.send_by(args.address, body, Terms::by(deadline)));
+    let report = match interrupt.unless_caught(&mut sending).await {
+        Ok(report) => Ok(report),
+        Err(_) => tokio::time::timeout(LAST_WAIT, sending).await,
+    };
+    let (why, safe_from, over) = match report.map(|report| report.result) {
+        Ok(Ok(it)) => {
+            say!("{name}: acknowledged, {len} bytes over {}", listed(&it.paths));
+            return 0;
+        }
+        Ok(Err(error @ SendError::NotSent(_))) => {
+            note!("{name}: {error}");
+            return NOT_SENT;
+        }
+        Ok(Err(SendError::Unknown(Unsettled { why, safe_from, paths }))) => {
+            (why.to_string(), safe_from, format!("; sent over {}", listed(&paths)))
+        }
+        Err(_) => {
+            (INTERRUPTED.to_owned(), (deadline + MAX_LATENESS).wall_at_least(), String::new())
+        }
+    };
+    let after = format_rfc3339_millis(safe_from);
+    note!("{name}: outcome unknown: {why}; ask the receiver after {after}{over}");
+    UNKNOWN
 }
 
 fn listed(paths: &[SharedPath]) -> String {
@@ -92,6 +119,13 @@ fn check(file: &Path) -> Result<()> {
 fn check_len(len: u64) -> Result<()> {
     ensure!(len <= MAX_MESSAGE as u64, "it is over the limit of 16 MiB for one message");
     Ok(())
+}
+
+/// Reads on a thread that nothing waits for at the exit, since a pipe may never end.
+async fn read_aside(file: &Path) -> Result<Vec<u8>> {
+    let (file, (done, body)) = (file.to_owned(), oneshot::channel());
+    std::thread::Builder::new().spawn(move || done.send(read(&file)))?;
+    body.await?
 }
 
 fn read(file: &Path) -> Result<Vec<u8>> {

@@ -8,6 +8,7 @@ mod ceremony;
 mod doctor;
 mod every_path;
 mod faults;
+mod files;
 mod gateway;
 mod grants;
 mod harness;
