@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_path::{LinkStates, Segment};
+use tessa_proto::tessa::Hearing;
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
@@ -23,6 +24,10 @@ pub(crate) struct LinkView {
     pub probed: BTreeSet<IfId>,
     /// Links whose far end declares another type than ours. They count as down.
     pub disputed: BTreeSet<IfId>,
+    /// What the siblings are told of our routers.
+    pub hearing: Hearing,
+    /// A sibling that could speak hears more of them.
+    pub is_outdone: bool,
     pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub clock_was_off: bool,

@@ -81,10 +81,19 @@ impl ClockGuard {
         self.claims.get(&interface)
     }
 
-    pub fn on_connected(&mut self, cx: &mut Cx, peer: Peer) {
-        if let Peer::Sibling(_) | Peer::Neighbour(_) = peer {
-            ask(cx, peer, false);
+    pub fn on_connected(&mut self, cx: &mut Cx, sender: Sender) {
+        if matches!(sender.peer, Peer::Sibling(_)) || self.is_witness(sender, cx.now.mono) {
+            ask(cx, sender.peer, false);
         }
+    }
+
+    /// Whether a neighbour's clock is read on this connection. A caller's serves where we have no
+    /// other: routers refuse our own calls if our clock is far enough out.
+    fn is_witness(&self, sender: Sender, now: Mono) -> bool {
+        let reading = self.readings.get(&Witness::Neighbour(sender.isd_as));
+        let is_known =
+            reading.is_some_and(|it| now < it.taken_at + RECENT && it.agrees(self.offset));
+        matches!(sender.peer, Peer::Neighbour(_)) || sender.interface.is_some() && !is_known
     }
 
     pub fn on_question(&mut self, cx: &mut Cx, from: Sender, question: ClockQuestion) {
@@ -106,7 +115,8 @@ impl ClockGuard {
                 }
             }
         } else {
-            way_back = from.interface.map(Peer::Neighbour);
+            let ours = from.interface.map(Peer::Neighbour);
+            way_back = ours.map(|ours| if cx.is_connected(ours) { ours } else { from.peer });
             if let Some(link) = from.interface.and_then(|id| cx.member.topology.interface(id)) {
                 (answer.interface, answer.link_to) =
                     (link.id.into(), format!("{:?}", link.link_to).to_lowercase());
@@ -127,8 +137,8 @@ impl ClockGuard {
             first_hand,
         };
         let theirs = reading(answer.wall, answer.wall, true);
-        match from.peer {
-            Peer::Sibling(sibling) => {
+        match (from.peer, from.interface) {
+            (Peer::Sibling(sibling), _) => {
                 self.readings.insert(Witness::Sibling(sibling), theirs);
                 for clock in &answer.neighbours {
                     let witness = Witness::Neighbour(IsdAs(clock.isd_as));
@@ -140,7 +150,7 @@ impl ClockGuard {
                     }
                 }
             }
-            Peer::Neighbour(interface) => {
+            (_, Some(interface)) => {
                 self.claims.insert(
                     interface,
                     (answer.interface, answer.link_to.chars().take(16).collect()),
@@ -164,11 +174,8 @@ impl ClockGuard {
         if jumped || now >= self.ask_at {
             (self.offset, self.ask_at, self.judge_again) = (offset, cx.next_round(), true);
             self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
-            let neighbours = cx
-                .connected()
-                .map(|sender| sender.peer)
-                .filter(|peer| matches!(peer, Peer::Neighbour(_)));
-            let peers: Vec<_> = neighbours.chain(siblings(cx)).collect();
+            let neighbours = cx.connected().filter(|&sender| self.is_witness(sender, now));
+            let peers: Vec<_> = neighbours.map(|it| it.peer).chain(siblings(cx)).collect();
             peers.into_iter().for_each(|peer| ask(cx, peer, jumped));
         }
         if now >= self.tell_at {
@@ -187,30 +194,41 @@ impl ClockGuard {
                     .filter(|peer| matches!(peer, Peer::Caller(_)));
                 callers.collect::<Vec<_>>().into_iter().for_each(|caller| cx.hang_up(caller));
             }
-            let alone =
-                siblings(cx).next().is_none() && cx.member.topology.interfaces().next().is_none();
-            cx.store.set_clock_confirmed(alone || !is_off && !self.readings.is_empty());
+            let is_confirmed = !is_off && self.has_witnesses(cx);
+            cx.store.set_clock_confirmed(is_confirmed);
+            cx.trust.keep_ended(!is_confirmed);
         }
         self.ask_at.min(self.tell_at)
+    }
+
+    /// Whether enough others agree for anything to be deleted by our clock. Siblings may share a wrong
+    /// time source, so their word does only in a member that has no neighbour.
+    fn has_witnesses(&self, cx: &Cx) -> bool {
+        match cx.member.topology.interfaces().next() {
+            Some(_) => self.margin(true) > 0,
+            None => siblings(cx).next().is_none() || !self.readings.is_empty(),
+        }
+    }
+
+    /// How many more of the neighbours, or of the siblings, agree with us than do not.
+    fn margin(&self, of_neighbours: bool) -> i32 {
+        let votes = self
+            .readings
+            .iter()
+            .filter(|(witness, _)| matches!(witness, Witness::Neighbour(_)) == of_neighbours);
+        votes.map(|(_, reading)| if reading.agrees(self.offset) { 1 } else { -1 }).sum()
     }
 
     /// Neighbours decide if they can, since siblings may share a wrong time source. We count as
     /// one voice for ourselves, but need at least one other once anybody dissents.
     fn is_off(&self) -> bool {
-        let margin = |of_neighbours: bool| -> i32 {
-            let votes = self
-                .readings
-                .iter()
-                .filter(|(witness, _)| matches!(witness, Witness::Neighbour(_)) == of_neighbours);
-            votes.map(|(_, reading)| if reading.agrees(self.offset) { 1 } else { -1 }).sum()
-        };
         if !self.readings.values().any(|reading| reading.agrees(self.offset)) {
             return !self.readings.is_empty();
         }
-        match margin(true) {
+        match self.margin(true) {
             ..=-2 => true,
             1.. => false,
-            neighbours => 1 + neighbours + margin(false) < 0,
+            neighbours => 1 + neighbours + self.margin(false) < 0,
         }
     }
 }

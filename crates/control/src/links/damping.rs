@@ -54,14 +54,22 @@ impl Damping {
 /// Whether this member is cut off without the link: from all cores, or as a core from that neighbour.
 pub(crate) fn is_needed(cx: &Cx, id: IfId) -> bool {
     let Some(link) = cx.member.topology.interface(id) else { return false };
-    let is_usable = |segment: &Verified<Segment>| {
-        segment.servable(cx.now.wall) && !cx.store.link_states().blocks(segment)
-    };
     match link.link_to {
-        LinkTo::Core => !cx.store.starting_at(Shelf::Core, link.isd_as).any(is_usable),
-        LinkTo::Parent => !cx.store.segments(Shelf::Up).any(is_usable),
+        LinkTo::Core => !cx.store.starting_at(Shelf::Core, link.isd_as).any(|it| is_usable(cx, it)),
+        LinkTo::Parent => is_cut_off(cx),
         LinkTo::Child | LinkTo::Peer => false,
     }
+}
+
+/// Whether this member, which is no core, has no way to one.
+pub(super) fn is_cut_off(cx: &Cx) -> bool {
+    !cx.store.segments(Shelf::Up).any(|it| is_usable(cx, it))
+}
+
+fn is_usable(cx: &Cx, segment: &Verified<Segment>) -> bool {
+    segment.servable(cx.now.wall)
+        && !cx.store.link_states().blocks(segment)
+        && segment.still_trusted(&cx.trust, cx.now.wall).is_ok()
 }
 
 #[cfg(test)]

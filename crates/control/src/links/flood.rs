@@ -13,6 +13,7 @@ use tessa_rpc::Peer;
 use tessa_store::Record;
 use tessa_wire::{IsdAs, LinkTo};
 
+use super::damping::is_cut_off;
 use super::send;
 use crate::context::{Cx, Event, Sender};
 
@@ -109,7 +110,10 @@ impl Flood {
             Ok(state) => {
                 *self.budget.signed.entry(signer).or_default() += 1;
                 self.known_to.insert((signer, from));
-                if cx.watches_links || cx.member.topology.core || signer == cx.me {
+                let link = sender.interface.and_then(|id| cx.member.topology.interface(id));
+                let is_from_parent = link.is_some_and(|link| link.link_to == LinkTo::Parent);
+                if cx.watches_links || cx.member.topology.core || signer == cx.me || is_from_parent
+                {
                     cx.store.share([Record::LinkState(state)], cx.now);
                 } else {
                     // We fetched it for our own lookups. The speaker gets it in its turn.
@@ -150,7 +154,7 @@ impl Flood {
         for &host in &self.hosts {
             send_those(cx, host, changed.iter().copied());
         }
-        for (neighbour, peer) in core_neighbours(cx) {
+        for (neighbour, peer) in to_flood(cx) {
             let has_it = |signer| known_to.contains(&(signer, neighbour));
             send_those(cx, peer, changed.iter().copied().filter(|&signer| !has_it(signer)));
         }
@@ -171,14 +175,17 @@ impl Flood {
     }
 }
 
-/// The speaker's connections over core links: one to each neighbour, whoever dialled it.
-fn core_neighbours(cx: &Cx) -> BTreeMap<IsdAs, Peer> {
+/// The speaker's connections over core links: one to each neighbour, whoever dialled it. A member
+/// that is cut off from the cores floods its children, whom no core may be able to tell.
+fn to_flood(cx: &Cx) -> BTreeMap<IsdAs, Peer> {
+    let is_cut_off = cx.watches_links && !cx.member.topology.core && is_cut_off(cx);
+    let onward = if is_cut_off { LinkTo::Child } else { LinkTo::Core };
     let mut neighbours = BTreeMap::new();
     for sender in cx.connected().filter(|_| cx.watches_links) {
         let link = sender.interface.and_then(|id| cx.member.topology.interface(id));
         // Ours is the better one, since we notice when it falls silent.
         let is_ours = matches!(sender.peer, Peer::Neighbour(_));
-        if link.is_some_and(|link| link.link_to == LinkTo::Core)
+        if link.is_some_and(|link| link.link_to == onward)
             && (is_ours || !neighbours.contains_key(&sender.isd_as))
         {
             neighbours.insert(sender.isd_as, sender.peer);

@@ -20,12 +20,14 @@ mod own;
 mod reports;
 mod round;
 mod routers;
+mod siblings;
 mod status;
 
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now, TICK};
 use tessa_ops::Snapshot;
+use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
 use tessa_rpc::Peer;
@@ -67,6 +69,10 @@ impl Links {
         self.own.on_router(cx, router, datagram);
     }
 
+    pub fn on_heartbeat(&mut self, cx: &Cx, sibling: u8, beat: Heartbeat) {
+        self.own.on_heartbeat(cx, sibling, beat);
+    }
+
     /// Notices at once if the wall clock has jumped, before anything is dated by it.
     pub fn check_clock(&mut self, cx: &mut Cx) {
         self.clock.poll(cx);
@@ -103,16 +109,20 @@ impl Links {
 
 impl Module for Links {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
+        if let Event::Store(Changed(Record::Segment(_, segment))) = event {
+            self.own.on_segment(cx, segment);
+        }
         match *event {
             Event::Connected(sender) => {
                 if let (Peer::Caller(_), Some(interface)) = (sender.peer, sender.interface) {
                     self.own.on_called(cx, interface);
                 }
-                self.clock.on_connected(cx, sender.peer);
+                self.clock.on_connected(cx, sender);
                 self.reports.on_connected(sender.peer);
                 flood::on_connected(cx, sender.peer);
             }
             Event::Gone(peer) => {
+                self.own.on_gone(cx, peer);
                 self.flood.on_gone(peer);
                 self.followers.on_gone(peer);
                 self.reports.on_gone(peer);
@@ -124,15 +134,20 @@ impl Module for Links {
                 self.flood.on_changed(state.isd_as());
                 self.followers.on_changed(state.isd_as());
                 if state.isd_as() == cx.me {
-                    self.own.on_record(cx);
                     self.reports.on_own_record(cx);
+                }
+                if state.isd_as() == cx.me || !cx.member.topology.core {
+                    self.own.judge_again(cx);
                 }
             }
             Event::Store(
                 Changed(Record::Segment(Shelf::Up, _)) | Removed(Record::Segment(Shelf::Up, _)),
             ) => cx.links.cores = None,
-            Event::TrustChanged => self.flood.on_trust_changed(cx),
-            Event::SpeakerChanged => self.own.start_over(cx),
+            Event::TrustChanged => {
+                self.flood.on_trust_changed(cx);
+                self.own.judge_again(cx);
+            }
+            Event::SpeakerChanged => self.own.on_speaker_changed(cx),
             Event::Reloaded => self.own.on_reloaded(cx),
             _ => {}
         }

@@ -1,14 +1,16 @@
 //! Keeps this member's signed link state equal to what its routers say.
 //!
 //! The speaker compares the two after every report and signs on a mismatch, so nothing is lost when
-//! a speaker dies or an event is missed.
+//! a speaker dies or an event is missed. One replica's view is not its member's: silence counts only
+//! if a majority meets it, and a replica without a majority signs only what routers tell it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_path::LinkState;
+use tessa_path::{LinkState, Segment};
+use tessa_proto::tessa::{Hearing, Heartbeat};
 use tessa_rpc::Peer;
 use tessa_store::{Record, Shelf};
 use tessa_wire::IfId;
@@ -17,6 +19,7 @@ use tessa_wire::status::InterfaceState;
 use super::clock;
 use super::damping::{Damping, is_needed};
 use super::routers::{Router, Routers};
+use super::siblings::Siblings;
 use crate::context::{Cx, Event};
 
 /// How long a link may be in an unknown state before it counts as down.
@@ -29,10 +32,15 @@ const REMOVED_FOR: Duration = Duration::from_secs(24 * 3_600);
 const UP_COUNTS_FOR: Duration = Duration::from_millis(1_400);
 const BAD_NEWS_WAITS: Duration = Duration::from_millis(300);
 const PROBE_EVERY: Duration = Duration::from_millis(300);
+/// The time that siblings get to probe a link, once they too miss its router.
+const SIBLINGS_PROBE: Duration = Duration::from_secs(1);
 const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct OwnLinks {
     routers: Routers,
+    /// Whether the routers are being asked.
+    asks: bool,
+    siblings: Siblings,
     links: BTreeMap<IfId, Link>,
     /// Interfaces that the topology no longer has, and until when they are listed as down.
     removed: BTreeMap<IfId, Mono>,
@@ -53,6 +61,10 @@ struct Link {
     unknown_since: Option<Mono>,
     /// When the newest answered probe was sent.
     probed_at: Option<Mono>,
+    /// Since when a majority has missed its router.
+    missed_since: Option<Mono>,
+    /// It is listed as down for a cause that this replica has seen for itself.
+    is_explained: bool,
 }
 
 /// All links at one moment.
@@ -63,6 +75,8 @@ struct Survey {
     /// Not listed as down, and not lately seen up.
     unsure: BTreeSet<IfId>,
     probed: BTreeSet<IfId>,
+    /// Those that are down for a cause that this replica sees for itself.
+    seen_down: BTreeSet<IfId>,
     /// When all that are not down were up, if we know.
     as_of: Option<Mono>,
 }
@@ -71,6 +85,8 @@ enum Finding {
     /// It was up at this time, as far as anything can tell.
     Up(Mono),
     Down,
+    /// Its router has long been silent.
+    Silent,
     /// Its router has yet to say.
     Pending,
     /// It has never been up, so no segment names it.
@@ -81,6 +97,8 @@ impl OwnLinks {
     pub fn new(cx: &mut Cx) -> OwnLinks {
         let mut own = OwnLinks {
             routers: Routers::new(cx),
+            asks: false,
+            siblings: Siblings::default(),
             links: BTreeMap::new(),
             removed: BTreeMap::new(),
             starting_until: cx.now.mono + FIRST_START_GRACE,
@@ -118,20 +136,46 @@ impl OwnLinks {
             self.links.entry(interface.id).or_default();
             self.removed.remove(&interface.id);
         }
-        self.start_over(cx);
-    }
-
-    /// Forgets what the routers said.
-    pub fn start_over(&mut self, cx: &mut Cx) {
-        self.end_grace_if_started(cx);
         self.routers = Routers::new(cx);
         self.links.values_mut().for_each(|link| link.unknown_since = None);
+        self.on_speaker_changed(cx);
+    }
+
+    pub fn on_speaker_changed(&mut self, cx: &Cx) {
+        self.end_grace_if_started(cx);
+        self.links.values_mut().for_each(|link| link.missed_since = None);
         self.confirmed = None;
         self.judge_at = cx.now.mono;
     }
 
-    /// Our own link state has changed, here or at a sibling.
-    pub fn on_record(&mut self, cx: &Cx) {
+    /// A stored segment may name an interface that was removed while no replica ran.
+    pub fn on_segment(&mut self, cx: &Cx, segment: &Segment) {
+        for (at, hop) in segment.hops().iter().enumerate().filter(|it| it.1.isd_as == cx.me) {
+            let peers = segment.peers(at).map(|peer| peer.ingress);
+            for id in peers.chain([hop.ingress, hop.egress]) {
+                if id != 0 && !self.links.contains_key(&id) {
+                    self.removed.insert(id, cx.now.mono + REMOVED_FOR);
+                    self.judge_at = cx.now.mono;
+                }
+            }
+        }
+    }
+
+    pub fn on_heartbeat(&mut self, cx: &Cx, sibling: u8, beat: Heartbeat) {
+        if self.siblings.on_heartbeat(sibling, beat, cx.now.mono) {
+            self.judge_at = cx.now.mono;
+        }
+    }
+
+    pub fn on_gone(&mut self, cx: &Cx, peer: Peer) {
+        if let Peer::Sibling(sibling) = peer {
+            self.siblings.on_gone(sibling);
+            self.judge_at = cx.now.mono;
+        }
+    }
+
+    /// Our own link state has changed, here or at a sibling, or a link may have become needed.
+    pub fn judge_again(&mut self, cx: &Cx) {
         self.judge_at = cx.now.mono;
     }
 
@@ -159,23 +203,65 @@ impl OwnLinks {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
-        if !cx.watches_links {
-            if std::mem::replace(&mut self.judge_at, Mono::NEVER) <= now {
-                let up = self
-                    .links
-                    .keys()
-                    .copied()
-                    .filter(|&id| !cx.store.link_states().is_down(cx.me, id))
-                    .collect();
-                publish(cx, up, BTreeSet::new());
-            }
-            return Mono::NEVER;
+        let asks = cx.watches_links || self.is_router_missed(cx);
+        if asks != std::mem::replace(&mut self.asks, asks) {
+            self.routers = Routers::new(cx);
+            self.links.values_mut().for_each(|link| link.unknown_since = None);
+            self.judge_at = now;
         }
-        let (asked, next_ask) = self.routers.poll(cx);
+        let (asked, next_ask) = if asks { self.routers.poll(cx) } else { (false, Mono::NEVER) };
         if asked || now >= self.judge_at {
-            self.judge(cx);
+            self.judge_at = Mono::NEVER;
+            if cx.watches_links {
+                self.judge(cx);
+            } else {
+                self.stand_by(cx);
+            }
+            self.tell_siblings(cx);
         }
         next_ask.min(self.judge_at).min(self.probe(cx))
+    }
+
+    /// Whether some replica misses a router, so that all must ask.
+    fn is_router_missed(&self, cx: &Cx) -> bool {
+        !cx.links.hearing.unheard.is_empty() || self.siblings.miss_a_router(cx.now.mono)
+    }
+
+    fn stand_by(&self, cx: &mut Cx) {
+        let is_up = |id: &IfId| !cx.store.link_states().is_down(cx.me, *id);
+        let up = self.links.keys().copied().filter(is_up).collect();
+        let probed = with_routers(cx, &self.routers).filter(|&(id, router)| {
+            router.is_doubted() && self.siblings.speaker_probes(id, cx.now.mono)
+        });
+        let probed = probed.map(|(id, _)| id).collect();
+        publish(cx, up, probed);
+    }
+
+    fn tell_siblings(&mut self, cx: &mut Cx) {
+        let (now, mut hearing) = (cx.now.mono, Hearing::default());
+        for (id, router) in with_routers(cx, &self.routers) {
+            let link = self.links.entry(id).or_default();
+            match link.find(id, router, false, now) {
+                _ if link.is_unheard(router, now) => hearing.unheard.push(id.into()),
+                Finding::Up(at) if now < at + UP_COUNTS_FOR => hearing.up.push(id.into()),
+                Finding::Down => hearing.down.push(id.into()),
+                _ => {}
+            }
+        }
+        hearing.probed.extend(cx.links.probed.iter().map(|&id| u32::from(id)));
+        let heard = self.links.len() - hearing.unheard.len();
+        let outdone_from = self.siblings.outdo_from(heard, now);
+        let is_outdone = now >= outdone_from;
+        if !is_outdone {
+            self.judge_at = self.judge_at.min(outdone_from);
+        }
+        if hearing.unheard.is_empty() && !self.siblings.miss_a_router(now) {
+            hearing = Hearing::default();
+        }
+        if (&hearing, is_outdone) != (&cx.links.hearing, cx.links.is_outdone) {
+            (cx.links.hearing, cx.links.is_outdone) = (hearing, is_outdone);
+            cx.raise(Event::HearingChanged);
+        }
     }
 
     /// A router that does not answer may be dead, or a stock one that forwards but does not know
@@ -196,13 +282,21 @@ impl OwnLinks {
 
     fn judge(&mut self, cx: &mut Cx) {
         let in_contact = self.routers.in_contact(cx.now.mono);
-        self.judge_at = Mono::NEVER;
         let mut survey = self.survey(cx, in_contact);
         if in_contact {
             survey.down.extend(self.still_removed(cx));
-            let number =
-                self.settle_doubts(cx, &mut survey).then(|| self.make_current(cx, &survey.down));
-            self.confirmed = number.flatten().zip(survey.as_of).or(self.confirmed);
+            let may_sign = if self.siblings.are_majority(cx) {
+                self.settle_doubts(cx, &mut survey)
+            } else {
+                self.keep_to_first_hand(cx, &mut survey);
+                true
+            };
+            let number = may_sign.then(|| self.make_current(cx, &survey.down)).flatten();
+            self.confirmed = number.zip(survey.as_of).or(self.confirmed);
+            for (id, link) in self.links.iter_mut().filter(|_| number.is_some()) {
+                link.is_explained &= survey.down.contains(id);
+                link.is_explained |= survey.seen_down.contains(id);
+            }
         }
         publish(cx, survey.up, survey.probed);
     }
@@ -210,47 +304,77 @@ impl OwnLinks {
     fn survey(&mut self, cx: &Cx, in_contact: bool) -> Survey {
         let now = cx.now.mono;
         let mut survey = Survey { as_of: Some(now), ..Survey::default() };
-        for (config, router) in cx.member.topology.routers.iter().zip(self.routers.iter()) {
-            for id in config.interfaces.iter().map(|interface| interface.id) {
-                let link = self.links.entry(id).or_default();
-                let listed_down = cx.store.link_states().is_down(cx.me, id);
-                if cx.member.settings.drained.contains(&id) {
-                    survey.down.insert(id);
-                    continue;
-                }
-                survey.probed.extend(router.is_doubted().then_some(id));
-                let found = link.find(id, router, now < self.starting_until, now);
-                match if cx.links.disputed.contains(&id) { Finding::Down } else { found } {
-                    Finding::Up(at) => {
-                        let from = link.damping.on_up(now, || is_needed(cx, id));
-                        let is_old = now >= at + UP_COUNTS_FOR;
-                        if listed_down && now < from {
-                            survey.down.insert(id);
-                            self.judge_at = self.judge_at.min(from);
-                        } else if listed_down && is_old {
-                            survey.down.insert(id);
-                        } else {
-                            survey.up.insert(id);
-                            survey.unsure.extend(is_old.then_some(id));
-                            survey.as_of = survey.as_of.min(Some(at));
-                        }
-                    }
-                    Finding::Down if in_contact => {
-                        link.damping.on_down(now);
+        for (id, router) in with_routers(cx, &self.routers) {
+            let link = self.links.entry(id).or_default();
+            let listed_down = cx.store.link_states().is_down(cx.me, id);
+            // Routers answer only the replicas that the member's present topology lists.
+            let first_hand = (router.state(id).is_some() && !router.is_missed()).then_some(id);
+            if cx.member.settings.drained.contains(&id) {
+                survey.down.insert(id);
+                survey.seen_down.extend(first_hand);
+                continue;
+            }
+            survey.probed.extend(router.is_doubted().then_some(id));
+            let hearsay = self.siblings.say_up(id, now).filter(|_| link.is_unheard(router, now));
+            let is_missed = link.is_unheard(router, now) && self.siblings.miss_too(cx, id);
+            link.missed_since = is_missed.then(|| link.missed_since.unwrap_or(now));
+            let gone_from = link.missed_since.map_or(Mono::NEVER, |since| since + SIBLINGS_PROBE);
+            if now < gone_from {
+                self.judge_at = self.judge_at.min(gone_from);
+            }
+            let found = match (hearsay, link.find(id, router, now < self.starting_until, now)) {
+                _ if cx.links.disputed.contains(&id) => Finding::Down,
+                (Some(true), _) => Finding::Up(now),
+                (Some(false), _) => Finding::Down,
+                (None, Finding::Silent) if now >= gone_from => Finding::Down,
+                (None, found) => found,
+            };
+            match found {
+                Finding::Up(at) => {
+                    let from = link.damping.on_up(now, || is_needed(cx, id));
+                    let is_old = now >= at + UP_COUNTS_FOR;
+                    if listed_down && now < from {
                         survey.down.insert(id);
+                        self.judge_at = self.judge_at.min(from);
+                    } else if listed_down && is_old {
+                        survey.down.insert(id);
+                    } else {
+                        survey.up.insert(id);
+                        survey.unsure.extend(is_old.then_some(id));
+                        // A sibling's word has no date, so it vouches for nothing.
+                        survey.as_of = survey.as_of.min(hearsay.is_none().then_some(at));
                     }
-                    _ if listed_down => drop(survey.down.insert(id)),
-                    Finding::Starting => {}
-                    Finding::Down | Finding::Pending => {
-                        // Nothing changes on a mere doubt, but nothing is vouched for either.
-                        survey.up.extend(cx.links.is_up(id).then_some(id));
-                        survey.unsure.insert(id);
-                        survey.as_of = None;
-                    }
+                }
+                Finding::Down if in_contact => {
+                    link.damping.on_down(now);
+                    survey.down.insert(id);
+                    survey.seen_down.extend(first_hand);
+                }
+                _ if listed_down => drop(survey.down.insert(id)),
+                Finding::Starting => {}
+                Finding::Down | Finding::Silent | Finding::Pending => {
+                    // Nothing changes on a mere doubt, but nothing is vouched for either.
+                    survey.up.extend(cx.links.is_up(id).then_some(id));
+                    survey.unsure.insert(id);
+                    survey.as_of = None;
                 }
             }
         }
         survey
+    }
+
+    /// Without a majority, another speaker may be at work, or this machine may have been replaced.
+    /// So it lists only what it sees down, and takes back only what it has seen down: once, so that
+    /// no two speakers take turns.
+    fn keep_to_first_hand(&self, cx: &Cx, survey: &mut Survey) {
+        let listed = cx.store.link_states().get(cx.me).into_iter().flat_map(|state| state.down());
+        let is_back = |id: &IfId| {
+            survey.up.contains(id) && self.links.get(id).is_some_and(|link| link.is_explained)
+        };
+        let down: BTreeSet<IfId> =
+            listed.filter(|id| !is_back(id)).chain(&survey.seen_down).copied().collect();
+        survey.as_of = survey.as_of.filter(|_| survey.down.is_subset(&down));
+        survey.down = down;
     }
 
     /// A new link state says "up" of every link that it does not list, and may replace one that we
@@ -317,6 +441,17 @@ impl OwnLinks {
             .filter(|(_, router)| router.is_silent())
             .map(|(config, _)| config.name.as_str());
         snapshot.status("silent_routers", silent.collect::<Vec<_>>());
+        for (config, router) in cx.member.topology.routers.iter().zip(self.routers.iter()) {
+            let is_heard_elsewhere = |link: &tessa_config::Interface| {
+                cx.links.hearing.unheard.contains(&link.id.into())
+                    && self.siblings.say_up(link.id, cx.now.mono).is_some()
+            };
+            if router.is_silent() && config.interfaces.iter().any(is_heard_elsewhere) {
+                let (name, addr) = (&config.name, config.internal_addr);
+                snapshot
+                    .alarm(format!("router {name} at {addr} answers only this replica's siblings"));
+            }
+        }
         let is_recent =
             |link: &Link| link.probed_at.is_some_and(|at| cx.now.mono < at + UP_COUNTS_FOR);
         let answering = self.links.iter().filter(|(_, link)| is_recent(link)).map(|(&id, _)| id);
@@ -325,6 +460,10 @@ impl OwnLinks {
 }
 
 impl Link {
+    fn is_unheard(&self, router: &Router, now: Mono) -> bool {
+        router.is_missed() && self.probed_at.is_none_or(|at| now >= at + UNKNOWN_FOR)
+    }
+
     fn find(&mut self, id: IfId, router: &Router, member_is_starting: bool, now: Mono) -> Finding {
         let state = match self.probed_at {
             // A probe finds a dead link as quickly as a router would, so it vouches for the present.
@@ -345,10 +484,16 @@ impl Link {
             {
                 Finding::Down
             }
-            _ if router.is_silent() => Finding::Down,
+            _ if router.is_silent() => Finding::Silent,
             _ => Finding::Pending,
         }
     }
+}
+
+/// Every interface, with the view of its router.
+fn with_routers<'a>(cx: &'a Cx, routers: &'a Routers) -> impl Iterator<Item = (IfId, &'a Router)> {
+    let routers = cx.member.topology.routers.iter().zip(routers.iter());
+    routers.flat_map(|(config, router)| config.interfaces.iter().map(move |it| (it.id, router)))
 }
 
 fn publish(cx: &mut Cx, up: BTreeSet<IfId>, probed: BTreeSet<IfId>) {

@@ -20,12 +20,14 @@ const MISSES_TO_SILENCE: usize = 12;
 /// be slow, so one that has answered before gets longer.
 const MISSES_TO_DOUBT: usize = 8;
 const MISSES_TO_DOUBT_A_STRANGER: usize = 3;
+/// Unanswered asks after which the siblings are asked whether they hear it.
+const MISSES_TO_TELL: usize = 3;
 /// An ask that we send this late shows the machine to be overloaded, and is not counted.
 const LATE: Duration = Duration::from_millis(125);
 /// We are in contact while something that we sent this recently has been answered.
 const CONTACT_FOR: Duration = Duration::from_millis(1_400);
 
-/// The speaker's view of the routers.
+/// One replica's view of the routers.
 pub(super) struct Routers {
     key: StatusKey,
     routers: Vec<Router>,
@@ -41,6 +43,8 @@ pub(super) struct Router {
     misses: usize,
     /// It has missed several asks since its last report.
     doubted: bool,
+    /// The same for fewer asks.
+    missed: bool,
     /// The ask and the sequence number of the newest report.
     heard: Option<(Mono, u64)>,
     interfaces: Vec<(IfId, InterfaceState)>,
@@ -54,6 +58,11 @@ impl Router {
     /// Whether it is time to find out by other means whether its links work.
     pub fn is_doubted(&self) -> bool {
         self.doubted
+    }
+
+    /// Whether it is time to find out if the siblings hear it.
+    pub fn is_missed(&self) -> bool {
+        self.missed
     }
 
     /// What it last said of `interface`, and a time at which that was so.
@@ -111,7 +120,7 @@ impl Routers {
         }
         (router.heard, router.interfaces) = (Some((asked_at, sequence)), interfaces);
         router.misses = router.asks.iter().filter(|&&(_, at)| at > asked_at).count().min(1);
-        router.doubted = false;
+        (router.doubted, router.missed) = (false, false);
         self.on_contact(asked_at, now);
         true
     }
@@ -139,6 +148,7 @@ impl Routers {
                     MISSES_TO_DOUBT_A_STRANGER
                 };
                 router.doubted |= router.misses > patience;
+                router.missed |= router.misses > MISSES_TO_TELL;
                 cx.act(Action::ToRouter(index, self.key.seal(&Status::Ask { nonce })));
                 asked = true;
             }

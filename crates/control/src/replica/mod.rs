@@ -259,7 +259,8 @@ impl Replica {
 
     /// Whether other members should be let in. If not, they try a sibling.
     pub fn accepts_callers(&self) -> bool {
-        self.cx.watches_links || self.caught_up() && self.cx.links.clock_ok()
+        let is_fit = self.cx.links.clock_ok() && !self.cx.links.is_outdone;
+        self.cx.watches_links || self.caught_up() && is_fit
     }
 
     /// What it holds.
@@ -318,8 +319,9 @@ impl Replica {
                 let (store, mut checks) = cx.store_and_checks();
                 store.on_message(sibling, message, &mut checks, now);
             }
-            (Body::Heartbeat(Heartbeat { able, speaking }), Peer::Sibling(sibling)) => {
+            (Body::Heartbeat(beat @ Heartbeat { able, speaking, .. }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
+                modules.links.on_heartbeat(cx, sibling, beat);
             }
             (Body::Store(_) | Body::Heartbeat(_) | Body::NewKey(_), peer) => cx.hang_up(peer),
         }
@@ -365,17 +367,17 @@ impl Replica {
     fn choose_speaker(&mut self) {
         let (now, caught_up, clock_ok) =
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
-        let (able, speaking) =
-            (caught_up && clock_ok, self.speaker.speaks(caught_up, clock_ok, now));
+        let is_fit = clock_ok && !self.cx.links.is_outdone;
+        let (able, speaking) = (caught_up && is_fit, self.speaker.speaks(caught_up, is_fit, now));
         if (speaking, speaking && clock_ok) != (self.cx.watches_links, self.cx.speaker) {
             tracing::info!(speaking, clock_ok, "the speaker changed");
             (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);
             self.cx.raise(Event::SpeakerChanged);
         }
         if self.speaker.beat_due(Beat { able, speaking }, self.cx.now) {
-            let beat = Heartbeat { able, speaking };
+            let beat = Heartbeat { able, speaking, hearing: Some(self.cx.links.hearing.clone()) };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
-                self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat));
+                self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat.clone()));
             }
         }
     }
@@ -410,7 +412,11 @@ impl Replica {
         self.tell_modules(event);
         self.routes_generation += u64::from(routes::changed_by(event));
         match event {
-            Event::TrustChanged => self.judge_sessions(),
+            Event::TrustChanged => {
+                self.judge_sessions();
+                self.neighbours.call_again(&mut self.cx);
+            }
+            Event::HearingChanged => self.speaker.beat_at_once(),
             Event::SignerChanged => self.cx.act(Action::Identity(self.cx.signer.clone())),
             Event::LinksChanged | Event::SpeakerChanged | Event::Reloaded => {
                 self.neighbours.choose(&mut self.cx)

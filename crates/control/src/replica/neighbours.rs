@@ -24,7 +24,7 @@ pub(super) struct Neighbours {
     waiting: BTreeSet<(Need, IfId)>,
     /// Whether all links towards cores are down; `None` until one has been up.
     is_cut_off: Option<bool>,
-    /// The number of each neighbour's link state when it was last called, or found not to matter.
+    /// The number of each neighbour's link state when it was last called again.
     called_at: BTreeMap<IfId, Option<u64>>,
 }
 
@@ -48,7 +48,8 @@ impl Neighbours {
         let in_doubt = |cx: &Cx, id| cx.links.is_probed(id) || cx.links.disputed.contains(&id);
         let is_wanted = |link: &&Interface| {
             let is_used = link.link_to != LinkTo::Peer || self.upstream.contains(&link.id);
-            cx.watches_links && (is_used && cx.links.is_up(link.id) || in_doubt(cx, link.id))
+            cx.links.is_probed(link.id)
+                || cx.watches_links && (is_used && cx.links.is_up(link.id) || in_doubt(cx, link.id))
         };
         let wanted = cx.member.topology.interfaces().filter(is_wanted);
         let wanted: Vec<_> = wanted.map(|link| (link.id, link.isd_as, link.link_to)).collect();
@@ -57,7 +58,7 @@ impl Neighbours {
         }
         let (open, mut new): (Vec<_>, Vec<_>) =
             wanted.into_iter().partition(|(id, ..)| self.dialled.contains(id));
-        self.call_again(cx, &open);
+        self.call_again(cx);
         let mut reached: BTreeSet<IsdAs> = open.iter().map(|link| link.1).collect();
         let supplying = if new.is_empty() { BTreeSet::new() } else { supplying(cx) };
         // Upwards first, which is where link states and beacons come from.
@@ -97,12 +98,14 @@ impl Neighbours {
 
     /// A neighbour holds a flapping link down until it is called over it. If we missed the failure,
     /// our connection is still the old one. So one that we need is opened anew when it lists any.
-    fn call_again(&mut self, cx: &mut Cx, open: &[(IfId, IsdAs, LinkTo)]) {
-        for &(id, neighbour, _) in open {
-            let state = cx.store.link_states().get(neighbour).filter(|it| !it.down().is_empty());
+    pub fn call_again(&mut self, cx: &mut Cx) {
+        for &id in &self.dialled {
+            let neighbour = cx.member.topology.interface(id).map(|link| link.isd_as);
+            let state = neighbour.and_then(|it| cx.store.link_states().get(it));
+            let state = state.filter(|it| !it.down().is_empty());
             let number = state.map(|state| state.number());
-            let is_news = self.called_at.insert(id, number) != Some(number);
-            if is_news && number.is_some() && is_needed(cx, id) {
+            if number.is_some() && self.called_at.get(&id) != Some(&number) && is_needed(cx, id) {
+                self.called_at.insert(id, number);
                 cx.hang_up(Peer::Neighbour(id));
             }
         }

@@ -73,6 +73,10 @@ impl Speaker {
         if !self.speaking {
             self.on_beat(sibling, Beat { able: true, speaking: true }, now);
         }
+        self.beat_at_once();
+    }
+
+    pub fn beat_at_once(&mut self) {
         self.last_beat = None;
     }
 
@@ -95,10 +99,11 @@ impl Speaker {
         }
     }
 
-    /// Whether we speak. A replica with a doubtful clock speaks only if no sibling can.
-    pub fn speaks(&mut self, caught_up: bool, clock_ok: bool, now: Mono) -> bool {
+    /// Whether we speak. One that is not fit, for a doubtful clock or routers that only others hear,
+    /// speaks only if no sibling can.
+    pub fn speaks(&mut self, caught_up: bool, is_fit: bool, now: Mono) -> bool {
         self.excuse_own_stall(now);
-        let ahead = if clock_ok { usize::from(self.me) } else { self.siblings.len() };
+        let ahead = if is_fit { usize::from(self.me) } else { self.siblings.len() };
         self.speaking =
             caught_up && self.siblings[..ahead].iter().all(|sibling| sibling.able_until <= now);
         self.speaking

@@ -34,6 +34,8 @@ pub enum Fault {
     KillRouter(IsdAs, usize),
     /// The router forwards but answers no replica, as a stock router does.
     MuteRouter(IsdAs, usize),
+    /// Nothing passes between the replica and this router of its member.
+    PartFromRouter(NodeId, usize),
 }
 
 /// What a killed replica finds on its disk.
@@ -115,6 +117,8 @@ impl World {
             Fault::KillRouter(isd_as, router) => {
                 self.set_router_dead(self.blueprint.member_index(isd_as), router, on)
             }
+            Fault::PartFromRouter(node, at) if on => drop(self.links.parted.insert((node, at))),
+            Fault::PartFromRouter(node, at) => drop(self.links.parted.remove(&(node, at))),
             Fault::MuteRouter(isd_as, router) => {
                 let router = &mut self.links.routers[self.blueprint.member_index(isd_as)][router];
                 (router.mute, router.was_mute) = (on, true);

@@ -1,6 +1,6 @@
 //! Links, and routers as far as replicas can tell: each reports its links' states, late.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_wire::status::{InterfaceState, Status, StatusKey};
@@ -18,6 +18,8 @@ pub(super) struct Links {
     pub ends: Vec<End>,
     /// By member, then in the order of its topology.
     pub routers: Vec<Vec<Router>>,
+    /// Replicas, each with a router that it cannot reach.
+    pub parted: BTreeSet<(NodeId, usize)>,
 }
 
 #[derive(Clone)]
@@ -70,7 +72,13 @@ impl Links {
             };
             routers.push(config.topology.routers.iter().enumerate().map(describe).collect());
         }
-        Links { key: StatusKey::new(blueprint.secret.as_bytes()), ends, routers }
+        let key = StatusKey::new(blueprint.secret.as_bytes());
+        Links { key, ends, routers, parted: BTreeSet::new() }
+    }
+
+    /// Whether the replica reaches the router of this link end.
+    pub fn is_within_reach(&self, node: NodeId, slot: usize) -> bool {
+        !self.parted.contains(&(node, self.ends[slot].router))
     }
 
     fn is_alive(&self, slot: usize) -> bool {
@@ -151,7 +159,7 @@ impl World {
 
     fn report_to(&mut self, node: NodeId, index: usize) {
         let router = &mut self.links.routers[self.nodes[node].member][index];
-        if self.nodes[node].isolated || router.mute {
+        if self.nodes[node].isolated || router.mute || self.links.parted.contains(&(node, index)) {
             return;
         }
         router.sequence += 1;

@@ -14,6 +14,8 @@ use tessa_rpc::{Peer, Routes};
 
 use super::world::{Happening, Input, NodeId, Process, World};
 
+/// Routers drop a path that is dated further ahead.
+const MAX_AHEAD: Duration = Duration::from_millis(337_500);
 const RETRY: Duration = Duration::from_millis(250);
 const INSIDE_MEMBER: Duration = Duration::from_micros(200);
 const JITTER: Duration = Duration::from_micros(500);
@@ -99,6 +101,7 @@ impl World {
             if route.is_empty() { |_, me| Peer::Sibling(me) } else { |id, _| Peer::Caller(id) };
         let is_there = self.reaches(node, callee)
             && self.reaches(callee, node)
+            && self.routers_take([node, callee], peer, &route)
             && self.nodes[callee].backlog.is_none();
         match self.replica(callee).filter(|_| is_there) {
             Some(replica) if route.is_empty() || replica.accepts_callers() => {
@@ -345,7 +348,17 @@ impl World {
             return false;
         };
         self.reaches(ends[side].node, ends[1 - side].node)
+            && self.routers_take([ends[0].node, ends[1].node], ends[0].peer, route)
             && route.iter().all(|&slot| self.link_carries(slot ^ side))
+    }
+
+    /// Whether both ends reach their routers, and those take the dialler's path. It dates a one-hop
+    /// path by its own clock.
+    fn routers_take(&self, [dialler, callee]: [NodeId; 2], peer: Peer, route: &[usize]) -> bool {
+        let is_from_the_future = self.now(dialler).wall > self.wall() + MAX_AHEAD;
+        route.first().is_none_or(|&slot| self.links.is_within_reach(dialler, slot))
+            && route.last().is_none_or(|&slot| self.links.is_within_reach(callee, slot ^ 1))
+            && !(matches!(peer, Peer::Neighbour(_)) && is_from_the_future)
     }
 
     /// Hosts reach even an isolated replica.
@@ -360,8 +373,8 @@ impl World {
         self.replica(node)?.routes(peer).find_map(|route| {
             let slots = route.links.iter().map(|&(isd_as, id)| self.blueprint.slot(isd_as, id));
             let slots: Vec<usize> = slots.collect::<Option<_>>()?;
-            let works =
-                slots.iter().all(|&slot| self.link_carries(slot) && self.link_carries(slot ^ 1));
+            let works = slots.first().is_none_or(|&slot| self.links.is_within_reach(node, slot))
+                && slots.iter().all(|&slot| self.link_carries(slot) && self.link_carries(slot ^ 1));
             works.then(|| (self.blueprint.member_index(route.to), slots))
         })
     }

@@ -234,8 +234,9 @@ impl TrustStore {
             return false;
         }
         self.look_for_losses(now);
+        let surely_now = if self.keeps_ended { Wall(0) } else { now };
         let chains = self.members.values().flat_map(|member| &member.chains);
-        let dead = chains.filter(|chain| self.trusted_until(chain) + LINGER < now);
+        let dead = chains.filter(|chain| self.trusted_until(chain) + LINGER < surely_now);
         for chain in dead.cloned().collect::<Vec<_>>() {
             self.log.remove(chain.id());
             let member = self.members.entry(chain.isd_as());
@@ -251,7 +252,7 @@ impl TrustStore {
         let used: BTreeSet<_> = chains.map(|chain| chain.ca().raw().as_ptr()).collect();
         for roots in self.domains.values_mut() {
             roots.retain_cas(|ca| {
-                let has_ended = ca.vouched_until() < now;
+                let has_ended = ca.vouched_until() < surely_now;
                 if let Some(roster) = ca.roster.take_if(|_| has_ended) {
                     self.log.remove(roster.id());
                 }
@@ -261,6 +262,11 @@ impl TrustStore {
         self.generation += 1;
         self.schedule(now);
         true
+    }
+
+    /// Whether [`TrustStore::tick`] keeps what has ended, since the clock may be wrong.
+    pub fn keep_ended(&mut self, keeps: bool) {
+        self.keeps_ended = keeps;
     }
 
     /// The clock has been set, so the next [`TrustStore::tick`] looks at everything again.

@@ -44,6 +44,7 @@ pub struct TrustStore {
     lifted_at: Option<Wall>,
     signatures_checked: u64,
     next_change: Option<Wall>,
+    keeps_ended: bool,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -1,5 +1,7 @@
 //! A replica whose clock is wrong neither serves nor deletes, and says so.
 
+use std::time::Duration;
+
 use tessa_path::testing::ia;
 use tessa_store::Shelf;
 
@@ -80,4 +82,29 @@ fn a_clock_that_was_set_back_past_a_change_of_keys_leaves_no_old_key_in_use() {
     script.world.end(skew);
     script.run_ms(3_000);
     assert!(script.look_up(E, Some(1), Y).as_ref().is_some_and(is_complete));
+}
+
+#[test]
+fn replicas_that_share_a_clock_too_wrong_to_call_anybody_delete_nothing() {
+    // Past the life of the segments, and past that of the certificates, which prove the callers.
+    for (skew_ms, alarms) in [(DAY_MS / 2, true), (30 * DAY_MS, false)] {
+        let mut script = Script::new();
+        script.run_ms(15_000);
+        let nodes = script.world.replicas_of(ia(A));
+        let stored = |script: &Script| {
+            let stores = nodes.clone().map(|node| script.world.replica(node).unwrap().store());
+            Vec::from_iter(stores.map(|store| store.counters().records))
+        };
+        let before = stored(&script);
+        nodes.clone().for_each(|node| script.world.begin(Fault::Kill(node, DiskAfter::Kept)));
+        for node in nodes.clone() {
+            script.world.begin(Fault::Skew(node, skew_ms));
+            script.world.end(Fault::Kill(node, DiskAfter::Kept));
+        }
+        script.world.run_for(Duration::from_secs(200));
+        assert!(stored(&script).iter().zip(&before).all(|(now, then)| now >= then), "{skew_ms}");
+        for node in nodes.filter(|_| alarms) {
+            assert!(script.alarms(node).contains("clock"));
+        }
+    }
 }

@@ -9,6 +9,7 @@ mod no_path;
 mod replicas;
 mod restarts;
 mod revocation;
+mod speakers;
 mod spreading;
 
 use std::collections::BTreeSet;
@@ -121,6 +122,21 @@ impl Script {
         let blueprint = Arc::clone(&world.blueprint);
         let hosts = blueprint.members.iter().map(|it| world.add_host(it.topology.isd_as)).collect();
         Script { world, checker: Checker::default(), hosts }
+    }
+
+    /// A settled network of one domain, by its cores and its links. Each link is a millisecond slower
+    /// than the one before.
+    fn small(cores: &[&str], links: &[(&str, IfId, &str, IfId, &str)]) -> Script {
+        let members = BTreeSet::from_iter(links.iter().flat_map(|link| [link.0, link.2]));
+        let members =
+            members.iter().map(|it| format!(r#""{it}": {{core: {}}}"#, cores.contains(it)));
+        let links = (1..).zip(links).map(|(ms, (a, a_id, b, b_id, kind))| {
+            format!(r#"{{a: "{a}#{a_id}", b: "{b}#{b_id}", linkAtoB: {kind}, latency_ms: {ms}}}"#)
+        });
+        let [members, links] = [Vec::from_iter(members), links.collect()].map(|it| it.join(", "));
+        let mut script = Script::of(&format!("{{ASes: {{{members}}}, links: [{links}]}}"), 21_600);
+        script.run_ms(5_000);
+        script
     }
 
     fn run_ms(&mut self, millis: u64) {

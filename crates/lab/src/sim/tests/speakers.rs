@@ -1,0 +1,168 @@
+//! One replica's view of the routers is not its member's.
+
+use tessa_config::Member;
+
+use super::*;
+use crate::sim::world::Process;
+use crate::sim::{DiskAfter, Fault};
+
+impl Script {
+    fn signed(&mut self) -> f64 {
+        self.world.metric_sum("tessa_link_states_signed_total")
+    }
+
+    fn speakers(&mut self, member: &str) -> Vec<usize> {
+        let mut speaks = |index| {
+            let snapshot = self.world.snapshot(self.replica(member, index));
+            snapshot.is_some_and(|it| it.into_status()["speaker"] == true)
+        };
+        (0..3).filter(|&index| speaks(index)).collect()
+    }
+
+    /// The member's interfaces that A holds for down.
+    fn listed(&self, member: &str) -> Vec<IfId> {
+        let states = self.world.replica(self.replica(A, 0)).unwrap().store().link_states();
+        states.get(ia(member)).map(|state| state.down().to_vec()).unwrap_or_default()
+    }
+
+    /// Cuts one replica off from its siblings.
+    fn part(&mut self, member: &str, index: usize) {
+        let alone = self.replica(member, index);
+        for other in self.world.replicas_of(ia(member)).filter(|&other| other != alone) {
+            self.world.begin(Fault::Block(alone, other));
+            self.world.begin(Fault::Block(other, alone));
+        }
+    }
+}
+
+#[test]
+fn a_speaker_that_misses_routers_hands_over_to_a_sibling_that_hears_them() {
+    for (routers, stock) in [(&[0, 1][..], false), (&[1], false), (&[1], true)] {
+        let mut script = Script::new();
+        if stock {
+            script.world.begin(Fault::MuteRouter(ia(C), 1));
+            script.run_ms(10_000);
+        }
+        let first = script.replica(C, 0);
+        let faults = Vec::from_iter(routers.iter().map(|&at| Fault::PartFromRouter(first, at)));
+        faults.iter().for_each(|&fault| script.world.begin(fault));
+        script.run_ms(if stock { 4_000 } else { 3_000 });
+        for _ in 0..10 {
+            assert_eq!(script.speakers(C), [1], "{routers:?} {stock}");
+            let answer = script.look_up(Y, None, D).unwrap();
+            assert!(is_complete(&answer) && crosses(&answer, C, 2));
+        }
+        assert!(script.alarms(first).contains("answers only this replica's siblings"));
+        faults.iter().for_each(|&fault| script.world.end(fault));
+        script.run_ms(5_000);
+        assert_eq!((script.speakers(C), script.alarms(first)), (vec![0], String::new()));
+        assert_eq!(script.signed(), 0.0, "{routers:?} {stock}");
+    }
+}
+
+#[test]
+fn a_speaker_takes_a_siblings_word_where_no_replica_hears_every_router() {
+    let mut script = Script::new();
+    for (replica, router) in [(0, 1), (1, 0), (2, 0)] {
+        script.world.begin(Fault::PartFromRouter(script.replica(C, replica), router));
+    }
+    script.run_ms(20_000);
+    assert_eq!((script.signed(), script.speakers(C)), (0.0, vec![1]));
+    let is_listed = |script: &Script| {
+        let store = script.world.replica(script.replica(C, 1)).unwrap().store();
+        [1, 2, 3].map(|id| store.link_states().is_down(ia(C), id))
+    };
+    let cut = Fault::Cut(script.slot(C, 1));
+    script.world.begin(cut);
+    script.run_ms(3_000);
+    assert_eq!(is_listed(&script), [true, false, false]);
+    script.world.end(cut);
+    script.run_ms(3_000);
+    assert_eq!(is_listed(&script), [false; 3]);
+}
+
+#[test]
+fn the_two_halves_of_a_member_do_not_take_turns_signing() {
+    let mut script = Script::new();
+    script.part(E, 0);
+    for (replica, router) in [(0, 1), (1, 0), (2, 0)] {
+        script.world.begin(Fault::PartFromRouter(script.replica(E, replica), router));
+    }
+    script.world.run_for(Duration::from_secs(15));
+    let signed = script.signed();
+    script.world.run_for(Duration::from_secs(30));
+    assert_eq!((script.signed(), script.listed(E)), (signed, vec![1]));
+}
+
+#[test]
+fn a_replica_without_a_majority_does_not_undo_a_drain_that_it_missed() {
+    let mut script = Script::new();
+    script.part(C, 0);
+    script.world.run_for(Duration::from_secs(8));
+    // As a machine that has been replaced, it is not sent the member's new folder.
+    let old = script.replica(C, 0);
+    let replica = std::mem::replace(&mut script.world.nodes[old].process, Process::Dead);
+    script.world.reload(ia(C), |member| member.settings.drained = [3].into());
+    script.world.nodes[old].process = replica;
+    script.world.run_for(Duration::from_secs(2));
+    for _ in 0..600 {
+        script.world.run_for(Duration::from_millis(100));
+        assert_eq!(script.listed(C), [3]);
+    }
+    assert_eq!(script.signed(), 1.0);
+}
+
+#[test]
+fn a_lone_survivor_still_signs_what_its_routers_report() {
+    let mut script = Script::new();
+    for replica in [0, 1] {
+        script.world.begin(Fault::Kill(script.replica(C, replica), DiskAfter::Kept));
+    }
+    let cut = Fault::Cut(script.slot(C, 3));
+    script.world.begin(cut);
+    script.run_ms(5_000);
+    assert_eq!(script.listed(C), [3]);
+    script.world.end(cut);
+    script.run_ms(5_000);
+    assert!(script.listed(C).is_empty());
+}
+
+#[test]
+fn a_link_that_was_removed_while_both_ends_were_stopped_is_listed_as_down() {
+    let mut script = Script::new();
+    let nodes = [C, E].into_iter().flat_map(|member| script.world.replicas_of(ia(member)));
+    let kills = Vec::from_iter(nodes.map(|node| Fault::Kill(node, DiskAfter::Kept)));
+    kills.iter().for_each(|&kill| script.world.begin(kill));
+    for (member, id) in [(C, 3), (E, 1)] {
+        let remove = |member: &mut Member| {
+            let routers = member.topology.routers.iter_mut();
+            routers.for_each(|router| router.interfaces.retain(|it| it.id != id));
+        };
+        script.world.reload(ia(member), remove);
+    }
+    kills.iter().for_each(|&kill| script.world.end(kill));
+    script.run_ms(4_000);
+    assert_eq!(script.listed(E), [1]);
+}
+
+#[test]
+fn a_held_link_returns_when_the_other_way_is_cut_further_up() {
+    let links = [(A, 1, E, 1, "CHILD"), (A, 2, C, 1, "CHILD"), (C, 2, E, 2, "CHILD")];
+    let mut script = Script::small(&[A], &links);
+    let (flap, cut) = (Fault::Cut(script.slot(A, 1)), Fault::Cut(script.slot(A, 2)));
+    // More than once, so that no round of comparisons happens to bring the news.
+    for flaps in [9, 1, 1] {
+        for _ in 0..flaps {
+            script.world.begin(flap);
+            script.run_ms(2_000);
+            script.world.end(flap);
+            script.run_ms(2_000);
+        }
+        assert!(script.listed(A).contains(&1));
+        script.world.begin(cut);
+        script.run_ms(3_000);
+        assert_eq!((script.listed(A), script.listed(E)), (vec![2], vec![]));
+        script.world.end(cut);
+        script.run_ms(5_000);
+    }
+}
