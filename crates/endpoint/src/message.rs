@@ -57,7 +57,7 @@ pub struct Submission {
     pub tag: u64,
     /// How long to keep trying.
     pub timeout: Duration,
-    /// If none of it has left when only so much of the timeout remains, it ends as not sent. That
+    /// If it is not on its way when only so much of the timeout remains, it ends as not sent. That
     /// leaves time to try another receiver.
     pub reserve: Duration,
     /// Whether it goes on two paths at once, which share as little as the topology allows.

@@ -87,6 +87,8 @@ pub(crate) enum Frame<'a> {
     Probe {
         padding: usize,
     },
+    /// The sender has ended the session, and needs no more answers. To older releases it is a probe.
+    Farewell,
     Chunk(Chunk<'a>),
 }
 
@@ -129,6 +131,7 @@ impl<'a> Frame<'a> {
     pub fn parse(plain: &'a [u8]) -> Option<Frame<'a>> {
         let (mut head, rest) = plain.split_at_checked(Self::OVERHEAD)?;
         match head.get_u8() {
+            0 if head.get_u8() == 1 => Some(Frame::Farewell),
             0 => Some(Frame::Probe { padding: rest.len() }),
             1 => {
                 let [message, floor, total, offset, expires_ms] = [(); 5].map(|()| head.get_u32());
@@ -146,6 +149,10 @@ impl<'a> Frame<'a> {
     pub fn write(&self, out: &mut Vec<u8>) {
         match *self {
             Frame::Probe { padding } => out.put_bytes(0, Self::OVERHEAD + padding),
+            Frame::Farewell => {
+                out.put_slice(&[0, 1]);
+                out.put_bytes(0, Self::OVERHEAD - 2);
+            }
             Frame::Chunk(it) => {
                 let mut head = [1; Self::OVERHEAD];
                 let mut fields = &mut head[1..];
@@ -201,6 +208,11 @@ pub(crate) struct Note {
 impl Note {
     /// The most in one packet, which then fits the smallest MTU behind the longest path.
     pub const PER_PACKET: usize = 40;
+
+    /// The note on a run of messages, or on as many of them as one can name.
+    pub fn on((verdict, run): (Verdict, Range<u32>)) -> Note {
+        Note { verdict, first: run.start, count: run.len().try_into().unwrap_or(u16::MAX) }
+    }
 
     pub fn numbers(self) -> Range<u32> {
         self.first..self.first.saturating_add(self.count.into())

@@ -127,6 +127,9 @@ impl Driver {
         granted.transpose().map_err(OpenError::Grant)?;
         let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
         engine.set_routers(membership.routers());
+        if !socket::is_assigned(socket.local_addr().ip()) {
+            engine.await_address();
+        }
         let flags = EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC;
         Ok(Driver {
             engine,

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use tessa_config::{Member, PortRange};
 use tessa_underlay::{Bundling, HostSocket};
 
@@ -31,6 +32,17 @@ pub(super) fn bind(member: &Member, wanted: Option<SocketAddr>) -> Result<HostSo
         .map(|port| bind(SocketAddr::new(addr.ip(), port)))
         .find(|result| !matches!(result, Err(OpenError::Bind(_, e)) if e.kind() == ErrorKind::AddrInUse))
         .unwrap_or_else(|| Err(OpenError::Bind(addr, ErrorKind::AddrInUse.into())))
+}
+
+/// Whether this machine is known to have `ip`. With `ip_nonlocal_bind`, a socket binds one that it lacks.
+pub(super) fn is_assigned(ip: IpAddr) -> bool {
+    let has_it = |interface: InterfaceAddress| {
+        interface.address.is_some_and(|it| {
+            it.as_sockaddr_in().is_some_and(|it| it.ip() == ip)
+                || it.as_sockaddr_in6().is_some_and(|it| it.ip() == ip)
+        })
+    };
+    ip.is_loopback() || getifaddrs().is_ok_and(|mut interfaces| interfaces.any(has_it))
 }
 
 /// The configured address, or else the one that leads to the member's first router or replica.

@@ -28,6 +28,8 @@ const DRIFT: u32 = 1000;
 /// A session takes no new messages past this age or this many packets, so keys do not grow old.
 const RETIRE_AGE: Duration = Duration::from_secs(12 * 3600);
 const RETIRE_PACKETS: u32 = 1 << 24;
+/// What a hello replaces if it replaces nothing. Senders that neither knock nor say farewell put 0.
+const NO_SESSION: u64 = 1;
 /// After so many unanswered hellos, the peer is asked whether it speaks version 1.
 const HELLOS_BEFORE_DOUBT: u8 = 2;
 
@@ -76,15 +78,6 @@ pub(super) struct Greeting {
     hellos: u8,
 }
 
-/// What a welcome says of the session that its hello `replaces`.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Replaced {
-    is_known: bool,
-    incarnation: u64,
-    /// Since this time at the latest, the peer has forgotten nothing.
-    since: Mono,
-}
-
 impl Greeting {
     pub fn new(
         own: &Identity,
@@ -92,7 +85,7 @@ impl Greeting {
         to: EndpointId,
         replaces: Option<u64>,
     ) -> Greeting {
-        let opening = Opening::new(own, from, to, replaces);
+        let opening = Opening::new(own, from, to, replaces.or(Some(NO_SESSION)));
         Greeting { id: opening.session(), opening, hellos: 0 }
     }
 
@@ -112,7 +105,8 @@ impl Greeting {
         out.send(way, prefix(Kind::Hello), None, |out| out.extend(self.opening.hello()))
     }
 
-    /// Reads `peer`'s welcome. After a damaged one, it can still take the real one.
+    /// Reads `peer`'s welcome. After a damaged one, it can still take the real one. Also returns
+    /// whether the peer knows the session that the hello asked about.
     pub fn finish(
         &mut self,
         welcome: &[u8],
@@ -120,22 +114,22 @@ impl Greeting {
         trust: &TrustStore,
         authorities: &mut Authorities,
         now: Now,
-    ) -> Result<(Channel, Replaced), HandshakeError> {
+    ) -> Result<(Channel, bool), HandshakeError> {
         let welcome = self.opening.finish(welcome, peer, (authorities, trust), now.wall)?;
         let channel = Channel {
             id: self.id,
             keys: welcome.keys,
             incarnation: welcome.incarnation,
             authority: welcome.authority,
+            opened: now.mono,
+            unbroken_for: welcome.memory.unbroken_for,
             clock: PeerClock { at: now.mono, showed_ms: 0 },
             retire_at: now.mono + RETIRE_AGE,
             packets: 0,
             next_number: 0,
             told: Told::default(),
         };
-        let (memory, incarnation) = (welcome.memory, welcome.incarnation);
-        let since = now.mono - slow(memory.unbroken_for);
-        Ok((channel, Replaced { is_known: memory.knows_replaced, incarnation, since }))
+        Ok((channel, welcome.memory.knows_replaced))
     }
 }
 
@@ -143,13 +137,27 @@ impl Greeting {
 pub(super) struct Channel {
     id: u64,
     keys: Keys,
-    incarnation: u64,
+    /// New each time that the peer's endpoint opens.
+    pub incarnation: u64,
     authority: Arc<Authority>,
+    pub opened: Mono,
+    /// For how long the peer had forgotten nothing, when its session clock showed 0.
+    unbroken_for: Duration,
     clock: PeerClock,
     retire_at: Mono,
     packets: u32,
     next_number: u64,
     told: Told,
+}
+
+/// One run of a peer's process.
+#[derive(Clone)]
+pub(super) struct Run(Arc<Authority>);
+
+impl PartialEq for Run {
+    fn eq(&self, other: &Run) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
 impl Channel {
@@ -165,8 +173,7 @@ impl Channel {
 
     /// The bytes of a message that fit a packet of `size` on `path`.
     pub fn room(out: &Outbox, way: Way<'_>, path: &Path, size: u16) -> usize {
-        let networks = path.hops().len().min(Chunk::MAX_NETWORKS);
-        padding(out, way, size).saturating_sub(networks * 8)
+        padding(out, way, size).saturating_sub(networks_len(path))
     }
 
     /// Sends `part` on `way`, which is `path`'s, as packet `number`. Returns the packet's size.
@@ -185,14 +192,18 @@ impl Channel {
             let hops = path.hops().iter().take(Chunk::MAX_NETWORKS);
             networks.extend(hops.map(|hop| hop.isd_as.0.to_be_bytes()));
         }
-        let end = if self.is_revoked() { range.start } else { range.end };
+        // To ask about an empty message is to send it, unless it has expired.
+        let (end, expires_ms) = match self.is_revoked() {
+            true => (range.start, 0),
+            false => (range.end, self.clock.least_at(deadline + GRACE)),
+        };
         let chunk = Chunk {
             message,
             floor,
             total: content.len() as u32,
             label: content.label,
             offset: range.start,
-            expires_ms: self.clock.least_at(deadline + GRACE),
+            expires_ms,
             networks: &networks,
             bytes: &content[range.start as usize..end as usize],
         };
@@ -205,11 +216,29 @@ impl Channel {
         self.send(out, way, number, Frame::Probe { padding: padding(out, way, size) })
     }
 
+    /// Sends a probe as large as a chunk of `len` bytes on `path` can be. Returns its size.
+    pub fn send_knock(
+        &mut self,
+        out: &mut Outbox,
+        way: Way<'_>,
+        path: &Path,
+        number: u32,
+        len: u32,
+    ) -> u16 {
+        self.told.since = number.saturating_add(1);
+        self.send(out, way, number, Frame::Probe { padding: len as usize + networks_len(path) })
+    }
+
+    /// Tells the peer that the session has ended. Returns the packet's size.
+    pub fn send_farewell(&mut self, out: &mut Outbox, way: Way<'_>, number: u32) -> u16 {
+        self.send(out, way, number, Frame::Farewell)
+    }
+
     fn send(&mut self, out: &mut Outbox, way: Way<'_>, number: u32, frame: Frame<'_>) -> u16 {
         assert!(u64::from(number) >= self.next_number, "a nonce is used once");
         (self.next_number, self.packets) = (u64::from(number) + 1, self.packets.saturating_add(1));
         if self.packets >= RETIRE_PACKETS {
-            self.retire_at = Mono(0);
+            self.retire();
         }
         if self.authority.take_owed_renewal() {
             out.send_renewal(way, Kind::Renewal, self.id);
@@ -231,7 +260,7 @@ impl Channel {
         let receipt = Receipt::parse(plain)?;
         self.clock.read(receipt.clock_ms, now);
         if receipt.renew {
-            self.retire_at = Mono(0);
+            self.retire();
         }
         for note in receipt.notes() {
             match note.verdict {
@@ -260,16 +289,29 @@ impl Channel {
         self.authority.has_lapsed()
     }
 
-    /// If a successor's welcome shows that this session is gone: the time from which what was first
-    /// sent in it cannot have been received.
-    pub fn never_arrived_from(&self, replaced: Replaced) -> Option<Mono> {
-        // A restarted peer may know the name, from a hello that came again, but not the keys.
-        let is_gone = !replaced.is_known || replaced.incarnation != self.incarnation;
-        // If this session was answered well after, two hosts have shared the address, and neither
-        // can speak for the other.
-        let is_shared = replaced.since + GRACE < self.clock.at;
-        is_gone.then_some(if is_shared { Mono::NEVER } else { replaced.since })
+    /// Has it take no new messages.
+    pub fn retire(&mut self) {
+        self.retire_at = Mono(0);
     }
+
+    pub fn run(&self) -> Run {
+        Run(Arc::clone(&self.authority))
+    }
+
+    /// Since this time at the latest, the peer has had its address and has forgotten nothing.
+    pub fn unbroken_since(&self) -> Mono {
+        self.clock.at - slow(Duration::from_millis(self.clock.showed_ms.into()) + self.unbroken_for)
+    }
+
+    /// Whether a receipt has come so long after `time` that it must have been sent after it.
+    pub fn was_heard_well_after(&self, time: Mono) -> bool {
+        time + GRACE < self.clock.at
+    }
+}
+
+/// The bytes with which a chunk names the networks of `path`.
+fn networks_len(path: &Path) -> usize {
+    8 * path.hops().len().min(Chunk::MAX_NETWORKS)
 }
 
 /// What fills a probe up to `size`.

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 
-use super::{Engine, Recalled, context};
+use super::{Engine, LINGER, Recalled, context};
 use crate::{DEFAULT_TIMEOUT, EndpointId, NotSent};
 
-/// Goodbyes are not answered, so there are several, further apart than a burst of loss lasts.
+/// Until its sender says farewell, a session gets so many goodbyes at least, further apart than a burst
+/// of loss lasts.
 const GOODBYES: u8 = 3;
-const GOODBYE_GAP: Duration = Duration::from_millis(150);
+pub(super) const GOODBYE_GAP: Duration = Duration::from_millis(150);
 
 pub(super) struct Closing {
     pub next: Mono,
@@ -39,12 +40,13 @@ impl Engine {
         let endpoint = self.sender(now).cx.endpoints.get_mut(&number);
         if endpoint.is_some_and(|it| std::mem::take(&mut it.is_receiving)) {
             let cx = &mut context(&mut self.sender, &mut self.authorities);
-            self.receiver.close_endpoint(number, cx);
+            self.receiver.close_endpoint(number, Mono(0), cx);
         }
     }
 
-    /// Stops receiving, and removes the endpoint once its deliveries are answered and its senders
-    /// have had time to hear. That takes half a second, and 5 s at most.
+    /// Stops receiving, and removes the endpoint once its deliveries are answered and each sender
+    /// has heard, or has been quiet for so long that it would knock first. That takes up to half a
+    /// second, 4.5 s if a recent sender does not answer, and 5 s at most.
     pub fn close_endpoint(&mut self, number: EndpointId, now: Now) {
         self.stop_receiving(number, now);
         if self.has_endpoint(number) {
@@ -54,7 +56,7 @@ impl Engine {
         }
     }
 
-    /// Removes an endpoint and its sessions at once. Its senders get one goodbye, with the answers
+    /// Removes an endpoint at once. Its senders get one goodbye, with the answers
     /// that it has given.
     pub fn remove_endpoint(&mut self, number: EndpointId, now: Now) {
         self.sender(now).end_where(NotSent::Closed, |local, _| local == number);
@@ -77,10 +79,11 @@ impl Engine {
                 closed.push(number);
             } else if !self.receiver.awaits_answer(number) {
                 let cx = &mut context(&mut self.sender, &mut self.authorities);
-                let heard = self.receiver.close_endpoint(number, cx);
+                let since = if closing.goodbyes < GOODBYES { Mono(0) } else { now.mono - LINGER };
+                let until = self.receiver.close_endpoint(number, since, cx);
                 closing.goodbyes += 1;
-                let is_done = |at| closing.goodbyes >= GOODBYES && now.mono - at >= GOODBYE_GAP;
-                closed.extend(heard.is_none_or(is_done).then_some(number));
+                let is_done = |at| closing.goodbyes >= GOODBYES && now.mono >= at;
+                closed.extend(until.is_none_or(is_done).then_some(number));
             }
         }
         closed.into_iter().for_each(|number| self.remove_endpoint(number, now));

@@ -31,10 +31,17 @@ use crate::{
     Address, EndpointId, EndpointOptions, Event, Refusal, Stats, Status, Submission, Token,
 };
 
-/// The most that the unsettled messages of one session count for. Past it, senders are told "busy".
+/// The most that a session's unsettled small messages count for, and its large ones. Past it, senders
+/// are told "busy".
 const MAX_SESSION_BYTES: usize = 2 * crate::MAX_MESSAGE;
 /// A sender drops a session from which it has heard nothing for this long.
 const SENDER_IDLE: Duration = Duration::from_secs(600);
+/// A message first leaves only in a session that has had an answer within this time, which a planned
+/// stop can wait out.
+const LEASE: Duration = Duration::from_secs(3);
+/// For this long after a session's last packet, a message may still come in it unannounced: the lease,
+/// a failover, and the way there and back.
+const LINGER: Duration = Duration::from_millis(4500);
 /// So many sessions fit the first-level cache, and keep the memory bus busy.
 const FETCHED_TOGETHER: usize = 32;
 /// How often the host's key is signed again.
@@ -100,6 +107,12 @@ impl Engine {
     /// Names the router that owns each of the network's interfaces.
     pub fn set_routers(&mut self, routers: impl IntoIterator<Item = (IfId, SocketAddr)>) {
         self.sender.set_routers(routers.into_iter().collect());
+    }
+
+    /// Says that another machine may hold the host's address, as when this one stands by. The host then
+    /// vouches for nothing that was sent before the first packet reaches it.
+    pub fn await_address(&mut self) {
+        self.receiver.addressed_at = Mono::NEVER;
     }
 
     /// Opens an endpoint.
@@ -244,6 +257,7 @@ impl Engine {
     ) {
         self.follow_trust(trust, now);
         self.sender.cx.now = now;
+        self.receiver.addressed_at = self.receiver.addressed_at.min(now.mono);
         for packets in packets.chunks(FETCHED_TOGETHER) {
             let parsed: SmallVec<[_; FETCHED_TOGETHER]> =
                 packets.iter().map(|packet| Parsed::new(via, packet.as_ref())).collect();
@@ -427,4 +441,28 @@ fn prefix_of(packet: &[u8]) -> Option<Prefix> {
     let packet = Packet::parse(packet).ok()?;
     let (protocol::UDP, datagram) = packet.transport().ok()? else { return None };
     Some(Prefix::parse(datagram.get(UDP_HEADER..)?)?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Outcome;
+    use crate::sim::World;
+
+    #[test]
+    fn a_flow_goes_on_when_other_flows_have_used_up_its_packet_numbers() {
+        let [alice, bob] = [1, 2].map(|asn| IsdAs::new(1, asn));
+        for skipped in [(1 << 32) - 4, 1 << 32] {
+            let mut world = World::new(&[(alice, bob, 5)], 1);
+            [alice, bob].into_iter().for_each(|it| world.start(it, Default::default()));
+            for _ in 0..2 {
+                let message = world.send(alice, bob, 10_000);
+                world.run(Duration::from_millis(100));
+                let settled = world.messages[message].settled.as_ref();
+                assert_eq!(settled.map(|it| &it.outcome), Some(&Outcome::Acknowledged));
+                world.run(Duration::from_millis(500));
+                world.host(alice).sender.skip_numbers(skipped);
+            }
+        }
+    }
 }

@@ -3,16 +3,40 @@
 //! One by one, an application that is quicker than the host's thread would fall asleep, and be
 //! woken by a system call, for each. No lock is held across a wait, so a `recv` that nobody polls is
 //! in nobody's way.
+//!
+//! What the application has not taken goes back while its sender can still hear of that. Otherwise the
+//! head of a standing queue would always be a message whose sender has given up.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
+use tessa_clock::Mono;
 use tokio::sync::Notify;
 
-use crate::Delivery;
+use crate::{Delivery, Token};
 
 /// A burst's buffer is kept up to so many deliveries.
 const KEPT: usize = 1024;
+/// The queue is looked through no more often than this, and every delivery may wait as long.
+pub(super) const SWEEP_GAP: Duration = Duration::from_millis(20);
+
+/// How long a host's applications have taken of late to answer what they took, in nanoseconds.
+#[derive(Default)]
+pub(super) struct AnswerTime(AtomicU64);
+
+impl AnswerTime {
+    /// It follows a slow answer at once, and forgets it over some dozens of quick ones.
+    pub fn observe(&self, time: Duration) {
+        let before = self.0.load(Relaxed);
+        self.0.store((time.as_nanos() as u64).max(before - before / 16), Relaxed);
+    }
+
+    pub fn get(&self) -> Duration {
+        Duration::from_nanos(self.0.load(Relaxed))
+    }
+}
 
 pub(super) fn channel() -> (Inbox, Arc<Arrivals>) {
     let arrivals = Arc::<Arrivals>::default();
@@ -26,15 +50,36 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    /// Passes on what has gathered. Returns it, if the application's end is closed.
-    pub fn flush(&mut self) -> Vec<Delivery> {
+    /// Passes on what has gathered. Returns it, if the application's end is closed. Brings
+    /// `sweep_at` forward, if need be.
+    pub fn flush(&mut self, now: Mono, sweep_at: &mut Mono) -> Vec<Delivery> {
         let mut queue = self.arrivals.lock();
         if !queue.is_closed {
-            queue.waiting.extend(self.gathered.drain(..));
+            for delivery in self.gathered.drain(..) {
+                let kept_until = now + ((delivery.answer_by() - now) / 2).max(SWEEP_GAP);
+                *sweep_at = kept_until.min(*sweep_at);
+                queue.waiting.push_back(Waiting { delivery, kept_until });
+            }
             drop(queue);
             self.arrivals.changed.notify_waiters();
         }
         std::mem::take(&mut self.gathered)
+    }
+
+    /// Takes out what an application that `needs` so long could not answer in time. Brings `sweep_at`
+    /// forward likewise.
+    pub fn sweep(&self, now: Mono, needs: Duration, sweep_at: &mut Mono) -> Vec<Token> {
+        let mut late = Vec::new();
+        self.arrivals.lock().waiting.retain(|Waiting { delivery, kept_until }| {
+            let is_late = now >= *kept_until && now + SWEEP_GAP + needs >= delivery.answer_by();
+            if is_late {
+                late.push(delivery.token);
+            } else {
+                *sweep_at = (*kept_until).min(*sweep_at);
+            }
+            !is_late
+        });
+        late
     }
 }
 
@@ -54,8 +99,14 @@ pub(super) struct Arrivals {
 
 #[derive(Default)]
 struct Queue {
-    waiting: VecDeque<Delivery>,
+    waiting: VecDeque<Waiting>,
     is_closed: bool,
+}
+
+struct Waiting {
+    delivery: Delivery,
+    /// It may wait for half of its time, however slowly others have been answered.
+    kept_until: Mono,
 }
 
 impl Arrivals {
@@ -67,7 +118,7 @@ impl Arrivals {
             {
                 let mut queue = self.lock();
                 if !queue.waiting.is_empty() || queue.is_closed {
-                    return queue.waiting.pop_front();
+                    return queue.waiting.pop_front().map(|it| it.delivery);
                 }
                 queue.waiting.shrink_to(KEPT);
             }
@@ -76,11 +127,11 @@ impl Arrivals {
     }
 
     /// Takes no more, and returns what is left.
-    pub fn close(&self) -> VecDeque<Delivery> {
+    pub fn close(&self) -> impl Iterator<Item = Delivery> {
         let closed = Queue { waiting: VecDeque::new(), is_closed: true };
         let left = std::mem::replace(&mut *self.lock(), closed).waiting;
         self.changed.notify_waiters();
-        left
+        left.into_iter().map(|it| it.delivery)
     }
 
     fn lock(&self) -> MutexGuard<'_, Queue> {

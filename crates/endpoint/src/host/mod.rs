@@ -57,7 +57,7 @@ pub struct Endpoint {
 pub struct SendOptions {
     /// How long to keep trying, any wait for room included. By default, [`DEFAULT_TIMEOUT`].
     pub timeout: Duration,
-    /// If none of it has left when only so much of the timeout remains, it ends as not sent. That
+    /// If it is not on its way when only so much of the timeout remains, it ends as not sent. That
     /// leaves time to try another receiver.
     pub reserve: Duration,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
@@ -82,7 +82,7 @@ impl Default for SendOptions {
 pub struct Terms {
     /// Until when to keep trying, any wait for room included.
     pub deadline: Deadline,
-    /// If none of it has left by then, it ends as not sent. That leaves time to try another receiver.
+    /// If it is not on its way by then, it ends as not sent. That leaves time to try another receiver.
     pub leave_by: Deadline,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
     pub protected: bool,
@@ -200,6 +200,8 @@ impl Endpoint {
         let plain = Submission::new(self.address.endpoint, to, body);
         let submission = Submission { label, reserve: deadline - leave_by, protected, ..plain };
         let (mut paths, mut resent, mut pause) = (Vec::new(), false, BUSY_PAUSE.0);
+        // A message that has waited for room needs time for a failover, or it would end in doubt.
+        let last_try = leave_by.min(deadline - (deadline.left() / 4).min(Duration::from_secs(1)));
         let outcome = loop {
             if self.is_closed.load(Ordering::Relaxed) {
                 break Outcome::NotSent(NotSent::Closed);
@@ -213,7 +215,7 @@ impl Endpoint {
                     paths.push(path);
                 }
             }
-            if settled.outcome != Outcome::NotSent(NotSent::Busy) || leave_by.left() <= pause {
+            if settled.outcome != Outcome::NotSent(NotSent::Busy) || last_try.left() <= pause {
                 break settled.outcome;
             }
             tokio::time::sleep(pause).await;

@@ -60,6 +60,7 @@ impl Permit {
 struct Answer {
     token: Token,
     with: fn(&mut Driver, Token),
+    taken: Deadline,
     worker: Arc<Worker>,
 }
 
@@ -71,11 +72,12 @@ impl Pending {
         let Delivery { from, body, label, networks, token, .. } = delivery;
         let message = Message { from, body, label, limit: hand_over_by.instant(), networks };
         let permit = Permit { hand_over_by, answer_by, token, recalled: worker.recalled.clone() };
-        let mut answer = Answer { token, with: Driver::give_back, worker: Arc::clone(worker) };
         if !permit.still_holds() {
+            worker.tell(Command::Answer(token, Driver::give_back));
             return None;
         }
-        answer.with = Driver::discard;
+        let (taken, worker) = (Deadline::now(), Arc::clone(worker));
+        let answer = Answer { token, with: Driver::discard, taken, worker };
         Some(Pending { message, permit, answer })
     }
 
@@ -105,6 +107,7 @@ impl Pending {
 
 impl Drop for Answer {
     fn drop(&mut self) {
+        self.worker.answer_time.observe(Deadline::now() - self.taken);
         self.worker.tell(Command::Answer(self.token, self.with));
     }
 }

@@ -15,7 +15,7 @@ use tessa_clock::{Clock, Deadline, Mono, Now};
 use tessa_path::Policy;
 use tokio::sync::{oneshot, watch};
 
-use super::arrivals::Inbox;
+use super::arrivals::{AnswerTime, Inbox, SWEEP_GAP};
 use super::mailbox::Mailbox;
 use super::replies::{Replies, Reply};
 use crate::engine::Recalled;
@@ -50,6 +50,7 @@ pub(super) enum Command {
 pub(super) struct Worker {
     pub clock: Clock,
     pub recalled: Recalled,
+    pub answer_time: Arc<AnswerTime>,
     mailbox: Arc<Mailbox<Command>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -58,12 +59,15 @@ impl Worker {
     pub fn start(mut driver: Driver) -> io::Result<Worker> {
         let recalled = driver.serve_another_thread(PROMPT);
         let (clock, mailbox) = (driver.clock().clone(), Arc::new(Mailbox::new(driver.waker())));
+        let answer_time = Arc::<AnswerTime>::default();
         let mut state = State {
             driver,
             mailbox: Arc::clone(&mailbox),
             lives: BTreeMap::new(),
             inboxes: BTreeMap::new(),
             filled: Vec::new(),
+            answer_time: Arc::clone(&answer_time),
+            sweep_at: Mono::NEVER,
             sends: SlotMap::new(),
             replies: Replies::default(),
             connecting: BTreeMap::new(),
@@ -75,7 +79,7 @@ impl Worker {
                 state.end_sends();
             }
         })?;
-        Ok(Worker { clock, recalled, mailbox, thread: Some(thread) })
+        Ok(Worker { clock, recalled, answer_time, mailbox, thread: Some(thread) })
     }
 
     /// If the thread has ended, the command is dropped, and whoever waits for its reply sees that.
@@ -102,6 +106,9 @@ struct State {
     inboxes: BTreeMap<EndpointId, Inbox>,
     /// The endpoints for which this turn has gathered deliveries.
     filled: Vec<EndpointId>,
+    answer_time: Arc<AnswerTime>,
+    /// When some delivery may have waited too long.
+    sweep_at: Mono,
     sends: SlotMap<DefaultKey, (EndpointId, Reply)>,
     replies: Replies,
     /// The calls that wait, in the order of their deadlines. Each gets one event.
@@ -120,7 +127,7 @@ impl State {
     fn run(&mut self) -> io::Result<()> {
         let (mut commands, mut until) = (VecDeque::new(), Mono(0));
         loop {
-            self.driver.turn(until)?;
+            self.driver.turn(until.min(self.sweep_at))?;
             if until == Mono::NEVER {
                 self.mailbox.wake_up();
             }
@@ -148,8 +155,15 @@ impl State {
         }
         self.replies.flush();
         for number in self.filled.drain(..) {
-            let unsent = self.inboxes.get_mut(&number).map(Inbox::flush).unwrap_or_default();
+            let Some(inbox) = self.inboxes.get_mut(&number) else { continue };
+            let unsent = inbox.flush(now, &mut self.sweep_at);
             unsent.into_iter().for_each(|delivery| self.driver.give_back(delivery.token));
+        }
+        if now >= self.sweep_at {
+            let (needs, mut next) = (2 * self.answer_time.get(), Mono::NEVER);
+            let late = self.inboxes.values().flat_map(|inbox| inbox.sweep(now, needs, &mut next));
+            late.for_each(|token| self.driver.give_back(token));
+            self.sweep_at = next.max(now + SWEEP_GAP);
         }
     }
 

@@ -436,7 +436,8 @@ fn a_false_alarm_resends_only_what_is_in_flight_and_a_later_cut_is_still_met_at_
         world.host(ALICE).stats().rescued - before
     };
     assert_eq!([(); 3].map(|()| alarm(&mut world)), [5; 3]);
-    world.run(3 * SECOND);
+    // A flow that had fallen quiet would have a knock in flight, and no message.
+    stream(&mut world, 100, ms(1500), 3 * SECOND);
     world.link(1).faults = [Fault::CUT; 2];
     assert!(alarm(&mut world) > 0);
     world.run(SECOND);
@@ -473,7 +474,8 @@ fn a_link_signed_down_is_not_used_until_both_ends_say_up() {
     let (waiting, now) = (world.send(ALICE, BOB, 100), world.now);
     world.host(ALICE).set_link(BOB, 1, false, now);
     world.run(SECOND);
-    assert_eq!(world.messages[waiting].delay(), Some(ms(10)));
+    // The flow has been quiet, so a knock goes first.
+    assert_eq!(world.messages[waiting].delay(), Some(ms(20 + 10)));
 }
 
 #[test]

@@ -25,3 +25,64 @@ fn an_empty_message_that_has_arrived_is_not_refused_when_it_goes_again() {
     assert!(refused > 0 && delivered > 0);
     assert!(delivered + refused <= empty.len(), "{delivered} delivered, and {refused} not sent");
 }
+
+/// Its goodbyes take the way by which the last message came, so none arrives.
+#[test]
+fn a_planned_stop_just_after_a_cut_leaves_nothing_unknown() {
+    for (quiet, gap) in
+        [0, 2000].into_iter().flat_map(|it| [0, 950, 2950, 3500, 6000].map(|gap| (it, gap)))
+    {
+        let mut world = diamond();
+        world.send(ALICE, BOB, 256);
+        world.run(ms(50));
+        world.link(2).faults = [Fault::CUT; 2];
+        world.run(ms(quiet));
+        let (now, mut is_running) = (world.now, true);
+        world.host(BOB).close_endpoint(0, now);
+        for at in (0..12_000).step_by(10) {
+            if at == gap {
+                world.send(ALICE, BOB, 256);
+            }
+            world.run(ms(10));
+            if is_running && !world.host(BOB).has_endpoint(0) {
+                assert!(at <= 5000, "it has lingered");
+                is_running = false;
+                world.stop(BOB);
+            }
+        }
+        assert!(matches!(outcome(&world, 2), Outcome::NotSent(_)), "{quiet} and {gap} ms");
+    }
+}
+
+#[test]
+fn a_planned_stop_is_brief_if_the_senders_have_heard_of_it_or_gone() {
+    for has_gone in [false, true] {
+        let mut world = diamond();
+        world.send(ALICE, BOB, 256);
+        world.run(ms(50));
+        let now = world.now;
+        if has_gone {
+            world.host(ALICE).remove_endpoint(0, now);
+            world.run(ms(1));
+            world.stop(ALICE);
+        }
+        world.host(BOB).close_endpoint(0, now);
+        world.run(ms(500));
+        assert!(!world.host(BOB).has_endpoint(0));
+    }
+}
+
+#[test]
+fn a_quiet_flow_leaves_a_cut_link_as_fast_as_a_busy_one() {
+    let delay = |quiet| {
+        let mut world =
+            warmed(&[(ALICE, NEAR, 80), (NEAR, BOB, 80), (ALICE, FAR, 90), (FAR, BOB, 90)]);
+        stream(&mut world, 256, ms(100), 2 * SECOND);
+        world.run(ms(quiet));
+        world.link(2).faults = [Fault::CUT; 2];
+        let message = world.send(ALICE, BOB, 256);
+        world.run(2 * SECOND);
+        world.messages[message].delay().unwrap()
+    };
+    assert!(delay(10_000) <= delay(500) + ms(20), "{:?}", [delay(10_000), delay(500)]);
+}

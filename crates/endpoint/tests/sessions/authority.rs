@@ -158,6 +158,8 @@ fn new_keys_cost_one_packet_a_host_and_no_handshake_even_if_they_outrun_their_ce
         net.trust = trust;
         net.run(CHANGEOVER + SECOND);
         assert_eq!(net.host(BOB).engine.stats().packets_sent - before, 1);
+        // The flows have been quiet, so their first payments follow a knock.
+        assert!(pay_from_all(&mut net) <= 3 * ONE_WAY + ms(1));
         assert!(pay_from_all(&mut net) <= ONE_WAY + ms(1));
         assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 40);
     }

@@ -3,7 +3,9 @@
 
 mod authority;
 mod chaos;
+mod crowded;
 mod lateness;
+mod restarts;
 mod sharing;
 mod stopping;
 

@@ -164,3 +164,39 @@ fn a_peer_on_version_1_is_named_in_both_directions() {
     let after = net.host(ALICE).engine.stats();
     assert_eq!((after.other_version, after.rejected), (before.other_version + 1, before.rejected));
 }
+
+#[test]
+fn a_closed_endpoint_answers_for_what_it_dropped_and_blocks_no_other() {
+    let mut net = Net::pair();
+    let now = net.now;
+    let closing = net.host(BOB).engine.add_endpoint(Default::default(), now).unwrap();
+    net.host(BOB).application = Application::Keeps;
+    let slow = Submission { timeout: 30 * SECOND, ..Submission::new(0, closing, "slow") };
+    let slow = net.submit(ALICE, slow);
+    net.run(ms(100));
+    let (now, bob) = (net.now, net.host(BOB));
+    bob.application = Application::Acknowledges;
+    bob.engine.close_endpoint(closing.endpoint, now);
+    net.run(ms(500));
+    net.submit(ALICE, Submission { timeout: SECOND, ..Submission::new(0, closing, "more") });
+    net.run(8 * SECOND);
+    net.pay(ALICE, BOB);
+    assert_eq!(net.outcome(slow), Outcome::Unknown(Unknown::Dropped));
+}
+
+#[test]
+fn a_retired_session_that_its_peer_has_forgotten_blocks_no_other() {
+    let mut net = Net::pair();
+    net.host(BOB).application = Application::Keeps;
+    let slow = net.send(ALICE, BOB, 256, 30 * SECOND);
+    net.run(ms(100));
+    let now = net.now;
+    net.host(BOB).engine.stop_receiving(0, now);
+    net.run(ms(100));
+    net.send(ALICE, BOB, 256, ms(100));
+    net.run(ms(200));
+    net.start(BOB);
+    net.run(3 * SECOND);
+    assert_eq!(net.outcome(slow), Outcome::Unknown(Unknown::SessionEnded));
+    net.pay(ALICE, BOB);
+}

@@ -65,6 +65,8 @@ pub(super) async fn send(gateway: &Gateway, order: Order) -> Verdict {
     let (endpoint, label) = (&gateway.station.endpoint, order.label.to_bytes());
     let attempt = to_one_instance(&order.to, order.deadline, |to, leave_by| {
         let (deadline, protected, label) = (order.deadline, order.protected, label.clone());
+        // With any reserve, an instance that has been quiet for a second is asked first if it is there.
+        let leave_by = leave_by.min(deadline - Duration::from_millis(1));
         endpoint.send_by(to, order.body.clone(), Terms { deadline, leave_by, protected, label })
     });
     let verdict = match &gateway.options.audit {

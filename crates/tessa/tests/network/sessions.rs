@@ -30,12 +30,19 @@ async fn pair(lab: &Lab) -> (Arc<Endpoint>, Arc<Endpoint>) {
 async fn a_stalled_receiver_is_not_handed_what_its_sender_gave_up_on() {
     let lab = Lab::up(PAIR);
     let (alice, bob) = pair(&lab).await;
+    let untaken = alice.send_within(bob.address(), "untaken", 4 * SECOND).await;
+    assert_eq!(untaken.unwrap_err(), SendError::NotSent(NotSent::Busy));
+
     let began = SystemTime::now();
-    let outcome = alice.send_within(bob.address(), "late", SECOND).await;
+    let (outcome, pending) =
+        tokio::join!(alice.send_within(bob.address(), "late", SECOND), bob.recv_pending());
+    let pending = pending.unwrap();
+    assert_eq!(pending.message.body, "late");
     let Err(SendError::Unknown(unsettled)) = outcome else { panic!("{outcome:?}") };
     assert_eq!((unsettled.why, unsettled.paths.len()), (Unknown::TimedOut, 1));
     assert!(unsettled.safe_from >= began + 3 * SECOND && unsettled.wait() <= 2 * SECOND);
     sleep(unsettled.wait()).await;
+    assert!(!pending.still_holds());
 
     let options = SendOptions { label: "text/plain".into(), ..Default::default() };
     let (sent, message) = tokio::join!(alice.send_with(bob.address(), "next", options), bob.recv());

@@ -181,8 +181,11 @@ fn send_tells_unknown_from_not_sent() {
     let lab = Lab::up(SMALL);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let host = tessa_endpoint::Host::open(lab.net(BOB)).unwrap();
-    let never_reads = runtime.block_on(host.endpoint(Default::default())).unwrap();
-    let (address, file) = (never_reads.address().to_string(), lab.file("payment", "pay 100"));
+    let never_answers = runtime.block_on(host.endpoint(Default::default())).unwrap();
+    let (address, file) = (never_answers.address().to_string(), lab.file("payment", "pay 100"));
+    std::thread::spawn(move || {
+        [(); 2].map(|()| drop(runtime.block_on(never_answers.recv_pending())))
+    });
     let send = |to: &str, more: &[&str]| {
         let mut command = lab.at(ALICE, &["send", to, "--timeout", "2"]);
         command.arg(&file).args(more);

@@ -7,8 +7,9 @@ use tessa_trust::TrustStore;
 
 use super::incoming::Incoming;
 use super::{Arrival, Context, Handed, Receiver};
-use crate::engine::SENDER_IDLE;
+use crate::engine::closing::GOODBYE_GAP;
 use crate::engine::outbox::{Outbox, Way};
+use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
 use crate::session::{HandshakeError, Hello, Memory, Peer, parse_renewal};
 use crate::{Address, EndpointId, Refusal};
@@ -31,10 +32,10 @@ impl Receiver {
         {
             return self.refuse(it, refusal?, cx);
         }
-        match &self.sessions.get(&it.prefix.session)?.welcome {
-            Some(welcome) => reply(it, Kind::Welcome, welcome, cx.out),
-            None => Some(()),
-        }
+        let session = self.sessions.get_mut(&it.prefix.session)?;
+        let Some(welcome) = &session.welcome else { return Some(()) };
+        session.heard = cx.now.mono;
+        reply(it, Kind::Welcome, welcome, cx.out)
     }
 
     /// Opens the session of a new hello. The error is `None` if the hello deserves no answer.
@@ -56,7 +57,7 @@ impl Receiver {
         if !self.handshakes.take(&it.packet, now.mono) {
             return Err(Some(Refusal::Busy));
         }
-        let unbroken_for = now.mono - endpoint.opened.max(self.forgot_at);
+        let unbroken_for = now.mono - endpoint.opened.max(self.forgot_at).max(self.addressed_at);
         let memory = Memory { knows_replaced: self.knows(hello.replaces), unbroken_for };
         let answer =
             hello.answer(&endpoint.identity, from, memory, (cx.authorities, trust), now.wall);
@@ -64,7 +65,10 @@ impl Receiver {
             tracing::debug!(%from, %error, "declined a hello");
             (!matches!(error, HandshakeError::Damaged)).then_some(Refusal::Untrusted)
         })?;
-        let session = Incoming::new((from, hello.to), (keys, authority), welcome, it, now.mono);
+        // No wait would help a sender that does not knock.
+        let linger = if hello.replaces == 0 { GOODBYE_GAP } else { LINGER };
+        let session =
+            Incoming::new((from, hello.to), (keys, authority), welcome, linger, it, now.mono);
         self.sessions.insert(it.prefix.session, Box::new(session));
         self.unproven.push_back(it.prefix.session);
         if self.unproven.len() > MAX_UNPROVEN
@@ -121,21 +125,33 @@ impl Receiver {
         reply(it, Kind::Refusal, &[why.code()], cx.out)
     }
 
-    /// Closes an endpoint's sessions, or tells their senders again. Returns when the last was heard.
-    pub fn close_endpoint(&mut self, endpoint: EndpointId, cx: &mut Context) -> Option<Mono> {
-        let ids = self.ids(|it| it.to == endpoint);
-        ids.iter().for_each(|&id| self.close(id, cx));
-        ids.iter().map(|id| self.sessions[id].heard).max()
+    /// Closes those of an endpoint's sessions that were heard `since` then, or tells their senders
+    /// again. Returns until when a message may still come in one, unless all are over.
+    pub fn close_endpoint(
+        &mut self,
+        endpoint: EndpointId,
+        since: Mono,
+        cx: &mut Context,
+    ) -> Option<Mono> {
+        let mut ids = self.ids(|it| it.to == endpoint && !(it.is_over && it.is_closed));
+        // If the line cannot take them all, those get through whose senders may need them.
+        ids.sort_by_key(|id| std::cmp::Reverse(self.sessions[id].heard));
+        let open = ids.iter().map(|id| &self.sessions[id]).filter(|it| !it.is_over);
+        let last = open.map(|it| it.heard + it.linger).max();
+        ids.retain(|id| self.sessions[id].heard >= since);
+        ids.into_iter().for_each(|id| self.close(id, cx));
+        last
     }
 
-    /// Forgets an endpoint's sessions and deliveries, after a last goodbye.
+    /// Drops an endpoint's deliveries, and says a last goodbye. Its sessions stay until they are idle,
+    /// so that a sender that has missed it can still get every verdict.
     pub fn remove_endpoint(&mut self, endpoint: EndpointId, cx: &mut Context) {
-        self.close_endpoint(endpoint, cx);
-        self.ids(|it| it.to == endpoint).into_iter().for_each(|id| self.forget(id, cx));
         let its = self.handed.iter().filter(|(_, it)| it.claim.endpoint == endpoint);
         for token in its.map(|(token, _)| token).collect::<Vec<_>>() {
             self.settle(token, Verdict::Dropped, cx);
         }
+        self.close_endpoint(endpoint, Mono(0), cx);
+        self.sessions.values_mut().filter(|it| it.to == endpoint).for_each(|it| it.is_over = true);
     }
 
     /// Takes a peer's new credential. `None` means that it is not genuine.
@@ -190,8 +206,10 @@ impl Receiver {
         self.drop_assemblies(id, u32::MAX);
         if let Some(session) = self.sessions.get_mut(&id) {
             session.is_closed = true;
-            session.note_goodbye();
-            session.answer(id, cx.out, cx.now.mono);
+            if !session.is_over {
+                session.note_goodbye();
+                session.answer(id, cx.out, cx.now.mono);
+            }
         }
     }
 

@@ -89,18 +89,21 @@ impl Inbox {
         self.seen.as_slice().last().map_or(self.floor, |last| last.end)
     }
 
+    /// The verdicts that its application has given, or that it has given for it.
+    pub fn ended(&self) -> impl Iterator<Item = (Verdict, Range<u32>)> {
+        let acknowledged = self.acknowledged.as_slice().iter();
+        (acknowledged.map(|run| (Verdict::Acknowledged, run.clone())))
+            .chain(self.failed.iter().map(|(&message, &verdict)| (verdict, message..message + 1)))
+    }
+
     /// The verdicts on all from the floor to the next, given that no more will be taken.
     pub fn verdicts(&self) -> impl Iterator<Item = (Verdict, Range<u32>)> {
-        let failed = self.failed.keys().map(|&message| message..message + 1);
-        let mut ended = self.acknowledged.as_slice().iter().cloned().chain(failed);
+        let mut ended = self.ended().map(|it| it.1);
         assert!(ended.all(|run| self.seen.covers(run)), "a gap holds no message that has ended");
         let seen = self.seen.as_slice().iter();
         let starts = std::iter::once(self.floor).chain(seen.clone().map(|run| run.end));
         let gaps = starts.zip(seen).map(|(start, run)| (Verdict::Returned, start..run.start));
-        let acknowledged = self.acknowledged.as_slice().iter();
-        (acknowledged.map(|run| (Verdict::Acknowledged, run.clone())))
-            .chain(self.failed.iter().map(|(&message, &verdict)| (verdict, message..message + 1)))
-            .chain(gaps.filter(|(_, gap)| !gap.is_empty()))
+        self.ended().chain(gaps.filter(|(_, gap)| !gap.is_empty()))
     }
 
     fn entries(&self) -> usize {

@@ -35,6 +35,12 @@ pub(super) struct Incoming {
     pub inbox: Inbox,
     /// It takes no more messages, and only answers for those that it has taken.
     pub is_closed: bool,
+    /// Its sender has said farewell, or its endpoint has gone, so it is owed no more goodbyes.
+    pub is_over: bool,
+    /// For how long after its last packet a planned stop waits, unless it is over.
+    pub linger: Duration,
+    /// Its sender misses a verdict. It can ask about only so many, so the next receipt repeats others.
+    pub is_asked: bool,
     /// When it was closed because its sender had lost trust.
     pub untrusted_at: Option<Mono>,
     /// When its latest packet arrived.
@@ -55,6 +61,7 @@ impl Incoming {
         (from, to): (Address, EndpointId),
         (keys, authority): (Keys, Arc<Authority>),
         welcome: Vec<u8>,
+        linger: Duration,
         hello: &Arrival,
         now: Mono,
     ) -> Incoming {
@@ -66,6 +73,9 @@ impl Incoming {
             welcome: Some(welcome.into()),
             inbox: Inbox::default(),
             is_closed: false,
+            is_over: false,
+            linger,
+            is_asked: false,
             untrusted_at: None,
             heard: now,
             born: now,
@@ -130,12 +140,7 @@ impl Incoming {
     /// Notes all that it knows, so that its sender needs no further answer from this host.
     pub fn note_goodbye(&mut self) {
         assert!(self.is_closed, "only a closed session returns what it has not seen");
-        let notes = self.inbox.verdicts().map(|(verdict, run)| Note {
-            verdict,
-            first: run.start,
-            count: run.len().try_into().unwrap_or(u16::MAX),
-        });
-        self.notes.extend(notes.take(GOODBYE_NOTES));
+        self.notes.extend(self.inbox.verdicts().map(Note::on).take(GOODBYE_NOTES));
         self.notes.push(Note { verdict: Verdict::Closed, first: self.inbox.next(), count: 0 });
     }
 
@@ -154,6 +159,10 @@ impl Incoming {
     pub fn answer(&mut self, id: u64, out: &mut Outbox, now: Mono) {
         if self.notes.is_empty() {
             return;
+        }
+        if std::mem::take(&mut self.is_asked) {
+            let room = Note::PER_PACKET.saturating_sub(self.notes.len());
+            self.notes.extend(self.inbox.ended().map(Note::on).take(room));
         }
         let way = Way { dst: self.from.socket(), path: &self.way_back(), next_hop: self.via };
         for notes in self.notes.chunks(Note::PER_PACKET) {

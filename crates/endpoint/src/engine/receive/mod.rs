@@ -45,6 +45,8 @@ pub(super) struct Receiver {
     pub max_sessions: usize,
     /// When it last forgot a session that may have taken messages.
     forgot_at: Mono,
+    /// Since when it is known to have had its address.
+    pub addressed_at: Mono,
     rooms: Rooms,
     assemblies: Assemblies,
     /// The member whose search for room has failed last, and when.
@@ -96,6 +98,7 @@ impl Receiver {
             proven: BTreeMap::new(),
             max_sessions: accept::MAX_SESSIONS,
             forgot_at: Mono(0),
+            addressed_at: Mono(0),
             rooms: Rooms::default(),
             assemblies: Assemblies::new(),
             searched: Default::default(),
@@ -162,6 +165,10 @@ impl Receiver {
         }
         let is_marked = it.packet.traffic_class() & CONGESTION_MARK == CONGESTION_MARK;
         let arrived = if is_marked { Verdict::Marked } else { Verdict::Arrived };
+        if frame == Frame::Farewell {
+            session.is_over = true;
+            return Some(());
+        }
         let Frame::Chunk(chunk) = frame else {
             // Each probe gets a receipt of its own, so that it tests the way back too.
             session.note(arrived, number);
@@ -188,6 +195,9 @@ impl Receiver {
         let state = session.inbox.state(chunk.message);
         if state != State::Awaited {
             cx.out.stats.duplicates += 1;
+            if chunk.bytes.is_empty() {
+                session.is_asked = true;
+            }
             if let State::Ended(verdict) = state {
                 self.note(id, verdict, chunk.message);
             }
@@ -208,7 +218,10 @@ impl Receiver {
         let claim = Claim { endpoint: to, member: from.isd_as, len: chunk.total };
         let is_begun = self.assemblies.contains_key(&name);
         if !is_begun && !self.claim(claim) && !self.make_room(claim, cx) {
-            return Some(false);
+            // Only a verdict binds the receiver, so only that lets the sender say "not sent".
+            cx.out.stats.no_room += 1;
+            self.give_back(name, cx);
+            return Some(true);
         }
         let session = self.sessions.get_mut(&id)?;
         let (mut body, networks) = if !is_begun && chunk.bytes.len() == chunk.total as usize {

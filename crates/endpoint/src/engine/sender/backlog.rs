@@ -19,6 +19,8 @@ pub(super) struct Piece {
     pub losses: u8,
     /// It has no bytes, and asks what has become of the message.
     pub is_ask: bool,
+    /// It goes ahead of its message, as a probe of its length.
+    pub is_knock: bool,
     /// Its message is not [`SMALL`].
     pub is_large: bool,
 }
@@ -26,7 +28,7 @@ pub(super) struct Piece {
 impl Piece {
     pub fn whole(message: MessageKey, len: u32) -> Piece {
         let is_large = len as usize > SMALL;
-        Piece { message, offset: 0, len, losses: 0, is_ask: false, is_large }
+        Piece { message, offset: 0, len, losses: 0, is_ask: false, is_knock: false, is_large }
     }
 
     pub fn ask(message: MessageKey) -> Piece {

@@ -30,6 +30,8 @@ pub(super) struct Sent {
 pub(super) enum Cargo {
     Hello,
     Probe,
+    /// It is not answered.
+    Farewell,
     /// It counts against the window, and goes again if it is lost.
     Lead(Piece),
     /// It has been given up, and another packet answers for its piece.
@@ -71,6 +73,18 @@ impl Flight {
 
     pub fn next_number(&self) -> u64 {
         self.floor + self.awaited.len() as u64
+    }
+
+    /// How many packets have left since the oldest that is awaited, with that one.
+    pub fn len(&self) -> usize {
+        self.awaited.len()
+    }
+
+    /// Lets `count` numbers go by, as packets that were answered would.
+    #[cfg(test)]
+    pub fn skip(&mut self, count: u64) {
+        assert!(self.awaited.is_empty());
+        self.floor += count;
     }
 
     pub fn push(&mut self, sent: Sent, due: Mono) {

@@ -1,8 +1,7 @@
 //! How outgoing sessions begin and end.
 //!
 //! A refusal is unsigned, so it credits no path and ends nothing. A refused hello goes again as if it
-//! had been lost, on a cover and then on every path. "I do not know this session" only makes the
-//! sender open another, whose authenticated welcome says whether the old one is really gone.
+//! had been lost, on a cover and then on every path.
 
 use std::time::Duration;
 
@@ -13,9 +12,10 @@ use super::backlog::Piece;
 use super::flight::Cargo;
 use super::ladder::{FEW, RETRY};
 use super::peer::Peer;
-use super::session::{Session, Stage};
+use super::session::{Answered, Session, Stage};
 use super::{Sender, SessionKey};
-use crate::engine::channel::{Greeting, Replaced};
+use crate::engine::LINGER;
+use crate::engine::channel::Greeting;
 use crate::packet::Prefix;
 use crate::session::{Authorities, HandshakeError};
 use crate::{Address, EndpointId, Event, NotSent, Refusal, Unknown};
@@ -34,9 +34,9 @@ pub(super) struct Hello {
     /// Until when each call of `connect` waits to hear that the session is open.
     pub connects: Vec<Mono>,
     /// The older session that the peer seems to have forgotten.
-    replaces: Option<SessionKey>,
-    attempts: u8,
-    first_at: Mono,
+    pub replaces: Option<SessionKey>,
+    pub attempts: u8,
+    pub first_at: Mono,
     /// When the last attempt counts as lost, and when the next is due if no message waits.
     overdue_at: Mono,
     leisure_at: Mono,
@@ -53,15 +53,23 @@ impl Sender {
     /// The session that takes a pair's new messages.
     pub(super) fn flow(&mut self, from: EndpointId, to: Address) -> SessionKey {
         match self.flows.get(&(from, to)) {
-            Some(&key) if self.cx.sessions[key].is_worn(self.cx.now.mono) => self.succeed(key),
+            Some(&key) if self.is_worn(key) => self.succeed(key),
             Some(&key) => key,
             None => self.start(from, to),
         }
     }
 
     fn start(&mut self, from: EndpointId, to: Address) -> SessionKey {
-        let key = self.cx.sessions.insert(Session::new(from, to, self.cx.now.mono));
+        let key = self.start_retired(from, to);
+        self.cx.sessions[key].is_retired = false;
         self.flows.insert((from, to), key);
+        key
+    }
+
+    /// Starts a session that takes no messages.
+    pub(super) fn start_retired(&mut self, from: EndpointId, to: Address) -> SessionKey {
+        let key = self.cx.sessions.insert(Session::new(from, to, self.cx.now.mono));
+        self.cx.sessions[key].is_retired = true;
         self.join(key);
         self.cx.wake_by(key, self.cx.now.mono);
         key
@@ -81,8 +89,8 @@ impl Sender {
             let peer = &mut self.peers[joined];
             session.offset = peer.flight.next_number().wrapping_sub(session.next_number);
             peer.sessions.push(key);
-            peer.held += session.held;
-            let held = session.held;
+            let held = session.held.iter().sum();
+            peer.held += held;
             self.leave(left, key, held);
         }
     }
@@ -110,13 +118,14 @@ impl Sender {
             if session.peer != before {
                 let whole = |&key| Piece::whole(key, self.cx.messages[key].len());
                 session.parked = session.messages.values().map(whole).collect();
+                (session.knock, session.behind_knock, session.turnstiles) = Default::default();
                 self.cx.wake_by(key, self.cx.now.mono);
             }
         }
     }
 
     /// Retires a session, and starts another for its messages that have not left.
-    fn succeed(&mut self, old: SessionKey) -> SessionKey {
+    pub(super) fn succeed(&mut self, old: SessionKey) -> SessionKey {
         let session = &mut self.cx.sessions[old];
         session.is_retired = true;
         let (from, to) = (session.from, session.to);
@@ -129,12 +138,27 @@ impl Sender {
     pub(super) fn end(&mut self, key: SessionKey, why: NotSent) {
         self.give_up(self.select(key, |_| true), &why, Unknown::SessionEnded);
         self.report_connection(key, Err(why));
+        self.say_farewell(key);
         let Some(session) = self.cx.sessions.remove(key) else { return };
         self.cx.chores.remove(&(session.wake, key));
         session.id().and_then(|id| self.cx.by_id.remove(&id));
         self.leave(session.peer, key, 0);
         if !session.is_retired {
             self.flows.remove(&(session.from, session.to));
+        }
+    }
+
+    /// Tells a peer that could still expect a message, so that its planned stop need not wait for one.
+    fn say_farewell(&mut self, key: SessionKey) {
+        let (session, now) = (&self.cx.sessions[key], self.cx.now.mono);
+        let peer = &mut self.peers[session.peer];
+        if session.is_open()
+            && !session.is_disowned
+            && now < session.answered.at + LINGER
+            && let Some(path) = peer.path(&mut self.cx)
+        {
+            peer.transmit(key, path, Cargo::Farewell, 0, &mut self.cx);
+            peer.settle(&mut self.cx);
         }
     }
 
@@ -153,7 +177,7 @@ impl Sender {
         }
     }
 
-    fn hello(&mut self, key: SessionKey) -> Option<&mut Hello> {
+    pub(super) fn hello(&mut self, key: SessionKey) -> Option<&mut Hello> {
         let Stage::Greeting(hello) = &mut self.cx.sessions[key].stage else { return None };
         Some(hello)
     }
@@ -168,11 +192,15 @@ impl Sender {
         let session = &self.cx.sessions[key];
         let Stage::Greeting(hello) = &session.stage else { return true };
         let replaced = hello.replaces.and_then(|old| self.cx.sessions.get(old));
-        let is_urgent = !session.messages.is_empty() || replaced.is_some_and(|it| it.held > 0);
+        // If what was refused is a search's probe, only a welcome can end that search.
+        let peer = &self.peers[session.peer];
+        let is_urgent = !session.messages.is_empty()
+            || replaced.is_some_and(|it| !it.messages.is_empty())
+            || hello.replaces.is_some() && peer.ladder.rung > 0 && peer.held > 0;
         if !is_urgent && hello.connects.is_empty() {
             return false;
         }
-        let deadlines = session.messages.values().map(|&it| self.cx.messages[it].due());
+        let deadlines = session.messages.values().map(|&it| self.cx.messages[it].leave_by);
         let deadline = deadlines.chain(hello.connects.iter().copied()).min().unwrap_or(Mono::NEVER);
         let due = |hello: &Hello| if is_urgent { hello.overdue_at } else { hello.leisure_at };
         if due(hello) <= now {
@@ -239,7 +267,7 @@ impl Sender {
         let (key, now) = (*self.cx.by_id.get(&prefix.session)?, self.cx.now);
         let to = self.cx.sessions[key].to;
         let Some(hello) = self.hello(key) else { return Some(()) };
-        let (channel, replaced) =
+        let (channel, knows_replaced) =
             match hello.greeting.as_mut()?.finish(body, to, trust, authorities, now) {
                 Ok(welcome) => welcome,
                 Err(HandshakeError::Damaged) => return None,
@@ -250,12 +278,16 @@ impl Sender {
                     return None;
                 }
             };
-        let (old, first_at, attempts) = (hello.replaces, hello.first_at, hello.attempts);
-        self.report_connection(key, Ok(channel.id()));
+        let hello = std::mem::take(hello);
+        let Hello { first_at, attempts, .. } = hello;
+        let Session { from, to, .. } = self.cx.sessions[key];
+        let connected = Event::Connected { from, to, result: Ok(channel.id()) };
+        self.cx.out.events.extend(hello.connects.iter().map(|_| connected.clone()));
         let cx = &mut self.cx;
         cx.out.stats.sessions_opened += 1;
         let session = &mut cx.sessions[key];
         (session.stage, session.heard) = (Stage::Open(channel), now.mono);
+        session.answered = Answered { at: now.mono, sent: first_at };
         let (peer, number) = (&mut self.peers[session.peer], session.at_peer(prefix.number));
         let path = peer.on_answer((key, number), Duration::ZERO, cx).map(|sent| sent.path);
         if let Some(current) =
@@ -265,49 +297,30 @@ impl Sender {
             cx.paths[current].record.miss((first_at, 0), Mono(0));
             peer.has_news = true;
         }
-        if cx.sessions[key].messages.is_empty()
-            && let Some(path) = peer.path(cx)
-        {
+        if cx.sessions[key].messages.is_empty() {
             // Proves to the peer that the hello was ours, so that it keeps the session.
-            peer.prober = key;
-            peer.probe(path, 0, cx);
+            peer.probe_in(key, cx);
         }
         peer.settle(cx);
         cx.wake_by(key, now.mono);
-        if let Some(old) = old.filter(|&old| self.cx.sessions.contains_key(old)) {
-            self.hear_of(old, replaced);
-        }
+        self.hear_of_predecessors(key, &hello, knows_replaced);
         Some(())
-    }
-
-    /// Acts on what a successor's welcome says of session `old`.
-    fn hear_of(&mut self, old: SessionKey, replaced: Replaced) {
-        let (session, now) = (&mut self.cx.sessions[old], self.cx.now.mono);
-        if let Stage::Open(channel) = &session.stage
-            && let Some(safe) = channel.never_arrived_from(replaced)
-        {
-            let never_arrived = self.select(old, |it| it.first_sent >= safe || !it.is_in_doubt());
-            never_arrived.iter().for_each(|&it| self.cx.messages[it].note_returned());
-            let never_arrived = self.take_back(never_arrived);
-            self.start_again(old, never_arrived, now);
-            self.end(old, NotSent::NoAnswer);
-        } else {
-            session.is_disowned = false;
-            self.cx.wake_by(old, now);
-        }
     }
 
     /// Takes a refusal. `None` means that it matches no packet in flight.
     pub fn on_refusal(&mut self, prefix: Prefix, refusal: Refusal) -> Option<()> {
         let key = *self.cx.by_id.get(&prefix.session)?;
         let session = &mut self.cx.sessions[key];
-        let flight = &self.peers[session.peer].flight;
-        flight.get(session.at_peer(prefix.number)).filter(|sent| sent.session == key)?;
+        let peer = &mut self.peers[session.peer];
+        peer.flight.get(session.at_peer(prefix.number)).filter(|sent| sent.session == key)?;
         let is_forgotten = matches!(refusal, Refusal::UnknownSession | Refusal::OtherVersion(_));
         match &mut session.stage {
             Stage::Greeting(_) if refusal == Refusal::UnknownSession => return None,
             Stage::Greeting(hello) => {
                 hello.obstacle = Some(NotSent::Declined(refusal));
+                if refusal == Refusal::Busy {
+                    peer.rate.turned_away_at = self.cx.now.mono;
+                }
                 // A later hello must carry the endpoint's credential as it is by then. The first rungs
                 // keep theirs, so that a forged refusal cannot void every welcome.
                 if refusal == Refusal::Untrusted && hello.attempts > 3 && hello.attempts % 2 == 1 {
@@ -316,12 +329,7 @@ impl Sender {
                 }
             }
             Stage::Open(_) if !is_forgotten => return None,
-            Stage::Open(_) if session.is_retired => {}
-            Stage::Open(_) => {
-                session.is_disowned = true;
-                let successor = self.succeed(key);
-                self.hello(successor)?.replaces = Some(key);
-            }
+            Stage::Open(_) => self.disown(key),
         }
         Some(())
     }

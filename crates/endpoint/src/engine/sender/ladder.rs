@@ -148,7 +148,7 @@ impl Peer {
         match sent.cargo {
             Cargo::Lead(_) | Cargo::Given(_) => true,
             Cargo::Copy(_) => self.is_protected,
-            Cargo::Hello | Cargo::Probe => false,
+            Cargo::Hello | Cargo::Probe | Cargo::Farewell => false,
         }
     }
 

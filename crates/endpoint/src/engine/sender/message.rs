@@ -1,12 +1,15 @@
 //! One message, from submission to outcome.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
-use super::SessionKey;
-use super::backlog::Piece;
+use super::backlog::{Piece, SMALL};
 use super::fate::Fate;
+use super::{PROMISE, SessionKey};
 use crate::SharedPath;
+use crate::engine::LEASE;
 use crate::engine::channel::Content;
 use crate::ranges::Ranges;
 
@@ -20,7 +23,7 @@ pub(super) struct Message {
     pub tag: u64,
     pub submitted: Mono,
     pub deadline: Mono,
-    /// It is given up then, if none of it has left.
+    /// It is given up then, unless it is on its way.
     pub leave_by: Mono,
     pub is_protected: bool,
     fate: Fate,
@@ -90,9 +93,23 @@ impl Message {
         self.content.len() as u32
     }
 
-    /// When it is given up, as things stand.
-    pub fn due(&self) -> Mono {
-        if self.has_left() { self.deadline } else { self.leave_by }
+    pub fn is_large(&self) -> bool {
+        self.content.len() > SMALL
+    }
+
+    /// For how long after its last answer a peer is taken to be there. A message that has another
+    /// receiver to go to waits only for a failover.
+    pub fn lease(&self) -> Duration {
+        if self.leave_by < self.deadline { PROMISE } else { LEASE }
+    }
+
+    /// When it is given up, as things stand, in a session that was last `answered` then.
+    pub fn due(&self, answered: Mono) -> Mono {
+        match self.fate {
+            Fate::Unsent | Fate::Returned => self.leave_by,
+            Fate::Partly => self.leave_by.max(answered + self.lease()).min(self.deadline),
+            Fate::InDoubt => self.deadline,
+        }
     }
 
     pub fn fate(&self) -> Fate {
@@ -108,6 +125,10 @@ impl Message {
         self.fate == Fate::InDoubt
     }
 
+    pub fn is_returned(&self) -> bool {
+        self.fate == Fate::Returned
+    }
+
     /// Takes the peer's authenticated word that it has not handed the message over, and never will.
     pub fn note_returned(&mut self) {
         if self.has_left() {
@@ -121,6 +142,9 @@ impl Message {
 
     /// Whether `piece` is still worth sending.
     pub fn needs(&self, piece: &Piece) -> bool {
+        if piece.is_knock {
+            return !self.has_left();
+        }
         let range = piece.offset..piece.offset + piece.len;
         piece.is_ask || !self.has_arrived() && (range.is_empty() || !self.arrived.covers(range))
     }

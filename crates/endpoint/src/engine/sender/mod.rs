@@ -14,6 +14,7 @@ mod choice;
 mod fate;
 mod flight;
 mod handshake;
+mod knock;
 mod ladder;
 mod links;
 mod losses;
@@ -22,14 +23,17 @@ mod numbered;
 mod peer;
 mod rank;
 mod rate;
+mod receipts;
 mod record;
 mod reports;
+mod restart;
 mod route;
 mod rtt;
 mod session;
 mod timers;
 mod transmit;
 mod trial;
+mod turnstile;
 mod warm;
 mod window;
 
@@ -42,6 +46,7 @@ use slotmap::{SlotMap, new_key_type};
 use tessa_clock::{Budget, Mono, Now};
 use tessa_path::Path;
 
+use self::backlog::SMALL;
 use self::links::Links;
 use self::message::{Message, charge};
 use self::peer::Peer;
@@ -246,7 +251,7 @@ impl Sender {
     ) -> Result<SessionKey, NotSent> {
         let now = self.cx.now.mono;
         let key = match self.flows.get(&(from, to)) {
-            Some(&key) if !self.cx.sessions[key].is_worn(now) => key,
+            Some(&key) if !self.is_worn(key) => key,
             None if !self.cx.endpoints.contains_key(&from) => return Err(NotSent::Closed),
             None if self.cx.sessions.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
             _ => self.flow(from, to),
@@ -266,8 +271,11 @@ impl Sender {
                 peer.rate.is_backed_up(peer.backlog.small_bytes, rtt, &cx.rate, now)
             });
         // A session holds two of the largest messages, whose parts the receiver has room for.
-        let is_full = session.held + len > charge(MAX_SESSION_BYTES)
-            || peer.held + cx.held + charge(len) > MAX_HOST_BYTES;
+        // Small ones have room of their own, here as there.
+        let is_large = len > SMALL;
+        let most = MAX_HOST_BYTES - if is_large { MAX_SESSION_BYTES } else { 0 };
+        let is_full = session.held[usize::from(is_large)] + len > charge(MAX_SESSION_BYTES)
+            || peer.held + cx.held + charge(len) > most;
         if is_full || is_backed_up {
             return Err(NotSent::Busy);
         }
@@ -301,7 +309,7 @@ impl Sender {
         };
         for key in self.sessions_where(is_revoked) {
             let unfinished = self.take_back(self.select(key, |it| !it.is_in_doubt()));
-            self.start_again(key, unfinished, Mono(0));
+            self.start_again(key, unfinished);
             self.cx.wake_by(key, self.cx.now.mono);
         }
     }

@@ -17,6 +17,7 @@ use super::route::{PathKey, RouteKey};
 use super::timers::TimerKey;
 use super::trial::Trials;
 use super::{Context, PROMISE, PeerKey, SessionKey};
+use crate::engine::channel::Run;
 
 /// Timeouts that fall within this time of each other are handled together.
 pub(super) const TIMER_GRAIN: Duration = Duration::from_millis(2);
@@ -29,6 +30,8 @@ pub(super) struct Peer {
     pub sessions: Vec<SessionKey>,
     /// The session that was answered last, which is the one to send probes.
     pub prober: SessionKey,
+    /// The run of its process that has welcomed a session last.
+    pub run: Option<Run>,
     /// What its unsettled messages count for.
     pub held: usize,
     pub backlog: Backlog,
@@ -58,6 +61,7 @@ impl Peer {
             host,
             sessions: Vec::new(),
             prober: SessionKey::default(),
+            run: None,
             held: 0,
             backlog: Backlog::default(),
             flight: Flight::new(),

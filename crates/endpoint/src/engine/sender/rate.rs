@@ -67,6 +67,8 @@ pub(super) struct Rate {
     pub paused_at: Mono,
     refused_at: Mono,
     troubled_at: Mono,
+    /// When it last said that it takes no more sessions.
+    pub turned_away_at: Mono,
 }
 
 impl Rate {
@@ -83,6 +85,7 @@ impl Rate {
             paused_at,
             refused_at,
             troubled_at,
+            turned_away_at: Mono(0),
         }
     }
 
@@ -162,6 +165,11 @@ impl Rate {
     pub fn time_for(&self, bytes: usize, rtt: Duration, host: &HostRate, now: Mono) -> Duration {
         let at_host = host.window.wait_for(bytes * host.waiting.len(), rtt, now);
         self.window.wait_for(bytes, rtt, now).max(at_host)
+    }
+
+    /// Whether the peer has refused a session as busy of late.
+    pub fn is_turning_away(&self, now: Mono) -> bool {
+        self.turned_away_at > Mono(0) && now - self.turned_away_at < PROMISE
     }
 
     /// Whether a message has waited too long, while newer ones are being refused.

@@ -6,22 +6,21 @@ use tessa_clock::Mono;
 
 use super::backlog::Piece;
 use super::fate::End;
-use super::flight::Cargo;
 use super::handshake::Hello;
 use super::ladder::RETRY;
 use super::message::{Message, charge};
 use super::numbered::Numbered;
+use super::turnstile::Turnstile;
 use super::{Context, MessageKey, PeerKey, Sender, SessionKey};
 use crate::engine::SENDER_IDLE;
 use crate::engine::channel::Channel;
-use crate::packet::{Prefix, Verdict};
-use crate::{Address, EndpointId, Event, NotSent, Settled, Unknown};
+use crate::{Address, EndpointId, Event, NotSent, Refusal, Settled, Unknown};
 
-/// So many overdue acknowledgements are asked for at a time. One answer covers all before it.
+/// So many overdue acknowledgements are asked for at a time. An answer covers many others too.
 const ASKS_AT_ONCE: usize = 16;
 /// A session's deadlines are looked at no more often than this, and a message that found no room
 /// waits as long.
-const GRAIN: Duration = Duration::from_millis(50);
+pub(super) const GRAIN: Duration = Duration::from_millis(50);
 
 pub(super) struct Session {
     pub from: EndpointId,
@@ -31,18 +30,34 @@ pub(super) struct Session {
     /// Its packet numbers are the peer's, less this. None from `next_number` on has been used.
     pub offset: u64,
     pub next_number: u64,
-    /// Its unsettled messages, and what they count for.
+    /// Its unsettled messages, and what the small and the large ones count for.
     pub messages: Numbered<MessageKey>,
-    pub held: usize,
+    pub held: [usize; 2],
     next_message: u32,
     /// What waits for the session to open, for its peer to own it again, or for room there.
     pub parked: Vec<Piece>,
+    /// The message whose knock is out, and the unsent ones that wait for its answer.
+    pub knock: Option<MessageKey>,
+    pub behind_knock: Vec<Piece>,
+    /// For small and for large messages, which the peer keeps in different rooms.
+    pub turnstiles: [Option<Box<Turnstile>>; 2],
+    /// Sessions that its welcome has shown to be gone, and whose messages wait to hear since when.
+    pub predecessors: Vec<SessionKey>,
     /// It only finishes the messages that it has.
     pub is_retired: bool,
     /// An unsigned refusal says that the peer has forgotten it. Its successor is finding out.
     pub is_disowned: bool,
     pub heard: Mono,
+    pub answered: Answered,
     pub wake: Mono,
+}
+
+/// When a packet of a session was last answered, and when the newest such packet left. Unlike a
+/// receipt's mere arrival, no replay moves these.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Answered {
+    pub at: Mono,
+    pub sent: Mono,
 }
 
 pub(super) enum Stage {
@@ -60,12 +75,17 @@ impl Session {
             offset: 0,
             next_number: 0,
             messages: Numbered::new(),
-            held: 0,
+            held: [0; 2],
             next_message: 0,
             parked: Vec::new(),
+            knock: None,
+            behind_knock: Vec::new(),
+            turnstiles: [None, None],
+            predecessors: Vec::new(),
             is_retired: false,
             is_disowned: false,
             heard: now,
+            answered: Answered::default(),
             wake: Mono::NEVER,
         }
     }
@@ -82,9 +102,15 @@ impl Session {
         matches!(self.stage, Stage::Open(_))
     }
 
-    /// Whether new messages belong in a new session.
-    pub fn is_worn(&self, now: Mono) -> bool {
-        matches!(&self.stage, Stage::Open(channel) if channel.is_worn(now))
+    pub fn channel(&self) -> Option<&Channel> {
+        let Stage::Open(channel) = &self.stage else { return None };
+        Some(channel)
+    }
+
+    /// Whether half of its packet numbers have gone, at a peer whose next is `next`. Those of the
+    /// peer's other sessions count too.
+    pub fn is_spent(&self, next: u64) -> bool {
+        next.wrapping_sub(self.offset) > u64::from(u32::MAX / 2)
     }
 
     /// It has finished with all messages below this number.
@@ -116,8 +142,11 @@ impl Context {
         let (session, charge) =
             (&mut self.sessions[message.session], charge(message.content.len()));
         session.messages.remove(message.number);
-        session.held -= charge;
+        session.held[usize::from(message.is_large())] -= charge;
         self.held -= charge;
+        if session.knock.take_if(|it| *it == key).is_some() {
+            self.wake_by(message.session, self.now.mono);
+        }
         message
     }
 
@@ -134,106 +163,40 @@ impl Context {
 }
 
 impl Sender {
+    /// Whether new messages belong in a new session.
+    #[inline]
+    pub(super) fn is_worn(&self, key: SessionKey) -> bool {
+        let session = &self.cx.sessions[key];
+        session.channel().is_some_and(|it| it.is_worn(self.cx.now.mono))
+            || session.is_spent(self.peers[session.peer].flight.next_number())
+    }
+
     /// Numbers a message, and sends it if nothing is in the way.
     pub(super) fn add(&mut self, key: SessionKey, mut message: Message) {
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
-        let (number, len, deadline) = (session.next_message, message.len(), message.due());
-        let (peer, hold_until) = (&mut self.peers[session.peer], message.hold_until);
+        let (number, len, due) = (session.next_message, message.len(), message.leave_by);
+        let (peer, has_been_tried) = (&mut self.peers[session.peer], message.resent);
         (message.session, message.number) = (key, number);
         let message = cx.messages.insert(message);
         session.next_message += 1;
         session.messages.insert(number, message);
-        for held in [&mut session.held, &mut peer.held, &mut cx.held] {
+        let piece = Piece::whole(message, len);
+        for held in [&mut session.held[usize::from(piece.is_large)], &mut peer.held, &mut cx.held] {
             *held += charge(len as usize);
         }
-        let piece = Piece::whole(message, len);
-        match &mut session.stage {
-            Stage::Open(_) if hold_until <= cx.now.mono => {
-                cx.wake_by(key, deadline);
-                peer.offer(piece, cx);
-            }
-            stage => {
-                let at =
-                    if let Stage::Greeting(hello) = stage { hello.hurry() } else { hold_until };
-                session.parked.push(piece);
-                cx.wake_by(key, deadline.min(at));
-            }
+        if let Stage::Greeting(hello) = &session.stage {
+            let at = due.min(hello.hurry());
+            session.parked.push(piece);
+            cx.wake_by(key, at);
+        } else if let Some(turnstile) = &mut session.turnstiles[usize::from(piece.is_large)] {
+            let at = due.min(turnstile.due);
+            turnstile.hold(piece, has_been_tried);
+            cx.wake_by(key, at);
+        } else {
+            cx.wake_by(key, due);
+            peer.offer(piece, cx);
         }
-    }
-
-    /// Takes a receipt packet. `None` means that it is not genuine.
-    pub fn on_receipt(&mut self, prefix: Prefix, body: &[u8], scratch: &mut Vec<u8>) -> Option<()> {
-        let (now, cx) = (self.cx.now.mono, &mut self.cx);
-        let key = *cx.by_id.get(&prefix.session)?;
-        let session = &mut cx.sessions[key];
-        let Stage::Open(channel) = &mut session.stage else { return None };
-        let receipt = channel.open_receipt(prefix, body, scratch, now)?;
-        session.heard = now;
-        let (peer, mut completed, mut returned) =
-            (&mut self.peers[session.peer], false, Vec::new());
-        for note in receipt.notes() {
-            let answer = match note.verdict {
-                Verdict::Arrived | Verdict::Marked | Verdict::NoRoom => {
-                    for number in note.numbers() {
-                        let number = cx.sessions[key].at_peer(number);
-                        let Some(sent) = peer.on_answer((key, number), receipt.held, cx) else {
-                            continue;
-                        };
-                        let (Cargo::Lead(piece) | Cargo::Given(piece) | Cargo::Copy(piece)) =
-                            sent.cargo
-                        else {
-                            continue;
-                        };
-                        let Some(message) = cx.messages.get_mut(piece.message) else { continue };
-                        if note.verdict != Verdict::NoRoom {
-                            let completes =
-                                !piece.is_ask && message.note_arrived(&piece, now + RETRY);
-                            completed |= completes;
-                        } else if sent.charge() > 0 {
-                            message.hold_until = now + GRAIN;
-                            cx.sessions[key].parked.push(piece);
-                            cx.wake_by(key, now + GRAIN);
-                        }
-                    }
-                    continue;
-                }
-                Verdict::Acknowledged => Some(End::Acknowledged),
-                Verdict::Declined => Some(End::Declined),
-                Verdict::Dropped => Some(End::Dropped),
-                Verdict::Returned | Verdict::Closed => None,
-            };
-            let end = if note.verdict == Verdict::Closed { u32::MAX } else { note.numbers().end };
-            let mut first = note.first;
-            while let Some((number, message)) = cx.sessions[key].messages.first_in(first..end) {
-                first = number + 1;
-                match &answer {
-                    None => {
-                        cx.messages[message].note_returned();
-                        returned.push(message);
-                    }
-                    Some(answer) if cx.messages[message].is_in_doubt() => {
-                        peer.held -= cx.settle(message, answer.clone());
-                    }
-                    Some(_) => {}
-                }
-            }
-        }
-        let peer_key = peer.key;
-        let returned = self.take_back(returned);
-        let (cx, peer) = (&mut self.cx, &mut self.peers[peer_key]);
-        while let Some((number, message)) = cx.sessions[key].messages.first()
-            && number < receipt.below
-            && cx.messages[message].is_in_doubt()
-        {
-            peer.held -= cx.settle(message, End::Acknowledged);
-        }
-        if completed && !cx.sessions[key].messages.is_empty() {
-            cx.wake_by(key, now + RETRY);
-        }
-        peer.settle(cx);
-        self.start_again(key, returned, now + GRAIN);
-        Some(())
     }
 
     /// Takes messages that are not in doubt out of their sessions, as if they had never been sent.
@@ -247,18 +210,17 @@ impl Sender {
         keys.into_iter().filter_map(take).collect()
     }
 
-    /// Gives messages that left `old` to the pair's present session. If that is still `old`, they
-    /// wait until `hold_until`.
-    pub(super) fn start_again(
-        &mut self,
-        old: SessionKey,
-        messages: Vec<Message>,
-        hold_until: Mono,
-    ) {
-        for mut message in messages {
+    /// Gives messages that left `old` to the pair's present session. If that is still `old`, its peer
+    /// cannot take them now.
+    pub(super) fn start_again(&mut self, old: SessionKey, messages: Vec<Message>) {
+        for message in messages {
             let Session { from, to, .. } = self.cx.sessions[old];
-            let key = self.flow(from, to);
-            message.hold_until = if key == old { hold_until } else { Mono(0) };
+            let (key, now) = (self.flow(from, to), self.cx.now.mono);
+            if key == old {
+                let size = usize::from(message.is_large());
+                self.cx.sessions[key].turnstiles[size]
+                    .get_or_insert_with(|| Turnstile::new(now).into());
+            }
             self.add(key, message);
         }
     }
@@ -285,42 +247,60 @@ impl Sender {
     /// Enforces a session's deadlines, and sends what has waited for a time. Returns whether the
     /// session still has a use.
     pub(super) fn tend(&mut self, key: SessionKey) -> bool {
-        let now = self.cx.now.mono;
-        let expired = self.select(key, |message| message.due() <= now);
+        let (now, answered) = (self.cx.now.mono, self.cx.sessions[key].answered.at);
+        let expired = self.select(key, |message| message.due(answered) <= now);
         if !expired.is_empty() {
             let why = self.hindrance(key);
             self.give_up(expired, &why, Unknown::TimedOut);
-            let backlog = &mut self.peers[self.cx.sessions[key].peer].backlog;
-            backlog.retain(|piece| self.cx.messages.contains_key(piece.message));
-            self.cx.sessions[key]
-                .parked
-                .retain(|piece| self.cx.messages.contains_key(piece.message));
+            let session = &mut self.cx.sessions[key];
+            let is_live = |piece: &Piece| self.cx.messages.contains_key(piece.message);
+            self.peers[session.peer].backlog.retain(is_live);
+            session.parked.retain(is_live);
+            session.turnstiles.iter_mut().flatten().for_each(|it| it.retain(is_live));
         }
         if !self.cx.sessions[key].is_open() {
             return self.greet(key);
         }
+        let mut next = self.ask_the_time(key);
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
-        let is_old = matches!(&session.stage, Stage::Open(channel) if channel.is_old(now));
-        if session.messages.is_empty() && (session.is_retired || is_old) {
+        let is_over = session.is_retired || session.channel().is_some_and(|it| it.is_old(now));
+        if is_over && session.messages.is_empty() && session.predecessors.is_empty() {
             return false;
         }
-        let (peer, mut next) = (&mut self.peers[session.peer], session.heard + SENDER_IDLE);
-        // Asking a peer that does not answer would only fill its backlog.
-        let mut asks = if peer.ladder.rung > 1 { 0 } else { ASKS_AT_ONCE };
+        let (peer, mut overdue) = (&mut self.peers[session.peer], Vec::new());
         for &key in session.messages.values() {
-            let message = &mut cx.messages[key];
-            if message.ask_at <= now && asks > 0 {
-                asks -= 1;
-                message.ask_at = now + RETRY;
+            let message = &cx.messages[key];
+            overdue.extend((message.ask_at <= now).then_some((message.ask_at, key)));
+            let hold = Some(message.hold_until).filter(|&it| it > now).unwrap_or(Mono::NEVER);
+            next = next.min(message.due(answered)).min(message.ask_at).min(hold);
+        }
+        // Asking a peer that does not answer would only fill its backlog.
+        if peer.ladder.rung <= 1 && !session.is_disowned {
+            if overdue.len() > ASKS_AT_ONCE {
+                overdue.select_nth_unstable(ASKS_AT_ONCE);
+            }
+            for &(_, key) in overdue.iter().take(ASKS_AT_ONCE) {
+                cx.messages[key].ask_at = now + RETRY;
                 session.parked.push(Piece::ask(key));
             }
-            let hold = Some(message.hold_until).filter(|&it| it > now).unwrap_or(Mono::NEVER);
-            next = next.min(message.due()).min(message.ask_at).min(hold);
+        }
+        for place in &mut session.turnstiles {
+            if let Some(turnstile) = place.as_mut().filter(|it| it.due <= now) {
+                match turnstile.next_try(now) {
+                    Some(piece) => session.parked.push(piece),
+                    None => *place = None,
+                }
+            }
+            next = place.as_ref().map_or(next, |it| it.due.min(next));
+        }
+        if session.knock.is_none() {
+            peer.end_knock(session);
         }
         if !session.is_disowned {
             std::mem::take(&mut session.parked).into_iter().for_each(|it| peer.backlog.push(it));
         }
+        let next = next.min(session.heard + SENDER_IDLE);
         peer.settle(cx);
         cx.wake_by(key, next.max(now + GRAIN));
         true
@@ -331,14 +311,29 @@ impl Sender {
         let peer = &mut self.peers[self.cx.sessions[key].peer];
         let has_path = peer.path(&mut self.cx).is_some();
         let route = &self.cx.routes.all[peer.choice.route];
-        match &self.cx.sessions[key].stage {
+        let (session, now) = (&self.cx.sessions[key], self.cx.now.mono);
+        match &session.stage {
             _ if route.paths.is_empty() => {
                 route.lack.clone().map_or(NotSent::LookupTimedOut, NotSent::NoPaths)
             }
             _ if !has_path => NotSent::PathsDown,
-            Stage::Greeting(hello) => hello.obstacle.clone().unwrap_or(NotSent::NoAnswer),
-            Stage::Open(_) if peer.ladder.rung > 1 => NotSent::NoAnswer,
+            // A host that takes no more sessions refuses only so many a second.
+            Stage::Greeting(hello) => {
+                hello.obstacle.clone().unwrap_or(match peer.rate.is_turning_away(now) {
+                    true => NotSent::Declined(Refusal::Busy),
+                    false => NotSent::NoAnswer,
+                })
+            }
+            Stage::Open(_) if peer.ladder.rung > 1 || session.knock.is_some() => NotSent::NoAnswer,
             Stage::Open(_) => NotSent::Busy,
         }
+    }
+}
+
+#[cfg(test)]
+impl Sender {
+    /// Lets `count` packet numbers go by at every peer.
+    pub fn skip_numbers(&mut self, count: u64) {
+        self.peers.values_mut().for_each(|peer| peer.flight.skip(count));
     }
 }

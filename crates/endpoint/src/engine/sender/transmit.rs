@@ -8,6 +8,7 @@ use tessa_clock::Mono;
 use super::backlog::{Piece, SMALL};
 use super::fate::End;
 use super::flight::{Cargo, Sent};
+use super::ladder::RETRY;
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::{PathKey, PathState, SAFE_MTU};
 use super::session::{Session, Stage};
@@ -110,7 +111,7 @@ impl Peer {
     /// Sends as much of `piece` as fits one packet, with its copies. Returns the rest.
     fn send_piece(
         &mut self,
-        piece: Piece,
+        mut piece: Piece,
         path: PathKey,
         rtt: Duration,
         cx: &mut Context,
@@ -119,24 +120,33 @@ impl Peer {
         let message = cx.messages.get(piece.message).filter(|it| it.needs(&piece))?;
         let (key, is_protected) = (message.session, message.is_protected && !piece.is_ask);
         let session = cx.sessions.get_mut(key).filter(|it| it.peer == self.key)?;
-        if session.is_disowned || now < message.hold_until {
+        if piece.is_knock && session.knock != Some(piece.message) {
+            return None;
+        } else if session.is_disowned || now < message.hold_until {
             session.parked.push(piece);
             let at = if session.is_disowned { Mono::NEVER } else { message.hold_until };
             cx.wake_by(key, at);
             return None;
         }
-        if !message.has_left() && !piece.is_ask {
+        if !message.has_left() {
+            let rto = cx.paths[path].rtt.rto(&cx.rtt, now);
+            // One that has waited until a loss would leave it in doubt is better not sent.
+            let least = (rto + RETRY).min((message.deadline - message.submitted) / 2);
+            let is_late =
+                now - message.submitted > rtt / 2 && now + least.max(rtt) > message.deadline;
             let needed = self.rate.time_for(piece.len as usize, rtt, &cx.rate, now);
             let is_stale = !piece.is_large && self.rate.is_stale(message.submitted, now);
             // A window that has only just shrunk will have grown again long before a large message ends.
             let is_lasting = !piece.is_large || self.rate.window.is_overloaded(now);
             if is_stale
+                || is_late
                 || is_lasting && !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline
             {
                 self.held -=
                     cx.settle(piece.message, End::GivenUp(NotSent::Busy, Unknown::TimedOut));
                 return None;
             }
+            piece = self.knock_or(piece, rto, cx)?;
         }
         if is_protected && !std::mem::replace(&mut self.is_protected, true) {
             self.plan_at = now;
@@ -166,6 +176,12 @@ impl Peer {
         for place in 0..copies {
             self.transmit(key, self.choice.spares[place], Cargo::Copy(head), 0, cx);
         }
+        if piece.is_knock {
+            if copies == 0 && piece.losses == 0 {
+                self.cover_knock(key, path, size, cx);
+            }
+            return None;
+        }
         let rest = Piece { offset: piece.offset + head.len, len: piece.len - head.len, ..piece };
         (rest.len > 0).then_some(rest)
     }
@@ -180,7 +196,9 @@ impl Peer {
     pub fn probe(&mut self, path: PathKey, size: u16, cx: &mut Context) -> bool {
         let can_probe = |key: &SessionKey| {
             let session = cx.sessions.get(*key).filter(|it| it.peer == self.key);
-            session.is_some_and(|it| it.is_open() && !it.is_disowned)
+            session.is_some_and(|it| {
+                it.is_open() && !it.is_disowned && !it.is_spent(self.flight.next_number())
+            })
         };
         let mut sessions = [self.prober].into_iter().chain(self.sessions.iter().copied());
         let Some(session) = sessions.find(can_probe) else { return false };
@@ -188,6 +206,14 @@ impl Peer {
         let is_sent = self.transmit(session, path, Cargo::Probe, size, cx).is_some();
         cx.out.stats.probes += u64::from(is_sent);
         is_sent
+    }
+
+    /// Sends the smallest probe in an open session, on the current path.
+    pub fn probe_in(&mut self, key: SessionKey, cx: &mut Context) {
+        if let Some(path) = self.path(cx) {
+            cx.out.stats.probes +=
+                u64::from(self.transmit(key, path, Cargo::Probe, 0, cx).is_some());
+        }
     }
 
     /// Writes one packet and starts waiting for its answer. Returns its size.
@@ -207,7 +233,7 @@ impl Peer {
             return None;
         }
         let own = self.flight.next_number();
-        // Numbers are nonces. A session is retired long before they run out.
+        // Numbers are nonces. A session takes no new messages once half of them have gone.
         let number = u32::try_from(own.wrapping_sub(session.offset)).ok()?;
         assert!(u64::from(number) >= session.next_number, "a nonce would be used twice");
         session.next_number = u64::from(number) + 1;
@@ -218,6 +244,13 @@ impl Peer {
             }
             (Stage::Open(channel), Cargo::Probe) => {
                 channel.send_probe(&mut cx.out, way, number, probe_size)
+            }
+            (Stage::Open(channel), Cargo::Farewell) => {
+                channel.send_farewell(&mut cx.out, way, number)
+            }
+            (Stage::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece)) if piece.is_knock => {
+                cx.out.stats.probes += 1;
+                channel.send_knock(&mut cx.out, way, &state.path, number, piece.len)
             }
             (Stage::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece)) => {
                 let message = &mut cx.messages[piece.message];

@@ -1,0 +1,127 @@
+//! What a receipt says of a session's packets and messages.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::fate::End;
+use super::flight::Cargo;
+use super::ladder::RETRY;
+use super::peer::Peer;
+use super::session::{Answered, GRAIN, Stage};
+use super::{Context, MessageKey, Sender, SessionKey};
+use crate::packet::{Note, Prefix, Verdict};
+
+impl Sender {
+    /// Takes a receipt packet. `None` means that it is not genuine.
+    pub fn on_receipt(&mut self, prefix: Prefix, body: &[u8], scratch: &mut Vec<u8>) -> Option<()> {
+        let (now, cx) = (self.cx.now.mono, &mut self.cx);
+        let key = *cx.by_id.get(&prefix.session)?;
+        let session = &mut cx.sessions[key];
+        let Stage::Open(channel) = &mut session.stage else { return None };
+        let receipt = channel.open_receipt(prefix, body, scratch, now)?;
+        session.heard = now;
+        let (peer_key, mut completed, mut returned) = (session.peer, false, Vec::new());
+        let peer = &mut self.peers[peer_key];
+        // A packet that has arrived says nothing for a message that comes back with it.
+        for note in
+            receipt.notes().filter(|it| matches!(it.verdict, Verdict::Returned | Verdict::Closed))
+        {
+            for message in cx.named_by(key, note) {
+                cx.messages[message].note_returned();
+                returned.push(message);
+            }
+        }
+        for note in receipt.notes() {
+            let end = match note.verdict {
+                Verdict::Arrived | Verdict::Marked | Verdict::NoRoom => {
+                    completed |= peer.on_packets(key, note, receipt.held, cx);
+                    continue;
+                }
+                Verdict::Acknowledged => End::Acknowledged,
+                Verdict::Declined => End::Declined,
+                Verdict::Dropped => End::Dropped,
+                Verdict::Returned | Verdict::Closed => continue,
+            };
+            for message in cx.named_by(key, note) {
+                if cx.messages[message].is_in_doubt() {
+                    peer.held -= cx.settle(message, end.clone());
+                }
+            }
+        }
+        let returned = self.take_back(returned);
+        let (cx, peer) = (&mut self.cx, &mut self.peers[peer_key]);
+        while let Some((number, message)) = cx.sessions[key].messages.first()
+            && number < receipt.below
+            && cx.messages[message].is_in_doubt()
+        {
+            peer.held -= cx.settle(message, End::Acknowledged);
+        }
+        if completed && !cx.sessions[key].messages.is_empty() {
+            cx.wake_by(key, now + RETRY);
+        }
+        peer.settle(cx);
+        self.start_again(key, returned);
+        let session = &self.cx.sessions[key];
+        if receipt.renew && !session.is_retired && !session.messages.is_empty() {
+            self.flow(session.from, session.to);
+        }
+        let session = &self.cx.sessions[key];
+        if receipt.renew && session.messages.is_empty() {
+            self.cx.wake_by(key, now);
+        }
+        self.judge_predecessors(key);
+        Some(())
+    }
+}
+
+impl Context {
+    /// The unsettled messages that a note is about.
+    fn named_by(&self, key: SessionKey, note: Note) -> SmallVec<[MessageKey; 8]> {
+        let end = if note.verdict == Verdict::Closed { u32::MAX } else { note.numbers().end };
+        let next = |first| self.sessions[key].messages.first_in(first..end);
+        std::iter::successors(next(note.first), |it| next(it.0 + 1)).map(|it| it.1).collect()
+    }
+}
+
+impl Peer {
+    /// Takes a note on packets of session `key`, the newest of which the receiver `held`. Returns whether
+    /// they complete a message.
+    fn on_packets(
+        &mut self,
+        key: SessionKey,
+        note: Note,
+        held: Duration,
+        cx: &mut Context,
+    ) -> bool {
+        let (now, mut completes) = (cx.now.mono, false);
+        for number in note.numbers() {
+            let (number, is_searching) = (cx.sessions[key].at_peer(number), self.ladder.rung > 0);
+            let Some(sent) = self.on_answer((key, number), held, cx) else { continue };
+            let session = &mut cx.sessions[key];
+            session.answered = Answered { at: now, sent: sent.at.max(session.answered.sent) };
+            // The answer to a knock's cover says nothing of the path that the messages would take.
+            if session.knock.is_some() && (is_searching || !matches!(sent.cargo, Cargo::Probe)) {
+                self.end_knock(session);
+            }
+            let (Cargo::Lead(piece) | Cargo::Given(piece) | Cargo::Copy(piece)) = sent.cargo else {
+                continue;
+            };
+            let message = cx.messages.get_mut(piece.message).filter(|it| !it.is_returned());
+            let Some(message) = message.filter(|_| !piece.is_knock) else { continue };
+            if note.verdict == Verdict::NoRoom {
+                if sent.charge() > 0 {
+                    message.hold_until = now + GRAIN;
+                    session.parked.push(piece);
+                    cx.wake_by(key, now + GRAIN);
+                }
+            } else if !piece.is_ask && message.note_arrived(&piece, now + RETRY) {
+                if let Some(turnstile) = &mut session.turnstiles[usize::from(piece.is_large)] {
+                    turnstile.on_kept().for_each(|it| self.backlog.push(it));
+                }
+                completes = true;
+            }
+        }
+        completes
+    }
+}

@@ -1,0 +1,106 @@
+//! What becomes of sessions that their peer has forgotten.
+//!
+//! A refusal is unsigned, so "I do not know this session" only makes the sender open another, whose
+//! authenticated welcome says whether the old one is really gone, and since when. A welcome from
+//! another run of the host says that of all its older sessions at once.
+
+use tessa_clock::Mono;
+
+use super::handshake::Hello;
+use super::ladder::RETRY;
+use super::session::{Session, Stage};
+use super::{Sender, SessionKey};
+use crate::NotSent;
+
+impl Sender {
+    /// The peer says that it does not know an open session. Another is opened to find out.
+    pub(super) fn disown(&mut self, key: SessionKey) {
+        let session = &mut self.cx.sessions[key];
+        if std::mem::replace(&mut session.is_disowned, true) {
+            return;
+        }
+        let Session { from, to, is_retired, .. } = *session;
+        // The pair's present session may be open, and then has no hello to ask with.
+        let successor = if is_retired { self.start_retired(from, to) } else { self.succeed(key) };
+        self.hello(successor).expect("a new session is not open").replaces = Some(key);
+    }
+
+    /// Acts on what the welcome that has opened session `key` says of others.
+    pub(super) fn hear_of_predecessors(&mut self, key: SessionKey, hello: &Hello, is_known: bool) {
+        let (now, cx) = (self.cx.now.mono, &mut self.cx);
+        let (new, peer) = (cx.sessions[key].channel(), &mut self.peers[cx.sessions[key].peer]);
+        let new = new.expect("it has just opened");
+        let mut gone = Vec::new();
+        if peer.run.replace(new.run()).is_some_and(|run| run != new.run()) {
+            // A welcome can be held up, so it speaks only of sessions that are older than its hello.
+            let is_gone = |old: &SessionKey| {
+                let old = cx.sessions[*old].channel();
+                old.is_some_and(|old| old.run() != new.run() && old.opened <= hello.first_at)
+            };
+            gone.extend(peer.sessions.iter().copied().filter(is_gone));
+        }
+        if let Some(old) = hello.replaces.filter(|old| !gone.contains(old))
+            && let Some(channel) = cx.sessions.get(old).and_then(Session::channel)
+        {
+            // A restarted peer may know the name, from a hello that came again, but not the keys.
+            if is_known && channel.incarnation == new.incarnation {
+                cx.sessions[old].is_disowned = false;
+                cx.wake_by(old, now);
+            } else {
+                gone.push(old);
+            }
+        }
+        gone.retain(|&old| self.abandon(old));
+        self.cx.sessions[key].predecessors = gone;
+        // A welcome that is sent again still tells its first time. A receipt will tell the right one.
+        if hello.attempts == 1 {
+            self.judge_predecessors(key);
+        }
+    }
+
+    /// Sends nothing more in a session that is gone, and moves on what cannot have arrived in it.
+    /// Returns whether anything is left.
+    fn abandon(&mut self, old: SessionKey) -> bool {
+        let session = &mut self.cx.sessions[old];
+        session.is_disowned = true;
+        if let Stage::Open(channel) = &mut session.stage {
+            channel.retire();
+        }
+        let unfinished = self.take_back(self.select(old, |it| !it.is_in_doubt()));
+        self.start_again(old, unfinished);
+        !self.cx.sessions[old].messages.is_empty()
+    }
+
+    /// Probes for a receipt, while predecessors wait for one. Returns when to do so again.
+    pub(super) fn ask_the_time(&mut self, key: SessionKey) -> Mono {
+        let cx = &mut self.cx;
+        let mut waiting = std::mem::take(&mut cx.sessions[key].predecessors);
+        waiting.retain(|&old| cx.sessions.get(old).is_some_and(|it| !it.messages.is_empty()));
+        if waiting.is_empty() {
+            return Mono::NEVER;
+        }
+        cx.sessions[key].predecessors = waiting;
+        self.peers[cx.sessions[key].peer].probe_in(key, cx);
+        cx.now.mono + RETRY
+    }
+
+    /// Ends the sessions that `key` has shown to be gone. Messages that first left after its peer took
+    /// over go again, and the rest are unknown.
+    #[inline]
+    pub(super) fn judge_predecessors(&mut self, key: SessionKey) {
+        for old in std::mem::take(&mut self.cx.sessions[key].predecessors) {
+            let since = self.cx.sessions[key].channel().expect("it is open").unbroken_since();
+            let Some(session) = self.cx.sessions.get(old) else { continue };
+            // If the old session was answered after that, two hosts have shared the address, and
+            // neither can speak for the other.
+            let is_shared = session.answered.sent > since
+                || session.channel().is_some_and(|it| it.was_heard_well_after(since));
+            let safe = if is_shared { Mono::NEVER } else { since };
+            let never_arrived = self.select(old, |it| it.first_sent >= safe);
+            never_arrived.iter().for_each(|&it| self.cx.messages[it].note_returned());
+            let never_arrived = self.take_back(never_arrived);
+            self.start_again(old, never_arrived);
+            self.end(old, NotSent::NoAnswer);
+        }
+    }
+}
