@@ -149,7 +149,7 @@ def audit(record, sent, ended, seen):
             yield "G9 wrong digest"
         if line["outcome"] == "acknowledged" and sent["manner"] != "early" and not seen["got"]:
             yield "G9 a line says acknowledged, but it was not taken"
-        if record.setup["forbidden"].get(sent["host"]) in line["networks"]:
+        if record.setup["forbidden"].get(sent["host"]) in (line["networks"] or []):
             yield "B14 M4 a line names a forbidden network"
     if taken and outcome == "acknowledged" and not set(taken[0]["networks"]) <= set(ended["networks"]):
         yield "M5 the reply omits a network that the receiver saw"
@@ -174,7 +174,7 @@ def stream(record, opened):
 
 def whole(record):
     for it in record.events["exit"]:
-        if not it["expected"] or it["code"] not in (0, -9, -15):
+        if not it["expected"] or it["code"] not in (0, -9, -15, 128 + 15):
             yield "a program ended by itself, or badly", it
     for it in record.events["send_exit"]:
         code = 3 if "unknown" in it["outcomes"] else int("not_sent" in it["outcomes"])
