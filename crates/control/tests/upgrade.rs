@@ -23,7 +23,7 @@ fn setup(dir: &Path) -> Setup {
     Setup {
         master_key: member.dir.master0().unwrap(),
         internal_key: member.dir.internal_key().unwrap(),
-        credentials: Credentials::load(&member.dir).unwrap(),
+        credentials: Credentials::load(&member).unwrap(),
         member,
     }
 }

@@ -7,7 +7,7 @@ use tessa_wire::IsdAs;
 
 use crate::{
     Certificate, Chain, Decision, FormatError, Identity, Kind, PrivateKey, Register, Subject, Trc,
-    TrcId, TrustStore, Validity,
+    TrcId, Validity,
 };
 
 /// No segment lives longer.
@@ -84,23 +84,24 @@ impl Authority {
         Ok(Decision::sign(subject, lifted, at, &root, trc.id())?)
     }
 
-    /// Signs again, under `trc`, those of the `earlier` decisions that still hold. A process that
-    /// starts later takes only what an active root has signed.
+    /// Signs again, under `trc`, those of the `held` decisions that are from before it, so that they
+    /// need no CA's word. Each keeps its time, and so overrides nothing that was decided later.
     pub fn carry_over<'a>(
         &self,
-        earlier: impl IntoIterator<Item = &'a Decision>,
-        trust: &TrustStore,
+        held: impl IntoIterator<Item = &'a Decision>,
         trc: &Trc,
     ) -> Vec<Decision> {
-        let isd = self.isd_as.isd();
-        let still_holds = |it: &&Decision| {
-            let is_last =
-                |held: &Decision| held.trc() < trc.id() && held.decided_at <= it.decided_at;
-            (it.is_by_root() && it.trc().isd == isd && it.trc() < trc.id())
-                && trust.decision(isd, &it.subject).is_none_or(is_last)
+        let has_root = |it: &Decision| trc.payload().of_kind(Kind::Root).any(|root| it.names(root));
+        let again = |it: &Decision| {
+            let at = match it.trc() < trc.id() {
+                true => it.decided_at,
+                false if has_root(it) => return None,
+                // After a reset to the same base number, the TRC cannot break the tie.
+                false => it.decided_at + Duration::from_nanos(1),
+            };
+            self.decide(&it.subject, it.lifted, at, trc).ok()
         };
-        let again = |it: &Decision| self.decide(&it.subject, it.lifted, it.decided_at, trc).ok();
-        earlier.into_iter().filter(still_holds).filter_map(again).collect()
+        held.into_iter().filter_map(again).collect()
     }
 
     /// Fails if it has neither a root in `trc` nor a valid certificate by one.

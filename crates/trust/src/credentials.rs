@@ -64,12 +64,11 @@ impl Credentials {
         Ok(store)
     }
 
-    /// Adds the installed material.
+    /// Adds the installed material. After an error, it has added all that is sound.
     pub fn add_to(&self, store: &mut TrustStore, now: Wall) -> Result<(), TrustError> {
         store.set_home(self.installed.isd_as().isd());
-        store.install(&self.trcs, now)?;
-        store.add_saved(&self.chains, &self.decisions, now);
-        Ok(())
+        let installed = store.install(&self.trcs, now);
+        installed.and(store.add_saved(&self.chains, &self.decisions, now))
     }
 
     /// The signer with the best trusted chain in `store` for one of the member's keys: by the
@@ -112,11 +111,23 @@ impl Credentials {
 }
 
 impl TrustStore {
-    /// Adds a folder's chains and decisions. Those that are no longer trusted are passed over,
-    /// since newer ones will come.
-    pub fn add_saved(&mut self, chains: &[Chain], decisions: &[Decision], now: Wall) {
+    /// Adds a folder's chains and decisions. Chains that are no longer trusted are passed over,
+    /// since newer ones will come, and so are decisions whose TRC is yet to come. A damaged decision
+    /// is an error, and the others are added all the same.
+    pub fn add_saved(
+        &mut self,
+        chains: &[Chain],
+        decisions: &[Decision],
+        now: Wall,
+    ) -> Result<(), TrustError> {
         chains.iter().for_each(|chain| drop(self.add_chain(chain.clone(), now)));
-        decisions.iter().for_each(|decision| drop(self.add_decision(decision.clone(), now)));
+        let mut result = Ok(());
+        for decision in decisions {
+            if let Err(TrustError::BadSignature(_)) = self.add_saved_decision(decision, now) {
+                result = Err(TrustError::DamagedDecision(decision.subject.to_string()));
+            }
+        }
+        result
     }
 
     /// Adds an operator's TRCs. Of each domain's newest base, the oldest TRC is pinned and the rest
@@ -124,17 +135,28 @@ impl TrustStore {
     pub fn install(&mut self, trcs: &[Trc], now: Wall) -> Result<(), TrustError> {
         let mut by_domain: BTreeMap<Isd, Vec<&Trc>> = BTreeMap::new();
         trcs.iter().for_each(|trc| by_domain.entry(trc.id().isd).or_default().push(trc));
+        let mut result = Ok(());
         for (isd, mut line) in by_domain {
             line.sort_by_key(|trc| trc.id());
-            if self.is_settled(isd) {
-                line.into_iter().for_each(|trc| drop(self.add_trc(trc.clone(), now)));
-                continue;
-            }
-            let base = line.last().map(|trc| trc.id().base);
-            let mut line = line.into_iter().filter(|trc| Some(trc.id().base) == base).cloned();
-            line.next().map_or(Ok(()), |oldest| self.pin(oldest, now))?;
-            line.try_for_each(|update| self.add_trc(update, now).map(drop))?;
+            result = result.and(self.install_line(isd, &line, now));
+            self.remember(isd, &line);
         }
-        Ok(())
+        result
+    }
+
+    fn install_line(&mut self, isd: Isd, line: &[&Trc], now: Wall) -> Result<(), TrustError> {
+        let Some(newest) = line.last().map(|trc| trc.id()) else { return Ok(()) };
+        if self.is_settled(isd) {
+            line.iter().for_each(|&trc| drop(self.add_trc(trc.clone(), now)));
+            return Ok(());
+        }
+        // A folder from a backup must not undo a trust reset.
+        let is_later = |held: &Trc| held.id().base > newest.base;
+        if self.home() == Some(isd) && self.trcs(isd).iter().any(is_later) {
+            return Err(TrustError::Conflict(newest));
+        }
+        let mut line = line.iter().filter(|trc| trc.id().base == newest.base).copied().cloned();
+        line.next().map_or(Ok(()), |oldest| self.pin(oldest, now))?;
+        line.try_for_each(|update| self.add_trc(update, now).map(drop))
     }
 }

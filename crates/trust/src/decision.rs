@@ -188,16 +188,21 @@ impl Decision {
         self.lifted == matches!(self.subject, Subject::Domain(..))
     }
 
-    /// Whether this overrides `other`. A later TRC comes first, so that a removed root cannot
-    /// outbid its successor. In a tie the stricter one holds, and any two have a winner.
+    /// Whether this overrides `other`: the later one does, and in a tie the stricter one. Signing a
+    /// decision again keeps its time, so it then overrides only its own earlier copies.
     pub fn overrides(&self, other: &Decision) -> bool {
-        let order = |it: &Decision| (it.trc(), it.decided_at, it.restricts(), it.id());
+        let order = |it: &Decision| (it.decided_at, it.restricts(), it.trc(), it.id());
         order(self) > order(other)
     }
 
     /// Whether it claims to be signed by this root.
     pub fn names(&self, root: &Certificate) -> bool {
         root.key_id() == self.key_id()
+    }
+
+    /// What was signed.
+    pub(crate) fn signed_bytes(&self) -> &[u8] {
+        &self.signed.message.header_and_body
     }
 
     pub(crate) fn verify(&self, key: &PublicKey) -> Result<(), TrustError> {

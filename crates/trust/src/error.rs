@@ -112,6 +112,9 @@ pub enum TrustError {
     /// A member has revoked its host's key.
     #[error("the grant of the host at {0} is revoked")]
     GrantRevoked(IpAddr),
+    /// A decision's file is damaged.
+    #[error("the signature of {0} in certs/ does not verify")]
+    DamagedDecision(String),
     /// A signature is wrong.
     #[error("a signature by or for {0} does not verify")]
     BadSignature(IsdAs),

@@ -110,7 +110,7 @@ impl Material {
             })
         });
         let mut is_whole = true;
-        let pieces = trcs.chain(decisions).chain(rosters).chain(chains).chain(revoked_hosts);
+        let pieces = trcs.chain(rosters).chain(decisions).chain(chains).chain(revoked_hosts);
         pieces.take_while(|piece| std::mem::replace(&mut is_whole, piece.is_ok())).collect()
     }
 

@@ -1,8 +1,11 @@
 //! A CA's list of the certificates that it has issued, under one signature.
 //!
 //! After a rollover every process takes in a whole domain's new chains at once. A certificate
-//! whose hash is on its CA's roster needs no signature check of its own. Rosters only save work:
-//! a chain that is on none is checked as usual.
+//! whose hash is on its CA's roster needs no signature check of its own. A chain that is on none
+//! is checked as usual.
+//!
+//! A roster also lists the decisions of replaced roots that the CA holds. That tells them from what
+//! such a root signs later.
 
 use std::sync::Arc;
 
@@ -14,7 +17,9 @@ use tessa_proto::tessa::trust as pb;
 use tessa_wire::IsdAs;
 
 use crate::error::{FormatError, limit, require};
-use crate::{Certificate, Hash, Kind, MaterialId, PrivateKey, Signed, TrcId, TrustError, signed};
+use crate::{
+    Certificate, Decision, Hash, Kind, MaterialId, PrivateKey, Signed, TrcId, TrustError, signed,
+};
 
 /// Keeps a CA's signature on a roster from meaning anything else, and carries the version.
 const CONTEXT: &[u8] = b"tessa roster 1";
@@ -34,17 +39,20 @@ struct Parsed {
 }
 
 impl Roster {
-    /// The most certificates that one roster lists.
+    /// The most certificates and decisions that one roster lists.
     pub const CAPACITY: usize = 1024;
 
-    /// Lists the first [`Roster::CAPACITY`] of `issued`. `ca` certifies `key`.
+    /// Lists the first [`Roster::CAPACITY`] of `held` and `issued`. `ca` certifies `key`.
     pub fn sign<'a>(
         ca: &Certificate,
         key: &PrivateKey,
         issued: impl IntoIterator<Item = &'a Certificate>,
+        held: &[&'a Decision],
         now: Wall,
     ) -> Result<Roster, FormatError> {
-        let mut digests: Vec<_> = issued.into_iter().take(Roster::CAPACITY).map(digest).collect();
+        let listed = held.iter().map(|decision| decision.signed_bytes());
+        let listed = listed.chain(issued.into_iter().map(|member| &member.raw()[..]));
+        let mut digests: Vec<_> = listed.take(Roster::CAPACITY).map(digest).collect();
         digests.sort_unstable();
         let name = signed::name_key(ca.isd_as().unwrap_or_default(), ca.key_id(), TrcId::default());
         let message =
@@ -88,7 +96,16 @@ impl Roster {
 
     /// Whether it lists this very certificate, signature and all.
     pub fn lists(&self, member: &Certificate) -> bool {
-        self.0.signed.body.as_chunks().0.binary_search(&digest(member)).is_ok()
+        self.has(member.raw())
+    }
+
+    /// Whether its CA holds this decision.
+    pub fn attests(&self, decision: &Decision) -> bool {
+        self.has(decision.signed_bytes())
+    }
+
+    fn has(&self, bytes: &[u8]) -> bool {
+        self.0.signed.body.as_chunks().0.binary_search(&digest(bytes)).is_ok()
     }
 
     /// Whether it takes the place of another roster of the same CA.
@@ -107,8 +124,8 @@ fn encode(ca: &Certificate, message: &SignedMessage) -> Bytes {
         .into()
 }
 
-fn digest(certificate: &Certificate) -> Digest {
+fn digest(bytes: &[u8]) -> Digest {
     let mut digest = Digest::default();
-    digest.copy_from_slice(Hash::Sha256.of([&certificate.raw()[..]]).as_ref());
+    digest.copy_from_slice(Hash::Sha256.of([bytes]).as_ref());
     digest
 }

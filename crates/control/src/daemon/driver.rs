@@ -163,6 +163,7 @@ impl<L: Logic> Driver<L> {
         if (old.isd_as, &old.replicas) != (new.isd_as, &new.replicas) {
             return Err(Error::NeedsRestart);
         }
+        setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
         self.front.tls.replace(SiblingTls::new(setup.internal_key.as_bytes())?);
         self.replica.on_reload(setup, self.clock.now());
         Ok(())

@@ -60,6 +60,9 @@ pub enum Error {
     /// A file in the member's folder is wrong.
     #[error(transparent)]
     Config(#[from] tessa_config::Error),
+    /// A TRC or a decision in the folder is damaged, or contradicts what the replica trusts.
+    #[error("a file in certs/ is refused: {0}")]
+    Trust(#[from] tessa_trust::TrustError),
     /// A key cannot be used for TLS.
     #[error("a key cannot be used for TLS: {0}")]
     Tls(#[from] tessa_rpc::tls::Error),
@@ -98,7 +101,7 @@ fn load(netdir: &Path) -> Result<Setup, Error> {
     Ok(Setup {
         master_key: member.dir.master0()?,
         internal_key: member.dir.internal_key()?,
-        credentials: Credentials::load(&member.dir)?,
+        credentials: Credentials::load(&member)?,
         member,
     })
 }

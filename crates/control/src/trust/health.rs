@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tessa_clock::MAX_SKEW;
 use tessa_ops::Snapshot;
-use tessa_trust::{
-    BACKDATE, CHANGEOVER, Credentials, Decision, Kind, Material, Subject, Trc, Validity,
-};
+use tessa_trust::{BACKDATE, CHANGEOVER, Credentials, Decision, Material, Subject, Trc, Validity};
 
 use crate::context::Cx;
 
@@ -59,6 +58,7 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
     let banned = members.filter(|&member| cx.trust.is_banned(member));
     snapshot.status("banned", banned.map(|member| member.to_string()).collect::<Vec<_>>());
     report_decisions(cx, snapshot);
+    report_unheeded(cx, own, &node, snapshot);
     snapshot.gauge("tessa_trust_pieces", &[], cx.trust.since(0).count() as f64);
     snapshot.counter("tessa_trust_signatures_checked_total", &[], cx.trust.signatures_checked());
 }
@@ -74,9 +74,8 @@ fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
     snapshot.status("revoked_keys", Vec::from_iter(revoked.collect::<BTreeSet<_>>()));
     let (isd, now) = (cx.me.isd(), cx.now.wall);
     let Some(trc) = cx.trust.latest(isd, now).map(Trc::payload) else { return };
-    let has_root = |it: &&Decision| trc.of_kind(Kind::Root).any(|root| it.names(root));
     if trc.validity.from + CHANGEOVER < now
-        && let Some(lapsed) = cx.trust.decisions(isd).find(|it| !has_root(it))
+        && let Some(lapsed) = cx.trust.unprovable(isd, now)
     {
         snapshot.alarm(format!(
             "{} rests on a root that TRC {} has replaced, so processes that start will not heed \
@@ -94,6 +93,24 @@ fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
                 link.id
             ));
         }
+    }
+}
+
+/// Names the decisions in the folder that are not in force, unless a later one is.
+fn report_unheeded(cx: &Cx, own: &Credentials, node: &str, snapshot: &mut Snapshot) {
+    for saved in &own.decisions {
+        let why = match cx.trust.decision(saved.signed_by().isd(), &saved.subject) {
+            Some(held) if held.is_by_root() && !saved.overrides(held) => {
+                let is_ahead = cx.now.wall + MAX_SKEW < held.decided_at;
+                if !(is_ahead && saved.restricts() && !held.restricts()) {
+                    continue;
+                }
+                "one that is dated in the future overrides it; decide again with the replicas in reach"
+            }
+            Some(held) if !held.is_by_root() => continue,
+            _ => "it does not verify with any known root; see `tessa pki pull`",
+        };
+        snapshot.alarm(format!("{node} does not heed {} in its certs/: {why}", saved.subject));
     }
 }
 

@@ -22,8 +22,6 @@ const WORTH_A_ROSTER: usize = 3;
 
 pub struct Issuer {
     authority: Authority,
-    /// The decisions in this member's folder.
-    decisions: Vec<Decision>,
     /// The latest TRC, as of the last look, and since when it has been.
     trc: TrcId,
     trc_since: Wall,
@@ -44,10 +42,9 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    pub fn new(authority: Authority, decisions: Vec<Decision>) -> Issuer {
+    pub fn new(authority: Authority) -> Issuer {
         Issuer {
             authority,
-            decisions,
             trc_since: Wall(0),
             outdated: BTreeMap::new(),
             trc: TrcId::default(),
@@ -163,23 +160,30 @@ impl Issuer {
         chain.ok()
     }
 
-    /// Signs a roster for each of our CA certificates whose present one lacks half of its chains.
+    /// Signs a roster for each of our CA certificates whose present one lacks half of its chains,
+    /// or a decision of a replaced root.
     fn sign_rosters(&mut self, issued: &[Chain], trust: &mut TrustStore, now: Wall) {
         let key = &self.authority.key;
+        let mut attested = Vec::from_iter(trust.by_replaced_roots(self.trc.isd, now));
+        attested.sort_by_key(|decision| !decision.restricts());
+        attested.truncate(Roster::CAPACITY);
+        let room = Roster::CAPACITY - attested.len();
         let held = self.authority.register.keys().flat_map(|&member| trust.chains(member));
         let held = held.filter(|chain| now < trust.trusted_until(chain));
         let mut by_ca = BTreeMap::<&[u8], (&Certificate, Vec<&Certificate>)>::new();
         for chain in issued.iter().chain(held).filter(|chain| chain.ca().key() == key.public()) {
             let (_, members) = by_ca.entry(chain.ca().raw()).or_insert((chain.ca(), Vec::new()));
-            members.extend((members.len() < Roster::CAPACITY).then_some(chain.member()));
+            members.extend((members.len() < room).then_some(chain.member()));
         }
         let outdated = by_ca.into_values().filter(|(ca, members)| {
             let is_listed = |member| trust.roster(ca).is_some_and(|roster| roster.lists(member));
             let unlisted = members.iter().filter(|member| !is_listed(member)).count();
+            let is_attested = |it| trust.roster(ca).is_some_and(|roster| roster.attests(it));
             unlisted >= WORTH_A_ROSTER.max(members.len() / 2)
+                || !attested.iter().copied().all(is_attested)
         });
         let rosters: Vec<_> =
-            outdated.map(|(ca, members)| Roster::sign(ca, key, members, now)).collect();
+            outdated.map(|(ca, members)| Roster::sign(ca, key, members, &attested, now)).collect();
         for roster in rosters {
             if let Err(error) = roster.map_err(Into::into).and_then(|r| trust.add_roster(r, now)) {
                 self.failure = Some(error.to_string());
@@ -191,9 +195,8 @@ impl Issuer {
     /// turn those that their own signers have left behind. Returns when to look again.
     fn carry_over(&mut self, trust: &mut TrustStore, trc: &Trc, now: Wall) -> Wall {
         let (me, turn) = (self.authority.isd_as, self.trc_since + TURN);
-        let known = trust.decisions(me.isd()).chain(&self.decisions);
-        let ours = known.filter(|it| it.signed_by() == me || turn <= now);
-        for again in self.authority.carry_over(ours, trust, trc) {
+        let is_due = |it: &&Decision| it.trc() < trc.id() && (it.signed_by() == me || turn <= now);
+        for again in self.authority.carry_over(trust.decisions(me.isd()).filter(is_due), trc) {
             if let Err(error) = trust.add_decision(again, now) {
                 self.failure = Some(error.to_string());
             }

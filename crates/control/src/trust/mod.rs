@@ -10,14 +10,16 @@ mod health;
 mod issuer;
 pub(crate) mod missed;
 #[cfg(test)]
+mod model;
+mod saving;
+#[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
-use tessa_config::NetDir;
+use tessa_config::Member;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
@@ -32,6 +34,7 @@ use tessa_wire::Isd;
 
 use self::flood::Flood;
 use self::issuer::Issuer;
+use self::saving::Saving;
 use crate::context::{Action, Cx, Event, Line, Module, Sender};
 
 /// How long a piece waits for the TRC that it needs, which another neighbour may be sending.
@@ -52,16 +55,20 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// Reads the folder, and verifies the TRCs in it.
-    pub fn load(dir: &NetDir) -> Result<Credentials, FolderError> {
-        let root: &Path = dir.root();
-        let authority = Folder::new(root).authority()?;
-        Ok(Credentials { member: tessa_trust::Credentials::load(root)?, authority })
+    /// Reads the member's folder, and verifies the TRCs in it.
+    pub fn load(member: &Member) -> Result<Credentials, FolderError> {
+        let authority = Folder::new(member.dir.root()).authority()?;
+        Ok(Credentials { member: tessa_trust::Credentials::of(member)?, authority })
+    }
+
+    /// Whether a replica that holds `trust` can take all of it.
+    pub fn check(&self, trust: &TrustStore, now: Wall) -> Result<(), TrustError> {
+        self.member.add_to(&mut trust.clone(), now)
     }
 
     pub(crate) fn install(&self, trust: &mut TrustStore, now: Wall) {
         if let Err(error) = self.member.add_to(trust, now) {
-            tracing::error!(%error, "a TRC in certs/ is not trusted");
+            tracing::error!(%error, "a file in certs/ is not trusted");
         }
     }
 
@@ -75,6 +82,9 @@ pub(crate) struct Trust {
     own: tessa_trust::Credentials,
     issuer: Option<Issuer>,
     flood: Flood,
+    saving: Saving,
+    /// Whether a decision was refused that a roster may yet attest.
+    awaits_roster: bool,
     hosts: BTreeSet<Peer>,
     waiting: BTreeMap<Peer, Waiting>,
     /// The generation that the hosts and the signer are up to date with.
@@ -97,9 +107,11 @@ impl Trust {
         let Credentials { member: own, authority } = credentials;
         cx.signer = own.signer(&cx.trust, cx.now.wall);
         let mut trust = Trust {
-            issuer: authority.map(|authority| Issuer::new(authority, own.decisions.clone())),
+            issuer: authority.map(Issuer::new),
             own,
             flood: Flood::new(cx),
+            saving: Saving::new(cx),
+            awaits_roster: false,
             hosts: BTreeSet::new(),
             waiting: BTreeMap::new(),
             passed_on: 0,
@@ -116,7 +128,7 @@ impl Trust {
         let before = cx.trust.generation();
         credentials.install(&mut cx.trust, cx.now.wall);
         self.own = credentials.member;
-        self.issuer = credentials.authority.map(|ca| Issuer::new(ca, self.own.decisions.clone()));
+        self.issuer = credentials.authority.map(Issuer::new);
         self.disputed.clear();
         // A new TRC leaves together with the chains under it.
         self.issue(cx);
@@ -133,6 +145,7 @@ impl Trust {
         match message.kind {
             Some(Kind::Batch(batch)) => self.receive(cx, from, &batch),
             Some(Kind::Subscribe(held)) if from_host => self.subscribe(cx, from.peer, &held),
+            Some(Kind::Save(ids)) if from_host => self.saving.on_save(cx, from.peer, ids),
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
             Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
@@ -160,6 +173,10 @@ impl Trust {
             };
             self.flood.on_piece(cx, from, piece.id());
             match cx.trust.learn(piece.clone(), cx.now.wall) {
+                Ok(true) if matches!(piece, Material::Roster(_)) && self.awaits_roster => {
+                    self.awaits_roster = false;
+                    self.flood.compare_soon(cx);
+                }
                 Ok(_) => {}
                 Err(error) if error.is_unknown() => {
                     let fresh = Waiting { pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
@@ -170,7 +187,10 @@ impl Trust {
                     self.flood.decline(from.peer, piece.id());
                     self.refuse(from.peer, error);
                 }
-                Err(error) => self.refuse(from.peer, error),
+                Err(error) => {
+                    self.awaits_roster |= matches!(piece, Material::Decision(_));
+                    self.refuse(from.peer, error);
+                }
             }
         }
         // A TRC may wait for an admission, that for a TRC, and a host's revocation for a chain.
@@ -227,12 +247,17 @@ impl Trust {
 
     /// Gives the hosts and the folder whatever is new, and looks for a better chain of our own.
     fn pass_on(&mut self, cx: &mut Cx) {
-        let since = std::mem::replace(&mut self.passed_on, cx.trust.generation());
-        if since == self.passed_on {
+        if self.passed_on == cx.trust.generation() {
             return;
         }
+        if cx.trust.since(self.passed_on).any(|(_, piece)| matches!(piece, Material::Trc(_))) {
+            // They may have waited for it. Those that fail raise an alarm.
+            drop(cx.trust.add_saved(&[], &self.own.decisions, cx.now.wall));
+        }
+        let since = std::mem::replace(&mut self.passed_on, cx.trust.generation());
+        self.saving.write_news(cx);
         let (mut decided, mut updated) = (BTreeSet::new(), BTreeSet::new());
-        for (_, piece) in cx.trust.since(since) {
+        for (_, piece) in news(cx, since) {
             match piece {
                 Material::Trc(trc) if !self.own.trcs.contains(trc) => updated.insert(piece.isd()),
                 Material::Decision(Decision { subject: Subject::Domain(isd, _), .. }) => {
@@ -245,7 +270,7 @@ impl Trust {
             // Until its admission, hosts refuse a domain that this replica has from its folder.
             let whole =
                 decided.iter().flat_map(|&isd| live(cx, 0).filter(move |(_, it)| it.isd() == isd));
-            let news = cx.trust.since(since).filter(|(_, piece)| !decided.contains(&piece.isd()));
+            let news = news(cx, since).filter(|(_, piece)| !decided.contains(&piece.isd()));
             let batches = feed::pack(&cx.trust, news.chain(whole).map(|(_, piece)| piece));
             self.hosts.iter().for_each(|&host| send_batches(cx, host, &batches));
         }
@@ -288,22 +313,14 @@ impl Trust {
         }
     }
 
-    /// Signs the member's revocations of hosts with its present key, since each lasts only as long
-    /// as the key that signed it. What a revoked key has signed counts only from the folder.
+    /// Signs the member's revocations of hosts with its present key, since others keep each only
+    /// as long as the key that signed it.
     fn revoke_hosts_again(&mut self, cx: &mut Cx) {
-        let is_sound = |held: &&Decision| {
-            let mut chains = cx.trust.chains(cx.me).iter();
-            chains.any(|c| c.key_id() == held.key_id() && !cx.trust.rests_on_revoked(c))
-        };
-        let held = cx.trust.revoked_hosts(cx.me).iter().filter(is_sound);
-        let again = held.chain(&self.own.decisions).filter_map(|it| match &it.subject {
-            Subject::Host(member, host)
-                if *member == cx.me && it.key_id() != cx.signer.key_id() =>
-            {
+        let again = cx.trust.lasting_revocations(cx.me).filter_map(|it| match &it.subject {
+            Subject::Host(_, host) if it.key_id() != cx.signer.key_id() => {
                 Decision::revoke_host(host, &cx.signer, it.decided_at).ok()
             }
-            Subject::Host(..) => Some(it.clone()),
-            _ => None,
+            _ => Some(it.clone()),
         });
         for revocation in again.collect::<Vec<_>>() {
             drop(cx.trust.add_decision(revocation, cx.now.wall));
@@ -321,6 +338,7 @@ impl Module for Trust {
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
             }
+            Event::Store(ref event) => self.saving.on_store(cx, event),
             _ => {}
         }
     }
@@ -329,6 +347,8 @@ impl Module for Trust {
         let before = cx.trust.generation();
         let mut next = self.issue(cx);
         self.flood.push(cx, before);
+        // A new key of ours signs the revocations of hosts before the old key's are dropped.
+        self.pass_on(cx);
         // What was judged and planned meanwhile, our own key above all, went by the wrong time.
         if cx.links.take_clock_return() {
             cx.trust.on_clock_set();
@@ -371,8 +391,27 @@ impl Module for Trust {
 fn live(cx: &Cx, generation: u64) -> impl Iterator<Item = (MaterialId, &Material)> {
     cx.trust.since(generation).filter(|(_, piece)| match piece {
         Material::Chain(chain) => cx.now.wall <= cx.trust.trusted_until(chain),
+        Material::Decision(it) if !it.is_by_root() => {
+            cx.trust.chains(it.signed_by()).iter().any(|chain| chain.key_id() == it.key_id())
+        }
         _ => true,
     })
+}
+
+/// The pieces added after `generation`, and the earlier decisions that only those let a host verify.
+fn news(cx: &Cx, generation: u64) -> impl Iterator<Item = (MaterialId, &Material)> {
+    let attested = cx.trust.since(generation).flat_map(|(_, piece)| match piece {
+        Material::Roster(roster) => {
+            let replaced = cx.trust.by_replaced_roots(piece.isd(), cx.now.wall);
+            cx.trust.select(replaced.filter(|it| roster.attests(it)).map(Decision::id))
+        }
+        Material::Chain(chain) => {
+            let revoked = cx.trust.revoked_hosts(chain.isd_as()).iter();
+            cx.trust.select(revoked.filter(|it| it.key_id() == chain.key_id()).map(Decision::id))
+        }
+        _ => Vec::new(),
+    });
+    cx.trust.since(generation).chain(attested.map(|piece| (piece.id(), piece)))
 }
 
 fn send(cx: &mut Cx, to: Peer, kind: Kind) {

@@ -215,7 +215,7 @@ fn renewals(cas: &[IsdAs], days: u32) -> Vec<(Wall, IsdAs)> {
     let domain = Domain::found(&cores.chain(others).collect::<Vec<_>>(), START).unwrap();
     let mut trust = TrustStore::new();
     domain.add_to(&mut trust, START).unwrap();
-    let issuer = |&ca: &IsdAs| Issuer::new(domain.authority(ca).unwrap().clone(), Vec::new());
+    let issuer = |&ca: &IsdAs| Issuer::new(domain.authority(ca).unwrap().clone());
     let (mut issuers, mut made): (Vec<_>, Vec<_>) = (cas.iter().map(issuer).collect(), Vec::new());
     let mut now = Now { mono: Mono::START, wall: START };
     while now.wall < START + SECOND * 86_400 * days {
@@ -264,8 +264,10 @@ fn a_ban_is_carried_over_to_the_next_trc_and_stops_renewals() {
     // A replica that starts later, from its folder and an empty disk.
     let now = Now { mono: Mono::START, wall: START + 60 * SECOND };
     let mut trust = TrustStore::new();
-    trust.pin(domain.trc().clone(), now.wall).unwrap();
-    Issuer::new(domain.authority(ca).unwrap().clone(), vec![ban]).poll(&mut trust, now);
+    trust.install(&domain.credentials(ca).trcs, now.wall).unwrap();
+    trust.add_saved(&[], &[ban], now.wall).unwrap();
+    Issuer::new(domain.authority(ca).unwrap().clone()).poll(&mut trust, now);
+    assert!(trust.decisions(1).all(|ban| ban.trc() == domain.trc().id()));
     assert!(trust.is_banned(ME) && trust.chains(ME).is_empty());
     assert_eq!(trust.chains(ca).len(), 1);
 }
@@ -298,7 +300,7 @@ fn a_register_from_a_backup_certifies_no_replaced_key_and_raises_an_alarm() {
     trust.tick(now);
     trust.add_chain(present.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
 
-    let mut issuer = Issuer::new(backup, Vec::new());
+    let mut issuer = Issuer::new(backup);
     issuer.poll(&mut trust, at(now));
     assert_eq!(trusted_keys(&trust, now), [new_key].into());
     // Nor once the new key's certificate has lapsed.
@@ -315,8 +317,8 @@ fn a_register_from_a_backup_certifies_no_replaced_key_and_raises_an_alarm() {
 fn a_standby_renews_what_the_speaker_has_not_and_nothing_else() {
     for speaker_has_key in [true, false] {
         let (domain, mut trust) = founded();
-        let [mut speaker, mut standby] = [(); 2]
-            .map(|()| Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone(), Vec::new()));
+        let [mut speaker, mut standby] =
+            [(); 2].map(|()| Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone()));
         standby.set_standby(true);
         let (mut now, mut by_standby) = (START, 0);
         while now < START + 7 * 86_400 * SECOND {
@@ -335,7 +337,7 @@ fn a_standby_renews_what_the_speaker_has_not_and_nothing_else() {
 fn a_ca_that_cannot_issue_says_so_before_anything_is_due() {
     let (mut domain, mut trust) = founded();
     let ca = domain.authority(NEIGHBOURS[1]).unwrap().clone();
-    let issuer = Issuer::new(ca.clone(), Vec::new());
+    let issuer = Issuer::new(ca.clone());
     let says = |trust: &TrustStore, cause: &str| {
         let mut snapshot = Snapshot::default();
         issuer.report(trust, START, &mut snapshot);
@@ -356,7 +358,7 @@ fn a_ca_that_cannot_issue_says_so_before_anything_is_due() {
 fn a_ca_moves_on_from_a_revoked_key_at_once() {
     let (domain, mut trust) = founded();
     let ca = domain.authority(NEIGHBOURS[0]).unwrap();
-    let (keys, mut issuer) = (&ca.register[&ME].keys, Issuer::new(ca.clone(), Vec::new()));
+    let (keys, mut issuer) = (&ca.register[&ME].keys, Issuer::new(ca.clone()));
     for (key, next) in keys.iter().zip([Some(&keys[1]), Some(&keys[2]), None]) {
         let revocation = ca.decide(&Subject::Key(ME, key.clone()), false, START, domain.trc());
         trust.add_decision(revocation.unwrap(), START).unwrap();
@@ -370,8 +372,7 @@ fn what_a_stolen_ca_key_certified_holds_nobody_up_once_it_is_revoked() {
     let (domain, mut trust) = founded();
     let (mut thief, now) = (domain.authority(NEIGHBOURS[0]).unwrap().clone(), START + SECOND);
     let own = trusted_keys(&trust, now);
-    let mut issuer =
-        Issuer::new(Authority { key: PrivateKey::generate(), ..thief.clone() }, Vec::new());
+    let mut issuer = Issuer::new(Authority { key: PrivateKey::generate(), ..thief.clone() });
     thief.register.get_mut(&ME).unwrap().keys = vec![PrivateKey::generate().public().clone()];
     trust.add_chain(thief.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
     issuer.poll(&mut trust, at(now));
@@ -389,7 +390,7 @@ fn another_root_carries_over_what_a_dead_one_decided() {
     trust.add_decision(domain.admit(other.trc(), START).unwrap().clone(), START).unwrap();
     domain.roll_over(Duration::ZERO, false, START).unwrap();
     domain.add_to(&mut trust, START).unwrap();
-    let mut issuer = Issuer::new(domain.authority(NEIGHBOURS[1]).unwrap().clone(), Vec::new());
+    let mut issuer = Issuer::new(domain.authority(NEIGHBOURS[1]).unwrap().clone());
     let next = issuer.poll(&mut trust, at(START));
     assert!(next < START + tessa_trust::CHANGEOVER);
     issuer.poll(&mut trust, at(next));
@@ -411,4 +412,30 @@ fn a_trc_that_comes_after_its_predecessor_ended_is_sent_on_unasked() {
             |(to, kind): &(Peer, Kind)| *to == child.peer && matches!(kind, Kind::Batch(_));
         assert_eq!(sent.iter().any(is_batch), is_pushed, "{sent:?}");
     }
+}
+
+#[test]
+fn a_command_hears_that_a_ban_is_saved_only_once_it_is_on_disk() {
+    let (mut bench, host) = (Bench::new(), Peer::Host(1));
+    bench.replica.on_opened(Sender { peer: host, isd_as: ME, interface: None }, None, bench.now);
+    bench.sent_after(15 * SECOND);
+    bench.replica.on_written(Ok(()), bench.now);
+    let root = bench.domain.authority(NEIGHBOURS[0]).unwrap();
+    let ban = root.decide(&Subject::Member(NEIGHBOURS[2]), false, START, bench.domain.trc());
+    let ban = Material::Decision(ban.unwrap());
+    let ids = MaterialId::join([ban.id()]);
+    let save = Body::Trust(TrustMessage { kind: Some(Kind::Save(ids.clone())) });
+    bench.replica.on_message(host, save.clone(), bench.now);
+    assert_eq!(bench.sent_after(SECOND), [(host, Kind::Saved(Default::default()))]);
+
+    // It is written at once, from whoever it comes.
+    bench.give(1, ban);
+    bench.replica.poll(bench.now);
+    assert!(
+        std::iter::from_fn(|| bench.replica.next_action()).any(|it| matches!(it, Action::Disk(_)))
+    );
+    bench.replica.on_message(host, save, bench.now);
+    assert_eq!(bench.sent_after(SECOND / 10), []);
+    bench.replica.on_written(Ok(()), bench.now);
+    assert_eq!(bench.sent_after(SECOND / 10), [(host, Kind::Saved(ids))]);
 }

@@ -41,6 +41,9 @@ pub enum Error {
         /// What there is.
         known: Vec<String>,
     },
+    /// A reload would make this the router of another member.
+    #[error("isd_as cannot change while a router runs; restart it")]
+    NeedsRestart,
     /// The internal address, or that of the pages, is taken, or is not this machine's.
     #[error("cannot use {addr}: {cause}")]
     Address {

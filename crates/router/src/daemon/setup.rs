@@ -48,7 +48,11 @@ impl Setup {
 
     /// Reads the folder again.
     pub fn reread(&self) -> Result<Setup, Error> {
-        Setup::read(&Member::load(self.member.dir.root())?, &self.name)
+        let member = Member::load(self.member.dir.root())?;
+        if member.topology.isd_as != self.member.topology.isd_as {
+            return Err(Error::NeedsRestart);
+        }
+        Setup::read(&member, &self.name)
     }
 
     pub fn has_zones(&self) -> bool {

@@ -85,8 +85,8 @@ impl Folder {
         wanted.iter().try_for_each(|(name, text)| out.write(name, text).map(drop))?;
         if let Some((own, signer)) = own.zip(signer) {
             trust.domains().try_for_each(|isd| out.keep_trcs(trust.trcs(isd), true))?;
-            let mut decisions = own.decisions.iter().chain(trust.decisions(signer.isd_as().isd()));
-            decisions.try_for_each(|decision| out.save_decision(decision).map(drop))?;
+            out.merge(&own.decisions)?;
+            out.keep_decisions(trust, signer.isd_as())?;
             out.save_chain(signer.chain())?;
         }
         authority.map_or(Ok(()), |authority| self.export_ca(authority, out, now))?;

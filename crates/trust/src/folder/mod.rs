@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! certs/ISD1-B1-S1.trc              trusted TRCs, DER or PEM
-//! certs/ISD1-AS….ban                bans that this member signed
+//! certs/ISD1-AS….ban                the domain's bans
 //! certs/*.decision                  the same for revocations and admissions
 //! crypto/as/cp-as.key, next-N.key   the signing key, and those that will replace it
 //! crypto/as/ISD1-AS….pem            the chain that it joined with
@@ -298,15 +298,44 @@ impl Folder {
         self.each(CERTS, "trc", remove).map(drop)
     }
 
-    /// Installs a decision, in place of an earlier one on its subject.
+    /// Installs a decision, in place of whatever is saved on its subject.
     pub fn save_decision(&self, decision: &Decision) -> Result<PathBuf, FolderError> {
-        let (stem, (extension, label)) = match &decision.subject {
-            Subject::Member(member) => (file_stem(*member), BAN),
-            Subject::Key(_, key) => (format!("key-{}", key.digest()), DECISION),
-            Subject::Domain(isd, _) => (format!("ISD{isd}"), DECISION),
-            Subject::Host(_, key) => (format!("host-{}", key.digest()), DECISION),
-        };
-        self.write(&format!("{CERTS}/{stem}.{extension}"), &to_pem(label, [decision.encode()]))
+        let (name, label) = decision_name(&decision.subject);
+        self.write(&name, &to_pem(label, [decision.encode()]))
+    }
+
+    /// Installs those of `decisions` that are news to the folder, and returns their files.
+    pub fn merge<'a>(
+        &self,
+        decisions: impl IntoIterator<Item = &'a Decision>,
+    ) -> Result<Vec<PathBuf>, FolderError> {
+        let mut saved = Vec::new();
+        for decision in decisions {
+            let (name, label) = decision_name(&decision.subject);
+            let is_news = match read_one(&self.root.join(name), label, Decision::parse) {
+                // Of two that are the same but for the signature, the saved one may be damaged.
+                Ok(old) if old.signed_bytes() == decision.signed_bytes() => old != *decision,
+                Ok(old) => decision.is_by_root() && decision.overrides(&old),
+                Err(_) => true,
+            };
+            saved.extend(is_news.then(|| self.save_decision(decision)).transpose()?);
+        }
+        Ok(saved)
+    }
+
+    /// Merges what the member's domain has decided and the member's revocations of hosts, with the
+    /// TRCs of earlier bases that they may need. Returns the files of the decisions that were news.
+    pub fn keep_decisions(
+        &self,
+        trust: &TrustStore,
+        me: IsdAs,
+    ) -> Result<Vec<PathBuf>, FolderError> {
+        for trc in trust.domains().flat_map(|isd| trust.former_trcs(isd)) {
+            if !self.root.join(trc_name(trc)).exists() {
+                self.save_trc(trc)?;
+            }
+        }
+        self.merge(trust.decisions(me.isd()).chain(trust.lasting_revocations(me)))
     }
 
     /// Installs the member's own chain.
@@ -404,6 +433,17 @@ impl Folder {
 /// A member as SCION names it in files, as in `ISD1-ASff00_0_110`.
 pub fn file_stem(isd_as: IsdAs) -> String {
     format!("ISD{}-AS{}", isd_as.isd(), isd_as.asn_text().replace(':', "_"))
+}
+
+/// The file of the decisions on `subject`, and its PEM label.
+fn decision_name(subject: &Subject) -> (String, &'static str) {
+    let (stem, (extension, label)) = match subject {
+        Subject::Member(member) => (file_stem(*member), BAN),
+        Subject::Key(_, key) => (format!("key-{}", key.digest()), DECISION),
+        Subject::Domain(isd, _) => (format!("ISD{isd}"), DECISION),
+        Subject::Host(_, key) => (format!("host-{}", key.digest()), DECISION),
+    };
+    (format!("{CERTS}/{stem}.{extension}"), label)
 }
 
 fn trc_name(trc: &Trc) -> String {

@@ -32,6 +32,7 @@ impl TrustStore {
             Material::Trc(trc) if self.trcs(piece.isd()).is_empty() && !self.admits(trc) => {
                 Err(TrustError::UnknownDomain(piece.isd()))
             }
+            Material::Decision(decision) => self.add_decision(decision.clone(), now),
             _ => self.add(piece, now),
         }
     }
@@ -45,7 +46,7 @@ impl TrustStore {
             }
             Material::Trc(trc) => self.add_trc(trc, now),
             Material::Chain(chain) => self.add_chain(chain, now),
-            Material::Decision(decision) => self.add_decision(decision, now),
+            Material::Decision(decision) => self.restore_decision(decision, now),
             Material::Roster(roster) => self.add_roster(roster, now),
         }
     }
@@ -75,7 +76,7 @@ impl TrustStore {
     }
 
     /// Trusts `trc` on the operator's word, in place of whatever contradicts it. Only the own
-    /// domain's decision goes before that.
+    /// domain's decision goes before that. A trust reset undoes none of its domain's decisions.
     pub fn pin(&mut self, trc: Trc, now: Wall) -> Result<(), TrustError> {
         let id = trc.id();
         if self.add_trc(trc.clone(), now).is_ok() && self.trc(id) == Some(&trc) {
@@ -90,9 +91,26 @@ impl TrustStore {
             Ok(_) | Err(TrcError::NeedsPredecessor(_)) => {}
             Err(error) => return Err(TrustError::Trc(id, error)),
         }
-        self.forget_domain(id.isd);
-        self.accept_trc(trc, now);
+        match self.trcs(id.isd).first().map(Trc::id) {
+            Some(old) if old.base < id.base || self.home == Some(id.isd) => self.reset(trc, now),
+            // What is displaced was never that domain's.
+            _ => {
+                self.forget_domain(id.isd);
+                self.accept_trc(trc, now);
+            }
+        }
         Ok(())
+    }
+
+    fn reset(&mut self, anchor: Trc, now: Wall) {
+        let isd = anchor.id().isd;
+        self.domains.entry(isd).and_modify(|roots| roots.reset(anchor.clone()));
+        let members = self.members.range_mut(IsdAs::new(isd, 0)..=IsdAs::new(isd, u64::MAX));
+        members.for_each(|(_, member)| member.chains.clear());
+        let mut pieces = self.drop_pieces(isd);
+        pieces.retain(|piece| matches!(piece, Material::Decision(_)));
+        [Material::Trc(anchor)].into_iter().chain(pieces).for_each(|piece| self.record(piece));
+        self.schedule(now);
     }
 
     fn accept_trc(&mut self, trc: Trc, now: Wall) {
@@ -107,14 +125,23 @@ impl TrustStore {
     }
 
     pub(super) fn forget_domain(&mut self, isd: Isd) {
-        if self.domains.remove(&isd).is_none() {
-            return;
+        if self.domains.remove(&isd).is_some() {
+            self.members.retain(|member, _| member.isd() != isd);
+            self.drop_pieces(isd);
         }
-        self.members.retain(|member, _| member.isd() != isd);
+    }
+
+    fn drop_pieces(&mut self, isd: Isd) -> Vec<Material> {
         let pieces = self.log.after(0).filter(|(_, piece)| piece.isd() == isd);
-        let ids: Vec<_> = pieces.map(|(id, _)| id).collect();
+        let (ids, pieces): (Vec<_>, _) = pieces.map(|(id, piece)| (id, piece.clone())).unzip();
         ids.into_iter().for_each(|id| self.log.remove(id));
         self.count_loss(isd);
+        pieces
+    }
+
+    /// Notes those of the domain's `trcs` that are from before its last trust reset.
+    pub(crate) fn remember(&mut self, isd: Isd, trcs: &[&Trc]) {
+        self.domains.entry(isd).and_modify(|roots| roots.remember(trcs.iter().copied()));
     }
 
     /// Adds a chain that is trusted now or will be.
@@ -243,11 +270,15 @@ impl TrustStore {
             member.and_modify(|member| member.chains.retain(|held| *held != chain));
         }
         for Member { chains, revoked_hosts, .. } in self.members.values_mut() {
-            let signer_is_gone =
-                |it: &mut Decision| chains.iter().all(|c| c.key_id() != it.key_id());
-            revoked_hosts.extract_if(.., signer_is_gone).for_each(|it| self.log.remove(it.id()));
+            // A member that has moved on has signed them again.
+            let is_replaced = |it: &mut Decision| {
+                !chains.is_empty() && chains.iter().all(|c| c.key_id() != it.key_id())
+            };
+            revoked_hosts.extract_if(.., is_replaced).for_each(|it| self.log.remove(it.id()));
         }
-        self.members.retain(|_, member| !member.chains.is_empty() || member.ban.is_some());
+        self.members.retain(|_, Member { chains, ban, revoked_hosts, .. }| {
+            !chains.is_empty() || ban.is_some() || !revoked_hosts.is_empty()
+        });
         let chains = self.members.values().flat_map(|member| &member.chains);
         let used: BTreeSet<_> = chains.map(|chain| chain.ca().raw().as_ptr()).collect();
         for roots in self.domains.values_mut() {

@@ -1,22 +1,65 @@
 //! Bans, revocations and admissions: who may sign them, and what follows from them.
 
+use std::time::Duration;
+
 use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
 use super::TrustStore;
-use crate::{Chain, Decision, Kind, Material, PublicKey, Subject, Trc, TrustError};
+use crate::{
+    Certificate, Chain, Decision, FormatError, Kind, Material, PublicKey, Subject, Trc, TrustError,
+};
 
 /// Past one of these, the new decision is refused. Only its signer's own room is used up.
 const MAX_ADMISSIONS_PER_DOMAIN: usize = 1024;
 const MAX_REVOKED_KEYS_PER_DOMAIN: usize = 16_384;
 const MAX_REVOKED_HOSTS_PER_KEY: usize = 1024;
 
+/// No decision is dated further ahead, so there is always room for a later one.
+const FURTHEST_AHEAD: Duration = Duration::from_secs(100 * 365 * 86_400);
+
 impl TrustStore {
-    /// Adds a decision that an active root signed, which then stays until it is overridden. Or a
-    /// member's revocation of a host, which stays as long as the key that signed it.
+    /// Adds a decision that an active root signed, or that a trusted CA attests. It then stays until
+    /// it is overridden. Or a member's revocation of a host, which stays until the member has moved
+    /// on from the key that signed it.
     pub fn add_decision(&mut self, decision: Decision, now: Wall) -> Result<bool, TrustError> {
+        self.admit_decision(decision, false, now)
+    }
+
+    /// The same for one that this member has accepted before. Its root may have been replaced since.
+    pub fn restore_decision(&mut self, decision: Decision, now: Wall) -> Result<bool, TrustError> {
+        self.admit_decision(decision, true, now)
+    }
+
+    /// The same for one in the own folder. There a host's revocation also outlasts its signing key.
+    pub(crate) fn add_saved_decision(
+        &mut self,
+        decision: &Decision,
+        now: Wall,
+    ) -> Result<bool, TrustError> {
+        let added = self.restore_decision(decision.clone(), now);
+        if let Subject::Host(member, host) = &decision.subject
+            && !matches!(added, Err(TrustError::BadSignature(_)))
+        {
+            if self.decision(member.isd(), &decision.subject).is_none() {
+                (self.losses, self.generation) = (self.losses + 1, self.generation + 1);
+            }
+            self.saved_hosts.insert((*member, host.clone()), decision.clone());
+        }
+        added
+    }
+
+    fn admit_decision(
+        &mut self,
+        decision: Decision,
+        restored: bool,
+        now: Wall,
+    ) -> Result<bool, TrustError> {
         if let Subject::Host(member, _) = decision.subject {
             return self.revoke_host(member, decision, now);
+        }
+        if decision.decided_at - now > FURTHEST_AHEAD {
+            return Err(FormatError::Rule("a decision is dated over a century ahead").into());
         }
         let isd = decision.signed_by().isd();
         let held = self.decision(isd, &decision.subject);
@@ -27,7 +70,7 @@ impl TrustStore {
             (&held.subject, held.lifted) == (&decision.subject, decision.lifted)
         });
         let was_restricted = held.is_some_and(Decision::restricts);
-        self.check_root(&decision, now)?;
+        self.check_root(&decision, restored, now)?;
         self.signatures_checked += 1;
         let overridden = self.keep(isd, decision.clone())?;
         overridden.inspect(|old| self.log.remove(old.id()));
@@ -54,18 +97,43 @@ impl TrustStore {
         Ok(true)
     }
 
-    fn check_root(&self, decision: &Decision, now: Wall) -> Result<(), TrustError> {
+    fn check_root(&self, decision: &Decision, restored: bool, now: Wall) -> Result<(), TrustError> {
         let signer = decision.signed_by();
         let roots = self.roots(signer.isd())?;
-        // A line that starts after the named TRC may still have its root.
-        let oldest = roots.trcs().first().filter(|oldest| decision.trc() < oldest.id());
-        let trc = self.trc(decision.trc()).or(oldest).map(Trc::payload);
-        let root = trc.and_then(|trc| trc.of_kind(Kind::Root).find(|root| decision.names(root)));
-        let root = root.ok_or(TrustError::UnknownRoot(signer))?;
-        if !roots.holding(root).iter().any(|(_, active)| now <= active.until) {
+        let trcs = roots.trcs().iter().rev().chain(&roots.former);
+        let root = root_of(decision, trcs).ok_or(TrustError::UnknownRoot(signer))?;
+        let is_active = || roots.holding(root).iter().any(|(_, active)| now <= active.until);
+        if !(restored || is_active() || self.is_attested(decision, now)) {
             return Err(TrustError::NoActiveTrc(signer));
         }
         decision.verify(root.key())
+    }
+
+    fn is_attested(&self, decision: &Decision, now: Wall) -> bool {
+        let isd = decision.signed_by().isd();
+        self.domains.get(&isd).into_iter().flat_map(|roots| roots.cas()).any(|ca| {
+            ca.vouching_trc(now).is_some()
+                && ca.cert.validity().contains(now)
+                && !self.is_revoked(isd, ca.cert.key())
+                && ca.roster.as_ref().is_some_and(|roster| roster.attests(decision))
+        })
+    }
+
+    /// The domain's decisions whose roots its latest TRC lacks.
+    pub fn by_replaced_roots(&self, isd: Isd, now: Wall) -> impl Iterator<Item = &Decision> {
+        let latest = self.latest(isd, now);
+        self.decisions(isd).filter(move |decision| root_of(decision, latest).is_none())
+    }
+
+    /// One of those that a process will refuse if it starts with no more than the present TRCs.
+    pub fn unprovable(&self, isd: Isd, now: Wall) -> Option<&Decision> {
+        let is_provable = |it| root_of(it, self.trcs(isd)).is_some() && self.is_attested(it, now);
+        self.by_replaced_roots(isd, now).find(|decision| !is_provable(decision))
+    }
+
+    /// The domain's TRCs from before a trust reset.
+    pub fn former_trcs(&self, isd: Isd) -> &[Trc] {
+        self.domains.get(&isd).map_or(&[], |roots| &roots.former)
     }
 
     /// Returns the decision that it replaces.
@@ -121,8 +189,9 @@ impl TrustStore {
             Subject::Member(member) => self.members.get(member)?.ban.as_ref(),
             Subject::Key(_, key) => self.domains.get(&by)?.revoked.get(key),
             Subject::Domain(other, _) => self.domains.get(&by)?.admitted.get(other),
-            Subject::Host(member, _) => {
-                self.revoked_hosts(*member).iter().find(|held| held.subject == *subject)
+            Subject::Host(member, host) => {
+                let held = self.revoked_hosts(*member).iter().find(|it| it.subject == *subject);
+                held.or_else(|| self.saved_hosts.get(&(*member, host.clone())))
             }
         }
     }
@@ -137,6 +206,14 @@ impl TrustStore {
     /// The member's revocations of its hosts. Several of its keys may have signed the same.
     pub fn revoked_hosts(&self, member: IsdAs) -> &[Decision] {
         self.members.get(&member).map_or(&[], |member| &member.revoked_hosts)
+    }
+
+    /// Those of them that are to last, and those in the own folder. What a revoked key has signed
+    /// may be its thief's doing.
+    pub fn lasting_revocations(&self, member: IsdAs) -> impl Iterator<Item = &Decision> {
+        let is_sound = move |it: &&Decision| !self.has_revoked(member, it.key_id());
+        let saved = self.saved_hosts.values().filter(move |it| it.signed_by() == member);
+        self.revoked_hosts(member).iter().filter(is_sound).chain(saved)
     }
 
     /// Whether the member is banned.
@@ -187,15 +264,26 @@ impl TrustStore {
 
     /// Why no trusted chain has this key, where none is held to say so.
     pub(super) fn why_no_chain(&self, member: IsdAs, key_id: &[u8]) -> TrustError {
-        let mut revoked =
-            self.domains.get(&member.isd()).into_iter().flat_map(|r| r.revoked.values());
-        let names_it = |it: &Decision| matches!(&it.subject, Subject::Key(owner, key) if *owner == member && key.id() == key_id);
         if self.is_withdrawn(member.isd()) {
             TrustError::Withdrawn(member.isd())
-        } else if revoked.any(names_it) {
+        } else if self.has_revoked(member, key_id) {
             TrustError::Revoked(member)
         } else {
             TrustError::UnknownKey(member)
         }
     }
+
+    fn has_revoked(&self, member: IsdAs, key_id: &[u8]) -> bool {
+        let names_it = |it: &Decision| matches!(&it.subject, Subject::Key(owner, key) if *owner == member && key.id() == key_id);
+        self.domains.get(&member.isd()).is_some_and(|roots| roots.revoked.values().any(names_it))
+    }
+}
+
+/// The first root in `trcs` that `decision` names as its signer.
+fn root_of<'a>(
+    decision: &Decision,
+    trcs: impl IntoIterator<Item = &'a Trc>,
+) -> Option<&'a Certificate> {
+    let mut roots = trcs.into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
+    roots.find(|root| decision.names(root))
 }

@@ -33,6 +33,8 @@ pub struct TrustStore {
     home: Option<Isd>,
     domains: BTreeMap<Isd, Roots>,
     members: BTreeMap<IsdAs, Member>,
+    /// The revocations of hosts in the own folder, which count whichever key signed them.
+    saved_hosts: BTreeMap<(IsdAs, PublicKey), Decision>,
     log: Log,
     generation: u64,
     losses: u64,

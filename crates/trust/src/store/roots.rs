@@ -17,6 +17,8 @@ pub const CHANGEOVER: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug)]
 pub struct Roots {
     trcs: Vec<Trc>,
+    /// The TRCs from before a trust reset. They vouch for nothing, but name who signed a decision.
+    pub former: Vec<Trc>,
     cas: Vec<Ca>,
     pub revoked: BTreeMap<PublicKey, Decision>,
     /// Its last word on each other domain.
@@ -52,9 +54,26 @@ impl Roots {
     pub fn new(anchor: Trc) -> Roots {
         Roots {
             trcs: vec![anchor],
+            former: Vec::new(),
             cas: Vec::new(),
             revoked: BTreeMap::new(),
             admitted: BTreeMap::new(),
+        }
+    }
+
+    /// Starts a new line from `anchor`, and keeps the decisions.
+    pub fn reset(&mut self, anchor: Trc) {
+        let ended = std::mem::replace(&mut self.trcs, vec![anchor]);
+        self.cas.clear();
+        self.remember(&ended);
+    }
+
+    /// Notes those of `trcs` that belong to an earlier base.
+    pub fn remember<'a>(&mut self, trcs: impl IntoIterator<Item = &'a Trc>) {
+        for trc in trcs {
+            if trc.id().base < self.trcs[0].id().base && !self.former.contains(trc) {
+                self.former.push(trc.clone());
+            }
         }
     }
 

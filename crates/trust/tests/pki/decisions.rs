@@ -163,3 +163,40 @@ fn a_hosts_revocation_verifies_in_the_order_of_a_store_and_of_a_batch() {
     let mut again = TrustStore::new();
     pieces.into_iter().for_each(|piece| assert_eq!(again.add(piece, NOW), Ok(true)));
 }
+
+#[test]
+fn a_folder_keeps_the_later_decision_and_a_hosts_revocation_outlasts_its_signing_key() {
+    let ((mut domain, mut replica), dir) = (founded(), tempfile::tempdir().unwrap());
+    let (folder, ban) = (Folder::scratch(dir.path()), Subject::Member(CORES[2]));
+    let host = tessa_trust::PrivateKey::generate().public().clone();
+    let revocation = Decision::revoke_host(&host, &domain.signer(LEAF), NOW).unwrap();
+    replica.add_decision(revocation.clone(), NOW).unwrap();
+    replica.add_decision(decide(&domain, &ban, true, NOW), NOW).unwrap();
+    folder.save_decision(&decide(&domain, &ban, false, NOW + SECOND)).unwrap();
+    assert_eq!(folder.keep_decisions(&replica, LEAF).unwrap().len(), 1);
+
+    domain.roll_over(Duration::ZERO, true, NOW).unwrap();
+    domain.write(LEAF, dir.path()).unwrap();
+    let later = Credentials::load(dir.path()).unwrap().trust_store(NOW + HOUR).unwrap();
+    assert!(later.is_banned(CORES[2]));
+    assert_eq!(later.decision(1, &Subject::Host(LEAF, host)), Some(&revocation));
+}
+
+#[test]
+fn a_damaged_decision_is_an_error_and_the_others_still_count() {
+    let ((domain, _), mut store) = (founded(), TrustStore::new());
+    let ban = |member| decide(&domain, &Subject::Member(member), false, NOW);
+    let mut damaged = ban(CORES[0]).encode().to_vec();
+    *damaged.last_mut().unwrap() ^= 1;
+    let mut own = domain.credentials(LEAF);
+    own.decisions = vec![Decision::parse(&damaged).unwrap(), ban(CORES[2])];
+    assert!(matches!(own.add_to(&mut store, NOW), Err(TrustError::DamagedDecision(_))));
+    assert_eq!([CORES[0], CORES[2]].map(|it| store.is_banned(it)), [false, true]);
+}
+
+#[test]
+fn no_decision_is_dated_so_late_that_none_can_follow() {
+    let (domain, mut store) = founded();
+    let last_word = decide(&domain, &Subject::Member(LEAF), false, Wall(u64::MAX));
+    assert!(store.add_decision(last_word, NOW).is_err());
+}

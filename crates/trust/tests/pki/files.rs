@@ -46,3 +46,15 @@ fn what_is_missing_or_damaged_is_named() {
     fs::remove_file(&trc).unwrap();
     assert!(problem().contains("certs: holds no TRC"), "{}", problem());
 }
+
+#[test]
+fn another_members_keys_are_refused() {
+    let ((domain, _), dir) = (founded(), tempfile::tempdir().unwrap());
+    domain.write(LEAF, dir.path()).unwrap();
+    let topology = r#"{"isd_as": "1-1", "mtu": 1472, "dispatched_ports": "1024-65535",
+        "control_service": {"control-1": {"addr": "127.0.0.1:30252"}}, "border_routers": {}}"#;
+    fs::write(dir.path().join("topology.json"), topology).unwrap();
+    let member = tessa_config::Member::load(dir.path()).unwrap();
+    let problem = Credentials::of(&member).unwrap_err().to_string();
+    assert!(problem.contains("but topology.json is for 1-1"), "{problem}");
+}

@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_trust::folder::read_trc;
 use tessa_trust::{Authority, Decision, Material, PublicKey, Subject, TrustStore};
 use tessa_wire::{Isd, IsdAs};
 
 use super::ca::{authority, own_trc};
+use super::replicas::Taken;
 use super::{Net, check_digest, digest, parse_member, replicas};
 
 #[derive(clap::Args)]
@@ -144,9 +145,9 @@ pub fn withdraw(args: WithdrawArgs, now: Wall) -> Result<()> {
 pub fn carry_over(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<Vec<Material>> {
     let folder = net.folder();
     let Some(ca) = folder.authority()? else { return Ok(Vec::new()) };
-    let (isd, saved, mut carried) = (ca.isd_as.isd(), folder.decisions()?, Vec::new());
+    let (isd, mut carried) = (ca.isd_as.isd(), Vec::new());
     let Some(newest) = trust.trcs(isd).last() else { return Ok(carried) };
-    for decision in ca.carry_over(trust.decisions(isd).chain(&saved), trust, newest) {
+    for decision in ca.carry_over(trust.decisions(isd), newest) {
         if trust.add_decision(decision.clone(), now)? {
             folder.save_decision(&decision)?;
             carried.push(Material::Decision(decision));
@@ -155,14 +156,19 @@ pub fn carry_over(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<Vec<Ma
     Ok(carried)
 }
 
-/// Gives the running replicas a saved `decision`, and the `pieces` that go with it.
+/// Gives the running replicas a saved `decision`, and the `pieces` that go with it. Succeeds once a
+/// majority has them on disk.
 pub fn hand_over(net: &Net, mut pieces: Vec<Material>, decision: Decision) -> Result<()> {
     pieces.push(Material::Decision(decision));
-    ensure!(
-        replicas::hand_over(net, &pieces)? > 0,
-        "no replica took it, so it has no effect until one has that file in its certs/, and starts or reloads"
-    );
-    Ok(())
+    match replicas::hand_over(net, &pieces)? {
+        Taken::Saved => Ok(()),
+        Taken::Held => bail!(
+            "it is in force, but no majority of the replicas has it on disk, so a restart may undo it; export, and send SIGHUP"
+        ),
+        Taken::No => bail!(
+            "no replica took it, so it has no effect until one has that file in its certs/, and starts or reloads"
+        ),
+    }
 }
 
 /// A folder that has a root's key, and all that it and its replicas know.
@@ -186,11 +192,11 @@ impl Root<'_> {
         let trc =
             self.trust.trcs(isd).last().filter(|trc| ca.root(trc).is_some()).unwrap_or(latest);
         // This decision is the later one, whatever the clock of the last one said.
+        // The margin leaves room for a carried copy of that one.
         let earlier = self.trust.decision(isd, subject);
-        let after = earlier.map_or(Wall(0), |it| it.decided_at + Duration::from_nanos(1));
+        let after = earlier.map_or(Wall(0), |it| it.decided_at + Duration::from_micros(1));
         let decision = ca.decide(subject, lifted, self.now.max(after), trc)?;
-        let holds = self.trust.add_decision(decision.clone(), self.now)?;
-        ensure!(holds, "{subject} was decided under a later TRC, whose root is not in this folder");
+        self.trust.add_decision(decision.clone(), self.now)?;
         say!("saved {}", self.net.folder().save_decision(&decision)?.display());
         Ok(decision)
     }

@@ -74,11 +74,12 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     let key = read_key(&args.key)?;
     check_digest(&key.digest(), args.digest.as_deref())?;
     ensure!(!args.ip.is_unspecified(), "{} is no host's address", args.ip);
-    let (mut member, own) = (Member::load(&args.net.dir)?, Credentials::load(&args.net.dir)?);
+    let mut member = Member::load(&args.net.dir)?;
+    let (me, own) = (member.topology.isd_as, Credentials::of(&member)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
-    let revocation = Subject::Host(member.topology.isd_as, key.clone());
+    let (trust, revocation) = (args.net.current(now)?, Subject::Host(me, key.clone()));
     ensure!(
-        own.decisions.iter().all(|decision| decision.subject != revocation),
+        trust.lasting_revocations(me).all(|decision| decision.subject != revocation),
         "{} is revoked; have the host make a new key in an empty folder",
         args.key.display()
     );
@@ -86,9 +87,9 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     let (folder, grants) = (host_folder(&args.out)?, own.grant(&key, args.ip, time)?);
 
     args.net.folder().save_granted(&key, args.ip)?;
-    let trust = own.trust_store(now)?;
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
-    folder.save_chain(own.installed_signer().chain())?;
+    folder.keep_decisions(&trust, me)?;
+    folder.save_chain(own.signer(&trust, now).chain())?;
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     member.save()?;
     folder.save_grants(&grants)?;

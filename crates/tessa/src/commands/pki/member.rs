@@ -124,17 +124,18 @@ pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {
 pub fn pull(net: Net, now: Wall) -> Result<()> {
     let (folder, own) = (net.folder(), Credentials::load(&net.dir)?);
     let mut trust = own.trust_store(now)?;
-    ensure!(replicas::learn(&net, &mut trust, now)?, "no replica of {} answers", net.dir.display());
+    let (answered, of) = replicas::learn(&net, &mut trust, now)?;
+    ensure!(answered > 0, "no replica of {} answers", net.dir.display());
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), trust.is_settled(isd)))?;
     let learned = trust.domains().flat_map(|isd| trust.trcs(isd));
     for trc in learned.filter(|trc| !own.trcs.contains(trc)) {
         say!("saved {}, digest {}", trc.id(), digest(trc.raw_payload()));
     }
     let signer = own.signer(&trust, now);
-    for decision in trust.decisions(signer.isd_as().isd()).filter(|it| !own.decisions.contains(it))
-    {
-        say!("saved {}", folder.save_decision(decision)?.display());
+    for path in folder.keep_decisions(&trust, signer.isd_as())? {
+        say!("saved {}", path.display());
     }
     say!("saved {}, valid {}", folder.save_chain(signer.chain())?.display(), signer.validity());
+    ensure!(2 * answered > of, "only {answered} of {of} replicas answered, so some may be missing");
     Ok(())
 }

@@ -145,16 +145,20 @@ impl Net {
         Folder::new(&self.dir)
     }
 
+    /// Whose folder it is, if it says so yet.
+    fn member(&self) -> Result<Option<IsdAs>> {
+        Ok(match NetDir::new(&self.dir).topology().try_exists()? {
+            true => Some(Member::load(&self.dir)?.topology.isd_as),
+            false => self.folder().authority()?.map(|ca| ca.isd_as),
+        })
+    }
+
     /// The TRCs, chains and decisions in the folder.
     fn installed(&self, now: Wall) -> Result<TrustStore> {
         let (folder, mut trust) = (self.folder(), TrustStore::new());
-        let member = match NetDir::new(&self.dir).topology().try_exists()? {
-            true => Some(Member::load(&self.dir)?.topology.isd_as),
-            false => folder.authority()?.map(|ca| ca.isd_as),
-        };
-        member.inspect(|member| trust.set_home(member.isd()));
+        self.member()?.inspect(|member| trust.set_home(member.isd()));
         trust.install(&folder.trcs()?, now)?;
-        trust.add_saved(&folder.chains()?, &folder.decisions()?, now);
+        trust.add_saved(&folder.chains()?, &folder.decisions()?, now)?;
         Ok(trust)
     }
 

@@ -1,7 +1,10 @@
 //! Exchanges trust material with the member's running replicas, as a host does.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,64 +15,119 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::HostLink;
-use tessa_trust::{Material, TrustStore, feed};
+use tessa_trust::{Material, MaterialId, TrustStore, feed};
 
 use super::Net;
 
 /// Short, so that a hung replica does not hold up a ban.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Adds to `trust` what the replicas hold. Returns whether any answered.
-pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<bool> {
-    let answers = ask_all(net, &[feed::subscribe(trust)])?;
-    let answered = !answers.is_empty();
-    for message in answers.into_iter().flatten() {
+/// A replica gives up on a majority after 5 s.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// What became of pieces that were handed over.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Taken {
+    /// No replica holds them all.
+    No,
+    /// One does, in memory.
+    Held,
+    /// A majority has them on disk.
+    Saved,
+}
+
+/// Adds to `trust` what the replicas hold. Returns how many told all, and how many there are.
+pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, usize)> {
+    let subscription = [feed::subscribe(trust)];
+    let answers = ask_all(net, |replica| {
+        let mut answer = Vec::new();
+        let told =
+            open(replica, &subscription).and_then(|mut link| read_feed(&mut link, &mut answer));
+        (told.is_ok(), answer)
+    })?;
+    let counts = (answers.iter().filter(|(told, _)| *told).count(), answers.len());
+    for message in answers.into_iter().flat_map(|(_, answer)| answer) {
         feed::receive(trust, message, now);
     }
-    Ok(answered)
+    Ok(counts)
 }
 
-/// Sends `pieces` to the replicas, and returns how many of them then hold the last.
-pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<usize> {
-    let batches = Material::pack(pieces).into_iter();
-    let mut messages: Vec<_> =
-        batches.map(|b| TrustMessage { kind: Some(Kind::Batch(b)) }).collect();
+/// Sends `pieces` to the replicas, and has them saved.
+pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<Taken> {
+    let ids = MaterialId::join(pieces.iter().map(Material::id));
+    let batches = Material::pack(pieces).into_iter().map(Kind::Batch);
+    let kinds = batches.chain([Kind::Save(ids.clone())]);
+    let mut messages = Vec::from_iter(kinds.map(|kind| TrustMessage { kind: Some(kind) }));
     messages.push(feed::subscribe(&TrustStore::new()));
-    let holds = |message: &TrustMessage| match &message.kind {
-        Some(Kind::Batch(batch)) => Material::unpack(batch, &TrustStore::new())
-            .into_iter()
-            .any(|piece| piece.ok().map(|it| it.id()) == pieces.last().map(Material::id)),
-        _ => false,
+    let is_saved = AtomicBool::new(false);
+    let ask = |replica| {
+        let (mut link, mut answer) = (open(replica, &messages)?, Vec::new());
+        read_feed(&mut link, &mut answer)?;
+        let (holds_all, until) = (holds_all(&answer, pieces), Instant::now() + SAVE_TIMEOUT);
+        let is_verdict = |it: &TrustMessage| matches!(it.kind, Some(Kind::Saved(_)));
+        let mut verdict = answer.into_iter().find(is_verdict);
+        while holds_all && verdict.is_none() && !is_saved.load(Relaxed) && Instant::now() < until {
+            let Ok(message) = next(&mut link) else { break };
+            verdict = message.filter(is_verdict);
+        }
+        if verdict.is_some_and(|it| it.kind == Some(Kind::Saved(ids.clone()))) {
+            is_saved.store(true, Relaxed);
+            return Ok(Taken::Saved);
+        }
+        io::Result::Ok(if holds_all { Taken::Held } else { Taken::No })
     };
-    Ok(ask_all(net, &messages)?.iter().filter(|answer| answer.iter().any(holds)).count())
+    Ok(ask_all(net, ask)?.into_iter().flatten().max().unwrap_or(Taken::No))
 }
 
-/// The answers of those replicas that are running. A folder with no topology has none.
-fn ask_all(net: &Net, messages: &[TrustMessage]) -> Result<Vec<Vec<TrustMessage>>> {
+fn holds_all(answer: &[TrustMessage], pieces: &[Material]) -> bool {
+    let held = answer.iter().flat_map(|message| match &message.kind {
+        Some(Kind::Batch(batch)) => Material::unpack(batch, &TrustStore::new()),
+        _ => Vec::new(),
+    });
+    let held = BTreeSet::from_iter(held.flatten().map(|piece| piece.id()));
+    pieces.iter().all(|piece| held.contains(&piece.id()))
+}
+
+/// Calls `ask` for all replicas at once. A folder with no topology has none.
+fn ask_all<T: Send>(net: &Net, ask: impl Fn(SocketAddr) -> T + Sync) -> Result<Vec<T>> {
     if !NetDir::new(&net.dir).topology().try_exists()? {
         return Ok(Vec::new());
     }
     let replicas = Member::load(&net.dir)?.topology.replicas;
     Ok(thread::scope(|scope| {
-        let calls = replicas.iter().map(|replica| scope.spawn(|| ask(replica.addr, messages)));
-        calls.collect::<Vec<_>>().into_iter().filter_map(|call| call.join().ok()?.ok()).collect()
+        let calls = replicas.iter().map(|replica| scope.spawn(|| ask(replica.addr)));
+        calls.collect::<Vec<_>>().into_iter().filter_map(|call| call.join().ok()).collect()
     }))
 }
 
-fn ask(replica: SocketAddr, messages: &[TrustMessage]) -> io::Result<Vec<TrustMessage>> {
-    let (mut link, mut answer) = (HostLink::connect(replica)?, Vec::new());
+fn open(replica: SocketAddr, messages: &[TrustMessage]) -> io::Result<HostLink> {
+    let mut link = HostLink::connect(replica)?;
     messages.iter().for_each(|message| link.send(Body::Trust(message.clone())));
+    Ok(link)
+}
+
+/// Adds to `answer` what comes before the end of the feed.
+fn read_feed(link: &mut HostLink, answer: &mut Vec<TrustMessage>) -> io::Result<()> {
     let mut heard = Instant::now();
     while heard.elapsed() < TIMEOUT {
-        link.flush()?;
-        match link.receive()? {
-            Some(Body::Trust(message)) if feed::is_complete(&message) => return Ok(answer),
-            Some(Body::Trust(message)) => {
+        match next(link)? {
+            Some(message) if feed::is_complete(&message) => return Ok(()),
+            Some(message) => {
                 answer.push(message);
                 heard = Instant::now();
             }
-            _ => thread::sleep(Duration::from_millis(2)),
+            None => {}
         }
     }
     Err(ErrorKind::TimedOut.into())
+}
+
+/// The next trust message, or `None` after a short wait.
+fn next(link: &mut HostLink) -> io::Result<Option<TrustMessage>> {
+    link.flush()?;
+    if let Some(Body::Trust(message)) = link.receive()? {
+        return Ok(Some(message));
+    }
+    thread::sleep(Duration::from_millis(2));
+    Ok(None)
 }

@@ -12,6 +12,7 @@ use tessa_trust::{
 };
 use tessa_wire::IsdAs;
 
+use super::replicas::Taken;
 use super::{Net, check_digest, decide, digest, out, parse_member, replicas};
 use crate::commands::print;
 
@@ -364,9 +365,13 @@ fn publish(args: PublishArgs, now: Wall) -> Result<()> {
     }
     let lines: Vec<Material> = lines.into_iter().cloned().map(Material::Trc).collect();
     let pieces = [decide::carry_over(&args.net, &mut trust, now)?, lines].concat();
+    if let Some(me) = args.net.member()? {
+        folder.keep_decisions(&trust, me)?;
+    }
     match replicas::hand_over(&args.net, &pieces)? {
-        0 => say!("the replicas will take it up when they start, or on SIGHUP"),
-        count => say!("{count} running replicas hold it"),
+        Taken::Saved => say!("the running replicas hold it"),
+        Taken::Held => say!("it is spreading, but no majority of the replicas has it on disk yet"),
+        Taken::No => say!("the replicas will take it up when they start, or on SIGHUP"),
     }
     Ok(())
 }
