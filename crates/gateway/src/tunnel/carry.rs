@@ -1,11 +1,14 @@
 //! Copies one TCP connection to and from frames.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -28,19 +31,27 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 /// even if the process is killed, a transfer that was cut short ends in a reset.
 pub(super) async fn carry(stream: &Arc<Stream>, mut socket: TcpStream) -> Result<(), Broken> {
     socket.set_nodelay(true)?;
-    let (reader, writer) = socket.split();
+    let (reader, mut writer) = socket.split();
     let (reader, mut upload, mut done) = (reader.as_ref(), Upload::new(stream), JoinSet::new());
+    let both_ended = AtomicBool::new(false);
     let download = async {
-        download(stream, writer).await?;
+        download(stream, &mut writer).await?;
+        both_ended.store(has_ended(reader)?, Relaxed);
+        writer.shutdown().await?;
         done.spawn(Arc::clone(stream).deliver(Kind::Done, 0, Bytes::new()));
         Ok(())
+    };
+    // A program that has long since closed answers our end with a reset, and has lost nothing.
+    let failure = async {
+        let error = failure(reader).await;
+        if both_ended.load(Relaxed) { std::future::pending().await } else { error }
     };
     // What has arrived is written before a reset is heeded. The other side declines late frames of
     // a connection that it has finished, but only after this side has had its done.
     let carried = tokio::select! {
         biased;
         both = async { tokio::try_join!(download, upload.all(reader)) } => both.map(drop),
-        error = failure(reader) => Err(error),
+        error = failure => Err(error),
         why = stream.broken() => return Err(why),
         never = stream.keep_alive() => match never {},
     };
@@ -68,13 +79,20 @@ async fn failure(socket: &TcpStream) -> io::Error {
     }
 }
 
-async fn download(stream: &Arc<Stream>, mut socket: WriteHalf<'_>) -> io::Result<()> {
+/// Whether the program's end has arrived, even behind data that is not yet read.
+fn has_ended(socket: &TcpStream) -> io::Result<bool> {
+    let hang_up = PollFlags::from_bits_retain(nix::libc::POLLRDHUP);
+    Ok(poll(&mut [PollFd::new(socket.as_fd(), hang_up)], PollTimeout::ZERO)? > 0)
+}
+
+/// Writes the other side's data, up to its end.
+async fn download(stream: &Arc<Stream>, socket: &mut WriteHalf<'_>) -> io::Result<()> {
     let mut credit;
     loop {
         let frame = stream.next().await;
         socket.write_all(&frame.data).await?;
         if frame.kind == Kind::End {
-            return socket.shutdown().await;
+            return Ok(());
         }
         let (len, counts) = (frame.data.len(), &stream.peer.tunnel.counts);
         counts.bytes_received.fetch_add(len as u64, Relaxed);
