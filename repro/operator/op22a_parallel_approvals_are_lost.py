@@ -38,13 +38,9 @@ def script():
     with ThreadPoolExecutor(1 if CONTROL else len(banks)) as pool:
         answers = list(pool.map(approve, banks))
     # A command may refuse while another is at work; its operator then runs it again.
-    answers = [
-        approve(bank) if it.returncode else it for bank, it in zip(banks, answers)
-    ]
+    answers = [approve(bank) if it.returncode else it for bank, it in zip(banks, answers)]
     need(all(it.returncode == 0 for it in answers), "an approval failed twice")
-    register = json.loads((house.dir / "crypto/ca/register.json").read_text())[
-        "members"
-    ]
+    register = json.loads((house.dir / "crypto/ca/register.json").read_text())["members"]
     say(f"six approvals exited 0; the register has {sorted(register)}")
     for bank in banks:
         bank.pki("accept", f"{bank.name}.pem")
@@ -52,9 +48,7 @@ def script():
         member.describe()
     net.start()
     time.sleep(max(0, began + LIFETIME + 3 - time.monotonic()))
-    lapsed = [
-        it.name for it in banks if not it.replicas[0].status()["certificate_trusted"]
-    ]
+    lapsed = [it.name for it in banks if not it.replicas[0].status()["certificate_trusted"]]
     verdict(
         lapsed
         and f"{lapsed} were reported as enrolled, but never renewed; "

@@ -19,9 +19,7 @@ def script():
     key = house.dir / "crypto/ca/cp-ca.key"
     stolen = key.read_text()
 
-    approval = threading.Thread(
-        target=house.pki, args=["approve", "bank.csr", "--out", "bank.pem"]
-    )
+    approval = threading.Thread(target=house.pki, args=["approve", "bank.csr", "--out", "bank.pem"])
     approval.start()
     approval.join() if CONTROL else time.sleep(0.3)
     commands = [("keys", "--replace", "ca"), ("unenrol", leaver.ia)]
@@ -30,15 +28,11 @@ def script():
     for words in refused:
         house.pki(*words)
 
-    register = json.loads((house.dir / "crypto/ca/register.json").read_text())[
-        "members"
-    ]
+    register = json.loads((house.dir / "crypto/ca/register.json").read_text())["members"]
     verdict(
         [
-            key.read_text() == stolen
-            and "`keys --replace ca` exited 0, but the old key is back",
-            leaver.ia in register
-            and "`unenrol` exited 0, but the member is enrolled again",
+            key.read_text() == stolen and "`keys --replace ca` exited 0, but the old key is back",
+            leaver.ia in register and "`unenrol` exited 0, but the member is enrolled again",
         ],
         "the CA has its new key, and the member stays out",
     )

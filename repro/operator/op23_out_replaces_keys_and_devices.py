@@ -21,9 +21,7 @@ def script():
     stdout.symlink_to("/proc/self/fd/1")
 
     def run(*words, out):
-        tessa(
-            "pki", *words, "--out", f"new-{out.name}" if CONTROL else out, check=False
-        )
+        tessa("pki", *words, "--out", f"new-{out.name}" if CONTROL else out, check=False)
 
     run("approve", "bank.csr", "--rank", "1", "--net", house.dir, out=null)
     run("request", bank.ia, "--net", bank.dir, out=stdout)
@@ -31,14 +29,10 @@ def script():
     run("cert", house.ia, "root", "--net", house.dir, out=root)
     verdict(
         [
-            not null.is_char_device()
-            and "`approve` replaced a null device with a plain file",
-            not stdout.is_symlink()
-            and "`request` replaced a link to its output, and printed no request",
-            "PRIVATE KEY" not in host.read_text()
-            and "`host key` overwrote the host's private key",
-            "PRIVATE KEY" not in root.read_text()
-            and "`cert` overwrote the only copy of the root's key",
+            not null.is_char_device() and "`approve` replaced a null device with a plain file",
+            not stdout.is_symlink() and "`request` replaced a link to its output, and printed no request",
+            "PRIVATE KEY" not in host.read_text() and "`host key` overwrote the host's private key",
+            "PRIVATE KEY" not in root.read_text() and "`cert` overwrote the only copy of the root's key",
         ],
         "every file is as it was",
     )

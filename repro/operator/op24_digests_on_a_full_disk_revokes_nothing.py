@@ -19,9 +19,7 @@ def script():
     net.link(house, bank)
     net.enrol().start()
     Path("small").mkdir()
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", "size=16k", "none", "small"], check=True
-    )
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16k", "none", "small"], check=True)
     if not CONTROL:
         Path("small/other").write_bytes(bytes(16384))
     steps = RUNBOOK.format(tessa=TESSA, replica=bank.replicas[0].dir, bank=bank.ia)

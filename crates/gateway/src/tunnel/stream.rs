@@ -140,7 +140,7 @@ impl Stream {
                 }
                 Err(SendError::NotSent(
                     why @ (NotSent::Unverified(_)
-                    | NotSent::Declined(NoEndpoint | NotAllowed | Untrusted | OtherVersion(_))),
+                    | NotSent::Declined(NotAllowed | Untrusted | OtherVersion(_))),
                 )) => return Err(Broken::Refused(why)),
                 Err(SendError::NotSent(_)) => sleep(pause).await,
             }
