@@ -4,6 +4,7 @@
 //! receipts to go by. A seed fixes everything but the keys.
 
 mod bound;
+mod crowd;
 mod machine;
 mod network;
 mod tangle;

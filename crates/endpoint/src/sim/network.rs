@@ -109,6 +109,8 @@ type Travelling = (Mono, u64, IsdAs, Vec<u8>);
 
 pub(super) struct Network {
     pub links: Vec<Link>,
+    /// The networks that no path passes through.
+    pub stubs: BTreeSet<IsdAs>,
     travelling: BinaryHeap<Reverse<Travelling>>,
     count: u64,
     random: fastrand::Rng,
@@ -117,7 +119,7 @@ pub(super) struct Network {
 impl Network {
     pub fn new(links: Vec<Link>, seed: u64) -> Network {
         let random = fastrand::Rng::with_seed(seed);
-        Network { links, travelling: BinaryHeap::new(), count: 0, random }
+        Network { links, stubs: BTreeSet::new(), travelling: BinaryHeap::new(), count: 0, random }
     }
 
     /// The fastest loop-free paths that `allowed` accepts.
@@ -132,7 +134,8 @@ impl Network {
             }
             for (id, link) in (1..).zip(&self.links).filter(|(_, link)| link.ends.contains(&at)) {
                 let next = link.ends[usize::from(link.ends[0] == at)];
-                if hops.len() < MAX_HOPS && hops.iter().all(|hop| hop.isd_as != next) {
+                let is_open = next == dst || !self.stubs.contains(&next);
+                if is_open && hops.len() < MAX_HOPS && hops.iter().all(|hop| hop.isd_as != next) {
                     let mut longer = hops.clone();
                     longer[hops.len() - 1].egress = id;
                     longer.push(PathHop { isd_as: next, ingress: id, egress: 0 });

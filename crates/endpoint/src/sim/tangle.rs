@@ -14,10 +14,10 @@ use super::trial::{LIMIT, TICK, Trial, crosses, draw_faults, judge, load};
 use super::{Fault, Link, ROUTER, World, bound};
 
 /// A link, what it does in each direction, and since when.
-type Hostile = (IfId, [Fault; 2], Mono);
+pub(super) type Hostile = (IfId, [Fault; 2], Mono);
 
 /// A sender, a receiver, and the chance of a message in each tick.
-type Flow = (IsdAs, IsdAs, f64);
+pub(super) type Flow = (IsdAs, IsdAs, f64);
 
 /// Starts a flow between each two members, at one of the `rates`, and lets them settle.
 fn start_flows(
@@ -94,7 +94,7 @@ pub(super) fn dead_routers(random: &mut Rng) -> Result<Trial, String> {
 
 /// Lets the last messages end, and judges the flows that had a way round the `earlier` faults, and
 /// round those that are `hostile` now.
-fn conclude(
+pub(super) fn conclude(
     mut world: World,
     flows: &[Flow],
     earlier: &[Hostile],

@@ -7,7 +7,7 @@ use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Fault, Link, Record, World, bound, tangle};
+use super::{Fault, Link, Record, World, bound, crowd, tangle};
 use crate::{EndpointOptions, Outcome};
 
 /// The promised bound on a message's delay, and on a flow's use of a link that loses its packets.
@@ -29,12 +29,14 @@ pub enum Trouble {
     Tangle,
     /// Three routers of a denser tangle fall silent at once, twice over, under quiet flows.
     Routers,
+    /// Two links turn hostile 4 s apart, under one host's 40 to 120 flows, most of them quiet.
+    Crowd,
 }
 
 impl Trouble {
     /// Every kind.
-    pub const ALL: [Trouble; 5] =
-        [Self::OneLink, Self::TwoLinks, Self::Machine, Self::Tangle, Self::Routers];
+    pub const ALL: [Trouble; 6] =
+        [Self::OneLink, Self::TwoLinks, Self::Machine, Self::Tangle, Self::Routers, Self::Crowd];
 }
 
 /// What a run that kept the promises measured.
@@ -75,6 +77,7 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
     let played = match trouble {
         Trouble::Tangle => tangle::hostile_links(random),
         Trouble::Routers => tangle::dead_routers(random),
+        Trouble::Crowd => crowd::hostile_in_turn(random),
         _ => play(trouble, random),
     };
     played.map_err(|broken| format!("seed {seed}: {broken}"))

@@ -2,6 +2,7 @@
 
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
+mod aftermath;
 mod delivery;
 mod failover;
 mod forbidden;

@@ -13,7 +13,7 @@ use super::flight::Cargo;
 use super::ladder::{FEW, RETRY};
 use super::peer::Peer;
 use super::session::{Answered, Session, Stage};
-use super::{Sender, SessionKey};
+use super::{Context, PROMISE, Sender, SessionKey};
 use crate::engine::LINGER;
 use crate::engine::channel::Greeting;
 use crate::packet::Prefix;
@@ -46,6 +46,42 @@ impl Hello {
     /// When the next attempt is due, if a message waits.
     pub fn hurry(&self) -> Mono {
         self.overdue_at
+    }
+}
+
+impl Peer {
+    /// Sends a session's hello on other paths too. If it seems lost and a message waits for it, the
+    /// next attempt is `due` then. Such hellos climb one ladder for all the peer's sessions, and one
+    /// more path is tried whatever is left of the budget.
+    fn widen_hello(&mut self, key: SessionKey, mut rung: u8, due: Option<Mono>, cx: &mut Context) {
+        let now = cx.now.mono;
+        if let Some(due) = due {
+            let (reached, next_at) = self.ladder.greeted;
+            if now < next_at {
+                return;
+            }
+            rung = if now - next_at > PROMISE { rung } else { rung.max(reached.saturating_add(1)) };
+            self.ladder.greeted = (rung, due);
+        }
+        let (current, mut ranked) = (self.choice.current, self.choice.rank(cx));
+        if let Some(base) = current.and_then(|it| cx.paths[it].place).filter(|_| rung == 1) {
+            ranked = self.choice.cover(base, 2, &ranked, cx);
+        } else {
+            ranked.retain(|it| it.key != current);
+            ranked.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
+            ranked.truncate(if rung > 2 || due.is_none() { FEW } else { usize::MAX });
+        }
+        let is_urgent = due.is_some() && !cx.is_overloaded();
+        for (place, ranked) in ranked.iter().enumerate() {
+            let is_paid = match is_urgent {
+                true => place == 0 || cx.may_search(rung < 3),
+                false => cx.searches.take_spare(now),
+            };
+            if is_paid {
+                let path = self.choice.state(ranked, cx);
+                self.transmit(key, path, Cargo::Hello, 0, cx);
+            }
+        }
     }
 }
 
@@ -233,22 +269,11 @@ impl Sender {
         hello.leisure_at = now + rto.max(LEISURE);
         hello.first_at = if rung == 0 { now } else { hello.first_at };
         hello.attempts = rung.saturating_add(1);
+        let overdue_at = hello.overdue_at;
         peer.transmit(key, current, Cargo::Hello, 0, cx);
         if rung > 0 {
-            let mut ranked = peer.choice.rank(cx);
-            if let Some(base) = cx.paths[current].place.filter(|_| rung == 1) {
-                ranked = peer.choice.cover(base, 2, &ranked, cx);
-            } else if rung > 2 || !is_urgent {
-                ranked
-                    .sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
-                ranked.truncate(FEW);
-            }
-            for ranked in ranked.iter().filter(|it| it.key != Some(current)) {
-                if cx.searches.take_spare(now) {
-                    let path = peer.choice.state(ranked, cx);
-                    peer.transmit(key, path, Cargo::Hello, 0, cx);
-                }
-            }
+            let is_lost = is_urgent && !(is_refused && rung > 2);
+            peer.widen_hello(key, rung, is_lost.then_some(overdue_at), cx);
         }
         if rung > 2 && is_urgent && !is_refused {
             peer.ask_for_more(cx);

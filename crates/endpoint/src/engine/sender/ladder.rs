@@ -29,7 +29,7 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 const COPIED: (u8, u8) = (4, 32);
 /// The paths that each rung after the third probes, besides the current one.
 pub(super) const FEW: usize = 3;
-/// Once large packets were lost twice over, they shrink to the safe size for this long.
+/// Once large packets were lost twice over, they shrink to the safe size. One is tried this often.
 const NARROW_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -44,7 +44,10 @@ pub(super) struct Ladder {
     pub is_late: bool,
     /// When every path was last probed.
     pub widened: Mono,
-    pub narrow_until: Mono,
+    /// While packets are shrunk: the size that was lost, and when to try it next.
+    pub narrow: Option<(u16, Mono)>,
+    /// The rung that its sessions' hellos have reached since it last answered, and when the next is due.
+    pub greeted: (u8, Mono),
     /// The current path is barred, so messages wait for its answer until then.
     pub wait_until: Mono,
 }
@@ -203,7 +206,7 @@ impl Peer {
                 let mut cover = self.choice.cover(base, 0, &ranking, cx);
                 cover.insert_many(0, ranking.iter().copied().filter(|it| it.place == base));
                 cover.retain(|it| it.is_barred);
-                self.search(&cover, cx);
+                self.search(&cover, true, cx);
             }
         }
         let rto = self.choice.current.map(|key| cx.paths[key].rtt.rto(&cx.rtt, now));
@@ -222,15 +225,17 @@ impl Peer {
             // Comparing paths and probing them would add to the overload.
             self.ladder.next_at = now + self.rto(cx).max(RETRY);
             if let Some(current) = self.choice.current.filter(|_| self.ladder.rung > 1) {
-                self.probe(current, self.choice.size, cx);
+                self.look_at(current, cx);
             }
             return;
         }
-        let rung = self.ladder.rung.checked_add(1).unwrap_or(128);
+        // What a search found out before it slept says nothing of today's paths.
+        let has_slept = self.ladder.rung > 1 && now - self.ladder.widened > PROMISE + self.rto(cx);
+        let rung = if has_slept { 3 } else { self.ladder.rung.checked_add(1).unwrap_or(128) };
         (self.ladder.rung, self.ladder.widened) = (rung, now);
         self.choice.resize(cx);
         if self.choice.size > SAFE_MTU {
-            self.ladder.narrow_until = now + NARROW_FOR;
+            self.ladder.narrow = Some((self.choice.size, now + NARROW_FOR));
         }
         if rung == 2 {
             self.ladder.copies = self.ladder.copies.max(COPIED.0);
@@ -256,17 +261,33 @@ impl Peer {
             usize::MAX
         });
         if let Some(current) = self.choice.current {
-            self.probe(current, self.choice.size, cx);
+            self.look_at(current, cx);
         }
-        self.search(&ranking, cx);
+        self.search(&ranking, rung < 3 || has_slept, cx);
+    }
+
+    /// Probes a path with what was lost, or with the largest packet that it would be sent now.
+    fn look_at(&mut self, path: PathKey, cx: &mut Context) {
+        self.probe(path, self.choice.size.min(self.mtu(path, cx).unwrap_or(SAFE_MTU)), cx);
+    }
+
+    /// Tries whether shrunk packets can grow again, if that is due. Returns when it is due next.
+    pub fn try_growing(&mut self, path: PathKey, cx: &mut Context) -> Mono {
+        let Some((size, due)) = self.ladder.narrow else { return Mono::NEVER };
+        if cx.now.mono < due || self.held == 0 {
+            return due;
+        }
+        self.ladder.narrow = Some((size, cx.now.mono + NARROW_FOR));
+        self.probe(path, size, cx);
+        cx.now.mono + NARROW_FOR
     }
 
     /// Probes `paths`: the first of them always, the rest as the budget allows.
-    fn search(&mut self, paths: &Ranking, cx: &mut Context) {
+    fn search(&mut self, paths: &Ranking, is_urgent: bool, cx: &mut Context) {
         for (place, ranked) in paths.iter().enumerate() {
-            if place == 0 || cx.may_search(self.ladder.rung < 3) {
+            if place == 0 || cx.may_search(is_urgent) {
                 let path = self.choice.state(ranked, cx);
-                self.probe(path, self.choice.size, cx);
+                self.look_at(path, cx);
             }
         }
     }
@@ -276,7 +297,7 @@ impl Peer {
         if self.ladder.rung > 1 && self.held > 0 {
             let mut new = self.choice.rank(cx);
             new.retain(|it| it.key.is_none());
-            self.search(&new, cx);
+            self.search(&new, self.ladder.rung < 3, cx);
         }
     }
 

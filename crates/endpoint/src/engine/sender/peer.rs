@@ -34,6 +34,8 @@ pub(super) struct Peer {
     pub run: Option<Run>,
     /// What its unsettled messages count for.
     pub held: usize,
+    /// When it was last sent some of a message.
+    pub sent_at: Mono,
     pub backlog: Backlog,
     pub flight: Flight,
     pub ladder: Ladder,
@@ -63,6 +65,7 @@ impl Peer {
             prober: SessionKey::default(),
             run: None,
             held: 0,
+            sent_at: Mono(0),
             backlog: Backlog::default(),
             flight: Flight::new(),
             ladder: Ladder::default(),
@@ -137,7 +140,7 @@ impl Peer {
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
         self.rate.start(rtt - cx.paths[path].rtt.queued(rtt).min(rtt), now);
         let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
-        self.plan_at = review_at.min(self.choice.changes_at(now));
+        self.plan_at = review_at.min(self.choice.changes_at(now)).min(self.try_growing(path, cx));
         ranking
     }
 
@@ -161,15 +164,16 @@ impl Peer {
         }
         let (state, is_current) =
             (&mut cx.paths[sent.path], self.choice.current == Some(sent.path));
-        let size = if sent.size >= mtu || matches!(sent.cargo, Cargo::Hello) {
-            u16::MAX
-        } else {
-            sent.size
-        };
+        let size = if sent.size >= state.mtu { u16::MAX } else { sent.size };
         state.awaited -= u32::from(!is_late);
         state.answered = state.answered.max(sent.at);
-        let needed = self.choice.losses.size();
-        if size >= self.choice.size {
+        self.ladder.greeted = Default::default();
+        self.ladder
+            .narrow
+            .take_if(|(lost, _)| is_current && size >= *lost && sent.at > self.ladder.widened);
+        // Shrunk packets speak for those that it is sent now, but clear no link for larger ones.
+        let needed = self.choice.losses.size().min(mtu);
+        if size >= self.choice.size.min(mtu) || matches!(sent.cargo, Cargo::Hello) {
             state.passed = state.passed.max(sent.at);
         }
         state.record.pass((sent.at, size), needed, || !self.flight.awaits_before(&sent), now);
@@ -203,11 +207,10 @@ impl Peer {
             cx.rtt.observe(&state.rtt, rtt);
         }
         state.rtt.observe(rtt, is_late, &cx.rtt, now);
+        let is_slow = !state.rtt.surplus(&cx.rtt).is_zero() || state.rtt.has_drifted(&cx.rtt);
         // A path that slows down without a timeout is left too, if another is faster.
         // That takes a trial, so a copy of the budget is asked first.
-        if elsewhere.is_none() && !state.rtt.surplus(&cx.rtt).is_zero() && { cx.trials }
-            .take_spare(now)
-        {
+        if elsewhere.is_none() && is_slow && { cx.trials }.take_spare(now) {
             self.plan_at = self.plan_at.min(self.planned + RETRY / 2);
         }
         // A queue of our making grows while answers keep coming, and only where our messages go. A small
@@ -230,6 +233,11 @@ impl Peer {
             self.rate.on_answer(packet, self.flight.bytes, &state.rtt, host, now);
             cx.searches.earn_one_in(ANSWERS_PER_PROBE);
             cx.trials.earn_one_in(ANSWERS_PER_PROBE);
+        }
+        if let Some([own, other]) =
+            self.choice.current.and_then(|current| cx.paths.get_disjoint_mut([current, sent.path]))
+        {
+            own.rtt.contrast(&mut other.rtt);
         }
     }
 

@@ -3,6 +3,7 @@
 use tessa_clock::Mono;
 
 use super::PROMISE;
+use super::route::SAFE_MTU;
 
 /// The loss from which promise 4 has a flow leave a link.
 pub(super) const HEAVY: f32 = 0.2;
@@ -26,6 +27,8 @@ pub(super) struct Record {
     pub run: u8,
     pub since: Mono,
     pub largest: u16,
+    /// The timeouts of packets over the safe size, since one passed.
+    oversized: u8,
     /// It has had a timeout, if only a false one, and too few answers since.
     pub is_unchecked: bool,
     /// When the latest answer came, and when the latest overdue packet left.
@@ -51,6 +54,7 @@ impl Record {
             (self.lost, self.passed) = (self.lost.min(1.0), 0.0);
         }
         self.largest = self.largest.max(size);
+        self.oversized = if size > SAFE_MTU { 0 } else { self.oversized };
         if std::mem::replace(&mut self.heard, now) < now {
             self.run += u8::from(in_order());
             self.is_unchecked &= self.run < CHECK;
@@ -73,6 +77,7 @@ impl Record {
         }
         if self.missed != sent {
             self.count(1.0);
+            self.oversized = self.oversized.saturating_add((size > SAFE_MTU).into());
             self.streak = self.streak.saturating_add(is_silent.into());
         }
         (self.run, self.largest, self.is_unchecked, self.missed) =
@@ -90,6 +95,11 @@ impl Record {
     /// Whether it has lost a third packet, after which its rate of loss is known well enough.
     pub fn is_known(&self) -> bool {
         self.lost > 2.5
+    }
+
+    /// Whether more probes would tell nothing new: it is known, or passes no large packet.
+    pub fn is_closed(&self) -> bool {
+        self.is_known() || self.oversized > 2
     }
 
     /// Its packets that count. Each timeout since it last answered quarters the weight of its answers.

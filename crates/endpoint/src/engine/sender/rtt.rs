@@ -124,6 +124,11 @@ pub(super) struct PathRtt {
     pub nodes: u8,
     /// The smoothed round trip, less the host's estimate.
     offset: f32,
+    /// How much too high the host's estimate is, by another path to the same peer. Most of the host's
+    /// answers may have come over one slow link.
+    overrated: f32,
+    /// Its least smoothed round trip since it was last compared with another path.
+    compared_at: f32,
     deviation: f32,
     least: f32,
     likely_least: f32,
@@ -139,6 +144,8 @@ impl PathRtt {
             announced,
             nodes,
             offset: 0.0,
+            overrated: 0.0,
+            compared_at: f32::MAX,
             deviation: 0.0,
             least: f32::MAX,
             likely_least: f32::MAX,
@@ -156,6 +163,7 @@ impl PathRtt {
         self.offset += if is_step { error } else { error / 8.0 };
         self.deviation += (error.abs().min(MARGIN_MS.1 / 4.0) - self.deviation) / 8.0;
         self.least = self.least.min(ms(rtt));
+        self.compared_at = self.compared_at.min(self.smoothed_ms(host));
         self.sampled_at = now;
         let ([before, present], began) = &mut self.lasting;
         if now - *began > FRESH {
@@ -206,11 +214,28 @@ impl PathRtt {
 
     /// The same, if that is a quarter or more, and beyond the noise.
     pub fn surplus(&self, host: &HostRtt) -> Duration {
-        from_ms(if 4.0 * (self.offset - MARGIN_MS.0) > self.smoothed_ms(host) {
-            self.offset
-        } else {
-            0.0
-        })
+        let grown = self.smoothed_ms(host) - self.least;
+        let surplus = self.offset.max(grown.min(self.offset + self.overrated));
+        from_ms(if self.is_much(surplus, host) { surplus } else { 0.0 })
+    }
+
+    /// Whether it has slowed down by as much since it was last compared with another path.
+    pub fn has_drifted(&self, host: &HostRtt) -> bool {
+        self.is_much(self.smoothed_ms(host) - self.compared_at, host)
+    }
+
+    /// Another path is being probed, for comparison.
+    pub fn note_compared(&mut self) {
+        self.compared_at = f32::MAX;
+    }
+
+    /// Takes what two paths to one peer say of each other. Delay that one lacks is not the host's.
+    pub fn contrast(&mut self, other: &mut PathRtt) {
+        (self.overrated, other.overrated) = ((-other.offset).max(0.0), (-self.offset).max(0.0));
+    }
+
+    fn is_much(&self, slower_by: f32, host: &HostRtt) -> bool {
+        4.0 * (slower_by - MARGIN_MS.0) > self.smoothed_ms(host)
     }
 
     pub fn rto(&self, host: &HostRtt, now: Mono) -> Duration {

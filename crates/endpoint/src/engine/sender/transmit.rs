@@ -171,6 +171,7 @@ impl Peer {
         };
         let head = Piece { len: paths().map(room).fold(piece.len, u32::min), ..piece };
         let size = self.transmit(key, path, Cargo::Lead(head), 0, cx)?;
+        self.sent_at = now;
         self.rate.on_sent(size.into(), self.flight.bytes, rtt, now);
         self.rate.charge(self.flight.bytes, &mut cx.rate);
         for place in 0..copies {
@@ -188,7 +189,7 @@ impl Peer {
 
     /// The largest packet for `path`, unless that has been forgotten.
     pub fn mtu(&self, path: PathKey, cx: &Context) -> Option<u16> {
-        let limit = if cx.now.mono < self.ladder.narrow_until { SAFE_MTU } else { u16::MAX };
+        let limit = if self.ladder.narrow.is_some() { SAFE_MTU } else { u16::MAX };
         Some(cx.paths.get(path)?.mtu.min(limit))
     }
 
@@ -202,7 +203,7 @@ impl Peer {
         };
         let mut sessions = [self.prober].into_iter().chain(self.sessions.iter().copied());
         let Some(session) = sessions.find(can_probe) else { return false };
-        let size = size.min(self.mtu(path, cx).unwrap_or(SAFE_MTU));
+        let size = size.min(cx.paths[path].mtu);
         let is_sent = self.transmit(session, path, Cargo::Probe, size, cx).is_some();
         cx.out.stats.probes += u64::from(is_sent);
         is_sent

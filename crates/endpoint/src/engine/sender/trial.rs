@@ -7,7 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
-use super::losses::{FORGOTTEN, Loss};
+use super::losses::{AFTERMATH, FORGOTTEN, Loss};
 use super::peer::Peer;
 use super::rank::Ranked;
 use super::record::{CHECK, PROOF};
@@ -29,6 +29,7 @@ pub(super) struct Trials {
     /// The hold-down: how long it was last, and when it ends. Each failure doubles it.
     held_for: Duration,
     held_until: Mono,
+    failed_at: Mono,
 }
 
 impl Trials {
@@ -61,6 +62,7 @@ impl Trials {
     }
 
     fn hold_down(&mut self, now: Mono) {
+        self.failed_at = now;
         if now >= self.held_until {
             self.held_for = (2 * self.held_for).clamp(PROMISE, FORGOTTEN / 2);
             self.held_until = now + self.held_for;
@@ -72,12 +74,25 @@ impl Peer {
     /// Picks the paths to put on trial. Returns when to look again.
     pub fn pick_trials(&mut self, own: &Ranked, ranking: &[Ranked], cx: &mut Context) -> Mono {
         let (now, others) = (cx.now.mono, || ranking.iter().filter(|it| it.place != own.place));
+        if self.held == 0 && now - self.sent_at > AFTERMATH {
+            // An idle peer is sent nothing. Its next message brings a new plan.
+            self.trials.paths.clear();
+            return now;
+        }
+        let has_drifted =
+            self.choice.current.is_some_and(|it| cx.paths[it].rtt.has_drifted(&cx.rtt));
+        let spare = self.missing_spare(own, ranking, cx);
         let record = |it: &Ranked| it.key.map(|key| cx.paths[key].record).unwrap_or_default();
         let faster = || others().filter(|it| it.delay < own.delay + own.surplus);
         let is_leisurely = !(own.is_suspect || own.is_noticed || record(own).is_unchecked);
+        // Protection is wanted back at once, however often its path has failed.
+        let held_until = match spare {
+            Some(_) => self.trials.failed_at + PROMISE,
+            None => self.trials.held_until,
+        };
         let mut picked = SmallVec::<[&Ranked; 4]>::new();
         if !is_leisurely {
-            let is_open = |it: &&Ranked| !record(it).is_known();
+            let is_open = |it: &&Ranked| !record(it).is_closed();
             picked.extend(Some(own).filter(is_open));
             let is_contested =
                 !own.is_sound() || own.is_suspect && self.choice.losses.all.len() > 1;
@@ -89,13 +104,20 @@ impl Peer {
                 rivals.truncate(if own.is_sound() { RIVALS } else { 3 * RIVALS });
                 picked.extend(rivals);
             }
-        } else if now >= self.trials.held_until || own.surplus > 0.0 {
+        } else if now >= held_until || own.surplus > 0.0 || has_drifted {
             let going = others().find(|it| it.key.is_some_and(|key| self.trials.has(key)));
             // An old queue may be gone. But a peer that sits in one needs a path that has none.
             let cost = |it: &Ranked| if own.surplus > 0.0 { it.cost } else { it.cost - it.surplus };
             let cheapest = || faster().min_by_key(|it| (it.is_noticed, cost(it).to_bits()));
             let going = going.filter(|_| self.trials.is_leisurely);
-            picked.extend(going.or_else(|| self.telling(ranking, cx)).or_else(cheapest));
+            // Whether the delay is the path's own or the host's, only another path can tell.
+            let witness = || {
+                others()
+                    .filter(|it| has_drifted && it.is_sound())
+                    .min_by_key(|it| it.cost.to_bits())
+            };
+            let next = going.or(spare).or_else(witness);
+            picked.extend(next.or_else(|| self.telling(ranking, cx)).or_else(cheapest));
         }
         let is_real = self.choice.losses.all.iter().any(|it| it.overdue > 0);
         let goal = |it: &Ranked| match record(it) {
@@ -107,6 +129,9 @@ impl Peer {
         };
         let goals: SmallVec<[_; 4]> = picked.iter().map(|it| (**it, goal(it))).collect();
         let paths = goals.iter().map(|(it, goal)| (self.choice.state(it, cx), *goal)).collect();
+        if let Some(current) = self.choice.current.filter(|_| has_drifted && is_leisurely) {
+            cx.paths[current].rtt.note_compared();
+        }
         let next_at = if self.trials.due() == Mono::NEVER {
             now + GAP * is_leisurely.into()
         } else {
@@ -114,11 +139,36 @@ impl Peer {
         };
         self.trials = Trials { paths, is_leisurely, next_at, ..self.trials };
         let is_content = faster().next().is_none() && self.choice.losses.all.is_empty();
-        match self.trials.held_until {
+        match held_until {
             _ if is_content => Mono::NEVER,
             until if until > now => until,
             _ => now + PROMISE,
         }
+    }
+
+    /// For protected messages: a barred path that shares less with their own than their spare does.
+    fn missing_spare<'a>(
+        &self,
+        own: &Ranked,
+        ranking: &'a [Ranked],
+        cx: &Context,
+    ) -> Option<&'a Ranked> {
+        if !self.is_protected {
+            return None;
+        }
+        let route = &cx.routes.all[self.choice.route];
+        let shared = |place| {
+            route.parts(place).iter().filter(|id| route.parts(own.place).contains(id)).count()
+        };
+        let at_present =
+            self.choice.spares.first().and_then(|&key| cx.paths[key].place).map(shared);
+        let is_wanted = |it: &&Ranked| {
+            it.is_barred
+                && !it.is_noticed
+                && it.place != own.place
+                && at_present.is_none_or(|now| shared(it.place) < now)
+        };
+        ranking.iter().filter(is_wanted).min_by_key(|it| it.key.map(|key| cx.paths[key].used_at))
     }
 
     /// For the operator: a path that crosses some of a loss's culprits, and as few as possible.
@@ -168,10 +218,10 @@ impl Peer {
             }
             // One packet of the lost size shows that such packets fit. The rest may be small.
             let needed = cx.links.lost_size(&state.links).max(self.choice.losses.size());
-            let size = if state.record.largest < needed || state.passed < self.choice.troubled_at {
-                needed
-            } else {
-                0
+            let size = match state.passed < self.choice.troubled_at {
+                true => needed.max(self.choice.size),
+                false if state.record.largest < needed => needed,
+                false => 0,
             };
             let is_paid = match self.trials.is_leisurely || cx.is_overloaded() {
                 true => cx.trials.take_spare(now),

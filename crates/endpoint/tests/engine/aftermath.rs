@@ -1,0 +1,152 @@
+//! What one failure leaves behind neither slows the next failover, nor lasts beyond its cause.
+
+use tessa_endpoint::sim::Fault;
+
+use super::*;
+
+fn uses_since(world: &World, first: usize, link: u16) -> usize {
+    world.messages[first..].iter().filter(|it| it.last_use(link).is_some()).count()
+}
+
+fn packets_while_idle(world: &mut World) -> u64 {
+    world.run(10 * SECOND);
+    let before = world.host(ALICE).stats().packets_sent;
+    world.run(15 * SECOND);
+    world.host(ALICE).stats().packets_sent - before
+}
+
+#[test]
+fn sessions_to_a_dead_host_keep_no_new_session_from_failing_over() {
+    let (dead, live) = (IsdAs::new(1, 9), Vec::from_iter((10..30).map(|asn| IsdAs::new(1, asn))));
+    let hub = IsdAs::new(4, 1);
+    let mut links = vec![(ALICE, hub, 5), (ALICE, hub, 15), (ALICE, BOB, 1)];
+    links.extend([(ALICE, dead, 2); 4]);
+    links.extend(live.iter().map(|&it| (hub, it, 1)));
+    let mut world = warmed(&links);
+    live.iter().for_each(|&it| world.start(it, Default::default()));
+    let mut watched = Vec::new();
+    for tick in 0..2400 {
+        world.send_as(ALICE, dead, 100, |it| it.to.endpoint = (tick % 200) as _);
+        if tick >= 1600 && tick % 40 == 0 {
+            world.link(1).faults = [Fault::CUT; 2];
+            watched.push(world.send(ALICE, live[watched.len()], 100));
+        }
+        world.run(ms(5));
+    }
+    for message in watched {
+        assert!(world.messages[message].delay().is_some_and(|it| it < ms(300)), "{message}");
+    }
+}
+
+#[test]
+fn a_search_that_has_slept_tries_every_path_at_once() {
+    for timeout in (2000..4500).step_by(250) {
+        let mut links = vec![(ALICE, NEAR, 1), (ALICE, FAR, 60), (FAR, IsdAs::new(4, 1), 1)];
+        links.push((IsdAs::new(4, 1), BOB, 1));
+        links.extend([(NEAR, IsdAs::new(4, 1), 1); 24]);
+        let mut world = warmed(&links);
+        world.link(4).faults = [Fault::CUT; 2];
+        world.send_as(ALICE, BOB, 100, |it| it.timeout = ms(timeout));
+        world.run(6 * SECOND);
+        world.link(4).faults = Default::default();
+        world.run(10 * SECOND);
+        world.link(1).faults = [Fault::CUT; 2];
+        let message = world.send(ALICE, BOB, 100);
+        world.run(3 * SECOND);
+        assert!(world.messages[message].delay().unwrap() < ms(300), "{timeout} ms");
+    }
+}
+
+#[test]
+fn shrunk_packets_do_not_clear_a_link_that_drops_large_ones() {
+    let mut world = diamond();
+    world.link(1).faults = [Fault { mtu: Some(1300), ..Fault::default() }; 2];
+    stream(&mut world, 2425, ms(5), 2 * SECOND);
+    world.stall(BOB, ms(600));
+    stream(&mut world, 2425, ms(5), 2 * SECOND);
+    let first = world.messages.len();
+    stream(&mut world, 2425, ms(5), 18 * SECOND);
+    assert_eq!(uses_since(&world, first, 1), 0);
+}
+
+#[test]
+fn packets_grow_again_only_once_a_large_one_has_passed() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    world.link(1).faults = [Fault { mtu: Some(1300), ..Fault::default() }; 2];
+    stream(&mut world, 1250, ms(50), 2 * SECOND);
+    let first = world.messages.len();
+    stream(&mut world, 1250, ms(50), 25 * SECOND);
+    assert!(world.messages[first..].iter().all(|it| it.resent_at.is_none()));
+    world.link(1).faults = Default::default();
+    stream(&mut world, 1250, ms(50), 11 * SECOND);
+    assert_eq!(world.messages.last().unwrap().packets.len(), 1);
+}
+
+#[test]
+fn a_protected_flow_gets_its_second_path_back() {
+    for (outage, diagnose) in [(ms(500), false), (17 * SECOND, true)] {
+        let mut world = diamond();
+        world.host(ALICE).diagnose(diagnose);
+        let send = |world: &mut World, duration: Duration| {
+            let first = world.messages.len();
+            for _ in 0..duration.as_millis() / 50 {
+                world.send_as(ALICE, BOB, 100, |it| it.protected = true);
+                world.run(ms(50));
+            }
+            world.messages[first..].iter().all(|it| it.packets.len() == 2)
+        };
+        assert!(send(&mut world, SECOND));
+        world.link(3).faults = [Fault::CUT; 2];
+        send(&mut world, outage);
+        world.link(3).faults = Default::default();
+        send(&mut world, 3 * SECOND);
+        assert!(send(&mut world, 5 * SECOND), "after {outage:?}");
+    }
+}
+
+#[test]
+fn a_flow_returns_to_a_link_that_another_has_cleared_and_then_the_host_is_silent() {
+    let carol = IsdAs::new(1, 3);
+    let mut world =
+        warmed(&[(ALICE, NEAR, 5), (ALICE, NEAR, 25), (NEAR, BOB, 1), (NEAR, carol, 1)]);
+    world.start(carol, Default::default());
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 2425, ms(50), 4 * SECOND);
+    world.link(1).faults = Default::default();
+    // Its only way, so that it takes the link whatever the host holds against it.
+    let policy = tessa_endpoint::Policy::new(&[format!("- {NEAR}#2"), "+".into()], None).unwrap();
+    let now = world.now;
+    let options = tessa_endpoint::EndpointOptions { policy, ..Default::default() };
+    let other = world.host(ALICE).add_endpoint(options, now).unwrap();
+    for _ in 0..1000 {
+        world.send_as(ALICE, carol, 2425, |it| it.from = other.endpoint);
+        world.run(ms(5));
+        stream(&mut world, 2425, ms(5), ms(5));
+    }
+    assert_eq!(uses_since(&world, world.messages.len() - 1, 1), 1);
+    assert_eq!(packets_while_idle(&mut world), 0);
+}
+
+#[test]
+fn an_idle_host_is_silent_although_all_its_paths_are_slow() {
+    let mut world = warmed(&[(ALICE, BOB, 5), (ALICE, BOB, 15)]);
+    stream(&mut world, 100, ms(20), 2 * SECOND);
+    [1, 2].into_iter().for_each(|link| {
+        world.link(link).faults = [Fault { delay: ms(200), ..Fault::default() }; 2];
+    });
+    stream(&mut world, 100, ms(20), 4 * SECOND);
+    assert_eq!(packets_while_idle(&mut world), 0);
+}
+
+#[test]
+fn a_flow_leaves_a_path_that_slows_down_by_steps_and_stays_away() {
+    let mut world = warmed(&[(ALICE, BOB, 6), (ALICE, BOB, 16)]);
+    for delay in (0..=60).step_by(10) {
+        world.link(1).faults = [Fault { delay: ms(delay), ..Fault::default() }; 2];
+        stream(&mut world, 100, ms(20), SECOND);
+    }
+    stream(&mut world, 100, ms(20), 3 * SECOND);
+    let first = world.messages.len();
+    stream(&mut world, 100, ms(20), 20 * SECOND);
+    assert_eq!(uses_since(&world, first, 1), 0);
+}
