@@ -27,6 +27,13 @@ impl Deadline {
         Deadline::now() + time
     }
 
+    /// When the wall clock will show `time`, or did. A pause in here makes it earlier.
+    pub fn at_wall(time: SystemTime) -> Deadline {
+        let here = Deadline::now();
+        time.duration_since(SystemTime::now())
+            .map_or_else(|ago| here - ago.duration(), |it| here + it)
+    }
+
     /// Whether it is in the past.
     pub fn has_passed(self) -> bool {
         Deadline::now() > self

@@ -16,11 +16,11 @@ use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use tessa_endpoint::{Deadline, Permit};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::gate::Gate;
 use super::threads::MAX_THREADS;
+use crate::reach::reach;
 
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
 /// (gunicorn; Apache and Node after 5 s), and a POST that meets such a close ends as unknown.
@@ -181,7 +181,7 @@ impl Application {
 
     async fn connect(&self, patience: Duration) -> Result<Connection, String> {
         let connecting = async {
-            let socket = timeout(patience, TcpStream::connect(&self.server)).await??;
+            let socket = reach(&self.server, patience).await?;
             socket.set_nodelay(true)?;
             let gate = Gate::before(socket)?;
             let (sender, io) = (Builder::new().title_case_headers(true))

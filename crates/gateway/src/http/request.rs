@@ -1,7 +1,7 @@
 //! Reads `POST /v1/messages`.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
@@ -57,6 +57,7 @@ pub(super) struct Order {
 struct Query {
     to: Vec<Address>,
     timeout: Option<Duration>,
+    deadline: Option<SystemTime>,
     protected: Option<bool>,
 }
 
@@ -77,8 +78,11 @@ impl Order {
                 Refusal::new(StatusCode::REQUEST_TIMEOUT, why)
             })??;
         let usual = DEFAULT_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
-        let (deadline, protected) = (began + query.timeout.unwrap_or(usual), query.protected);
-        let protected = protected.unwrap_or(false);
+        let deadline = match query.deadline.map(Deadline::at_wall) {
+            Some(deadline) => deadline.min(began + query.timeout.unwrap_or(MAX_TIMEOUT)),
+            None => began + query.timeout.unwrap_or(usual),
+        };
+        let protected = query.protected.unwrap_or(false);
         Ok(Order { to: query.to, began, deadline, protected, label, body, _room })
     }
 }
@@ -156,10 +160,11 @@ impl Query {
                     false
                 }
                 "timeout" => query.timeout.replace(duration(&value)?).is_some(),
+                "deadline" => query.deadline.replace(time(&value)?).is_some(),
                 "protected" => query.protected.replace(switch(&value)?).is_some(),
                 _ => {
                     return Err(format!(
-                        "{name:?} is not a parameter; use to, timeout or protected"
+                        "{name:?} is not a parameter; use to, timeout, deadline or protected"
                     ));
                 }
             };
@@ -188,6 +193,24 @@ fn duration(text: &str) -> Result<Duration, String> {
     })
 }
 
+/// RFC 3339. A `+` that was not escaped has become a blank.
+fn time(text: &str) -> Result<SystemTime, String> {
+    let read = || {
+        let (local, zone) = text.split_at_checked(text.len().checked_sub(6)?)?;
+        let (sign, zone) = zone.split_at_checked(1)?;
+        if !["+", " ", "-"].contains(&sign) {
+            return humantime::parse_rfc3339(text).ok();
+        }
+        let [local, zone] = [format!("{local}Z"), format!("1970-01-01T{zone}:00Z")]
+            .map(|text| humantime::parse_rfc3339(&text).ok());
+        let offset = zone?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+        if sign == "-" { local?.checked_add(offset) } else { local?.checked_sub(offset) }
+    };
+    read().ok_or_else(|| {
+        format!("deadline is {text:?}; give a time such as 2030-01-31T12:00:05.250Z")
+    })
+}
+
 fn switch(text: &str) -> Result<bool, String> {
     match &*text.to_ascii_lowercase() {
         "" | "1" | "true" => Ok(true),
@@ -212,6 +235,33 @@ mod tests {
             (Some(Duration::from_millis(2500)), Some(true))
         );
         assert_eq!(Query::parse(escaped), Ok(query));
+    }
+
+    #[test]
+    fn a_deadline_is_read_in_any_zone() {
+        let noon = Some(SystemTime::UNIX_EPOCH + Duration::from_millis(1_896_091_200_250));
+        for time in
+            ["12:00:00.25Z", "12:00:00.250000+00:00", "17:30:00.25%2B05:30", "04:00:00.25-08:00"]
+        {
+            let query = Query::parse(&format!("{TO}&deadline=2030-01-31T{time}"));
+            assert_eq!(query.unwrap().deadline, noon, "{time}");
+        }
+        for time in ["", "5", "2030-01-31", "2030-01-31T12:00:00", "2030-01-31T12:00:00+5:30"] {
+            assert!(
+                Query::parse(&format!("{TO}&deadline={time}"))
+                    .unwrap_err()
+                    .starts_with("deadline is")
+            );
+        }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn no_deadline_makes_the_parser_panic(
+            text in "[0-9]{4}-[01][0-9]-[0-3][0-9]T[0-2][0-9]:[0-6][0-9]:[0-6][0-9][-+.:Zé0-9]{0,40}"
+        ) {
+            let _ = time(&text).map(Deadline::at_wall);
+        }
     }
 
     #[test]

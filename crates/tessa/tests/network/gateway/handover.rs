@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::Signal;
 use nix::sys::socket::{Backlog, listen};
@@ -135,4 +135,18 @@ fn a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked() 
     drop(held);
     eventually(20, "all have ended", || bob.metric("tessa_messages_received_total") == 300.0);
     assert_eq!(application.requests().len(), 256);
+}
+
+#[test]
+fn a_request_that_reaches_the_gateway_after_its_deadline_is_not_sent() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let (now, span) = (SystemTime::now(), Duration::from_secs(20));
+    for (deadline, body, status) in [(now - span, "late", 503), (now + span, "timely", 200)] {
+        let query = format!("{to}&timeout=30&deadline={}", humantime::format_rfc3339(deadline));
+        assert_eq!(alice.post(&query, &[], body.as_bytes()).0, status);
+    }
+    let [request] = &application.requests()[..] else { panic!("{:?}", application.texts()) };
+    let told = humantime::parse_rfc3339(&request.headers["tessa-deadline"]).unwrap();
+    assert!(told < now + span + Duration::from_secs(2));
 }
