@@ -1,5 +1,6 @@
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +27,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
 
 /**
  * Sends and receives payments through {@code tessa gateway}, with the standard library alone.
  *
  * <p>GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's
  * name, less its extension, is the payment's reference. The receiver books each reference once, so
- * the payer may send a payment again whatever became of it.
+ * the payer may send a payment again whatever became of it. An answer is a pacs.002, and all else
+ * is a payment.
  */
 public final class Payments {
   private static final String USAGE =
@@ -40,11 +46,17 @@ public final class Payments {
       java Payments.java pay GATEWAY LISTEN ADDRESS FILE...\
       """;
   private static final Pattern REFERENCE = Pattern.compile("[A-Za-z0-9-]{1,35}");
+  private static final String PACS_002 = "urn:iso:std:iso:20022:tech:xsd:pacs.002.";
   private static final String ANSWER =
-      "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10\"><FIToFIPmtStsRpt>"
+      "<Document xmlns=\"" + PACS_002 + "001.10\"><FIToFIPmtStsRpt>"
           + "<TxInfAndSts><OrgnlEndToEndId>%s</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
           + "</FIToFIPmtStsRpt></Document>";
   private static final Duration GIVE_UP = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  // No message is handed over later than this after its deadline.
+  private static final Duration LATENESS = Duration.ofSeconds(2);
+  // The gateway makes this many POSTs at once.
+  private static final int BACKLOG = 1024;
 
   private enum Outcome {
     ACKNOWLEDGED,
@@ -52,7 +64,20 @@ public final class Payments {
     UNKNOWN
   }
 
-  private record Message(String sender, String reference, Instant deadline, byte[] body) {}
+  private record Message(String sender, String reference, Instant deadline, byte[] body) {
+    /** Two members may use one reference, so only the document tells. */
+    boolean isAnswer() {
+      XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
+      factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+      try {
+        XMLStreamReader reader = factory.createXMLStreamReader(new ByteArrayInputStream(body));
+        reader.nextTag();
+        return reader.getName().getNamespaceURI().startsWith(PACS_002);
+      } catch (XMLStreamException notXml) {
+        return false;
+      }
+    }
+  }
 
   private record Payment(Path file, BlockingQueue<byte[]> answers) {}
 
@@ -87,7 +112,9 @@ public final class Payments {
   }
 
   private CompletableFuture<Outcome> send(String to, String reference, byte[] body) {
-    String query = "?to=" + URLEncoder.encode(to, StandardCharsets.UTF_8);
+    // Unlike a timeout, this holds however long the request takes to reach the gateway.
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    String query = "?to=" + URLEncoder.encode(to, StandardCharsets.UTF_8) + "&deadline=" + deadline;
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://" + gateway + "/v1/messages" + query))
             .header("Content-Type", "application/xml")
@@ -118,7 +145,7 @@ public final class Payments {
   private static void listen(String address, Taker taker) throws IOException {
     URI place = URI.create("http://" + address);
     HttpServer server =
-        HttpServer.create(new InetSocketAddress(place.getHost(), place.getPort()), 0);
+        HttpServer.create(new InetSocketAddress(place.getHost(), place.getPort()), BACKLOG);
     server.createContext("/", exchange -> handle(exchange, taker));
     server.setExecutor(Executors.newCachedThreadPool());
     server.start();
@@ -139,33 +166,56 @@ public final class Payments {
     }
   }
 
-  /** Saves a payment whole and durably, unless it has been saved before. */
-  private static void book(Path entry, byte[] body) throws IOException {
-    Path draft = Files.createTempFile(entry.getParent(), ".", "");
-    try {
-      Files.write(draft, body, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.createLink(entry, draft);
-    } catch (FileAlreadyExistsException repeat) {
-      System.err.println(entry.getFileName() + " is booked already");
-    } finally {
-      Files.delete(draft);
-    }
-    try (FileChannel folder = FileChannel.open(entry.getParent())) {
-      folder.force(true);
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
     }
   }
 
+  private static void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolder(folder.getParent());
+      Files.createDirectory(folder);
+      sync(folder.getParent());
+    }
+  }
+
+  /** Saves a payment whole and durably, unless it has been saved before. Returns a status. */
+  private static int book(Path entry, Message payment) throws IOException {
+    Path draft = Files.createTempFile(entry.getParent(), ".", "");
+    try {
+      Files.write(draft, payment.body(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      // Its sender may have given it up while it waited, in a socket or for the disk. So the check
+      // comes last, just before the step that books it.
+      if (Instant.now().isAfter(payment.deadline())) {
+        return 408;
+      }
+      Files.createLink(entry, draft);
+    } catch (FileAlreadyExistsException repeat) {
+      System.err.println(entry.getFileName() + " is booked already");
+      if (!Arrays.equals(Files.readAllBytes(entry), payment.body())) {
+        return 409;
+      }
+    } finally {
+      Files.delete(draft);
+    }
+    sync(entry.getParent());
+    return 204;
+  }
+
   private void receive(String address, Path ledger) throws IOException {
-    Files.createDirectories(ledger);
+    createFolder(ledger.toAbsolutePath());
     listen(
         address,
         payment -> {
-          // It may have waited in this program's own socket until its sender gave it up.
-          if (Instant.now().isAfter(payment.deadline())) {
-            return 408;
+          if (payment.isAnswer()) {
+            return 422;
           }
           String reference = payment.reference();
-          book(ledger.resolve(member(payment.sender()) + " " + reference), payment.body());
+          int status = book(ledger.resolve(member(payment.sender()) + " " + reference), payment);
+          if (status != 204) {
+            return status;
+          }
           byte[] answer = ANSWER.formatted(reference).getBytes(StandardCharsets.UTF_8);
           send(payment.sender(), reference, answer);
           return 204;
@@ -187,6 +237,10 @@ public final class Payments {
     listen(
         address,
         answer -> {
+          // This program keeps no ledger, so it must not acknowledge a payment.
+          if (!answer.isAnswer()) {
+            return 422;
+          }
           Payment payment = payments.get(answer.reference());
           if (payment == null || !member(answer.sender()).equals(member(to))) {
             return 404;
@@ -211,7 +265,8 @@ public final class Payments {
         return new String(answer, StandardCharsets.UTF_8);
       }
     }
-    throw new IOException(reference + ": no answer; ask the receiver whether it has the payment");
+    Instant safe = Instant.now().plus(TIMEOUT).plus(LATENESS);
+    throw new IOException(reference + ": no answer; after " + safe + ", ask the receiver about it");
   }
 
   private static String member(String address) {

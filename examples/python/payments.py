@@ -5,9 +5,10 @@
 
 GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's name, less
 its extension, is the payment's reference. The receiver books each reference once, so the payer may
-send a payment again whatever became of it.
+send a payment again whatever became of it. An answer is a pacs.002, and all else is a payment.
 """
 
+import io
 import json
 import os
 import re
@@ -17,20 +18,25 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from queue import Empty, Queue
 from urllib.parse import urlencode
+from xml.etree.ElementTree import ParseError, iterparse
 
 REFERENCE = re.compile(r"[A-Za-z0-9-]{1,35}")
+PACS_002 = "urn:iso:std:iso:20022:tech:xsd:pacs.002."
 ANSWER = (
-    '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"><FIToFIPmtStsRpt>'
+    f'<Document xmlns="{PACS_002}001.10"><FIToFIPmtStsRpt>'
     "<TxInfAndSts><OrgnlEndToEndId>{}</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
     "</FIToFIPmtStsRpt></Document>"
 )
 GIVE_UP_S = 60
+TIMEOUT = timedelta(seconds=5)
+# No message is handed over later than this after its deadline.
+LATENESS = timedelta(seconds=2)
 
 
 @dataclass(frozen=True)
@@ -39,6 +45,19 @@ class Message:
     reference: str
     deadline: datetime
     body: bytes
+
+    def is_answer(self) -> bool:
+        """Two members may use one reference, so only the document tells."""
+        try:
+            _, root = next(iterparse(io.BytesIO(self.body), ["start"]))
+        except (ParseError, LookupError, ValueError):
+            return False
+        return str(root.tag).startswith("{" + PACS_002)
+
+
+class Server(ThreadingHTTPServer):
+    # The gateway makes this many POSTs at once.
+    request_queue_size = 1024
 
 
 def member(address: str) -> str:
@@ -49,8 +68,10 @@ def send(gateway: str, to: str, reference: str, body: bytes) -> str:
     """Returns acknowledged, not_sent or unknown."""
     connection = HTTPConnection(gateway, timeout=10)
     headers = {"Content-Type": "application/xml", "Idempotency-Key": reference}
+    # Unlike a timeout, this holds however long the request takes to reach the gateway.
+    query = urlencode({"to": to, "deadline": (datetime.now(UTC) + TIMEOUT).isoformat()})
     try:
-        connection.request("POST", "/v1/messages?" + urlencode({"to": to}), body, headers)
+        connection.request("POST", "/v1/messages?" + query, body, headers)
         response = connection.getresponse()
         reply = json.load(response)
     except (OSError, HTTPException) as error:
@@ -83,36 +104,51 @@ def listen(address: str, take: Callable[[Message], int]) -> ThreadingHTTPServer:
             self.end_headers()
 
     host, _, port = address.rpartition(":")
-    return ThreadingHTTPServer((host, int(port)), Handler)
+    return Server((host, int(port)), Handler)
 
 
-def book(entry: Path, body: bytes) -> None:
-    """Saves a payment whole and durably, unless it has been saved before."""
+def sync(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def book(entry: Path, payment: Message) -> int:
+    """Saves a payment whole and durably, unless it has been saved before. Returns a status."""
     with tempfile.NamedTemporaryFile(dir=entry.parent, prefix=".") as draft:
-        draft.write(body)
+        draft.write(payment.body)
         draft.flush()
         os.fsync(draft.fileno())
+        # Its sender may have given it up while it waited, in a socket or for the disk. So the check
+        # comes last, just before the step that books it.
+        if datetime.now(UTC) > payment.deadline:
+            return 408
         try:
             os.link(draft.name, entry)
         except FileExistsError:
             print(f"{entry.name} is booked already", file=sys.stderr)
-    folder = os.open(entry.parent, os.O_RDONLY)
-    os.fsync(folder)
-    os.close(folder)
+            if entry.read_bytes() != payment.body:
+                return 409
+    sync(entry.parent)
+    return 204
 
 
 def receive(gateway: str, address: str, ledger: Path) -> None:
     def take(payment: Message) -> int:
-        # It may have waited in this program's own socket until its sender gave it up.
-        if datetime.now(UTC) > payment.deadline:
-            return 408
-        book(ledger / f"{member(payment.sender)} {payment.reference}", payment.body)
+        if payment.is_answer():
+            return 422
+        status = book(ledger / f"{member(payment.sender)} {payment.reference}", payment)
+        if status != 204:
+            return status
         answer = ANSWER.format(payment.reference).encode()
         reply = (gateway, payment.sender, payment.reference, answer)
         threading.Thread(target=send, args=reply).start()
         return 204
 
     ledger.mkdir(exist_ok=True)
+    sync(ledger.parent)
     server = listen(address, take)
     print("ready", flush=True)
     server.serve_forever()
@@ -124,6 +160,9 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
         sys.exit("each file needs a name of its own, of up to 35 letters, digits and hyphens")
 
     def take(answer: Message) -> int:
+        # This program keeps no ledger, so it must not acknowledge a payment.
+        if not answer.is_answer():
+            return 422
         if member(answer.sender) != member(to) or answer.reference not in answers:
             return 404
         answers[answer.reference].put(answer.body)
@@ -139,7 +178,8 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
                 break
             except Empty:
                 if time.monotonic() > give_up:
-                    sys.exit(f"{file.stem}: no answer; ask the receiver whether it has the payment")
+                    safe = (datetime.now(UTC) + TIMEOUT + LATENESS).isoformat()
+                    sys.exit(f"{file.stem}: no answer; after {safe}, ask the receiver about it")
         print(f"{file.stem}: {answer.decode()}", flush=True)
 
 

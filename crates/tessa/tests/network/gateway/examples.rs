@@ -3,12 +3,13 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::Signal;
 
-use super::fixed_socket;
-use crate::harness::http::Gateway;
-use crate::harness::{ALICE, BOB, Lab, Run, SMALL, own_address, skipped};
+use super::{bob, fixed_socket};
+use crate::harness::http::{Application, Gateway, ask};
+use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, own_address, skipped};
 
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 const PAYMENTS: usize = 60;
@@ -95,4 +96,61 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
         let booked = fs::read_to_string(ledger.join(format!("{ALICE} {reference}"))).unwrap();
         assert_eq!(booked, body(reference));
     }
+}
+
+#[test]
+fn python_takes_only_what_it_books_or_waits_for() {
+    takes_only_its_own(&PYTHON, &own_address(66));
+}
+
+#[test]
+fn java_takes_only_what_it_books_or_waits_for() {
+    takes_only_its_own(&JAVA, &own_address(67));
+}
+
+fn takes_only_its_own(language: &Language, ip: &str) {
+    if !language.is_installed() {
+        return skipped(&format!("{} is missing or too old", language.0));
+    }
+    let (lab, bobs) = (Lab::up(SMALL), Application::willing());
+    let ((bob, _), alice) = (bob(&lab, &bobs, &[]), Gateway::start(&lab, ALICE, &[]));
+    let file = Path::new(EXAMPLES).join("payment-0001.xml");
+    let namespace = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
+    let payment = fs::read_to_string(&file).unwrap() + &format!("<!-- {namespace} -->");
+    let answer =
+        format!("<?xml version='1.0'?>\n<!-- Done. --><a:Document xmlns:a='{namespace}'/>");
+    // As Alice's gateway would.
+    let deliver = |place: &str, body: &str, deadline| {
+        let headers = [
+            format!("Tessa-From: {}", bob.address),
+            format!("Tessa-Deadline: {}", humantime::format_rfc3339_millis(deadline)),
+            format!("Content-Length: {}", body.len()),
+            "Idempotency-Key: payment-0001".to_owned(),
+        ];
+        let headers = headers.each_ref().map(String::as_str);
+        ask(place.parse().unwrap(), "POST /", &headers, body.as_bytes()).unwrap().0
+    };
+    let (past, future) = (SystemTime::now(), SystemTime::now() + Duration::from_secs(600));
+
+    let (paying, receiving) = (format!("{ip}:8001"), format!("{ip}:8002"));
+    // The second file keeps it running until it has replied to the first one's answer.
+    let files = [file, lab.file("payment-0002.xml", "")];
+    let mut pay =
+        language.command("pay", &alice, &paying).arg(&bob.address).args(files).background();
+    eventually(60, "it pays", || !bobs.requests().is_empty());
+    assert_eq!([&payment, &answer].map(|body| deliver(&paying, body, future)), [422, 204]);
+    assert!(pay.line().starts_with("payment-0001: <?xml version='1.0'?>"));
+
+    let ledger = lab.scratch("ledger");
+    let mut receive = language.command("receive", &alice, &receiving).arg(&ledger).background();
+    assert_eq!(receive.line(), "ready");
+    let turns = [
+        (&*answer, future),
+        (&payment, past),
+        (&payment, future),
+        (&payment, future),
+        ("other", future),
+    ];
+    assert_eq!(turns.map(|(body, by)| deliver(&receiving, body, by)), [422, 408, 204, 204, 409]);
+    assert_eq!(fs::read_to_string(ledger.join(format!("{BOB} payment-0001"))).unwrap(), payment);
 }

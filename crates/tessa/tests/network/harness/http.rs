@@ -63,18 +63,8 @@ impl Gateway {
         Ok((status, serde_json::from_str(&text)?))
     }
 
-    /// `request` is a method and a target. `Host` is added unless it is given.
     pub fn ask(&self, request: &str, headers: &[&str], body: &[u8]) -> io::Result<(u16, String)> {
-        let mut head = format!("{request} HTTP/1.1\r\n");
-        if !headers.iter().any(|header| header.starts_with("Host:")) {
-            head += &format!("Host: {}\r\n", self.listen);
-        }
-        headers.iter().for_each(|header| head += &format!("{header}\r\n"));
-        let mut socket = TcpStream::connect(self.listen)?;
-        socket.set_read_timeout(Some(Duration::from_secs(60)))?;
-        socket.write_all(&[head.as_bytes(), b"\r\n", body].concat())?;
-        let reply = Http::read(&mut BufReader::new(socket))?;
-        Ok((reply.first_line[9..12].parse().unwrap(), String::from_utf8(reply.body).unwrap()))
+        ask(self.listen, request, headers, body)
     }
 
     /// The status and text of `/health` or `/metrics`.
@@ -85,6 +75,25 @@ impl Gateway {
     pub fn metric(&self, series: &str) -> f64 {
         tessa_ops::metric_sum(&self.page("/metrics").1, series)
     }
+}
+
+/// `request` is a method and a target. `Host` is added unless it is given.
+pub fn ask(
+    server: SocketAddr,
+    request: &str,
+    headers: &[&str],
+    body: &[u8],
+) -> io::Result<(u16, String)> {
+    let mut head = format!("{request} HTTP/1.1\r\n");
+    if !headers.iter().any(|header| header.starts_with("Host:")) {
+        head += &format!("Host: {server}\r\n");
+    }
+    headers.iter().for_each(|header| head += &format!("{header}\r\n"));
+    let mut socket = TcpStream::connect(server)?;
+    socket.set_read_timeout(Some(Duration::from_secs(60)))?;
+    socket.write_all(&[head.as_bytes(), b"\r\n", body].concat())?;
+    let reply = Http::read(&mut BufReader::new(socket))?;
+    Ok((reply.first_line[9..12].parse().unwrap(), String::from_utf8(reply.body).unwrap()))
 }
 
 impl Http {
