@@ -150,3 +150,31 @@ fn a_flow_leaves_a_path_that_slows_down_by_steps_and_stays_away() {
     stream(&mut world, 100, ms(20), 20 * SECOND);
     assert_eq!(uses_since(&world, first, 1), 0);
 }
+
+#[test]
+fn a_link_follows_its_link_states_although_its_far_end_once_had_another_number() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    let (paths, route, now) =
+        (world.paths(ALICE, BOB, &Default::default()), world.routes[0].1, world.now);
+    let (right, mut hops) = (&paths[0], paths[0].hops().to_vec());
+    hops[1].ingress = 7;
+    let wrong = tessa_endpoint::Path::new(
+        &hops,
+        right.raw().clone(),
+        right.expiry(),
+        right.mtu(),
+        right.latency(),
+    );
+    world.host(ALICE).set_paths(route, Ok([wrong].into()), now);
+    world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+
+    world.host(ALICE).set_link(ALICE, 1, true, now);
+    let message = world.send(ALICE, BOB, 100);
+    world.run(SECOND);
+    assert_eq!(uses_since(&world, message, 1), 0);
+    let now = world.now;
+    world.host(ALICE).set_link(BOB, 1, true, now);
+    [BOB, ALICE].into_iter().for_each(|end| world.host(ALICE).set_link(end, 1, false, now));
+    world.run(SECOND);
+    assert_all_delivered(&world, 2 * SECOND);
+}

@@ -8,6 +8,7 @@ use std::ops::Index;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
@@ -70,7 +71,8 @@ impl Part {
 pub(super) struct Links {
     parts: Vec<Part>,
     by_name: HashMap<Name, PartId>,
-    by_end: HashMap<End, PartId>,
+    /// An end is in several links once its neighbour has had another number.
+    by_end: HashMap<End, SmallVec<[PartId; 1]>>,
     down: BTreeSet<End>,
     noticed: Vec<PartId>,
     /// When the scores last halved.
@@ -82,7 +84,7 @@ impl Links {
         *self.by_name.entry(name).or_insert_with(|| {
             let (id, mut down) = (self.parts.len() as PartId, false);
             if let Name::Link(ends) = name {
-                self.by_end.extend(ends.map(|end| (end, id)));
+                ends.into_iter().for_each(|end| self.by_end.entry(end).or_default().push(id));
                 down = ends.iter().any(|end| self.down.contains(end));
             }
             self.parts.push(Part {
@@ -98,8 +100,9 @@ impl Links {
         })
     }
 
-    pub fn find(&self, end: End) -> Option<PartId> {
-        self.by_end.get(&end).copied()
+    /// The links that have this end.
+    pub fn find(&self, end: End) -> SmallVec<[PartId; 1]> {
+        self.by_end.get(&end).cloned().unwrap_or_default()
     }
 
     pub fn count(&self) -> usize {
@@ -113,9 +116,12 @@ impl Links {
     /// Takes a signed link state. Returns whether that changes a link of some path.
     pub fn set_down(&mut self, end: End, down: bool, now: Mono) -> bool {
         _ = if down { self.down.insert(end) } else { self.down.remove(&end) };
-        let Some(part) = self.find(end).map(|id| &mut self.parts[id as usize]) else {
-            return false;
-        };
+        self.find(end).into_iter().filter(|&id| self.follow_ends(id, now)).count() > 0
+    }
+
+    /// Has a link be down while either of its ends is. Returns whether that changes it.
+    fn follow_ends(&mut self, id: PartId, now: Mono) -> bool {
+        let part = &mut self.parts[id as usize];
         let Name::Link(ends) = part.name else { return false };
         let is_down = ends.iter().any(|end| self.down.contains(end));
         if is_down == part.down {

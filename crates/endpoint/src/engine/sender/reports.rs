@@ -83,15 +83,15 @@ impl Sender {
     pub fn notice(&mut self, quoted: Prefix, isd_as: IsdAs, interface: IfId) -> Option<()> {
         let cx = &mut self.cx;
         let key = cx.by_id.get(&quoted.session).filter(|_| !quoted.kind.is_returning())?;
-        let (session, link) = (&cx.sessions[*key], cx.links.find((isd_as, interface))?);
+        let (session, named) = (&cx.sessions[*key], cx.links.find((isd_as, interface)));
         let (peer, number) = (&self.peers[session.peer], session.at_peer(quoted.number));
         // A router warns those who have just used a link too, whose packets have been answered.
         let may_have_taken = |&&path: &&_| match peer.flight.get(number) {
             Some(sent) => sent.path == path,
             None => cx.paths[path].numbers.contains(&number),
         };
-        let mut paths = peer.choice.known.iter().filter(may_have_taken);
-        paths.find(|&&path| cx.paths[path].links.contains(&link))?;
+        let paths = peer.choice.known.iter().filter(may_have_taken);
+        let link = *paths.flat_map(|&path| &cx.paths[path].links).find(|id| named.contains(id))?;
         self.has_reports |= cx.links.notice(link, cx.now.mono);
         Some(())
     }
