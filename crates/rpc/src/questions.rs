@@ -72,6 +72,7 @@ mod tests {
                     park,
                     held_gaps,
                     avoid: Vec::new(),
+                    confirm: false,
                 }
             },
         );

@@ -39,6 +39,7 @@ pub struct Store {
     pub(crate) writes: Writes,
     pub(crate) pulls: Pulls,
     pub(crate) quotas: Quotas,
+    member: Option<IsdAs>,
     pub(crate) last_ticket: Ticket,
     last_request_id: u64,
     outputs: VecDeque<Output>,
@@ -64,13 +65,16 @@ pub struct Config {
     pub seed: u64,
     /// What one registrant may store.
     pub quotas: Quotas,
+    /// If set, segments that another member has shelved are left out, as after a change of ISD-AS.
+    pub member: Option<IsdAs>,
     pub(crate) sealer: Sealer,
 }
 
 impl Config {
     /// With the default quotas. `secret` authenticates the log.
     pub fn new(me: u8, replicas: u8, seed: u64, secret: &[u8]) -> Config {
-        Config { me, replicas, seed, quotas: Quotas::default(), sealer: Sealer::new(secret, me) }
+        let (quotas, sealer) = (Quotas::default(), Sealer::new(secret, me));
+        Config { me, replicas, seed, quotas, member: None, sealer }
     }
 }
 
@@ -148,6 +152,7 @@ impl Store {
             writes: Writes::default(),
             pulls: Pulls::new(config.replicas.into(), config.seed, now.mono),
             quotas: config.quotas,
+            member: config.member,
             last_ticket: Ticket(0),
             last_request_id: config.seed,
             outputs: VecDeque::new(),
@@ -365,6 +370,14 @@ impl Store {
 
     /// Returns whether the record was new.
     pub(crate) fn insert(&mut self, record: Record, verified_at: Wall) -> bool {
+        let shelved_by = match &record {
+            Record::Segment(Shelf::Up | Shelf::Core, segment) => Some(segment.last()),
+            Record::Segment(Shelf::Down, segment) => Some(segment.first()),
+            _ => None,
+        };
+        if shelved_by.zip(self.member).is_some_and(|(shelver, member)| shelver != member) {
+            return false;
+        }
         let Some(removed) = self.table.insert(&record, verified_at) else { return false };
         self.sweep_at = self.sweep_at.min(record.expiry() + MAX_SKEW);
         removed.into_iter().for_each(|record| self.emit(Event::Removed(record)));

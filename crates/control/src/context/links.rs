@@ -8,7 +8,7 @@ use tessa_clock::{Mono, Now};
 use tessa_path::{LinkStates, Segment};
 use tessa_proto::tessa::Hearing;
 use tessa_trust::TrustStore;
-use tessa_wire::{IfId, IsdAs};
+use tessa_wire::{IfId, Isd, IsdAs};
 
 /// Whether a core is behind a dead link, and how many microseconds away it is.
 pub(crate) type Distance = (bool, u32);
@@ -40,6 +40,8 @@ pub(crate) struct LinkView {
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
     /// The cores above us; `None` once an up segment or a link state has changed.
     pub cores: Option<Vec<(IsdAs, Distance)>>,
+    /// By domain: cores that we reach, and that do not reach each other.
+    pub apart: BTreeMap<Isd, Vec<IsdAs>>,
     /// How often a link was left out for want of a fresh report.
     pub unknown_verdicts: Cell<u64>,
     pub wanted: bool,
@@ -140,7 +142,7 @@ impl LinkView {
         verdicts.max().unwrap_or(Verdict::Up)
     }
 
-    fn is_fresh(&self, member: IsdAs, now: Mono) -> bool {
+    pub fn is_fresh(&self, member: IsdAs, now: Mono) -> bool {
         now < self.as_of(member) + FRESH_FOR
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tessa_path::set::{Breadth, Gaps, SetKind, SetName, digest_of, each_answer};
 use tessa_proto::proto::control_plane::v1 as api;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
-use tessa_proto::tessa::lookup::{Answer, LookupMessage, Segments};
+use tessa_proto::tessa::lookup::{self, Answer, LookupMessage, Segments};
 use tessa_wire::IsdAs;
 use tokio::sync::mpsc;
 
@@ -21,8 +22,15 @@ use super::MAX_CALLS;
 use super::call::{Call, Code, Status, frame};
 use crate::handle::Handle;
 
-/// Past this much, a connection forgets the sets and responses that it keeps.
+/// A connection forgets the sets and responses that it keeps once all keep this much together, or
+/// when it has been idle this long.
 const MAX_KEPT_BYTES: usize = 64 << 20;
+const KEPT_FOR: Duration = Duration::from_secs(5);
+
+static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// The retry time for a call that names a domain whose TRC may be on its way.
+const UNKNOWN_DOMAIN_RETRY_MS: u32 = 300;
 
 /// How long the list of cores is used before it is read from the TRCs again.
 const CORES_LIFE: Duration = Duration::from_secs(1);
@@ -50,10 +58,17 @@ pub(super) async fn serve(mut queue: mpsc::Receiver<Asked>, handle: &Handle) {
                 inlet.send(Body::Lookup(lookups.ask(&place, batch.drain(..)))).await;
             }
             body = outlet.recv() => match body {
-                Some(Body::Lookup(message)) => each_answer(message.answers).for_each(|a| lookups.on_answer(a)),
+                Some(Body::Lookup(message)) => {
+                    let again = each_answer(message.answers).filter_map(|it| lookups.on_answer(it));
+                    let message = LookupMessage { questions: again.collect(), answers: Vec::new() };
+                    if !message.questions.is_empty() {
+                        inlet.send(Body::Lookup(message)).await;
+                    }
+                }
                 Some(_) => {}
                 None => return,
-            }
+            },
+            () = tokio::time::sleep(KEPT_FOR), if !lookups.kept.is_empty() => lookups.forget(),
         }
     }
 }
@@ -64,6 +79,8 @@ struct Place {
     me: IsdAs,
     /// Of all domains, in order.
     cores: Vec<IsdAs>,
+    /// The replica may not have heard of everybody yet.
+    is_starting: bool,
 }
 
 impl Place {
@@ -73,7 +90,8 @@ impl Place {
             let cores = trust.domains().flat_map(|isd| trust.cores(isd, now.wall));
             let mut cores: Vec<IsdAs> = cores.copied().collect();
             cores.sort();
-            Place { me: replica.member().topology.isd_as, cores }
+            let is_starting = replica.is_starting(now.mono);
+            Place { me: replica.member().topology.isd_as, cores, is_starting }
         });
         read.await
     }
@@ -96,6 +114,11 @@ impl Place {
             _ => None,
         }
         .ok_or_else(|| {
+            let is_unknown = |it: IsdAs| self.cores.iter().all(|core| core.isd() != it.isd());
+            if self.is_starting && [src, dst].into_iter().any(|it| it.isd() != 0 && is_unknown(it))
+            {
+                return busy(UNKNOWN_DOMAIN_RETRY_MS);
+            }
             let message = format!("{src} to {dst} is no up, core or down segment for {}", self.me);
             Status::new(Code::InvalidArgument, message)
         })
@@ -126,6 +149,9 @@ struct Kept {
 struct Question {
     name: SetName,
     held: Set,
+    /// An empty response will do: the set is read anew, and every core's word is taken.
+    is_confirming: bool,
+    is_starting: bool,
     calls: Vec<(Ends, Call)>,
 }
 
@@ -143,39 +169,61 @@ impl Lookups {
         }
         let mut message = LookupMessage::default();
         for ((name, fresh), calls) in by_set {
-            self.next_id += 1;
             let held = self.kept.get(&name).map(|kept| kept.set.clone()).unwrap_or_default();
-            let max_age = if fresh { Duration::ZERO } else { Duration::MAX };
-            message.questions.push(name.question(self.next_id, held.digest, max_age));
-            self.open.insert(self.next_id, Question { name, held, calls });
+            let (is_confirming, is_starting) = (false, place.is_starting);
+            let question = Question { name, held, is_confirming, is_starting, calls };
+            message.questions.push(self.open(question, fresh));
         }
         message
     }
 
-    fn on_answer(&mut self, answer: Answer) {
-        let Some(Question { name, held, calls }) = self.open.remove(&answer.id) else { return };
+    fn open(&mut self, question: Question, fresh: bool) -> lookup::Question {
+        self.next_id += 1;
+        let max_age = if fresh { Duration::ZERO } else { Duration::MAX };
+        let asked = question.name.question(self.next_id, question.held.digest, max_age);
+        let asked = lookup::Question { confirm: question.is_confirming, ..asked };
+        self.open.insert(self.next_id, question);
+        asked
+    }
+
+    /// Ends the question's calls. Those that would be told that no segment exists are asked for once
+    /// more, in the question that is returned.
+    fn on_answer(&mut self, answer: Answer) -> Option<lookup::Question> {
+        let mut question = self.open.remove(&answer.id)?;
         let status = match answer.outcome {
             Some(Outcome::Segments(answer)) => {
-                let set = if answer.unchanged { held } else { Set::decode(&answer.segments) };
-                for (ends, call) in calls {
-                    call.succeed(self.response(name, &set, ends), set.may_lack(&answer, ends));
+                if !answer.unchanged {
+                    question.held = Set::decode(&answer.segments);
                 }
-                return;
+                let (calls, mut doubted) = (std::mem::take(&mut question.calls), Vec::new());
+                let Question { name, held: set, is_confirming, is_starting, .. } = &question;
+                for (ends, call) in calls {
+                    let is_empty = set.between(ends).next().is_none();
+                    let is_partial = set.may_lack(&answer, ends) || is_empty && *is_starting;
+                    if is_empty && !(is_partial || *is_confirming || name.local) {
+                        doubted.push((ends, call));
+                    } else {
+                        call.succeed(self.response(*name, set, ends), is_partial);
+                    }
+                }
+                let again = Question { is_confirming: true, calls: doubted, ..question };
+                return (!again.calls.is_empty()).then(|| self.open(again, true));
             }
-            Some(Outcome::Busy(busy)) => Status {
-                retry_ms: Some(busy.retry_ms),
-                ..Status::new(Code::ResourceExhausted, "busy")
-            },
+            Some(Outcome::Busy(told)) => busy(told.retry_ms),
             Some(Outcome::Refused(reason)) => Status::new(Code::InvalidArgument, reason),
             None => Status::new(Code::Unavailable, "no answer"),
         };
-        calls.into_iter().for_each(|(_, call)| call.fail(&status));
+        question.calls.into_iter().for_each(|(_, call)| call.fail(&status));
+        None
+    }
+
+    fn forget(&mut self) {
+        self.kept.clear();
+        KEPT_BYTES.fetch_sub(std::mem::take(&mut self.kept_bytes), Ordering::Relaxed);
     }
 
     fn response(&mut self, name: SetName, set: &Set, ends: Ends) -> Bytes {
-        if self.kept_bytes > MAX_KEPT_BYTES {
-            (self.kept, self.kept_bytes) = Default::default();
-        }
+        let before = self.kept_bytes;
         let kept = self.kept.entry(name).or_default();
         if kept.set.digest != set.digest {
             *kept = Kept { set: set.clone(), responses: BTreeMap::new() };
@@ -187,8 +235,22 @@ impl Lookups {
             self.kept_bytes += response.len() + size_of::<(SetName, Kept)>();
             response
         });
-        response.clone()
+        let (response, added) = (response.clone(), self.kept_bytes - before);
+        if KEPT_BYTES.fetch_add(added, Ordering::Relaxed) + added > MAX_KEPT_BYTES {
+            self.forget();
+        }
+        response
     }
+}
+
+impl Drop for Lookups {
+    fn drop(&mut self) {
+        self.forget();
+    }
+}
+
+fn busy(retry_ms: u32) -> Status {
+    Status { retry_ms: Some(retry_ms), ..Status::new(Code::ResourceExhausted, "busy") }
 }
 
 impl Set {

@@ -16,6 +16,7 @@ use tessa_wire::IsdAs;
 
 use super::exchange::{CORES, Exchange};
 use super::round::{Demand, Pace, Round, ms};
+use super::sides::Sides;
 use super::{reports, send, siblings};
 use crate::context::links::FRESH_FOR;
 use crate::context::{Cx, Sender};
@@ -46,10 +47,15 @@ pub(super) struct Gather {
     siblings: Round,
     cores: Exchange,
     upstream: Round,
+    sides: Sides,
+    /// A sibling wants the reports of one that it cannot reach.
+    is_relaying: bool,
     /// The demand for the reports of this member, of its domain, and of all others.
     own_member: Demand,
     own_domain: Demand,
     other_domains: Demand,
+    /// That for this member's, less what is only relayed.
+    own_demand: Demand,
     /// The questions that we have yet to answer: the newest of each asker and scope.
     open: BTreeMap<(Peer, Scope), (Question, Mono)>,
     /// Local lookups wait for the reports.
@@ -75,9 +81,10 @@ impl Gather {
 
     pub fn on_question(&mut self, cx: &Cx, from: Sender, question: Question) {
         // Siblings ask each other for everything, but only the speaker gathers it.
-        let ours = cx.watches_links
-            || question.scope() != Scope::All
-            || !matches!(from.peer, Peer::Sibling(_));
+        let is_sibling = matches!(from.peer, Peer::Sibling(_));
+        let ours =
+            cx.watches_links || question.scope() != Scope::All || !is_sibling || question.relay;
+        self.is_relaying |= is_sibling && question.relay;
         if cx.member.topology.core && ours {
             self.open.insert((from.peer, question.scope()), (question, cx.now.mono));
         }
@@ -98,7 +105,8 @@ impl Gather {
             *member = member.wrapping_add(*step);
             Some(IsdAs(*member))
         });
-        let reports = (members.zip(&answer.numbers).zip(&answer.ages_ms))
+        let members = Vec::from_iter(members);
+        let reports = (members.iter().copied().zip(&answer.numbers).zip(&answer.ages_ms))
             // A core vouches for other domains only to its own.
             .filter(|((member, _), _)| {
                 answer.scope() == Scope::All || member.isd() == from.isd_as.isd()
@@ -110,6 +118,23 @@ impl Gather {
         }
         let complete = reports::take(cx, from, reports);
         round.on_answer(from.peer, answered_at, complete, cx.now.mono);
+        match (from.peer, answer.scope()) {
+            (Peer::Sibling(_), Scope::All) => {
+                cx.links.apart.clear();
+                for core in answer.apart.iter().copied().map(IsdAs) {
+                    cx.links.apart.entry(core.isd()).or_default().push(core);
+                }
+            }
+            (Peer::Sibling(_), _) => {}
+            (_, scope) => {
+                if matches!(scope, Scope::All | Scope::Domain) {
+                    self.sides.on_answer(cx, from.isd_as, &members);
+                }
+                if cx.watches_links || !cx.member.topology.core {
+                    cx.links.apart = self.sides.apart(cx);
+                }
+            }
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
@@ -122,7 +147,16 @@ impl Gather {
         let member_wanted = is_asked(Scope::Member) || domain_wanted;
 
         let (mut member_until, mut next) = (Mono(0), Mono::NEVER);
-        if self.own_member.lasts(member_wanted, &SIBLINGS, now) {
+        // Only a replica's own demand is passed on, or siblings would keep each other asking.
+        let is_for_others =
+            |(&(asker, _), _): (&(Peer, Scope), _)| !matches!(asker, Peer::Sibling(_));
+        self.upstream.relay = cx.member.topology.core
+            && (self.lookups_wait || self.open.iter().any(is_for_others))
+            && !self.upstream.is_answered(&UPSTREAM, now)
+            && self.upstream.has_silent(&SIBLINGS, now);
+        self.siblings.relay = self.own_demand.lasts(member_wanted, &SIBLINGS, now)
+            && self.siblings.has_silent(&SIBLINGS, now);
+        if self.own_member.lasts(member_wanted | mem::take(&mut self.is_relaying), &SIBLINGS, now) {
             (member_until, next) = self.siblings.ask_all(cx, siblings(cx), &SIBLINGS);
         }
         let mut domain_until = Mono(0);
@@ -139,7 +173,10 @@ impl Gather {
             Some(self.upstream.ask_any(cx, siblings(cx).collect(), &UPSTREAM, None))
         } else {
             let cores = reports::nearby_cores(cx).into_iter().map(Peer::Member).collect();
-            Some(self.upstream.ask_any(cx, cores, &UPSTREAM, Some(HEDGE_AFTER)))
+            let (until, due) = self.upstream.ask_any(cx, cores, &UPSTREAM, Some(HEDGE_AFTER));
+            // They may be dead, so lookups do not wait for them.
+            let others = self.sides.others(cx).into_iter().map(Peer::Member);
+            Some((until, due.min(self.upstream.ask_all(cx, others, &UPSTREAM).1)))
         };
         if let Some((until, due)) = asked {
             cx.links.gathered_until = until;
@@ -161,10 +198,16 @@ impl Gather {
             Scope::All => now < all_until,
         });
         for ((peer, scope), (Question { token, trcs, .. }, asked_at)) in ready {
+            let is_siblings_source = matches!((peer, scope), (Peer::Sibling(_), Scope::All));
+            if is_siblings_source && !has_source {
+                continue;
+            }
+            let apart = cx.links.apart.values().flatten().filter(|_| is_siblings_source);
             let answer = Answer {
                 token,
                 held_ms: (now - asked_at).as_millis() as u32,
                 missed: missed::since(cx, &trcs),
+                apart: apart.map(|core| core.0).collect(),
                 ..known_reports(cx, scope)
             };
             send(cx, peer, Kind::Answer(answer));

@@ -21,6 +21,7 @@ mod reports;
 mod round;
 mod routers;
 mod siblings;
+mod sides;
 mod status;
 
 use std::time::Duration;

@@ -151,6 +151,7 @@ pub(super) fn take(
 /// then the nearest.
 pub(super) fn nearby_cores(cx: &mut Cx) -> Vec<IsdAs> {
     let mut cores = cx.links.cores.get_or_insert_with(|| rank_cores(&cx.store)).clone();
+    cores.retain(|(core, _)| cx.trust.cores(cx.me.isd(), cx.now.wall).contains(core));
     cores.sort_by_key(|&(core, (blocked, latency))| {
         (blocked, !cx.is_connected(Peer::Member(core)), latency)
     });

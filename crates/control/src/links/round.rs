@@ -21,6 +21,8 @@ const RECENT: Duration = ms(500);
 #[derive(Default)]
 pub(super) struct Round {
     sources: BTreeMap<Peer, Source>,
+    /// Whether they are asked to ask each other too.
+    pub relay: bool,
 }
 
 /// Until when somebody counts as wanting a kind of report.
@@ -80,7 +82,7 @@ impl Source {
     }
 
     /// Asks if it is time, and returns when to look again.
-    fn ask(&mut self, cx: &mut Cx, peer: Peer, pace: &Pace) -> Mono {
+    fn ask(&mut self, cx: &mut Cx, peer: Peer, pace: &Pace, relay: bool) -> Mono {
         let now = cx.now.mono;
         if now - mem::replace(&mut self.wanted_at, now) > 2 * ASK_SILENT_EVERY {
             // Its silence is old news, and it may well answer by now.
@@ -98,7 +100,7 @@ impl Source {
                 };
                 self.may_repeat = !mem::take(&mut self.repeats);
                 let (scope, trcs) = (pace.scope.into(), missed::serials(&cx.trust));
-                send(cx, peer, Kind::Question(Question { token: now.0, scope, trcs }));
+                send(cx, peer, Kind::Question(Question { token: now.0, scope, trcs, relay }));
             }
         }
         let gives_up = self.awaited_since.map(|since| since + pace.patience);
@@ -142,6 +144,11 @@ impl Round {
         self.sources.values().any(|source| now < source.good_until(pace))
     }
 
+    /// Whether some source has let our patience run out.
+    pub fn has_silent(&self, pace: &Pace, now: Mono) -> bool {
+        self.sources.values().any(|it| it.awaited_since.is_some_and(|at| now >= at + pace.patience))
+    }
+
     /// Asks every one of `peers`. Returns until when all are settled, and when to look again.
     pub fn ask_all(
         &mut self,
@@ -151,7 +158,7 @@ impl Round {
     ) -> (Mono, Mono) {
         peers.into_iter().fold((Mono::NEVER, Mono::NEVER), |(settled, next), peer| {
             let source = self.sources.entry(peer).or_default();
-            let next = next.min(source.ask(cx, peer, pace));
+            let next = next.min(source.ask(cx, peer, pace, self.relay));
             (settled.min(source.settled_until(pace, cx.now.mono)), next)
         })
     }
@@ -168,7 +175,7 @@ impl Round {
         let (mut all_settled, mut next) = (now + pace.ask_every, Mono::NEVER);
         for peer in peers {
             let source = self.sources.entry(peer).or_default();
-            next = next.min(source.ask(cx, peer, pace));
+            next = next.min(source.ask(cx, peer, pace, self.relay));
             all_settled = all_settled.min(source.settled_until(pace, now));
             let hedge_at = hedge_after
                 .map(|after| source.awaited_since.map_or(Mono::NEVER, |since| since + after));

@@ -30,6 +30,7 @@ pub(super) struct Request {
     /// It would have been answered, but for that.
     pub is_parked: bool,
     pub avoid: Vec<(IsdAs, IfId)>,
+    pub confirm: bool,
     pub max_age: Duration,
     pub arrived: Mono,
 }
@@ -48,6 +49,7 @@ impl Request {
             park: (question.park && avoid.is_empty()).then(|| Gaps::from_bits(question.held_gaps)),
             is_parked: false,
             avoid,
+            confirm: question.confirm,
             max_age: Duration::from_millis(question.max_age_ms.into()),
             arrived,
         })

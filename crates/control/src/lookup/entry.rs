@@ -45,6 +45,9 @@ const REPORT_WAIT: Duration = Duration::from_millis(400);
 /// nearest core too. So such a question goes to up to so many others, before patience runs out.
 const HEDGES: u8 = 2;
 
+/// For this long after a question that is to be confirmed, all for its set are.
+const CONFIRMS_FOR: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(super) struct Entry {
     parts: BTreeMap<Source, Part>,
@@ -52,8 +55,11 @@ pub(super) struct Entry {
     view: View,
     /// What the list of sources was made of.
     sources_of: Option<(u64, u64, Option<IsdAs>)>,
-    /// Its gatherer fell silent or had nothing, so this replica gathers it by itself from then on.
+    /// Its gatherer failed or had nothing, so this replica gathers it by itself from then on.
     gathers: bool,
+    /// The cores that are asked beside any core, and until when an answer is to be confirmed.
+    also: Vec<IsdAs>,
+    confirms_until: Mono,
     pub used: Mono,
 }
 
@@ -150,6 +156,11 @@ impl Entry {
         part.replace(fetched, cx.now.mono);
     }
 
+    /// `source` has said that it cannot answer.
+    pub fn on_unable(&mut self, source: Source) {
+        self.gathers |= matches!(source, Source::Gatherer(_));
+    }
+
     /// A question for `source` has failed.
     pub fn on_failed(&mut self, source: Source, ask: &Ask, retry_at: Mono) {
         if let Some(part) = self.parts.get_mut(&source) {
@@ -175,13 +186,22 @@ impl Entry {
         });
         let gatherer = gatherer.filter(|_| !self.gathers);
         let of = Some((cx.trust.generation(), near, gatherer));
-        if std::mem::replace(&mut self.sources_of, of) != of {
+        if self.waiting.iter().any(|request| request.confirm) {
+            self.confirms_until = cx.now.mono + CONFIRMS_FOR;
+        }
+        let is_outdated = std::mem::replace(&mut self.sources_of, of) != of;
+        let also = match sources::any_core_of(cx, name, &upstreams.near) {
+            Some(isd) => sources::also(cx, isd, cx.now.mono < self.confirms_until),
+            None => Vec::new(),
+        };
+        if is_outdated || also != self.also {
+            self.also = also;
             let mut old = std::mem::take(&mut self.parts);
             let sources = match gatherer {
                 Some(core) => vec![Source::Gatherer(core)],
                 None => sources::of(cx, name, &upstreams.near),
             };
-            let sources = sources.into_iter();
+            let sources = sources.into_iter().chain(self.also.iter().copied().map(Source::Also));
             self.parts = sources.map(|s| (s, old.remove(&s).unwrap_or_default())).collect();
             self.view.invalidate();
         }
@@ -208,6 +228,7 @@ impl Entry {
                 held,
                 park: park.then_some(gaps),
                 avoid,
+                confirm: self.waiting.iter().any(|request| request.confirm),
             };
             part.hedges += u8::from(!park && part.open[0] == Some(need));
             part.asked_of = upstreams.ask(cx, (name, source), part.not_at, ask);

@@ -36,6 +36,7 @@ use self::admission::{Admission, Request};
 use self::cache::Cache;
 use self::conditions::Conditions;
 use self::replies::{Replies, busy};
+pub(crate) use self::sources::live_cores;
 use self::upstream::Upstreams;
 use crate::context::links::Freshness;
 use crate::context::{Cx, Event, Module, Sender};
@@ -103,6 +104,11 @@ impl Lookup {
         }
     }
 
+    /// Whether the replica may not have heard of everybody yet.
+    pub fn is_starting(&self, now: Mono) -> bool {
+        self.conditions.is_starting(now)
+    }
+
     pub fn on_message(&mut self, cx: &mut Cx, sender: Sender, message: LookupMessage) {
         if matches!(sender.peer, Peer::Host(_)) && message == LookupMessage::default() {
             return cx.send(sender.peer, Body::Lookup(message));
@@ -142,7 +148,7 @@ impl Lookup {
     }
 
     /// Hands the outcomes of our own questions to their sets.
-    fn take_replies(&mut self, cx: &Cx) {
+    fn take_replies(&mut self, cx: &mut Cx) {
         let now = cx.now.mono;
         while let Some(Ended { server, ask, tag: (name, source), reply }) =
             self.upstreams.client.next_ended()
@@ -166,6 +172,10 @@ impl Lookup {
                 Reply::Busy(cause, retry) if cause != Cause::Stale => retry.min(DEADLINE),
                 Reply::Silence => Duration::ZERO,
                 Reply::Busy(..) | Reply::Refused(_) => {
+                    if let Reply::Busy(..) = reply {
+                        self.upstreams.on_stale(cx, server);
+                    }
+                    self.cache.update(name, |entry| entry.on_unable(source));
                     self.upstreams.avoid(server, now);
                     RETRY_GAP
                 }

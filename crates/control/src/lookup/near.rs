@@ -6,9 +6,9 @@
 use tessa_clock::Mono;
 use tessa_path::set::Standing;
 use tessa_path::{Approaches, Risk, Segment, Verified};
-use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
+use super::sources;
 use crate::context::Cx;
 
 /// With two, the fastest path is missed more often (`journal/bounded-answers.md`). Few segments
@@ -33,7 +33,7 @@ pub(super) struct Near {
 impl Near {
     /// Chooses again. Cores that are `shunned` come last, and only where a spare needs them.
     pub fn choose(&mut self, cx: &Cx, shunned: &[IsdAs]) {
-        let mut ups = Vec::from_iter(cx.store.segments(Shelf::Up).cloned());
+        let mut ups = Vec::from_iter(sources::up_segments(cx).cloned());
         let all = Approaches::of(&ups).count();
         let mut prefer = |test: &dyn Fn(&Verified<Segment>) -> bool| {
             if ups.iter().any(test) {

@@ -1,7 +1,8 @@
 //! Whether beaconing still owes segments to a set, so that "there are none" would be a guess.
 //!
 //! The TRCs and certificates say who exists. For a while after its start a replica may not have
-//! heard of everybody, and then takes nothing for absent.
+//! heard of everybody, and then takes nothing for absent. Nor does a core while another of its
+//! domain is out of reach, where a certificate or an admission may have come in.
 
 use std::collections::BTreeSet;
 
@@ -19,16 +20,20 @@ pub(super) type Ends = (IsdAs, IsdAs);
 /// a set on, its source knows.
 pub(super) fn any_segment(cx: &Cx, name: SetName, starting: bool) -> bool {
     let cores = |isd| cx.trust.cores(isd, cx.now.wall);
+    let is_away = |&core: &IsdAs| {
+        core != cx.me && !cx.trust.is_banned(core) && !cx.links.is_fresh(core, cx.now.mono)
+    };
+    let may_have_missed = starting || cores(cx.me.isd()).iter().any(is_away);
     match name.kind {
         SetKind::Up => !cx.member.topology.core,
         _ if !cx.member.topology.core => false,
-        SetKind::Core(isd) if cores(isd).is_empty() => starting,
-        SetKind::Down(dst) | SetKind::Origin(dst) if cores(dst.isd()).is_empty() => starting,
+        SetKind::Core(isd) if cores(isd).is_empty() => may_have_missed,
+        SetKind::Down(dst) | SetKind::Origin(dst) if cores(dst.isd()).is_empty() => may_have_missed,
         SetKind::Core(_) | SetKind::Origin(_) => origins(cx, name).next().is_some(),
         // A member registers only with the cores above it, so any one core may have nothing.
         SetKind::Down(_) if name.local || !sources::uses_shelf(cx, name) => false,
         SetKind::Down(dst) if cores(dst.isd()).contains(&dst) || cx.trust.is_banned(dst) => false,
-        SetKind::Down(dst) => starting || !cx.trust.chains(dst).is_empty(),
+        SetKind::Down(dst) => may_have_missed || !cx.trust.chains(dst).is_empty(),
     }
 }
 

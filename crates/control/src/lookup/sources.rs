@@ -21,6 +21,8 @@ use crate::context::Cx;
 pub(super) enum Source {
     /// Any core of this domain has all of the set, or will fetch it.
     AnyCore(Isd),
+    /// This core is asked the same as any, since one core's word does not do.
+    Also(IsdAs),
     /// This core of our own domain gathers the set for the others.
     Gatherer(IsdAs),
     /// This core has the part that is registered with it, and is asked for so much of it.
@@ -31,7 +33,7 @@ impl Source {
     /// What it is asked for, as its part of the set `name`.
     pub fn name(self, name: SetName) -> SetName {
         match self {
-            Source::AnyCore(_) | Source::Gatherer(_) => name,
+            Source::AnyCore(_) | Source::Also(_) | Source::Gatherer(_) => name,
             Source::Core(_, breadth) => SetName { breadth, local: true, ..name },
         }
     }
@@ -67,6 +69,19 @@ fn is_for_a_stranger(cx: &Cx, name: SetName) -> bool {
     matches!(name.kind, SetKind::Down(dst) if uses_shelf(cx, name) && cx.trust.chains(dst).is_empty())
 }
 
+/// The domain of which any core can be asked for the whole set, if that is where it comes from.
+pub(super) fn any_core_of(cx: &Cx, name: SetName, near: &Near) -> Option<Isd> {
+    if uses_shelf(cx, name) || are_near(cx, name) && !near.cores.is_empty() {
+        None
+    } else if cx.member.topology.core {
+        // A domain without a TRC has nobody to ask.
+        let isd = domain_of(cx, name);
+        cx.trust.latest(isd, cx.now.wall).map(|_| isd)
+    } else {
+        Some(cx.me.isd())
+    }
+}
+
 /// Who else holds parts of the set.
 pub(super) fn of(cx: &Cx, name: SetName, near: &Near) -> Vec<Source> {
     if name.local || is_for_a_stranger(cx, name) {
@@ -74,10 +89,6 @@ pub(super) fn of(cx: &Cx, name: SetName, near: &Near) -> Vec<Source> {
     } else if uses_shelf(cx, name) {
         let others = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().filter(|&&core| core != cx.me);
         others.map(|&core| Source::Core(core, name.breadth)).collect()
-    } else if cx.member.topology.core {
-        // A domain without a TRC has nobody to ask.
-        let isd = domain_of(cx, name);
-        Vec::from_iter(cx.trust.latest(isd, cx.now.wall).map(|_| Source::AnyCore(isd)))
     } else if are_near(cx, name) && !near.cores.is_empty() {
         // One core fills the answer. The others add their fastest segments and the spares.
         let filler = near.cores.iter().find(|&&core| name.kind != SetKind::Origin(core));
@@ -85,20 +96,37 @@ pub(super) fn of(cx: &Cx, name: SetName, near: &Near) -> Vec<Source> {
         let count = if name.breadth == Breadth::Few { near.for_few } else { near.cores.len() };
         near.cores.iter().take(count).map(|core| Source::Core(*core, breadth(core))).collect()
     } else {
-        vec![Source::AnyCore(cx.me.isd())]
+        Vec::from_iter(any_core_of(cx, name, near).map(Source::AnyCore))
     }
+}
+
+/// The cores that are asked beside any core of the domain: one on each side if they have lost each
+/// other, and two if an answer is to be confirmed.
+pub(super) fn also(cx: &Cx, isd: Isd, confirms: bool) -> Vec<IsdAs> {
+    let mut cores = cx.links.apart.get(&isd).cloned().unwrap_or_default();
+    if confirms && cores.is_empty() {
+        cores.extend(live_cores(cx, isd).filter(|&it| cx.links.is_fresh(it, cx.now.mono)).take(2));
+        cores.truncate(if cores.len() == 2 { 2 } else { 0 });
+    }
+    cores
 }
 
 /// The part of the set that is on this member's own shelves.
 pub(super) fn on_shelf(cx: &Cx, name: SetName) -> Vec<&Verified<Segment>> {
     match name.kind {
         _ if !uses_shelf(cx, name) => Vec::new(),
-        SetKind::Up => cx.store.segments(Shelf::Up).collect(),
+        SetKind::Up => up_segments(cx).collect(),
         SetKind::Down(network) => cx.store.ending_at(Shelf::Down, network).collect(),
         SetKind::Core(_) | SetKind::Origin(_) => {
             origins(cx, name.kind).flat_map(|at| cx.store.starting_at(Shelf::Core, at)).collect()
         }
     }
+}
+
+/// This member's up segments, but for those from a network that has ceased to be a core.
+pub(super) fn up_segments(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
+    let cores = cx.trust.cores(cx.me.isd(), cx.now.wall);
+    cx.store.segments(Shelf::Up).filter(|up| cores.contains(&up.first()))
 }
 
 /// The cores at which the segments of a core set start.
@@ -114,10 +142,18 @@ pub(super) fn origins(cx: &Cx, kind: SetKind) -> impl Iterator<Item = IsdAs> {
 
 /// Whether this member has a way to a core of the domain other than `core`.
 pub(super) fn has_other_core(cx: &Cx, isd: Isd, core: IsdAs) -> bool {
+    cx.trust.cores(isd, cx.now.wall).iter().any(|&other| other != core && has_way(cx, other))
+}
+
+/// The cores of a domain that this member has a way to, nearest first.
+pub(crate) fn live_cores(cx: &Cx, isd: Isd) -> impl Iterator<Item = IsdAs> {
+    nearest_cores(cx, isd).into_iter().filter(|&core| core != cx.me && has_way(cx, core))
+}
+
+fn has_way(cx: &Cx, core: IsdAs) -> bool {
     let is_way =
         |s: &Verified<Segment>| s.servable(cx.now.wall) && !cx.store.link_states().blocks(s);
-    let mut others = cx.trust.cores(isd, cx.now.wall).iter().filter(|&&other| other != core);
-    others.any(|&other| cx.store.starting_at(own_shelf(cx), other).any(is_way))
+    cx.store.starting_at(own_shelf(cx), core).any(is_way)
 }
 
 /// Where the segments are that lead from cores to this member.

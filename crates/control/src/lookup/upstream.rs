@@ -1,6 +1,7 @@
 //! Which core is asked, and which ones have failed us.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tessa_clock::{Budget, Mono};
@@ -32,6 +33,9 @@ const AVOID_FOR: Duration = Duration::from_secs(3);
 /// The same for a near core. Each change of those has every core set fetched and verified anew.
 const FAR_FOR: Duration = Duration::from_secs(30);
 
+/// A replica that says twice, this far apart, that it cannot vouch for its answers is left for a sibling.
+const STALE_FOR: Range<Duration> = Duration::from_millis(700)..Duration::from_secs(10);
+
 /// How long cores keep their order of preference, unless our segments or links change.
 const RANKING_LIFE: Duration = Duration::from_secs(2);
 
@@ -55,6 +59,8 @@ struct Failed {
     far_until: Mono,
     /// It let our patience run out, and has not replied since.
     silent: bool,
+    /// When its replica first said of late that it cannot vouch for its answers.
+    stale_since: Option<Mono>,
 }
 
 impl Upstreams {
@@ -103,7 +109,9 @@ impl Upstreams {
 
     /// Whether an answer from this source is not worth waiting for. An old silence proves nothing.
     pub fn is_silent(&self, source: Source, now: Mono) -> bool {
-        let (Source::Core(core, _) | Source::Gatherer(core)) = source else { return false };
+        let (Source::Core(core, _) | Source::Also(core) | Source::Gatherer(core)) = source else {
+            return false;
+        };
         self.failed.get(&core).is_some_and(|core| core.silent && now < core.avoid_until)
     }
 
@@ -133,6 +141,16 @@ impl Upstreams {
         self.near.until = now;
     }
 
+    /// The replica that we have called cannot vouch for its answers. Its siblings may.
+    pub fn on_stale(&mut self, cx: &mut Cx, member: IsdAs) {
+        let (now, since) = (cx.now.mono, &mut self.failed.entry(member).or_default().stale_since);
+        since.take_if(|since| now - *since >= STALE_FOR.end);
+        if now - *since.get_or_insert(now) >= STALE_FOR.start {
+            *since = None;
+            cx.hang_up(Peer::Member(member));
+        }
+    }
+
     /// Gives up on silent members.
     pub fn check_patience(&mut self, now: Mono) {
         while let Some((_, member)) = self.client.next_timeout().filter(|(due, _)| *due <= now) {
@@ -155,7 +173,9 @@ impl Upstreams {
 
     fn choose(&mut self, cx: &Cx, source: Source, not_at: Option<IsdAs>) -> Option<IsdAs> {
         let isd = match source {
-            Source::Core(core, _) | Source::Gatherer(core) => return Some(core),
+            Source::Core(core, _) | Source::Also(core) | Source::Gatherer(core) => {
+                return Some(core);
+            }
             Source::AnyCore(isd) => isd,
         };
         let (until, cores) = self.nearest.entry(isd).or_default();

@@ -99,8 +99,9 @@ impl Replica {
         let (mut trust, mut verifier) =
             (TrustStore::default(), Verifier::with_threads(VERIFIER_THREADS));
         credentials.install(&mut trust, now.wall);
-        let config =
+        let mut config =
             tessa_store::Config::new(index, replicas as u8, rng.u64(..), internal_key.as_bytes());
+        config.member = Some(member.topology.isd_as);
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
         let store = Store::new(config, log, checks, now);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
@@ -300,6 +301,11 @@ impl Replica {
             module.report(&self.cx, &mut snapshot);
         }
         snapshot
+    }
+
+    /// Whether it may not have heard of everybody yet.
+    pub(crate) fn is_starting(&self, now: Mono) -> bool {
+        self.modules.lookup.is_starting(now)
     }
 
     fn caught_up(&self) -> bool {

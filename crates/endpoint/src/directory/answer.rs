@@ -17,7 +17,9 @@ use super::detour::MOST_PATHS;
 use super::held::Sets;
 use super::host::{Host, Stock};
 use super::refresh::REFILL_AFTER;
-use super::route::{ANY_AGE, Plan, RECENT, RouteState, SECOND, Step, backoff, is_current, spread};
+use super::route::{
+    ANY_AGE, Plan, RECENT, Refusal, RouteState, SECOND, Step, backoff, is_current, spread,
+};
 use super::verdicts::next_review;
 
 /// How many paths a route makes of [`Step::Few`], or around failures: as many spares as fast ones.
@@ -31,10 +33,6 @@ const PARK_GAPS: [Duration; 3] = [Duration::from_millis(100), Duration::from_mil
 /// The longest pauses between lookups: of a route that lacks something, and of one that does not.
 const LONGEST_RETRY: Duration = Duration::from_secs(300);
 const LONGEST_REST: Duration = Duration::from_secs(3_600);
-
-/// The same for one whose policy forbids every path. Its messages are refused meanwhile, and a
-/// permitted path may come with no news that this host would hear.
-const LONGEST_REFUSAL: Duration = Duration::from_secs(8);
 
 /// What the sets of a route's lookup say.
 struct Reading {
@@ -103,7 +101,16 @@ impl RouteState {
 
         let is_first = !std::mem::replace(&mut self.settled, next.is_none());
         let why = self.paths.is_empty().then(|| self.why_none(gaps, rejected, forbidden));
-        self.why = why.filter(|_| next.is_none());
+        let why = why.filter(|_| next.is_none());
+        let is_watched = self.failures == 0 || self.refusal == Refusal::Doubted;
+        self.refusal = match &why {
+            Some(why) if why.is_transient() => Refusal::None,
+            Some(_) if self.refusal != Refusal::None && is_watched => Refusal::Confirmed,
+            Some(_) => Refusal::Doubted,
+            None => Refusal::None,
+        };
+        self.why = why.filter(|_| self.refusal != Refusal::Doubted);
+        self.settled &= self.refusal != Refusal::Doubted;
         (self.failures, self.failed_since) = (0, None);
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
         self.reduced = gaps.reduced || reading.stock.0.iter().flatten().any(is_blocked);
@@ -120,12 +127,14 @@ impl RouteState {
                 _ => Need::TooFew,
             };
             self.plan = Plan { due: now.mono, need, step, park: false, ..self.plan };
-        } else if is_owed || need == Need::NoPath && !matches!(self.why, Some(NoPaths::Policy(_))) {
+        } else if self.refusal == Refusal::Doubted {
+            self.plan = Plan { due: now.mono, need, step, max_age: Duration::ZERO, park: false };
+        } else if is_owed || need == Need::NoPath {
             // A server that sends what does not verify would send it again at once.
             self.shortfalls = if rejected { self.shortfalls.saturating_add(1) } else { 0 };
+            let can_wait = need > Need::NoPath || matches!(self.why, Some(NoPaths::Policy(_)));
             let gap = backoff(
-                PARK_GAPS
-                    [usize::from(self.doubted.0 > 0).max(2 * usize::from(need > Need::NoPath))],
+                PARK_GAPS[usize::from(self.doubted.0 > 0).max(2 * usize::from(can_wait))],
                 4,
                 self.shortfalls,
                 if need == Need::NoPath { SECOND } else { SECOND * 8 },
@@ -150,7 +159,6 @@ impl RouteState {
                 ),
                 (false, _) => LONGEST_REST,
             };
-            let pause = if need == Need::NoPath { pause.min(LONGEST_REFUSAL) } else { pause };
             self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
             (self.is_rekeyed, self.is_cut) =
                 (self.is_rekeyed && amiss, self.is_cut && self.reduced);

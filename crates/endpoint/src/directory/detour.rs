@@ -18,7 +18,7 @@ use super::fetch::{Fetch, Names, Owner};
 use super::held::Sets;
 use super::host::{Host, Stock};
 use super::lookups::WIDE_ORIGINS;
-use super::route::{ANY_AGE, RECENT, RouteState, SECOND, Step, backoff, spread};
+use super::route::{ANY_AGE, RECENT, Refusal, RouteState, SECOND, Step, backoff, spread};
 use super::{Directory, RouteId};
 
 /// The most paths that a route has after failures.
@@ -120,6 +120,7 @@ impl Directory {
             max_age,
             park,
             avoid,
+            confirm: false,
             replica,
             started: now,
             losses,
@@ -224,7 +225,7 @@ impl RouteState {
         paths.extend(self.detour.clear_first(&self.paths, host).cloned());
         paths.truncate(MOST_PATHS.max(host.options.paths));
         paths.sort_by_key(Path::latency);
-        (self.paths, self.why) = (paths.into(), None);
+        (self.paths, self.why, self.refusal) = (paths.into(), None, Refusal::None);
         true
     }
 }

@@ -38,6 +38,7 @@ pub(super) struct Fetch {
     /// It ends when one of the sets has changed, or else when all of its questions have come back.
     pub park: bool,
     pub avoid: Arc<[(IsdAs, IfId)]>,
+    pub confirm: bool,
     pub replica: usize,
     pub started: Now,
     /// [`TrustStore::losses`] then.
@@ -207,6 +208,7 @@ impl Fetcher {
             held,
             park: None,
             avoid: Arc::default(),
+            confirm: false,
         };
         let number = self.number();
         self.client.ask(other, ask, number, now);
@@ -217,7 +219,7 @@ impl Fetcher {
     fn joinable(&self, fetch: &Fetch, name: SetName) -> Option<u64> {
         let number = *self.newest.get(&(fetch.replica, name, fetch.park))?;
         let is_own = match fetch.owner {
-            Owner::Route(..) => false,
+            Owner::Route(..) => fetch.confirm,
             Owner::Detour(_) => true,
             Owner::Uncached(_) => {
                 number < self.first_unsent || matches!(name.kind, SetKind::Down(_))
@@ -244,6 +246,7 @@ impl Fetcher {
             held: fetched.map(|it| it.set.clone()).unwrap_or_default(),
             park: fetched.map(|it| it.gaps).filter(|_| fetch.park),
             avoid: Arc::clone(&fetch.avoid),
+            confirm: fetch.confirm,
         };
         if fetch.avoid.is_empty() {
             self.newest.insert((replica, name, ask.park.is_some()), number);

@@ -9,7 +9,7 @@ use tessa_path::set::{Breadth, Need, SetKind, SetName};
 use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, Names, Owner};
-use super::route::{Plan, Step};
+use super::route::{Plan, Refusal, Step};
 use super::verdicts::Verdicts;
 use super::window::Queue;
 use super::{Directory, Event, Outcome};
@@ -108,13 +108,13 @@ impl Directory {
             // What a server has fetched for a try that it called busy must do for the next.
             let since = route.failed_since.unwrap_or(now.mono);
             let max_age = max_age.saturating_add(now.mono - since);
-            let stamp = route.stamp;
+            let (stamp, confirm) = (route.stamp, route.refusal == Refusal::Doubted);
             let all = self.names(dst, step, is_near_enough && need > Need::NoPath, now);
             // A question is parked on what the host holds, which another route may have renewed.
             let has_news = self.fetcher.sets.stamp(&all) != stamp;
             let is_wanted = |name: &SetName| match park {
                 true => !has_news,
-                false => !self.is_intact(*name, max_age, now),
+                false => confirm || !self.is_intact(*name, max_age, now),
             };
             let names = Names::from_iter(all.iter().copied().filter(is_wanted));
             self.stats.route_lookups += u64::from(!names.is_empty());
@@ -128,6 +128,7 @@ impl Directory {
                 max_age,
                 park,
                 avoid: Arc::default(),
+                confirm,
                 replica: self.fetcher.replicas.primary(),
                 started: now,
                 losses: self.host.trust.losses(),
@@ -168,6 +169,7 @@ impl Directory {
                 },
                 park: false,
                 avoid: Arc::default(),
+                confirm: false,
                 replica: lookup.replica.map_or(replicas.primary(), |at| at % replicas.count()),
                 started: now,
                 losses: self.host.trust.losses(),

@@ -51,6 +51,16 @@ pub(super) struct Plan {
     pub park: bool,
 }
 
+/// How far a route is from a final refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Refusal {
+    None,
+    /// Sets from caches, or from one core, give no path. They are being read anew.
+    Doubted,
+    /// So have those. Parked questions watch them from here on.
+    Confirmed,
+}
+
 pub(super) struct RouteState {
     pub dst: IsdAs,
     pub policy: Policy,
@@ -58,6 +68,7 @@ pub(super) struct RouteState {
     pub paths: Arc<[Path]>,
     /// Why `paths` is empty, once that is known.
     pub why: Option<NoPaths>,
+    pub refusal: Refusal,
     pub plan: Plan,
     /// The number of its last lookup, whether that is still wanted, and the sets that it is for.
     pub lookups: u32,
@@ -98,6 +109,7 @@ impl RouteState {
             users: 0,
             paths: Arc::default(),
             why: None,
+            refusal: Refusal::None,
             plan: Plan { due: now, need: Need::NoPath, step, max_age, park: false },
             lookups: 0,
             fetching: false,
@@ -158,6 +170,7 @@ impl RouteState {
         if self.plan.due != Mono::NEVER && !is_pending {
             self.plan = Plan { due: now, need, step, max_age, park: false };
             (self.fetching, self.shortfalls, self.failed_since) = (false, 0, None);
+            self.refusal = Refusal::None;
         }
     }
 

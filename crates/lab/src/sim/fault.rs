@@ -22,6 +22,8 @@ pub enum Fault {
     Skew(NodeId, i64),
     /// The replica answers other members' lookups with no segment, and says that none is missing.
     Withhold(NodeId),
+    /// The same, but it gives the segments that start at its own member.
+    KeepToOwn(NodeId),
     /// Every write fails.
     FullDisk(NodeId),
     /// Every write takes this much longer.
@@ -97,6 +99,7 @@ impl World {
             }
             Fault::Isolate(node) => self.nodes[node].isolated = on,
             Fault::Withhold(node) => self.nodes[node].withholds = on,
+            Fault::KeepToOwn(node) => self.nodes[node].keeps_to_own = on,
             Fault::Block(from, to) if on => drop(self.transport.blocked.insert((from, to))),
             Fault::Block(from, to) => drop(self.transport.blocked.remove(&(from, to))),
             Fault::Skew(node, millis) => {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_control::Sender;
+use tessa_path::Segment;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_rpc::{Peer, Routes};
@@ -176,6 +177,17 @@ impl World {
         {
             let nothing = Some(Outcome::Segments(Default::default()));
             message.answers.iter_mut().for_each(|answer| answer.outcome = nothing.clone());
+        }
+        if let (Body::Lookup(message), Peer::Caller(_)) = (&mut body, peer)
+            && self.nodes[node].keeps_to_own
+        {
+            let is_own =
+                |it: &[u8]| Segment::decode(it).is_ok_and(|it| it.first() == self.isd_as(node));
+            for answer in &mut message.answers {
+                if let Some(Outcome::Segments(set)) = &mut answer.outcome {
+                    set.segments.retain(|it| is_own(it));
+                }
+            }
         }
         let mut bytes = Vec::new();
         body.encode(&mut bytes);

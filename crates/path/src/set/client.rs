@@ -53,6 +53,8 @@ pub struct Ask {
     pub park: Option<Gaps>,
     /// Asks for a few segments that cross none of these interfaces.
     pub avoid: Arc<[(IsdAs, IfId)]>,
+    /// A final refusal may rest on the answer, so no single core's word is to be taken for it.
+    pub confirm: bool,
 }
 
 /// What came of a question.
@@ -297,6 +299,7 @@ impl Ask {
         Question {
             need: self.need as u32,
             park: self.park.is_some(),
+            confirm: self.confirm,
             held_gaps: self.park.map_or(0, Gaps::bits),
             avoid: avoid.map(|&(at, id)| Interface { network: at.0, id: id.into() }).collect(),
             ..self.name.question(id, self.held.digest(), self.max_age)

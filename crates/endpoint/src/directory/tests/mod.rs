@@ -317,7 +317,8 @@ fn a_lookup_that_finds_nothing_is_parked_and_hears_of_the_first_segment_at_once(
     bench.shelf.retain(|segment| segment.last() != ia(BOB));
     let route = bench.want();
     bench.run(SECOND * 31);
-    assert!(bench.asked[3..].iter().all(|question| question.park));
+    assert!(bench.asked[3..6].iter().all(|question| question.confirm && question.max_age_ms == 0));
+    assert!(bench.asked[6..].iter().all(|question| question.park));
     assert!(bench.lookups() <= 12, "{}", bench.lookups());
     bench.beacon();
     bench.run(SECOND / 5);

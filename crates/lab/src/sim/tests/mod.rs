@@ -6,6 +6,7 @@ mod expiry;
 mod known_seeds;
 mod lookups;
 mod no_path;
+mod partitions;
 mod replicas;
 mod restarts;
 mod revocation;

@@ -1,13 +1,14 @@
 //! "No path" is final, so it must be true.
 
 use tessa_endpoint::directory::{NoPaths, RouteId};
+use tessa_path::Policy;
 use tessa_store::Shelf;
 
 use super::*;
 use crate::sim::Fault;
 
 impl Script {
-    fn each_replica(&mut self, member: &str, fault: fn(NodeId) -> Fault) -> Vec<Fault> {
+    pub(super) fn each_replica(&mut self, member: &str, fault: fn(NodeId) -> Fault) -> Vec<Fault> {
         let faults = Vec::from_iter(self.world.replicas_of(ia(member)).map(fault));
         faults.iter().for_each(|&fault| self.world.begin(fault));
         faults
@@ -18,6 +19,12 @@ impl Script {
             let told = self.refusals_in(Duration::from_millis(100)).remove(&route);
             assert!(told.as_ref().is_none_or(NoPaths::is_transient), "{told:?}");
         }
+    }
+
+    pub(super) fn want_without(&mut self, from: &str, to: &str, forbidden: &str) -> RouteId {
+        let policy = Policy::new(&[&format!("- {forbidden}"), "+"], None).unwrap();
+        let (directory, now) = self.world.directory(self.host(from));
+        directory.want(ia(to), &policy, now)
     }
 
     /// The checker judges what a sender and both kinds of lookup are told.
@@ -72,4 +79,35 @@ fn one_cores_word_is_not_final_while_the_other_cannot_be_asked() {
     script.each_replica(B, Fault::Pause);
     let route = script.want(X, E);
     script.assert_nothing_is_final(route, 100);
+}
+
+#[test]
+fn one_cores_useless_segments_do_not_make_a_refusal_final() {
+    for from in [X, Y] {
+        let mut script = Script::new();
+        script.world.begin(Fault::Cut(script.slot(E, 3)));
+        script.run_ms(60_000);
+        script.each_replica(A, Fault::KeepToOwn);
+        let route = script.want_without(from, E, A);
+        script.assert_nothing_is_final(route, 30);
+        assert!(script.paths(from, route) > 0, "{from}");
+    }
+}
+
+#[test]
+fn a_cached_set_makes_no_refusal_final() {
+    let mut script = Script::cold(21_600);
+    let direct = Fault::Cut(script.slot(B, 3));
+    [direct, Fault::Cut(script.slot(E, 3))].into_iter().for_each(|cut| script.world.begin(cut));
+    script.run_ms(70_000);
+    let route = script.want_without(Y, E, C);
+    let refusals = script.refusals_in(Duration::from_secs(3));
+    assert!(matches!(refusals[&route], NoPaths::Policy(_)), "{refusals:?}");
+    script.world.directory(script.host(Y)).0.release(route);
+    script.run_ms(10_000);
+    script.world.end(direct);
+    script.run_ms(10_000);
+    let route = script.want_without(Y, E, C);
+    script.assert_nothing_is_final(route, 30);
+    assert!(script.paths(Y, route) > 0);
 }

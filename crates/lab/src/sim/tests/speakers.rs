@@ -26,7 +26,7 @@ impl Script {
     }
 
     /// Cuts one replica off from its siblings.
-    fn part(&mut self, member: &str, index: usize) {
+    pub(super) fn part(&mut self, member: &str, index: usize) {
         let alone = self.replica(member, index);
         for other in self.world.replicas_of(ia(member)).filter(|&other| other != alone) {
             self.world.begin(Fault::Block(alone, other));

@@ -1,0 +1,58 @@
+//! Notices when the cores of a domain have lost each other, but not us.
+//!
+//! The core that we ask then answers promptly, for its own side alone. What gives it away is that
+//! its reports lack a core to which we have a way.
+
+use std::collections::BTreeMap;
+
+use tessa_clock::Mono;
+use tessa_wire::{Isd, IsdAs};
+
+use crate::context::Cx;
+use crate::context::links::FRESH_FOR;
+use crate::lookup::live_cores;
+
+/// So many cores are asked beside the usual one.
+const MAX_OTHERS: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Sides(BTreeMap<Isd, Side>);
+
+struct Side {
+    core: IsdAs,
+    /// The nearest of the cores that it has no report of.
+    lacks: Vec<IsdAs>,
+    /// Until then, other cores' answers do not replace this.
+    until: Mono,
+}
+
+impl Sides {
+    /// `core` has said which `members` it has reports of, in ascending order.
+    pub fn on_answer(&mut self, cx: &Cx, core: IsdAs, members: &[IsdAs]) {
+        let (isd, now) = (core.isd(), cx.now.mono);
+        if self.0.get(&isd).is_some_and(|side| side.core != core && now < side.until) {
+            return;
+        }
+        let is_lacking = |other: &IsdAs| *other != core && members.binary_search(other).is_err();
+        if cx.trust.cores(isd, cx.now.wall).iter().any(is_lacking) {
+            let lacks = live_cores(cx, isd).filter(is_lacking).take(MAX_OTHERS).collect();
+            self.0.insert(isd, Side { core, lacks, until: now + FRESH_FOR });
+        } else {
+            self.0.remove(&isd);
+        }
+    }
+
+    /// The cores of the own domain whose side the usual one cannot tell of.
+    pub fn others(&self, cx: &Cx) -> Vec<IsdAs> {
+        self.0.get(&cx.me.isd()).map(|side| side.lacks.clone()).unwrap_or_default()
+    }
+
+    /// Both sides of each parted domain. A core that nobody has a report of is dead, not apart.
+    pub fn apart(&self, cx: &Cx) -> BTreeMap<Isd, Vec<IsdAs>> {
+        let cores = self.0.iter().map(|(&isd, side)| {
+            let cores = [side.core].into_iter().chain(side.lacks.iter().copied());
+            (isd, Vec::from_iter(cores.filter(|&it| cx.links.is_fresh(it, cx.now.mono))))
+        });
+        cores.filter(|(_, cores)| cores.len() > 1).collect()
+    }
+}

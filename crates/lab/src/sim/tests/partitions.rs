@@ -1,0 +1,106 @@
+//! Cores, or a core's replicas, that have lost each other hide nothing that can still be reached.
+
+use super::*;
+use crate::sim::{DiskAfter, Fault};
+
+/// A third core.
+const K: &str = "1-ff00:0:f";
+
+impl Script {
+    /// Whether a lookup, retried as told, gives a segment over this link within 5 s.
+    fn finds(&mut self, from: &str, to: &str, (member, interface): (&str, IfId)) -> bool {
+        self.answers();
+        (0..10).any(|_| {
+            let host = self.host(from);
+            self.checker.look_up_cached(&mut self.world, host, ia(to));
+            self.run_ms(500);
+            self.answers().iter().any(|answer| crosses(answer, member, interface))
+        })
+    }
+}
+
+#[test]
+fn a_member_whose_nearest_core_is_isolated_finds_what_is_below_its_other_one() {
+    let links =
+        [(A, 1, C, 1, "CHILD"), (A, 2, B, 1, "CORE"), (B, 2, C, 2, "CHILD"), (B, 3, D, 1, "CHILD")];
+    for also_below_a in [false, true] {
+        let extra = also_below_a.then_some((A, 3, D, 2, "CHILD"));
+        let mut script = Script::small(&[A, B], &Vec::from_iter(links.into_iter().chain(extra)));
+        script.world.begin(Fault::Cut(script.slot(A, 2)));
+        script.run_ms(7_000);
+        assert!(script.finds(C, D, (B, 3)), "{also_below_a}");
+        let route = script.want_without(C, D, A);
+        script.run_ms(3_000);
+        assert_eq!(script.paths(C, route), 1);
+    }
+}
+
+#[test]
+fn every_replica_of_a_core_asks_both_sides_of_a_parted_domain() {
+    let mut script = Script::new();
+    script.world.begin(Fault::Cut(script.slot(A, 1)));
+    script.run_ms(7_000);
+    for replica in 0..3 {
+        script.look_up(X, Some(replica), E);
+        let answer = script.look_up(X, Some(replica), E).unwrap();
+        assert!(crosses(&answer, B, 3) && crosses(&answer, C, 3), "{replica}");
+    }
+}
+
+#[test]
+fn a_core_that_has_lost_another_takes_no_member_for_unknown() {
+    let mut script = Script::new();
+    script.run_ms(60_000);
+    script.world.begin(Fault::Cut(script.slot(A, 1)));
+    script.run_ms(10_000);
+    let route = script.want(D, "1-ff00:0:99");
+    assert!(script.refusals_in(Duration::from_secs(10))[&route].is_transient());
+}
+
+#[test]
+fn lookups_leave_a_replica_that_has_lost_its_siblings() {
+    for lone in 0..3 {
+        let links = [(A, 1, C, 1, "CHILD"), (A, 2, B, 1, "CORE"), (B, 2, D, 1, "CHILD")];
+        let mut script = Script::small(&[A, B], &links);
+        assert!(script.finds(C, B, (A, 2)));
+        script.part(B, lone);
+        script.run_ms(7_000);
+        assert!(script.finds(C, D, (B, 2)), "{lone}");
+    }
+}
+
+#[test]
+fn a_gatherer_without_a_majority_is_done_without() {
+    let cores = [(A, 1, B, 1, "CORE"), (B, 2, K, 1, "CORE"), (K, 2, A, 2, "CORE")];
+    let members = [(A, 3, C, 1, "CHILD"), (K, 3, D, 1, "CHILD")];
+    let mut script = Script::small(&[A, B, K], &[&cores[..], &members].concat());
+    for replica in [1, 2] {
+        script.world.begin(Fault::Kill(script.replica(B, replica), DiskAfter::Kept));
+    }
+    script.run_ms(7_000);
+    // B gathers for D.
+    let route = script.want(C, D);
+    script.run_ms(5_000);
+    assert!(script.paths(C, route) > 0);
+}
+
+#[test]
+fn reports_go_round_a_cut_between_two_replicas_of_a_core() {
+    for (cut, called) in [([0, 2], [2, 2]), ([0, 1], [0, 1])] {
+        let links = [(A, 1, C, 1, "CHILD"), (A, 2, E, 1, "CHILD"), (E, 2, D, 1, "CHILD")];
+        let mut script = Script::small(&[A], &links);
+        // Has the members call those replicas.
+        for (member, called) in [(C, called[0]), (E, called[1]), (D, called[1])] {
+            for from in script.world.replicas_of(ia(member)) {
+                for other in (0..3).filter(|&it| it != called) {
+                    script.world.begin(Fault::Block(from, script.replica(A, other)));
+                }
+            }
+        }
+        let [one, other] = cut.map(|replica| script.replica(A, replica));
+        script.world.begin(Fault::Block(one, other));
+        script.world.begin(Fault::Block(other, one));
+        script.run_ms(15_000);
+        assert!(script.finds(C, D, (E, 2)), "{cut:?}");
+    }
+}
