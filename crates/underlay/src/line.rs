@@ -39,6 +39,8 @@ pub(crate) struct Line {
     /// Until that round has its first answer: the distance between its rungs.
     spacing: Option<u16>,
     narrow: Option<Narrow>,
+    /// What the kernel sends whole, if it has refused more since that round was sent.
+    whole_up_to: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -113,7 +115,7 @@ impl Line {
             self.unconfirmed.take_if(|unconfirmed| unconfirmed.is_asked)?;
             return Some(self.probe(FLOOR, declared, declared));
         }
-        if number != self.round {
+        if number != self.round || self.whole_up_to.is_some_and(|most| len > most) {
             return None;
         }
         match (self.spacing.take(), &mut self.narrow) {
@@ -141,16 +143,19 @@ impl Line {
     /// The kernel knows that the route carries only `fits` bytes whole. It splits probes that are
     /// longer, so their answers mean nothing.
     pub fn refused(&mut self, fits: u16, now: Instant) {
-        let fits = fits.max(FLOOR).min(self.fits().unwrap_or(u16::MAX - 1));
-        (self.round, self.spacing) = (self.round.wrapping_add(1), None);
-        let probe_at = now + RECHECK;
-        self.narrow = Some(Narrow { fits, too_long: fits + 1, rounds: CERTAIN, probe_at });
+        let fits = fits.clamp(FLOOR, u16::MAX - 1);
+        self.whole_up_to = Some(fits);
+        if self.fits().is_none_or(|known| known > fits) {
+            let probe_at = now + RECHECK;
+            self.narrow = Some(Narrow { fits, too_long: fits + 1, rounds: CERTAIN, probe_at });
+        }
     }
 
     /// Two probes of the declared size, which leave as a train like packets do, and a few that
     /// divide the sizes `from..below`.
     fn probe(&mut self, from: u16, below: u16, declared: u16) -> Questions {
         let spacing = below.saturating_sub(from).div_ceil(RUNGS).max(1);
+        self.whole_up_to = None;
         // A repeated round keeps its number, since the answers may only be slow.
         if self.spacing.replace(spacing) != Some(spacing) {
             self.round = self.round.wrapping_add(1);
@@ -188,12 +193,21 @@ mod tests {
         /// When each arrives, the length that it confirms, and the question that it answers.
         replies: std::collections::VecDeque<(Instant, u16, Option<u32>)>,
         questions: usize,
+        /// The kernel refuses a train of longer datagrams, and sends them in pieces, which pass.
+        device: u16,
     }
 
     impl Pair {
         fn new(round_trip_ms: u64) -> Pair {
             let (round_trip, now) = (Duration::from_millis(round_trip_ms), Instant::now());
-            Pair { line: Line::default(), now, round_trip, replies: [].into(), questions: 0 }
+            Pair {
+                line: Line::default(),
+                now,
+                round_trip,
+                replies: [].into(),
+                questions: 0,
+                device: DECLARED,
+            }
         }
 
         /// Returns for how long datagrams were lost.
@@ -212,6 +226,10 @@ mod tests {
                 let (len, back) =
                     (self.line.fits().unwrap_or(DECLARED), self.now + self.round_trip);
                 self.line.sent(len, self.now);
+                if len > self.device || asked.iter().any(|it| it.lengths[0] > self.device) {
+                    self.line.refused(self.device, self.now);
+                }
+                let mut passes = |len| len > self.device || passes(len);
                 match passes(len) {
                     true => self.replies.push_back((back, len, None)),
                     false => lost += TICK,
@@ -245,6 +263,19 @@ mod tests {
             pair.run(3000, |_| true);
             assert_eq!(pair.line.fits(), None);
         }
+    }
+
+    #[test]
+    fn a_line_that_is_narrower_than_its_narrow_device_is_measured_too() {
+        let mut pair = Pair { device: 1372, ..Pair::new(20) };
+        pair.run(3000, |_| true);
+        assert_eq!(pair.line.certainly_fits(), Some(1372));
+        let lost = pair.run(10_000, |len| len <= 1272);
+        assert!(lost <= PATIENCE + 3 * pair.round_trip + TICK, "{lost:?}");
+        assert_eq!(pair.line.certainly_fits(), Some(1272));
+        pair.device = DECLARED;
+        pair.run(3000, |_| true);
+        assert_eq!(pair.line.fits(), None);
     }
 
     #[test]

@@ -124,6 +124,11 @@ impl Socket {
         sys::overflows(self.as_fd())
     }
 
+    /// How much of its send buffer is taken, from 0 to 1.
+    pub fn send_buffer_share(&self) -> io::Result<f64> {
+        sys::send_buffer_share(self.as_fd())
+    }
+
     /// Has the kernel note when each datagram arrives.
     pub(crate) fn stamp_arrivals(&self) -> io::Result<()> {
         Ok(setsockopt(&self.udp, sockopt::ReceiveTimestampns, &true)?)

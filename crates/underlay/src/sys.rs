@@ -202,6 +202,13 @@ pub fn overflows(socket: BorrowedFd<'_>) -> io::Result<u32> {
     option::<{ DROPS + 1 }>(socket, libc::SOL_SOCKET, libc::SO_MEMINFO).map(|info| info[DROPS])
 }
 
+/// How much of its send buffer the datagrams take that have not left yet, from 0 to 1.
+pub fn send_buffer_share(socket: BorrowedFd<'_>) -> io::Result<f64> {
+    const SIZE: usize = libc::SK_MEMINFO_SNDBUF as usize;
+    let info = option::<{ SIZE + 1 }>(socket, libc::SOL_SOCKET, libc::SO_MEMINFO)?;
+    Ok(f64::from(info[libc::SK_MEMINFO_WMEM_ALLOC as usize]) / f64::from(info[SIZE]))
+}
+
 fn option<const N: usize>(socket: BorrowedFd<'_>, level: i32, name: i32) -> io::Result<[u32; N]> {
     let (mut words, mut len) = ([0; N], size_of::<[u32; N]>() as libc::socklen_t);
     // SAFETY: `words` is a live array of `len` bytes, and any bytes are valid in it.

@@ -4,6 +4,7 @@ mod listener;
 mod reloader;
 mod report;
 mod setup;
+mod unresolved;
 mod worker;
 
 use std::io;

@@ -13,9 +13,10 @@ use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Seam, Socket, SocketPair,
 
 use super::listener::Listener;
 use super::report::{Board, Totals};
+use super::unresolved::Unresolved;
 use super::{MEND_EVERY, lock};
 use crate::forward::Forwarder;
-use crate::table::Table;
+use crate::table::{INTERNAL, Table};
 use crate::watch::Watch;
 
 /// Waking so much later than planned means that the process, or the whole machine, was stalled.
@@ -84,10 +85,11 @@ impl Worker<'_> {
         let (mut planned, mut rounds) = (self.since, 0);
         forwarder.take_over(&lock(self.board).watch);
         let mut trimmer = Trimmer::new(planned);
-        let mut mend_at = planned;
+        let (mut mend_at, mut unresolved) = (planned, Unresolved::default());
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
+            unresolved.update(&mut forwarder.unresolved, &self.sockets[INTERNAL], now.mono);
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
             let mut handle = |route: SocketPair, packets: &mut [&mut [u8]], out: &mut Outbox| {
                 packets.iter_mut().for_each(|packet| forwarder.handle(now, route, packet, out));

@@ -7,7 +7,8 @@ mod reply;
 mod segments;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use tessa_clock::{Budget, Now};
@@ -48,6 +49,8 @@ pub struct Forwarder {
     /// How many of those are questions.
     questions: u8,
     replier: Replier,
+    /// The hosts that get nothing for now.
+    pub(crate) unresolved: BTreeSet<IpAddr>,
     counters: Counters,
 }
 
@@ -75,6 +78,7 @@ impl Forwarder {
             heard: Vec::new(),
             questions: 0,
             replier: Replier::new(),
+            unresolved: BTreeSet::new(),
             counters: Counters::default(),
         }
     }
@@ -170,7 +174,7 @@ impl Forwarder {
         let verdict = match (packet.path_type(), packet.next_header()) {
             (PathType::Scion, _) => segments::check(table, now.wall, sender, &packet)?,
             (_, protocol::BFD) => return self.hear_keepalive(route, &packet),
-            (PathType::OneHop, _) => one_hop::check(table, sender, &packet)?,
+            (PathType::OneHop, _) => one_hop::check(table, now.wall, sender, &packet)?,
             (PathType::Empty, _) => return Err(DropReason::Malformed.into()),
         };
         let (mut is_control, len) = (packet.traffic_class() == CONTROL_CLASS, bytes.len());
@@ -197,6 +201,9 @@ impl Forwarder {
         let (next, rewrite) = match verdict {
             Verdict::Forward(onward, rewrite) => {
                 (self.clear_to_send(now, original, onward, is_control, out)?, rewrite)
+            }
+            Verdict::Deliver(remote, _) if self.unresolved.contains(&remote.ip()) => {
+                return Err(DropReason::NoHost.into());
             }
             Verdict::Deliver(remote, rewrite) => {
                 self.counters.delivered += 1;

@@ -1,13 +1,16 @@
 //! The checks on a packet between neighbours, which needs no segment.
 
+use tessa_clock::Wall;
 use tessa_wire::{OneHopPath, Packet};
 
 use super::deliver;
+use super::segments::check_time;
 use super::verdict::{DropReason, Onward, Refusal, Rewrite, Verdict};
 use crate::table::{Sender, Table};
 
 pub fn check(
     table: &Table,
+    now: Wall,
     sender: Sender<'_>,
     packet: &Packet<&[u8]>,
 ) -> Result<Verdict, Refusal> {
@@ -15,6 +18,7 @@ pub fn check(
     let mut path = OneHopPath::parse(packet.path_bytes())?;
     require(path.info.cons_dir, DropReason::Malformed)?;
     require(packet.length_is_exact(), DropReason::WrongLength)?;
+    check_time(&path.info, &path.first, now)?;
 
     if let Sender::Outside(_, interface) = sender {
         require(packet.dst_isd_as() == table.isd_as, DropReason::BadDestination)?;

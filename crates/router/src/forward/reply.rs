@@ -1,6 +1,6 @@
 //! SCMP packets back to a packet's sender, at a bounded rate.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 use foldhash::fast::FixedState;
 use tessa_clock::{Budget, Mono};
@@ -10,12 +10,20 @@ use tessa_wire::{Header, Host, Packet, RawPath, ScionAddr, Scmp, protocol};
 
 use crate::table::Table;
 
-/// Senders are hashed into so many budgets.
+/// Sockets, hosts and networks are each hashed into so many budgets.
 const BUDGETS: usize = 512;
-/// 500 replies a second to each, and 50 at once.
-const PER_SENDER: Budget = Budget::new(500, 50);
-/// 20,000 a second in all, and enough at once to warn every user of a few links.
-const IN_ALL: Budget = Budget::new(20_000, 10_000);
+/// 500 replies a second to a socket, and 50 at once.
+const PER_SOCKET: Budget = Budget::new(500, 50);
+/// Enough to warn every user of a few links.
+const AT_ONCE: u64 = 10_000;
+/// A host leaves half of its network's rate to others, and a network half of the whole.
+const PER_HOST: Budget = Budget::new(5_000, AT_ONCE);
+const PER_NETWORK: Budget = Budget::new(10_000, AT_ONCE);
+const IN_ALL: Budget = Budget::new(20_000, AT_ONCE);
+/// An error of this size crosses every link.
+const LEAST_MTU: usize = 512;
+/// What a quote keeps of the payload at least: its UDP header, and what its sender knows it by.
+const LEAST_QUOTED: usize = 64;
 
 /// Sends replies. What is over budget is counted and not sent.
 #[derive(Debug)]
@@ -29,7 +37,9 @@ pub struct Replier {
 
 #[derive(Clone, Debug)]
 struct Budgets {
-    senders: [Budget; BUDGETS],
+    sockets: [Budget; BUDGETS],
+    hosts: [Budget; BUDGETS],
+    networks: [Budget; BUDGETS],
     all: Budget,
 }
 
@@ -45,6 +55,14 @@ pub struct Original<'a> {
 /// That byte tells a host's messages from its receipts. It acts only on a notice that quotes a message.
 #[inline]
 pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
+    let (network, host, port) = source(packet);
+    let kind = packet.payload().get(8).filter(|_| port != 0).copied().unwrap_or(0);
+    FixedState::with_seed(0).hash_one((network, u32::from(port) << 8 | u32::from(kind), host))
+}
+
+/// A packet's network, host and UDP port, as numbers.
+#[inline]
+fn source(packet: &Packet<&[u8]>) -> (u64, u128, u16) {
     let port =
         packet.payload().first_chunk::<2>().filter(|_| packet.next_header() == protocol::UDP);
     let host = match packet.src_host() {
@@ -52,15 +70,21 @@ pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
         Ok(Host::Ip(std::net::IpAddr::V6(ip))) => ip.to_bits(),
         _ => 0,
     };
-    let port = port.map_or(0, |port| u16::from_ne_bytes(*port));
-    let kind = packet.payload().get(8).filter(|_| port != 0).copied().unwrap_or(0);
-    let socket = u32::from(port) << 8 | u32::from(kind);
-    FixedState::with_seed(0).hash_one((packet.src_isd_as().0, socket, host))
+    (packet.src_isd_as().0, host, port.map_or(0, |port| u16::from_ne_bytes(*port)))
+}
+
+fn slot(key: impl Hash) -> usize {
+    FixedState::with_seed(0).hash_one(key) as usize % BUDGETS
 }
 
 impl Replier {
     pub fn new() -> Replier {
-        let full = Box::new(Budgets { senders: [PER_SENDER; BUDGETS], all: IN_ALL });
+        let full = Box::new(Budgets {
+            sockets: [PER_SOCKET; BUDGETS],
+            hosts: [PER_HOST; BUDGETS],
+            networks: [PER_NETWORK; BUDGETS],
+            all: IN_ALL,
+        });
         Replier { notices: full.clone(), others: full, sent: 0, limited: 0 }
     }
 
@@ -80,8 +104,11 @@ impl Replier {
                 if bytes.first().is_none_or(|kind| scmp::is_error(*kind)) => {}
             Ok(_) if !self.allows(now, to, is_notice) => {}
             Ok(_) => self.write(table, to, out, |header| {
-                let room = MAX_ERROR_PACKET.saturating_sub(header.size() + error.size());
-                let bytes = to.packet.into_bytes();
+                // The links back have just carried the packet, and may carry no more than that.
+                let (own, bytes) = (header.size() + error.size(), to.packet.into_bytes());
+                let needed = own + bytes.len() - to.packet.payload().len() + LEAST_QUOTED;
+                let size = bytes.len().max(LEAST_MTU).max(needed).min(MAX_ERROR_PACKET);
+                let room = size.saturating_sub(own);
                 Scmp::Error { error, quote: &bytes[..bytes.len().min(room)] }
             }),
             Err(_) => {}
@@ -103,9 +130,19 @@ impl Replier {
     }
 
     fn allows(&mut self, now: Mono, to: Original<'_>, is_notice: bool) -> bool {
-        let Budgets { senders, all } =
+        let Budgets { sockets, hosts, networks, all } =
             if is_notice { &mut *self.notices } else { &mut *self.others };
-        let allows = senders[sender_key(&to.packet) as usize % BUDGETS].take(now) && all.take(now);
+        let (network, host, port) = source(&to.packet);
+        let budgets = [
+            &mut sockets[slot((network, host, port))],
+            &mut hosts[slot((network, host))],
+            &mut networks[slot(network)],
+            all,
+        ];
+        let allows = budgets.iter().all(|budget| budget.ready_at(1) <= now);
+        if allows {
+            budgets.into_iter().for_each(|budget| budget.spend(1, now));
+        }
         self.limited += u64::from(!allows);
         allows
     }

@@ -16,6 +16,18 @@ const MAX_AHEAD: Duration = Duration::from_millis(337_500);
 const DST_ISD_AS_AT: usize = 12;
 const SRC_ISD_AS_AT: usize = 20;
 
+/// Fails if a hop has expired, or its segment is dated far ahead.
+#[inline]
+pub fn check_time(info: &InfoField, hop: &HopField, now: Wall) -> Result<(), DropReason> {
+    if hop_expiry(info.timestamp, hop.exp_time) < now {
+        return Err(DropReason::Expired);
+    }
+    if Wall::from_secs(info.timestamp.into()) > now + MAX_AHEAD {
+        return Err(DropReason::FromTheFuture);
+    }
+    Ok(())
+}
+
 #[inline]
 pub fn check(
     table: &Table,
@@ -101,13 +113,10 @@ impl Position<'_> {
 
     #[inline]
     fn is_current(&self, now: Wall) -> Result<(), Refusal> {
-        if hop_expiry(self.info.timestamp, self.hop.exp_time) < now {
-            return Err(self.hop_problem(DropReason::Expired, Problem::EXPIRED));
-        }
-        if Wall::from_secs(self.info.timestamp.into()) > now + MAX_AHEAD {
-            return Err(DropReason::FromTheFuture.into());
-        }
-        Ok(())
+        check_time(&self.info, &self.hop, now).map_err(|reason| match reason {
+            DropReason::Expired => self.hop_problem(reason, Problem::EXPIRED),
+            _ => reason.into(),
+        })
     }
 
     #[inline]

@@ -132,6 +132,8 @@ reasons! {
     TooBig = "too_big",
     /// Its next link is down.
     LinkDown = "link_down",
+    /// Its host's link-layer address is being sought, and the socket has no room to let it wait.
+    NoHost = "no_host",
     /// It asks for link states, but not as one of the member's replicas.
     Unauthenticated = "unauthenticated",
 }

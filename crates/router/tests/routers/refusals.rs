@@ -179,6 +179,42 @@ fn one_hop_packets_need_the_key_and_the_right_neighbour() {
 }
 
 #[test]
+fn one_hop_packets_must_be_current() {
+    let dated = |timestamp| udp(host(3), host(4), &RawPath::one_hop(&key(3), 4, timestamp, 0), b"");
+    refused(3, &dated(START - 86_401), 3, Expired, None);
+    refused(3, &dated(START + 400), 3, FromTheFuture, None);
+}
+
+#[test]
+fn an_error_is_no_longer_than_the_packet_that_has_just_come_that_way() {
+    let expired = path(&[segment_with(&[1, 3, 5], 0, key).up(0)]);
+    for payload in [600, 900] {
+        let (mut net, packet) =
+            (Net::new(Routers::One), udp(host(5), host(1), &expired, &vec![1; payload]));
+        net.send(5, 3, &packet);
+        assert_eq!(net.take().1.len(), packet.len());
+    }
+}
+
+#[test]
+fn no_payload_port_or_host_gets_a_sender_more_than_its_share_of_errors() {
+    let (mut net, expired) =
+        (Net::new(Routers::One), path(&[segment_with(&[1, 3, 5], 0, key).up(0)]));
+    (0..=255).for_each(|first| net.send(5, 3, &udp(host(5), host(1), &expired, &[first])));
+    assert_eq!(net.received.len(), 50);
+    let other = ScionAddr { host: Host::Ip([10, 5, 0, 201].into()), ..host(5) };
+    for _ in 0..20 {
+        net.wait(100);
+        for port in 32_000..36_000 {
+            net.send(5, 3, &udp(ScionAddr { port, ..host(5) }, host(1), &expired, b""));
+        }
+        net.received.clear();
+    }
+    net.send(5, 3, &udp(other, host(1), &expired, b""));
+    assert_eq!(net.received.len(), 1, "another host is still told");
+}
+
+#[test]
 fn an_unknown_service_is_unreachable() {
     let mut net = Net::new(Routers::OnePerLink);
     net.send(
