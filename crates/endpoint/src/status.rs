@@ -20,6 +20,8 @@ pub struct Status {
     pub routes: Vec<RouteStatus>,
     /// The links that its messages keep off.
     pub avoided: Vec<AvoidedLink>,
+    /// What its operator must mend: a folder that it refuses, or replicas that it cannot follow.
+    pub alarms: Vec<String>,
 }
 
 /// A host's paths to one network under one policy.

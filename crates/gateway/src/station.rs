@@ -80,6 +80,7 @@ fn report(status: &Status, snapshot: &mut Snapshot) {
         snapshot.gauge("tessa_paths", &labels, route.paths as f64);
         snapshot.gauge("tessa_spare_paths", &labels, route.spares as f64);
     }
+    status.alarms.iter().for_each(|alarm| snapshot.alarm(alarm.clone()));
     for link in &status.avoided {
         report_link(link, snapshot);
     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -13,6 +14,10 @@ use crate::frame::{self, Decoder, HOST_PREFACE};
 
 /// Past this many unsent bytes, the replica is taken for dead and [`HostLink::flush`] fails.
 const MAX_BACKLOG_BYTES: usize = 2 * frame::MAX_FRAME_BYTES;
+
+/// The connection fails once the replica's machine has acknowledged nothing for this long. After an
+/// outage, news would otherwise wait out TCP's back-off. A replica that is merely slow is kept.
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(2);
 
 /// A connection that is open or opening. After any error, drop it and connect again.
 ///
@@ -30,6 +35,7 @@ impl HostLink {
     pub fn connect(replica: SocketAddr) -> io::Result<HostLink> {
         let socket = Socket::new(Domain::for_address(replica), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_user_timeout(Some(UNREACHABLE_AFTER))?;
         match socket.connect(&replica.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
             _ => {}

@@ -86,6 +86,8 @@ pub(crate) struct Trust {
     /// Whether a decision was refused that a roster may yet attest.
     awaits_roster: bool,
     hosts: BTreeSet<Peer>,
+    /// Those that are yet to be told that they have all.
+    unconfirmed: BTreeSet<Peer>,
     waiting: BTreeMap<Peer, Waiting>,
     /// The generation that the hosts and the signer are up to date with.
     passed_on: u64,
@@ -113,6 +115,7 @@ impl Trust {
             saving: Saving::new(cx),
             awaits_roster: false,
             hosts: BTreeSet::new(),
+            unconfirmed: BTreeSet::new(),
             waiting: BTreeMap::new(),
             passed_on: 0,
             disputed: BTreeSet::new(),
@@ -160,6 +163,16 @@ impl Trust {
             let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
             let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
+            self.unconfirmed.insert(host);
+            self.confirm(cx);
+        }
+    }
+
+    /// Tells hosts that they have all, unless the siblings may still have more.
+    fn confirm(&mut self, cx: &mut Cx) {
+        while cx.store.state() != State::CatchingUp
+            && let Some(host) = self.unconfirmed.pop_first()
+        {
             send(cx, host, Kind::Digest(self.flood.digest(cx).to_vec().into()));
         }
     }
@@ -288,16 +301,19 @@ impl Trust {
     /// domain has just `decided` on some.
     fn follow_domains(&mut self, cx: &mut Cx, since: u64, decided: &BTreeSet<Isd>) {
         self.disputed.retain(|isd| !decided.contains(isd));
-        let is_first = |(id, piece): (MaterialId, &Material)| {
+        let is_first = |&(id, piece): &(MaterialId, &Material)| {
             cx.trust.trcs(piece.isd()).first().is_some_and(|trc| trc.material_id() == id)
         };
-        if !decided.is_empty() || cx.trust.since(since).any(is_first) {
+        let begun = Vec::from_iter(cx.trust.since(since).filter(is_first).map(|(_, it)| it.isd()));
+        if !decided.is_empty() || !begun.is_empty() {
             self.flood.reconsider(cx);
         }
-        // What a withdrawal made us forget, no neighbour offers again by itself.
-        let is_empty =
-            |&isd: &Isd| !cx.trust.is_withdrawn(isd) && cx.trust.members(isd).next().is_none();
-        if decided.iter().any(is_empty) {
+        // What a withdrawal or another first TRC made us forget, no neighbour offers again by itself.
+        let is_empty = |&isd: &Isd| {
+            let has_chains = |member| !cx.trust.chains(member).is_empty();
+            !cx.trust.is_withdrawn(isd) && !cx.trust.members(isd).any(has_chains)
+        };
+        if decided.iter().chain(&begun).any(is_empty) {
             self.flood.compare_soon(cx);
         }
     }
@@ -335,6 +351,7 @@ impl Module for Trust {
             Event::Opened(sender) => self.flood.on_opened(cx, sender),
             Event::Gone(peer) => {
                 self.hosts.remove(&peer);
+                self.unconfirmed.remove(&peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
             }
@@ -368,6 +385,7 @@ impl Module for Trust {
             }
         }
         self.pass_on(cx);
+        self.confirm(cx);
         let waits = self.waiting.values().map(|waiting| waiting.until);
         waits.fold(self.flood.poll(cx), Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }

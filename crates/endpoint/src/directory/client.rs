@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use tessa_clock::{Clock, Mono, Now};
-use tessa_config::Topology;
+use tessa_config::{Service, Topology};
 use tessa_path::{Path, Policy};
 use tessa_rpc::HostLink;
 use tessa_trust::TrustStore;
@@ -49,6 +49,12 @@ struct Connection {
     readable: bool,
 }
 
+impl Connection {
+    fn closed(addr: SocketAddr) -> Connection {
+        Connection { addr, link: None, readable: false }
+    }
+}
+
 impl Client {
     /// Connects to the replicas of `topology` when it is first driven.
     pub fn open(
@@ -57,13 +63,27 @@ impl Client {
         options: Options,
         now: Now,
     ) -> io::Result<Client> {
-        let closed = |addr| Connection { addr, link: None, readable: false };
         Ok(Client {
             directory: Directory::new(topology, trust, options, fastrand::u64(..), now),
-            connections: topology.replicas.iter().map(|replica| closed(replica.addr)).collect(),
+            connections: topology
+                .replicas
+                .iter()
+                .map(|replica| Connection::closed(replica.addr))
+                .collect(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             drained: now.mono,
         })
+    }
+
+    /// See [`Directory::on_topology`].
+    pub fn on_topology(&mut self, topology: &Topology, now: Now) {
+        let mut old = std::mem::take(&mut self.connections).into_iter();
+        let keep_or_replace = |replica: &Service| {
+            let same = old.next().filter(|connection| connection.addr == replica.addr);
+            same.unwrap_or(Connection::closed(replica.addr))
+        };
+        self.connections = topology.replicas.iter().map(keep_or_replace).collect();
+        self.directory.on_topology(topology, now);
     }
 
     /// Reads, polls the directory and writes. Returns when to be called again at the latest.

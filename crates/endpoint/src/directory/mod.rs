@@ -6,6 +6,7 @@
 
 mod answer;
 mod client;
+mod currency;
 mod detour;
 mod doubts;
 mod fetch;
@@ -23,7 +24,8 @@ mod uncached;
 mod verdicts;
 mod window;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,8 +36,8 @@ use tessa_path::set::{Breadth, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
-use tessa_trust::{TrustStore, feed};
-use tessa_wire::{IfId, IsdAs};
+use tessa_trust::{Credentials, MaterialId, TrcId, TrustError, TrustStore, feed};
+use tessa_wire::{IfId, Isd, IsdAs};
 
 pub use self::client::Client;
 use self::doubts::Doubts;
@@ -58,6 +60,9 @@ const OVERDUE: Duration = Duration::from_millis(250);
 
 /// Routes hear that a link is down after this long, when the failover that they started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
+
+/// A host that has heard no replica for this long has missed two of its own calls.
+const ALARM_AFTER: Duration = Duration::from_secs(10);
 
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
@@ -93,6 +98,11 @@ pub struct Directory {
     next_sweep: Mono,
     /// The trust store's generation, when it was last acted on.
     generation: u64,
+    /// Each domain's first TRC, when it was last looked at.
+    anchors: BTreeMap<Isd, MaterialId>,
+    /// The newest base of the own domain that a replica has sent and this host has refused.
+    refused_base: Option<TrcId>,
+    replicas: Vec<SocketAddr>,
     doubts: Doubts,
     /// When a ban was last lifted, as far as routes have been told.
     lifting: Option<Wall>,
@@ -118,6 +128,9 @@ impl Directory {
         let (generation, doubts) = (trust.generation(), Doubts::new(&trust));
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
+            anchors: anchors_of(&trust),
+            refused_base: None,
+            replicas: topology.replicas.iter().map(|replica| replica.addr).collect(),
             host: Host {
                 me,
                 core: topology.core,
@@ -149,9 +162,70 @@ impl Directory {
         }
     }
 
-    /// Takes up the member's topology, read again. Paths leave only by interfaces that it lists.
-    pub fn on_topology(&mut self, topology: &Topology) {
-        self.host.routers = routers_of(topology);
+    /// Takes up the member's topology, read again. Paths leave only by interfaces that it lists, and
+    /// only the replicas that it lists are asked.
+    pub fn on_topology(&mut self, topology: &Topology, now: Now) {
+        (self.host.routers, self.mtu) = (routers_of(topology), topology.mtu);
+        let new = Vec::from_iter(topology.replicas.iter().map(|replica| replica.addr));
+        if new != self.replicas {
+            let old = std::mem::replace(&mut self.replicas, new.clone());
+            let changed = (0..old.len()).filter(|&replica| new.get(replica) != old.get(replica));
+            changed.for_each(|replica| self.hang_up(replica, now));
+            self.fetcher.replicas.resize(new.len(), now.mono);
+        }
+    }
+
+    /// Adds the trust material of the host's folder, read again: all of it or, after an error, none.
+    pub fn install(&mut self, folder: &Credentials, now: Now) -> Result<(), TrustError> {
+        folder.add_to(&mut self.host.trust.clone(), now.wall)?;
+        let before = anchors_of(&self.host.trust);
+        folder.add_to(&mut self.host.trust, now.wall)?;
+        if anchors_of(&self.host.trust).iter().any(|(isd, id)| before.get(isd) != Some(id)) {
+            self.subscribe_afresh(now);
+        }
+        Ok(())
+    }
+
+    /// Whether a replica has lately confirmed what the host trusts, or all have been tried in vain.
+    /// Until then, a peer may have been revoked long ago.
+    pub fn has_caught_up(&self, now: Now) -> bool {
+        self.fetcher.replicas.currency.is_settled(now.mono)
+    }
+
+    /// Calls one replica after another until [`Directory::has_caught_up`]. Returns whether it must
+    /// be polled for that.
+    pub fn catch_up(&mut self, now: Now) -> bool {
+        self.fetcher.replicas.currency.demand(now.mono)
+    }
+
+    /// Why this host may not hear of a ban or a revocation.
+    pub fn alarms(&self, now: Now) -> impl Iterator<Item = String> + use<> {
+        let behind = self.fetcher.replicas.currency.behind_for(now.mono);
+        let cut_off = (behind >= ALARM_AFTER).then(|| {
+            format!(
+                "no replica has been heard for {} s, so revocations are missed",
+                behind.as_secs()
+            )
+        });
+        let is_behind =
+            |id: &TrcId| self.trust().trcs(id.isd).iter().all(|it| it.id().base < id.base);
+        let reset = self.refused_base.filter(is_behind).map(|id| {
+            format!(
+                "the replicas trust TRC {id}, which this host lacks; see `tessa pki host grant`"
+            )
+        });
+        cut_off.into_iter().chain(reset)
+    }
+
+    /// A replica sends each piece once, also one that the host had to refuse then, or has dropped.
+    fn subscribe_afresh(&mut self, now: Now) {
+        self.anchors = anchors_of(&self.host.trust);
+        (0..self.fetcher.replicas.count()).for_each(|replica| self.hang_up(replica, now));
+    }
+
+    fn hang_up(&mut self, replica: usize, now: Now) {
+        self.fetcher.replicas.outputs.push_back(Output::Close(replica));
+        self.on_closed(replica, now);
     }
 
     /// Keeps paths to `dst` that `policy` allows, until [`Directory::release`] is called as often.
@@ -228,11 +302,18 @@ impl Directory {
     /// A message has arrived from a replica.
     pub fn on_message(&mut self, replica: usize, body: Body, now: Now) {
         self.fetcher.replicas.on_heard(replica, now.mono);
+        let completes = matches!(&body, Body::Trust(message) if feed::is_complete(message));
+        self.fetcher.replicas.currency.on_heard(replica, completes, now.mono);
         match body {
             Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
             Body::Trust(message) => {
                 for error in feed::receive(&mut self.host.trust, message, now.wall) {
                     tracing::debug!(replica, %error, "trust material was refused");
+                    if let TrustError::Conflict(id) = error
+                        && id.isd == self.host.me.isd()
+                    {
+                        self.refused_base = Some(id);
+                    }
                 }
             }
             Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
@@ -348,6 +429,12 @@ impl Directory {
     }
 
     fn follow_trust(&mut self, now: Now) -> Mono {
+        if self.generation != self.host.trust.generation() {
+            let before = std::mem::replace(&mut self.anchors, anchors_of(&self.host.trust));
+            if before.iter().any(|(isd, old)| self.anchors.get(isd).is_some_and(|id| id != old)) {
+                self.subscribe_afresh(now);
+            }
+        }
         let trust = &mut self.host.trust;
         if trust.next_change() <= now.wall {
             trust.tick(now.wall);
@@ -371,7 +458,11 @@ impl Directory {
     }
 }
 
-fn routers_of(topology: &Topology) -> std::collections::BTreeMap<IfId, usize> {
+fn anchors_of(trust: &TrustStore) -> BTreeMap<Isd, MaterialId> {
+    trust.domains().filter_map(|isd| Some((isd, trust.trcs(isd).first()?.material_id()))).collect()
+}
+
+fn routers_of(topology: &Topology) -> BTreeMap<IfId, usize> {
     let routers = topology.routers.iter().enumerate();
     routers
         .flat_map(|(index, router)| router.interfaces.iter().map(move |i| (i.id, index)))

@@ -9,6 +9,7 @@ use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
 use tessa_trust::{TrustStore, feed};
 
 use super::Output;
+use super::currency::Currency;
 
 /// A second replica is connected to after this long, so that link states and TRCs arrive even if
 /// the first hangs. By then it has little trust material left to send.
@@ -48,6 +49,7 @@ pub(super) struct Replicas {
     standby_from: Mono,
     /// When the primary was last called because it was quiet.
     idle_call: Mono,
+    pub currency: Currency,
     pub outputs: VecDeque<Output>,
 }
 
@@ -73,8 +75,19 @@ impl Replicas {
             home: None,
             standby_from: now + STANDBY_AFTER,
             idle_call: now,
+            currency: Currency::new(count.max(1), now),
             outputs: VecDeque::new(),
         }
+    }
+
+    /// The member now has `count` replicas. The connections to those that are gone must be closed.
+    pub fn resize(&mut self, count: usize, now: Mono) {
+        let count = count.max(1);
+        self.closed_until.resize(count, Some(now));
+        self.heard.resize(count, None);
+        self.currency.resize(count);
+        (self.primary, self.standing) = (self.primary % count, Standing::default());
+        (self.home, self.called) = Default::default();
     }
 
     pub fn count(&self) -> usize {
@@ -173,6 +186,7 @@ impl Replicas {
     }
 
     pub fn on_closed(&mut self, replica: usize, now: Mono) {
+        self.currency.on_closed(replica);
         if let Some(state) = self.closed_until.get_mut(replica) {
             (*state, self.heard[replica], self.called.1) = (Some(now + RECONNECT_GAP), None, now);
         }
@@ -186,7 +200,12 @@ impl Replicas {
     pub fn poll(&mut self, trust: &TrustStore, now: Mono) -> Mono {
         let home = self.home.filter(|&home| home != self.primary);
         let standby = home.unwrap_or((self.primary + 1) % self.count());
-        let mut deadline = Mono::NEVER;
+        let mut deadline = loop {
+            match self.currency.poll(self.primary, CALL_GAP, now) {
+                Ok(replica) => self.send(replica, Body::Lookup(Default::default()), trust),
+                Err(due) => break due,
+            }
+        };
         for (replica, from) in [(self.primary, now), (standby, self.standby_from)] {
             match self.closed_until[replica].map(|until| until.max(from)) {
                 Some(due) if due <= now => self.connect(replica, trust),

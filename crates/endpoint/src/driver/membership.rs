@@ -1,20 +1,24 @@
 //! What a host knows from its member's folder, kept current while it runs.
 
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_config::Member;
-use tessa_trust::folder::Folder;
-use tessa_trust::{Chain, Credentials, Signer, TrustStore};
+use tessa_trust::folder::{Folder, Stamp};
+use tessa_trust::{Credentials, Signer, TrustError, TrustStore};
 use tessa_wire::IfId;
 
 use super::OpenError;
+use super::keeper::Keeper;
 use crate::Engine;
+use crate::directory::Client;
 
-/// How often a host that is awake anyway looks whether the topology has changed.
+/// How often a host that is awake anyway looks whether its folder has changed.
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
+/// A folder that is being copied over may be wrong for this long without an alarm.
+const COPY_TIME: Duration = Duration::from_secs(5);
 
 /// How long before the end of its grant a host warns of it, and how often.
 const WARN_WITHIN: Duration = Duration::from_secs(48 * 3600);
@@ -23,37 +27,42 @@ const WARN_EVERY: Duration = Duration::from_secs(3600);
 pub(super) struct Membership {
     pub member: Member,
     credentials: Credentials,
+    keeper: Keeper,
     reload_at: Mono,
-    modified: Option<SystemTime>,
-    /// In a host's own folder: the file of its grants, and when that was last changed.
-    grants: Option<(PathBuf, Option<SystemTime>)>,
+    /// The folder as it was just before the last reading that was taken up.
+    stamp: Stamp,
+    /// Since when the folder has been refused, and why.
+    refusal: Option<(Mono, String)>,
     warn_at: Mono,
-    /// The number of this member's chains, when last looked at.
-    seen: usize,
+}
+
+/// Why a running host does not take up its folder.
+#[derive(Debug, thiserror::Error)]
+enum Refusal {
+    #[error(transparent)]
+    Config(#[from] tessa_config::Error),
+    #[error(transparent)]
+    Trust(#[from] TrustError),
+    #[error("isd_as cannot change while a host runs; restart it")]
+    OtherMember,
 }
 
 impl Membership {
     pub fn load(netdir: &Path, now: Now) -> Result<(Membership, TrustStore), OpenError> {
-        let (member, credentials) = (Member::load(netdir)?, Credentials::load(netdir)?);
+        let stamp = Folder::new(netdir).stamp();
+        let member = Member::load(netdir)?;
+        let credentials = Credentials::of(&member)?;
         let trust = credentials.trust_store(now.wall)?;
-        let seen = trust.chains(member.topology.isd_as).len();
-        let grants = credentials.installed_signer().grant().map(|_| {
-            let path = Folder::new(netdir).grants_path();
-            (path.clone(), modified(&path))
-        });
-        let (modified, reload_at) = (modified(&member.dir.topology()), now.mono);
-        Ok((
-            Membership {
-                member,
-                credentials,
-                reload_at,
-                modified,
-                grants,
-                warn_at: now.mono,
-                seen,
-            },
-            trust,
-        ))
+        let membership = Membership {
+            member,
+            credentials,
+            keeper: Keeper::new(&trust),
+            reload_at: now.mono,
+            stamp,
+            refusal: None,
+            warn_at: now.mono,
+        };
+        Ok((membership, trust))
     }
 
     pub fn signer(&self, trust: &TrustStore, now: Now) -> Signer {
@@ -66,31 +75,55 @@ impl Membership {
         })
     }
 
-    /// Reads the topology again if its file has changed. Returns whether it did.
-    pub fn reload(&mut self, now: Now) -> bool {
+    /// Takes up the folder, whole or not at all, if any file in it has changed. Returns whether it
+    /// did. `ip` is this host's address.
+    pub fn follow_folder(
+        &mut self,
+        (directory, engine): (&mut Client, &mut Engine),
+        ip: IpAddr,
+        now: Now,
+    ) -> bool {
         if now.mono < self.reload_at {
             return false;
         }
         self.reload_at = now.mono + RELOAD_EVERY;
-        let modified = modified(&self.member.dir.topology());
-        std::mem::replace(&mut self.modified, modified) != modified
-            && Member::load(self.member.dir.root())
-                .inspect_err(|error| tracing::warn!(%error, "keeping the old topology"))
-                .map(|member| self.member = member)
-                .is_ok()
+        self.warn_of_end(now);
+        let stamp = Folder::new(self.member.dir.root()).stamp();
+        if stamp == self.stamp && self.refusal.is_none() {
+            return false;
+        }
+        match self.take_up(directory, ip, now) {
+            Ok(()) => {
+                (self.stamp, self.refusal) = (stamp, None);
+                engine.set_routers(self.routers());
+                self.follow_trust(directory.trust(), engine, now);
+            }
+            Err(error) => {
+                let (since, known) = self.refusal.get_or_insert((now.mono, String::new()));
+                if std::mem::replace(known, error.to_string()) != *known {
+                    tracing::warn!(%error, for_s = (now.mono - *since).as_secs(), "keeping the old configuration");
+                }
+            }
+        }
+        self.refusal.is_none()
     }
 
-    /// Takes up a host's renewed grants. It looks when [`Membership::reload`] next does, so call
-    /// it just before that.
-    pub fn follow_grants(&mut self, trust: &TrustStore, engine: &mut Engine, now: Now) {
-        let Some((path, seen)) = self.grants.as_mut().filter(|_| now.mono >= self.reload_at) else {
-            return;
-        };
-        let modified = modified(path);
-        if std::mem::replace(seen, modified) != modified {
-            self.reload_credentials();
-            engine.set_signer(self.signer(trust, now), now);
+    fn take_up(&mut self, directory: &mut Client, ip: IpAddr, now: Now) -> Result<(), Refusal> {
+        let member = Member::load(self.member.dir.root())?;
+        if member.topology.isd_as != self.member.topology.isd_as {
+            return Err(Refusal::OtherMember);
         }
+        let credentials = Credentials::of(&member)?;
+        let grant = credentials.installed_signer().grant();
+        // One that has ended is no worse than the one before it.
+        grant.map_or(Ok(()), |grant| grant.covers(ip, grant.until))?;
+        directory.install(&credentials, now)?;
+        directory.on_topology(&member.topology, now);
+        (self.member, self.credentials) = (member, credentials);
+        Ok(())
+    }
+
+    fn warn_of_end(&mut self, now: Now) {
         if let Some(grant) = self.credentials.installed_signer().grant()
             && grant.until < now.wall + WARN_WITHIN
             && self.warn_at <= now.mono
@@ -102,25 +135,13 @@ impl Membership {
 
     /// Follows bans, renewals and changes of the member's key.
     pub fn follow_trust(&mut self, trust: &TrustStore, engine: &mut Engine, now: Now) {
-        let seen = trust.chains(self.member.topology.isd_as).len();
-        let chains = std::mem::replace(&mut self.seen, seen);
         engine.follow_trust(trust, now);
-        let has_key =
-            |chain: &Chain| self.credentials.keys().iter().any(|k| k.public() == chain.key());
-        if seen != chains && !trust.chains(self.member.topology.isd_as).iter().all(has_key) {
-            self.reload_credentials();
-        }
         engine.set_signer(self.signer(trust, now), now);
+        self.keeper.keep(&self.member, &self.credentials, trust);
     }
 
-    fn reload_credentials(&mut self) {
-        match Credentials::load(self.member.dir.root()) {
-            Ok(credentials) => self.credentials = credentials,
-            Err(error) => tracing::warn!(%error, "keeping the old keys"),
-        }
+    pub fn alarm(&self, now: Mono) -> Option<String> {
+        let (_, why) = self.refusal.as_ref().filter(|(since, _)| now - *since >= COPY_TIME)?;
+        Some(format!("this host's folder has changed, but the old configuration stays: {why}"))
     }
-}
-
-fn modified(file: &Path) -> Option<SystemTime> {
-    file.metadata().and_then(|metadata| metadata.modified()).ok()
 }

@@ -1,5 +1,6 @@
 //! Runs an [`Engine`] over real sockets, on the caller's thread.
 
+mod keeper;
 mod membership;
 mod pinger;
 mod socket;
@@ -62,8 +63,8 @@ pub enum OpenError {
     /// The member's configuration, keys or certificates are missing or wrong.
     #[error(transparent)]
     Config(#[from] tessa_config::Error),
-    /// Its TRCs do not verify.
-    #[error("the member's TRCs do not verify: {0}")]
+    /// Its TRCs or decisions do not verify.
+    #[error("the files in certs/ do not verify: {0}")]
     Trust(#[from] tessa_trust::TrustError),
     /// The host's grant has ended, or is for another address.
     #[error(transparent)]
@@ -255,7 +256,9 @@ impl Driver {
 
     /// See [`Engine::status`].
     pub fn status(&self) -> Status {
-        self.engine.status(self.clock.now())
+        let now = self.clock.now();
+        let alarms = self.directory.alarms(now).chain(self.membership.alarm(now.mono)).collect();
+        Status { alarms, ..self.engine.status(now) }
     }
 
     /// The clock on which deadlines and limits are given.
@@ -309,15 +312,14 @@ impl Driver {
         let mut now = self.clock.now();
         self.round = (now.mono, Batch::default());
         self.engine.follow_trust(self.directory.trust(), now);
-        self.membership.follow_grants(self.directory.trust(), &mut self.engine, now);
-        if self.membership.reload(now) {
-            self.engine.set_routers(self.membership.routers());
-            self.directory.on_topology(&self.membership.member.topology);
+        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.socket.local_addr().ip());
+        if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
         if directory_is_ready || now.mono >= self.directory_due {
             self.drive_directory(now);
         }
+        self.admit_handshakes(now);
         // Timers are judged as of a moment at which everything earlier had been read, so that a
         // stall of this process is never taken for loss.
         let mut packets = 0;
@@ -334,6 +336,9 @@ impl Driver {
             }
             now = self.clock.now();
         };
+        if self.engine.holds_handshakes() && self.directory.catch_up(now) {
+            self.directory_due = now.mono;
+        }
         if is_drained || now.mono - self.advanced > TIMERS_WAIT {
             self.advanced = now.mono;
             self.engine.advance(now);
@@ -366,6 +371,10 @@ impl Driver {
         while now.mono - self.round.0 > STALL {
             self.round.0 = now.mono;
             self.drive_directory(now);
+            if self.engine.holds_handshakes() {
+                // The next turn sees whether they may go on.
+                self.directory_due = now.mono;
+            }
             now = self.clock.now();
         }
         now
@@ -397,6 +406,12 @@ impl Driver {
             self.waker.0.read()?;
         }
         Ok(directory)
+    }
+
+    /// No session opens while the host may have missed its peer's revocation.
+    fn admit_handshakes(&mut self, now: Now) {
+        let may_open = self.directory.has_caught_up(now);
+        self.engine.admit_handshakes(may_open, self.directory.trust(), now);
     }
 
     fn ask(&mut self, request: Request, now: Now) {

@@ -44,6 +44,8 @@ const LEASE: Duration = Duration::from_secs(3);
 const LINGER: Duration = Duration::from_millis(4500);
 /// So many sessions fit the first-level cache, and keep the memory bus busy.
 const FETCHED_TOGETHER: usize = 32;
+/// The most hellos and welcomes that wait for the host to catch up.
+const MAX_HELD: usize = 1024;
 /// How often the host's key is signed again.
 const CERTIFY_EVERY: Duration = Duration::from_secs(3600);
 
@@ -61,6 +63,8 @@ pub struct Engine {
     sender: Sender,
     receiver: Receiver,
     authorities: Authorities,
+    /// While no session may open: the hellos and welcomes that have come, and by which router.
+    held: Option<Vec<(SocketAddr, Vec<u8>)>>,
     closing: BTreeMap<EndpointId, Closing>,
     scratch: Vec<u8>,
 }
@@ -99,6 +103,7 @@ impl Engine {
             sender,
             receiver: Receiver::new(),
             authorities: Authorities::new(),
+            held: None,
             closing: BTreeMap::new(),
             scratch: Vec::new(),
         }
@@ -169,6 +174,20 @@ impl Engine {
             self.receiver.recall_untrusted();
             self.sender.leave_revoked();
         }
+    }
+
+    /// While `may_open` is false, hellos and welcomes wait unread. Open sessions go on.
+    pub fn admit_handshakes(&mut self, may_open: bool, trust: &TrustStore, now: Now) {
+        if !may_open {
+            self.held.get_or_insert_default();
+        } else if let Some(held) = self.held.take() {
+            held.into_iter().for_each(|(via, packet)| self.receive(via, &packet, trust, now));
+        }
+    }
+
+    /// Whether any wait.
+    pub fn holds_handshakes(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| !held.is_empty())
     }
 
     /// Has probes find out which link keeps losing packets, so that the status names that one alone.
@@ -266,8 +285,13 @@ impl Engine {
                 |kind| prefixes.clone().filter(move |it| it.kind == kind).map(|it| it.session);
             self.receiver.prefetch(sessions(Kind::Data));
             self.sender.prefetch(sessions(Kind::Receipt));
-            for packet in &parsed {
-                if packet.as_ref().and_then(|packet| self.dispatch(packet, trust)).is_none() {
+            for (packet, bytes) in parsed.iter().zip(packets) {
+                let kind = packet.as_ref().and_then(Parsed::prefix).map(|prefix| prefix.kind);
+                if let (Some(held), Some(Kind::Hello | Kind::Welcome)) = (&mut self.held, kind) {
+                    // Past the limit, it is sent again as if it had been lost.
+                    held.extend((held.len() < MAX_HELD).then(|| (via, bytes.as_ref().into())));
+                } else if packet.as_ref().and_then(|packet| self.dispatch(packet, trust)).is_none()
+                {
                     self.sender.cx.out.stats.rejected += 1;
                 }
             }

@@ -212,3 +212,22 @@ async fn open_sessions_end_with_the_grant_or_key_and_honest_ones_carry_on() {
     assert_eq!(who_pays().await, [false, false, true]);
     assert_eq!(bob.messages().len(), 6);
 }
+
+#[test]
+fn a_host_knows_of_a_revocation_at_a_start_with_no_replica_up() {
+    let lab = Lab::up(SMALL);
+    let (stolen, told) = (new_host(&lab, "stolen"), new_host(&lab, "told"));
+    let mut receivers = [&stolen, &told].map(|host| from(host, &["recv"]).background());
+    let [thief, honest] = receivers.each_mut().map(|receiver| receiver.line());
+    assert!(pays(&lab, &told, &thief));
+    let revoked =
+        lab.at(ALICE, &["pki", "host", "revoke"]).arg(stolen.with_extension("pub")).succeeds();
+    let file = Path::new(revoked.lines().next().unwrap()).file_name().unwrap();
+    eventually(5, "the running host saves it", || told.join("certs").join(file).exists());
+    let granted_since = new_host(&lab, "later");
+
+    lab.fault(&format!("{{do: kill, nodes: [\"{ALICE}/control-*\"]}}"));
+    for host in [&told, &granted_since] {
+        assert_eq!([&thief, &honest].map(|to| pays(&lab, host, to)), [false, true]);
+    }
+}

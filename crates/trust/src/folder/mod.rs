@@ -18,6 +18,7 @@
 
 mod export;
 mod files;
+mod stamp;
 
 use std::cmp::Reverse;
 use std::fs;
@@ -37,6 +38,7 @@ use self::files::read_key;
 pub use self::files::{
     chain_pem, read_blocks, read_certificate, read_chain, read_one, read_trc, to_pem,
 };
+pub use self::stamp::Stamp;
 use crate::credentials::Keys;
 use crate::{
     Authority, Chain, Credentials, Decision, FormatError, Grant, Identity, Kind, PrivateKey,

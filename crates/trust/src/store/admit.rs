@@ -91,13 +91,18 @@ impl TrustStore {
             Ok(_) | Err(TrcError::NeedsPredecessor(_)) => {}
             Err(error) => return Err(TrustError::Trc(id, error)),
         }
-        match self.trcs(id.isd).first().map(Trc::id) {
+        let displaced = self.trcs(id.isd).to_vec();
+        match displaced.first().map(Trc::id) {
             Some(old) if old.base < id.base || self.home == Some(id.isd) => self.reset(trc, now),
             // What is displaced was never that domain's.
             _ => {
                 self.forget_domain(id.isd);
                 self.accept_trc(trc, now);
             }
+        }
+        // They may be its updates.
+        if displaced.first().is_some_and(|oldest| id < oldest.id()) {
+            displaced.into_iter().for_each(|update| drop(self.add_trc(update, now)));
         }
         Ok(())
     }

@@ -254,3 +254,22 @@ fn a_host_that_was_paused_reads_as_far_as_the_new_trc_at_once() {
     client.drive(bench.now + SECOND * 10);
     assert!(client.trust().trc(trc.id()).is_some());
 }
+
+#[test]
+fn a_host_turns_to_the_replicas_of_its_new_topology() {
+    let bench = Bench::new(1);
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [old, new] = listeners.each_ref().map(|listener| {
+        let mut topology = topology(&bench.net);
+        topology.replicas.truncate(1);
+        topology.replicas[0].addr = listener.local_addr().unwrap();
+        topology
+    });
+    let mut client = Client::open(&old, trust(&bench.net), Options::default(), bench.now).unwrap();
+    client.drive(bench.now);
+    let _first = listeners[0].accept().unwrap();
+    client.on_topology(&new, bench.now);
+    client.drive(bench.now + SECOND);
+    let mut calls = [PollFd::new(listeners[1].as_fd(), PollFlags::POLLIN)];
+    assert_eq!(poll(&mut calls, PollTimeout::from(5_000u16)), Ok(1));
+}

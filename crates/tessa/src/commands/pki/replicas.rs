@@ -55,14 +55,18 @@ pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, usi
 /// Sends `pieces` to the replicas, and has them saved.
 pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<Taken> {
     let ids = MaterialId::join(pieces.iter().map(Material::id));
-    let batches = Material::pack(pieces).into_iter().map(Kind::Batch);
+    // A TRC may need its admission first, and a decision its TRC.
+    let decisions = pieces.iter().filter(|piece| matches!(piece, Material::Decision(_)));
+    let batches = [Material::pack(decisions), Material::pack(pieces)].concat();
+    let batches = batches.into_iter().map(Kind::Batch);
     let kinds = batches.chain([Kind::Save(ids.clone())]);
     let mut messages = Vec::from_iter(kinds.map(|kind| TrustMessage { kind: Some(kind) }));
     messages.push(feed::subscribe(&TrustStore::new()));
     let is_saved = AtomicBool::new(false);
     let ask = |replica| {
         let (mut link, mut answer) = (open(replica, &messages)?, Vec::new());
-        read_feed(&mut link, &mut answer)?;
+        // A replica that is catching up does not end its feed yet.
+        read_feed(&mut link, &mut answer).ok();
         let (holds_all, until) = (holds_all(&answer, pieces), Instant::now() + SAVE_TIMEOUT);
         let is_verdict = |it: &TrustMessage| matches!(it.kind, Some(Kind::Saved(_)));
         let mut verdict = answer.into_iter().find(is_verdict);

@@ -1,0 +1,144 @@
+//! Whether a host has heard lately of all that its replicas have revoked.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+/// A revocation has this long to reach a host.
+const FRESH_FOR: Duration = Duration::from_secs(5);
+/// A replica that has been called and says nothing for this long counts as tried.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Nobody waits longer than this for replicas that keep talking.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+pub(super) struct Currency {
+    feeds: Vec<Feed>,
+    /// When a replica that had sent all it held was last heard, or else the start.
+    last_current: Mono,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Feed {
+    /// The open connection has brought all that the replica held. News then comes unasked.
+    is_complete: bool,
+    heard: Option<Mono>,
+    /// During a wait: when it was called, and whether its connection has ended since.
+    called: Option<(Mono, bool)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Wait {
+    None,
+    Since(Mono),
+    /// Every replica was tried. The host goes by what it has until one is back.
+    InVain,
+}
+
+impl Currency {
+    pub fn new(replicas: usize, now: Mono) -> Currency {
+        Currency { feeds: vec![Feed::default(); replicas], last_current: now, wait: Wait::None }
+    }
+
+    /// Other replicas deserve another try.
+    pub fn resize(&mut self, replicas: usize) {
+        self.feeds.resize(replicas, Feed::default());
+        self.wait = Wait::None;
+    }
+
+    pub fn on_heard(&mut self, replica: usize, completes: bool, now: Mono) {
+        let Some(feed) = self.feeds.get_mut(replica) else { return };
+        (feed.is_complete, feed.heard) = (feed.is_complete || completes, Some(now));
+        if feed.is_complete {
+            (self.last_current, self.wait) = (now, Wait::None);
+        }
+    }
+
+    pub fn on_closed(&mut self, replica: usize) {
+        if let Some(feed) = self.feeds.get_mut(replica) {
+            *feed = Feed { called: feed.called.map(|(at, _)| (at, true)), ..Feed::default() };
+        }
+    }
+
+    /// Whether it is current, or has tried all it can.
+    pub fn is_settled(&self, now: Mono) -> bool {
+        let is_fresh =
+            |feed: &Feed| feed.is_complete && feed.heard.is_some_and(|at| now - at < FRESH_FOR);
+        self.wait == Wait::InVain || self.feeds.iter().any(is_fresh)
+    }
+
+    pub fn behind_for(&self, now: Mono) -> Duration {
+        now - self.last_current
+    }
+
+    /// Somebody waits for it to be settled. Returns whether that is news.
+    pub fn demand(&mut self, now: Mono) -> bool {
+        let is_news = self.wait == Wait::None && !self.is_settled(now);
+        if is_news {
+            self.wait = Wait::Since(now);
+            self.feeds.iter_mut().for_each(|feed| feed.called = None);
+        }
+        is_news
+    }
+
+    /// The replica to call now, or when to ask again. They are taken in turn from `first`, each once
+    /// the others have been quiet for `gap`.
+    pub fn poll(&mut self, first: usize, gap: Duration, now: Mono) -> Result<usize, Mono> {
+        let Wait::Since(began) = self.wait else { return Err(Mono::NEVER) };
+        let last_sign = |feed: &Feed| match feed.called? {
+            (_, true) => None,
+            (called, false) => feed.heard.max(Some(called)),
+        };
+        let (last_sign, count) = (self.feeds.iter().filter_map(last_sign).max(), self.feeds.len());
+        let mut in_turn = (0..count).map(|turn| (first + turn) % count);
+        let next = in_turn.find(|&replica| self.feeds[replica].called.is_none());
+        let due = last_sign.map_or(now, |at| at + if next.is_some() { gap } else { PATIENCE });
+        // One that keeps talking must not keep the others from being asked.
+        let due = due.min(began + if next.is_some() { PATIENCE } else { LONGEST_WAIT });
+        match next {
+            _ if now < due => Err(due),
+            Some(replica) => {
+                self.feeds[replica].called = Some((now, false));
+                Ok(replica)
+            }
+            None => {
+                self.wait = Wait::InVain;
+                Err(Mono::NEVER)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GAP: Duration = Duration::from_millis(50);
+
+    #[test]
+    fn a_hung_replica_is_passed_over_and_only_a_whole_feed_counts() {
+        let (mut currency, start) = (Currency::new(3, Mono::START), Mono::START);
+        assert!(currency.demand(start));
+        assert_eq!(currency.poll(1, GAP, start), Ok(1));
+        assert_eq!(currency.poll(1, GAP, start), Err(start + GAP));
+        assert_eq!(currency.poll(1, GAP, start + GAP), Ok(2));
+        currency.on_heard(2, false, start + GAP);
+        assert!(!currency.is_settled(start + GAP));
+        currency.on_heard(2, true, start + GAP);
+        assert!(currency.is_settled(start + GAP));
+        assert!(!currency.is_settled(start + GAP + FRESH_FOR));
+    }
+
+    #[test]
+    fn with_every_replica_down_it_waits_once() {
+        let (mut currency, start) = (Currency::new(2, Mono::START), Mono::START);
+        currency.demand(start);
+        assert_eq!(currency.poll(0, GAP, start), Ok(0));
+        currency.on_closed(0);
+        assert_eq!(currency.poll(0, GAP, start), Ok(1));
+        assert_eq!(currency.poll(0, GAP, start), Err(start + PATIENCE));
+        assert_eq!(currency.poll(0, GAP, start + PATIENCE), Err(Mono::NEVER));
+        let later = start + 100 * FRESH_FOR;
+        assert!(currency.is_settled(later) && !currency.demand(later));
+    }
+}
