@@ -11,6 +11,7 @@ mod lines;
 mod outcomes;
 mod overload;
 mod policy;
+mod restraint;
 
 use std::time::Duration;
 

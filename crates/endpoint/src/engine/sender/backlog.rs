@@ -35,6 +35,11 @@ impl Piece {
         Piece { is_ask: true, ..Piece::whole(message, 0) }
     }
 
+    /// Whether it leaves for the first time, and is not the rest of a small message that has begun to.
+    pub fn is_new(&self) -> bool {
+        self.losses == 0 && (self.offset == 0 || self.is_large)
+    }
+
     fn small_bytes(&self) -> usize {
         if self.is_large { 0 } else { self.len as usize + HEADERS }
     }
@@ -62,7 +67,7 @@ impl Backlog {
     fn queue(&mut self, piece: &Piece) -> &mut VecDeque<Piece> {
         self.count += 1;
         self.small_bytes += piece.small_bytes();
-        &mut self.queues[usize::from(piece.is_large)][usize::from(piece.losses == 0)]
+        &mut self.queues[usize::from(piece.is_large)][usize::from(piece.is_new())]
     }
 
     pub fn push(&mut self, piece: Piece) {
@@ -90,14 +95,16 @@ impl Backlog {
         };
     }
 
-    /// The next piece, of a small message unless `may_be_large`.
-    pub fn pop(&mut self, may_be_large: bool) -> Option<Piece> {
+    /// The next piece, of a small message unless `may_be_large`, and no new one unless `may_be_new`.
+    pub fn pop(&mut self, may_be_large: bool, may_be_new: bool) -> Option<Piece> {
         let order: &[usize] = match may_be_large {
             false => &[0],
             true if self.lead > SMALL => &[1, 0],
             true => &[0, 1],
         };
-        let pop = |&size: &usize| self.queues[size].iter_mut().find_map(VecDeque::pop_front);
+        let kinds = 1 + usize::from(may_be_new);
+        let pop =
+            |&size: &usize| self.queues[size][..kinds].iter_mut().find_map(VecDeque::pop_front);
         let piece = order.iter().find_map(pop)?;
         self.count -= 1;
         self.small_bytes -= piece.small_bytes();

@@ -78,13 +78,19 @@ impl Choice {
     }
 
     /// The first path in the order.
-    pub fn best(&self, ranking: &[Ranked], ladder: &Ladder, cx: &Context) -> Option<Ranked> {
+    pub fn best(
+        &self,
+        ranking: &[Ranked],
+        ladder: &Ladder,
+        is_unsteady: bool,
+        cx: &Context,
+    ) -> Option<Ranked> {
         let order = |it: &Ranked| {
             // Where timeouts are mostly false, moving would only spread the queues. But a timeout that
             // still stands when its links are barred was real, and so are two that have been overtaken.
             let record = it.key.map(|key| cx.paths[key].record).unwrap_or_default();
             let has_lost = it.is_barred || record.streak == 0 && record.lost > 1.5;
-            let stays = self.is_current(it) && ladder.rung < 2 && !has_lost && cx.is_unsteady();
+            let stays = self.is_current(it) && ladder.rung < 2 && !has_lost && is_unsteady;
             let (standing, cost) = match stays {
                 true => (Standing::Working, it.delay + it.surplus),
                 false => (self.standing(it, ladder, cx), it.cost),

@@ -71,10 +71,10 @@ impl Peer {
             ranked.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
             ranked.truncate(if rung > 2 || due.is_none() { FEW } else { usize::MAX });
         }
-        let is_urgent = due.is_some() && !cx.is_overloaded();
+        let is_urgent = due.is_some() && !cx.is_overloaded(&self.rate);
         for (place, ranked) in ranked.iter().enumerate() {
             let is_paid = match is_urgent {
-                true => place == 0 || cx.may_search(rung < 3),
+                true => place == 0 || cx.may_search(&self.rate, rung < 3),
                 false => cx.searches.take_spare(now),
             };
             if is_paid {
@@ -137,7 +137,7 @@ impl Sender {
         peer.sessions.retain(|&other| other != session);
         peer.held -= held;
         if peer.sessions.is_empty() {
-            peer.rate.charge(0, &mut cx.rate);
+            peer.rate.charge(0, &mut cx.rate, cx.now.mono);
             cx.timers.set(&mut peer.timer, key, Mono::NEVER);
             peer.choice.known.iter().for_each(|&path| _ = cx.paths.remove(path));
             cx.routes.leave(peer.choice.route, peer.host, cx.now.mono);

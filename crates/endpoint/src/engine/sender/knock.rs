@@ -53,7 +53,7 @@ impl Peer {
         size: u16,
         cx: &mut Context,
     ) {
-        let is_needed = self.flight.len() <= COVERED && !cx.is_unsteady();
+        let is_needed = self.flight.len() <= COVERED && !cx.is_unsteady(&self.rate);
         let Some(base) = cx.paths[path].place.filter(|_| is_needed) else { return };
         let mut ranking = self.choice.rank(cx);
         ranking.retain(|it| !it.is_barred);

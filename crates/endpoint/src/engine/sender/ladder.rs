@@ -77,7 +77,7 @@ impl Peer {
     /// Deals with the packets that are overdue.
     pub fn expire(&mut self, cx: &mut Context) {
         let (now, current, is_held) = (cx.now.mono, self.choice.current, self.ladder.rung > 1);
-        let is_congested = self.rate.window.is_congested(now) || cx.rate.window.is_congested(now);
+        let is_congested = self.rate.is_congested(&cx.rate, now);
         let (in_flight, mut dropped) = (self.flight.bytes, None);
         let mut last = (PathKey::default(), Duration::ZERO);
         let overdue = self.flight.expire(now, |sent| {
@@ -101,10 +101,12 @@ impl Peer {
             self.on_timeout(&sent, cx);
             let Cargo::Lead(piece) = sent.cargo else { continue };
             // A path that has been left, or that delivers nothing, has failed and is not congested.
-            if current == Some(sent.path) && cx.paths[sent.path].answered > sent.at {
+            if current == Some(sent.path)
+                && cx.paths[sent.path].answered > sent.at
+                && !cx.is_disowned(sent.session)
+            {
                 let used = in_flight.max(sent.in_flight[0] as usize);
-                self.rate.window.on_lost(sent.size.into(), used);
-                cx.rate.window.on_lost(sent.size.into(), sent.in_flight[1] as usize);
+                self.rate.on_lost(&sent, used, &mut cx.rate, now);
                 dropped = Some((used, sent.at));
             }
             if self.send_again(piece, cx) && !cx.is_disowned(sent.session) {
@@ -135,7 +137,7 @@ impl Peer {
             self.begin(sent, COPIED.0, cx);
         }
         // On long paths there is no time for one rung after the other.
-        let is_late = !cx.is_unsteady() && now + 2 * self.rto(cx) > oldest + PROMISE;
+        let is_late = !cx.is_unsteady(&self.rate) && now + 2 * self.rto(cx) > oldest + PROMISE;
         if is_late && !self.ladder.is_late {
             (self.ladder.is_late, self.ladder.copies, self.has_news) = (true, COPIED.1, true);
         }
@@ -163,6 +165,9 @@ impl Peer {
             return;
         }
         cx.out.stats.timeouts += 1;
+        if sent.charge() > 0 || self.choice.current == Some(sent.path) {
+            self.rate.intake.on_lost(sent, cx.now.mono);
+        }
         self.log("a packet is overdue", Some(sent.path), cx);
         let (state, route) = (&mut cx.paths[sent.path], &cx.routes.all[self.choice.route]);
         state.record.miss((sent.at, sent.size), state.answered);
@@ -176,7 +181,7 @@ impl Peer {
             self.plan_at = self.plan_at.min(sent.at + GRACE);
             self.has_news |= self.choice.current != Some(sent.path);
         }
-        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !cx.is_overloaded() {
+        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !cx.is_overloaded(&self.rate) {
             self.has_news = true;
         }
     }
@@ -221,7 +226,7 @@ impl Peer {
             self.ladder.next_at = Mono::NEVER;
             return;
         }
-        if cx.is_overloaded() && !cx.searches.take(now) {
+        if cx.is_overloaded(&self.rate) && !cx.searches.take(now) {
             // Comparing paths and probing them would add to the overload.
             self.ladder.next_at = now + self.rto(cx).max(RETRY);
             if let Some(current) = self.choice.current.filter(|_| self.ladder.rung > 1) {
@@ -255,7 +260,7 @@ impl Peer {
         // Those that have waited longest have their turn, as far as the budget goes.
         ranking.retain(|it| it.key != self.choice.current);
         ranking.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
-        ranking.truncate(if rung > 3 || rung == 2 && cx.is_overloaded() {
+        ranking.truncate(if rung > 3 || rung == 2 && cx.is_overloaded(&self.rate) {
             FEW
         } else {
             usize::MAX
@@ -285,7 +290,7 @@ impl Peer {
     /// Probes `paths`: the first of them always, the rest as the budget allows.
     fn search(&mut self, paths: &Ranking, is_urgent: bool, cx: &mut Context) {
         for (place, ranked) in paths.iter().enumerate() {
-            if place == 0 || cx.may_search(is_urgent) {
+            if place == 0 || cx.may_search(&self.rate, is_urgent) {
                 let path = self.choice.state(ranked, cx);
                 self.look_at(path, cx);
             }
@@ -334,7 +339,7 @@ impl Peer {
         }
         self.plan_at = cx.now.mono;
         // Overloaded routers raise false alarms, and sending everything twice would keep them so.
-        if self.flight.bytes == 0 || cx.rate.window.is_congested(cx.now.mono) {
+        if self.flight.bytes == 0 || self.rate.is_held_back(&cx.rate, cx.now.mono) {
             return;
         }
         if self.choice.rank(cx).iter().all(|it| it.is_noticed) {
@@ -351,7 +356,7 @@ impl Peer {
     pub fn ask_for_more(&mut self, cx: &mut Context) {
         let (key, now) = (self.choice.route, cx.now.mono);
         // Lookups would make a slow network slower.
-        let is_slow = self.choice.current.is_some() && cx.is_overloaded();
+        let is_slow = self.choice.current.is_some() && cx.is_overloaded(&self.rate);
         let route = &mut cx.routes.all[key];
         if route.paths.is_empty() || now < route.ask_at || is_slow {
             return;

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | When to resend | [`ladder`], timed by [`rtt`] over the packets in [`flight`] |
 //! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the host's [`links`] |
-//! | How much to send | [`rate`] and [`window`], from the [`backlog`] |
+//! | How much to send | [`rate`], [`window`] and [`intake`], from the [`backlog`] |
 //!
 //! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
 //! its messages and enforces their deadlines. `docs/failover.md` describes the behaviour.
@@ -14,6 +14,7 @@ mod choice;
 mod fate;
 mod flight;
 mod handshake;
+mod intake;
 mod knock;
 mod ladder;
 mod links;
@@ -51,7 +52,7 @@ use self::links::Links;
 use self::message::{Message, charge};
 use self::peer::Peer;
 use self::rank::Mark;
-use self::rate::HostRate;
+use self::rate::{HostRate, Rate};
 use self::route::{PathKey, PathState, Routes};
 pub use self::route::{Request, RouteKey};
 use self::rtt::HostRtt;
@@ -122,21 +123,27 @@ pub(super) struct Context {
 }
 
 impl Context {
-    /// Whether timeouts are more likely a sign of overload than of a failure. Detours would spread it.
-    fn is_unsteady(&self) -> bool {
-        self.rtt.is_unsteady(self.now.mono) || self.rate.window.is_congested(self.now.mono)
+    /// Whether the timeouts of a peer with this `rate` are more likely a sign of overload than of a
+    /// failure. Detours would spread it.
+    fn is_unsteady(&self, rate: &Rate) -> bool {
+        self.rtt.is_unsteady(self.now.mono) || rate.is_held_back(&self.rate, self.now.mono)
     }
 
     /// Whether they have been false by the dozen, so that the network is slow and not broken.
-    fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self, rate: &Rate) -> bool {
+        self.rtt.is_very_unsteady(self.now.mono) || rate.is_held_back(&self.rate, self.now.mono)
+    }
+
+    /// Whether that holds for any peer.
+    fn is_crowded(&self) -> bool {
         self.rtt.is_very_unsteady(self.now.mono) || self.rate.window.is_congested(self.now.mono)
     }
 
     /// Pays for a copy or a probe, if that leaves enough for peers to move, and for what is more urgent.
-    fn may_search(&mut self, is_urgent: bool) -> bool {
+    fn may_search(&mut self, rate: &Rate, is_urgent: bool) -> bool {
         let now = self.now.mono;
         self.searches.available(now) > SEARCH_BURST / if is_urgent { 7 } else { 2 }
-            && !self.rate.window.is_congested(now)
+            && !rate.is_held_back(&self.rate, now)
             && self.searches.take(now)
     }
 
@@ -317,6 +324,7 @@ impl Sender {
     /// Acts on the deadlines that have passed.
     pub fn advance(&mut self) {
         self.act_on_reports();
+        self.cx.rate.recover(self.cx.now.mono);
         self.cx.links.age(self.cx.now.mono);
         self.cx.routes.release_unused(self.cx.now.mono);
         for key in self.cx.timers.take_due(self.cx.now.mono) {

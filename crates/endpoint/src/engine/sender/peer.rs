@@ -14,6 +14,7 @@ use super::rank::Ranking;
 use super::rate::Rate;
 use super::record::{HEAVY, PROOF};
 use super::route::{PathKey, RouteKey};
+use super::rtt::LEAST_MARGIN;
 use super::timers::TimerKey;
 use super::trial::Trials;
 use super::{Context, PROMISE, PeerKey, SessionKey};
@@ -99,7 +100,8 @@ impl Peer {
         let (now, ranking) = (cx.now.mono, self.choice.rank(cx));
         (self.has_news, self.planned) = (false, now);
         self.choice.spares.clear();
-        let Some(best) = self.choice.best(&ranking, &self.ladder, cx) else {
+        let Some(best) = self.choice.best(&ranking, &self.ladder, cx.is_unsteady(&self.rate), cx)
+        else {
             self.choice.current = None;
             return ranking;
         };
@@ -135,7 +137,7 @@ impl Peer {
                 let spare = self.choice.state(&spare, cx);
                 self.choice.spares.push(spare);
             }
-            self.choice.spares.truncate(if cx.is_unsteady() { 1 } else { usize::MAX });
+            self.choice.spares.truncate(if cx.is_unsteady(&self.rate) { 1 } else { usize::MAX });
         }
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
         self.rate.start(rtt - cx.paths[path].rtt.queued(rtt).min(rtt), now);
@@ -217,7 +219,7 @@ impl Peer {
         // step is left to the window's tolerance.
         let is_jump = is_late && 2 * (now - state.record.heard) > state.rtt.queued(rtt);
         let step = state.rtt.queued(rtt).saturating_sub(elsewhere.unwrap_or_default());
-        let is_calm = !self.rate.window.is_congested(now) && !cx.rate.window.is_congested(now);
+        let is_calm = !self.rate.is_congested(&cx.rate, now);
         if step > RETRY / 2
             && is_calm
             && (is_jump && !self.flight.misses_before(sent)
@@ -226,6 +228,12 @@ impl Peer {
         {
             state.rtt.lengthen(step);
             self.rate.window.reopen(2 * self.flight.bytes, now);
+        }
+        if sent.charge() > 0 || elsewhere.is_none() {
+            let is_queued =
+                state.rtt.queued(rtt) > LEAST_MARGIN.max(cx.rtt.batching(state.rtt.nodes));
+            let paths = cx.routes.all[self.choice.route].candidates.len();
+            self.rate.intake.on_answer(sent, (is_late, is_queued), paths, now);
         }
         // An overdue packet has left the window, but it tells most about the queue.
         if sent.charge() > 0 || is_late && matches!(sent.cargo, Cargo::Given(_)) {
@@ -338,7 +346,7 @@ impl Peer {
     pub fn arm(&mut self, cx: &mut Context) {
         // A dead peer must not take up the host's window.
         let is_silent = self.is_silent(cx.now.mono);
-        self.rate.charge(if is_silent { 0 } else { self.flight.bytes }, &mut cx.rate);
+        self.rate.charge(if is_silent { 0 } else { self.flight.bytes }, &mut cx.rate, cx.now.mono);
         let search = if self.ladder.rung > 0 { self.ladder.next_at } else { Mono::NEVER };
         let due = self.flight.due.min(search).min(self.trials.due()).min(self.resume_at);
         cx.timers.set(&mut self.timer, self.key, due);

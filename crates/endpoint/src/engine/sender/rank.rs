@@ -75,7 +75,7 @@ impl Choice {
                 || self.current != Some(key)
                     && cx.now.mono - cx.paths[key].record.missed > AFTERMATH
         };
-        self.losses.dismiss(|key| cx.is_overloaded() || is_checked(key));
+        self.losses.dismiss(|key| cx.is_crowded() || is_checked(key));
         self.losses.refresh(&cx.links, cx.now.mono);
         cx.marks.resize(cx.links.count(), Mark::default());
         self.estimate(cx);

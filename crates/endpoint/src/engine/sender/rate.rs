@@ -1,4 +1,7 @@
 //! Applies the windows: each peer's own, with pacing, and the host's, at which peers take turns.
+//!
+//! The host's window shrinks when many peers are in trouble together. They may only share one far link,
+//! so it then binds just those that are in trouble themselves.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -6,6 +9,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::flight::{Cargo, Sent};
+use super::intake::Intake;
 use super::rtt::{HostRtt, PathRtt};
 use super::window::{LEAST, SEVERE, Sample, Tolerance, Window};
 use super::{PROMISE, PeerKey};
@@ -13,7 +17,7 @@ use super::{PROMISE, PeerKey};
 /// A peer starts at 100 Mbit/s, the slowest line that members lease, in bytes a second.
 const INITIAL_RATE: f32 = 12.5e6;
 /// What a peer may keep queued. On that line it takes 10 ms.
-const QUEUED_BYTES: usize = 128 << 10;
+pub(super) const QUEUED_BYTES: usize = 128 << 10;
 /// What each node may add by scheduling and batching alone.
 const NODE_NOISE: Duration = Duration::from_millis(4);
 /// So many peers must be in trouble before the host blames itself, and not their paths. A dead machine
@@ -33,6 +37,8 @@ pub(super) struct HostRate {
     queued: f32,
     /// The peers that have lost a resend since that time.
     troubled: (u32, Mono),
+    /// When a peer was last in trouble.
+    troubled_at: Mono,
     /// The peers that wait for the window, in turn.
     pub waiting: VecDeque<PeerKey>,
 }
@@ -45,6 +51,7 @@ impl HostRate {
             busy: 0,
             queued: 0.0,
             troubled: (0, Mono(0)),
+            troubled_at: Mono(0),
             waiting: VecDeque::new(),
         }
     }
@@ -52,10 +59,18 @@ impl HostRate {
     pub fn is_open(&self) -> bool {
         self.in_flight < self.window.limit()
     }
+
+    /// Forgets a small window once it binds nobody, since nothing would make it grow.
+    pub fn recover(&mut self, now: Mono) {
+        if now >= self.troubled_at + CAREFUL.1 {
+            self.window.reopen(HOST_WINDOW, now);
+        }
+    }
 }
 
 pub(super) struct Rate {
     pub window: Window,
+    pub intake: Intake,
     tolerance: Tolerance,
     /// Its bytes in the host's window.
     charged: usize,
@@ -66,25 +81,30 @@ pub(super) struct Rate {
     /// When pacing last stopped it, if nothing else has since.
     pub paused_at: Mono,
     refused_at: Mono,
-    troubled_at: Mono,
+    /// When it last lost a resend, and until when it is in trouble: that, or a severe queue, begins it,
+    /// and any loss keeps it up.
+    lost_again_at: Mono,
+    troubled_until: Mono,
     /// When it last said that it takes no more sessions.
     pub turned_away_at: Mono,
 }
 
 impl Rate {
     pub fn new() -> Rate {
-        let (tolerance, charged, is_waiting, paced_until, refused_at, troubled_at) =
+        let (tolerance, charged, is_waiting, paced_until, refused_at, lost_again_at) =
             Default::default();
         let (window, paused_at) = (Window::new(QUEUED_BYTES, QUEUED_BYTES, CAREFUL.0), Mono::NEVER);
         Rate {
             window,
+            intake: Intake::default(),
             tolerance,
             charged,
             is_waiting,
             paced_until,
             paused_at,
             refused_at,
-            troubled_at,
+            lost_again_at,
+            troubled_until: Mono(0),
             turned_away_at: Mono(0),
         }
     }
@@ -99,8 +119,27 @@ impl Rate {
         self.window.reopen((INITIAL_RATE * rtt.as_secs_f32()) as usize, now);
     }
 
-    /// Counts `bytes` as this peer's part of the host's window.
-    pub fn charge(&mut self, bytes: usize, host: &mut HostRate) {
+    /// Whether the host's window binds it.
+    pub fn shares(&self, host: &HostRate, now: Mono) -> bool {
+        now < self.troubled_until || host.window.limit() >= HOST_WINDOW
+    }
+
+    /// Whether it is among the peers whose congestion has shrunk that window, or its intake is limited.
+    pub fn is_held_back(&self, host: &HostRate, now: Mono) -> bool {
+        now < self.troubled_until && host.window.is_congested(now) || self.intake.is_limited(now)
+    }
+
+    pub fn is_congested(&self, host: &HostRate, now: Mono) -> bool {
+        self.window.is_congested(now) || self.is_held_back(host, now)
+    }
+
+    fn note_trouble(&mut self, host: &mut HostRate, now: Mono) {
+        (self.troubled_until, host.troubled_at) = (now + CAREFUL.1, now);
+    }
+
+    /// Counts `bytes` as this peer's part of the host's window, if that binds it.
+    pub fn charge(&mut self, bytes: usize, host: &mut HostRate, now: Mono) {
+        let bytes = if self.shares(host, now) { bytes } else { 0 };
         host.busy = host.busy + u32::from(bytes > 0) - u32::from(self.charged > 0);
         host.in_flight = host.in_flight + bytes - std::mem::replace(&mut self.charged, bytes);
     }
@@ -134,28 +173,43 @@ impl Rate {
             excess: path.queued(rtt).saturating_sub(noise),
             standing: path.queued(path.smoothed(host_rtt)).saturating_sub(noise),
         };
-        let is_held = 8 * own >= 7 * self.window.limit()
-            || self.window.is_congested(now)
-            || host.window.is_congested(now);
+        let is_held = 8 * own >= 7 * self.window.limit() || self.is_congested(host, now);
         let is_large = matches!(sent.cargo, Cargo::Lead(piece) if piece.is_large);
         let sample = self.tolerance.apply(sample, is_large, is_held, &self.window, now);
         self.window.on_answer(sample, in_flight, now);
         // Peers whose windows are too small to shrink can overload a network together.
         let excess = sample.excess.saturating_sub(SEVERE / 2);
+        if !excess.is_zero() {
+            self.note_trouble(host, now);
+        }
         host.queued += (f32::from(u8::from(!excess.is_zero())) - host.queued) / 64.0;
         let excess =
             if host.queued > 0.75 && host.busy >= QUORUM { excess } else { Duration::ZERO };
-        host.window.on_answer(Sample { in_flight: all, excess, ..sample }, host.in_flight, now);
+        if self.shares(host, now) {
+            host.window.on_answer(Sample { in_flight: all, excess, ..sample }, host.in_flight, now);
+        }
+    }
+
+    /// `sent` is lost on a path that goes on delivering, out of so many bytes `used`.
+    pub fn on_lost(&mut self, sent: &Sent, used: usize, host: &mut HostRate, now: Mono) {
+        self.window.on_lost(sent.size.into(), used);
+        if self.shares(host, now) {
+            host.window.on_lost(sent.size.into(), sent.in_flight[1] as usize);
+        }
+        if now < self.troubled_until {
+            self.note_trouble(host, now);
+        }
     }
 
     /// A resend is lost so. After a failure resends get through, so towards many peers that is overload.
     pub fn on_lost_again(&mut self, sent: &Sent, host: &mut HostRate, now: Mono) {
+        self.note_trouble(host, now);
         let used = host.in_flight.max(sent.in_flight[1] as usize);
         if now - host.troubled.1 > SEVERE {
             host.troubled = (0, now);
         }
         host.troubled.0 +=
-            u32::from(std::mem::replace(&mut self.troubled_at, now) < host.troubled.1);
+            u32::from(std::mem::replace(&mut self.lost_again_at, now) < host.troubled.1);
         if host.troubled.0 >= QUORUM {
             host.window.overflow(used, sent.at, false, now);
         }
@@ -163,8 +217,9 @@ impl Rate {
 
     /// How long congestion will keep `bytes` from having left. Without any, that is no time at all.
     pub fn time_for(&self, bytes: usize, rtt: Duration, host: &HostRate, now: Mono) -> Duration {
-        let at_host = host.window.wait_for(bytes * host.waiting.len(), rtt, now);
-        self.window.wait_for(bytes, rtt, now).max(at_host)
+        let turns = if self.shares(host, now) { host.waiting.len() } else { 0 };
+        let at_host = host.window.wait_for(bytes * turns, rtt, now);
+        self.window.wait_for(bytes, rtt, now).max(at_host).max(self.intake.wait_for(bytes, now))
     }
 
     /// Whether the peer has refused a session as busy of late.
@@ -188,7 +243,10 @@ impl Rate {
     ) -> bool {
         let longest = if now - self.refused_at < PROMISE {
             PROMISE / 4
-        } else if self.window.is_overloaded(now) || host.window.is_overloaded(now) {
+        } else if self.intake.is_limited(now)
+            || self.window.is_overloaded(now)
+            || self.shares(host, now) && host.window.is_overloaded(now)
+        {
             PROMISE
         } else {
             3 * PROMISE

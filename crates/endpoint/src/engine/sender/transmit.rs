@@ -31,6 +31,7 @@ impl Peer {
     pub fn offer(&mut self, piece: Piece, cx: &mut Context) {
         let mut rest = Some(piece);
         while let Some(piece) = rest.filter(|it| !it.is_large && self.backlog.is_empty())
+            && (!piece.is_new() || self.rate.intake.next_at() <= cx.now.mono)
             && let Some((path, rtt, Clearance::Anything)) = self.clearance(false, cx)
         {
             rest = self.send_piece(piece, path, rtt, cx);
@@ -49,8 +50,13 @@ impl Peer {
         while !self.backlog.is_empty()
             && let Some((path, rtt, clearance)) = self.clearance(has_turn, cx)
             && clearance != Clearance::Nothing
-            && let Some(piece) = self.backlog.pop(clearance == Clearance::Anything)
         {
+            let next_new = self.rate.intake.next_at();
+            let may_be_new = next_new <= cx.now.mono;
+            let Some(piece) = self.backlog.pop(clearance == Clearance::Anything, may_be_new) else {
+                self.resume_at = if may_be_new { Mono::NEVER } else { next_new };
+                break;
+            };
             let before = self.flight.bytes;
             if let Some(rest) = self.send_piece(piece, path, rtt, cx) {
                 self.backlog.put_back(rest);
@@ -89,6 +95,8 @@ impl Peer {
         } else if self.rate.next_at(rtt, now) > now {
             self.resume_at = self.rate.next_at(rtt, now).max(now + TIMER_GRAIN / 2);
             Clearance::Nothing
+        } else if self.rate.intake.window(rtt, now).is_some_and(|most| self.flight.bytes >= most) {
+            Clearance::Nothing
         } else if self.flight.bytes < self.rate.window.limit() {
             Clearance::Anything
         } else if self.ladder.rung > 1 {
@@ -98,6 +106,7 @@ impl Peer {
             Clearance::Nothing
         };
         if clearance != Clearance::Nothing
+            && self.rate.shares(&cx.rate, now)
             && !(has_turn || cx.rate.is_open() && cx.rate.waiting.is_empty())
         {
             if !std::mem::replace(&mut self.rate.is_waiting, true) {
@@ -160,7 +169,7 @@ impl Peer {
                 .spares
                 .iter()
                 .enumerate()
-                .take_while(|it| cx.may_search(it.0 < 3))
+                .take_while(|it| cx.may_search(&self.rate, it.0 < 3))
                 .count();
         }
         let copies = copies.max(is_protected.into()).min(self.choice.spares.len());
@@ -173,7 +182,10 @@ impl Peer {
         let size = self.transmit(key, path, Cargo::Lead(head), 0, cx)?;
         self.sent_at = now;
         self.rate.on_sent(size.into(), self.flight.bytes, rtt, now);
-        self.rate.charge(self.flight.bytes, &mut cx.rate);
+        self.rate.charge(self.flight.bytes, &mut cx.rate, now);
+        if piece.losses == 0 && !piece.is_knock {
+            self.rate.intake.on_sent(size.into(), now);
+        }
         for place in 0..copies {
             self.transmit(key, self.choice.spares[place], Cargo::Copy(head), 0, cx);
         }

@@ -96,7 +96,7 @@ impl Peer {
             picked.extend(Some(own).filter(is_open));
             let is_contested =
                 !own.is_sound() || own.is_suspect && self.choice.losses.all.len() > 1;
-            if is_contested && !cx.is_unsteady() {
+            if is_contested && !cx.is_unsteady(&self.rate) {
                 let mut rivals: Vec<_> =
                     others().filter(|it| !it.is_noticed).filter(is_open).collect();
                 rivals.retain(|it| !it.has_answered || record(it).run < CHECK);
@@ -223,7 +223,7 @@ impl Peer {
                 false if state.record.largest < needed => needed,
                 false => 0,
             };
-            let is_paid = match self.trials.is_leisurely || cx.is_overloaded() {
+            let is_paid = match self.trials.is_leisurely || cx.is_overloaded(&self.rate) {
                 true => cx.trials.take_spare(now),
                 false => cx.trials.take(now),
             };

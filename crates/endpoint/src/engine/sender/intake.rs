@@ -1,0 +1,188 @@
+//! How fast new messages may leave for a peer that keeps losing packets.
+//!
+//! A window cannot fall below a few packets a round trip, and a search sets it aside, so enough peers
+//! overfill any line. Then every message that leaves is lost again and again, and ends unknown. So under
+//! lasting, heavy loss new messages are paced at less than gets through. Resends are not held back: what
+//! is in doubt drains, and the rest waits where it can still end as "not sent".
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tessa_clock::Mono;
+
+use super::PROMISE;
+use super::flight::{Cargo, Sent};
+use super::rate::QUEUED_BYTES;
+use super::route::PathKey;
+use super::window::LEAST;
+
+/// A round lasts this long at least, and has so many packets, unless they are rare.
+const ROUND: (Duration, u32) = (Duration::from_millis(500), 8);
+const RARE: (Duration, u32) = (Duration::from_secs(2), 3);
+/// The loss that is heavy behind a queue. With none in sight it may be a link's fault, which resends mend
+/// and a lower rate does not, until they no longer get through in time.
+const HEAVY: (f32, f32) = (0.2, 0.55);
+/// In bytes a second: a payment in ten seconds, and the rate at which there is no more need for a limit.
+const RATES: (f32, f32) = (250.0, 12.5e6);
+/// After so many answers in a row with no queue, the rate doubles in a round.
+const CLEAN: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Intake {
+    limit: Option<Limit>,
+    round: Round,
+    /// When the first round ended, of those that have had heavy loss without a break.
+    heavy_since: Option<Mono>,
+    /// The answers since the last loss.
+    run: u32,
+    answered_at: Mono,
+}
+
+struct Limit {
+    rate: f32,
+    next_at: Mono,
+    lost_at: Mono,
+}
+
+/// The packets that have left since it `began`, and whose fate is known.
+#[derive(Default)]
+struct Round {
+    began: Mono,
+    paths: SmallVec<[(PathKey, Counts); 1]>,
+    /// The bytes of messages that have arrived in it.
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    lost: u32,
+    answered: u32,
+    queued: u32,
+}
+
+impl Round {
+    fn on(&mut self, path: PathKey) -> &mut Counts {
+        let place = self.paths.iter().position(|it| it.0 == path).unwrap_or_else(|| {
+            self.paths.push((path, Counts::default()));
+            self.paths.len() - 1
+        });
+        &mut self.paths[place].1
+    }
+}
+
+impl Intake {
+    /// In bytes a second. It doubles with each second that has passed since a loss could last have come.
+    fn rate(&self, now: Mono) -> Option<f32> {
+        let limit = self.limit.as_ref()?;
+        let calm = (now - (limit.lost_at + 2 * RARE.0)).as_secs_f32();
+        Some(limit.rate * calm.exp2()).filter(|&it| it < RATES.1)
+    }
+
+    pub fn is_limited(&self, now: Mono) -> bool {
+        self.rate(now).is_some()
+    }
+
+    /// The most that may be in flight, resends included, with round trips of `rtt`.
+    pub fn window(&self, rtt: Duration, now: Mono) -> Option<usize> {
+        Some(((4.0 * self.rate(now)? * rtt.as_secs_f32()) as usize).max(LEAST))
+    }
+
+    /// When the next new piece may leave.
+    pub fn next_at(&self) -> Mono {
+        self.limit.as_ref().map_or(Mono(0), |it| it.next_at)
+    }
+
+    /// How long it takes until `bytes` have had their turn.
+    pub fn wait_for(&self, bytes: usize, now: Mono) -> Duration {
+        let time = |rate| Duration::from_secs_f32(bytes as f32 / rate);
+        self.rate(now).map_or(Duration::ZERO, time)
+    }
+
+    /// New `bytes` have left.
+    pub fn on_sent(&mut self, bytes: usize, now: Mono) {
+        let time = self.wait_for(bytes, now);
+        if let Some(limit) = &mut self.limit {
+            limit.next_at = limit.next_at.max(now - ROUND.0 / 50) + time;
+        }
+    }
+
+    /// A packet is overdue.
+    pub fn on_lost(&mut self, sent: &Sent, now: Mono) {
+        if sent.at >= self.round.began {
+            self.round.on(sent.path).lost += 1;
+        }
+        self.run = 0;
+        let rate = self.rate(now);
+        self.limit = rate.map(|rate| Limit { rate, next_at: self.next_at(), lost_at: now });
+    }
+
+    /// A packet is answered. A round is judged by the path whose answer ends it, so neither an outage nor
+    /// a link that has been left counts. The peer has so many `paths`.
+    #[inline]
+    pub fn on_answer(
+        &mut self,
+        sent: &Sent,
+        (is_late, is_queued): (bool, bool),
+        paths: usize,
+        now: Mono,
+    ) {
+        if matches!(sent.cargo, Cargo::Lead(it) | Cargo::Given(it) if !it.is_knock) {
+            self.round.bytes += usize::from(sent.size);
+        }
+        self.run = self.run.saturating_add(1);
+        let gap = now - std::mem::replace(&mut self.answered_at, now);
+        if let Some(limit) = self.limit.as_mut().filter(|_| !is_queued && self.run > CLEAN) {
+            limit.rate *= gap.div_duration_f32(ROUND.0).min(0.5).exp2();
+        }
+        let is_pardoned = is_late && sent.at >= self.round.began;
+        let (lasted, counts) = (now - self.round.began, self.round.on(sent.path));
+        (counts.answered, counts.queued) =
+            (counts.answered + 1, counts.queued + u32::from(is_queued));
+        counts.lost = counts.lost.saturating_sub(is_pardoned.into());
+        let counts = *counts;
+        // Behind a late answer there may be more, of packets that count as lost until then.
+        if !is_late
+            && [ROUND, RARE]
+                .iter()
+                .any(|it| lasted >= it.0 && counts.lost + counts.answered >= it.1)
+        {
+            // While a window can still shrink, that is left to do the job.
+            self.end_round(counts, sent.in_flight[0] as usize > 2 * QUEUED_BYTES, paths, now);
+        }
+    }
+
+    fn end_round(
+        &mut self,
+        Counts { lost, answered, queued }: Counts,
+        can_shrink: bool,
+        paths: usize,
+        now: Mono,
+    ) {
+        let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
+        let (loss, is_queued) = (lost as f32 / (lost + answered) as f32, 2 * queued > answered);
+        let is_heavy = lost > 1 && loss > if is_queued { HEAVY.0 } else { HEAVY.1 };
+        self.heavy_since = is_heavy.then(|| self.heavy_since.unwrap_or(now));
+        // A failover must have had its time, unless every path has lost packets already.
+        let has_lasted = self.heavy_since.is_some_and(|since| now - since >= PROMISE);
+        let is_everywhere = round.paths.iter().filter(|it| it.1.lost > 1).count() >= paths
+            && (self.heavy_since < Some(now) || is_queued && loss > HEAVY.1);
+        let begins = !can_shrink && (has_lasted || is_everywhere);
+        match (self.rate(now), &mut self.limit) {
+            (Some(_), Some(limit)) if !is_heavy => limit.rate *= 1.0 + (1.0 - loss) / 4.0,
+            (rate, _) if is_heavy && (begins || rate.is_some()) => {
+                let delivered =
+                    round.bytes as f32 / (now - round.began).min(2 * PROMISE).as_secs_f32();
+                let rate = (0.8 * delivered.min(rate.unwrap_or(delivered))).max(RATES.0);
+                tracing::trace!(
+                    at_ms = now.0 / 1_000_000,
+                    loss,
+                    is_queued,
+                    rate,
+                    "an intake falls"
+                );
+                self.limit = Some(Limit { rate, next_at: self.next_at(), lost_at: now });
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Senders hold back where their packets are lost for want of room, and nowhere else.
+
+use std::ops::Range;
+
+use tessa_endpoint::sim::{Fault, Line};
+
+use super::*;
+
+/// Acknowledged, not sent and unknown.
+fn tally(world: &World, messages: Range<usize>) -> [usize; 3] {
+    let mut counts = [0; 3];
+    for message in messages {
+        counts[match outcome(world, message) {
+            Outcome::Acknowledged => 0,
+            Outcome::NotSent(_) => 1,
+            Outcome::Unknown(_) => 2,
+        }] += 1;
+    }
+    counts
+}
+
+/// Each sender pays each receiver over one line of 5 Mbit/s, which carries 230 payments a second.
+#[test]
+fn many_flows_on_one_full_line_are_told_not_sent_and_recover() {
+    for (senders, receivers, rate, queue, uplinks) in [
+        (12, 8, 480, 50, 1),
+        (12, 8, 480, 50, 3),
+        (12, 8, 480, 10, 1),
+        (12, 8, 1000, 50, 1),
+        (4, 1, 480, 20, 1),
+        (2, 50, 480, 50, 1),
+        (30, 12, 480, 50, 1),
+    ] {
+        let members = |isd, count: u64| (10..10 + count).map(|asn| IsdAs::new(isd, asn)).collect();
+        let (senders, receivers): (Vec<_>, Vec<_>) = (members(4, senders), members(5, receivers));
+        let mut links = vec![(ALICE, BOB, 5)];
+        links.extend(senders.repeat(uplinks).into_iter().map(|it| (it, ALICE, 1)));
+        links.extend(receivers.iter().map(|&it| (BOB, it, 1)));
+        let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+        senders.iter().chain(&receivers).for_each(|&it| world.start(it, Default::default()));
+        for &from in &senders {
+            receivers.iter().for_each(|&to| _ = world.send(from, to, 16));
+        }
+        world.run(SECOND);
+        world.link(1).line = Some(Line { mbit: 5, queue: ms(queue) });
+        let mut offer = |rate: u32, seconds: u32| {
+            let first = world.messages.len();
+            for _ in 0..rate * seconds {
+                let [from, to] = [&senders, &receivers].map(|it| it[random.usize(..it.len())]);
+                world.send(from, to, 2425);
+                world.run(SECOND / rate);
+            }
+            first..world.messages.len()
+        };
+        let phases = [offer(rate, 10), offer(rate, 10), offer(100, 8), offer(100, 4)];
+        world.run(6 * SECOND);
+        let [onset, steady, easing, after] = phases.map(|it| tally(&world, it));
+        let case = format!("{} to {}, {rate} a second, {queue} ms", senders.len(), receivers.len());
+        println!("{case}: {onset:?}, {steady:?}, {easing:?}, {after:?}");
+        // Searches among several paths take room too, and each of 360 flows needs long to learn.
+        let (is_hard, offered) = (uplinks > 1 || senders.len() > 12, 10 * rate as usize);
+        let [first, later, least] = if is_hard { [5, 20, 450] } else { [20, 200, 1150] };
+        assert!(onset[2] < offered / first && steady[2] < offered / later, "{case}");
+        assert!(steady[0] > least && easing[2] + after[2] == 0 && after[0] > 300, "{case}");
+    }
+}
+
+/// Alice pays Bob on a sound link, and 24 others behind one that loses or delays.
+#[test]
+fn trouble_on_one_link_holds_back_no_flow_that_avoids_it() {
+    let sound = Fault::default();
+    for (fault, line) in [
+        (Fault { loss: 0.1, ..sound }, None),
+        (Fault { loss: 0.3, ..sound }, None),
+        (sound, Some(Line { mbit: 10, queue: ms(20) })),
+        (sound, Some(Line { mbit: 10, queue: 2 * SECOND })),
+    ] {
+        let others: Vec<_> = (10..34).map(|asn| IsdAs::new(1, asn)).collect();
+        let mut links = vec![(ALICE, NEAR, 10), (ALICE, BOB, 20), (ALICE, BOB, 25)];
+        links.extend(others.iter().map(|&it| (NEAR, it, 1)));
+        let (mut world, mut watched) = (warmed(&links), Vec::new());
+        others.iter().for_each(|&it| world.start(it, Default::default()));
+        for at in 0..12_000 {
+            if at == 2000 {
+                (world.link(1).faults, world.link(1).line) = ([fault; 2], line);
+            } else if at == 10_000 {
+                // Nor does it slow that flow's failover.
+                world.link(2).faults = [Fault::CUT; 2];
+            }
+            (at % 20..24).step_by(20).for_each(|it| _ = world.send(ALICE, others[it], 2425));
+            watched.extend((at % 10 == 0).then(|| world.send(ALICE, BOB, 2425)));
+            world.run(ms(1));
+        }
+        world.run(6 * SECOND);
+        let delays = watched.iter().map(|&it| world.messages[it].delay().unwrap_or(Duration::MAX));
+        let worst = [delays.clone().take(990).max(), delays.max()].map(Option::unwrap);
+        assert!(worst[0] == ms(20) && worst[1] < ms(150), "{fault:?}, {line:?}: {worst:?}");
+    }
+}
+
+#[test]
+fn a_stall_an_outage_and_a_lossy_link_are_not_taken_for_a_full_line() {
+    for (kind, gap) in (0..3).flat_map(|kind| [2, 20, 200].map(|gap| (kind, ms(gap)))) {
+        let mut world = warmed(&[(ALICE, BOB, 10)]);
+        for trouble in [300, 700, 1500, 700].map(ms) {
+            match kind {
+                0 => world.stall(BOB, trouble),
+                1 => world.link(1).faults = [Fault::CUT; 2],
+                _ => world.link(1).faults[0].loss = 0.2,
+            }
+            stream(&mut world, 2425, gap, trouble);
+            world.link(1).faults = Default::default();
+            stream(&mut world, 2425, gap, SECOND);
+            world.run(ms(20));
+            let last = world.messages.last().unwrap().delay();
+            assert_eq!(last, Some(ms(10)), "kind {kind}, every {gap:?}, after {trouble:?}");
+        }
+        assert_all_delivered(&world, 2 * SECOND);
+    }
+}
