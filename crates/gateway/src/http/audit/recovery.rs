@@ -73,12 +73,13 @@ fn marked_file<D: Disk>(
             continue;
         };
         let has_inode = stat.inode == mark.inode;
-        if !has_inode && !(1..=logged.text.len() as u64).contains(&more) {
+        let fits = more <= logged.text.len() as u64;
+        if !has_inode && (more == 0 || !fits) {
             continue;
         }
         let file = match disk.take(&name, Mode::Append) {
             Err(error) if is_out_of_reach(&error) => continue,
-            Err(error) if error.kind() == ErrorKind::WouldBlock && !has_inode => continue,
+            Err(_) if !has_inode && name != path => continue,
             file => file?,
         };
         let tail = file.read_from(mark.len)?;
@@ -86,7 +87,9 @@ fn marked_file<D: Disk>(
         if is_ours && (name == path || pieces(&tail).any(|line| logged.lines.contains(line))) {
             return Ok(Some((file, tail)));
         }
-        if has_inode {
+        let is_audit_file =
+            name == path || is_ours && fits || pieces(&tail).any(|it| id_of(it).is_some());
+        if has_inode && is_audit_file {
             by_inode = Some((file, tail));
         }
     }
@@ -95,8 +98,10 @@ fn marked_file<D: Disk>(
 
 /// Such as a file of another user, or a link that leads nowhere.
 fn is_out_of_reach(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied)
-        || error.raw_os_error() == Some(nix::libc::ELOOP)
+    matches!(
+        error.kind(),
+        ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
+    ) || error.raw_os_error() == Some(nix::libc::ELOOP)
 }
 
 /// Returns the ids in the `tail` of a file, which starts at `at`. The logged lines are written again,

@@ -116,3 +116,16 @@ fn the_files_of_release_0_2_are_taken_up_whole_under_either_name() {
         }
     }
 }
+
+#[test]
+fn another_file_that_has_got_the_inode_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, other] = ["audit", "audit.gz"].map(|name| folder.path().join(name));
+    open(&path).commit(vec![entry(1, false)]).unwrap();
+    fs::rename(&path, &other).unwrap();
+    // The end of a gzip file is its text's length.
+    let packed = b"\x1f\x8b\x08 and so on \x07\n\0\0";
+    fs::write(&other, packed).unwrap();
+    drop(open(&path));
+    assert_eq!((fs::read(other).unwrap(), text(&path)), (packed.into(), line(1, false)));
+}
