@@ -18,6 +18,9 @@ use crate::cutoff;
 
 /// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
 const RECHECK: Duration = Duration::from_millis(5);
+/// The range of TCP_USER_TIMEOUT, an int of milliseconds in which zero means none (tcp(7)).
+const USER_TIMEOUTS: (Duration, Duration) =
+    (Duration::from_millis(1), Duration::from_millis(i32::MAX as u64));
 
 /// A connection to the application. Clones share it, and it ends with the last.
 #[derive(Clone)]
@@ -86,8 +89,8 @@ impl Gate {
             let opening = opening.as_mut().filter(|opening| opening.permit.still_holds());
             let opening = opening.ok_or(ErrorKind::TimedOut)?;
             let limit = opening.permit.hand_over_by;
-            // The kernel resends by itself, also while this process is paused. Zero would mean no limit.
-            let patience = limit.left().max(Duration::from_millis(1));
+            // The kernel resends by itself, also while this process is paused.
+            let patience = limit.left().clamp(USER_TIMEOUTS.0, USER_TIMEOUTS.1);
             SockRef::from(socket).set_tcp_user_timeout(Some(patience))?;
             let write =
                 || cutoff::before(limit, socket, |fd| SockRef::from(&fd).send_vectored(slices));

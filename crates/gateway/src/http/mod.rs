@@ -142,11 +142,17 @@ impl Gateway {
         let kept_back = (deliver::MAX_POSTS + OWN_FILES).min(max_files / 2);
         let max_clients = (max_files - kept_back).min(MAX_CLIENTS);
         clients::serve(self, listener, max_clients, delivered).await;
-        self.station.endpoint.close().await;
-        if let Some(audit) = &self.options.audit {
-            audit.close().await?;
-        }
+        self.close().await?;
         Ok(result?)
+    }
+
+    /// Closes its endpoint and its audit file, as [`run`](Self::run) does at its end.
+    pub async fn close(&self) -> Result<(), Unsaved> {
+        self.station.endpoint.close().await;
+        match &self.options.audit {
+            Some(audit) => audit.close().await,
+            None => Ok(()),
+        }
     }
 
     /// Its metrics and alarms.

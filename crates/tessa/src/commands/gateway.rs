@@ -47,16 +47,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let descriptors = tessa_ops::raise_file_limit()?;
     block_on(async {
         let signals = Signals::catch()?;
-        let open = |path: PathBuf| Audit::open(&path).with_context(|| path.display().to_string());
-        let options = Options { application, token, audit: audit.map(open).transpose()? };
         let listener =
             Gateway::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let station = service.open(allow).await?;
+        // Last, so that a start which fails for another cause leaves the files as they are.
+        let open = |path: PathBuf| Audit::open(&path).with_context(|| path.display().to_string());
+        let options = Options { application, token, audit: audit.map(open).transpose()? };
         let gateway = Gateway::new(station, options)?;
         let watched = Arc::clone(&gateway);
         let addresses =
             [gateway.station().address().to_string(), listener.local_addr()?.to_string()];
-        service.announce(&addresses, async move || watched.snapshot().await)?;
+        if let Err(error) = service.announce(&addresses, async move || watched.snapshot().await) {
+            gateway.close().await?;
+            return Err(error);
+        }
         let (reloaded, reload_policy) = (Arc::clone(&gateway), service.policy_reloader());
         let stop = signals.until_stop(move || {
             reload_policy(reloaded.station());

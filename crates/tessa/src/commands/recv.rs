@@ -36,6 +36,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Inbox::open(&folder).with_context(|| format!("cannot save files in {}", folder.display()))
     };
     let inbox = args.out.map(open).transpose()?;
+    tessa_ops::init_logs();
     let interrupt = Interrupt::catch(2)?;
     block_on(async {
         let options = EndpointOptions { allow: args.allow, ..Default::default() };

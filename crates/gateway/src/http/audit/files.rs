@@ -55,6 +55,8 @@ enum Tail {
     Nothing,
     /// All of `logged`, not yet synced.
     Written,
+    /// The start of that, in a file that is append-only (chattr(1)). The rest is to follow.
+    Begun,
     /// Any part of that, and so many attempts to cut it off have failed.
     Spoilt(u32),
 }
@@ -158,7 +160,7 @@ impl<D: Disk> Files<D> {
         let Some(audit) = self.audit.as_ref().filter(|_| self.tail == Tail::Written) else {
             return Ok(());
         };
-        audit.sync().or_else(|error| self.spoil(error))?;
+        audit.sync().inspect_err(|_| drop(self.spoil()))?;
         self.mark.len += std::mem::take(&mut self.logged).len() as u64;
         self.added += std::mem::take(&mut self.logged_lines);
         self.tail = Tail::Nothing;
@@ -183,10 +185,17 @@ impl<D: Disk> Files<D> {
         Ok(())
     }
 
-    /// Leaves an open audit file that ends at its mark, or fails.
+    /// Leaves an open audit file that `logged` can be written to, or fails.
     fn prepare_audit(&mut self) -> io::Result<()> {
         if let Some(audit) = &self.audit {
             let stat = audit.stat()?;
+            if self.tail == Tail::Begun {
+                let is_whole = stat.len.wrapping_sub(self.mark.len) <= self.logged.len() as u64;
+                if is_whole && self.disk.names(&self.path, audit)? {
+                    return Ok(());
+                }
+                self.tail = Tail::Spoilt(0);
+            }
             if let Tail::Spoilt(cuts) = self.tail
                 && let Err(error) = self.cut_back()
                 && !(stat.is_deleted || self.must_reopen && cuts >= MAX_CUTS)
@@ -246,18 +255,25 @@ impl<D: Disk> Files<D> {
         // The log that failed may lack the last mark.
         let audit = self.audit.as_ref().filter(|_| self.log.is_some() && !self.logged.is_empty());
         if let Some(audit) = audit {
-            audit.append(&self.logged).or_else(|error| self.spoil(error))?;
+            let begun = match self.tail {
+                Tail::Begun => audit.stat()?.len.saturating_sub(self.mark.len) as usize,
+                _ => 0,
+            };
+            if let Err(error) = audit.append(self.logged.get(begun..).unwrap_or_default()) {
+                if self.spoil().is_err_and(|cut| cut.kind() == ErrorKind::PermissionDenied) {
+                    self.tail = Tail::Begun;
+                }
+                return Err(error);
+            }
             self.tail = Tail::Written;
         }
         Ok(())
     }
 
-    /// Returns `error`, of a write to the audit file.
-    fn spoil(&mut self, error: io::Error) -> io::Result<()> {
+    /// Cuts the file back at once, so that nobody copies half a line. The next commit tries again.
+    fn spoil(&mut self) -> io::Result<()> {
         (self.tail, self.has_failed) = (Tail::Spoilt(0), true);
-        // At once, so that nobody copies half a line. The next commit tries again.
-        let _ = self.cut_back();
-        Err(error)
+        self.cut_back()
     }
 
     fn cut_back(&mut self) -> io::Result<()> {

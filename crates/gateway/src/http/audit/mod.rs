@@ -10,6 +10,7 @@ mod record;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod watched;
 mod writer;
 
 use std::io;
@@ -20,13 +21,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use tessa_clock::{Budget, Deadline};
+use tessa_clock::{Budget, Clock, Deadline};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::timeout;
 
 use self::disk::{Disk, Real};
 use self::files::{Batch, Files};
 pub(super) use self::record::{Direction, Record};
+use self::watched::Watched;
 pub use self::writer::Unsaved;
 use self::writer::{Job, LAST_TRIES, STALL, Shared};
 use super::send::Verdict;
@@ -47,6 +49,7 @@ pub struct Audit {
     jobs: mpsc::Sender<Job>,
     lanes: [Lane; LANES],
     strangers: Mutex<Budget>,
+    clock: Clock,
     shared: Arc<Shared>,
 }
 
@@ -66,13 +69,14 @@ impl Audit {
     }
 
     fn on(disk: impl Disk<File: Send> + Send + 'static, path: &Path) -> io::Result<Audit> {
-        let (files, (jobs, queue)) = (Files::open(disk, path)?, mpsc::channel());
-        let shared = Arc::new(Shared::new());
+        let (shared, (jobs, queue)) = (Arc::new(Shared::new()), mpsc::channel());
+        let files = Files::open(Watched(disk, shared.watch.clone()), path)?;
         let state = Arc::clone(&shared);
         std::thread::Builder::new()
             .name("audit".into())
             .spawn(move || writer::run(files, &queue, &state))?;
-        Ok(Audit { jobs, lanes: Default::default(), strangers: Mutex::new(STRANGERS), shared })
+        let (strangers, clock) = (Mutex::new(STRANGERS), Clock::system());
+        Ok(Audit { jobs, lanes: Default::default(), strangers, clock, shared })
     }
 
     /// Records a message, runs `attempt`, and records its verdict. If the first record is not on
@@ -86,11 +90,7 @@ impl Audit {
         let Some((number, mut record)) = self.shared.admit(record) else {
             return Verdict::not_sent(writer::BEHIND.to_owned());
         };
-        let first = match self.shared.stall() {
-            Some(why) => Err(why),
-            None => self.wait(self.write(number, &record, false), begin_by).await,
-        };
-        let verdict = match first {
+        let verdict = match self.wait(self.write(number, &record, false), begin_by).await {
             Ok(()) => attempt.await,
             Err(why) => Verdict::not_sent(why),
         };
@@ -114,7 +114,7 @@ impl Audit {
 
     /// Whether a client that was not admitted may have a line now.
     pub(super) fn has_room_for_stranger(&self) -> bool {
-        self.strangers.lock().is_ok_and(|mut budget| budget.take(self.shared.clock.mono()))
+        self.strangers.lock().is_ok_and(|mut budget| budget.take(self.clock.mono()))
     }
 
     /// Adds a record to this thread's batch, and returns a wait for the disk. One task takes the batch
@@ -140,14 +140,20 @@ impl Audit {
         async move { written.wait().await.clone() }
     }
 
+    /// A disk that hangs gets half of the time, so that the rest is left for another instance.
     async fn wait(
         &self,
         written: impl Future<Output = Result<(), String>>,
         until: Deadline,
     ) -> Result<(), String> {
-        let mut written = pin!(written);
+        let (mut written, longest) = (pin!(written), (until.left() / 2).max(STALL));
+        let mut was_stalled = false;
         loop {
-            self.shared.stall().map_or(Ok(()), Err)?;
+            // At first sight it may be this process that was stalled, and not the disk.
+            match self.shared.stall(longest) {
+                Some(why) if was_stalled => return Err(why),
+                stall => was_stalled = stall.is_some(),
+            }
             match timeout(until.left().min(RECHECK), &mut written).await {
                 Ok(result) => return result,
                 Err(_) if until.has_passed() => {

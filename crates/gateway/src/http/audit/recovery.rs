@@ -18,15 +18,14 @@ pub(super) fn missing_lines(disk: &impl Disk, path: &Path) -> io::Result<Vec<u8>
     let (mark, mut lines) = log::read(&text).ok_or_else(|| {
         io::Error::other(format!("{} is not a log of this release; move it away", log.display()))
     })?;
-    if lines.is_empty() {
-        return Ok(Vec::new());
-    }
     let logged = Logged { text: lines.concat(), lines: lines.iter().copied().collect() };
+    // Even with no lines: release 0.2 has no `FILE.lock`, and holds a lock on this file alone.
     match marked_file(disk, path, mark, &logged)? {
         Some((file, tail)) => {
             let present = secure(&file, mark.len, &tail, &logged)?;
             lines.retain(|line| id_of(line).is_none_or(|id| !present.contains(&id)));
         }
+        None if lines.is_empty() => {}
         None => tracing::warn!(
             lines = lines.len(),
             "the audit file that was open at the crash has left its folder; it may have some of the \
@@ -112,15 +111,24 @@ fn secure(
     tail: &[u8],
     logged: &Logged,
 ) -> io::Result<HashSet<String>> {
-    let start = logged.start_in(tail);
+    let (start, mut present) = (logged.start_in(tail), pieces(tail).collect::<Vec<_>>());
     if start < tail.len() {
         let whole: Vec<_> = pieces(&tail[start..]).filter(|it| logged.lines.contains(it)).collect();
         match file.cut(at + start as u64) {
-            // The file is append-only (chattr(1)).
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+            // The file is append-only (chattr(1)), so a torn line can only be completed.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                let torn = tail.rsplit(|&byte| byte == b'\n').next().filter(|it| !it.is_empty());
+                let mut lacking = pieces(&logged.text).filter(|line| !whole.contains(line));
+                if let Some(torn) = torn
+                    && let Some(line) = lacking.find(|line| line.starts_with(torn))
+                {
+                    file.append(&line[torn.len()..])?;
+                    present.push(line);
+                }
+            }
             cut => cut.and_then(|()| file.append(&whole.concat()))?,
         }
     }
     file.sync()?;
-    Ok(pieces(tail).filter_map(id_of).collect())
+    Ok(present.into_iter().filter_map(id_of).collect())
 }

@@ -7,18 +7,19 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use tessa_clock::{Clock, Deadline, Mono};
+use tessa_clock::Deadline;
 use tokio::sync::oneshot;
 
 use super::disk::Disk;
 use super::files::{Batch, Files};
 use super::record::Record;
+use super::watched::Watch;
 
 /// The most records that are not yet in the audit file: about 50 MB. Past it, messages are refused
 /// and counted, and one line later stands for them all.
 pub(super) const MAX_BACKLOG: usize = 100_000;
 pub(super) const BEHIND: &str = "the audit file is too far behind";
-/// A write that takes longer raises an alarm, and messages are refused until it returns.
+/// A system call that takes longer raises an alarm.
 pub(super) const STALL: Duration = Duration::from_secs(2);
 /// How long a stop keeps trying to write what is left.
 pub(super) const LAST_TRIES: Duration = Duration::from_secs(10);
@@ -44,27 +45,24 @@ pub struct Unsaved {
 }
 
 pub(super) struct Shared {
-    pub clock: Clock,
+    pub watch: Watch,
     /// Tells this process's records from those of earlier ones.
     run: u64,
     count: AtomicU64,
     backlog: AtomicUsize,
     /// By direction, the first record that the backlog had no room for, and how many there were.
     overflow: Mutex<[Option<(Record, u64)>; 2]>,
-    /// When the present write began, or never.
-    writing_since: AtomicU64,
     failure: Mutex<Option<String>>,
 }
 
 impl Shared {
     pub fn new() -> Shared {
         Shared {
-            clock: Clock::system(),
+            watch: Watch::default(),
             run: fastrand::u64(..),
             count: AtomicU64::new(0),
             backlog: AtomicUsize::new(0),
             overflow: Mutex::default(),
-            writing_since: AtomicU64::new(Mono::NEVER.0),
             failure: Mutex::default(),
         }
     }
@@ -89,15 +87,15 @@ impl Shared {
         self.backlog.load(Relaxed) >= MAX_BACKLOG
     }
 
-    /// Says so if the disk hangs.
-    pub fn stall(&self) -> Option<String> {
-        let waited = self.clock.mono() - Mono(self.writing_since.load(Relaxed));
-        (waited > STALL)
+    /// Says so if the disk has not answered for `longest`.
+    pub fn stall(&self, longest: Duration) -> Option<String> {
+        let waited = self.watch.waited();
+        (waited > longest)
             .then(|| format!("the audit file's disk has not answered for {} s", waited.as_secs()))
     }
 
     pub fn trouble(&self) -> Option<String> {
-        let failure = self.stall().or_else(|| lock(&self.failure).clone());
+        let failure = self.stall(STALL).or_else(|| lock(&self.failure).clone());
         failure.or_else(|| self.is_behind().then(|| BEHIND.to_owned()))
     }
 
@@ -114,18 +112,16 @@ impl Shared {
         batch
     }
 
-    /// Has others see how long `write` takes, and how it ends.
-    fn watch<D: Disk>(
+    /// Has others see how `write` ends.
+    fn report<D: Disk>(
         &self,
         files: &mut Files<D>,
         write: impl FnOnce(&mut Files<D>) -> io::Result<()>,
     ) -> Result<(), String> {
         let added = files.added();
-        self.writing_since.store(self.clock.mono().0, Relaxed);
         let result = write(files).map_err(|it| format!("the audit file cannot be written: {it}"));
         self.backlog.fetch_sub(files.added() - added, Relaxed);
         let before = std::mem::replace(&mut *lock(&self.failure), result.clone().err());
-        self.writing_since.store(Mono::NEVER.0, Relaxed);
         if let (None, Err(error)) = (before, &result) {
             tracing::error!(error, "refusing messages");
         }
@@ -154,9 +150,9 @@ pub(super) fn run<D: Disk>(mut files: Files<D>, queue: &Receiver<Job>, shared: &
         if closing.is_some() || !shared.is_behind() {
             batches.push(shared.overflow_lines());
         }
-        let result = shared.watch(&mut files, |files| files.commit(batches));
+        let result = shared.report(&mut files, |files| files.commit(batches));
         waiting.into_iter().for_each(|done| drop(done.send(result.clone())));
-        let result = result.and_then(|()| shared.watch(&mut files, Files::secure));
+        let result = result.and_then(|()| shared.report(&mut files, Files::secure));
         if let Some((done, give_up)) = closing.take() {
             let closed = files.close().map_err(|error| result.err().unwrap_or(error.to_string()));
             if closed.is_ok() || give_up.has_passed() {

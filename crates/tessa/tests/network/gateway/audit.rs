@@ -182,3 +182,14 @@ fn a_head_that_cannot_be_read_and_a_packed_body_are_refused_with_a_line() {
     }
     assert_eq!(application.texts(), ["pay"]);
 }
+
+#[test]
+fn a_start_that_fails_leaves_no_log_for_an_earlier_release_to_refuse() {
+    let (lab, taken) = (Lab::up(SMALL), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (file, taken) = (lab.scratch("audit"), taken.local_addr().unwrap().to_string());
+    for mistake in [["--policy", "missing"], ["--metrics", &taken]] {
+        let args = ["gateway", "--listen", "127.0.0.1:0", "--audit", file.to_str().unwrap()];
+        lab.at(ALICE, &args).args(mistake).fails(2);
+        assert!(!lab.scratch("audit.wal").exists(), "{mistake:?}");
+    }
+}

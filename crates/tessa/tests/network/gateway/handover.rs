@@ -150,3 +150,12 @@ fn a_request_that_reaches_the_gateway_after_its_deadline_is_not_sent() {
     let told = humantime::parse_rfc3339(&request.headers["tessa-deadline"]).unwrap();
     assert!(told < now + span + Duration::from_secs(2));
 }
+
+#[test]
+fn a_message_with_a_timeout_of_years_is_delivered() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((bob, _), timeout) = (bob(&lab, &application, &[]), u32::MAX.to_string());
+    let mut send = lab.at(ALICE, &["send", &bob.address, "--timeout", &timeout]);
+    send.arg(lab.file("payment", "pay")).succeeds();
+    assert_eq!(application.texts(), ["pay"]);
+}

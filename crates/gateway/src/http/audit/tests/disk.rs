@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use crate::http::audit::disk::{Disk, Handle, Mode, Stat};
 
@@ -53,6 +54,9 @@ pub struct State {
     pub end: Option<Fault>,
     pub is_full: bool,
     pub is_unwritable: bool,
+    /// As after `chattr +a` on the audit file.
+    pub is_append_only: bool,
+    pub sync_time: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -260,7 +264,11 @@ impl Handle for SimFile {
     }
 
     fn cut(&self, len: u64) -> io::Result<()> {
-        let node = &mut self.sim.call()?.nodes[self.node];
+        let mut state = self.sim.call()?;
+        if state.is_append_only {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        let node = &mut state.nodes[self.node];
         node.cached.resize(len as usize, 0);
         node.dirty(len as usize);
         Ok(())
@@ -268,6 +276,7 @@ impl Handle for SimFile {
 
     fn sync(&self) -> io::Result<()> {
         let (mut state, succeeds) = self.sim.attempt().ok_or_else(failed)?;
+        std::thread::sleep(state.sync_time);
         if state.end.is_some() {
             return Err(failed());
         }

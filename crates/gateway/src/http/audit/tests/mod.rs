@@ -3,6 +3,7 @@ mod orders;
 mod writer;
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use super::disk::Real;
@@ -128,4 +129,17 @@ fn another_file_that_has_got_the_inode_is_left_alone() {
     fs::write(&other, packed).unwrap();
     drop(open(&path));
     assert_eq!((fs::read(other).unwrap(), text(&path)), (packed.into(), line(1, false)));
+}
+
+#[test]
+fn an_idle_gateway_of_release_0_2_keeps_its_log_though_its_file_is_renamed() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, log, rotated] = ["audit", "audit.wal", "audit.1"].map(|it| folder.path().join(it));
+    let held = fs::File::create(rotated).unwrap();
+    held.lock().unwrap();
+    let mark =
+        format!("{{\"version\":1,\"inode\":{},\"len\":0}}\n", held.metadata().unwrap().ino());
+    fs::write(&log, &mark).unwrap();
+    assert!(Files::open(Real, &path).err().unwrap().to_string().contains("another gateway"));
+    assert_eq!(text(&log), mark);
 }

@@ -211,7 +211,10 @@ impl World {
 
 /// Returns how many calls the events made. `faults` count calls from the first event.
 fn run(events: &[Event], faults: &[(usize, Fault)]) -> usize {
-    let mut world = World::default();
+    run_in(World::default(), events, faults)
+}
+
+fn run_in(mut world: World, events: &[Event], faults: &[(usize, Fault)]) -> usize {
     [Start, Traffic].into_iter().for_each(|event| world.apply(event));
     let before = world.sim.state().calls;
     world.sim.state().faults.extend(faults.iter().map(|&(call, it)| (before + call, it)));
@@ -254,6 +257,21 @@ fn so_do_long_histories_with_many_faults() {
         let faults = [(); 4].map(|()| (random.usize(..150), FAULTS[random.usize(..FAULTS.len())]));
         run(&order, &faults);
     }
+}
+
+#[test]
+fn so_do_kills_and_a_full_disk_with_a_file_that_cannot_be_cut() {
+    let run = |events: &[Event], faults: &[(usize, Fault)]| {
+        let world = World::default();
+        world.sim.state().is_append_only = true;
+        run_in(world, events, faults)
+    };
+    let events = [Traffic, Hangup, Start, Stop, Strike(Fault::Full), Strike(Fault::Kill), Heal];
+    each_order(&events, 4, |events| {
+        for call in 0..run(events, &[]) {
+            [Fault::Kill, Fault::Full].into_iter().for_each(|it| _ = run(events, &[(call, it)]));
+        }
+    });
 }
 
 #[test]

@@ -21,12 +21,15 @@ fn record() -> Record {
     Record::new(Direction::Sent, from, &[from], &Label::default(), Some(b"pay"), unsettled)
 }
 
-async fn pay(audit: &Audit, meanwhile: impl FnOnce()) -> Outcome {
+async fn pay(audit: &Audit, seconds: u64, meanwhile: impl FnOnce()) -> Outcome {
     let attempt = async {
         meanwhile();
         Verdict::new(Outcome::Acknowledged, None)
     };
-    audit.around(record(), (Deadline::after(Duration::from_secs(600)), None), attempt).await.outcome
+    audit
+        .around(record(), (Deadline::after(Duration::from_secs(seconds)), None), attempt)
+        .await
+        .outcome
 }
 
 fn open() -> (Sim, Audit) {
@@ -44,7 +47,9 @@ async fn a_disk_that_hangs_raises_an_alarm_and_holds_no_message_until_its_deadli
     let (sim, audit) = open();
     let hanging = sim.state();
     for _ in 0..2 {
-        assert_eq!(pay(&audit, || panic!("it moved")).await, Outcome::NotSent);
+        let deadline = Deadline::after(Duration::from_secs(8));
+        assert_eq!(pay(&audit, 8, || panic!("it moved")).await, Outcome::NotSent);
+        assert!(!deadline.has_passed());
         assert!(audit.trouble().unwrap().contains("has not answered"));
     }
     drop(hanging);
@@ -55,7 +60,7 @@ async fn a_disk_that_hangs_raises_an_alarm_and_holds_no_message_until_its_deadli
 #[tokio::test]
 async fn a_stop_on_a_full_disk_fails_and_gives_up_the_lines_that_the_log_lacks() {
     let (sim, audit) = open();
-    assert_eq!(pay(&audit, || sim.state().strike(Fault::Full)).await, Outcome::Acknowledged);
+    assert_eq!(pay(&audit, 600, || sim.state().strike(Fault::Full)).await, Outcome::Acknowledged);
     for _ in 0..1000 {
         audit.refused(record()).await;
     }
@@ -82,4 +87,23 @@ async fn one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for() {
     let lines = lines(&sim.state().audit_files()[0].1);
     assert_eq!(lines.len(), MAX_BACKLOG + 1);
     assert!(lines[MAX_BACKLOG]["reason"].as_str().unwrap().contains("stands for 7 messages"));
+}
+
+#[tokio::test]
+async fn a_disk_that_is_only_slow_refuses_no_message_that_has_the_time() {
+    let (sim, audit) = open();
+    // A rotation takes several syncs in a row, and none of them is a stall.
+    sim.state().sync_time = Duration::from_millis(900);
+    audit.reopen();
+    let alarm = async {
+        while audit.trouble().is_none() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        outcome = pay(&audit, 600, || {}) => assert_eq!(outcome, Outcome::Acknowledged),
+        () = alarm => panic!("{:?}", audit.trouble()),
+    }
+    sim.state().sync_time = Duration::from_secs(3);
+    assert_eq!(pay(&audit, 600, || {}).await, Outcome::Acknowledged);
 }
