@@ -47,10 +47,10 @@ active = receiver("active", prefix=ACTIVE)
 pay(b"earlier")
 if statuses != [200]:
     unsure(f"the first payment got {statuses}")
-time.sleep(1)
+# After a second of quiet the sender would knock first, and the payment would not leave.
 if not CONTROL:
     receiver("standby")
-time.sleep(1)
+time.sleep(0.1)
 network.drop('iifname "near" meta l4proto udp')
 payer = background(pay, b"pay 100")
 if not wait_for(lambda: copies("active"), 5):

@@ -91,3 +91,33 @@ fn large_messages_leave_room_for_payments() {
     assert!(tags.iter().all(|tag| !net.settled.contains_key(tag)));
     assert_eq!(net.host(BOB).received.len(), tags.len());
 }
+
+#[test]
+fn one_returned_message_does_not_slow_its_flow_for_long() {
+    let mut net = Net::pair();
+    net.host(BOB).application = Application::Keeps;
+    let mut tag = net.send(ALICE, BOB, 256, 5 * SECOND);
+    net.run(ms(20));
+    let bob = net.host(BOB);
+    bob.application = Application::Acknowledges;
+    bob.engine.give_back(bob.received[0].1.token);
+    // Each payment follows as soon as the last has ended.
+    for _ in 0..1000 {
+        net.run(ms(1));
+        if net.settled.contains_key(&tag) {
+            tag = net.send(ALICE, BOB, 256, 5 * SECOND);
+        }
+    }
+    assert!(net.host(BOB).received.len() > 80, "{}", net.host(BOB).received.len());
+}
+
+#[test]
+fn hellos_do_not_come_much_faster_than_a_host_takes_them() {
+    let mut net = Net::pair();
+    for endpoint in 1..=5000 {
+        net.submit(ALICE, Submission::new(0, Address { endpoint, ..address(BOB) }, "first"));
+    }
+    net.run(SECOND);
+    let packets = net.host(ALICE).engine.stats().packets_sent;
+    assert!((2000..4000).contains(&packets), "{packets}");
+}

@@ -257,6 +257,14 @@ impl Sender {
         let Session { from, to, stage: Stage::Greeting(hello), .. } = &mut cx.sessions[key] else {
             return;
         };
+        if !peer.rate.hellos.take(now) {
+            hello.overdue_at = now + RETRY.mul_f32(0.2 + self.random.f32());
+            hello.leisure_at = hello.overdue_at;
+            if now - cx.paths[current].answered < PROMISE {
+                peer.rate.turned_away_at = now;
+            }
+            return;
+        }
         if hello.greeting.is_none() {
             let greeting =
                 Greeting::new(&cx.endpoints[from].identity, *from, to.endpoint, replaces);

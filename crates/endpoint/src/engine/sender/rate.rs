@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 
 use super::flight::{Cargo, Sent};
 use super::intake::Intake;
@@ -28,6 +28,9 @@ const QUORUM: u32 = 8;
 const CAREFUL: (Duration, Duration) = (Duration::from_secs(8), Duration::from_secs(2));
 /// A host starts with what a gigabit line holds on a path between continents.
 const HOST_WINDOW: usize = 16 << 20;
+/// The hellos that a peer is sent: a little more than it takes, in bursts that its socket holds. More
+/// would only crowd out the packets of open sessions.
+const HELLOS: Budget = Budget::new(2500, 512);
 
 pub(super) struct HostRate {
     pub window: Window,
@@ -85,6 +88,7 @@ pub(super) struct Rate {
     /// and any loss keeps it up.
     lost_again_at: Mono,
     troubled_until: Mono,
+    pub hellos: Budget,
     /// When it last said that it takes no more sessions.
     pub turned_away_at: Mono,
 }
@@ -105,6 +109,7 @@ impl Rate {
             refused_at,
             lost_again_at,
             troubled_until: Mono(0),
+            hellos: HELLOS,
             turned_away_at: Mono(0),
         }
     }

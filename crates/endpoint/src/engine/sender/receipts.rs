@@ -117,7 +117,8 @@ impl Peer {
                 }
             } else if !piece.is_ask && message.note_arrived(&piece, now + RETRY) {
                 if let Some(turnstile) = &mut session.turnstiles[usize::from(piece.is_large)] {
-                    turnstile.on_kept().for_each(|it| self.backlog.push(it));
+                    turnstile.on_kept();
+                    std::iter::from_fn(|| turnstile.next()).for_each(|it| self.backlog.push(it));
                 }
                 completes = true;
             }

@@ -191,8 +191,9 @@ impl Sender {
             cx.wake_by(key, at);
         } else if let Some(turnstile) = &mut session.turnstiles[usize::from(piece.is_large)] {
             let at = due.min(turnstile.due);
-            turnstile.hold(piece, has_been_tried);
+            let passing = turnstile.admit(piece, has_been_tried);
             cx.wake_by(key, at);
+            passing.into_iter().for_each(|piece| peer.offer(piece, cx));
         } else {
             cx.wake_by(key, due);
             peer.offer(piece, cx);
@@ -219,7 +220,8 @@ impl Sender {
             if key == old {
                 let size = usize::from(message.is_large());
                 self.cx.sessions[key].turnstiles[size]
-                    .get_or_insert_with(|| Turnstile::new(now).into());
+                    .get_or_insert_with(|| Turnstile::new(now).into())
+                    .shut();
             }
             self.add(key, message);
         }
@@ -287,11 +289,10 @@ impl Sender {
         }
         for place in &mut session.turnstiles {
             if let Some(turnstile) = place.as_mut().filter(|it| it.due <= now) {
-                match turnstile.next_try(now) {
-                    Some(piece) => session.parked.push(piece),
-                    None => *place = None,
-                }
+                turnstile.on_due(now);
+                session.parked.extend(turnstile.next());
             }
+            place.take_if(|it| it.is_idle());
             next = place.as_ref().map_or(next, |it| it.due.min(next));
         }
         if session.knock.is_none() {
