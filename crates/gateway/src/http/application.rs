@@ -1,7 +1,7 @@
 //! Connections to the application that receives.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::{Pin, pin};
 use std::str::FromStr;
@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, Builder, SendRequest};
 use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
@@ -25,8 +25,10 @@ use crate::reach::reach;
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
 /// (gunicorn; Apache and Node after 5 s), and a POST that meets such a close ends as unknown.
 pub(super) const KEEP_IDLE: Duration = Duration::from_secs(1);
-/// The most of a reply's body that is read for the sake of keeping its connection.
-const MAX_REPLY_BYTES: usize = 64 << 10;
+/// The longest that a reply's body is read. It bounds how long a stop takes.
+const MAX_REPLY_TIME: Duration = Duration::from_secs(60);
+/// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
+const RECHECK: Duration = Duration::from_millis(5);
 /// How long a health check tries to reach the application, and at least a message that has the time.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -60,8 +62,8 @@ type Io = Option<Box<http1::Connection<TokioIo<Gate>, Full<Bytes>>>>;
 /// The application's answer.
 pub(super) struct Answer {
     pub status: StatusCode,
-    /// The reply's body, if the connection may serve again.
-    rest: Option<(Incoming, Connection)>,
+    /// If the whole request has arrived: the reply's body, and until when that is waited for.
+    rest: Option<(Incoming, Connection, Instant)>,
 }
 
 /// Why there is no answer.
@@ -155,13 +157,19 @@ impl Application {
     }
 
     /// Reads the rest of an answer, and keeps its connection for the next message.
+    ///
+    /// An application that is still replying may still be reading too, and would fail if it were hung
+    /// up on. So a reply has until the message's limit, and after that for as long as it goes on.
     pub(super) async fn finish(&self, thread: usize, answer: Answer) {
-        let Some((body, mut connection)) = answer.rest else { return };
+        let Some((mut body, mut connection, limit)) = answer.rest else { return };
         let rest = async {
-            Limited::new(body, MAX_REPLY_BYTES).collect().await.ok()?;
-            connection.sender.ready().await.ok()
+            let pause = || limit.max(Instant::now() + KEEP_IDLE);
+            while let Some(frame) = timeout_at(pause(), body.frame()).await.ok()? {
+                frame.ok()?;
+            }
+            timeout(KEEP_IDLE, connection.sender.ready()).await.ok()?.ok()
         };
-        if let Ok(Some(())) = timeout(KEEP_IDLE, drive(&mut connection.io, rest)).await {
+        if let Ok(Some(())) = timeout(MAX_REPLY_TIME, drive(&mut connection.io, rest)).await {
             lock(&self.idle[thread]).push_back((Deadline::now(), connection));
         }
     }
@@ -201,24 +209,36 @@ impl Application {
 impl Connection {
     /// An application may answer before it has read the request, of `len` bytes with its `body`.
     async fn conclude(
-        self,
+        mut self,
         reply: Response<Incoming>,
         len: usize,
         body: &[u8],
         limit: Instant,
     ) -> Result<Answer, Failure> {
-        let status = reply.status();
-        if self.gate.close_after(len).is_ok_and(|has_arrived| has_arrived) {
-            return Ok(Answer { status, rest: Some((reply.into_body(), self)) });
+        let (status, mut reply) = (reply.status(), reply.into_body());
+        if !status.is_success() {
+            let has_arrived = self.gate.close_after(len).is_ok_and(|it| it);
+            return Ok(Answer { status, rest: has_arrived.then(|| (reply, self, Instant::now())) });
         }
-        if status.is_success() {
-            let completing = async { timeout_at(limit, self.gate.complete(len, body)).await? };
-            completing.await.map_err(|error| {
-                let why = format!("the application answered {status}, but did not take the body");
-                Failure::Unanswered(format!("{why}: {error}"))
-            })?;
-        }
-        Ok(Answer { status, rest: None })
+        let completing = async {
+            while !self.gate.close_after(len)? {
+                if self.io.is_none() {
+                    // The library is done with a connection whose reply says to close it.
+                    self.gate.write_rest(len, body).await?;
+                }
+                let discard = async {
+                    while let Some(Ok(_)) = reply.frame().await {}
+                    pending::<()>().await
+                };
+                let _ = timeout(RECHECK, drive(&mut self.io, discard)).await;
+            }
+            io::Result::Ok(())
+        };
+        async { timeout_at(limit, completing).await? }.await.map_err(|error| {
+            let why = format!("the application answered {status}, but did not take the body");
+            Failure::Unanswered(format!("{why}: {error}"))
+        })?;
+        Ok(Answer { status, rest: Some((reply, self, limit)) })
     }
 }
 

@@ -11,13 +11,10 @@ use socket2::SockRef;
 use tessa_endpoint::Permit;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
 
 use super::tcp;
 use crate::cutoff;
 
-/// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
-const RECHECK: Duration = Duration::from_millis(5);
 /// The range of TCP_USER_TIMEOUT, an int of milliseconds in which zero means none (tcp(7)).
 const USER_TIMEOUTS: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(i32::MAX as u64));
@@ -61,24 +58,14 @@ impl Gate {
         Ok(has_arrived)
     }
 
-    /// Writes what is left of a request of `len` bytes that ends with `body`, and closes the gate
-    /// when all has arrived. What the application says meanwhile is dropped.
-    pub async fn complete(&self, len: usize, body: &[u8]) -> io::Result<()> {
-        let socket = &self.0.socket;
-        while !self.close_after(len)? {
+    /// Writes what is left of a request of `len` bytes that ends with `body`. Fails if the connection has.
+    pub async fn write_rest(&self, len: usize, body: &[u8]) -> io::Result<()> {
+        while self.written() != len {
             let start = (body.len() + self.written()).checked_sub(len);
             let rest = start.and_then(|at| body.get(at..)).ok_or(ErrorKind::WriteZero)?;
-            let write = poll_fn(|cx| self.poll_send(cx, &[IoSlice::new(rest)]));
-            tokio::select! {
-                written = write, if !rest.is_empty() => drop(written?),
-                () = sleep(RECHECK) => socket.take_error()?.map_or(Ok(()), Err)?,
-            }
-            match socket.try_read(&mut vec![0; 64 << 10]) {
-                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-                _ => {}
-            }
+            poll_fn(|cx| self.poll_send(cx, &[IoSlice::new(rest)])).await?;
         }
-        Ok(())
+        self.0.socket.peer_addr().map(drop)
     }
 
     fn poll_send(&self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {

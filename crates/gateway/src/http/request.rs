@@ -196,6 +196,7 @@ fn duration(text: &str) -> Result<Duration, String> {
 /// RFC 3339. A `+` that was not escaped has become a blank.
 fn time(text: &str) -> Result<SystemTime, String> {
     let read = || {
+        let text = &text.to_ascii_uppercase();
         let (local, zone) = text.split_at_checked(text.len().checked_sub(6)?)?;
         let (sign, zone) = zone.split_at_checked(1)?;
         if !["+", " ", "-"].contains(&sign) {
@@ -241,7 +242,7 @@ mod tests {
     fn a_deadline_is_read_in_any_zone() {
         let noon = Some(SystemTime::UNIX_EPOCH + Duration::from_millis(1_896_091_200_250));
         for time in
-            ["12:00:00.25Z", "12:00:00.250000+00:00", "17:30:00.25%2B05:30", "04:00:00.25-08:00"]
+            ["12:00:00.25z", "12:00:00.250000+00:00", "17:30:00.25%2B05:30", "04:00:00.25-08:00"]
         {
             let query = Query::parse(&format!("{TO}&deadline=2030-01-31T{time}"));
             assert_eq!(query.unwrap().deadline, noon, "{time}");

@@ -90,7 +90,6 @@ impl<D: Disk> Files<D> {
     pub fn open(disk: D, path: &Path) -> io::Result<Files<D>> {
         check_kind(&disk, path)?;
         let lock = disk.take(&lock_of(path), Mode::Write)?;
-        let logged = recovery::missing_lines(&disk, path)?;
         let mut files = Files {
             disk,
             path: path.to_owned(),
@@ -104,11 +103,14 @@ impl<D: Disk> Files<D> {
             under_way_len: 0,
             ended: Vec::new(),
             refused: VecDeque::new(),
-            logged,
+            logged: Vec::new(),
             logged_lines: 0,
             added: 0,
             has_failed: false,
         };
+        // A gateway that has just stopped may have removed the file that was locked.
+        files.hold_lock()?;
+        files.logged = recovery::missing_lines(&files.disk, path)?;
         files.take_up_audit()?;
         files.write_audit()?;
         files.secure()?;
@@ -168,7 +170,7 @@ impl<D: Disk> Files<D> {
         self.with_log(|log| log.mark(mark, true))
     }
 
-    /// Succeeds if every final line is on disk in the audit file. Then the log is removed, unless a
+    /// Succeeds if every final line is on disk in the audit file. Then the log and the lock are removed, unless a
     /// message is under way.
     pub fn close(&mut self) -> io::Result<()> {
         self.secure()?;
@@ -176,11 +178,12 @@ impl<D: Disk> Files<D> {
             return Err(io::Error::other("it lacks lines"));
         }
         self.with_log(Log::sync)?;
-        if self.under_way.is_empty() {
+        if self.under_way.is_empty() && self.disk.names(&lock_of(&self.path), &self.lock)? {
             let path = log::path_of(&self.path);
             self.log = None;
             if_found(self.disk.remove(&path))?;
             self.disk.sync_name(&path)?;
+            let _ = self.disk.remove(&lock_of(&self.path));
         }
         Ok(())
     }

@@ -157,7 +157,7 @@ impl Audit {
             match timeout(until.left().min(RECHECK), &mut written).await {
                 Ok(result) => return result,
                 Err(_) if until.has_passed() => {
-                    return Err("the audit file was not written in time".to_owned());
+                    return Err("its time ran out before it could be recorded".to_owned());
                 }
                 Err(_) => {}
             }

@@ -159,3 +159,32 @@ fn a_message_with_a_timeout_of_years_is_delivered() {
     send.arg(lab.file("payment", "pay")).succeeds();
     assert_eq!(application.texts(), ["pay"]);
 }
+
+#[test]
+fn an_application_that_streams_its_reply_while_it_reads_is_not_hung_up_on() {
+    // The one fits the application's socket at once, and the other does not.
+    const LENS: [usize; 2] = [32 << 10, 8 << 20];
+    let (lab, listener) = (Lab::up(SMALL), TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let bob = Gateway::start(&lab, BOB, &["--deliver-to", &url]);
+    let alice = Gateway::start(&lab, ALICE, &[]);
+    for len in LENS {
+        thread::scope(|scope| {
+            let query = format!("to={}&timeout=30", bob.address);
+            let (alice, body) = (&alice, vec![0; len]);
+            let post = scope.spawn(move || alice.post(&query, &[], &body).0);
+            let mut socket = BufReader::new(listener.accept().unwrap().0);
+            socket.by_ref().lines().map_while(Result::ok).find(String::is_empty);
+            let head = b"HTTP/1.1 202 X\r\nTransfer-Encoding: chunked\r\n\r\n";
+            socket.get_mut().write_all(head).unwrap();
+            let mut piece = vec![0; len / 64];
+            for _ in 0..64 {
+                thread::sleep(Duration::from_millis(40));
+                socket.read_exact(&mut piece).unwrap();
+                let echo = [format!("{:x}\r\n", piece.len()).as_bytes(), &piece, b"\r\n"].concat();
+                socket.get_mut().write_all(&echo).unwrap();
+            }
+            assert_eq!(post.join().unwrap(), 200);
+        });
+    }
+}
