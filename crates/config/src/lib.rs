@@ -45,7 +45,9 @@ impl Member {
     /// Reads and checks `topology.json` and, if there is one, `tessa.json`.
     pub fn load(dir: impl AsRef<Path>) -> Result<Member, Error> {
         let dir = NetDir::new(dir.as_ref());
-        let topology = read_json(&dir.topology())?;
+        let path = dir.topology();
+        let topology: Topology = read_json(&path)?;
+        topology.check_ports().map_err(|problem| Error::Invalid { path, problem })?;
         let path = dir.settings();
         let settings = if path.exists() { read_json(&path)? } else { Settings::default() };
         settings.check(&topology).map_err(|problem| Error::Invalid { path, problem })?;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
-use tessa_wire::{IfId, IsdAs, LinkTo};
+use tessa_wire::{END_HOST_PORT, IfId, IsdAs, LinkTo};
 
 use crate::PortRange;
 use crate::topology_json::TopologyJson;
@@ -132,6 +132,18 @@ impl Topology {
     /// The place in [`Topology::replicas`] of the replica called `name`.
     pub fn replica_index(&self, name: &str) -> Option<usize> {
         self.replicas.iter().position(|replica| replica.name == name)
+    }
+
+    /// Fails if routers would hand a replica's packets to the end host port instead.
+    pub(crate) fn check_ports(&self) -> Result<(), String> {
+        let is_reached = |port| port == END_HOST_PORT || self.dispatched_ports.contains(port);
+        match self.replicas.iter().find(|it| !is_reached(it.addr.port())) {
+            Some(replica) => {
+                let (name, port) = (&replica.name, replica.addr.port());
+                Err(format!("dispatched_ports must hold port {port}, or no packet reaches {name}"))
+            }
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {

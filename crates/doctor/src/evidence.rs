@@ -29,10 +29,13 @@ pub(crate) struct Evidence {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(crate) struct Status {
+    /// Its address in topology.json.
+    node_address: Option<SocketAddr>,
     pub alarms: Vec<String>,
     pub interfaces: Vec<InterfaceStatus>,
     pub siblings: Vec<Sibling>,
     pub neighbours: Vec<Neighbour>,
+    neighbour_clocks: Vec<NeighbourClock>,
     pub silent_routers: Option<Vec<String>>,
     pub untrusted_peers: Vec<IsdAs>,
     certificate_trusted: Option<bool>,
@@ -86,7 +89,23 @@ pub(crate) struct Neighbour {
     pub remote_id: Option<IfId>,
     /// What we are to the neighbour, in its own configuration.
     pub link_to: Option<LinkTo>,
-    pub clock_offset_ms: Option<f64>,
+}
+
+/// What came of a replica's questions about a neighbour's clock.
+#[derive(Deserialize)]
+pub(crate) struct NeighbourClock {
+    id: IfId,
+    /// The last is overdue.
+    silent: bool,
+    pub offset_ms: Option<f64>,
+}
+
+impl Status {
+    /// Whether this replica is connected to the neighbour at `id`, and gets answers.
+    pub fn hears_neighbour(&self, id: IfId) -> bool {
+        self.neighbours.iter().any(|it| it.id == id && it.connected)
+            && !self.neighbour_clocks.iter().any(|it| it.id == id && it.silent)
+    }
 }
 
 impl Evidence {
@@ -96,6 +115,9 @@ impl Evidence {
         let replicas = member.topology.replicas.iter().map(|it| (&it.name, it.addr, true));
         let examine = |(name, addr, is_replica): (&String, SocketAddr, bool)| {
             let status = pages_of(member, name, addr.ip()).map(|pages| ask(pages, clock));
+            // Two nodes may have been given one address for their pages.
+            let is_another = |status: &Status| status.node_address.is_some_and(|it| it != addr);
+            let status = status.filter(|status| !status.as_ref().is_ok_and(is_another));
             let is_listening = is_replica
                 && !matches!(status, Some(Ok(_)))
                 && TcpStream::connect_timeout(&addr, CONNECT_TIMEOUT).is_ok();
@@ -126,6 +148,10 @@ impl Evidence {
     /// What the replicas know of the neighbour at `id`.
     pub fn neighbour(&self, id: IfId) -> impl Iterator<Item = &Neighbour> {
         self.replicas().flat_map(|status| &status.neighbours).filter(move |view| view.id == id)
+    }
+
+    pub fn neighbour_clock(&self, id: IfId) -> impl Iterator<Item = &NeighbourClock> {
+        self.replicas().flat_map(|status| &status.neighbour_clocks).filter(move |it| it.id == id)
     }
 
     pub fn is_banned(&self, member: IsdAs) -> bool {

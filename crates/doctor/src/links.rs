@@ -105,7 +105,7 @@ fn disagreement(
     }
     // With our own clock off, every neighbour would seem to be.
     let own_clock_ok = evidence.nodes.values().all(|status| status.clock_ok != Some(false));
-    let lead_s = claims().find_map(|claim| claim.clock_offset_ms).unwrap_or(0.0) / 1e3;
+    let lead_s = evidence.neighbour_clock(link.id).find_map(|it| it.offset_ms).unwrap_or(0.0) / 1e3;
     (own_clock_ok && lead_s.abs() > MAX_SKEW.as_secs_f64()).then(|| {
         let detail = format!("the clock of {neighbour} is {} ours", nodes::offset(lead_s));
         Cause::ClockSkew.finding(detail, "tell its operator")
@@ -148,7 +148,8 @@ fn unused(
     let mut siblings = evidence.replicas().flat_map(|status| &status.siblings);
     let all_asked = claims().next().is_some()
         && siblings.all(|it| it.connected != Some(true) || evidence.nodes.contains_key(&it.name));
-    let is_silent = link.link_to != LinkTo::Peer && all_asked && !claims().any(|it| it.connected);
+    let is_heard = evidence.replicas().any(|status| status.hears_neighbour(link.id));
+    let is_silent = link.link_to != LinkTo::Peer && all_asked && !is_heard;
     let detail = format!("{name} is up, but no replica of {neighbour} answers over it");
     is_silent.then(|| Cause::SilentNeighbour.finding(detail, ask_there))
 }

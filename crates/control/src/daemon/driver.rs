@@ -20,6 +20,7 @@ use tokio::task::yield_now;
 
 use super::alarm::Alarm;
 use super::edge::Edge;
+use super::fixed::Fixed;
 use super::listen::{Front, bind};
 use super::silence::Silence;
 use super::{Error, IsIsolated, Logic, load};
@@ -39,6 +40,7 @@ struct Driver<L> {
     clock: Clock,
     netdir: PathBuf,
     silence: Silence,
+    fixed: Fixed,
     reloads: u64,
     /// Why the last reload was refused, if it was.
     reload_error: Option<Error>,
@@ -141,6 +143,7 @@ impl<L: Logic> Driver<L> {
             clock,
             netdir: netdir.to_owned(),
             silence: Silence::default(),
+            fixed: Fixed::of(&member, name),
             reloads: 0,
             reload_error: None,
         })
@@ -313,6 +316,9 @@ impl<L: Logic> Driver<L> {
             snapshot.alarm(format!("{member} speaks another version of the control protocol"));
         }
         self.front.complaints.report(&mut snapshot);
+        self.fixed.report(self.replica.member(), &mut snapshot);
+        let addr = self.replica.member().topology.replicas[usize::from(self.front.index)].addr;
+        snapshot.status("node_address", addr.to_string());
         snapshot.counter("tessa_reloads_total", &[], self.reloads);
         if let Some(error) = &self.reload_error {
             snapshot.alarm(format!("the last reload was refused: {error}"));

@@ -10,6 +10,7 @@ mod certs;
 mod complaints;
 mod driver;
 mod edge;
+mod fixed;
 mod listen;
 mod seats;
 mod siblings;

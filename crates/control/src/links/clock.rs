@@ -20,13 +20,15 @@ const RECENT: Duration = Duration::from_secs(30);
 const FORGET_AFTER: Duration = Duration::from_secs(100);
 /// A clock that moves this much between two readings has been set.
 const JUMP_NS: i128 = 500_000_000;
+/// A neighbour that leaves a question unanswered for so long is silent, though its connection lasts.
+const SILENT_AFTER: Duration = Duration::from_secs(5);
 /// Gathers several neighbours' news before the siblings are told.
 const TELL_AFTER: Duration = Duration::from_millis(100);
 
 pub(super) struct ClockGuard {
     readings: BTreeMap<Witness, Reading>,
-    /// What each neighbour's topology says of the link: its interface, and what we are to it.
-    claims: BTreeMap<IfId, (u32, String)>,
+    /// Since when each neighbour that we call has left a round's question unanswered.
+    unanswered: BTreeMap<IfId, Mono>,
     /// Our wall clock less our monotonic one.
     offset: i128,
     ask_at: Mono,
@@ -64,7 +66,7 @@ impl ClockGuard {
     pub fn new(now: Now) -> ClockGuard {
         ClockGuard {
             readings: BTreeMap::new(),
-            claims: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             offset: offset(now.wall.0, now.mono),
             ask_at: now.mono,
             tell_at: Mono::NEVER,
@@ -77,8 +79,8 @@ impl ClockGuard {
         self.readings.get(&witness).map(|reading| (reading.lead(self.offset) / 1_000_000) as i64)
     }
 
-    pub fn claim(&self, interface: IfId) -> Option<&(u32, String)> {
-        self.claims.get(&interface)
+    pub fn is_silent(&self, interface: IfId, now: Mono) -> bool {
+        self.unanswered.get(&interface).is_some_and(|&since| now - since > SILENT_AFTER)
     }
 
     pub fn on_connected(&mut self, cx: &mut Cx, sender: Sender) {
@@ -117,10 +119,6 @@ impl ClockGuard {
         } else {
             let ours = from.interface.map(Peer::Neighbour);
             way_back = ours.map(|ours| if cx.is_connected(ours) { ours } else { from.peer });
-            if let Some(link) = from.interface.and_then(|id| cx.member.topology.interface(id)) {
-                (answer.interface, answer.link_to) =
-                    (link.id.into(), format!("{:?}", link.link_to).to_lowercase());
-            }
         }
         send(cx, from.peer, Kind::ClockAnswer(answer));
         if let Some(peer) = way_back.filter(|_| question.ask_back) {
@@ -151,10 +149,7 @@ impl ClockGuard {
                 }
             }
             (_, Some(interface)) => {
-                self.claims.insert(
-                    interface,
-                    (answer.interface, answer.link_to.chars().take(16).collect()),
-                );
+                self.unanswered.remove(&interface);
                 let earlier = self.readings.insert(Witness::Neighbour(from.isd_as), theirs);
                 let has_moved =
                     earlier.is_some_and(|earlier| theirs.lead(earlier.low).abs() > JUMP_NS);
@@ -176,7 +171,12 @@ impl ClockGuard {
             self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
             let neighbours = cx.connected().filter(|&sender| self.is_witness(sender, now));
             let peers: Vec<_> = neighbours.map(|it| it.peer).chain(siblings(cx)).collect();
-            peers.into_iter().for_each(|peer| ask(cx, peer, jumped));
+            for peer in peers {
+                if let Peer::Neighbour(interface) = peer {
+                    self.unanswered.entry(interface).or_insert(now);
+                }
+                ask(cx, peer, jumped);
+            }
         }
         if now >= self.tell_at {
             self.tell_at = Mono::NEVER;

@@ -70,18 +70,14 @@ pub(super) fn peers(cx: &Cx, clock: &ClockGuard, snapshot: &mut Snapshot) {
     }
     snapshot.status("siblings", siblings);
 
-    let neighbours = cx.member.topology.interfaces().map(|link| {
-        let claim = clock.claim(link.id);
+    let clocks = cx.member.topology.interfaces().map(|link| {
         json!({
             "id": link.id,
-            "isd_as": link.isd_as.to_string(),
-            "connected": cx.is_connected(Peer::Neighbour(link.id)),
-            "remote_id": claim.map(|(id, _)| id),
-            "link_to": claim.map(|(_, link_to)| link_to),
-            "clock_offset_ms": clock.lead_ms(Witness::Neighbour(link.isd_as)),
+            "silent": clock.is_silent(link.id, cx.now.mono),
+            "offset_ms": clock.lead_ms(Witness::Neighbour(link.isd_as)),
         })
     });
-    snapshot.status("neighbours", neighbours.collect::<Vec<_>>());
+    snapshot.status("neighbour_clocks", clocks.collect::<Vec<_>>());
     let states = cx.member.topology.interfaces().filter_map(|link| {
         Some((link.isd_as.to_string(), json!(cx.store.link_states().get(link.isd_as)?.down())))
     });

@@ -89,6 +89,7 @@ impl Board {
             list.push(self.describe(link, watched, &mut snapshot));
         }
         snapshot.status("isd_as", self.watch.table().isd_as.to_string());
+        snapshot.status("node_address", self.watch.table().addr.to_string());
         snapshot.status("interfaces", interfaces);
         snapshot.status("siblings", siblings);
         if let Some(error) = &self.reload_error {
