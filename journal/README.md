@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
 Figures are those of the commits that an entry names. Current ones are in [performance.md](../docs/performance.md).
+[bugs/](bugs/) has one file for each bug that was fixed: who found it, its cause, its fix and its test.
 
 ## Entries that describe the product
 
