@@ -109,6 +109,12 @@ impl Cx {
         self.sessions.connected()
     }
 
+    /// Orders the cores that could serve alike. Each member has an order of its own, which new cores
+    /// hardly change.
+    pub fn preference_for(&self, core: IsdAs) -> u64 {
+        fastrand::Rng::with_seed(core.0 ^ self.me.0).u64(..)
+    }
+
     /// When everything is next compared with other members.
     pub fn next_round(&self) -> Mono {
         self.rounds.next(self.now)

@@ -135,8 +135,7 @@ impl Exchange {
                 now < domain.settled_until && now - cx.links.as_of(core) > LAGGING + TICK
             };
             domain.unheard = cores.iter().copied().filter(is_unheard).collect();
-            // Each asker has an order of its own, which new cores hardly change.
-            cores.sort_by_cached_key(|core| fastrand::Rng::with_seed(core.0 ^ cx.me.0).u64(..));
+            cores.sort_by_cached_key(|&core| cx.preference_for(core));
             domain.delegates.retain(|peer| matches!(peer, Peer::Member(it) if cores.contains(&it)));
             domain.cores = cores;
         }

@@ -40,16 +40,15 @@ impl Neighbours {
         }
     }
 
-    /// The speaker wants a connection over every link that is up, except peering links, and over
-    /// every link that only a connection can show to be up or agreed on. A link that has just become
-    /// a peering link is dialled too: after a quick restart nothing else would tell its far end.
+    /// The speaker wants a connection over every link that is up, and over every link that only a
+    /// connection can show to be up or agreed on. A peering link's only carries trust material, unless
+    /// it has just become one: after a quick restart nothing else would tell its far end.
     pub fn choose(&mut self, cx: &mut Cx) {
         self.redial_if_back(cx);
         let in_doubt = |cx: &Cx, id| cx.links.is_probed(id) || cx.links.disputed.contains(&id);
         let is_wanted = |link: &&Interface| {
-            let is_used = link.link_to != LinkTo::Peer || self.upstream.contains(&link.id);
             cx.links.is_probed(link.id)
-                || cx.watches_links && (is_used && cx.links.is_up(link.id) || in_doubt(cx, link.id))
+                || cx.watches_links && (cx.links.is_up(link.id) || in_doubt(cx, link.id))
         };
         let wanted = cx.member.topology.interfaces().filter(is_wanted);
         let wanted: Vec<_> = wanted.map(|link| (link.id, link.isd_as, link.link_to)).collect();
@@ -62,14 +61,14 @@ impl Neighbours {
         let mut reached: BTreeSet<IsdAs> = open.iter().map(|link| link.1).collect();
         let supplying = if new.is_empty() { BTreeSet::new() } else { supplying(cx) };
         // Upwards first, which is where link states and beacons come from.
-        new.sort_by_key(|&(.., link_to)| link_to == LinkTo::Child);
+        new.sort_by_key(|&(.., link_to)| matches!(link_to, LinkTo::Child | LinkTo::Peer));
         let with_need = |(id, neighbour, link_to)| {
             let need = match link_to {
                 _ if in_doubt(cx, id) || reached.len() < AT_ONCE && reached.insert(neighbour) => {
                     Need::NoPath
                 }
-                LinkTo::Peer => Need::NoPath,
-                LinkTo::Child => Need::Refresh,
+                LinkTo::Peer if self.upstream.contains(&id) => Need::NoPath,
+                LinkTo::Child | LinkTo::Peer => Need::Refresh,
                 _ if supplying.is_empty() => Need::NoPath,
                 _ if supplying.contains(&id) => Need::Refresh,
                 _ => Need::NoSpare,

@@ -3,6 +3,9 @@
 //! Offers go out on the connections that we dial, and answers come back on the same one. The far
 //! end need not be proven: every piece verifies on its own, and a member that missed a rollover
 //! has no valid identity until it has been sent one.
+//!
+//! A neighbour may be dead, or not trust a domain that we do. So members and their cores, which are
+//! *far* from each other, make offers too: both ways, and late enough that the links usually win.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,13 +26,17 @@ const OFFER_GAP: Duration = Duration::from_millis(50);
 /// How long a core keeps other domains' news from its children. A rollover's chains come from
 /// several CAs, and so wake the many processes below it once, and after the cores have had their turn.
 const FOREIGN_WAIT: Duration = Duration::from_millis(300);
+/// How long an offer to a far member waits: of a decision or a TRC, and of anything else. The end
+/// that dialled waits half as long again, so that offers seldom cross.
+const FAR_URGENT_WAIT: Duration = Duration::from_millis(500);
+const FAR_WAIT: Duration = Duration::from_secs(2);
 /// After this long, a piece is asked of the next neighbour that offered it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How soon holdings are compared when a neighbour sent what we cannot place.
 const COMPARE_SOON: Duration = Duration::from_secs(1);
 /// How many offers are remembered per connection. The next comparison brings the rest.
 const MAX_OFFERS: usize = 16_384;
-/// The bytes that one link, or all hosts together, may cost per second and at once, counting
+/// The bytes that one link, one far member, or all hosts together, may cost per second and at once, counting
 /// what they send and what they ask for. Past that, their messages are dropped and counted.
 const BUDGET: Budget = Budget::new(512 << 10, 16 << 20);
 /// What a message costs beyond its size.
@@ -47,8 +54,8 @@ pub struct Flood {
     next_compare: Mono,
     /// With the generation that it was made at.
     digest: (u64, [u8; 16]),
-    /// By link. Hosts share the entry `None`.
-    budgets: BTreeMap<Option<IfId>, Budget>,
+    /// By link, or else by member. Hosts share the own member's.
+    budgets: BTreeMap<(Option<IfId>, IsdAs), Budget>,
     /// Whether any neighbour has said what it holds, and whether all of that has since come.
     offered: bool,
     caught_up: bool,
@@ -65,12 +72,23 @@ struct Asked {
 
 struct Neighbour {
     isd_as: IsdAs,
-    link_to: LinkTo,
+    /// `None` if it is far.
+    link_to: Option<LinkTo>,
     /// What it holds, among the pieces that we lack or have not yet offered around.
     holds: BTreeSet<MaterialId>,
     /// What it has sent of domains that we do not trust. That is not asked for again.
     declined: BTreeSet<MaterialId>,
     compare_at: Mono,
+    /// What a far member is yet to be offered, and when.
+    owed: (BTreeSet<MaterialId>, Mono),
+}
+
+impl Neighbour {
+    fn new(isd_as: IsdAs, link_to: Option<LinkTo>) -> Neighbour {
+        let (holds, declined, owed) = Default::default();
+        let (compare_at, owed) = (Mono::NEVER, (owed, Mono::NEVER));
+        Neighbour { isd_as, link_to, holds, declined, compare_at, owed }
+    }
 }
 
 impl Flood {
@@ -92,21 +110,36 @@ impl Flood {
     }
 
     pub fn on_opened(&mut self, cx: &mut Cx, sender: Sender) {
-        let Some(link) = sender.interface.and_then(|id| cx.member.topology.interface(id)) else {
+        let (peer, soon) = (sender.peer, cx.now.mono + COMPARE_SOON);
+        let link = sender.interface.and_then(|id| cx.member.topology.interface(id));
+        let link = link.map(|link| (link.id, link.link_to));
+        if link.is_none() && !matches!(peer, Peer::Member(_)) {
             return;
-        };
-        let neighbour = Neighbour {
-            isd_as: sender.isd_as,
-            link_to: link.link_to,
-            holds: BTreeSet::new(),
-            declined: BTreeSet::new(),
-            compare_at: Mono::NEVER,
-        };
-        self.neighbours.insert(sender.peer, neighbour);
-        if is_dialled(sender.peer) {
-            offer_all(cx, sender.peer);
-            // In case an offer comes to nothing.
-            self.compare_by(sender.peer, cx.next_round());
+        }
+        self.neighbours.insert(peer, Neighbour::new(sender.isd_as, link.map(|link| link.1)));
+        match link {
+            Some(_) if is_dialled(peer) => {
+                offer_all(cx, peer);
+                // The far end may take its own connection to an earlier start of ours for open.
+                self.compare_by(peer, soon);
+            }
+            // The same the other way round: a message shows whether ours still is.
+            Some((id, _)) => self.compare_by(Peer::Neighbour(id), soon),
+            None => self.compare_by(peer, soon),
+        }
+    }
+
+    /// A far member that calls takes part from its first digest on.
+    pub fn enlist(&mut self, from: Sender) {
+        if is_far_caller(from) {
+            self.neighbours.entry(from.peer).or_insert_with(|| Neighbour::new(from.isd_as, None));
+        }
+    }
+
+    /// Answers the digest that a far member has sent before it was proven.
+    pub fn on_proven(&mut self, cx: &mut Cx, sender: Sender) {
+        if is_far_caller(sender) && self.neighbours.contains_key(&sender.peer) {
+            self.on_digest(cx, sender, &[]);
         }
     }
 
@@ -125,7 +158,7 @@ impl Flood {
     }
 
     fn charge(&mut self, cx: &Cx, from: Sender, bytes: usize) -> bool {
-        let budget = self.budgets.entry(from.interface).or_insert(BUDGET);
+        let budget = self.budgets.entry((from.interface, from.isd_as)).or_insert(BUDGET);
         let within = bytes + MESSAGE_BYTES <= budget.available(cx.now.mono);
         match within {
             true => budget.spend(bytes + MESSAGE_BYTES, cx.now.mono),
@@ -141,6 +174,9 @@ impl Flood {
             (!cx.trust.holds(*id) || unoffered.contains(id)) && !neighbour.declined.contains(id)
         };
         self.offered = true;
+        if !neighbour.owed.0.is_empty() {
+            MaterialId::split(ids).for_each(|id| _ = neighbour.owed.0.remove(&id));
+        }
         let room = MAX_OFFERS.saturating_sub(neighbour.holds.len());
         neighbour.holds.extend(MaterialId::split(ids).filter(relevant).take(room));
         self.ask(cx, from.peer);
@@ -156,9 +192,14 @@ impl Flood {
     }
 
     pub fn on_digest(&mut self, cx: &mut Cx, from: Sender, theirs: &[u8]) {
-        let cost = || cx.trust.since(0).count() * size_of::<MaterialId>();
-        if self.digest(cx) != theirs && self.charge(cx, from, cost()) {
+        let (ours, cost) =
+            (self.digest(cx), || cx.trust.since(0).count() * size_of::<MaterialId>());
+        if ours != theirs && self.charge(cx, from, cost()) {
             offer_all(cx, from.peer);
+            // There is no connection the other way on which we could ask.
+            if is_far_caller(from) {
+                send(cx, from.peer, Kind::Digest(ours.to_vec().into()));
+            }
         }
     }
 
@@ -239,8 +280,16 @@ impl Flood {
 
     /// Has holdings compared with every neighbour's shortly.
     pub fn compare_soon(&mut self, cx: &Cx) {
-        let peers: Vec<Peer> =
-            self.neighbours.keys().copied().filter(|&it| is_dialled(it)).collect();
+        self.compare_those_soon(cx, |peer| !matches!(peer, Peer::Caller(_)));
+    }
+
+    /// The same with the cores that are dialled.
+    pub fn compare_far_soon(&mut self, cx: &Cx) {
+        self.compare_those_soon(cx, |peer| matches!(peer, Peer::Member(_)));
+    }
+
+    fn compare_those_soon(&mut self, cx: &Cx, is_meant: impl Fn(Peer) -> bool) {
+        let peers = Vec::from_iter(self.neighbours.keys().copied().filter(|&it| is_meant(it)));
         peers.into_iter().for_each(|peer| self.compare_by(peer, cx.now.mono + COMPARE_SOON));
     }
 
@@ -258,7 +307,8 @@ impl Flood {
         }
         if self.kept_back.1 <= now {
             let (ids, _) = std::mem::replace(&mut self.kept_back, (Vec::new(), Mono::NEVER));
-            let children = self.neighbours.iter().filter(|(_, to)| to.link_to == LinkTo::Child);
+            let children =
+                self.neighbours.iter().filter(|(_, to)| to.link_to == Some(LinkTo::Child));
             let ids = MaterialId::join(ids);
             for (&peer, _) in children.filter(|(peer, _)| is_dialled(**peer)) {
                 send(cx, peer, Kind::Have(ids.clone()));
@@ -289,12 +339,13 @@ impl Flood {
             self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);
         }
         for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
-            if waits && to.link_to == LinkTo::Child {
+            if waits && to.link_to == Some(LinkTo::Child) {
                 continue;
             }
             // What one parent has, the others get from the cores as well.
             let alike = |other: &&Neighbour| {
-                other.isd_as == to.isd_as || [other.link_to, to.link_to] == [LinkTo::Parent; 2]
+                other.isd_as == to.isd_as
+                    || [other.link_to, to.link_to] == [Some(LinkTo::Parent); 2]
             };
             let alike: Vec<&Neighbour> = self.neighbours.values().filter(alike).collect();
             let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
@@ -303,12 +354,31 @@ impl Flood {
                 send(cx, peer, Kind::Have(ids));
             }
         }
+        self.owe_far_members(cx, since, &news);
         for neighbour in self.neighbours.values_mut() {
             neighbour.holds.retain(|&id| !cx.trust.holds(id));
         }
         self.asked.retain(|&id, _| !cx.trust.holds(id));
         if self.asked.is_empty() {
             self.next_timeout = Mono::NEVER;
+        }
+    }
+
+    fn owe_far_members(&mut self, cx: &Cx, since: u64, news: &[MaterialId]) {
+        let is_urgent =
+            |(_, it): (_, &Material)| matches!(it, Material::Trc(_) | Material::Decision(_));
+        let wait = if live(cx, since).any(is_urgent) { FAR_URGENT_WAIT } else { FAR_WAIT };
+        for (peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.link_to.is_none()) {
+            let wait = match peer {
+                Peer::Member(_) if !cx.watches_links => continue,
+                Peer::Member(_) => wait * 3 / 2,
+                _ => wait,
+            };
+            to.owed.0.extend(news.iter().filter(|id| !to.holds.contains(id)));
+            if !to.owed.0.is_empty() {
+                to.owed.1 = to.owed.1.min(cx.now.mono + wait);
+                self.next_compare = self.next_compare.min(to.owed.1);
+            }
         }
     }
 
@@ -360,17 +430,35 @@ impl Flood {
 
     fn compare(&mut self, cx: &mut Cx) {
         let (now, digest) = (cx.now.mono, self.digest(cx));
-        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, n)| n.compare_at <= now) {
-            send(cx, peer, Kind::Digest(digest.to_vec().into()));
-            neighbour.compare_at = if is_dialled(peer) { cx.next_round() } else { Mono::NEVER };
+        for (&peer, neighbour) in &mut self.neighbours {
+            if neighbour.owed.1 <= now {
+                let (ids, _) =
+                    std::mem::replace(&mut neighbour.owed, (BTreeSet::new(), Mono::NEVER));
+                if !ids.is_empty() {
+                    send(cx, peer, Kind::Have(MaterialId::join(ids)));
+                }
+            }
+            if neighbour.compare_at <= now {
+                // A standby dials cores for its lookups, and gets its news from the speaker.
+                let is_standby = matches!(peer, Peer::Member(_)) && !cx.watches_links;
+                if !is_standby {
+                    send(cx, peer, Kind::Digest(digest.to_vec().into()));
+                }
+                let is_last = is_standby || matches!(peer, Peer::Caller(_));
+                neighbour.compare_at = if is_last { Mono::NEVER } else { cx.next_round() };
+            }
         }
-        let times = self.neighbours.values().map(|neighbour| neighbour.compare_at);
+        let times = self.neighbours.values().map(|it| it.compare_at.min(it.owed.1));
         self.next_compare = times.min().unwrap_or(Mono::NEVER);
     }
 }
 
 fn is_dialled(peer: Peer) -> bool {
     matches!(peer, Peer::Neighbour(_))
+}
+
+fn is_far_caller(from: Sender) -> bool {
+    from.interface.is_none() && matches!(from.peer, Peer::Caller(_))
 }
 
 fn offer_all(cx: &mut Cx, to: Peer) {

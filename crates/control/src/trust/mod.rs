@@ -5,6 +5,7 @@
 //! of its own. An issuing member's CA ([`issuer`]) certifies the keys in its register when they
 //! are due, and each member picks its own chain out of the flood.
 
+mod far;
 mod flood;
 mod health;
 mod issuer;
@@ -25,13 +26,15 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
-use tessa_store::State;
+use tessa_store::Event::Changed;
+use tessa_store::{Record, Shelf, State};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
     Authority, Decision, Material, MaterialId, Signer, Subject, TrustError, TrustStore, feed,
 };
 use tessa_wire::Isd;
 
+use self::far::FarCores;
 use self::flood::Flood;
 use self::issuer::Issuer;
 use self::saving::Saving;
@@ -82,6 +85,7 @@ pub(crate) struct Trust {
     own: tessa_trust::Credentials,
     issuer: Option<Issuer>,
     flood: Flood,
+    far_cores: FarCores,
     saving: Saving,
     /// Whether a decision was refused that a roster may yet attest.
     awaits_roster: bool,
@@ -112,6 +116,7 @@ impl Trust {
             issuer: authority.map(Issuer::new),
             own,
             flood: Flood::new(cx),
+            far_cores: FarCores::new(),
             saving: Saving::new(cx),
             awaits_roster: false,
             hosts: BTreeSet::new(),
@@ -142,7 +147,15 @@ impl Trust {
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: TrustMessage) {
         let from_host = matches!(from.peer, Peer::Host(_));
-        if !(from_host || from.interface.is_some()) || !self.flood.affords(cx, from, &message) {
+        // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
+        let is_known = match from.peer {
+            Peer::Caller(_) => from.interface.is_some() || cx.is_connected(from.peer),
+            other => !matches!(other, Peer::Sibling(_)),
+        };
+        if let Some(Kind::Digest(_)) = message.kind {
+            self.flood.enlist(from);
+        }
+        if !is_known || !self.flood.affords(cx, from, &message) {
             return;
         }
         match message.kind {
@@ -355,6 +368,14 @@ impl Module for Trust {
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
             }
+            Event::Connected(sender) => self.flood.on_proven(cx, sender),
+            Event::SpeakerChanged => {
+                self.flood.compare_far_soon(cx);
+                self.far_cores.choose_soon(cx);
+            }
+            Event::LinksChanged | Event::Store(Changed(Record::Segment(Shelf::Core, _))) => {
+                self.far_cores.choose_soon(cx)
+            }
             Event::Store(ref event) => self.saving.on_store(cx, event),
             _ => {}
         }
@@ -387,7 +408,8 @@ impl Module for Trust {
         self.pass_on(cx);
         self.confirm(cx);
         let waits = self.waiting.values().map(|waiting| waiting.until);
-        waits.fold(self.flood.poll(cx), Mono::min).min(cx.now.mono + (next - cx.now.wall))
+        let due = self.flood.poll(cx).min(self.far_cores.poll(cx));
+        waits.fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {

@@ -439,3 +439,28 @@ fn a_command_hears_that_a_ban_is_saved_only_once_it_is_on_disk() {
     bench.replica.on_written(Ok(()), bench.now);
     assert_eq!(bench.sent_after(SECOND / 10), [(host, Kind::Saved(ids))]);
 }
+
+#[test]
+fn a_far_member_is_offered_a_ban_that_the_links_have_not_brought_it() {
+    let (mut bench, far) = (Bench::new(), Peer::Caller(9));
+    let chain = bench.chain(NEIGHBOURS[2]);
+    let sender = Sender { peer: far, isd_as: NEIGHBOURS[2], interface: None };
+    bench.replica.on_opened(sender, Some(chain.clone()), bench.now);
+    let sent_to_it = |bench: &mut Bench, time| {
+        let sent = [bench.sent_after(Duration::ZERO), bench.sent_after(time)].concat();
+        Vec::from_iter(sent.into_iter().filter(|(to, _)| *to == far).map(|(_, kind)| kind))
+    };
+    bench.hear(9, Kind::Digest(vec![0; 16].into()));
+    assert_eq!(sent_to_it(&mut bench, SECOND), []);
+    bench.give(1, Material::Chain(chain));
+    assert!(matches!(sent_to_it(&mut bench, 3 * SECOND)[..], [Kind::Have(_), Kind::Digest(_), ..]));
+
+    let root = bench.domain.authority(NEIGHBOURS[0]).unwrap();
+    let ban = root.decide(&Subject::Member(NEIGHBOURS[1]), false, START, bench.domain.trc());
+    let ban = Material::Decision(ban.unwrap());
+    let ids = MaterialId::join([ban.id()]);
+    bench.give(1, ban);
+    assert_eq!(sent_to_it(&mut bench, SECOND), [Kind::Have(ids.clone())]);
+    bench.hear(9, Kind::Want(ids));
+    assert!(matches!(sent_to_it(&mut bench, SECOND)[..], [Kind::Batch(_)]));
+}
