@@ -44,13 +44,19 @@ def copies(name):
 
 
 active = receiver("active", prefix=ACTIVE)
-pay(b"earlier")
-if statuses != [200]:
-    unsure(f"the first payment got {statuses}")
-# After a second of quiet the sender would knock first, and the payment would not leave.
-if not CONTROL:
-    receiver("standby")
-time.sleep(0.1)
+# After a second of quiet the sender would knock first, and the payment would not leave. So a
+# standby that is slow to start is started again.
+for _ in range(10):
+    pay(b"earlier")
+    if statuses[-1] != 200:
+        unsure(f"the first payment got {statuses}")
+    answered = time.time()
+    standby = None if CONTROL else receiver("standby")
+    time.sleep(0.1)
+    if CONTROL or time.time() - answered < 0.6:
+        break
+    standby.kill()
+    time.sleep(0.5)
 network.drop('iifname "near" meta l4proto udp')
 payer = background(pay, b"pay 100")
 if not wait_for(lambda: copies("active"), 5):

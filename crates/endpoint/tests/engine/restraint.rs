@@ -118,3 +118,25 @@ fn a_stall_an_outage_and_a_lossy_link_are_not_taken_for_a_full_line() {
         assert_all_delivered(&world, 2 * SECOND);
     }
 }
+
+#[test]
+fn a_flow_is_back_at_its_rate_soon_after_heavy_loss_has_ended() {
+    for latency in [5, 40] {
+        let mut world = warmed(&[(ALICE, BOB, latency)]);
+        for seconds in [2, 3, 4, 2, 6] {
+            world.link(1).faults[0].loss = 0.8;
+            stream(&mut world, 1000, ms(20), seconds * SECOND);
+            world.link(1).faults = Default::default();
+            stream(&mut world, 1000, ms(20), SECOND);
+            let first = world.messages.len();
+            stream(&mut world, 1000, ms(20), 3 * SECOND);
+            world.run(ms(100));
+            let worst =
+                world.messages[first..].iter().map(|it| it.delay().unwrap_or(Duration::MAX)).max();
+            assert!(
+                worst < Some(ms(100)),
+                "{worst:?} after {seconds} s, on a link of {latency} ms"
+            );
+        }
+    }
+}

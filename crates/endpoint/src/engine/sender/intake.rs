@@ -12,6 +12,7 @@ use tessa_clock::Mono;
 
 use super::PROMISE;
 use super::flight::{Cargo, Sent};
+use super::ladder::RETRY;
 use super::rate::QUEUED_BYTES;
 use super::route::PathKey;
 use super::window::LEAST;
@@ -24,8 +25,11 @@ const RARE: (Duration, u32) = (Duration::from_secs(2), 3);
 const HEAVY: (f32, f32) = (0.2, 0.55);
 /// In bytes a second: a payment in ten seconds, and the rate at which there is no more need for a limit.
 const RATES: (f32, f32) = (250.0, 12.5e6);
-/// After so many answers in a row with no queue, the rate doubles in a round.
+/// After so many answers in a row with no queue, the rate doubles in a round. If the loss came with no
+/// queue either, it may have been a fault that has ended, and the rate doubles with each answer: up to what
+/// got through before, or to a modest rate.
 const CLEAN: u32 = 3;
+const MODEST: f32 = 32e3;
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -33,6 +37,8 @@ pub(super) struct Intake {
     round: Round,
     /// When the first round ended, of those that have had heavy loss without a break.
     heavy_since: Option<Mono>,
+    /// What got through in the last two rounds that lost next to nothing, in bytes a second.
+    worked: [f32; 2],
     /// The answers since the last loss.
     run: u32,
     answered_at: Mono,
@@ -40,8 +46,11 @@ pub(super) struct Intake {
 
 struct Limit {
     rate: f32,
-    next_at: Mono,
+    /// So many bytes had yet to be paid for at that time.
+    debt: (f32, Mono),
     lost_at: Mono,
+    /// When it last fell, and whether there was a queue then.
+    fell: (Mono, bool),
 }
 
 /// The packets that have left since it `began`, and whose fate is known.
@@ -78,8 +87,16 @@ impl Intake {
         Some(limit.rate * calm.exp2()).filter(|&it| it < RATES.1)
     }
 
+    /// Whether the rate has had to fall of late.
     pub fn is_limited(&self, now: Mono) -> bool {
-        self.rate(now).is_some()
+        self.limit.as_ref().is_some_and(|it| now - it.fell.0 < 2 * RARE.0)
+    }
+
+    /// When a probe may go in place of the messages that wait, with so many packets `awaited`. At a low
+    /// rate, their own answers would take long to show that a fault has ended.
+    pub fn scout_at(&self, awaited: usize) -> Mono {
+        let may_go = |it: &&Limit| !it.fell.1 && awaited <= self.run.min(CLEAN) as usize;
+        self.limit.as_ref().filter(may_go).map_or(Mono::NEVER, |it| it.lost_at + RETRY)
     }
 
     /// The most that may be in flight, resends included, with round trips of `rtt`.
@@ -88,8 +105,9 @@ impl Intake {
     }
 
     /// When the next new piece may leave.
-    pub fn next_at(&self) -> Mono {
-        self.limit.as_ref().map_or(Mono(0), |it| it.next_at)
+    #[inline]
+    pub fn next_at(&self, now: Mono) -> Mono {
+        self.limit.as_ref().map_or(Mono(0), |it| it.debt.1 + self.wait_for(it.debt.0 as usize, now))
     }
 
     /// How long it takes until `bytes` have had their turn.
@@ -100,9 +118,11 @@ impl Intake {
 
     /// New `bytes` have left.
     pub fn on_sent(&mut self, bytes: usize, now: Mono) {
-        let time = self.wait_for(bytes, now);
-        if let Some(limit) = &mut self.limit {
-            limit.next_at = limit.next_at.max(now - ROUND.0 / 50) + time;
+        if let (Some(rate), Some(limit)) = (self.rate(now), &mut self.limit) {
+            // A host that wakes late may make up for it.
+            let at = limit.debt.1.max(now - ROUND.0 / 50);
+            let left = (limit.debt.0 - rate * (at - limit.debt.1).as_secs_f32()).max(0.0);
+            limit.debt = (left + bytes as f32, at);
         }
     }
 
@@ -113,7 +133,8 @@ impl Intake {
         }
         self.run = 0;
         let rate = self.rate(now);
-        self.limit = rate.map(|rate| Limit { rate, next_at: self.next_at(), lost_at: now });
+        self.limit =
+            rate.zip(self.limit.take()).map(|(rate, it)| Limit { rate, lost_at: now, ..it });
     }
 
     /// A packet is answered. A round is judged by the path whose answer ends it, so neither an outage nor
@@ -132,7 +153,10 @@ impl Intake {
         self.run = self.run.saturating_add(1);
         let gap = now - std::mem::replace(&mut self.answered_at, now);
         if let Some(limit) = self.limit.as_mut().filter(|_| !is_queued && self.run > CLEAN) {
-            limit.rate *= gap.div_duration_f32(ROUND.0).min(0.5).exp2();
+            let worked = 1.25 * self.worked[0].max(self.worked[1]);
+            let restored =
+                if limit.fell.1 { 0.0 } else { worked.max(MODEST).min(2.0 * limit.rate) };
+            limit.rate = restored.max(limit.rate * gap.div_duration_f32(ROUND.0).min(0.5).exp2());
         }
         let is_pardoned = is_late && sent.at >= self.round.began;
         let (lasted, counts) = (now - self.round.began, self.round.on(sent.path));
@@ -167,11 +191,13 @@ impl Intake {
         let is_everywhere = round.paths.iter().filter(|it| it.1.lost > 1).count() >= paths
             && (self.heavy_since < Some(now) || is_queued && loss > HEAVY.1);
         let begins = !can_shrink && (has_lasted || is_everywhere);
+        let delivered = round.bytes as f32 / (now - round.began).min(2 * PROMISE).as_secs_f32();
+        if loss < HEAVY.0 / 4.0 {
+            self.worked = [delivered, self.worked[0]];
+        }
         match (self.rate(now), &mut self.limit) {
             (Some(_), Some(limit)) if !is_heavy => limit.rate *= 1.0 + (1.0 - loss) / 4.0,
             (rate, _) if is_heavy && (begins || rate.is_some()) => {
-                let delivered =
-                    round.bytes as f32 / (now - round.began).min(2 * PROMISE).as_secs_f32();
                 let rate = (0.8 * delivered.min(rate.unwrap_or(delivered))).max(RATES.0);
                 tracing::trace!(
                     at_ms = now.0 / 1_000_000,
@@ -180,7 +206,8 @@ impl Intake {
                     rate,
                     "an intake falls"
                 );
-                self.limit = Some(Limit { rate, next_at: self.next_at(), lost_at: now });
+                self.limit =
+                    Some(Limit { rate, debt: (0.0, now), lost_at: now, fell: (now, is_queued) });
             }
             _ => {}
         }

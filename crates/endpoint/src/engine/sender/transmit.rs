@@ -31,7 +31,7 @@ impl Peer {
     pub fn offer(&mut self, piece: Piece, cx: &mut Context) {
         let mut rest = Some(piece);
         while let Some(piece) = rest.filter(|it| !it.is_large && self.backlog.is_empty())
-            && (!piece.is_new() || self.rate.intake.next_at() <= cx.now.mono)
+            && (!piece.is_new() || self.rate.intake.next_at(cx.now.mono) <= cx.now.mono)
             && let Some((path, rtt, Clearance::Anything)) = self.clearance(false, cx)
         {
             rest = self.send_piece(piece, path, rtt, cx);
@@ -51,10 +51,12 @@ impl Peer {
             && let Some((path, rtt, clearance)) = self.clearance(has_turn, cx)
             && clearance != Clearance::Nothing
         {
-            let next_new = self.rate.intake.next_at();
+            let next_new = self.rate.intake.next_at(cx.now.mono);
             let may_be_new = next_new <= cx.now.mono;
             let Some(piece) = self.backlog.pop(clearance == Clearance::Anything, may_be_new) else {
-                self.resume_at = if may_be_new { Mono::NEVER } else { next_new };
+                if !may_be_new {
+                    self.resume_at = next_new.min(self.scout(path, cx));
+                }
                 break;
             };
             let before = self.flight.bytes;
@@ -66,6 +68,18 @@ impl Peer {
         }
         self.rate.paused_at = if self.resume_at == Mono::NEVER { Mono::NEVER } else { cx.now.mono };
         self.arm(cx);
+    }
+
+    /// Sends the probes that the intake asks for. Returns when it will ask for more.
+    fn scout(&mut self, path: PathKey, cx: &mut Context) -> Mono {
+        loop {
+            let due = self.rate.intake.scout_at(self.flight.len());
+            if due > cx.now.mono {
+                return due;
+            } else if !self.probe(path, 0, cx) {
+                return Mono::NEVER;
+            }
+        }
     }
 
     /// The path, its round trip, and what may take it. Whatever lifts a limit serves the peer again.
