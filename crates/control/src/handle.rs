@@ -11,19 +11,26 @@ use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tokio::signal::unix::Signal;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::replica::Replica;
 
 /// When this many inputs wait, connections are not read. They take turns as room comes.
 const INPUT_QUEUE: usize = 256;
 
+/// Hosts' frames over the first size wait to be decoded while those in the queue come to the second.
+const SMALL_FRAME_BYTES: usize = 16 << 10;
+const LARGE_FRAMES_BYTES: usize = 1 << 20;
+
+/// A large frame's share of the queue, given back when it is dropped.
+pub(crate) type Room = Option<OwnedSemaphorePermit>;
+
 type Call = Box<dyn FnOnce(&mut Replica, Now) + Send>;
 
 /// Something for the driver. `u64`s number the connections.
 pub(crate) enum Input {
     Opened(Peer, Outbox),
-    Message(Peer, u64, Body),
+    Message(Peer, u64, Body, Room),
     Closed(Peer, u64),
     Written(io::Result<()>),
     Call(Call),
@@ -36,13 +43,15 @@ pub(crate) enum Input {
 #[derive(Clone)]
 pub(crate) struct Handle {
     inputs: mpsc::Sender<Input>,
+    room: Arc<Semaphore>,
     last_connection: Arc<AtomicU64>,
 }
 
 impl Handle {
     pub fn new() -> (Handle, mpsc::Receiver<Input>) {
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE);
-        (Handle { inputs, last_connection: Arc::default() }, receiver)
+        let room = Arc::new(Semaphore::new(LARGE_FRAMES_BYTES));
+        (Handle { inputs, room, last_connection: Arc::default() }, receiver)
     }
 
     /// Runs `work` on the replica. `None` if it is shutting down.
@@ -90,7 +99,8 @@ impl Handle {
         let limit = if let Peer::Sibling(_) = peer { 128 << 20 } else { 32 << 20 };
         let outbox = Outbox { connection, messages, bytes: bytes.clone(), limit };
         let _ = self.inputs.send(Input::Opened(peer, outbox)).await;
-        (Inlet { peer, connection, inputs: self.inputs.clone() }, Outlet { receiver, bytes })
+        let (inputs, room) = (self.inputs.clone(), self.room.clone());
+        (Inlet { peer, connection, inputs, room }, Outlet { receiver, bytes })
     }
 }
 
@@ -99,12 +109,26 @@ pub(crate) struct Inlet {
     peer: Peer,
     connection: u64,
     inputs: mpsc::Sender<Input>,
+    room: Arc<Semaphore>,
 }
 
 impl Inlet {
+    /// Waits until a frame of this size may be decoded.
+    pub async fn room_for(&self, bytes: usize) -> Room {
+        if bytes <= SMALL_FRAME_BYTES || matches!(self.peer, Peer::Sibling(_)) {
+            return None;
+        }
+        self.room.clone().acquire_many_owned(bytes.min(LARGE_FRAMES_BYTES) as u32).await.ok()
+    }
+
     /// Waits for room in the replica's queue.
     pub async fn send(&self, body: Body) {
-        let _ = self.inputs.send(Input::Message(self.peer, self.connection, body)).await;
+        self.send_in(None, body).await;
+    }
+
+    /// The same for a message that holds `room` until the replica has taken it.
+    pub async fn send_in(&self, room: Room, body: Body) {
+        let _ = self.inputs.send(Input::Message(self.peer, self.connection, body, room)).await;
     }
 }
 
@@ -155,5 +179,27 @@ impl Outbox {
         let size = envelope.encoded_len() + size_of::<Body>();
         self.bytes.fetch_add(size, Ordering::Relaxed) < self.limit
             && envelope.body.is_some_and(|body| self.messages.send((body, size)).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn large_frames_wait_until_the_replica_has_taken_others_and_small_ones_pass() {
+        let (handle, mut inputs) = Handle::new();
+        let (inlet, _outlet) = handle.open_host().await;
+        inlet
+            .send_in(inlet.room_for(LARGE_FRAMES_BYTES).await, Body::Lookup(Default::default()))
+            .await;
+        let has_room = async |bytes| timeout(Duration::ZERO, inlet.room_for(bytes)).await.is_ok();
+        assert!(has_room(SMALL_FRAME_BYTES).await && !has_room(SMALL_FRAME_BYTES + 1).await);
+        while inputs.try_recv().is_ok() {}
+        assert!(has_room(LARGE_FRAMES_BYTES).await);
     }
 }

@@ -7,7 +7,7 @@ use crate::Cause::*;
 use crate::{Cause, Evidence, Finding, found, links};
 
 /// Words of an alarm, and the findings that say it better.
-const EXPLAINED: [(&str, &[Cause]); 9] = [
+const EXPLAINED: [(&str, &[Cause]); 10] = [
     ("is banned, until", &[Banned]),
     ("has no trusted certificate", &Cause::DISTRUSTED),
     ("registration at", &Cause::DISTRUSTED),
@@ -15,8 +15,20 @@ const EXPLAINED: [(&str, &[Cause]); 9] = [
     ("clock", &[ClockSkew]),
     ("does not answer", &[MissingReplica, MissingRouter]),
     (" is down", &[DeadLink, WrongPort, WrongNeighbour, LinkTypeMismatch, MissingRouter]),
+    ("no segment leads to a core", &CUT_OFF),
     ("link type mismatch", &[LinkTypeMismatch]),
     ("wrong remote_interface_id", &[WrongNeighbour]),
+];
+const CUT_OFF: [Cause; 9] = [
+    Banned,
+    BadCertificate,
+    ClockSkew,
+    MissingRouter,
+    WrongPort,
+    WrongNeighbour,
+    LinkTypeMismatch,
+    DeadLink,
+    BannedNeighbour,
 ];
 /// In a router's alarm about a narrow line, what parts the fault from its remedy.
 const NARROW: &str = ". Datagrams are cut to fit; ";

@@ -40,6 +40,8 @@ pub(crate) struct Status {
     pub untrusted_peers: Vec<IsdAs>,
     certificate_trusted: Option<bool>,
     pub clock_ok: Option<bool>,
+    /// The fingerprint of the key that a replica uses, or of those that a router accepts.
+    pub forwarding_keys: Vec<u32>,
     pub links_down: Vec<IfId>,
     pub links_answering_probes: Vec<IfId>,
     pub neighbours_links_down: BTreeMap<IsdAs, Vec<IfId>>,
@@ -108,6 +110,12 @@ impl Status {
     }
 }
 
+impl Status {
+    pub fn is_replica(&self) -> bool {
+        self.certificate_trusted.is_some()
+    }
+}
+
 impl Evidence {
     /// Asks all processes at once, so that a frozen one costs one timeout.
     pub fn gather(member: &Member, clock: &Clock) -> Evidence {
@@ -142,7 +150,7 @@ impl Evidence {
 
     /// The replicas that answered.
     pub fn replicas(&self) -> impl Iterator<Item = &Status> {
-        self.nodes.values().filter(|status| status.certificate_trusted.is_some())
+        self.nodes.values().filter(|status| status.is_replica())
     }
 
     /// What the replicas know of the neighbour at `id`.

@@ -51,6 +51,8 @@ pub enum Cause {
     MissingReplica,
     /// A router does not answer.
     MissingRouter,
+    /// A router refuses the hop fields that a replica makes.
+    OtherForwardingKey,
     /// The two ends of a link disagree on an address or a port.
     WrongPort,
     /// The far end of a link is not the network or interface configured.
@@ -118,6 +120,7 @@ impl fmt::Display for Cause {
             Cause::ClockSkew => "clock skew",
             Cause::MissingReplica => "missing replica",
             Cause::MissingRouter => "missing router",
+            Cause::OtherForwardingKey => "other forwarding key",
             Cause::WrongPort => "wrong port",
             Cause::WrongNeighbour => "wrong neighbour",
             Cause::LinkTypeMismatch => "link-type mismatch",

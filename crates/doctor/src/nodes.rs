@@ -11,6 +11,7 @@ use crate::{Cause, Evidence, Finding};
 
 pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
     let mut findings = Vec::from_iter(mixed_builds(evidence));
+    findings.extend(other_forwarding_keys(evidence));
     for replica in &member.topology.replicas {
         let views = evidence.replicas().flat_map(|status| &status.siblings);
         let seen = views.filter(|it| it.name == replica.name).filter_map(|it| it.connected).max();
@@ -101,6 +102,20 @@ fn presence(
             "its pages cannot be read from here",
             "run `tessa doctor` on its machine too",
         ),
+    })
+}
+
+fn other_forwarding_keys(evidence: &Evidence) -> impl Iterator<Item = Finding> {
+    let telling = || evidence.nodes.iter().filter(|(_, status)| !status.forwarding_keys.is_empty());
+    telling().filter(|(_, status)| !status.is_replica()).filter_map(move |(router, accepting)| {
+        let is_refused = |key| !accepting.forwarding_keys.contains(key);
+        let (replica, _) = telling().find(|(_, status)| {
+            status.is_replica() && status.forwarding_keys.iter().any(is_refused)
+        })?;
+        Some(Cause::OtherForwardingKey.finding(
+            format!("{router} does not accept the forwarding key that {replica} uses"),
+            "export the member's folder to both again, and reload them",
+        ))
     })
 }
 

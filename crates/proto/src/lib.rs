@@ -2,6 +2,7 @@
 //!
 //! `proto/scion/` restates SCION's field numbers; `proto/tessa/` holds our extensions.
 
+pub mod elements;
 pub mod fields;
 
 #[allow(clippy::large_enum_variant)]

@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::Message;
+use tessa_proto::elements;
 use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
 
@@ -15,12 +16,20 @@ pub const HOST_PREFACE: &[u8; 6] = b"tessa\x02";
 
 const HEADER_BYTES: usize = 4;
 
+/// A frame may hold so many repeated elements, and one more for every few bytes. None of ours is
+/// shorter than that, and none takes over 16 times as much in memory.
+const FREE_ELEMENTS: usize = 256;
+const BYTES_PER_ELEMENT: usize = 6;
+
 /// A stream that cannot be read on. The connection is closed.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
     /// A frame is over the decoder's limit.
     #[error("a frame of {0} bytes is over the limit")]
     TooLarge(usize),
+    /// A frame would take far more memory than its size suggests, or its elements cannot be counted.
+    #[error("a frame of {0} bytes is malformed, or has too many elements")]
+    TooMany(usize),
     /// A frame is not an envelope.
     #[error("a frame is malformed: {0}")]
     Malformed(#[from] prost::DecodeError),
@@ -60,6 +69,12 @@ impl Decoder {
         self.buffer.extend_from_slice(bytes);
     }
 
+    /// At most how many bytes the next [`Decoder::pop`] decodes, if it has a whole frame.
+    pub fn next_bytes(&self) -> Option<usize> {
+        let length = u32::from_be_bytes(*self.buffer.first_chunk()?) as usize;
+        (self.buffer.len() - HEADER_BYTES >= length).then_some(self.buffer.len())
+    }
+
     /// The next whole message. Kinds that this release does not know are skipped.
     ///
     /// Each `bytes` field gets an allocation of its own, so keeping one does not keep the frame.
@@ -70,6 +85,10 @@ impl Decoder {
                 return Err(FrameError::TooLarge(length));
             }
             let Some(frame) = self.buffer.get(HEADER_BYTES..HEADER_BYTES + length) else { break };
+            let most = FREE_ELEMENTS + length / BYTES_PER_ELEMENT;
+            if length / 2 > most && !elements::in_envelope(frame).is_ok_and(|it| it <= most) {
+                return Err(FrameError::TooMany(length));
+            }
             let body = match questions::decode(frame) {
                 None => Envelope::decode(frame)?.body,
                 questions => questions,
@@ -90,6 +109,8 @@ impl Decoder {
 mod tests {
     use proptest::prelude::*;
     use tessa_proto::tessa::Heartbeat;
+    use tessa_proto::tessa::lookup::answer::Outcome;
+    use tessa_proto::tessa::lookup::{Answer, Interface, LookupMessage, Question, Segments};
 
     use super::*;
 
@@ -98,6 +119,24 @@ mod tests {
         let mut decoder = Decoder::default();
         decoder.push(&[0xff; 4]);
         assert!(matches!(decoder.pop(), Err(FrameError::TooLarge(_))));
+    }
+
+    #[test]
+    fn a_frame_of_empty_elements_is_refused_at_any_depth_and_one_of_the_shortest_is_not() {
+        let decodes = |questions, answers| {
+            let mut decoder = Decoder::default();
+            decoder.push(&encode(Body::Lookup(LookupMessage { questions, answers })));
+            decoder.pop().is_ok()
+        };
+        let set = |segments| Some(Outcome::Segments(Segments { segments, ..Segments::default() }));
+        let avoid = vec![Interface::default(); 100_000];
+        assert!(!decodes(vec![Question::default(); 100_000], vec![]));
+        assert!(!decodes(vec![Question { avoid, ..Question::default() }], vec![]));
+        assert!(!decodes(
+            vec![],
+            vec![Answer { id: 1, outcome: set(vec![Bytes::new(); 100_000]) }]
+        ));
+        assert!(decodes(vec![], vec![Answer { id: 1, outcome: set(vec![]) }; 100_000]));
     }
 
     proptest! {

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 
 use aes::Aes128Enc;
 use aes::cipher::{BlockEncrypt, KeyInit};
-use aws_lc_rs::pbkdf2;
+use aws_lc_rs::{digest, pbkdf2};
 
 use crate::{HopField, IfId, InfoField};
 
@@ -36,6 +36,13 @@ impl HopKey {
         let cipher = Aes128Enc::new(&key.into());
         let zero = encrypt(&cipher, 0);
         HopKey { cipher, subkey: (zero << 1) ^ ((zero >> 127) * 0x87) }
+    }
+
+    /// Tells keys apart, and reveals nothing of them.
+    pub fn fingerprint(&self) -> u32 {
+        let input = [&b"tessa forwarding key fingerprint"[..], &self.subkey.to_be_bytes()].concat();
+        let hash = digest::digest(&digest::SHA256, &input);
+        hash.as_ref().first_chunk().map_or(0, |start| u32::from_be_bytes(*start))
     }
 
     /// The authenticator of a hop from `ingress` to `egress`, in construction direction.

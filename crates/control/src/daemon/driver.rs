@@ -23,7 +23,7 @@ use super::edge::Edge;
 use super::fixed::Fixed;
 use super::listen::{Front, bind};
 use super::silence::Silence;
-use super::{Error, IsIsolated, Logic, load};
+use super::{Error, IsIsolated, Logic, interfaces, load};
 use crate::context::{Action, Sender};
 use crate::handle::{Handle, Input, Outbox};
 use crate::replica::Replica;
@@ -35,6 +35,7 @@ struct Driver<L> {
     arrivals: Edge,
     disk: Disk,
     memo: Memo,
+    data_dir: PathBuf,
     streams: BTreeMap<Peer, Outbox>,
     front: Rc<Front>,
     clock: Clock,
@@ -127,6 +128,8 @@ impl<L: Logic> Driver<L> {
         aws_lc_rs::rand::fill(&mut seed).map_err(|_| io::Error::other("no random bytes"))?;
         let mut replica =
             Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
+        let removed = interfaces::note(&data_dir, &member.topology, clock.now().wall);
+        replica.on_former_interfaces(removed, clock.now());
         let memo = Memo::open(&data_dir, &secret, front.index, replica.verifier(), clock.mono());
         front.open(listener).map_err(|error| Error::Listen(addr, error))?;
         tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
@@ -138,6 +141,7 @@ impl<L: Logic> Driver<L> {
             arrivals,
             disk,
             memo,
+            data_dir,
             streams: BTreeMap::new(),
             front,
             clock,
@@ -169,6 +173,7 @@ impl<L: Logic> Driver<L> {
         setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
         self.front.tls.replace(SiblingTls::new(setup.internal_key.as_bytes())?);
         self.replica.on_reload(setup, self.clock.now());
+        interfaces::note(&self.data_dir, &self.replica.member().topology, self.clock.now().wall);
         Ok(())
     }
 
@@ -206,7 +211,7 @@ impl<L: Logic> Driver<L> {
                 let isd_as = self.replica.member().topology.isd_as;
                 self.replica.on_opened(Sender { peer, isd_as, interface: None }, None, now);
             }
-            Input::Message(peer, number, body) if is_current(peer, number) => {
+            Input::Message(peer, number, body, _room) if is_current(peer, number) => {
                 self.silence.on_heard(peer, now.mono);
                 self.replica.on_message(peer, body, now)
             }
@@ -256,6 +261,9 @@ impl<L: Logic> Driver<L> {
     }
 
     fn take_mesh_events(&mut self) {
+        for peer in self.mesh.take_progress() {
+            self.replica.on_progress(peer, self.clock.now());
+        }
         while let Some(event) = self.mesh.next_event() {
             let now = self.clock.now();
             match event {

@@ -11,6 +11,7 @@ mod complaints;
 mod driver;
 mod edge;
 mod fixed;
+mod interfaces;
 mod listen;
 mod seats;
 mod siblings;

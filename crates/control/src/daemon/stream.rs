@@ -51,9 +51,11 @@ async fn read(
             return Ok(());
         }
         decoder.push(&chunk);
-        while let Some(body) = decoder.pop().map_err(io::Error::other)? {
+        loop {
+            let room = inlet.room_for(decoder.next_bytes().unwrap_or(0)).await;
+            let Some(body) = decoder.pop().map_err(io::Error::other)? else { break };
             (terms.heard)();
-            inlet.send(body).await;
+            inlet.send_in(room, body).await;
         }
     }
 }

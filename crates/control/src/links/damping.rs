@@ -62,7 +62,7 @@ pub(crate) fn is_needed(cx: &Cx, id: IfId) -> bool {
 }
 
 /// Whether this member, which is no core, has no way to one.
-pub(super) fn is_cut_off(cx: &Cx) -> bool {
+pub(crate) fn is_cut_off(cx: &Cx) -> bool {
     !cx.store.segments(Shelf::Up).any(|it| is_usable(cx, it))
 }
 

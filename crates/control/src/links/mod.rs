@@ -34,13 +34,15 @@ use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::Event::{Changed, Removed};
 use tessa_store::{Record, Shelf};
+use tessa_wire::IfId;
 
 use self::clock::ClockGuard;
-pub(crate) use self::damping::is_needed;
+pub(crate) use self::damping::{is_cut_off, is_needed};
 use self::flood::Flood;
 use self::followers::Followers;
 use self::gather::Gather;
 use self::own::OwnLinks;
+pub(crate) use self::own::REMOVED_FOR;
 use self::reports::Reports;
 use crate::context::{Cx, Event, Module, Sender};
 
@@ -68,6 +70,10 @@ impl Links {
     /// A status datagram has come from the router at this place in the topology's list.
     pub fn on_router(&mut self, cx: &mut Cx, router: usize, datagram: &[u8]) {
         self.own.on_router(cx, router, datagram);
+    }
+
+    pub fn on_former_interface(&mut self, cx: &Cx, id: IfId) {
+        self.own.on_former_interface(cx, id);
     }
 
     pub fn on_heartbeat(&mut self, cx: &Cx, sibling: u8, beat: Heartbeat) {

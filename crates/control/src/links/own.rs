@@ -27,13 +27,15 @@ const UNKNOWN_FOR: Duration = Duration::from_millis(1_500);
 /// The same for a link that has never been up, in a member that has no segments yet.
 const FIRST_START_GRACE: Duration = Duration::from_secs(30);
 /// Segments may name a removed interface for as long as SCION lets them live.
-const REMOVED_FOR: Duration = Duration::from_secs(24 * 3_600);
+pub(crate) const REMOVED_FOR: Duration = Duration::from_secs(24 * 3_600);
 /// "Up" is signed only if it is this recent. An older one may precede a router's death.
 const UP_COUNTS_FOR: Duration = Duration::from_millis(1_400);
 const BAD_NEWS_WAITS: Duration = Duration::from_millis(300);
 const PROBE_EVERY: Duration = Duration::from_millis(300);
 /// The time that siblings get to probe a link, once they too miss its router.
 const SIBLINGS_PROBE: Duration = Duration::from_secs(1);
+/// By then a neighbour has sent any newer record of ours over a link that has come back.
+const NEWS_COMES_IN: Duration = Duration::from_secs(2);
 const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct OwnLinks {
@@ -63,8 +65,12 @@ struct Link {
     probed_at: Option<Mono>,
     /// Since when a majority has missed its router.
     missed_since: Option<Mono>,
-    /// It is listed as down for a cause that this replica has seen for itself.
+    /// It was listed as down while this replica had a majority, or for a cause that it has seen.
     is_explained: bool,
+    /// Since when its router has told this replica that it is up, while it is listed as down.
+    back_since: Option<Mono>,
+    /// It is up, and listed as down for having flapped.
+    is_held: bool,
 }
 
 /// All links at one moment.
@@ -143,7 +149,9 @@ impl OwnLinks {
 
     pub fn on_speaker_changed(&mut self, cx: &Cx) {
         self.end_grace_if_started(cx);
-        self.links.values_mut().for_each(|link| link.missed_since = None);
+        for link in self.links.values_mut() {
+            (link.missed_since, link.back_since, link.is_held) = (None, None, false);
+        }
         self.confirmed = None;
         self.judge_at = cx.now.mono;
     }
@@ -152,12 +160,15 @@ impl OwnLinks {
     pub fn on_segment(&mut self, cx: &Cx, segment: &Segment) {
         for (at, hop) in segment.hops().iter().enumerate().filter(|it| it.1.isd_as == cx.me) {
             let peers = segment.peers(at).map(|peer| peer.ingress);
-            for id in peers.chain([hop.ingress, hop.egress]) {
-                if id != 0 && !self.links.contains_key(&id) {
-                    self.removed.insert(id, cx.now.mono + REMOVED_FOR);
-                    self.judge_at = cx.now.mono;
-                }
-            }
+            peers.chain([hop.ingress, hop.egress]).for_each(|id| self.on_former_interface(cx, id));
+        }
+    }
+
+    /// The member has had this interface, and segments may name it.
+    pub fn on_former_interface(&mut self, cx: &Cx, id: IfId) {
+        if id != 0 && !self.links.contains_key(&id) {
+            self.removed.insert(id, cx.now.mono + REMOVED_FOR);
+            self.judge_at = cx.now.mono;
         }
     }
 
@@ -218,6 +229,11 @@ impl OwnLinks {
                 self.stand_by(cx);
             }
             self.tell_siblings(cx);
+            let has_majority = self.siblings.are_majority(cx);
+            for (&id, link) in &mut self.links {
+                let is_listed = cx.store.link_states().is_down(cx.me, id);
+                link.is_explained = is_listed && (link.is_explained || has_majority);
+            }
         }
         next_ask.min(self.judge_at).min(self.probe(cx))
     }
@@ -293,9 +309,8 @@ impl OwnLinks {
             };
             let number = may_sign.then(|| self.make_current(cx, &survey.down)).flatten();
             self.confirmed = number.zip(survey.as_of).or(self.confirmed);
-            for (id, link) in self.links.iter_mut().filter(|_| number.is_some()) {
-                link.is_explained &= survey.down.contains(id);
-                link.is_explained |= survey.seen_down.contains(id);
+            for id in &survey.seen_down {
+                self.links.entry(*id).or_default().is_explained = true;
             }
         }
         publish(cx, survey.up, survey.probed);
@@ -307,6 +322,7 @@ impl OwnLinks {
         for (id, router) in with_routers(cx, &self.routers) {
             let link = self.links.entry(id).or_default();
             let listed_down = cx.store.link_states().is_down(cx.me, id);
+            link.is_held = false;
             // Routers answer only the replicas that the member's present topology lists.
             let first_hand = (router.state(id).is_some() && !router.is_missed()).then_some(id);
             if cx.member.settings.drained.contains(&id) {
@@ -329,11 +345,14 @@ impl OwnLinks {
                 (None, Finding::Silent) if now >= gone_from => Finding::Down,
                 (None, found) => found,
             };
+            let is_back = listed_down && first_hand.is_some() && matches!(found, Finding::Up(_));
+            link.back_since = is_back.then(|| link.back_since.unwrap_or(now));
             match found {
                 Finding::Up(at) => {
                     let from = link.damping.on_up(now, || is_needed(cx, id));
+                    link.is_held = listed_down && now < from;
                     let is_old = now >= at + UP_COUNTS_FOR;
-                    if listed_down && now < from {
+                    if link.is_held {
                         survey.down.insert(id);
                         self.judge_at = self.judge_at.min(from);
                     } else if listed_down && is_old {
@@ -364,12 +383,14 @@ impl OwnLinks {
     }
 
     /// Without a majority, another speaker may be at work, or this machine may have been replaced.
-    /// So it lists only what it sees down, and takes back only what it has seen down: once, so that
-    /// no two speakers take turns.
+    /// So it lists only what it sees down, and takes a link back only once for each time that it knows
+    /// it to have been down, so that no two speakers take turns.
     fn keep_to_first_hand(&self, cx: &Cx, survey: &mut Survey) {
         let listed = cx.store.link_states().get(cx.me).into_iter().flat_map(|state| state.down());
+        let wait = if survey.unsure.is_empty() { Duration::ZERO } else { NEWS_COMES_IN };
         let is_back = |id: &IfId| {
-            survey.up.contains(id) && self.links.get(id).is_some_and(|link| link.is_explained)
+            let link = self.links.get(id).filter(|it| it.is_explained && survey.up.contains(id));
+            link.and_then(|it| it.back_since).is_some_and(|since| cx.now.mono >= since + wait)
         };
         let down: BTreeSet<IfId> =
             listed.filter(|id| !is_back(id)).chain(&survey.seen_down).copied().collect();
@@ -450,6 +471,12 @@ impl OwnLinks {
                 let (name, addr) = (&config.name, config.internal_addr);
                 snapshot
                     .alarm(format!("router {name} at {addr} answers only this replica's siblings"));
+            }
+        }
+        for link in cx.member.topology.interfaces() {
+            if self.links.get(&link.id).is_some_and(|it| it.is_held) {
+                let name = format!("interface {} to {}", link.id, link.isd_as);
+                snapshot.alarm(format!("{name} is up, but is held back since it has flapped"));
             }
         }
         let is_recent =

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_path::set::{Ask, Breadth, Fetched, Gaps, Need, PARK_FOR, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::lookup::Segments;
+use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
@@ -365,12 +366,14 @@ impl Entry {
         let segments = if unchanged { &[] } else { set.segments() };
         let then = if request.is_parked { cx.now.mono } else { request.arrived };
         let millis = |time: Duration| u32::try_from(time.as_millis()).unwrap_or(u32::MAX);
+        let is_host = matches!(request.client, Peer::Host(_));
         Segments {
             segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
             unchanged,
             gaps: gaps.bits(),
             parked_ms: millis(then - request.arrived),
             age_ms: millis(self.age_at(then)),
+            silent: self.view.silent.iter().filter(|_| is_host).map(|it| it.0).collect(),
         }
     }
 }

@@ -31,6 +31,7 @@ use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Cause, LookupMessage, Question};
 use tessa_rpc::Peer;
 use tessa_store::{Event as StoreEvent, Record, Shelf, State, Ticket};
+use tessa_wire::LinkTo;
 
 use self::admission::{Admission, Request};
 use self::cache::Cache;
@@ -40,6 +41,7 @@ pub(crate) use self::sources::live_cores;
 use self::upstream::Upstreams;
 use crate::context::links::Freshness;
 use crate::context::{Cx, Event, Module, Sender};
+use crate::links::is_cut_off;
 
 /// A question that has waited this long is told "busy". What was asked for it is still cached. With
 /// the tick that is half of the 2 s in which a reply is promised. The other half is for a starved
@@ -107,6 +109,13 @@ impl Lookup {
     /// Whether the replica may not have heard of everybody yet.
     pub fn is_starting(&self, now: Mono) -> bool {
         self.conditions.is_starting(now)
+    }
+
+    /// More of a long message has arrived, which may be an answer or have one behind it.
+    pub fn on_progress(&mut self, peer: Peer, now: Mono) {
+        if let Peer::Member(member) = peer {
+            self.upstreams.client.on_progress(member, now);
+        }
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, sender: Sender, message: LookupMessage) {
@@ -388,7 +397,13 @@ impl Module for Lookup {
         self.next_tick.map_or(Mono::NEVER, |tick| tick.min(deadline))
     }
 
-    fn report(&self, _: &Cx, snapshot: &mut Snapshot) {
+    fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
+        let has_parents = cx.member.topology.interfaces().any(|it| it.link_to == LinkTo::Parent);
+        let has_begun =
+            !self.is_starting(cx.now.mono) || cx.store.segments(Shelf::Up).next().is_some();
+        if has_parents && has_begun && is_cut_off(cx) {
+            snapshot.alarm("no segment leads to a core, so no path can be looked up");
+        }
         let client = &self.upstreams.client;
         self.replies.report(snapshot);
         snapshot.counter("tessa_lookup_questions_sent_total", &[], client.sent);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_path::set::{Breadth, Gaps, SegmentSet, SetKind, SetName, Standing};
 use tessa_path::{Segment, Verified};
+use tessa_wire::IsdAs;
 
 use super::conditions::Conditions;
 use super::near::Near;
@@ -29,6 +30,8 @@ pub(super) struct View {
     pub set: SegmentSet,
     /// `partial` here means that a link has no fresh report.
     pub gaps: Gaps,
+    /// The members on up and down segments that have no fresh report.
+    pub silent: BTreeSet<IsdAs>,
     /// Some segments have expired, so their replacements should exist.
     pub expired: bool,
     /// The same, or some are losing trust.
@@ -109,6 +112,10 @@ impl View {
             verdict == Verdict::Up
         };
         let whole = Vec::from_iter(segments.iter().filter(is_servable));
+        let may_peer = matches!(name.kind, SetKind::Up | SetKind::Down(_));
+        let members =
+            whole.iter().filter(|_| may_peer).flat_map(|it| it.hops()).map(|it| it.isd_as);
+        self.silent = members.filter(|&member| !cx.links.is_fresh(member, now)).collect();
         self.expired = !expired.is_empty();
         self.lapsed = self.expired || self.trusted.worst > Some(Standing::Good);
         self.unsure_since = self.gaps.partial.then(|| self.unsure_since.unwrap_or(now));

@@ -21,7 +21,7 @@ use tessa_rpc::Peer;
 use tessa_store::Event::Changed;
 use tessa_store::{Checks, Output, Record, Shelf, State, Store};
 use tessa_trust::{Chain, TrustStore};
-use tessa_wire::{HopKey, IsdAs};
+use tessa_wire::{HopKey, IfId, IsdAs};
 
 use self::neighbours::Neighbours;
 use self::speaker::{Beat, Speaker};
@@ -160,6 +160,17 @@ impl Replica {
         self.settle();
     }
 
+    /// The member has had these interfaces lately. Those that it no longer has are listed as down.
+    pub fn on_former_interfaces(&mut self, ids: impl IntoIterator<Item = IfId>, now: Now) {
+        self.cx.now = now;
+        ids.into_iter().for_each(|id| self.modules.links.on_former_interface(&self.cx, id));
+    }
+
+    /// More of a long message has arrived on an open connection.
+    pub fn on_progress(&mut self, peer: Peer, now: Now) {
+        self.modules.lookup.on_progress(peer, now.mono);
+    }
+
     /// A connection has opened. Another member's far end has shown `chain` and holds its key;
     /// a sibling or host shows none.
     pub fn on_opened(&mut self, sender: Sender, chain: Option<Chain>, now: Now) {
@@ -289,6 +300,7 @@ impl Replica {
         self.cx.now = now;
         let mut snapshot = Snapshot::default();
         snapshot.status("isd_as", self.cx.me.to_string());
+        snapshot.status("forwarding_keys", [self.cx.hop_key.fingerprint()].as_slice());
         snapshot.status("speaker", self.cx.speaker);
         snapshot.gauge("tessa_speaker", &[], f64::from(self.cx.speaker));
         let open = self.cx.sessions.all().count();

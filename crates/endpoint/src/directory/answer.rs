@@ -11,6 +11,7 @@ use std::time::Duration;
 use tessa_clock::{MAX_SKEW, Now, Wall};
 use tessa_path::set::{Fetched, Gaps, Need, SetKind};
 use tessa_path::{Path, Policy, Rejection, Risk, Segment, Verified};
+use tessa_wire::{IfId, IsdAs};
 
 use super::NoPaths;
 use super::detour::MOST_PATHS;
@@ -38,6 +39,8 @@ const LONGEST_REST: Duration = Duration::from_secs(3_600);
 struct Reading {
     stock: Stock,
     gaps: Gaps,
+    /// Our ends of the peering links that neither end vouches for.
+    unvouched: Vec<(IsdAs, IfId)>,
     /// Some segments did not verify.
     rejected: bool,
     /// Beaconing was at work on one of the sets.
@@ -59,7 +62,8 @@ impl RouteState {
         let mut reading = self.read(sets, host, now.wall);
         let Plan { step, park: was_parked, .. } = self.plan;
         let limit = if step == Step::Few { FEW_PATHS } else { host.options.paths };
-        let found = host.combine(&reading.stock, (self.dst, &self.policy), &[], limit, now);
+        let found =
+            host.combine(&reading.stock, (self.dst, &self.policy), &reading.unvouched, limit, now);
         let forbidden = found.is_empty().then(|| self.rejection(&reading, host, now)).flatten();
         if found.is_empty() {
             reading.gaps.partial |=
@@ -97,6 +101,9 @@ impl RouteState {
         }
         let renew_in = renew_in(&found, &mut host.rng, now.wall);
         let is_replaced = is_final && need > Need::NoPath && !in_flux;
+        if !found.is_empty() && std::mem::take(&mut self.is_inherited) {
+            self.paths = Default::default();
+        }
         self.take_paths(found, is_replaced, host, now);
 
         let is_first = !std::mem::replace(&mut self.settled, next.is_none());
@@ -183,6 +190,15 @@ impl RouteState {
         let any = |test: &dyn Fn(&Fetched) -> bool| answers().any(|(_, fetched)| test(fetched));
         let mut gaps = Gaps::default();
         answers().for_each(|(_, fetched)| gaps |= fetched.gaps);
+        let is_silent = |member| any(&|fetched| fetched.silent.binary_search(&member).is_ok());
+        let mut unvouched = Vec::new();
+        for up in &stock.0[Stock::place(SetKind::Up)] {
+            for (at, hop) in up.hops().iter().enumerate().filter(|(_, hop)| is_silent(hop.isd_as)) {
+                let peers = up.peers(at).filter(|peer| is_silent(peer.isd_as));
+                unvouched.extend(peers.map(|peer| (hop.isd_as, peer.ingress)));
+            }
+        }
+        gaps.partial |= !unvouched.is_empty();
         let are_cores = [host.core, host.is_core(self.dst, now)];
         let mut answered = answers().flat_map(|(_, fetched)| fetched.set.segments());
         let is_outdated = answered
@@ -195,6 +211,7 @@ impl RouteState {
             rejected: any(&|fetched| fetched.forged + fetched.lapsed > 0),
             settling: any(&|fetched| fetched.set.is_settling(now)),
             stock,
+            unvouched,
             gaps,
         }
     }

@@ -36,6 +36,9 @@ const URGENT_PLEAS: usize = 2;
 /// The longest pause between the lookups that one route's sender causes, while its trouble lasts.
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 
+/// Failover has tried every path by then.
+const REREAD_AFTER: Duration = Duration::from_secs(3);
+
 /// Every host hears at the same moment that a link is down or up again. Those that can wait
 /// spread their lookups over about this long.
 const RESTORE_AFTER: Duration = Duration::from_secs(20);
@@ -50,6 +53,9 @@ pub(super) struct Detour {
     /// The lookups that its sender has caused in the present trouble, and when the next may follow.
     tries: u32,
     ask_from: Mono,
+    /// When its sender last complained, and from when further complaints have its sets read anew.
+    complained_at: Option<Mono>,
+    reread_from: Mono,
 }
 
 impl Directory {
@@ -68,6 +74,12 @@ impl Directory {
                 route.patch(sets, host, now) || has_suspects && route.has_clear_path(host);
             // While keys are being replaced, servers have little to give and no time to spare.
             let has_no_need = route.plan.due == Mono::NEVER || host.refreshes.is_lacking(now.mono);
+            // The links may be sound, and the hop fields under a key that a member has lost.
+            if route.detour.has_lasted(now.mono) && !has_no_need && host.pleas.take_spare(now.mono)
+            {
+                route.detour.reread_from = now.mono + LONGEST_PAUSE;
+                route.hurry(Need::Refresh, route.plan.step.max(Step::Usual), RECENT, now.mono);
+            }
             let detour = &mut route.detour;
             if is_helped || now.mono < detour.ask_from || has_no_need {
                 return;
@@ -130,6 +142,17 @@ impl Directory {
 }
 
 impl RouteState {
+    /// A new route starts with the paths that the host's other routes to its destination have the
+    /// segments for, so that a new policy needs no server.
+    pub fn inherit(&mut self, sets: &Sets, host: &mut Host, now: Now) {
+        if sets.holds(SetKind::Down(self.dst)) {
+            let stock = self.all_segments(sets, host, now);
+            let limit = host.options.paths;
+            self.paths = host.combine(&stock, (self.dst, &self.policy), &[], limit, now).into();
+            self.is_inherited = true;
+        }
+    }
+
     /// Link states have taken some of its paths. It is looked up only if it is left without a spare,
     /// and at once only if it is left without a path.
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
@@ -231,6 +254,14 @@ impl RouteState {
 }
 
 impl Detour {
+    /// Notes a complaint of the sender's, and says whether they have gone on for too long.
+    fn has_lasted(&mut self, now: Mono) -> bool {
+        if self.complained_at.replace(now).is_none_or(|last| now - last > LONGEST_PAUSE) {
+            self.reread_from = self.reread_from.max(now + REREAD_AFTER);
+        }
+        now >= self.reread_from
+    }
+
     /// Whether no link of the path is down or suspected.
     pub fn is_clear(&self, path: &Path, host: &Host) -> bool {
         host.is_up(path)

@@ -44,6 +44,12 @@ impl Sets {
         FixedState::default().hash_one(Vec::from_iter(names.iter().map(each)))
     }
 
+    /// Whether there has been an answer for some set of this kind, if only an empty one.
+    pub fn holds(&self, kind: SetKind) -> bool {
+        let mut sets = self.0.range(SetName { kind, breadth: Breadth::Few, local: false }..);
+        sets.next().is_some_and(|(name, _)| name.kind == kind)
+    }
+
     /// Every segment of this kind, whatever breadth it came in. Some may have lapsed.
     pub fn of_kind(&self, kind: SetKind) -> impl Iterator<Item = &Verified<Segment>> {
         let sets = self.0.range(SetName { kind, breadth: Breadth::Few, local: false }..);

@@ -228,6 +228,7 @@ impl Directory {
                     || gaps.detouring
                     || gaps.unheard
                     || gaps.refilling)
+                && fetched.silent.is_empty()
                 && (!segments.is_empty() || name == SetName::UP && host.core)
                 && segments.iter().all(|it| {
                     it.servable(now.wall)

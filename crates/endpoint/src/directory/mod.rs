@@ -242,6 +242,8 @@ impl Directory {
             route.paths = local.filter(|_| route.why.is_none()).into_iter().collect();
             if route.why.is_some() || !route.paths.is_empty() {
                 (route.plan.due, route.settled) = (Mono::NEVER, true);
+            } else if !self.host.options.fresh {
+                route.inherit(&self.fetcher.sets, &mut self.host, now);
             }
             route
         });

@@ -66,6 +66,8 @@ pub(super) struct RouteState {
     pub policy: Policy,
     pub users: u32,
     pub paths: Arc<[Path]>,
+    /// They were made of other routes' segments, and stand in until an answer gives some.
+    pub is_inherited: bool,
     /// Why `paths` is empty, once that is known.
     pub why: Option<NoPaths>,
     pub refusal: Refusal,
@@ -108,6 +110,7 @@ impl RouteState {
             policy,
             users: 0,
             paths: Arc::default(),
+            is_inherited: false,
             why: None,
             refusal: Refusal::None,
             plan: Plan { due: now, need: Need::NoPath, step, max_age, park: false },

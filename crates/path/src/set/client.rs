@@ -109,6 +109,8 @@ struct Server<T> {
     queued_since: Mono,
     /// Its last reply.
     heard: Mono,
+    /// When more of a long message last arrived.
+    progressed: Mono,
 }
 
 struct Open<T> {
@@ -143,6 +145,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
             sent: Default::default(),
             queued_since: now,
             heard: now,
+            progressed: Mono(0),
         };
         let server = self.servers.entry(server).or_insert_with(new);
         if server.queued.is_empty() {
@@ -205,6 +208,11 @@ impl<S: Copy + Ord, T> Client<S, T> {
             };
             self.ended.push_back(open.end(name, reply));
         }
+    }
+
+    /// More of a long message from `server` has arrived, so it is not silent, and has lost nothing.
+    pub fn on_progress(&mut self, server: S, now: Mono) {
+        self.servers.entry(server).and_modify(|it| (it.heard, it.progressed) = (now, now));
     }
 
     /// Verifies answers for one turn, as far as `work` allows. Returns when to be called again,
@@ -274,7 +282,8 @@ impl<S: Copy + Ord, T> Client<S, T> {
     /// The server whose patience runs out first, and when. [Give it up](Client::give_up) then.
     pub fn next_timeout(&self) -> Option<(Mono, S)> {
         let due = |server: &Server<T>| {
-            (server.silent_since() + self.patience).min(server.owed_from() + LOST_AFTER)
+            let lost_at = server.owed_from().max(server.progressed) + LOST_AFTER;
+            (server.silent_since() + self.patience).min(lost_at)
         };
         let open = self.servers.iter().filter(|(_, server)| !server.is_idle());
         open.map(|(&name, server)| (due(server), name)).min()

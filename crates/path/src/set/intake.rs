@@ -42,6 +42,8 @@ pub struct Fetched {
     pub forged: u32,
     /// Segments that have expired, or that no active TRC is known to cover.
     pub lapsed: u32,
+    /// The members on it that had no fresh report at the server, in order.
+    pub silent: Vec<IsdAs>,
 }
 
 /// Why a set may lack segments.
@@ -100,7 +102,9 @@ impl Intake {
     /// Starts on the answer to a question of `asker`. Segments past the protocol's limit are not
     /// looked at, and count as one forgery.
     pub fn new(ask: &Ask, asker: IsdAs, answer: Segments, now: Mono) -> Intake {
-        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms } = answer;
+        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms, silent } = answer;
+        let mut silent = Vec::from_iter(silent.into_iter().map(IsdAs));
+        silent.sort_unstable();
         let (gaps, held) = (Gaps::from_bits(gaps), ask.held.clone());
         let is_whole = ask.name.breadth == Breadth::All && ask.avoid.is_empty();
         let surplus = if is_whole { 0 } else { segments.len().saturating_sub(MAX_SEGMENTS) };
@@ -120,6 +124,7 @@ impl Intake {
                 age,
                 forged: surplus.min(1) as u32,
                 lapsed: 0,
+                silent,
             },
         }
     }

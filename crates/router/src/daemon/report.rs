@@ -90,6 +90,9 @@ impl Board {
         }
         snapshot.status("isd_as", self.watch.table().isd_as.to_string());
         snapshot.status("node_address", self.watch.table().addr.to_string());
+        let keys = &self.watch.table().keys;
+        let accepted = keys.other.iter().chain([&keys.current]).map(|key| key.fingerprint());
+        snapshot.status("forwarding_keys", Vec::from_iter(accepted));
         snapshot.status("interfaces", interfaces);
         snapshot.status("siblings", siblings);
         if let Some(error) = &self.reload_error {

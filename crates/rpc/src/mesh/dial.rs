@@ -9,7 +9,10 @@ use tessa_wire::{IfId, IsdAs};
 use crate::{ControlPath, Peer, Routes};
 
 /// How long a link stays in doubt after a route over it went silent.
-const DOUBT_LIFETIME: Duration = Duration::from_secs(10);
+pub const SILENT_DOUBT: Duration = Duration::from_secs(10);
+/// The same after a route let only some packets through, as small ones. No link state will tell of
+/// that, and only the next large message would show that it lasts.
+pub const STUCK_DOUBT: Duration = Duration::from_secs(600);
 /// A route in use is chosen afresh this often, which keeps it clear of its expiry.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
 /// However quickly routes change, a route is not chosen afresh more often than this.
@@ -29,7 +32,7 @@ pub struct Dial {
     tried: u32,
     next_replica: u16,
     chosen: Option<Chosen>,
-    /// Links on routes that went silent: how often, and when last.
+    /// Links on routes that went silent: how often, and until when that counts.
     doubts: BTreeMap<(IsdAs, IfId), (u32, Instant)>,
 }
 
@@ -64,7 +67,7 @@ impl Dial {
         now: Instant,
     ) -> Option<(ControlPath, u16)> {
         if !self.attempts.is_empty() {
-            self.doubt(now);
+            self.doubt(SILENT_DOUBT, now);
         }
         let Some(route) = self.choose(peer, routes, now) else {
             self.next_attempt = now + Duration::from_millis(200);
@@ -100,16 +103,16 @@ impl Dial {
     }
 
     /// Blames every link of the route last chosen.
-    pub fn doubt(&mut self, now: Instant) {
+    pub fn doubt(&mut self, lifetime: Duration, now: Instant) {
         for link in self.chosen.iter().flat_map(|chosen| &chosen.links) {
-            let (count, at) = self.doubts.entry(*link).or_insert((0, now));
-            (*count, *at) = (*count + 1, now);
+            let (count, until) = self.doubts.entry(*link).or_insert((0, now));
+            (*count, *until) = (*count + 1, (*until).max(now + lifetime));
         }
     }
 
     /// The best route among those with the least doubt on them.
     pub fn choose(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) -> Option<ControlPath> {
-        self.doubts.retain(|_, (_, at)| now < *at + DOUBT_LIFETIME);
+        self.doubts.retain(|_, (_, until)| now < *until);
         let doubt = |route: &ControlPath| -> u32 {
             route
                 .links

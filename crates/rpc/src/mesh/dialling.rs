@@ -7,7 +7,7 @@ use tessa_wire::{IfId, IsdAs, ScionAddr};
 
 use super::carrier::{Carrier, Packer};
 use super::connection::{Connection, Stage};
-use super::dial::Dial;
+use super::dial::{Dial, SILENT_DOUBT, STUCK_DOUBT};
 use super::slowness::Slowness;
 use super::timers::Timer;
 use super::{Mesh, alias};
@@ -27,17 +27,19 @@ const RECENTLY: Duration = Duration::from_secs(1);
 /// When a dial next needs something done.
 struct Due {
     switch: Option<Instant>,
+    unstick: Option<Instant>,
     attempt: Option<Instant>,
 }
 
 impl Due {
     fn of(dial: &Dial, open: Option<&Connection>, strain: Slowness) -> Due {
         let Some(connection) = open else {
-            return Due { switch: None, attempt: Some(dial.next_attempt) };
+            return Due { switch: None, unstick: None, attempt: Some(dial.next_attempt) };
         };
         let (since, patience) = (connection.waiting_since, connection.patience());
         Due {
             switch: since.map(|since| since.max(dial.switched.unwrap_or(since)) + patience),
+            unstick: connection.stuck_since.map(|since| since + patience + SILENCE_LIMIT),
             attempt: since.map(|since| {
                 let slowness = connection.slowness.at(since).max(strain.at(since));
                 dial.next_attempt.max(since + patience + SILENCE_LIMIT + slowness * SLOWNESS_FACTOR)
@@ -68,14 +70,18 @@ impl Mesh {
     }
 
     pub(super) fn schedule_dial(&mut self, peer: Peer) {
-        let due = self.due(peer).and_then(|due| due.switch.into_iter().chain(due.attempt).min());
+        let due = self
+            .due(peer)
+            .and_then(|due| [due.switch, due.unstick, due.attempt].into_iter().flatten().min());
         self.timers.set(Timer::Dial(peer), due);
     }
 
     pub(super) fn tend_dial(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
         let Some(due) = self.due(peer) else { return };
-        if due.switch.is_some_and(|at| at <= now) {
-            self.leave_silent_route(peer, routes, now);
+        if due.unstick.is_some_and(|at| at <= now) {
+            self.leave_route(peer, STUCK_DOUBT, routes, now);
+        } else if due.switch.is_some_and(|at| at <= now) {
+            self.leave_route(peer, SILENT_DOUBT, routes, now);
         }
         if due.attempt.is_some_and(|at| at <= now) {
             self.attempt(peer, routes, now);
@@ -126,14 +132,15 @@ impl Mesh {
         }
     }
 
-    fn leave_silent_route(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
+    fn leave_route(&mut self, peer: Peer, doubt: Duration, routes: &dyn Routes, now: Instant) {
         let (Some(dial), Some(&handle)) = (self.dials.get_mut(&peer), self.open.get(&peer)) else {
             return;
         };
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         self.counters.silent_routes += 1;
         dial.switched = Some(now);
-        dial.doubt(now);
+        dial.doubt(doubt, now);
+        connection.stuck_since.take_if(|_| doubt == STUCK_DOUBT);
         if let Some(route) = dial.choose(peer, routes, now) {
             connection.carrier = carrier(route, connection.carrier.to, connection.carrier.dial);
         }

@@ -68,6 +68,7 @@ pub struct Mesh {
     /// Refusals and resets, which belong to no connection.
     loose: Vec<(Carrier, Vec<u8>)>,
     events: VecDeque<MeshEvent>,
+    progressed: BTreeSet<Peer>,
     next_caller: CallerId,
     packer: Packer,
     halves: Halves,
@@ -132,6 +133,7 @@ impl Mesh {
             starting: Slowness::default(),
             loose: Vec::new(),
             events: VecDeque::new(),
+            progressed: BTreeSet::new(),
             next_caller: 0,
             packer: Packer::new(local),
             halves: Halves::default(),
@@ -205,6 +207,11 @@ impl Mesh {
     /// The next thing that happened.
     pub fn next_event(&mut self) -> Option<MeshEvent> {
         self.events.pop_front()
+    }
+
+    /// The peers from which more of a long message has arrived since the last call.
+    pub fn take_progress(&mut self) -> BTreeSet<Peer> {
+        std::mem::take(&mut self.progressed)
     }
 
     /// Running totals.
@@ -287,6 +294,7 @@ impl Mesh {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         if connection.stage == Stage::Open {
             let read = connection.read(|event| self.events.push_back(event));
+            self.progressed.extend(connection.take_progress().then_some(connection.peer));
             if read.and_then(|()| connection.write()).is_err() {
                 tracing::warn!(to = %connection.carrier.to, "a member sent nonsense or stopped reading");
                 self.close(handle, now);

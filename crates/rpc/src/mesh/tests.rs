@@ -8,6 +8,7 @@ use proptest::prelude::*;
 use tessa_clock::Clock;
 use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, States, links_message::Kind};
 use tessa_trust::{Domain, Signer};
 use tessa_wire::{Header, HopField, InfoField, IsdAs, Packet, RawPath, ScionAddr};
 
@@ -52,6 +53,8 @@ struct World {
     /// Routes that drop everything, and replicas that do nothing.
     cut: Vec<u16>,
     paused: Vec<usize>,
+    /// Routes that drop large packets.
+    narrowed: Vec<u16>,
     used: Vec<u16>,
 }
 
@@ -66,6 +69,7 @@ impl World {
             now: Instant::now(),
             cut: vec![],
             paused: vec![],
+            narrowed: vec![],
             used: vec![],
         };
         world.meshes = (0..4).map(|index| world.mesh(index)).collect();
@@ -106,7 +110,8 @@ impl World {
                 self.used.push(hop.port());
                 let dst = Packet::parse(&packet[..]).unwrap().udp().unwrap().dst;
                 let to = if dst.isd_as == NEAR { 0 } else { usize::from(dst.port - 1) % 3 + 1 };
-                if !self.cut.contains(&hop.port()) && !self.paused.contains(&to) {
+                let is_too_large = self.narrowed.contains(&hop.port()) && packet.len() > 700;
+                if !self.cut.contains(&hop.port()) && !is_too_large && !self.paused.contains(&to) {
                     self.meshes[to].on_packet(&packet, hop, self.now);
                 }
             }
@@ -341,4 +346,32 @@ proptest! {
         world.run(50);
         prop_assert_eq!(world.seen(1), "m");
     }
+}
+
+fn message_of(bytes: usize) -> Body {
+    let states = States { states: vec![vec![7; bytes].into()] };
+    Body::Links(LinksMessage { kind: Some(Kind::States(states)) })
+}
+
+#[test]
+fn a_route_that_drops_only_large_packets_is_left_and_not_soon_taken_again() {
+    let mut world = World::connected();
+    world.narrowed = vec![1, 2];
+    for patience_ms in [1_000, 100] {
+        world.meshes[1].send(Peer::Caller(1), message_of(1_400));
+        world.run(patience_ms);
+        assert_eq!(world.seen(0), "m");
+        world.run(15_000);
+    }
+}
+
+#[test]
+fn a_long_message_shows_progress_until_it_is_whole() {
+    let mut world = World::connected();
+    world.meshes[1].send(Peer::Caller(1), message_of(3 << 20));
+    world.run(30);
+    assert_eq!((world.seen(0), world.meshes[0].take_progress()), (String::new(), [PEER].into()));
+    assert!(world.meshes[0].take_progress().is_empty());
+    world.run(2_000);
+    assert_eq!(world.seen(0), "m");
 }

@@ -115,3 +115,33 @@ fn a_parked_route_uses_the_segments_that_it_holds_once_their_link_is_up() {
     bench.run(SECOND / 2);
     assert!(!bench.directory.paths(route).is_empty());
 }
+
+#[test]
+fn a_new_policy_has_paths_from_old_segments_with_every_server_dead() {
+    let mut bench = Bench::new(1);
+    bench.want();
+    bench.run(SECOND);
+    bench.manners = [Manner::Dead; 3];
+    bench.run(SECOND * 400);
+    let policy = Policy::new(&["- 1-2", "+"], None).unwrap();
+    let route = bench.directory.want(ia(BOB), &policy, bench.now);
+    bench.run(SECOND);
+    let paths = bench.directory.paths(route);
+    assert!(!paths.is_empty() && paths.iter().all(|path| policy.check(path.hops()).is_ok()));
+}
+
+#[test]
+fn a_sender_that_gets_through_on_no_path_gets_newer_segments_over_the_same_links() {
+    let mut bench = Bench::new(8);
+    let route = bench.want();
+    bench.run(SECOND * 10);
+    let renewed_at = bench.now.wall;
+    bench.net.now = renewed_at;
+    bench.beacon();
+    for _ in 0..20 {
+        bench.directory.more(route, vec![(ia(BOB), 1)], bench.now);
+        bench.run(SECOND / 2);
+    }
+    let is_new = |path: &Path| path.segments().all(|it| it.originated_at() + SECOND > renewed_at);
+    assert!(bench.directory.paths(route).iter().any(is_new));
+}

@@ -166,3 +166,31 @@ fn a_held_link_returns_when_the_other_way_is_cut_further_up() {
         script.run_ms(5_000);
     }
 }
+
+#[test]
+fn a_lone_survivor_takes_back_the_links_of_a_router_that_returns() {
+    let mut script = Script::new();
+    let death = Fault::KillRouter(ia(C), 1);
+    script.world.begin(death);
+    script.run_ms(6_000);
+    for replica in [0, 1] {
+        script.world.begin(Fault::Kill(script.replica(C, replica), DiskAfter::Kept));
+    }
+    script.run_ms(6_000);
+    assert_eq!(script.listed(C), [2, 3]);
+    script.world.end(death);
+    script.run_ms(5_000);
+    assert!(script.listed(C).is_empty());
+}
+
+#[test]
+fn a_member_that_is_cut_off_further_up_raises_an_alarm() {
+    let mut script = Script::new();
+    let (cut, node) = (Fault::Cut(script.slot(A, 3)), script.replica(D, 1));
+    script.world.begin(cut);
+    script.run_ms(3_000);
+    assert!(script.alarms(node).contains("no segment leads to a core"));
+    script.world.end(cut);
+    script.run_ms(6_000);
+    assert_eq!(script.alarms(node), "");
+}
