@@ -21,7 +21,7 @@ pub(super) fn check(
 ) -> Result<(), String> {
     let is_certain =
         |it: &Fault| *it == Fault::CUT || *it == Fault { mtu: it.mtu, ..Fault::default() };
-    if !faults.iter().all(|(_, ways)| ways.iter().all(is_certain)) {
+    if !world.network.links.iter().all(|link| link.faults.iter().all(is_certain)) {
         return Ok(());
     }
     let wait = world.network.links[0].wait;

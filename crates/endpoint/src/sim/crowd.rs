@@ -53,3 +53,31 @@ pub(super) fn hostile_in_turn(random: &mut Rng) -> Result<Trial, String> {
     }
     conclude(world, &flows, &[], &hostile)
 }
+
+/// Every link loses 1% while a host sends 50 messages a second to each of 20 peers. Then one link
+/// that they use loses 20% or more.
+pub(super) fn hostile_among_lossy(random: &mut Rng) -> Result<Trial, String> {
+    let [sender, near, far] = [1, 2, 3].map(|asn| IsdAs::new(1, asn));
+    let peers = Vec::from_iter((10..30).map(|asn| IsdAs::new(1, asn)));
+    let mut links = vec![(sender, near, 10), (sender, far, 30)];
+    links.extend(peers.iter().flat_map(|&peer| [(near, peer, 10), (far, peer, 30)]));
+    let mut world = World::new(&links, random.u64(..));
+    peers.iter().chain([&sender]).for_each(|&it| world.start(it, Default::default()));
+    world.network.links.iter_mut().for_each(|link| link.faults[0].loss = 0.01);
+    let flows: Vec<Flow> =
+        peers.iter().map(|&to| (sender, to, 50.0 * TICK.as_secs_f64())).collect();
+    let load = |world: &mut World, seconds: u32, random: &mut Rng| {
+        for _ in 0..seconds * 200 {
+            for &(from, to, _) in flows.iter().filter(|flow| random.f64() < flow.2) {
+                world.send(from, to, 256);
+            }
+            world.run(TICK);
+        }
+    };
+    load(&mut world, 4, random);
+    let link = [1, 3][random.usize(..2)];
+    world.link(link).faults[0].loss = [0.25, 0.5, 1.0][random.usize(..3)];
+    let hostile = (link, world.link(link).faults, world.now.mono);
+    load(&mut world, 3, random);
+    conclude(world, &flows, &[], &[hostile])
+}

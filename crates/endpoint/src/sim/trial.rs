@@ -31,12 +31,21 @@ pub enum Trouble {
     Routers,
     /// Two links turn hostile 4 s apart, under one host's 40 to 120 flows, most of them quiet.
     Crowd,
+    /// A link turns hostile under one host's 20 busy flows, while all links lose 1%.
+    Noise,
 }
 
 impl Trouble {
     /// Every kind.
-    pub const ALL: [Trouble; 6] =
-        [Self::OneLink, Self::TwoLinks, Self::Machine, Self::Tangle, Self::Routers, Self::Crowd];
+    pub const ALL: [Trouble; 7] = [
+        Self::OneLink,
+        Self::TwoLinks,
+        Self::Machine,
+        Self::Tangle,
+        Self::Routers,
+        Self::Crowd,
+        Self::Noise,
+    ];
 }
 
 /// What a run that kept the promises measured.
@@ -78,6 +87,7 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
         Trouble::Tangle => tangle::hostile_links(random),
         Trouble::Routers => tangle::dead_routers(random),
         Trouble::Crowd => crowd::hostile_in_turn(random),
+        Trouble::Noise => crowd::hostile_among_lossy(random),
         _ => play(trouble, random),
     };
     played.map_err(|broken| format!("seed {seed}: {broken}"))

@@ -178,3 +178,23 @@ fn a_link_follows_its_link_states_although_its_far_end_once_had_another_number()
     world.run(SECOND);
     assert_all_delivered(&world, 2 * SECOND);
 }
+
+#[test]
+fn a_link_that_delays_many_flows_does_not_make_the_host_slow_to_notice_a_cut() {
+    let peers = Vec::from_iter((10..70).map(|asn| IsdAs::new(1, asn)));
+    let mut links = vec![(ALICE, BOB, 5), (ALICE, BOB, 10), (ALICE, NEAR, 5), (ALICE, NEAR, 10)];
+    links.extend(peers.iter().map(|&peer| (NEAR, peer, 5)));
+    let mut world = warmed(&links);
+    peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+    for tick in 0..650 {
+        world.link(3).faults[0].delay = if tick < 400 { Duration::ZERO } else { ms(1000) };
+        world.send(ALICE, peers[tick % peers.len()], 100);
+        (0..usize::from(tick % 20 == 0)).for_each(|_| _ = world.send(ALICE, BOB, 100));
+        world.run(ms(5));
+    }
+    world.link(1).faults = [Fault::CUT; 2];
+    let message = world.send(ALICE, BOB, 100);
+    world.run(3 * SECOND);
+    let delay = world.messages[message].delay().unwrap();
+    assert!(delay < ms(70), "{delay:?}");
+}

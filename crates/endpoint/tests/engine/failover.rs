@@ -106,6 +106,11 @@ fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
 }
 
 #[test]
+fn a_host_with_many_quiet_flows_leaves_one_hostile_link_after_another() {
+    assert_eq!(broken(Trouble::Crowd, 0..100), [""; 0]);
+}
+
+#[test]
 fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert_eq!(broken(Trouble::Routers, 0..300), [""; 0]);
 }

@@ -31,8 +31,11 @@ fn no_probe_follows_up_a_loss_on_a_path_that_is_forbidden_by_now() {
         world.host(ALICE).set_policy(0, Policy::default(), now);
         pay_all(&mut world, 200);
         assert!(world.link(1).sessions.len() > peers.len() / 2, "the near way is not in use");
-        // What has left reaches its first link.
-        world.run(Duration::ZERO);
+        // What has left reaches its first link, and so does what leaves meanwhile.
+        let mut sent = 0;
+        while std::mem::replace(&mut sent, world.host(ALICE).stats().packets_sent) != sent {
+            world.run(Duration::ZERO);
+        }
         let now = world.now;
         world.host(ALICE).set_policy(0, without_near.clone(), now);
         world.link(1).sessions.clear();

@@ -40,15 +40,11 @@ enum Standing {
     Clear,
     /// It is not sound, but has answered, or a search waits for it.
     Doubtful,
-    /// It is not sound, and nothing is on its way to tell more.
-    Unheard,
-    /// It looks lossy, but a wide search has nothing better.
+    /// It is convicted, but a wide search has nothing better.
     Poor,
     /// It has not answered, and is not expected to.
     Failed,
-    /// It is barred and untested, or in use and convicted. One timeout is no reason to take it.
-    Risky,
-    /// It is convicted, and has been left.
+    /// It is convicted. One timeout is no reason to take it.
     Shunned,
 }
 
@@ -107,7 +103,6 @@ impl Choice {
 
     fn standing(&self, path: &Ranked, ladder: &Ladder, cx: &Context) -> Standing {
         let record = path.key.map(|key| cx.paths[key].record).unwrap_or_default();
-        let (is_wide, is_new_bar) = (ladder.rung > 1, path.is_barred && !self.is_current(path));
         let has_answered = path.has_answered || self.current.is_none();
         let may_answer = match ladder.rung {
             0 => path.loss < HEAVY && record.streak == 0,
@@ -120,15 +115,11 @@ impl Choice {
             _ if ladder.rung == 0 && may_answer && path.is_barred && !path.is_suspect => {
                 Standing::Clear
             }
-            _ if !is_wide && is_new_bar && path.is_convicted => Standing::Shunned,
-            _ if !is_wide && (path.is_convicted || is_new_bar && !path.is_tested) => {
-                Standing::Risky
-            }
+            _ if ladder.rung < 2 && path.is_convicted => Standing::Shunned,
             (false, _) if !may_answer => Standing::Failed,
-            _ if path.is_convicted || is_new_bar && path.loss >= HEAVY => Standing::Poor,
+            _ if path.is_convicted => Standing::Poor,
             (true, true) => Standing::Working,
             (false, true) => Standing::Untried,
-            (false, false) if ladder.rung == 0 => Standing::Unheard,
             (_, false) => Standing::Doubtful,
         }
     }

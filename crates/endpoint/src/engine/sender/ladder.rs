@@ -170,13 +170,21 @@ impl Peer {
         }
         self.log("a packet is overdue", Some(sent.path), cx);
         let (state, route) = (&mut cx.paths[sent.path], &cx.routes.all[self.choice.route]);
+        // Packets that leave together count once. Neither a peer that is away nor a queue that the
+        // host has filled says anything against links.
+        if state.record.missed != sent.at
+            && self.ladder.rung < 3
+            && !self.rate.is_held_back(&cx.rate, cx.now.mono)
+        {
+            cx.links.blame(&state.links, sent.at, sent.size);
+        }
         state.record.miss((sent.at, sent.size), state.answered);
         if !matches!(sent.cargo, Cargo::Probe) && state.answered < sent.at {
             state.passed = Mono(0);
         }
         let avoidable = state.place.into_iter().flat_map(|place| route.avoidable(place));
         if self.is_message(sent)
-            && self.choice.losses.add(sent.path, (sent.at, sent.size), avoidable, &mut cx.links)
+            && self.choice.losses.add(sent.path, (sent.at, sent.size), avoidable)
         {
             self.plan_at = self.plan_at.min(sent.at + GRACE);
             self.has_news |= self.choice.current != Some(sent.path);

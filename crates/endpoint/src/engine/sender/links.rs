@@ -12,8 +12,15 @@ use smallvec::SmallVec;
 use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
-/// Scores halve in this time, and a notice ends that a link state would long have followed.
+use super::evidence::{Answer, Evidence};
+
+/// The chance that a part is hostile halves in this time, and a notice ends that a link state would
+/// long have followed.
 const HALF_LIFE: Duration = Duration::from_secs(10);
+
+/// The least and the most that are taken to be lost by chance, and the packets that tell how many.
+const STRAY: (f32, f32) = (0.005, 0.03);
+const REMEMBERED: f32 = 500.0;
 
 /// One end of a link.
 pub(super) type End = (IsdAs, IfId);
@@ -35,13 +42,9 @@ pub(super) struct Part {
     pub down: bool,
     /// When a router said that it is down, unless a packet has crossed it since.
     pub noticed_at: Option<Mono>,
-    /// Losses before this time no longer count against it.
-    pub cleared_at: Mono,
     /// Since when it has been down or noticed without a break.
     pub reported_since: Mono,
-    /// Its share of recent losses, up to 8, and the largest packet among them.
-    pub score: f32,
-    lost_size: u16,
+    pub evidence: Evidence,
 }
 
 impl Part {
@@ -60,10 +63,6 @@ impl Part {
             self.reported_since = now;
         }
     }
-
-    fn clear(&mut self, at: Mono) {
-        (self.score, self.lost_size, self.cleared_at) = (0.0, 0, self.cleared_at.max(at));
-    }
 }
 
 /// Every part that a path has named. It grows to the size of the verified topology at most.
@@ -75,8 +74,10 @@ pub(super) struct Links {
     by_end: HashMap<End, SmallVec<[PartId; 1]>>,
     down: BTreeSet<End>,
     noticed: Vec<PartId>,
-    /// When the scores last halved.
+    /// When the chances last halved.
     halved_at: Mono,
+    /// The losses that no part explains, among the latest packets.
+    strays: f32,
 }
 
 impl Links {
@@ -91,10 +92,8 @@ impl Links {
                 name,
                 down,
                 noticed_at: None,
-                cleared_at: Mono(0),
                 reported_since: now,
-                score: 0.0,
-                lost_size: 0,
+                evidence: Evidence::default(),
             });
             id
         })
@@ -131,7 +130,7 @@ impl Links {
         part.down = is_down;
         if !is_down {
             part.noticed_at = None;
-            part.clear(now);
+            part.evidence.clear(now);
         }
         true
     }
@@ -147,12 +146,14 @@ impl Links {
         is_news
     }
 
-    /// Lets scores and notices fade.
+    /// Lets evidence and notices fade.
     pub fn age(&mut self, now: Mono) {
         let halvings = (now - self.halved_at).as_secs() / HALF_LIFE.as_secs();
         if halvings > 0 {
             self.halved_at = now;
-            self.parts.iter_mut().for_each(|part| part.score *= 0.5f32.powi(halvings as i32));
+            self.parts
+                .iter_mut()
+                .for_each(|part| part.evidence.fade(0.5f32.powi(halvings as i32), now - HALF_LIFE));
         }
         self.noticed.retain(|&id| {
             let noticed_at = &mut self.parts[id as usize].noticed_at;
@@ -168,12 +169,37 @@ impl Links {
         }
     }
 
-    /// One of these parts has had so many more `losses`, of up to `size`. Each takes an equal share.
-    pub fn blame(&mut self, ids: &[PartId], losses: f32, size: u16) {
+    /// A packet that left at `sent` has been lost on one of these parts.
+    pub fn blame(&mut self, ids: &[PartId], sent: Mono, size: u16) {
+        let named: SmallVec<[_; 2]> =
+            ids.iter().copied().filter(|&id| self[id].is_reported()).collect();
+        let ids = if named.is_empty() { ids } else { &named };
+        let known: f32 = ids.iter().map(|&id| self[id].evidence.chance()).sum();
+        self.strays += (1.0 - known).max(0.0);
+        ids.iter().for_each(|&id| self.parts[id as usize].evidence.accuse(sent, size));
+        let passes = |id: PartId| 1.0 - self[id].evidence.loss();
+        let passed = ids.iter().map(|&id| passes(id)).product::<f32>() * (1.0 - self.stray());
         for &id in ids {
-            let part = &mut self.parts[id as usize];
-            part.score = (part.score + losses / ids.len() as f32).clamp(0.0, 8.0);
-            part.lost_size = part.lost_size.max(size);
+            let evidence = &mut self.parts[id as usize].evidence;
+            evidence.weigh_loss(passed / (1.0 - evidence.loss()));
+        }
+    }
+
+    /// The share of the host's packets that go overdue with no hostile part on their way.
+    pub fn stray(&self) -> f32 {
+        (self.strays / REMEMBERED).clamp(STRAY.0, STRAY.1)
+    }
+
+    /// One has crossed them all.
+    #[inline]
+    pub fn credit(&mut self, ids: &[PartId], answer: impl Fn() -> Answer, now: Mono) {
+        let mut known = None;
+        self.strays = (self.strays - self.strays / REMEMBERED).max(f32::EPSILON);
+        for &id in ids {
+            let evidence = &mut self.parts[id as usize].evidence;
+            if evidence.is_doubted() {
+                evidence.answered(*known.get_or_insert_with(&answer), now);
+            }
         }
     }
 
@@ -181,15 +207,15 @@ impl Links {
     pub fn prove(&mut self, ids: &[PartId], size: u16, since: Mono) {
         for &id in ids {
             let part = &mut self.parts[id as usize];
-            if size >= part.lost_size {
-                part.clear(since);
+            if size >= part.evidence.lost_size {
+                part.evidence.clear(since);
             }
         }
     }
 
     /// The packet size that a proof of these parts needs.
     pub fn lost_size(&self, ids: &[PartId]) -> u16 {
-        ids.iter().map(|&id| self[id].lost_size).max().unwrap_or(0)
+        ids.iter().map(|&id| self[id].evidence.lost_size).max().unwrap_or(0)
     }
 }
 

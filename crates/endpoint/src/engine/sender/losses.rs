@@ -54,21 +54,18 @@ impl Losses {
         path: PathKey,
         (sent, size): (Mono, u16),
         parts: impl Iterator<Item = PartId>,
-        links: &mut Links,
     ) -> bool {
         let known = self.all.iter_mut().find(|it| it.path == path);
         if let Some(loss) = known {
             if sent > loss.last {
                 // Links that were cleared meanwhile are suspect again.
                 loss.suspects = parts.collect();
-                links.blame(&loss.suspects, if sent - loss.last > GRACE { 1.0 } else { 0.0 }, size);
             }
             (loss.last, loss.renewed) = (loss.last.max(sent), loss.renewed.max(sent));
             (loss.size, loss.overdue) = (loss.size.max(size), loss.overdue + 1);
             return false;
         }
         let suspects: SmallVec<_> = parts.collect();
-        links.blame(&suspects, 1.0, size);
         let (culprits, [first, last, renewed]) = (suspects.clone(), [sent; 3]);
         let (overdue, convictions) = (1, 0);
         self.all.push(Loss {
@@ -86,19 +83,16 @@ impl Losses {
     }
 
     /// An overdue message was only late. Returns whether the path has then lost none.
-    pub fn withdraw(&mut self, path: PathKey, sent: Mono, links: &mut Links) -> bool {
+    pub fn withdraw(&mut self, path: PathKey, sent: Mono) -> bool {
         let is_its = |it: &&mut Loss| it.path == path && it.first <= sent && it.overdue > 0;
         let Some(loss) = self.all.iter_mut().find(is_its) else { return false };
         loss.overdue -= 1;
-        if loss.overdue == 0 {
-            links.blame(&loss.suspects, -1.0, 0);
-        }
         loss.overdue == 0
     }
 
     /// Forgets the false timeouts of the paths that have been `checked`.
-    pub fn dismiss(&mut self, checked: impl Fn(PathKey) -> bool) {
-        self.all.retain(|it| it.overdue > 0 || !checked(it.path));
+    pub fn dismiss(&mut self, checked: impl Fn(&Loss) -> bool) {
+        self.all.retain(|it| it.overdue > 0 || !checked(it));
     }
 
     /// Drops the suspects that are cleared or explained away, and the losses that have none left.
@@ -108,7 +102,7 @@ impl Losses {
             if now - loss.last < AFTERMATH && loss.suspects.iter().any(is_named) {
                 loss.suspects.retain(|id| is_named(id));
             }
-            loss.suspects.retain(|&mut id| links[id].cleared_at <= loss.last);
+            loss.suspects.retain(|&mut id| links[id].evidence.cleared_at <= loss.last);
             loss.culprits.retain(|id| loss.suspects.contains(id));
             if loss.culprits.is_empty() {
                 // A stray timeout had led the trials to innocent links.

@@ -3,7 +3,7 @@
 //! | Job | Modules |
 //! | --- | --- |
 //! | When to resend | [`ladder`], timed by [`rtt`] over the packets in [`flight`] |
-//! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the host's [`links`] |
+//! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the [`evidence`] on the host's [`links`] |
 //! | How much to send | [`rate`], [`window`] and [`intake`], from the [`backlog`] |
 //!
 //! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
@@ -11,6 +11,7 @@
 
 mod backlog;
 mod choice;
+mod evidence;
 mod fate;
 mod flight;
 mod handshake;

@@ -7,6 +7,7 @@ use tessa_clock::Mono;
 
 use super::backlog::{Backlog, Piece, SMALL};
 use super::choice::Choice;
+use super::evidence::Answer;
 use super::flight::{Cargo, Flight, REMEMBER, Sent};
 use super::ladder::{Ladder, RETRY};
 use super::losses::GRACE;
@@ -16,7 +17,7 @@ use super::record::{HEAVY, PROOF};
 use super::route::{PathKey, RouteKey};
 use super::rtt::LEAST_MARGIN;
 use super::timers::TimerKey;
-use super::trial::Trials;
+use super::trial::{Trials, gap};
 use super::{Context, PROMISE, PeerKey, SessionKey};
 use crate::engine::channel::Run;
 
@@ -142,6 +143,12 @@ impl Peer {
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
         self.rate.start(rtt - cx.paths[path].rtt.queued(rtt).min(rtt), now);
         let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
+        // The host's evidence changes all the time, and tells no peer.
+        let review_at = if best.is_barred && !cx.is_overloaded(&self.rate) {
+            review_at.min(now + LEAST_MARGIN)
+        } else {
+            review_at
+        };
         self.plan_at = review_at.min(self.choice.changes_at(now)).min(self.try_growing(path, cx));
         ranking
     }
@@ -178,6 +185,18 @@ impl Peer {
         if size >= self.choice.size.min(mtu) || matches!(sent.cargo, Cargo::Hello) {
             state.passed = state.passed.max(sent.at);
         }
+        if (!is_late || now - sent.at < GRACE)
+            && (state.record.heard < now || size > state.record.largest)
+        {
+            let (rtt, host) = (&state.rtt, &cx.rtt);
+            let answer = || Answer {
+                sent: sent.at,
+                size,
+                due: sent.at + rtt.rto(host, now) + TIMER_GRAIN,
+                gap: gap(host),
+            };
+            cx.links.credit(&state.links, answer, now);
+        }
         state.record.pass((sent.at, size), needed, || !self.flight.awaits_before(&sent), now);
         if !is_current || matches!(sent.cargo, Cargo::Probe) {
             cx.links.crossed(&state.links, sent.at);
@@ -203,9 +222,10 @@ impl Peer {
     fn measure(&mut self, sent: &Sent, is_late: bool, held: Duration, cx: &mut Context) {
         let current = self.choice.current.filter(|&it| it != sent.path).map(|it| &cx.paths[it].rtt);
         let elsewhere = current.map(|it| it.queued(it.smoothed(&cx.rtt)));
+        let is_the_paths = is_late && self.is_outrun(sent, cx);
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
         let rtt = now - sent.at;
-        if self.flight.bytes < SMALL && state.record.heard < now {
+        if self.flight.bytes < SMALL && state.record.heard < now && !is_the_paths {
             cx.rtt.observe(&state.rtt, rtt);
         }
         state.rtt.observe(rtt, is_late, &cx.rtt, now);
@@ -249,17 +269,29 @@ impl Peer {
         }
     }
 
+    /// Whether a packet that is answered only now was far slower than a later one on another path. Its
+    /// delay is then its path's, and no reason for the host to be slower to notice failures.
+    fn is_outrun(&self, sent: &Sent, cx: &Context) -> bool {
+        let others = self.choice.known.iter().filter(|&&key| key != sent.path);
+        others.map(|&key| &cx.paths[key]).any(|it| {
+            it.answered >= sent.at && cx.now.mono - sent.at > it.rtt.smoothed(&cx.rtt) + RETRY
+        })
+    }
+
     /// Takes back what a timeout has done, as Eifel does (RFC 4015).
     fn on_false_timeout(&mut self, sent: &Sent, cx: &mut Context) {
+        let is_the_paths = self.is_outrun(sent, cx);
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
         cx.out.stats.false_alarms += 1;
         if state.record.heard < now {
-            cx.rtt.on_false_timeout(now);
+            if !is_the_paths {
+                cx.rtt.on_false_timeout(now);
+            }
             state.record.pardon();
         }
         if self.is_message(sent)
             && (self.choice.current == Some(sent.path) || now - sent.at < GRACE)
-            && self.choice.losses.withdraw(sent.path, sent.at, &mut cx.links)
+            && self.choice.losses.withdraw(sent.path, sent.at)
         {
             state.record.lost = 0.0;
             if self.choice.current == Some(sent.path) {

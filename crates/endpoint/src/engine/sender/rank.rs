@@ -6,8 +6,9 @@ use smallvec::SmallVec;
 use tessa_clock::Mono;
 
 use super::choice::Choice;
+use super::links::PartId;
 use super::losses::{AFTERMATH, GRACE};
-use super::record::{CHECK, HEAVY, PROOF};
+use super::record::{HEAVY, PROOF};
 use super::route::PathKey;
 use super::rtt::LEAST_MARGIN;
 use super::{Context, PROMISE};
@@ -17,8 +18,12 @@ use crate::spread;
 pub(super) const PENALTY: f32 = 0.5;
 /// What a busy network adds to a round trip.
 const TOLL: Duration = Duration::from_millis(4);
-/// The rounds of the estimate. More would make it surer than a few packets allow.
-const ROUNDS: usize = 4;
+/// From this chance on, a link counts as hostile, and so does a path whose barred links add up to it.
+const CONVICTED: f32 = 0.8;
+/// The chance that a barred path is hostile although the estimate has acquitted it.
+const MISJUDGED: f32 = 0.05;
+/// A loss had no hostile cause with so many times the chance that any packet strays.
+const STRAY_LOSS: f32 = 20.0;
 
 /// A candidate that is neither expired nor signed down.
 #[derive(Clone, Copy)]
@@ -36,10 +41,8 @@ pub(super) struct Ranked {
     pub is_suspect: bool,
     /// A message that takes it may break promise 4.
     pub is_barred: bool,
-    /// Its own record is that of a hostile link.
+    /// Its own record, or all that the host has seen, speaks of a hostile link.
     pub is_convicted: bool,
-    /// It loses few packets, and enough in a row have passed to show that this still holds.
-    pub is_tested: bool,
     /// It has answered since the trouble began, and not long ago.
     pub has_answered: bool,
 }
@@ -55,10 +58,8 @@ pub(super) type Ranking = SmallVec<[Ranked; 64]>;
 /// What a peer notes of each part while it compares paths. All zero in between.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Mark {
-    /// Its estimated rate of loss, the losses that are put down to it, and the packets that crossed it.
-    rate: f32,
-    lost: f32,
-    crossed: f32,
+    /// The chance that it has lost one of the peer's messages.
+    guilt: f32,
     is_suspect: bool,
     is_barred: bool,
     /// The paths of a cover that have it.
@@ -75,10 +76,12 @@ impl Choice {
                 || self.current != Some(key)
                     && cx.now.mono - cx.paths[key].record.missed > AFTERMATH
         };
-        self.losses.dismiss(|key| cx.is_crowded() || is_checked(key));
+        let is_hostile = |id: &PartId| cx.links[*id].evidence.chance() > CONVICTED;
+        self.losses.dismiss(|loss| {
+            cx.is_crowded() || is_checked(loss.path) && !loss.suspects.iter().any(is_hostile)
+        });
         self.losses.refresh(&cx.links, cx.now.mono);
         cx.marks.resize(cx.links.count(), Mark::default());
-        self.estimate(cx);
         let cut_at = self.mark_suspects(cx);
         let route = &cx.routes.all[self.route];
         let mut keys: SmallVec<[_; 64]> = smallvec::smallvec![None; route.candidates.len()];
@@ -88,36 +91,8 @@ impl Choice {
         let judge = |(place, key)| self.judge(place, key, cut_at, cx);
         let ranking = keys.into_iter().enumerate().filter_map(judge).collect();
         let suspects = self.losses.all.iter().flat_map(|it| &it.suspects);
-        let recorded =
-            self.known.iter().filter_map(|&key| cx.paths[key].place).flat_map(|it| route.parts(it));
-        suspects.chain(recorded).for_each(|&id| cx.marks[id as usize] = Mark::default());
+        suspects.for_each(|&id| cx.marks[id as usize] = Mark::default());
         ranking
-    }
-
-    /// Marks each part with the rate of loss that best explains the paths' records: the EM algorithm of
-    /// network tomography. Each loss is shared out by the rates so far, which are equal at first.
-    fn estimate(&self, cx: &mut Context) {
-        let (route, marks) = (&cx.routes.all[self.route], &mut cx.marks);
-        let states = || self.known.iter().map(|&key| &cx.paths[key]);
-        let records = || states().filter_map(|it| Some((route.avoidable(it.place?), &it.record)));
-        for (parts, it) in records().filter(|(_, it)| it.lost > 0.0 || it.heard >= self.troubled_at)
-        {
-            parts.for_each(|id| marks[id as usize].crossed += it.packets());
-        }
-        let lossy = || records().filter(|(_, it)| it.lost > 0.0);
-        for _ in 0..ROUNDS {
-            lossy().flat_map(|it| it.0).for_each(|id| marks[id as usize].lost = 0.0);
-            for (parts, record) in lossy() {
-                let share = |mark: &Mark| mark.rate + f32::EPSILON;
-                let total: f32 = parts.clone().map(|id| share(&marks[id as usize])).sum();
-                for id in parts {
-                    marks[id as usize].lost += record.lost * share(&marks[id as usize]) / total;
-                }
-            }
-            for id in lossy().flat_map(|it| it.0) {
-                marks[id as usize].rate = marks[id as usize].lost / marks[id as usize].crossed;
-            }
-        }
     }
 
     /// Marks the suspect links. Returns when a path fell silent, if that bars those not heard from since:
@@ -126,6 +101,13 @@ impl Choice {
         let mut cut_at = None;
         for loss in &self.losses.all {
             let age = cx.now.mono - loss.first;
+            let chance = |id: PartId| cx.links[id].evidence.chance();
+            // Something has lost those messages, so what acquits one suspect counts against the rest.
+            let all: f32 = loss.suspects.iter().map(|&id| chance(id)).sum();
+            let all = (all + STRAY_LOSS * cx.links.stray()).min(1.0);
+            for &id in &loss.suspects {
+                cx.marks[id as usize].guilt = cx.marks[id as usize].guilt.max(chance(id) / all);
+            }
             for &id in loss.suspects.iter().filter(|&&id| cx.links[id].is_link()) {
                 cx.marks[id as usize].is_suspect = true;
                 cx.marks[id as usize].is_barred |= age >= GRACE;
@@ -147,21 +129,36 @@ impl Choice {
         let (route, now, is_current) =
             (&cx.routes.all[self.route], cx.now.mono, key == self.current);
         let (candidate, state) = (&route.candidates[place], key.map(|key| &cx.paths[key]));
-        let (mut loss, mut blame, mut hash) = (0.0, 0.0, self.salt);
+        let record = state.map(|it| it.record).unwrap_or_default();
+        // The estimate may have accused the wrong links, so the path's own answers count once more.
+        let is_recent = now - record.heard < PROMISE && record.largest >= self.losses.size();
+        let unrefuted = (1.0 - HEAVY).powi(if is_recent { record.unbroken.into() } else { 0 });
+        let (mut loss, mut hash) = (0.0, self.salt);
+        // The chances that one of its suspect links is hostile, and one of those that are barred.
+        let (mut suspect, mut barred) = (0.0f32, 0.0f32);
         let [mut is_noticed, mut is_suspect, mut is_barred] = [false; 3];
         for &id in route.parts(place) {
             let (part, mark) = (&cx.links[id], &cx.marks[id as usize]);
             if part.down || cx.now.wall >= candidate.expiry {
                 return None;
             }
-            // What other peers have lost is weaker evidence: their paths had other links too.
-            (loss, blame) = (loss + mark.rate, blame + part.score / 2.0);
+            if !route.unavoidable.contains(&id) {
+                let odds =
+                    unrefuted * part.evidence.odds().max(mark.guilt / (1.0 - mark.guilt).max(0.01));
+                let chance = odds / (1.0 + odds);
+                loss += chance * part.evidence.loss_if_hostile();
+                suspect += if mark.is_suspect { chance } else { 0.0 };
+                barred += if mark.is_barred { chance } else { 0.0 };
+            }
             hash = (hash ^ id).wrapping_mul(0x9e37_79b1);
             is_noticed |= part.noticed_at.is_some();
             is_suspect |= mark.is_suspect;
             is_barred |= mark.is_barred;
         }
-        let record = state.map(|it| it.record).unwrap_or_default();
+        // A path can fail although its links work for others.
+        let loss = f32::max(loss, record.lost / (record.packets() + 2.0));
+        let is_lossy = record.is_known() && record.lost > record.passed * HEAVY;
+        let barred = if is_lossy { barred.max(1.0) } else { barred };
         let quiet_for = if state.is_some() { now - record.heard } else { Duration::MAX };
         // Half a proof will do for a path that has never lost anything itself.
         let is_spotless = record.lost == 0.0 && record.largest >= self.losses.size();
@@ -187,26 +184,27 @@ impl Choice {
         };
         let surplus = surplus.as_secs_f32();
         // Among unsound paths the chance of breaking the promise outweighs any delay. That takes two
-        // losses in a row, or one barred link that is hostile. The estimate may have acquitted such a
-        // link, which only the path's own answers rule out.
-        let doubt = HEAVY * (1.0 - HEAVY).powi(if has_answered { record.run.into() } else { 0 });
+        // losses in a row, or one barred link that is hostile. The root makes small chances count.
+        let doubt =
+            MISJUDGED * (1.0 - HEAVY).powi(if has_answered { record.unbroken.into() } else { 0 });
         let risk = match is_barred {
             false if !is_suspect && loss < HEAVY => loss,
-            false => 8.0 * loss * loss.max(HEAVY),
-            true => 8.0 - 4.0 / (0.5 + loss + blame / 4.0 + doubt),
+            false => 6.0 * loss * loss.max(HEAVY) + suspect / 2.0,
+            true => 6.0 * loss * loss.max(HEAVY) + suspect / 2.0 + 8.0 * (barred + doubt).sqrt(),
         };
+        // A path that is this slow answers in the end, but too late for a message.
+        let is_too_slow = !is_current && surplus > PENALTY;
         Some(Ranked {
             place,
             key,
             delay,
             surplus,
-            cost: delay + surplus + PENALTY * (risk + if state.is_some() { 0.0 } else { blame }),
+            cost: delay + surplus + PENALTY * risk,
             loss,
             is_noticed,
             is_suspect,
             is_barred,
-            is_convicted: record.is_known() && record.lost > record.passed * HEAVY,
-            is_tested: record.run >= CHECK && loss < HEAVY / 2.0,
+            is_convicted: is_lossy || is_barred && barred > CONVICTED || is_too_slow,
             has_answered,
         })
     }

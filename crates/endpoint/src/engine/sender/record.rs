@@ -27,6 +27,8 @@ pub(super) struct Record {
     pub run: u8,
     pub since: Mono,
     pub largest: u16,
+    /// The same answers, without starting again at each proof.
+    pub unbroken: u8,
     /// The timeouts of packets over the safe size, since one passed.
     oversized: u8,
     /// It has had a timeout, if only a false one, and too few answers since.
@@ -46,6 +48,9 @@ impl Record {
         in_order: impl Fn() -> bool,
         now: Mono,
     ) {
+        if now - self.heard > PROMISE {
+            self.unbroken = 0;
+        }
         if self.run == 0 || now - self.heard > PROMISE {
             (self.run, self.since) = (0, sent);
         }
@@ -56,7 +61,8 @@ impl Record {
         self.largest = self.largest.max(size);
         self.oversized = if size > SAFE_MTU { 0 } else { self.oversized };
         if std::mem::replace(&mut self.heard, now) < now {
-            self.run += u8::from(in_order());
+            let step = u8::from(in_order());
+            (self.run, self.unbroken) = (self.run + step, self.unbroken.saturating_add(step));
             self.is_unchecked &= self.run < CHECK;
             if self.largest >= needed {
                 self.count(0.0);
@@ -80,6 +86,7 @@ impl Record {
             self.oversized = self.oversized.saturating_add((size > SAFE_MTU).into());
             self.streak = self.streak.saturating_add(is_silent.into());
         }
+        self.unbroken = 0;
         (self.run, self.largest, self.is_unchecked, self.missed) =
             (0, 0, true, self.missed.max(sent));
     }

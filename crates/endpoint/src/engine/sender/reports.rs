@@ -101,7 +101,10 @@ impl Sender {
         let losses = self.peers.values().flat_map(|peer| &peer.choice.losses.all);
         let mut culprits = BTreeMap::new();
         for loss in losses.filter(|it| it.convictions > 1) {
-            for &id in loss.culprits.iter().filter(|&&id| self.cx.links[id].cleared_at <= loss.last)
+            for &id in loss
+                .culprits
+                .iter()
+                .filter(|&&id| self.cx.links[id].evidence.cleared_at <= loss.last)
             {
                 let since = culprits.entry(id).or_insert(loss.first);
                 *since = loss.first.min(*since);

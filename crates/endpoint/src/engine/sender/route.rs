@@ -82,7 +82,7 @@ pub(super) struct Route {
     pub candidates: Vec<Candidate>,
     parts: Vec<PartId>,
     /// The parts that all candidates have.
-    unavoidable: Vec<PartId>,
+    pub unavoidable: Vec<PartId>,
 }
 
 pub(super) struct Candidate {

@@ -12,12 +12,18 @@ use super::peer::Peer;
 use super::rank::Ranked;
 use super::record::{CHECK, PROOF};
 use super::route::PathKey;
+use super::rtt::HostRtt;
 use super::{Context, PROMISE};
 
 /// The least time between two probes on a path. Those that leave together are lost together.
 const GAP: Duration = Duration::from_millis(4);
 /// While the current path is suspect and others have failed, so many more are probed beside it.
 const RIVALS: usize = 2;
+
+/// The time between two packets whose fates are their own.
+pub(super) fn gap(host: &HostRtt) -> Duration {
+    GAP.max(host.batching(1) / 2)
+}
 
 #[derive(Default)]
 pub(super) struct Trials {
@@ -221,7 +227,12 @@ impl Peer {
             let size = match state.passed < self.choice.troubled_at {
                 true => needed.max(self.choice.size),
                 false if state.record.largest < needed => needed,
-                false => 0,
+                false => state
+                    .links
+                    .iter()
+                    .map(|&id| cx.links[id].evidence.doubtful_size())
+                    .max()
+                    .unwrap_or(0),
             };
             let is_paid = match self.trials.is_leisurely || cx.is_overloaded(&self.rate) {
                 true => cx.trials.take_spare(now),
@@ -231,7 +242,7 @@ impl Peer {
             if !(is_paid && !is_down && self.probe(path, size, cx)) {
                 return self.trials.paths.clear();
             }
-            self.trials.next_at = now + GAP.max(cx.rtt.batching(1) / 2);
+            self.trials.next_at = now + gap(&cx.rtt);
         }
     }
 }
