@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
-use tessa_trust::TrustStore;
+use tessa_trust::{Material, TrustStore};
 
 use super::routes::Routes;
 use super::verdicts::DISTRUST_GRACE;
@@ -15,8 +15,9 @@ const DELAY: Duration = Duration::from_millis(250);
 const LONGEST_DELAY: Duration = Duration::from_millis(1_000);
 
 pub(super) struct Doubts {
-    /// The trust store's count, when it was last acted on.
+    /// The trust store's counts, when they were last acted on.
     warnings: u64,
+    generation: u64,
     routes: Vec<RouteId>,
     since: Mono,
     due: Mono,
@@ -24,12 +25,19 @@ pub(super) struct Doubts {
 
 impl Doubts {
     pub fn new(trust: &TrustStore) -> Doubts {
-        Doubts { warnings: trust.warnings(), routes: Vec::new(), since: Mono(0), due: Mono::NEVER }
+        Doubts {
+            warnings: trust.warnings(),
+            generation: trust.generation(),
+            routes: Vec::new(),
+            since: Mono(0),
+            due: Mono::NEVER,
+        }
     }
 
     /// The trust store has changed.
     pub fn on_trust(&mut self, trust: &TrustStore, routes: &Routes, Now { mono: now, wall }: Now) {
         let before = std::mem::replace(&mut self.warnings, trust.warnings());
+        let mut news = trust.since(std::mem::replace(&mut self.generation, trust.generation()));
         if before == self.warnings {
             return;
         }
@@ -37,9 +45,11 @@ impl Doubts {
             (self.since, self.due) = (now, Mono::NEVER);
         }
         self.routes = routes.by_destination().collect();
-        // A host that hears of new roots late has no time left for the old paths.
+        // A host that hears of new roots late has no time left for the old paths, and a decision
+        // leaves none.
         let mut trcs = trust.warned_of(before).filter_map(|isd| trust.latest(isd, wall));
         self.due = if self.due <= now - OVERDUE
+            || news.any(|(_, piece)| matches!(piece, Material::Decision(it) if it.is_by_root() && it.restricts()))
             || trcs.any(|trc| trc.payload().replaces_at() + DISTRUST_GRACE < wall + LONGEST_DELAY)
         {
             now - OVERDUE

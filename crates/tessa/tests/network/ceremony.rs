@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
 
@@ -292,4 +293,22 @@ fn digests_that_cannot_be_written_are_an_error() {
         let full = fs::File::options().write(true).open("/dev/full").unwrap();
         assert!(desk.pki(line).stdout(full).fails(2).contains("No space"), "{line}");
     }
+}
+
+#[test]
+fn slips_that_would_leave_the_network_as_it_was_are_refused() {
+    let desk = Desk::founded();
+    desk.refuses("keys --replace internal --net mistyped", "to replace");
+    desk.all(
+        "approve m.csr --net a --out m.pem\n accept m.pem --net m\n host key --net h --out h.pub",
+    );
+    desk.refuses("host revoke h.pub --net m", "no record of a grant");
+    desk.refuses("host revoke h.pub --force --net m", "no replica took it");
+    desk.all("trc build a.crt b.crt --cores 7-1 --lasts 1h --out short.pld");
+    desk.all("trc sign short.pld --net a --out short.trc");
+    let later = humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_secs(7200));
+    desk.refuses(
+        &format!("trc build --after short.trc --grace 1h --starts {later} --out 2.pld"),
+        "no TRC",
+    );
 }

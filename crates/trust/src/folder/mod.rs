@@ -49,6 +49,7 @@ const CERTS: &str = "certs";
 const MEMBER: &str = "crypto/as";
 const HOST_KEY: &str = "crypto/host/host.key";
 const GRANTS: &str = "crypto/host/grants.pem";
+const GRANTED: &str = "crypto/granted";
 const GRANT_LABEL: &str = "TESSA HOST GRANT";
 /// The extension and the PEM label of a ban's file, and of any other decision's.
 const BAN: (&str, &str) = ("ban", "TESSA BAN");
@@ -188,8 +189,14 @@ impl Folder {
 
     /// Keeps the key of a host that this member has granted `ip`, so that it can be revoked.
     pub fn save_granted(&self, key: &PublicKey, ip: IpAddr) -> Result<PathBuf, FolderError> {
-        let name = format!("crypto/granted/{ip}-{}.pub", &key.digest()[..8]);
+        let name = format!("{GRANTED}/{ip}-{}.pub", &key.digest()[..8]);
         self.write(&name, &to_pem("PUBLIC KEY", [key.spki()]))
+    }
+
+    /// Whether [`Folder::save_granted`] has kept this key.
+    pub fn has_granted(&self, key: &PublicKey) -> Result<bool, FolderError> {
+        let ending = format!("-{}.pub", &key.digest()[..8]);
+        Ok(self.list(GRANTED, "pub")?.iter().any(|path| path.to_string_lossy().ends_with(&ending)))
     }
 
     /// Where the CA's key is.

@@ -8,7 +8,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use tessa_clock::{MAX_SKEW, Wall};
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_rpc::frame;
-use tessa_trust::Material;
+use tessa_trust::{Material, Subject};
 
 use super::super::answer::FEW_PATHS;
 use super::*;
@@ -272,4 +272,26 @@ fn a_host_turns_to_the_replicas_of_its_new_topology() {
     client.drive(bench.now + SECOND);
     let mut calls = [PollFd::new(listeners[1].as_fd(), PollFlags::POLLIN)];
     assert_eq!(poll(&mut calls, PollTimeout::from(5_000u16)), Ok(1));
+}
+
+#[test]
+fn a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll() {
+    for kind in 0..3 {
+        let mut bench = Bench::new(1);
+        let route = bench.want();
+        bench.run(SECOND * 20);
+        assert!(!bench.directory.paths(route).is_empty());
+        let (by, subject) = match kind {
+            0 => ("2-1", Subject::Member(ia(BOB))),
+            1 => ("2-1", Subject::Key(ia(BOB), bench.net.signer(ia(BOB)).public().clone())),
+            _ => ("1-1", Subject::domain_of(bench.net.domains[&2].trc())),
+        };
+        let domain = &bench.net.domains[&ia(by).isd()];
+        let root = domain.authority(ia(by)).unwrap();
+        let decision = root.decide(&subject, kind == 2, bench.now.wall, domain.trc()).unwrap();
+        bench.directory.host.trust.set_home(1);
+        bench.directory.host.trust.add_decision(decision, bench.now.wall).unwrap();
+        bench.directory.poll(bench.now);
+        assert!(bench.directory.paths(route).is_empty(), "{subject}");
+    }
 }

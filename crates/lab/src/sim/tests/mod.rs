@@ -5,6 +5,7 @@ mod detours;
 mod expiry;
 mod known_seeds;
 mod lookups;
+mod news;
 mod no_path;
 mod partitions;
 mod replicas;

@@ -108,11 +108,19 @@ pub struct RevokeArgs {
     key: PathBuf,
     #[command(flatten)]
     pub(super) net: Net,
+    /// Go ahead although this folder has no record of a grant to the key, as after a restore.
+    #[arg(long)]
+    force: bool,
 }
 
 fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
     let (key, own) = (read_key(&args.key)?, Credentials::load(&args.net.dir)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
+    ensure!(
+        args.force || args.net.folder().has_granted(&key)?,
+        "{} has no record of a grant to that key; check the folder, or add --force",
+        args.net.dir.display()
+    );
     let signer = own.signer(&args.net.current(now)?, now);
     let revocation = Decision::revoke_host(&key, &signer, now)?;
     say!("saved {}", args.net.folder().save_decision(&revocation)?.display());

@@ -38,6 +38,10 @@ enum Replace {
 pub fn keys(args: KeysArgs) -> Result<()> {
     let (folder, dir) = (args.net.folder(), NetDir::new(&args.net.dir));
     let (replaces, mut made) = (|key| args.replace.contains(&key), Vec::new());
+    if replaces(Replace::Internal) {
+        let path = dir.internal_key_path();
+        ensure!(path.try_exists()?, "there is no {} to replace", path.display());
+    }
     if replaces(Replace::Ca) {
         let key = PrivateKey::generate();
         folder.save_authority(&Authority { key, ..super::ca::authority(&args.net)? })?;

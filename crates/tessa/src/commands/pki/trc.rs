@@ -189,6 +189,13 @@ fn build(args: BuildArgs, now: Wall) -> Result<()> {
         lasts,
     };
     let before = args.after.as_deref().map(read_trc).transpose()?;
+    if let Some((before, starts)) = before.as_ref().zip(starts) {
+        let (id, ends) = (before.id(), before.payload().validity.until);
+        ensure!(
+            starts <= ends.max(now),
+            "{id} ends at {ends}, so no TRC would hold until {starts}"
+        );
+    }
     let payload = match (&before, args.grace) {
         (None, _) => draft.base(args.base, now)?,
         (Some(before), Some(grace)) => draft.update(before.payload(), grace, now)?,

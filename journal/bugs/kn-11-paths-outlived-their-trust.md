@@ -1,0 +1,10 @@
+# KN-11: Keys and paths outlived their trust
+
+- **Found by** the project's own records.
+- **Showed as** sessions that lasted 6 s and paths up to 10 s after a host knew better, and three figures for that in the manual.
+- **Cause.** Those periods apply only to a replaced root; a ban, a revocation or a withdrawal never had them. But paths were
+  judged 250 ms to 1 s after a withdrawal, or after a ban during a rollover, by a wait meant for batches of new certificates.
+- **Fix.** A decision that takes trust away has every route judged in the same poll. The manual gives one figure.
+- **Kept.** The 6 s after a root's replacement. Nothing tells an urgent rollover from a planned one with `--grace 0s`, and
+  without them every route of the domain would stall until it had new segments. A stolen key is revoked as well.
+- **Test.** `a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll`.

@@ -1,0 +1,9 @@
+# KN-3: Replaced keys counted for 16 s on a starved network
+
+- **Found by** the project's own records.
+- **Showed as** `only_valid_segments` broken in four collapsed runs.
+- **Cause.** A new TRC went from neighbour to neighbour, so each starved replica on the way added its delay.
+- **Partly fixed.** A member now also gets it straight from its cores, and a core from far cores
+  ([TR-2](tr-2-news-stopped-at-a-dead-parent.md)), so replicas in between no longer matter. A process that is not run, or whose
+  cores are not, still cannot hear of it. No collapsed run has been repeated since.
+- **Tests.** `new_roots_pass_a_parent_whose_replicas_do_not_run` and `new_roots_pass_a_core_whose_replicas_do_not_run`.
