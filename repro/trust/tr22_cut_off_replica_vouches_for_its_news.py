@@ -1,0 +1,67 @@
+"""TR-22: one of the bank's three replicas is cut off from its siblings and its router, but hosts reach all three.
+
+T8: a host of the house is revoked, and keeps trying to pay a receiver in the bank, which is restarted 15 times. The cut-off
+replica tells a starting host that it has all the news, so the host asks no other for a second. Control: no cut.
+"""
+
+import os
+import subprocess
+import threading
+import time
+
+from harness import CONTROL, SPREAD, Network, need, run, verdict, within
+
+STARTS = 15
+# All connections on loopback come from one address, so the cut tells processes apart by their group.
+REPLICA, HOST = 33, 44
+
+
+def main():
+    net = Network()
+    house, bank = net.add("house", "7-ff00:0:1", core=True), net.add("bank", "7-ff00:0:20", replicas=3)
+    net.link(house, "child", bank)
+    net.found(house)
+    net.start()
+    till, stolen, honest = bank.host("till"), house.host("stolen").gateway(), house.host("honest")
+    bank.stop(3)
+    os.setegid(REPLICA)
+    bank.start(3)
+    os.setegid(HOST)
+    stolen.must_pay(till.recv())
+    need(within(20, lambda: bank.page("/health", 3).strip() == "ok"), "the third replica is not back")
+    time.sleep(3)
+
+    if not CONTROL:
+        rules = f"""table ip cut {{ chain out {{ type filter hook output priority 0;
+            meta skgid {os.getgid()} ip daddr {bank.ip(13)} th dport 30252 drop;
+            meta skgid {REPLICA} meta l4proto udp drop; meta skgid {REPLICA} tcp dport 30252 drop; }}; }}"""
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    time.sleep(5)
+    stolen.revoke()
+    time.sleep(SPREAD)
+    need(all(stolen.digest in bank.status(n)["revoked_keys"] for n in (1, 2)), "the majority lacks the revocation")
+
+    paid, done = [], threading.Event()
+
+    def keep_trying():
+        while not done.wait(0.05):
+            if stolen.pay(till, 0.5) == "acknowledged":
+                paid.append(till.process.pid)
+
+    thief = threading.Thread(target=keep_trying, daemon=True)
+    thief.start()
+    for _ in range(STARTS):
+        till.stop()
+        till.recv()
+        time.sleep(1.5)
+    done.set()
+    thief.join()
+    honest.must_pay(till)
+    verdict(
+        paid,
+        f"in {len(set(paid))} of {STARTS} starts the receiver acknowledged payments of the revoked host, {len(paid)} in all",
+        f"no payment of the revoked host passed in {STARTS} starts",
+    )
+
+
+run(main)
