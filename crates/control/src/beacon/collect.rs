@@ -56,6 +56,8 @@ pub(super) struct Collector {
     /// Whether a pool may have segments to withdraw.
     may_withdraw: bool,
     withdraw_at: Mono,
+    /// The refill after new keys pauses until then.
+    refill_at: Mono,
     /// No work is due before this.
     wake_at: Mono,
 }
@@ -74,6 +76,7 @@ impl Collector {
             next_pool: IsdAs(0),
             may_withdraw: false,
             withdraw_at: Mono(0),
+            refill_at: Mono(0),
             wake_at: cx.now.mono,
         };
         for segment in cx.store.ending_at(local.shelf, cx.me) {
@@ -99,27 +102,29 @@ impl Collector {
         for ingress in local.ids().filter(|&id| local.ingress(id).is_some()) {
             self.upstreams.entry(ingress).or_insert_with(Upstream::new).compare_at = cx.now.mono;
         }
-        self.on_keys_changed(cx.now.mono);
+        self.on_keys_changed(cx);
         self.wake_at = cx.now.mono;
     }
 
     /// Unless a key is lost, only what waits for one needs another look.
     pub fn on_trust_changed(&mut self, cx: &Cx) {
         self.keys_changed |= mem::replace(&mut self.losses, losses(cx)) != losses(cx);
-        self.look_at_conditions_by(cx.now.mono + CONDITIONS_BATCH);
+        self.look_at_conditions(cx);
     }
 
     /// What our own entries would say has changed.
-    pub fn on_keys_changed(&mut self, now: Mono) {
+    pub fn on_keys_changed(&mut self, cx: &Cx) {
         self.keys_changed = true;
-        self.look_at_conditions_by(now + CONDITIONS_BATCH);
+        self.look_at_conditions(cx);
     }
 
-    pub fn on_links_changed(&mut self, now: Mono) {
-        self.look_at_conditions_by(now + CONDITIONS_BATCH);
+    pub fn on_links_changed(&mut self, cx: &Cx) {
+        self.look_at_conditions(cx);
     }
 
-    fn look_at_conditions_by(&mut self, at: Mono) {
+    /// On a starved machine a burst is spread out, and each look would put off the last one's work.
+    fn look_at_conditions(&mut self, cx: &Cx) {
+        let at = cx.now.mono + CONDITIONS_BATCH + cx.work.strain(cx.now.mono);
         self.conditions_at = self.conditions_at.min(at);
         self.wake_at = self.wake_at.min(self.conditions_at);
     }
@@ -129,7 +134,7 @@ impl Collector {
         upstream.asked.clear();
         (upstream.compare_at, upstream.last_offers) = (cx.now.mono, 0);
         self.pools.values_mut().for_each(|pool| pool.on_upstream_changed(cx, local, ingress));
-        self.look_at_conditions_by(cx.now.mono + CONDITIONS_BATCH);
+        self.look_at_conditions(cx);
         self.wake_at = cx.now.mono;
     }
 
@@ -233,8 +238,8 @@ impl Collector {
         let withdraw_at = self.withdraw_displaced(cx, counters);
 
         let mut outdated = Vec::new();
-        let work_at =
-            queue::work_off(cx, local, &mut self.pools, &mut self.upstreams, &mut outdated);
+        let Collector { pools, upstreams, refill_at, .. } = self;
+        let work_at = queue::work_off(cx, local, pools, upstreams, &mut outdated, refill_at);
         self.terminate(cx, local, outdated, counters);
         let upstreams = self.upstreams.iter_mut().map(|(&ingress, up)| up.poll(cx, ingress));
         let verify_at = if self.arrived.is_empty() { Mono::NEVER } else { now };

@@ -215,7 +215,7 @@ impl Beaconing {
             if !cx.trust.is_superseded(cx.me, old.key_id(), now) {
                 self.supply.review_all(cx, &self.local);
             }
-            self.collector.iter_mut().for_each(|collector| collector.on_keys_changed(cx.now.mono));
+            self.collector.iter_mut().for_each(|collector| collector.on_keys_changed(cx));
         }
     }
 
@@ -249,11 +249,11 @@ impl Module for Beaconing {
                 }
             }
             Event::LinksChanged => {
-                self.collector.iter_mut().for_each(|collector| collector.on_links_changed(now))
+                self.collector.iter_mut().for_each(|collector| collector.on_links_changed(cx))
             }
             Event::TrustChanged => {
                 self.local.old_keys = OldKeys::of(cx);
-                self.supply.on_trust_changed(now);
+                self.supply.on_trust_changed(cx);
                 self.collector.iter_mut().for_each(|collector| collector.on_trust_changed(cx));
             }
             Event::SignerChanged => self.on_signer_changed(cx),

@@ -16,19 +16,32 @@ use crate::context::Cx;
 /// Tasks that start together. They are taken link by link, so that they share packets.
 const BATCH: usize = 16;
 
+/// A batch of the refill after new keys is followed by a pause of so many times the
+/// [strain](tessa_path::set::Work::strain). Its cost falls on siblings and neighbours, where the
+/// budget does not see it, and hosts may still be waiting for their first paths.
+const REFILL_PAUSE: u32 = 20;
+
 /// Starts tasks as far as the budget and the links' windows allow, and returns when the budget
-/// allows more. Segments that only need our own entry anew are added to `outdated`.
+/// allows more. Segments that only need our own entry anew are added to `outdated`. No pool is
+/// refilled before `refill_at`.
 pub(super) fn work_off(
     cx: &mut Cx,
     local: &Local,
     pools: &mut BTreeMap<PoolId, Pool>,
     upstreams: &mut BTreeMap<IfId, Upstream>,
     outdated: &mut Vec<(IfId, Segment)>,
+    refill_at: &mut Mono,
 ) -> Mono {
     let (now, mut next) = (cx.now.mono, Mono::NEVER);
     for need in Need::ALL {
         let place = need as usize;
-        if pools.values().all(|pool| pool.tasks[place].is_empty()) {
+        let is_refill = |pool: &Pool| need > Need::NoSpare && pool.has_old_keys();
+        let is_paused = now < *refill_at;
+        let with_tasks = || pools.values().filter(|pool| !pool.tasks[place].is_empty());
+        if is_paused && with_tasks().any(is_refill) {
+            next = next.min(*refill_at);
+        }
+        if with_tasks().all(|pool| is_paused && is_refill(pool)) {
             continue;
         }
         if let Err(at) = cx.work.allows(need, now) {
@@ -39,7 +52,7 @@ pub(super) fn work_off(
         let has_room = |task: &&Task| {
             upstreams.get(&task.ingress).is_some_and(|upstream| upstream.room(need, now) > 0)
         };
-        for (&id, pool) in pools.iter() {
+        for (&id, pool) in pools.iter().filter(|(_, pool)| !(is_paused && is_refill(pool))) {
             for &task in pool.tasks[place].iter().filter(has_room) {
                 by_link.entry(task.ingress).or_default().push((id, task));
             }
@@ -53,6 +66,10 @@ pub(super) fn work_off(
             });
             let Some((_, ingress, room)) = firsts.min() else { break };
             if allowed == 0 {
+                if !is_paused && now < *refill_at {
+                    next = now;
+                    break;
+                }
                 if let Err(at) = cx.work.allows(need, now) {
                     next = next.min(at);
                     break;
@@ -62,6 +79,9 @@ pub(super) fn work_off(
             let queue = by_link.entry(ingress).or_default();
             let batch = Vec::from_iter(queue.drain(..room.min(allowed).min(queue.len())));
             allowed -= batch.len();
+            if batch.iter().any(|(pool, _)| pools.get(pool).is_some_and(is_refill)) {
+                *refill_at = now + cx.work.strain(now) * REFILL_PAUSE;
+            }
             for (pool, started) in &batch {
                 let is_open = |task: &Task| task.id != started.id;
                 pools.entry(*pool).and_modify(|pool| pool.tasks[place].retain(is_open));

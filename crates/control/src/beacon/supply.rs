@@ -56,7 +56,8 @@ pub(super) struct Supply {
     changed: BTreeSet<(Shelf, SegmentId)>,
     /// Stored segments that are not offered for lack of trust.
     untrusted: BTreeSet<SegmentId>,
-    trust_changed: bool,
+    /// When to look at what a change of trust has done.
+    judge_at: Mono,
     /// The trust store's count of losses, when all stored segments were last judged.
     losses: u64,
     offer_at: Mono,
@@ -84,7 +85,7 @@ impl Supply {
             served: None,
             changed: BTreeSet::new(),
             untrusted: BTreeSet::new(),
-            trust_changed: false,
+            judge_at: Mono::NEVER,
             losses: 0,
             offer_at: Mono::NEVER,
             sign_at: Mono::NEVER,
@@ -132,9 +133,9 @@ impl Supply {
         }
     }
 
-    pub fn on_trust_changed(&mut self, now: Mono) {
-        self.trust_changed = true;
-        self.offer_at = self.offer_at.min(now + TRUST_BATCH);
+    pub fn on_trust_changed(&mut self, cx: &Cx) {
+        let now = cx.now.mono;
+        self.judge_at = self.judge_at.min(now + TRUST_BATCH + cx.work.strain(now));
         self.sign_at = now;
     }
 
@@ -148,7 +149,7 @@ impl Supply {
         if cx.store.state() == State::CatchingUp {
             return Mono::NEVER;
         }
-        if self.offer_at <= cx.now.mono {
+        if self.offer_at.min(self.judge_at) <= cx.now.mono {
             self.offer_at = Mono::NEVER;
             self.offer_changes(cx, local, counters);
             self.compare_digests(cx, local, counters);
@@ -160,12 +161,15 @@ impl Supply {
                 cx.now.mono + UNSIGNED_RETRY
             };
         }
-        self.offer_at.min(self.sign_at)
+        self.offer_at.min(self.judge_at).min(self.sign_at)
     }
 
     fn offer_changes(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) {
-        if mem::take(&mut self.trust_changed) && !self.subscribers.is_empty() {
-            self.judge_again(cx, local);
+        if self.judge_at <= cx.now.mono {
+            self.judge_at = Mono::NEVER;
+            if !self.subscribers.is_empty() {
+                self.judge_again(cx, local);
+            }
         }
         let mut changes = Vec::new();
         for (shelf, id) in mem::take(&mut self.changed) {

@@ -88,7 +88,8 @@ impl Upstream {
         jobs: Vec<(PoolId, SegmentId, Job)>,
         outdated: &mut Vec<(IfId, Segment)>,
     ) {
-        let (mut routes, deadline) = (Vec::new(), cx.now.mono + PATIENCE);
+        let deadline = cx.now.mono + PATIENCE + cx.work.allowance(cx.now.mono);
+        let mut routes = Vec::new();
         self.budget.spend(jobs.len(), cx.now.mono);
         for (pool, id, job) in jobs {
             match job {

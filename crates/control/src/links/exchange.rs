@@ -134,7 +134,9 @@ impl Exchange {
             let is_unheard = |&core: &IsdAs| {
                 now < domain.settled_until && now - cx.links.as_of(core) > LAGGING + TICK
             };
-            domain.unheard = cores.iter().copied().filter(is_unheard).collect();
+            // On a starved machine all reports are old, and asking everybody would age them more.
+            let most = if cx.work.is_starved(now) { 0 } else { usize::MAX };
+            domain.unheard = cores.iter().copied().filter(is_unheard).take(most).collect();
             cores.sort_by_cached_key(|&core| cx.preference_for(core));
             domain.delegates.retain(|peer| matches!(peer, Peer::Member(it) if cores.contains(&it)));
             domain.cores = cores;

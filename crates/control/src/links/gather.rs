@@ -153,9 +153,9 @@ impl Gather {
         self.upstream.relay = cx.member.topology.core
             && (self.lookups_wait || self.open.iter().any(is_for_others))
             && !self.upstream.is_answered(&UPSTREAM, now)
-            && self.upstream.has_silent(&SIBLINGS, now);
+            && self.upstream.has_silent(&SIBLINGS, now - cx.work.allowance(now));
         self.siblings.relay = self.own_demand.lasts(member_wanted, &SIBLINGS, now)
-            && self.siblings.has_silent(&SIBLINGS, now);
+            && self.siblings.has_silent(&SIBLINGS, now - cx.work.allowance(now));
         if self.own_member.lasts(member_wanted | mem::take(&mut self.is_relaying), &SIBLINGS, now) {
             (member_until, next) = self.siblings.ask_all(cx, siblings(cx), &SIBLINGS);
         }

@@ -115,8 +115,9 @@ pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
                 .min(now),
         )
     });
-    if dated.is_none_or(|(token, as_of)| now - token > TOKEN_LIFETIME || now - as_of > SUSPECT_AGE)
-    {
+    if dated.is_none_or(|(token, as_of)| {
+        now - token > TOKEN_LIFETIME || now - as_of > SUSPECT_AGE + cx.work.allowance(now)
+    }) {
         send(cx, from.peer, Kind::Token(Token { token: now.0 }));
     }
     if let Some((_, as_of)) = dated.filter(|&(token, _)| now - token < 10 * TOKEN_LIFETIME) {

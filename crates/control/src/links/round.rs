@@ -60,6 +60,7 @@ pub(super) const fn ms(millis: u64) -> Duration {
 #[derive(Default)]
 struct Source {
     ask_at: Mono,
+    asked_at: Mono,
     answered_at: Option<Mono>,
     awaited_since: Option<Mono>,
     wanted_at: Mono,
@@ -89,10 +90,16 @@ impl Source {
             (self.awaited_since, self.ask_at) = (None, now);
         }
         if now >= self.ask_at {
+            // On a starved machine the last question is still on its way.
+            let is_repeat = self.awaited_since.is_some() && !self.repeats;
+            let allowance = cx.work.allowance(now) * u32::from(is_repeat);
             let since = *self.awaited_since.get_or_insert(now);
             let connected =
                 if let Peer::Member(core) = peer { cx.dial(core) } else { cx.is_connected(peer) };
-            if connected {
+            if connected && now < self.asked_at + allowance {
+                self.ask_at = (self.asked_at + allowance).min(now + pace.ask_every);
+            } else if connected {
+                self.asked_at = now;
                 self.ask_at = match pace.phase {
                     _ if now >= since + pace.patience => now + ASK_SILENT_EVERY,
                     Some(phase) => super::next_tick(cx.now, phase),
@@ -123,7 +130,9 @@ impl Round {
     }
 
     pub fn on_gone(&mut self, peer: Peer) {
-        self.sources.entry(peer).and_modify(|source| source.ask_at = Mono(0));
+        self.sources
+            .entry(peer)
+            .and_modify(|source| (source.ask_at, source.asked_at) = (Mono(0), Mono(0)));
     }
 
     /// An answer has come. If it is not `complete`, it named link states that we have now asked
@@ -172,6 +181,7 @@ impl Round {
         hedge_after: Option<Duration>,
     ) -> (Mono, Mono) {
         let now = cx.now.mono;
+        let hedge_after = hedge_after.map(|after| after + cx.work.allowance(now));
         let (mut all_settled, mut next) = (now + pace.ask_every, Mono::NEVER);
         for peer in peers {
             let source = self.sources.entry(peer).or_default();

@@ -33,6 +33,10 @@ impl Sides {
         if self.0.get(&isd).is_some_and(|side| side.core != core && now < side.until) {
             return;
         }
+        // Reports lapse on a starved machine too, where more questions would only add to the wait.
+        if cx.work.is_starved(now) && !self.0.contains_key(&isd) {
+            return;
+        }
         let is_lacking = |other: &IsdAs| *other != core && members.binary_search(other).is_err();
         if cx.trust.cores(isd, cx.now.wall).iter().any(is_lacking) {
             let lacks = live_cores(cx, isd).filter(is_lacking).take(MAX_OTHERS).collect();

@@ -74,7 +74,8 @@ impl Replies {
                 Cause::Fetching => RETRY / 3,
                 Cause::Overloaded | Cause::Stale => RETRY,
             };
-            busy.retry_ms = typical.mul_f32(spread).as_millis() as u32;
+            busy.retry_ms =
+                (typical + cx.work.strain(cx.now.mono)).mul_f32(spread).as_millis() as u32;
         }
     }
 

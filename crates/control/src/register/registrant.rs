@@ -201,7 +201,8 @@ impl Core {
             digest: digest(expected.values().map(|held| held.version)),
         };
         send(cx, Peer::Member(isd_as), Kind::Register(request));
-        self.request = Some(Request { id, deadline: now.mono + PATIENCE, segments, expected });
+        let deadline = now.mono + PATIENCE + cx.work.allowance(now.mono);
+        self.request = Some(Request { id, deadline, segments, expected });
         withdrawals.len() as u64
     }
 

@@ -242,6 +242,9 @@ impl Replica {
     pub fn poll(&mut self, now: Now) -> Mono {
         self.cx.now = now;
         self.cx.work.on_late(now.mono - self.due_at, now.mono);
+        if self.cx.work.is_starved(now.mono) {
+            self.speaker.on_starved(now.mono);
+        }
         self.modules.links.check_clock(&mut self.cx);
         if self.next_sweep <= now.mono {
             self.sweep();

@@ -93,6 +93,20 @@ impl Speaker {
         };
     }
 
+    /// This replica's machine is starved, and its siblings may fare worse. The beats that are
+    /// awaited now get the longer patience too.
+    pub fn on_starved(&mut self, now: Mono) {
+        self.starved_until = now + STARVED_FOR;
+        for sibling in &mut self.siblings {
+            if let Some(due) = sibling.beat_due
+                && now < sibling.able_until
+                && sibling.able_until == due + PATIENCE
+            {
+                sibling.able_until = due + STARVED_PATIENCE;
+            }
+        }
+    }
+
     pub fn on_gone(&mut self, sibling: u8) {
         if let Some(sibling) = self.siblings.get_mut(usize::from(sibling)) {
             *sibling = Sibling::default();
@@ -201,6 +215,15 @@ mod tests {
         second.on_beat(0, SPEAKING, ms(9_000));
         assert!(!second.speaks(true, true, ms(11_800)), "the speaker's next stall");
         assert!(second.speaks(true, true, ms(12_000)));
+    }
+
+    #[test]
+    fn a_starved_standby_is_patient_with_the_first_late_beat() {
+        let mut second = Speaker::new(1, 3);
+        second.on_beat(0, SPEAKING, ms(1_000));
+        second.on_starved(ms(1_500));
+        assert!(!second.speaks(true, true, ms(3_800)));
+        assert!(second.speaks(true, true, ms(3_900)));
     }
 
     #[test]

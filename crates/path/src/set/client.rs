@@ -88,6 +88,8 @@ pub struct Client<S, T> {
     asker: IsdAs,
     window: usize,
     patience: Duration,
+    /// What is added to that, since this process is run late itself.
+    allowance: Duration,
     servers: BTreeMap<S, Server<T>>,
     intakes: BTreeMap<Turn, (S, Open<T>, Intake)>,
     ended: VecDeque<Ended<S, T>>,
@@ -128,6 +130,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
             asker,
             window,
             patience,
+            allowance: Duration::ZERO,
             servers: BTreeMap::new(),
             intakes: BTreeMap::new(),
             ended: VecDeque::new(),
@@ -224,6 +227,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
         work: &mut Work,
         now: Now,
     ) -> Mono {
+        self.allowance = work.allowance(now.mono);
         let Some(&(need, ..)) = self.intakes.keys().next() else { return Mono::NEVER };
         if let Err(at) = work.allows(need, now.mono) {
             return at;
@@ -283,7 +287,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
     pub fn next_timeout(&self) -> Option<(Mono, S)> {
         let due = |server: &Server<T>| {
             let lost_at = server.owed_from().max(server.progressed) + LOST_AFTER;
-            (server.silent_since() + self.patience).min(lost_at)
+            (server.silent_since() + self.patience).min(lost_at) + self.allowance
         };
         let open = self.servers.iter().filter(|(_, server)| !server.is_idle());
         open.map(|(&name, server)| (due(server), name)).min()

@@ -26,11 +26,23 @@ const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// One step for each need. The lowest is a debt, which only urgent work can run up.
 const DEPTH: usize = STEP * Need::ALL.len();
 
+/// How long it is remembered that the process was run late, and the most that this counts for.
+const LATENESS_MEMORY: Duration = Duration::from_secs(5);
+const MAX_STRAIN: Duration = Duration::from_secs(1);
+
+/// A machine that is merely busy runs a process sooner than this.
+const STARVED: Duration = Duration::from_millis(20);
+
+/// A question waits for a processor to be sent, read and answered, and its answer to be read.
+const WAITS_PER_ANSWER: u32 = 4;
+
 /// The budget of one replica or host.
 pub struct Work {
     budget: Budget,
     /// Since when each need has been refused, if it is.
     refused_since: [Option<Mono>; Need::ALL.len()],
+    /// The two longest recent waits for a processor, and when each is forgotten.
+    waits: [(Duration, Mono); 2],
 }
 
 impl Default for Work {
@@ -42,7 +54,28 @@ impl Default for Work {
 impl Work {
     /// One that is full.
     pub fn new() -> Work {
-        Work { budget: Budget::new(RATE, DEPTH as u64), refused_since: [None; Need::ALL.len()] }
+        Work {
+            budget: Budget::new(RATE, DEPTH as u64),
+            refused_since: [None; Need::ALL.len()],
+            waits: Default::default(),
+        }
+    }
+
+    /// How long the process has lately had to wait for a processor. One stall does not count.
+    pub fn strain(&self, now: Mono) -> Duration {
+        let [first, second] = self.waits.map(|(wait, until)| wait * u32::from(now < until));
+        first.min(second)
+    }
+
+    /// Whether that is more than a busy machine explains.
+    pub fn is_starved(&self, now: Mono) -> bool {
+        self.strain(now) > STARVED
+    }
+
+    /// How much longer than usual to wait for an answer. On a starved machine, turning to another
+    /// server only has the work done twice.
+    pub fn allowance(&self, now: Mono) -> Duration {
+        self.strain(now) * WAITS_PER_ANSWER
     }
 
     /// Whether one batch of work for `need` may start now; if not, when to ask again.
@@ -67,6 +100,11 @@ impl Work {
     /// that can wait slows down on a machine that is short of processors.
     pub fn on_late(&mut self, late: Duration, now: Mono) {
         self.spend((late.as_secs_f64() * RATE as f64) as usize, now);
+        let shorter = self.waits.iter_mut().min_by_key(|(wait, until)| (now < *until, *wait));
+        let late = late.min(MAX_STRAIN);
+        if let Some(slot) = shorter.filter(|(wait, until)| *until <= now || *wait <= late) {
+            *slot = (late, now + LATENESS_MEMORY);
+        }
     }
 }
 
@@ -99,6 +137,19 @@ mod tests {
         assert!((35..60).contains(&too_few) && (35..60).contains(&refresh), "{too_few} {refresh}");
         let flooded = shares(&Need::ALL, Duration::ZERO);
         assert!(flooded[0] == 1_000 && flooded[1..].iter().all(|&n| n >= 35), "{flooded:?}");
+    }
+
+    #[test]
+    fn one_stall_is_no_strain_and_repeated_waits_are_until_they_end() {
+        let (mut work, ms) = (Work::new(), Duration::from_millis);
+        let at = |millis| Mono::START + ms(millis);
+        work.on_late(ms(3_000), at(0));
+        work.on_late(ms(1), at(10));
+        assert!(!work.is_starved(at(10)));
+        work.on_late(ms(200), at(300));
+        work.on_late(ms(1), at(310));
+        assert_eq!(work.allowance(at(310)), ms(800));
+        assert_eq!(work.allowance(at(5_000)), ms(0));
     }
 
     #[test]

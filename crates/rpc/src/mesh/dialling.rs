@@ -36,13 +36,16 @@ impl Due {
         let Some(connection) = open else {
             return Due { switch: None, unstick: None, attempt: Some(dial.next_attempt) };
         };
-        let (since, patience) = (connection.waiting_since, connection.patience());
+        // Where both ends wait for a processor, no other route is quicker.
+        let patience = |since| connection.patience() + strain.at(since) * 2;
+        let since = connection.waiting_since;
         Due {
-            switch: since.map(|since| since.max(dial.switched.unwrap_or(since)) + patience),
-            unstick: connection.stuck_since.map(|since| since + patience + SILENCE_LIMIT),
+            switch: since.map(|since| since.max(dial.switched.unwrap_or(since)) + patience(since)),
+            unstick: connection.stuck_since.map(|since| since + patience(since) + SILENCE_LIMIT),
             attempt: since.map(|since| {
                 let slowness = connection.slowness.at(since).max(strain.at(since));
-                dial.next_attempt.max(since + patience + SILENCE_LIMIT + slowness * SLOWNESS_FACTOR)
+                let limit = connection.patience() + SILENCE_LIMIT + slowness * SLOWNESS_FACTOR;
+                dial.next_attempt.max(since + limit)
             }),
         }
     }

@@ -120,6 +120,11 @@ impl Pool {
         self.entries.get(&id)?.offer
     }
 
+    /// Whether it has segments under superseded keys yet to replace.
+    pub fn has_old_keys(&self) -> bool {
+        self.superseded_at.is_some()
+    }
+
     pub fn is_chosen(&self, id: SegmentId) -> bool {
         self.chosen.contains(&id)
     }

@@ -13,6 +13,7 @@ mod restarts;
 mod revocation;
 mod speakers;
 mod spreading;
+mod starvation;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,0 +1,94 @@
+//! A machine that runs every process late.
+
+use std::ops::Range;
+
+use tessa_endpoint::directory::Lookup;
+use tessa_path::set::Standing;
+use tessa_store::Shelf;
+use tessa_wire::IsdAs;
+
+use super::*;
+use crate::sim::Fault;
+use crate::topology::Shape;
+
+const STEP_MS: u64 = 10;
+
+/// Three domains of five cores and one other member each, with a host in every member.
+struct Starved {
+    world: World,
+    rng: fastrand::Rng,
+    hosts: Vec<NodeId>,
+}
+
+impl Starved {
+    fn new() -> Starved {
+        let topology = Shape { cores: Some(15), ..Shape::new(18, 3, 6) }.generate().unwrap();
+        let blueprint = Blueprint::with_keys(topology, Duration::from_secs(21_600), Some(0));
+        let mut world = World::new(&blueprint.unwrap(), 1);
+        world.run_for(Duration::from_secs(15));
+        Starved { world, rng: fastrand::Rng::with_seed(1), hosts: Vec::new() }
+    }
+
+    fn members(&self) -> Vec<IsdAs> {
+        self.world.blueprint.members.iter().map(|it| it.topology.isd_as).collect()
+    }
+
+    /// Runs every replica for a moment, after each wait of a length in `waits_ms`. Meanwhile each
+    /// host makes a lookup a second.
+    fn run(&mut self, seconds: u64, waits_ms: Range<u64>) {
+        let members = self.members();
+        if self.hosts.is_empty() {
+            self.hosts = members.iter().map(|&member| self.world.add_host(member)).collect();
+        }
+        let mut turns = vec![0; self.world.replicas().len()];
+        for ms in (0..1_000 * seconds).step_by(STEP_MS as usize) {
+            for (node, turn) in self.world.replicas().zip(&mut turns) {
+                if *turn < ms {
+                    self.world.end(Fault::Pause(node));
+                    *turn = ms + STEP_MS + self.rng.u64(waits_ms.clone());
+                } else if *turn > ms + STEP_MS {
+                    self.world.begin(Fault::Pause(node));
+                }
+            }
+            for &host in &self.hosts {
+                if self.rng.u64(..1_000) < STEP_MS {
+                    let dst = *self.rng.choice(&members).unwrap();
+                    let (directory, now) = self.world.directory(host);
+                    directory.lookup(Lookup { dst, ..Lookup::default() }, now);
+                }
+            }
+            self.world.run_for(Duration::from_millis(STEP_MS));
+        }
+        self.world.replicas().for_each(|node| self.world.end(Fault::Pause(node)));
+    }
+
+    /// The core segments that speakers hold under present keys.
+    fn good(&self) -> usize {
+        let speakers = self.members().into_iter().map(|it| self.world.replicas_of(it).start);
+        let good = speakers.filter_map(|node| self.world.replica(node)).map(|replica| {
+            let standing = |it| Standing::of(it, replica.trust(), self.world.wall());
+            replica
+                .store()
+                .segments(Shelf::Core)
+                .filter(|it| standing(it) == Standing::Good)
+                .count()
+        });
+        good.sum()
+    }
+}
+
+#[test]
+fn the_refill_yields_on_a_starved_machine_and_ends_after_it() {
+    let (mut calm, mut starved) = (Starved::new(), Starved::new());
+    let whole = |net: &mut Starved, waits_ms| {
+        let before = net.world.metric_sum("tessa_beacons_sent_total");
+        net.world.roll_over(1, true);
+        net.run(20, waits_ms);
+        net.world.metric_sum("tessa_beacons_sent_total") - before
+    };
+    let (all, some) = (whole(&mut calm, 0..1), whole(&mut starved, 50..200));
+    assert!(some < all / 2.0, "{some} of {all}");
+    starved.run(20, 0..1);
+    // Their choices differ a little.
+    assert!(100 * starved.good() >= 99 * calm.good(), "{} of {}", starved.good(), calm.good());
+}
