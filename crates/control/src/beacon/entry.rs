@@ -142,11 +142,23 @@ impl Entry {
             || self.route.steps().iter().any(|s| is_down(s, s.ingress) || is_down(s, s.egress))
     }
 
+    /// Whether it is no longer offered, and the cores have changed in a way that forbids it: it must
+    /// start at one, and an up segment meets no other.
+    pub fn is_obsolete(&self, cx: &Cx) -> bool {
+        let is_misplaced = |(place, step): (usize, &Step)| {
+            let cores = cx.trust.cores(step.isd_as.isd(), cx.now.wall);
+            let is_cores_place = place == 0 || cx.member.topology.core;
+            !cores.is_empty() && cores.contains(&step.isd_as) != is_cores_place
+        };
+        self.offer.is_none() && self.route.beacon().iter().enumerate().any(is_misplaced)
+    }
+
     pub fn standing(&self, cx: &Cx, local: &Local) -> Standing {
         let now = cx.now;
         let neighbour = self.route.beacon().last().map(|step| step.isd_as);
         if local.ingress(self.ingress()).map(|port| port.neighbour) != neighbour
             || !self.terms().any(|terms| terms.servable(now.wall))
+            || self.is_obsolete(cx)
         {
             return Standing::Useless;
         }

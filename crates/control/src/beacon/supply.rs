@@ -142,6 +142,10 @@ impl Supply {
     /// Our own entries would now be different, or the store has become usable.
     pub fn review_all(&mut self, cx: &Cx, local: &Local) {
         self.changed.extend(stock(cx, local).map(|(shelf, segment)| (shelf, segment.id())));
+        // A member that has become a core, or ceased to be one, has another shelf.
+        let offered = self.subscribers.values().flat_map(|subscriber| &subscriber.offered);
+        let shelf = |it: &Segment| if it.is_beacon() { Shelf::Beacon } else { local.shelf };
+        self.changed.extend(offered.map(|(&id, (segment, _))| (shelf(segment), id)));
         (self.offer_at, self.sign_at) = (cx.now.mono, cx.now.mono);
     }
 

@@ -113,6 +113,8 @@ impl Registrant {
         for (&isd_as, core) in self.cores.iter_mut().filter(|(_, core)| core.due_at() <= now) {
             if core.request.take().is_some() {
                 core.back_off(now, "it does not answer".to_owned());
+                // The request has waited already, and the core may be whole again at any moment.
+                core.quiet_until = now + BACKOFF[0];
                 cx.hang_up(Peer::Member(isd_as));
                 continue;
             }

@@ -109,13 +109,18 @@ impl Extender<'_> {
             key_id: self.signer.key_id(),
             mac: self.hop_key.mac(beta, timestamp, exp_time, id(ingress), id(egress)),
             routers: routers(ingress, egress),
-            mtu: self.mtu,
+            mtu: self.mtu_towards(egress),
             ingress_mtu: ingress.map_or(0, |port| port.mtu),
             latency_us: egress.map_or(0, |port| port.latency_us),
         };
         let peers = self.peers.iter().map(|peer| (peer.neighbour, peer.id, peer.remote, peer.mtu));
         let least = beacon.hops()[..index].iter().map(|hop| hop.exp_time).fold(exp_time, u8::min);
         Ok((Stamp::of(beacon, index, &contents, peers), hop_expiry(timestamp, least)))
+    }
+
+    /// Only the next entry names the link's MTU, and its member may give it a larger one than ours.
+    fn mtu_towards(&self, egress: Option<&Port>) -> u16 {
+        egress.map_or(self.mtu, |port| port.mtu.min(self.mtu))
     }
 
     /// The index of this member's entry, and the SegID there.
@@ -163,7 +168,7 @@ impl Extender<'_> {
                 ingress_mtu: ingress.map_or(0, |port| port.mtu.into()),
             }),
             peer_entries: self.peers.iter().map(peer_entry).collect(),
-            mtu: self.mtu.into(),
+            mtu: self.mtu_towards(egress).into(),
             extensions: Some(pb::PathSegmentExtensions {
                 static_info: Some(pb::StaticInfoExtension { latency: Some(latency) }),
                 routers: Some(routers(ingress, egress).map(u32::from))

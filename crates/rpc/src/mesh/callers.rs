@@ -37,7 +37,8 @@ pub(super) fn way(reply_path: &RawPath) -> Way {
 pub(super) struct Callers {
     unproven: BTreeMap<ConnectionHandle, Way>,
     /// One that loses its trust, as in a rollover, keeps its place until its time is up.
-    proven: BTreeMap<ConnectionHandle, IsdAs>,
+    /// A neighbour keeps a connection over each of its links, so those have room of their own.
+    proven: BTreeMap<ConnectionHandle, (IsdAs, Option<IfId>)>,
 }
 
 impl Callers {
@@ -55,8 +56,8 @@ impl Mesh {
         connection.prove_by = (!proven).then(|| connection.prove_by.unwrap_or(now + PROOF_LIMIT));
         self.stirred.insert(handle);
         if proven && self.callers.unproven.remove(&handle).is_some() {
-            let member = connection.carrier.to.isd_as;
-            self.seat_proven(handle, member, now);
+            let holder = (connection.carrier.to.isd_as, connection.interface);
+            self.seat_proven(handle, holder, now);
         }
     }
 
@@ -69,13 +70,18 @@ impl Mesh {
         }
     }
 
-    fn seat_proven(&mut self, handle: ConnectionHandle, member: IsdAs, now: Instant) {
-        self.callers.proven.insert(handle, member);
+    fn seat_proven(
+        &mut self,
+        handle: ConnectionHandle,
+        holder: (IsdAs, Option<IfId>),
+        now: Instant,
+    ) {
+        self.callers.proven.insert(handle, holder);
         let proven = &self.callers.proven;
-        if proven.len() > MAX_PROVEN
-            || proven.values().filter(|&&it| it == member).count() > MAX_PER_MEMBER
-        {
-            let by_silence = proven.iter().map(|(&it, member)| {
+        let is_greedy = proven.values().filter(|&&it| it == holder).count() > MAX_PER_MEMBER;
+        if is_greedy || proven.len() > MAX_PROVEN {
+            let seats = proven.iter().filter(|(_, it)| !is_greedy || **it == holder);
+            let by_silence = seats.map(|(&it, (member, _))| {
                 (std::slice::from_ref(member), (self.connections[&it].last_heard, it))
             });
             self.displace(gives_way(by_silence), now);

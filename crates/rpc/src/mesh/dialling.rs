@@ -118,6 +118,16 @@ impl Mesh {
         }
     }
 
+    /// A neighbour that calls knows only its own end's MTU, and ours may be less.
+    pub(super) fn fit_to_link(&mut self, handle: ConnectionHandle, routes: &dyn Routes) {
+        if let Some(connection) = self.connections.get_mut(&handle)
+            && let (Peer::Caller(_), Some(id)) = (connection.peer, connection.interface)
+            && let Some(link) = routes.routes(Peer::Neighbour(id)).next()
+        {
+            connection.carrier.narrow |= Packer::is_narrow(&connection.carrier.path, link.mtu);
+        }
+    }
+
     /// Moves an open connection that we dialled to the best route, if that may have changed.
     pub(super) fn refresh_route(
         &mut self,

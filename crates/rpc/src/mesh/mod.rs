@@ -255,6 +255,7 @@ impl Mesh {
         while let Some(handle) = self.stirred.pop_first() {
             self.digest(handle, now);
             self.refresh_route(handle, routes, now);
+            self.fit_to_link(handle, routes);
             self.transmit(handle, now, &mut out);
         }
         for (carrier, datagram) in self.loose.drain(..) {

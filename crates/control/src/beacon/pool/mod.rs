@@ -173,7 +173,7 @@ impl Pool {
     pub fn on_offer_ended(&mut self, cx: &Cx, id: SegmentId) {
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.offer = None;
-            if !entry.is_good(cx) {
+            if !entry.is_good(cx) || entry.is_obsolete(cx) {
                 self.on_lost(cx, id);
             }
         }
@@ -246,6 +246,9 @@ impl Pool {
 
     /// Cheap unless trust is in question, since every member hears of every link's changes.
     fn take_news(&mut self, cx: &Cx, local: &Local) {
+        if self.kept().any(|entry| entry.is_obsolete(cx)) {
+            self.select_for(cx, Need::NoSpare);
+        }
         if self.lacks_trust || self.tasks.iter().any(|tasks| !tasks.is_empty()) {
             self.review_at = cx.now.mono;
         }
