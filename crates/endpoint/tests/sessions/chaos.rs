@@ -22,6 +22,8 @@ struct Chaos {
     /// By tag.
     messages: BTreeMap<u64, (Mono, Fate)>,
     unanswered: Vec<(u64, Delivery)>,
+    /// Alice's endpoints, and Bob's.
+    endpoints: u16,
 }
 
 impl Chaos {
@@ -30,8 +32,20 @@ impl Chaos {
         let (timeout, mut body) = (ms(self.random.u64(1..6000)), vec![0; len]);
         body[..8].copy_from_slice(&(self.net.sent + 1).to_be_bytes());
         let (protected, plain) = (self.random.u8(..8) == 0, Submission::new(0, address(BOB), body));
-        let tag = self.net.submit(ALICE, Submission { timeout, protected, ..plain });
+        let mut submission = Submission { timeout, protected, ..plain };
+        if self.endpoints > 1 {
+            [submission.from, submission.to.endpoint] =
+                [(); 2].map(|()| self.random.u16(..self.endpoints));
+            submission.reserve = timeout * self.random.u32(..3) / 3;
+        }
+        let tag = self.net.submit(ALICE, submission);
         self.messages.insert(tag, (self.net.now.mono + timeout, Fate::default()));
+    }
+
+    fn open_others(&mut self, member: IsdAs) {
+        let now = self.net.now;
+        (1..self.endpoints)
+            .for_each(|_| _ = self.net.host(member).engine.add_endpoint(Default::default(), now));
     }
 
     fn upset(&mut self) {
@@ -47,6 +61,7 @@ impl Chaos {
             }
             3 | 4 => {
                 self.net.start(BOB);
+                self.open_others(BOB);
                 self.unanswered.clear();
             }
             5 => bob.application = Application::Stalls,
@@ -98,10 +113,11 @@ impl Chaos {
     }
 }
 
-fn play(seed: u64) {
+fn play(seed: u64, endpoints: u16) {
     let (net, random) = (Net::new(&[ALICE, BOB]), Rng::with_seed(seed));
     let (trouble, travelling, messages, unanswered) = Default::default();
-    let mut it = Chaos { net, random, trouble, travelling, messages, unanswered };
+    let mut it = Chaos { net, random, trouble, travelling, messages, unanswered, endpoints };
+    [ALICE, BOB].into_iter().for_each(|member| it.open_others(member));
     let gap = [3, 30, 300][it.random.usize(..3)];
     for _ in 0..10_000 {
         if it.random.u32(..gap) == 0 {
@@ -139,11 +155,21 @@ fn play(seed: u64) {
 }
 
 /// `TESSA_SEEDS=FIRST..END` plays others.
-#[test]
-fn every_outcome_is_true() {
+fn play_seeds(endpoints: u16) {
     let seeds = std::env::var("TESSA_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| play(seed)).is_ok(), "seed {seed}");
+        assert!(std::panic::catch_unwind(|| play(seed, endpoints)).is_ok(), "seed {seed}");
     }
+}
+
+#[test]
+fn every_outcome_is_true() {
+    play_seeds(1);
+}
+
+/// One session's welcome speaks for others, and many sessions are quiet.
+#[test]
+fn every_outcome_is_true_among_many_sessions() {
+    play_seeds(4);
 }
