@@ -13,6 +13,7 @@
   a recent sender has crashed or is cut off. A lease of 1 s for all was tried first: it broke the failover bound for
   sparse flows in two simulated runs. Three older tests assumed that a quiet flow sends at once, and now expect the
   knock.
+- **Later** the knock was [made cheaper](fo-17-cost-of-knocks.md).
 - **Test.** `a_planned_stop_just_after_a_cut_leaves_nothing_unknown`,
   `a_planned_stop_is_brief_if_the_senders_have_heard_of_it_or_gone`,
   `a_quiet_flow_leaves_a_cut_link_as_fast_as_a_busy_one`.

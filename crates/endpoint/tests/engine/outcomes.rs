@@ -86,3 +86,26 @@ fn a_quiet_flow_leaves_a_cut_link_as_fast_as_a_busy_one() {
     };
     assert!(delay(10_000) <= delay(500) + ms(20), "{:?}", [delay(10_000), delay(500)]);
 }
+
+#[test]
+fn many_quiet_flows_cost_one_small_knock_a_host() {
+    let peers: Vec<_> = (10..210).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 10), (ALICE, NEAR, 15), (NEAR, BOB, 10)];
+    links.extend(peers.iter().map(|&peer| (NEAR, peer, 5)));
+    let mut world = warmed(&links);
+    peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+    let now = world.now;
+    world.host(ALICE).add_endpoint(Default::default(), now).unwrap();
+    let [_, (packets, bytes)] = [(); 2].map(|()| {
+        world.run(10 * SECOND);
+        let before = world.host(ALICE).stats();
+        for from in 0..2 {
+            peers.iter().for_each(|&to| _ = world.send_as(ALICE, to, 1000, |it| it.from = from));
+            world.run(ms(200));
+        }
+        let after = world.host(ALICE).stats();
+        (after.packets_sent - before.packets_sent, after.bytes_sent - before.bytes_sent)
+    });
+    assert!(packets <= 400 + 200 + 20 && bytes < 400 * 1400, "{packets} packets, {bytes} bytes");
+    assert_all_delivered(&world, ms(100));
+}

@@ -193,6 +193,7 @@ impl Sender {
             && now < session.answered.at + LINGER
             && let Some(path) = peer.path(&mut self.cx)
         {
+            peer.answered.at = Mono(0);
             peer.transmit(key, path, Cargo::Farewell, 0, &mut self.cx);
             peer.settle(&mut self.cx);
         }

@@ -1,20 +1,23 @@
 //! A message never leaves for a receiver that may have stopped long ago.
 //!
-//! Once it has left whole, only the receiver can say that it does not have it. So in a session that has
-//! had no answer for a few seconds, a **knock** goes first: a probe of the message's size, which climbs
-//! the ladder in the message's place. The session's unsent messages wait for its answer.
+//! Once it has left whole, only the receiver can say that it does not have it. So if its host has not
+//! answered for a few seconds, a **knock** goes first: a probe that climbs the ladder in the message's
+//! place. The session's unsent messages wait for its answer.
 
 use std::time::Duration;
+
+use tessa_clock::Budget;
 
 use super::backlog::Piece;
 use super::flight::Cargo;
 use super::peer::Peer;
 use super::route::PathKey;
 use super::session::Session;
-use super::{Context, SessionKey};
+use super::{Context, PROMISE, SessionKey};
 
-/// Knocks go without a cover while the peer owes answers to so many packets, which will tell as much.
-const COVERED: usize = 16;
+/// A full knock is as large as its message, and its cover is probed with it, so that a failure delays the
+/// message no more than in a busy flow. A host affords so many, or quiet flows would triple its load.
+pub(super) const FULL_KNOCKS: Budget = Budget::new(5, 20);
 
 impl Peer {
     /// What leaves for the first `piece` of an unsent message: itself, a knock, or nothing for now.
@@ -26,7 +29,9 @@ impl Peer {
     ) -> Option<Piece> {
         let message = &cx.messages[piece.message];
         let session = &mut cx.sessions[message.session];
-        let is_quiet = cx.now.mono >= session.answered.at + message.lease();
+        let is_quiet = cx.now.mono >= session.answered.at.max(self.answered.at) + message.lease();
+        // Its message rests on that answer, so a successor must not speak for the time before it.
+        session.answered.sent = session.answered.sent.max(self.answered.sent);
         if piece.is_knock {
             if !is_quiet {
                 // The knock was lost, and its cover was answered.
@@ -39,12 +44,17 @@ impl Peer {
             return Some(piece);
         }
         session.behind_knock.push(piece);
-        let is_first = session.knock.is_none();
-        session.knock.get_or_insert(piece.message);
-        is_first.then_some(Piece { is_knock: true, ..piece })
+        if session.knock.is_some() {
+            return None;
+        }
+        session.knock = Some(piece.message);
+        // On a long path, a failover has no time for a round trip more.
+        let is_full =
+            !cx.is_unsteady(&self.rate) && (4 * rto > PROMISE || cx.full_knocks.take(cx.now.mono));
+        Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
     }
 
-    /// Probes the cover of a knock that has just taken `path`. If that has failed, the message can then
+    /// Probes the cover of a full knock that has just taken `path`. If that has failed, the message can then
     /// leave at the first timeout, as its resend would have.
     pub(super) fn cover_knock(
         &mut self,
@@ -53,8 +63,7 @@ impl Peer {
         size: u16,
         cx: &mut Context,
     ) {
-        let is_needed = self.flight.len() <= COVERED && !cx.is_unsteady(&self.rate);
-        let Some(base) = cx.paths[path].place.filter(|_| is_needed) else { return };
+        let Some(base) = cx.paths[path].place else { return };
         let mut ranking = self.choice.rank(cx);
         ranking.retain(|it| !it.is_barred);
         for ranked in self.choice.cover(base, 0, &ranking, cx) {

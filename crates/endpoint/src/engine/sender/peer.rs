@@ -16,6 +16,7 @@ use super::rate::Rate;
 use super::record::{HEAVY, PROOF};
 use super::route::{PathKey, RouteKey};
 use super::rtt::LEAST_MARGIN;
+use super::session::Answered;
 use super::timers::TimerKey;
 use super::trial::{Trials, gap};
 use super::{Context, PROMISE, PeerKey, SessionKey};
@@ -34,6 +35,9 @@ pub(super) struct Peer {
     pub prober: SessionKey,
     /// The run of its process that has welcomed a session last.
     pub run: Option<Run>,
+    /// The last answer in any of its sessions. `at` is forgotten when a goodbye or a farewell could let
+    /// it stop at once.
+    pub answered: Answered,
     /// What its unsettled messages count for.
     pub held: usize,
     /// When it was last sent some of a message.
@@ -66,6 +70,7 @@ impl Peer {
             sessions: Vec::new(),
             prober: SessionKey::default(),
             run: None,
+            answered: Answered::default(),
             held: 0,
             sent_at: Mono(0),
             backlog: Backlog::default(),

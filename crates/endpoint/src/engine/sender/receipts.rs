@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tessa_clock::Mono;
 
 use super::fate::End;
 use super::flight::Cargo;
@@ -48,6 +49,9 @@ impl Sender {
                     peer.held -= cx.settle(message, end.clone());
                 }
             }
+        }
+        if receipt.renew {
+            peer.answered.at = Mono(0);
         }
         let returned = self.take_back(returned);
         let (cx, peer) = (&mut self.cx, &mut self.peers[peer_key]);
@@ -100,6 +104,7 @@ impl Peer {
             let Some(sent) = self.on_answer((key, number), held, cx) else { continue };
             let session = &mut cx.sessions[key];
             session.answered = Answered { at: now, sent: sent.at.max(session.answered.sent) };
+            self.answered = Answered { at: now, sent: sent.at.max(self.answered.sent) };
             // The answer to a knock's cover says nothing of the path that the messages would take.
             if session.knock.is_some() && (is_searching || !matches!(sent.cargo, Cargo::Probe)) {
                 self.end_knock(session);

@@ -204,7 +204,7 @@ impl Peer {
             self.transmit(key, self.choice.spares[place], Cargo::Copy(head), 0, cx);
         }
         if piece.is_knock {
-            if copies == 0 && piece.losses == 0 {
+            if copies == 0 && piece.losses == 0 && piece.len > 0 {
                 self.cover_knock(key, path, size, cx);
             }
             return None;
