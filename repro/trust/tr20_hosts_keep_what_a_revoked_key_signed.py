@@ -20,6 +20,8 @@ def main():
     far, till, teller = house.host("far").recv(), bank.host("till").recv(), bank.host("teller")
     teller.must_pay(till)
     shutil.copytree("bank-1", "copy")
+    # These are public keys. Without them, `host revoke` asks for --force, which 0.2 does not know.
+    shutil.copytree("bank/crypto/granted", "copy/crypto/granted")
     if not CONTROL:
         tell("host revoke teller.pub --net copy")
         teller.must_not_pay(till)
