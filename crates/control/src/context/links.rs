@@ -68,7 +68,7 @@ pub(crate) enum Freshness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Verdict {
     Up,
-    /// Neither end has a fresh report. It is left out, and the answer is partial.
+    /// Neither end has a fresh report, or none that lists it as down has. It is left out, and the answer is partial.
     Unknown,
     Down,
 }
@@ -123,9 +123,12 @@ impl LinkView {
         b: (IsdAs, IfId),
         now: Mono,
     ) -> Verdict {
-        if states.is_down(a.0, a.1) || states.is_down(b.0, b.1) {
+        let listing = [a, b].into_iter().filter(|&(member, id)| states.is_down(member, id));
+        // An end without a fresh report may have taken its "down" back.
+        let is_down = listing.map(|(member, _)| self.is_fresh(member, now)).max();
+        if is_down == Some(true) {
             Verdict::Down
-        } else if self.is_fresh(a.0, now) || self.is_fresh(b.0, now) {
+        } else if is_down.is_none() && (self.is_fresh(a.0, now) || self.is_fresh(b.0, now)) {
             Verdict::Up
         } else {
             self.unknown_verdicts.update(|count| count + 1);

@@ -17,6 +17,7 @@ use crate::context::{Cx, Sender};
 
 /// Longer than the gap between rounds.
 const RECENT: Duration = Duration::from_secs(30);
+const FIRST_READ_WITHIN: Duration = Duration::from_secs(10);
 const FORGET_AFTER: Duration = Duration::from_secs(100);
 /// A clock that moves this much between two readings has been set.
 const JUMP_NS: i128 = 500_000_000;
@@ -31,6 +32,7 @@ pub(super) struct ClockGuard {
     unanswered: BTreeMap<IfId, Mono>,
     /// Our wall clock less our monotonic one.
     offset: i128,
+    started: Mono,
     ask_at: Mono,
     tell_at: Mono,
     judge_again: bool,
@@ -68,6 +70,7 @@ impl ClockGuard {
             readings: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             offset: offset(now.wall.0, now.mono),
+            started: now.mono,
             ask_at: now.mono,
             tell_at: Mono::NEVER,
             judge_again: true,
@@ -81,6 +84,12 @@ impl ClockGuard {
 
     pub fn is_silent(&self, interface: IfId, now: Mono) -> bool {
         self.unanswered.get(&interface).is_some_and(|&since| now - since > SILENT_AFTER)
+    }
+
+    /// Whether no neighbour's clock has been read of late, though there has been time to.
+    pub fn has_no_neighbour(&self, now: Mono) -> bool {
+        let is_neighbour = |witness: &Witness| matches!(witness, Witness::Neighbour(_));
+        now >= self.started + FIRST_READ_WITHIN && !self.readings.keys().any(is_neighbour)
     }
 
     pub fn on_connected(&mut self, cx: &mut Cx, sender: Sender) {

@@ -39,6 +39,8 @@ const UPSTREAM: Pace = Pace {
     linger: ms(0),
     phase: None,
 };
+/// A second core is asked too, so that one that lies cannot hide a link state.
+const SECOND: Pace = Pace { ask_every: ms(1_500), ..UPSTREAM };
 /// After this, the next core is asked too.
 const HEDGE_AFTER: Duration = ms(400);
 
@@ -47,6 +49,7 @@ pub(super) struct Gather {
     siblings: Round,
     cores: Exchange,
     upstream: Round,
+    second: Round,
     sides: Sides,
     /// A sibling wants the reports of one that it cannot reach.
     is_relaying: bool,
@@ -69,7 +72,7 @@ pub(super) struct Gather {
 impl Gather {
     pub fn on_gone(&mut self, peer: Peer) {
         self.open.retain(|&(asker, _), _| asker != peer);
-        for round in [&mut self.siblings, &mut self.upstream] {
+        for round in [&mut self.siblings, &mut self.upstream, &mut self.second] {
             round.on_gone(peer);
         }
         self.cores.on_gone(peer);
@@ -95,6 +98,8 @@ impl Gather {
             Scope::Replica => Some(&mut self.siblings),
             Scope::Member => Some(&mut self.cores.round),
             Scope::Domain => self.cores.delegates(from.isd_as.isd()),
+            Scope::All if self.upstream.awaits(from.peer) => Some(&mut self.upstream),
+            Scope::All if self.second.awaits(from.peer) => Some(&mut self.second),
             Scope::All => Some(&mut self.upstream),
         };
         let Some(round) = round.filter(|round| round.knows(from.peer)) else { return };
@@ -172,7 +177,9 @@ impl Gather {
         } else if cx.member.topology.core {
             Some(self.upstream.ask_any(cx, siblings(cx).collect(), &UPSTREAM, None))
         } else {
-            let cores = reports::nearby_cores(cx).into_iter().map(Peer::Member).collect();
+            let cores = Vec::from_iter(reports::nearby_cores(cx).into_iter().map(Peer::Member));
+            let second = cores.get(1).copied();
+            next = next.min(self.second.ask_all(cx, second, &SECOND).1);
             let (until, due) = self.upstream.ask_any(cx, cores, &UPSTREAM, Some(HEDGE_AFTER));
             // They may be dead, so lookups do not wait for them.
             let others = self.sides.others(cx).into_iter().map(Peer::Member);

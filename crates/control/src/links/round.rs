@@ -129,6 +129,10 @@ impl Round {
         self.sources.contains_key(&peer)
     }
 
+    pub fn awaits(&self, peer: Peer) -> bool {
+        self.sources.get(&peer).is_some_and(|source| source.awaited_since.is_some())
+    }
+
     pub fn on_gone(&mut self, peer: Peer) {
         self.sources
             .entry(peer)

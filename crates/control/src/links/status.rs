@@ -57,6 +57,16 @@ pub(super) fn peers(cx: &Cx, clock: &ClockGuard, snapshot: &mut Snapshot) {
         snapshot.alarm("the clock is more than 2 s from its peers'; nothing is served or deleted until it is set right");
     }
 
+    let had_paths = [Shelf::Up, Shelf::Core, Shelf::Down]
+        .into_iter()
+        .any(|shelf| cx.store.segments(shelf).any(|it| it.hops().len() > 1));
+    let is_alone =
+        clock.has_no_neighbour(cx.now.mono) && cx.connected().all(|it| it.isd_as == cx.me);
+    if cx.watches_links && !cx.links.up.is_empty() && had_paths && is_alone {
+        snapshot
+            .alarm("links are up, but no other member can be reached; check this member's clocks");
+    }
+
     let mut siblings = Vec::new();
     for (index, replica) in
         (0..).zip(&cx.member.topology.replicas).filter(|&(index, _)| index != cx.index)

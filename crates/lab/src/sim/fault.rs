@@ -24,6 +24,8 @@ pub enum Fault {
     Withhold(NodeId),
     /// The same, but it gives the segments that start at its own member.
     KeepToOwn(NodeId),
+    /// It takes in no link state, and so serves and reports as if nobody had one.
+    HideLinkStates(NodeId),
     /// Every write fails.
     FullDisk(NodeId),
     /// Every write takes this much longer.
@@ -100,6 +102,7 @@ impl World {
             Fault::Isolate(node) => self.nodes[node].isolated = on,
             Fault::Withhold(node) => self.nodes[node].withholds = on,
             Fault::KeepToOwn(node) => self.nodes[node].keeps_to_own = on,
+            Fault::HideLinkStates(node) => self.nodes[node].hides_link_states = on,
             Fault::Block(from, to) if on => drop(self.transport.blocked.insert((from, to))),
             Fault::Block(from, to) => drop(self.transport.blocked.remove(&(from, to))),
             Fault::Skew(node, millis) => {

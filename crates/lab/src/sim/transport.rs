@@ -10,6 +10,7 @@ use tessa_clock::Mono;
 use tessa_control::Sender;
 use tessa_path::Segment;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_rpc::{Peer, Routes};
 
@@ -188,6 +189,17 @@ impl World {
                     set.segments.retain(|it| is_own(it));
                 }
             }
+        }
+        let far = self.transport.connections.get(&id).map(|it| it.ends[1 - side].node);
+        if let Body::Links(LinksMessage { kind: Some(Kind::States(states)) }) = &mut body
+            && far.is_some_and(|far| self.nodes[far].hides_link_states)
+        {
+            states.states.clear();
+        }
+        if let Body::Links(LinksMessage { kind: Some(Kind::Answer(answer)) }) = &mut body
+            && far.is_some_and(|far| self.nodes[far].hides_link_states)
+        {
+            answer.numbers.fill(0);
         }
         let mut bytes = Vec::new();
         body.encode(&mut bytes);

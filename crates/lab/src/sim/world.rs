@@ -80,6 +80,7 @@ pub(super) struct Node {
     pub clock_offset_ns: i64,
     pub isolated: bool,
     pub withholds: bool,
+    pub hides_link_states: bool,
     pub keeps_to_own: bool,
     /// What has arrived during a pause. `None` while it runs.
     pub backlog: Option<Vec<Input>>,
@@ -246,6 +247,7 @@ impl World {
             clock_offset_ns: self.rng.i64(-5_000_000..5_000_000),
             isolated: false,
             withholds: false,
+            hides_link_states: false,
             keeps_to_own: false,
             backlog: None,
             wake_at: Duration::MAX,

@@ -339,3 +339,31 @@ fn a_peering_link_whose_ends_both_fell_silent_makes_no_new_path() {
         assert_eq!(script.paths(D, route), paths);
     }
 }
+
+#[test]
+fn a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_with_a_second_core() {
+    let cores = [(A, 1, C, 1, "CHILD"), (A, 2, B, 1, "CORE"), (B, 2, C, 2, "CHILD")];
+    let carrier = [(A, 3, E, 1, "CHILD"), (B, 3, E, 2, "CHILD")];
+    let links = [&cores[..], &carrier, &[(E, 3, D, 1, "CHILD"), (E, 4, D, 2, "CHILD")]].concat();
+    let mut script = Script::small(&[A, B], &links);
+    script.each_replica(A, Fault::HideLinkStates);
+    // C misses B's turn to tell it, which at a core with many members may come too late.
+    let deaf = script.each_replica(C, Fault::HideLinkStates);
+    script.world.begin(Fault::Cut(script.slot(E, 3)));
+    script.run_ms(4_800);
+    deaf.into_iter().for_each(|fault| script.world.end(fault));
+    script.ask(C, Some(1), D);
+    script.run_ms(200);
+    assert!(!crosses(&script.look_up(C, Some(1), D).unwrap(), E, 3));
+}
+
+#[test]
+fn a_down_from_a_member_that_has_fallen_silent_makes_the_answer_partial() {
+    let mut script = Script::new();
+    script.world.reload(ia(E), |member| member.settings.drained = [1].into());
+    script.run_ms(7_000);
+    assert!(is_complete(&script.look_up(Y, None, E).unwrap()));
+    script.each_replica(E, Fault::Pause);
+    script.run_ms(5_000);
+    assert!(!is_complete(&script.look_up(Y, None, E).unwrap()));
+}

@@ -1,0 +1,15 @@
+# KN-13: Reports are unsigned, so one core can keep a dead link in answers (partly fixed)
+
+- **Found by** the project's own records.
+- **Showed as** a limit in the manual: 7 s at a member with a second core, 25 s a hop without one, or until expiry if
+  neither end can sign.
+- **Cause.** A server took one core's word for which link states are current, and heard from a second core only in its
+  turn.
+- **Fix.** While lookups wait, a member asks a second core too, every 1.5 s, and fetches any record that it names. The
+  rest stands. Signed reports would have every server with lookups check about 500 signatures a second among 420
+  members. A hash chain would be cheap, but like a signature it dates a report by the wall clock, and 2 s of skew do not
+  fit into the 5 s beside 1.5 s of detection and the reports' way. Neither was built. Nor was the restart of the 5 s at
+  a second failure changed.
+- **Cost.** A sixth more questions for reports while lookups wait, and a standby dials a second core.
+- **Test.** `a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_with_a_second_core`. Two earlier versions
+  passed without the fix, since an honest core held the segments and left them out.
