@@ -1,0 +1,65 @@
+"""A gateway makes its first payment to B while the peering link A-B is down. The link returns, and stays up for 40 s.
+
+F6, L8: the flow must return to that path, its fastest and its only spare. Then A's parent link is cut, and B6 asks that
+payments go on over the peering link. Since STO-13 segments leave out a peering link that is down, and nothing marks
+such a set as reduced, so neither the route (directory/mod.rs, `came_up`) nor a replica's cache looks again.
+The control leaves the peering link up throughout. 93bb1d1 holds.
+"""
+
+import json
+import subprocess
+import time
+import urllib.error
+
+from harness import CONTROL, PAGES, TESSA, Network, fault, held, sample, say, tally, unsure, wait_for, wait_for_paths
+
+net = Network()
+core = net.member("K", core=True)
+a, b = net.member("A"), net.member("B")
+above_a = net.link(core, a, latency_ms=20)
+net.link(core, b, latency_ms=20)
+peering = net.link(a, b, "peer")
+net.start()
+wait_for_paths(a, b, 2)
+address = b.receive()
+if not CONTROL:
+    peering.cut()
+time.sleep(8)
+
+
+def pay():
+    try:
+        return json.load(PAGES.open(f"http://127.0.0.1:8001/v1/messages?to={address}", b"pay 100 EUR"))
+    except urllib.error.HTTPError as error:
+        return json.load(error)
+    except OSError:
+        return None
+
+
+def timed():
+    began = time.monotonic()
+    return pay()["outcome"], round(time.monotonic() - began, 1)
+
+
+command = [TESSA, "gateway", "--net", a.folder, "--listen", "127.0.0.1:8001"]
+subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+if wait_for(pay, 10, "the gateway")["outcome"] != "acknowledged":
+    unsure("set-up: the first payment failed")
+# A new route may look once more by itself. Let that pass, with sets read after the cut.
+a.paths(b, "--fresh")
+time.sleep(25)
+for router in peering.ends:
+    router.heal()
+wait_for(lambda: not any(it.replicas[0].status()["links_down"] for it in (a, b)), 10, "the link's return")
+by_core = sample(lambda: core.isd_as in pay()["networks"], 40)
+say(f"payments that crossed the core in the 40 s after the return: {tally(by_core)}")
+
+above_a.cut()
+after = sample(timed, 15)
+say(f"after the cut above A, outcomes and seconds: {tally(after)}")
+if by_core[-1] or any(outcome != "acknowledged" or seconds > 1 for outcome, seconds in after):
+    fault(
+        f"expected payments on the peering link 40 s after its return; the last crossed the core: {by_core[-1]}; "
+        f"after the cut above A, outcomes and seconds: {tally(after)}"
+    )
+held("payments returned to the peering link, and outlasted the cut above A")
