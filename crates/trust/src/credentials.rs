@@ -67,6 +67,7 @@ impl Credentials {
     /// Adds the installed material. After an error, it has added all that is sound.
     pub fn add_to(&self, store: &mut TrustStore, now: Wall) -> Result<(), TrustError> {
         store.set_home(self.installed.isd_as().isd());
+        store.serves_host = matches!(self.keys, Keys::Host(..));
         let installed = store.install(&self.trcs, now);
         installed.and(store.add_saved(&self.chains, &self.decisions, now))
     }

@@ -112,7 +112,7 @@ impl Trust {
     pub fn new(cx: &mut Cx, credentials: Credentials) -> Trust {
         let Credentials { member: own, authority } = credentials;
         cx.signer = own.signer(&cx.trust, cx.now.wall);
-        let mut trust = Trust {
+        let trust = Trust {
             issuer: authority.map(Issuer::new),
             own,
             flood: Flood::new(cx),
@@ -127,7 +127,7 @@ impl Trust {
             refused: 0,
             deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
         };
-        trust.revoke_hosts_again(cx);
+        cx.trust.revoke_hosts_again(&cx.signer, cx.now.wall);
         trust
     }
 
@@ -142,7 +142,7 @@ impl Trust {
         self.issue(cx);
         self.flood.push(cx, before);
         self.choose_signer(cx);
-        self.revoke_hosts_again(cx);
+        cx.trust.revoke_hosts_again(&cx.signer, cx.now.wall);
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: TrustMessage) {
@@ -338,21 +338,7 @@ impl Trust {
             tracing::info!(new_key, %until, "signing under a new certificate or TRC");
             cx.signer = signer;
             cx.raise(Event::SignerChanged);
-            self.revoke_hosts_again(cx);
-        }
-    }
-
-    /// Signs the member's revocations of hosts with its present key, since others keep each only
-    /// as long as the key that signed it.
-    fn revoke_hosts_again(&mut self, cx: &mut Cx) {
-        let again = cx.trust.lasting_revocations(cx.me).filter_map(|it| match &it.subject {
-            Subject::Host(_, host) if it.key_id() != cx.signer.key_id() => {
-                Decision::revoke_host(host, &cx.signer, it.decided_at).ok()
-            }
-            _ => Some(it.clone()),
-        });
-        for revocation in again.collect::<Vec<_>>() {
-            drop(cx.trust.add_decision(revocation, cx.now.wall));
+            cx.trust.revoke_hosts_again(&cx.signer, cx.now.wall);
         }
     }
 }

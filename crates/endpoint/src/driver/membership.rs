@@ -95,6 +95,7 @@ impl Membership {
         match self.take_up(directory, ip, now) {
             Ok(()) => {
                 (self.stamp, self.refusal) = (stamp, None);
+                self.keeper.look_again();
                 engine.set_routers(self.routers());
                 self.follow_trust(directory.trust(), engine, now);
             }
@@ -136,8 +137,9 @@ impl Membership {
     /// Follows bans, renewals and changes of the member's key.
     pub fn follow_trust(&mut self, trust: &TrustStore, engine: &mut Engine, now: Now) {
         engine.follow_trust(trust, now);
-        engine.set_signer(self.signer(trust, now), now);
-        self.keeper.keep(&self.member, &self.credentials, trust);
+        let signer = self.signer(trust, now);
+        self.keeper.keep(&self.member, &self.credentials, signer.chain(), trust);
+        engine.set_signer(signer, now);
     }
 
     pub fn alarm(&self, now: Mono) -> Option<String> {

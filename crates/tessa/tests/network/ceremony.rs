@@ -302,6 +302,7 @@ fn slips_that_would_leave_the_network_as_it_was_are_refused() {
     desk.all(
         "approve m.csr --net a --out m.pem\n accept m.pem --net m\n host key --net h --out h.pub",
     );
+    desk.all("host key --net own --out m/crypto/granted/127.0.0.1-01234567.pub");
     desk.refuses("host revoke h.pub --net m", "no record of a grant");
     desk.refuses("host revoke h.pub --force --net m", "no replica took it");
     desk.all("trc build a.crt b.crt --cores 7-1 --lasts 1h --out short.pld");

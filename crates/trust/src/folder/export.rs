@@ -61,7 +61,7 @@ impl Folder {
         let wanted = wanted.collect::<Result<BTreeMap<_, _>, FolderError>>()?;
 
         let mut surplus = self.surplus_secrets(out, &wanted)?;
-        if !roles.replica {
+        if !roles.replica && !out.root.join(HOST_KEY).exists() {
             surplus.extend(out.list(MEMBER, "pem")?);
         }
         if !roles.ca && out.root.join(REGISTER).exists() {
@@ -85,7 +85,7 @@ impl Folder {
         wanted.iter().try_for_each(|(name, text)| out.write(name, text).map(drop))?;
         if let Some((own, signer)) = own.zip(signer) {
             trust.domains().try_for_each(|isd| out.keep_trcs(trust.trcs(isd), true))?;
-            out.merge(&own.decisions)?;
+            out.merge(own.decisions.iter().filter(|decision| decision.is_by_root()))?;
             out.keep_decisions(trust, signer.isd_as())?;
             out.save_chain(signer.chain())?;
         }

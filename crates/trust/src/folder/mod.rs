@@ -193,10 +193,11 @@ impl Folder {
         self.write(&name, &to_pem("PUBLIC KEY", [key.spki()]))
     }
 
-    /// Whether [`Folder::save_granted`] has kept this key.
-    pub fn has_granted(&self, key: &PublicKey) -> Result<bool, FolderError> {
-        let ending = format!("-{}.pub", &key.digest()[..8]);
-        Ok(self.list(GRANTED, "pub")?.iter().any(|path| path.to_string_lossy().ends_with(&ending)))
+    /// Whether [`Folder::save_granted`] has kept other keys, and not this one. A replica's folder has none.
+    pub fn has_granted_only_others(&self, key: &PublicKey) -> Result<bool, FolderError> {
+        let (granted, ending) =
+            (self.list(GRANTED, "pub")?, format!("-{}.pub", &key.digest()[..8]));
+        Ok(!granted.is_empty() && !granted.iter().any(|it| it.to_string_lossy().ends_with(&ending)))
     }
 
     /// Where the CA's key is.
@@ -313,7 +314,8 @@ impl Folder {
         self.write(&name, &to_pem(label, [decision.encode()]))
     }
 
-    /// Installs those of `decisions` that are news to the folder, and returns their files.
+    /// Installs those of `decisions` that are news to the folder, and returns their files. A host's
+    /// revocation takes the place of one that another key has signed.
     pub fn merge<'a>(
         &self,
         decisions: impl IntoIterator<Item = &'a Decision>,
@@ -324,7 +326,8 @@ impl Folder {
             let is_news = match read_one(&self.root.join(name), label, Decision::parse) {
                 // Of two that are the same but for the signature, the saved one may be damaged.
                 Ok(old) if old.signed_bytes() == decision.signed_bytes() => old != *decision,
-                Ok(old) => decision.is_by_root() && decision.overrides(&old),
+                Ok(old) if decision.is_by_root() => decision.overrides(&old),
+                Ok(old) => decision.key_id() != old.key_id(),
                 Err(_) => true,
             };
             saved.extend(is_news.then(|| self.save_decision(decision)).transpose()?);

@@ -1,5 +1,6 @@
 //! Bans, revocations and admissions: who may sign them, and what follows from them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Wall;
@@ -7,7 +8,8 @@ use tessa_wire::{Isd, IsdAs};
 
 use super::TrustStore;
 use crate::{
-    Certificate, Chain, Decision, FormatError, Kind, Material, PublicKey, Subject, Trc, TrustError,
+    Certificate, Chain, Decision, FormatError, Kind, Material, PublicKey, Signer, Subject, Trc,
+    TrustError,
 };
 
 /// Past one of these, the new decision is refused. Only its signer's own room is used up.
@@ -191,7 +193,9 @@ impl TrustStore {
             Subject::Domain(other, _) => self.domains.get(&by)?.admitted.get(other),
             Subject::Host(member, host) => {
                 let held = self.revoked_hosts(*member).iter().find(|it| it.subject == *subject);
-                held.or_else(|| self.saved_hosts.get(&(*member, host.clone())))
+                held.or_else(|| {
+                    self.saved_hosts.get(&(*member, host.clone())).filter(|it| self.counts(it))
+                })
             }
         }
     }
@@ -208,12 +212,38 @@ impl TrustStore {
         self.members.get(&member).map_or(&[], |member| &member.revoked_hosts)
     }
 
-    /// Those of them that are to last, and those in the own folder. What a revoked key has signed
-    /// may be its thief's doing.
+    /// Those of them that are to last, and those in the own folder: one for each host. What a revoked
+    /// key has signed may be its thief's doing.
     pub fn lasting_revocations(&self, member: IsdAs) -> impl Iterator<Item = &Decision> {
-        let is_sound = move |it: &&Decision| !self.has_revoked(member, it.key_id());
-        let saved = self.saved_hosts.values().filter(move |it| it.signed_by() == member);
-        self.revoked_hosts(member).iter().filter(is_sound).chain(saved)
+        let is_sound = |it: &&Decision| !self.has_revoked(member, it.key_id());
+        let saved =
+            self.saved_hosts.values().filter(|it| it.signed_by() == member && self.counts(it));
+        // The last one wins: a saved copy is good until its key is revoked.
+        let held = self.revoked_hosts(member).iter();
+        let all = saved.clone().chain(held.chain(saved).filter(is_sound));
+        let by_host = all.filter_map(|it| match &it.subject {
+            Subject::Host(_, host) => Some((host, it)),
+            _ => None,
+        });
+        BTreeMap::from_iter(by_host).into_values()
+    }
+
+    /// Signs those with the member's present key, since others keep each only as long as its key.
+    pub fn revoke_hosts_again(&mut self, signer: &Signer, now: Wall) {
+        let again = self.lasting_revocations(signer.isd_as()).filter_map(|it| match &it.subject {
+            Subject::Host(_, host) if it.key_id() != signer.key_id() => {
+                Decision::revoke_host(host, signer, it.decided_at).ok()
+            }
+            _ => Some(it.clone()),
+        });
+        for revocation in Vec::from_iter(again) {
+            // It fails while the key has no trusted chain, and is tried again with the next chain.
+            drop(self.add_decision(revocation, now));
+        }
+    }
+
+    fn counts(&self, saved: &Decision) -> bool {
+        !(self.serves_host && self.has_revoked(saved.signed_by(), saved.key_id()))
     }
 
     /// Whether the member is banned.

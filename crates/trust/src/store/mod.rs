@@ -33,7 +33,10 @@ pub struct TrustStore {
     home: Option<Isd>,
     domains: BTreeMap<Isd, Roots>,
     members: BTreeMap<IsdAs, Member>,
-    /// The revocations of hosts in the own folder, which count whichever key signed them.
+    /// Whether the own folder is a host's, which also holds what nobody has looked at.
+    pub(crate) serves_host: bool,
+    /// The revocations of hosts in the own folder, which need no chain. In an operator's folder they
+    /// count even if their key is revoked.
     saved_hosts: BTreeMap<(IsdAs, PublicKey), Decision>,
     log: Log,
     generation: u64,

@@ -200,3 +200,29 @@ fn no_decision_is_dated_so_late_that_none_can_follow() {
     let last_word = decide(&domain, &Subject::Member(LEAF), false, Wall(u64::MAX));
     assert!(store.add_decision(last_word, NOW).is_err());
 }
+
+#[test]
+fn what_a_host_has_saved_of_a_revoked_keys_word_counts_only_once_it_is_signed_again() {
+    let ((mut domain, _), dir) = (founded(), tempfile::tempdir().unwrap());
+    let (folder, stolen) = (Folder::scratch(dir.path()), domain.signer(LEAF));
+    let time = tessa_trust::Validity { from: NOW, until: NOW + HOUR };
+    let own = folder.keep_host_key().unwrap();
+    let grants = domain.credentials(LEAF).grant(own.public(), [127, 0, 0, 1].into(), time);
+    folder.save_grants(&grants.unwrap()).unwrap();
+    let other = tessa_trust::PrivateKey::generate().public().clone();
+    folder.merge([&Decision::revoke_host(&other, &stolen, NOW).unwrap()]).unwrap();
+    domain.roll_over(Duration::ZERO, true, NOW).unwrap();
+    folder.keep_trcs(&domain.credentials(LEAF).trcs, true).unwrap();
+    folder.save_chain(domain.signer(LEAF).chain()).unwrap();
+    let is_revoked = || {
+        let store = Credentials::load(dir.path()).unwrap().trust_store(NOW).unwrap();
+        store.decision(1, &Subject::Host(LEAF, other.clone())).is_some()
+    };
+    assert!(is_revoked());
+    folder
+        .merge([&decide(&domain, &Subject::Key(LEAF, stolen.public().clone()), false, NOW)])
+        .unwrap();
+    assert!(!is_revoked());
+    folder.merge([&Decision::revoke_host(&other, &domain.signer(LEAF), NOW).unwrap()]).unwrap();
+    assert!(is_revoked());
+}

@@ -88,3 +88,13 @@ fn a_routers_folder_keeps_no_draft_chain_or_setting_of_an_earlier_export() {
     assert_eq!(folders.export(ROUTER).unwrap(), ["keys/internal.key", "keys/master0.key"]);
     assert_eq!(["crypto/as", "keys", "."].map(|place| folders.left_in(place)), [0, 2, 0]);
 }
+
+#[test]
+fn a_host_in_a_routers_folder_keeps_its_chain() {
+    let (folders, (domain, _)) = (Folders::new(), founded());
+    let out = Folder::scratch(&folders.out);
+    out.keep_host_key().unwrap();
+    let chain = out.save_chain(domain.signer(CORES[0]).chain()).unwrap();
+    assert!(folders.export(ROUTER).unwrap().contains(&"crypto/host/host.key".to_owned()));
+    assert!(chain.exists());
+}

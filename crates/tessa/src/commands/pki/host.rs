@@ -58,7 +58,7 @@ pub struct GrantArgs {
     #[arg(long)]
     ip: IpAddr,
     #[command(flatten)]
-    pub(super) net: Net,
+    net: Net,
     /// The host's folder, or one to be copied over it. Nothing secret is written.
     #[arg(long, value_name = "HOSTDIR")]
     out: PathBuf,
@@ -77,7 +77,7 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     let mut member = Member::load(&args.net.dir)?;
     let (me, own) = (member.topology.isd_as, Credentials::of(&member)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
-    let (trust, revocation) = (args.net.current(now)?, Subject::Host(me, key.clone()));
+    let (mut trust, revocation) = (args.net.current(now)?, Subject::Host(me, key.clone()));
     ensure!(
         trust.lasting_revocations(me).all(|decision| decision.subject != revocation),
         "{} is revoked; have the host make a new key in an empty folder",
@@ -88,8 +88,10 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
 
     args.net.folder().save_granted(&key, args.ip)?;
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
+    let signer = own.signer(&trust, now);
+    trust.revoke_hosts_again(&signer, now);
     folder.keep_decisions(&trust, me)?;
-    folder.save_chain(own.signer(&trust, now).chain())?;
+    folder.save_chain(signer.chain())?;
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     member.save()?;
     folder.save_grants(&grants)?;
@@ -117,7 +119,7 @@ fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
     let (key, own) = (read_key(&args.key)?, Credentials::load(&args.net.dir)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
     ensure!(
-        args.force || args.net.folder().has_granted(&key)?,
+        args.force || !args.net.folder().has_granted_only_others(&key)?,
         "{} has no record of a grant to that key; check the folder, or add --force",
         args.net.dir.display()
     );

@@ -79,7 +79,6 @@ impl Command {
             Command::Cert(args) => (&args.net.dir, true),
             Command::Trc(Trc::Publish(args)) => (&args.net.dir, true),
             Command::Host(Host::Key(args)) => (&args.net, true),
-            Command::Host(Host::Grant(args)) => (&args.net.dir, false),
             Command::Host(Host::Revoke(args)) => (&args.net.dir, false),
             Command::Approve(args) => (&args.net.dir, false),
             Command::Accept(args) => (&args.net.dir, false),
@@ -91,6 +90,8 @@ impl Command {
             Command::Revoke(args) => (&args.net.dir, false),
             Command::Admit(args) => (&args.net.dir, false),
             Command::Withdraw(args) => (&args.net.dir, false),
+            // It only adds a file of its own, and many must not hold up a revocation.
+            Command::Host(Host::Grant(_)) => return Ok(None),
             Command::Request(_) | Command::Digests(_) | Command::Trc(_) => return Ok(None),
         };
         lock(dir, may_be_new).map(Some).with_context(|| dir.display().to_string())

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -36,14 +36,17 @@ pub enum Taken {
     Saved,
 }
 
-/// Adds to `trust` what the replicas hold. Returns how many told all, and how many there are.
+/// Adds to `trust` what the replicas hold. A majority has every saved decision, so the rest are not
+/// waited for. Returns how many told all, and how many there are.
 pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, usize)> {
-    let subscription = [feed::subscribe(trust)];
-    let answers = ask_all(net, |replica| {
-        let mut answer = Vec::new();
-        let told =
-            open(replica, &subscription).and_then(|mut link| read_feed(&mut link, &mut answer));
-        (told.is_ok(), answer)
+    let (subscription, told) = ([feed::subscribe(trust)], AtomicUsize::new(0));
+    let answers = ask_all(net, |replica, of| {
+        let (mut answer, is_needless) = (Vec::new(), || 2 * told.load(Relaxed) > of);
+        let has_told = open(replica, &subscription)
+            .and_then(|mut link| read_feed(&mut link, &mut answer, is_needless))
+            .is_ok();
+        told.fetch_add(has_told.into(), Relaxed);
+        (has_told, answer)
     })?;
     let counts = (answers.iter().filter(|(told, _)| *told).count(), answers.len());
     for message in answers.into_iter().flat_map(|(_, answer)| answer) {
@@ -63,10 +66,10 @@ pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<Taken> {
     let mut messages = Vec::from_iter(kinds.map(|kind| TrustMessage { kind: Some(kind) }));
     messages.push(feed::subscribe(&TrustStore::new()));
     let is_saved = AtomicBool::new(false);
-    let ask = |replica| {
+    let ask = |replica, _| {
         let (mut link, mut answer) = (open(replica, &messages)?, Vec::new());
         // A replica that is catching up does not end its feed yet.
-        read_feed(&mut link, &mut answer).ok();
+        read_feed(&mut link, &mut answer, || is_saved.load(Relaxed)).ok();
         let (holds_all, until) = (holds_all(&answer, pieces), Instant::now() + SAVE_TIMEOUT);
         let is_verdict = |it: &TrustMessage| matches!(it.kind, Some(Kind::Saved(_)));
         let mut verdict = answer.into_iter().find(is_verdict);
@@ -92,14 +95,15 @@ fn holds_all(answer: &[TrustMessage], pieces: &[Material]) -> bool {
     pieces.iter().all(|piece| held.contains(&piece.id()))
 }
 
-/// Calls `ask` for all replicas at once. A folder with no topology has none.
-fn ask_all<T: Send>(net: &Net, ask: impl Fn(SocketAddr) -> T + Sync) -> Result<Vec<T>> {
+/// Calls `ask` for all replicas at once, with their number. A folder with no topology has none.
+fn ask_all<T: Send>(net: &Net, ask: impl Fn(SocketAddr, usize) -> T + Sync) -> Result<Vec<T>> {
     if !NetDir::new(&net.dir).topology().try_exists()? {
         return Ok(Vec::new());
     }
     let replicas = Member::load(&net.dir)?.topology.replicas;
     Ok(thread::scope(|scope| {
-        let calls = replicas.iter().map(|replica| scope.spawn(|| ask(replica.addr)));
+        let calls =
+            replicas.iter().map(|replica| scope.spawn(|| ask(replica.addr, replicas.len())));
         calls.collect::<Vec<_>>().into_iter().filter_map(|call| call.join().ok()).collect()
     }))
 }
@@ -111,9 +115,13 @@ fn open(replica: SocketAddr, messages: &[TrustMessage]) -> io::Result<HostLink> 
 }
 
 /// Adds to `answer` what comes before the end of the feed.
-fn read_feed(link: &mut HostLink, answer: &mut Vec<TrustMessage>) -> io::Result<()> {
+fn read_feed(
+    link: &mut HostLink,
+    answer: &mut Vec<TrustMessage>,
+    is_needless: impl Fn() -> bool,
+) -> io::Result<()> {
     let mut heard = Instant::now();
-    while heard.elapsed() < TIMEOUT {
+    while heard.elapsed() < TIMEOUT && !is_needless() {
         match next(link)? {
             Some(message) if feed::is_complete(&message) => return Ok(()),
             Some(message) => {
