@@ -258,7 +258,12 @@ impl Module for Beaconing {
             }
             Event::SignerChanged => self.on_signer_changed(cx),
             Event::Reloaded => {
+                let shelf = self.local.shelf;
                 self.local = Local::new(cx, self.local.version + 1);
+                // A core sorts the same offers into other pools, and shelves them elsewhere.
+                if self.local.shelf != shelf && self.collector.is_some() {
+                    self.collector = Some(Collector::new(cx, &self.local, &self.shares));
+                }
                 self.greetings.judge(cx);
                 self.supply.review_all(cx, &self.local);
                 self.collector

@@ -1,0 +1,30 @@
+# KN-2: New keys collapse a starved network (partly fixed)
+
+- **Found by** the project's own records.
+- **Showed as** `transit-rollover.yaml` getting worse to its end. Replicas kept 16 of 32 cores busy while half of all
+  messages were refused, and checked only 10 to 60 signatures a second each.
+- **Cause.** The first paths need more processor time than the messages leave. What kept the machine full afterwards
+  was waiting taken for failure:
+  - Once reports were 2 s old, each core dialled and asked all 60 cores of the other domains, and members hedged from core to core.
+    That aged the reports further, and a link without a fresh report is left out of answers.
+  - Hosts and replicas left servers that were only slow, for others with cold caches. Standbys took over from speakers that were only late.
+  - The budget never slowed the refill: its least turn, 16 segments in 250 ms, is twice the rate that the refill is meant to have.
+- **Fix.** A process knows its strain, which is how late it has lately been run. Those rules now [go by it](../../docs/protocol/new-keys.md#on-a-starved-machine).
+  In 10 s of overload a core's speaker had dialled 53 times; with the rule for reports, 10 times in 12 s (one run each).
+- **Cost.** On a starved machine a server that is really dead is left up to 4 s later, cores that have lost each other give partial
+  answers for longer, and the usual sets return later.
+- **Test.** `the_refill_yields_on_a_starved_machine_and_ends_after_it` pauses the simulator's replicas in turns, and fails without the strain.
+  The rules for reports, patience and connections have no test that fails without them. Pauses cost no processor time, so they
+  start no such loop: a test of the questions between cores passed either way, and was dropped.
+
+## A small form
+
+72 members on 6 cores collapsed in the same way on a busy machine, and barely on a calmer one, so it is no test. Take
+`tessa lab topology --networks 72 --domains 4 --neighbours 25 --cores 36 --endpoints 3000` for the topology of
+`transit-rollover.yaml`, with 8,000 messages and 40 lookups a second, and run it under `taskset -c 0-5`.
+
+## What failed
+
+- **Patience and a yielding refill alone** did not end the collapse: 1,015,249 refused in one run.
+- **A rest after each batch of signature checks,** in proportion to the strain, changed nothing that one run shows (694,835 refused).
+  Signatures are under a tenth of a starved speaker's time.
