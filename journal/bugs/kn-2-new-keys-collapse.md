@@ -14,7 +14,8 @@
 - **Cost.** On a starved machine a server that is really dead is left up to 4 s later, cores that have lost each other give partial
   answers for longer, and the usual sets return later.
 - **Test.** `the_refill_yields_on_a_starved_machine_and_ends_after_it` pauses the simulator's replicas in turns, and fails without the strain.
-  The rules for reports, patience and connections have no test that fails without them. Pauses cost no processor time, so they
+  So do `a_starved_asker_is_more_patient_but_not_after_one_stall` and `a_starved_dialler_takes_a_late_answer_for_no_silent_route`.
+  The rules for reports have no such test. Pauses cost no processor time, so they
   start no such loop: a test of the questions between cores passed either way, and was dropped.
 
 ## A small form

@@ -343,3 +343,32 @@ impl<T> Open<T> {
         Ended { server, ask: self.ask, tag: self.tag, reply }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_starved_asker_is_more_patient_but_not_after_one_stall() {
+        let (mut client, mut work) =
+            (Client::new(IsdAs(1), 1, Duration::from_secs(2)), Work::new());
+        let now = Now::default();
+        let ask = Ask {
+            name: SetName::UP,
+            need: Need::NoPath,
+            max_age: Duration::MAX,
+            made: now.mono,
+            verify_by: Mono::NEVER,
+            held: SegmentSet::default(),
+            park: None,
+            confirm: false,
+            avoid: Arc::default(),
+        };
+        client.ask("server", ask, (), now.mono);
+        for patience in [2, 3].map(Duration::from_secs) {
+            work.on_late(Duration::from_millis(250), now.mono);
+            client.verify(&mut Verifier::new(), &TrustStore::new(), &mut work, now);
+            assert_eq!(client.next_timeout(), Some((now.mono + patience, "server")));
+        }
+    }
+}

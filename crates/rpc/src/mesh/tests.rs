@@ -375,3 +375,17 @@ fn a_long_message_shows_progress_until_it_is_whole() {
     world.run(2_000);
     assert_eq!(world.seen(0), "m");
 }
+
+#[test]
+fn a_starved_dialler_takes_a_late_answer_for_no_silent_route() {
+    let mut world = World::connected();
+    world.paused = vec![1, 2, 3];
+    world.meshes[0].send(PEER, BEAT);
+    world.run(5);
+    // It is run 200 ms after it asked to be.
+    world.now = world.meshes[0].wake_at.unwrap() + Duration::from_millis(200);
+    world.run(100);
+    assert_eq!(world.meshes[0].counters().silent_routes, 0);
+    world.run(400);
+    assert!(world.meshes[0].counters().silent_routes > 0);
+}
