@@ -16,9 +16,22 @@ pub fn subscribe(store: &TrustStore) -> TrustMessage {
     TrustMessage { kind: Some(Kind::Subscribe(held)) }
 }
 
-/// Whether a replica has now sent all that it held when the host subscribed.
-pub fn is_complete(message: &TrustMessage) -> bool {
-    matches!(message.kind, Some(Kind::Digest(_)))
+/// What a replica says once it has sent all that it holds, and again when that changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// That is all that its member knows.
+    Complete,
+    /// It is catching up or cut off, so its siblings may know more.
+    Unsure,
+}
+
+/// Whether `message` ends a feed, and how.
+pub fn end(message: &TrustMessage) -> Option<End> {
+    match message.kind {
+        Some(Kind::Digest(_)) => Some(End::Complete),
+        Some(Kind::Unsure(_)) => Some(End::Unsure),
+        _ => None,
+    }
 }
 
 /// Batches in which each piece verifies as it comes: the own domain's first, with its admissions.

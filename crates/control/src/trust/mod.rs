@@ -90,8 +90,8 @@ pub(crate) struct Trust {
     /// Whether a decision was refused that a roster may yet attest.
     awaits_roster: bool,
     hosts: BTreeSet<Peer>,
-    /// Those that are yet to be told that they have all.
-    unconfirmed: BTreeSet<Peer>,
+    /// Whether they were last told that they have all that the member knows.
+    is_sure: bool,
     waiting: BTreeMap<Peer, Waiting>,
     /// The generation that the hosts and the signer are up to date with.
     passed_on: u64,
@@ -120,7 +120,7 @@ impl Trust {
             saving: Saving::new(cx),
             awaits_roster: false,
             hosts: BTreeSet::new(),
-            unconfirmed: BTreeSet::new(),
+            is_sure: false,
             waiting: BTreeMap::new(),
             passed_on: 0,
             disputed: BTreeSet::new(),
@@ -171,22 +171,32 @@ impl Trust {
 
     fn subscribe(&mut self, cx: &mut Cx, host: Peer, held: &[u8]) {
         self.pass_on(cx);
+        self.confirm(cx);
         if self.hosts.insert(host) {
             let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
             let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
             let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
-            self.unconfirmed.insert(host);
-            self.confirm(cx);
+            let end = self.end_of_feed(cx);
+            send(cx, host, end);
         }
     }
 
-    /// Tells hosts that they have all, unless the siblings may still have more.
+    /// Tells the hosts when this replica gains or loses touch with a majority.
     fn confirm(&mut self, cx: &mut Cx) {
-        while cx.store.state() != State::CatchingUp
-            && let Some(host) = self.unconfirmed.pop_first()
-        {
-            send(cx, host, Kind::Digest(self.flood.digest(cx).to_vec().into()));
+        let replicas = cx.member.topology.replicas.len() as u8;
+        let siblings = (0..replicas).filter(|&it| cx.is_connected(Peer::Sibling(it))).count();
+        let is_sure = cx.store.state() != State::CatchingUp && 2 * (1 + siblings) > replicas.into();
+        if std::mem::replace(&mut self.is_sure, is_sure) != is_sure {
+            let end = self.end_of_feed(cx);
+            self.hosts.iter().for_each(|&host| send(cx, host, end.clone()));
+        }
+    }
+
+    fn end_of_feed(&mut self, cx: &Cx) -> Kind {
+        match self.is_sure {
+            true => Kind::Digest(self.flood.digest(cx).to_vec().into()),
+            false => Kind::Unsure(true),
         }
     }
 
@@ -350,7 +360,6 @@ impl Module for Trust {
             Event::Opened(sender) => self.flood.on_opened(cx, sender),
             Event::Gone(peer) => {
                 self.hosts.remove(&peer);
-                self.unconfirmed.remove(&peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
+use tessa_trust::feed::End;
 
 /// A revocation has this long to reach a host.
 const FRESH_FOR: Duration = Duration::from_secs(5);
@@ -20,8 +21,8 @@ pub(super) struct Currency {
 
 #[derive(Clone, Copy, Default)]
 struct Feed {
-    /// The open connection has brought all that the replica held. News then comes unasked.
-    is_complete: bool,
+    /// Set once the open connection has brought all that the replica held. News then comes unasked.
+    end: Option<End>,
     heard: Option<Mono>,
     /// During a wait: when it was called, and whether its connection has ended since.
     called: Option<(Mono, bool)>,
@@ -46,11 +47,14 @@ impl Currency {
         self.wait = Wait::None;
     }
 
-    pub fn on_heard(&mut self, replica: usize, completes: bool, now: Mono) {
+    pub fn on_heard(&mut self, replica: usize, end: Option<End>, now: Mono) {
         let Some(feed) = self.feeds.get_mut(replica) else { return };
-        (feed.is_complete, feed.heard) = (feed.is_complete || completes, Some(now));
-        if feed.is_complete {
-            (self.last_current, self.wait) = (now, Wait::None);
+        (feed.end, feed.heard) = (end.or(feed.end), Some(now));
+        if feed.end.is_some() {
+            self.last_current = now;
+        }
+        if feed.end == Some(End::Complete) {
+            self.wait = Wait::None;
         }
     }
 
@@ -62,8 +66,9 @@ impl Currency {
 
     /// Whether it is current, or has tried all it can.
     pub fn is_settled(&self, now: Mono) -> bool {
-        let is_fresh =
-            |feed: &Feed| feed.is_complete && feed.heard.is_some_and(|at| now - at < FRESH_FOR);
+        let is_fresh = |feed: &Feed| {
+            feed.end == Some(End::Complete) && feed.heard.is_some_and(|at| now - at < FRESH_FOR)
+        };
         self.wait == Wait::InVain || self.feeds.iter().any(is_fresh)
     }
 
@@ -87,6 +92,7 @@ impl Currency {
         let Wait::Since(began) = self.wait else { return Err(Mono::NEVER) };
         let last_sign = |feed: &Feed| match feed.called? {
             (_, true) => None,
+            _ if feed.end == Some(End::Unsure) => None,
             (called, false) => feed.heard.max(Some(called)),
         };
         let (last_sign, count) = (self.feeds.iter().filter_map(last_sign).max(), self.feeds.len());
@@ -122,11 +128,23 @@ mod tests {
         assert_eq!(currency.poll(1, GAP, start), Ok(1));
         assert_eq!(currency.poll(1, GAP, start), Err(start + GAP));
         assert_eq!(currency.poll(1, GAP, start + GAP), Ok(2));
-        currency.on_heard(2, false, start + GAP);
+        currency.on_heard(2, None, start + GAP);
         assert!(!currency.is_settled(start + GAP));
-        currency.on_heard(2, true, start + GAP);
+        currency.on_heard(2, Some(End::Complete), start + GAP);
         assert!(currency.is_settled(start + GAP));
         assert!(!currency.is_settled(start + GAP + FRESH_FOR));
+    }
+
+    #[test]
+    fn a_replica_that_is_unsure_settles_nothing_and_holds_up_nothing() {
+        let (mut currency, start) = (Currency::new(2, Mono::START), Mono::START);
+        currency.on_heard(0, Some(End::Complete), start);
+        currency.on_heard(0, Some(End::Unsure), start);
+        assert!(currency.demand(start));
+        assert_eq!([(); 2].map(|()| currency.poll(0, GAP, start)), [Ok(0), Ok(1)]);
+        currency.on_closed(1);
+        assert_eq!(currency.poll(0, GAP, start), Err(Mono::NEVER));
+        assert!(currency.is_settled(start));
     }
 
     #[test]

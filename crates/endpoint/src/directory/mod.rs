@@ -304,8 +304,8 @@ impl Directory {
     /// A message has arrived from a replica.
     pub fn on_message(&mut self, replica: usize, body: Body, now: Now) {
         self.fetcher.replicas.on_heard(replica, now.mono);
-        let completes = matches!(&body, Body::Trust(message) if feed::is_complete(message));
-        self.fetcher.replicas.currency.on_heard(replica, completes, now.mono);
+        let end = if let Body::Trust(message) = &body { feed::end(message) } else { None };
+        self.fetcher.replicas.currency.on_heard(replica, end, now.mono);
         match body {
             Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
             Body::Trust(message) => {

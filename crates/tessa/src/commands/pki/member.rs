@@ -128,7 +128,7 @@ pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {
 pub fn pull(net: Net, now: Wall) -> Result<()> {
     let (folder, own) = (net.folder(), Credentials::load(&net.dir)?);
     let mut trust = own.trust_store(now)?;
-    let (answered, of) = replicas::learn(&net, &mut trust, now)?;
+    let (answered, is_complete) = replicas::learn(&net, &mut trust, now)?;
     ensure!(answered > 0, "no replica of {} answers", net.dir.display());
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), trust.is_settled(isd)))?;
     let learned = trust.domains().flat_map(|isd| trust.trcs(isd));
@@ -140,6 +140,6 @@ pub fn pull(net: Net, now: Wall) -> Result<()> {
         say!("saved {}", path.display());
     }
     say!("saved {}, valid {}", folder.save_chain(signer.chain())?.display(), signer.validity());
-    ensure!(2 * answered > of, "only {answered} of {of} replicas answered, so some may be missing");
+    ensure!(is_complete, "no majority of the replicas answered in full, so some may be missing");
     Ok(())
 }

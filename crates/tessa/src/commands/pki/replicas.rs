@@ -15,6 +15,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::HostLink;
+use tessa_trust::feed::End;
 use tessa_trust::{Material, MaterialId, TrustStore, feed};
 
 use super::Net;
@@ -37,8 +38,8 @@ pub enum Taken {
 }
 
 /// Adds to `trust` what the replicas hold. A majority has every saved decision, so the rest are not
-/// waited for. Returns how many told all, and how many there are.
-pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, usize)> {
+/// waited for. Returns how many answered, and whether a majority told all.
+pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, bool)> {
     let (subscription, told) = ([feed::subscribe(trust)], AtomicUsize::new(0));
     let answers = ask_all(net, |replica, of| {
         let (mut answer, is_needless) = (Vec::new(), || 2 * told.load(Relaxed) > of);
@@ -48,7 +49,8 @@ pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, usi
         told.fetch_add(has_told.into(), Relaxed);
         (has_told, answer)
     })?;
-    let counts = (answers.iter().filter(|(told, _)| *told).count(), answers.len());
+    let answered = answers.iter().filter(|(has_told, answer)| *has_told || !answer.is_empty());
+    let counts = (answered.count(), 2 * told.into_inner() > answers.len());
     for message in answers.into_iter().flat_map(|(_, answer)| answer) {
         feed::receive(trust, message, now);
     }
@@ -68,7 +70,7 @@ pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<Taken> {
     let is_saved = AtomicBool::new(false);
     let ask = |replica, _| {
         let (mut link, mut answer) = (open(replica, &messages)?, Vec::new());
-        // A replica that is catching up does not end its feed yet.
+        // A replica without a majority cannot say that its feed is complete.
         read_feed(&mut link, &mut answer, || is_saved.load(Relaxed)).ok();
         let (holds_all, until) = (holds_all(&answer, pieces), Instant::now() + SAVE_TIMEOUT);
         let is_verdict = |it: &TrustMessage| matches!(it.kind, Some(Kind::Saved(_)));
@@ -123,7 +125,7 @@ fn read_feed(
     let mut heard = Instant::now();
     while heard.elapsed() < TIMEOUT && !is_needless() {
         match next(link)? {
-            Some(message) if feed::is_complete(&message) => return Ok(()),
+            Some(message) if feed::end(&message) == Some(End::Complete) => return Ok(()),
             Some(message) => {
                 answer.push(message);
                 heard = Instant::now();
