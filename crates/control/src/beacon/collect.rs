@@ -237,6 +237,8 @@ impl Collector {
         self.pools.retain(|_, pool| !pool.is_empty());
         let withdraw_at = self.withdraw_displaced(cx, counters);
 
+        // A new connection's subscription must precede its first want, which is ignored otherwise.
+        self.upstreams.iter_mut().for_each(|(&ingress, upstream)| _ = upstream.poll(cx, ingress));
         let mut outdated = Vec::new();
         let Collector { pools, upstreams, refill_at, .. } = self;
         let work_at = queue::work_off(cx, local, pools, upstreams, &mut outdated, refill_at);
