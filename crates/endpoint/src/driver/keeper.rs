@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use tessa_config::Member;
 use tessa_trust::folder::Folder;
 use tessa_trust::{Chain, Credentials, Decision, Material, MaterialId, Trc, TrustStore};
+use tessa_wire::IsdAs;
 
 pub(super) struct Keeper {
     /// The trust store's generation at the last look.
@@ -14,17 +15,47 @@ pub(super) struct Keeper {
     /// The member's chain that was last written.
     chain: Option<MaterialId>,
     /// Each file waits for the disk, so messages must not.
-    writers: Vec<JoinHandle<()>>,
+    writers: Vec<JoinHandle<Result<(), String>>>,
+    /// Why the last write failed.
+    failure: Option<String>,
 }
 
 impl Keeper {
     pub fn new(trust: &TrustStore) -> Keeper {
-        Keeper { generation: trust.generation(), chain: None, writers: Vec::new() }
+        Keeper { generation: trust.generation(), chain: None, writers: Vec::new(), failure: None }
     }
 
     /// The folder has changed, and may have lost what was saved.
     pub fn look_again(&mut self) {
         (self.generation, self.chain) = (0, None);
+    }
+
+    /// Notes how the writes have ended. Returns whether one failed, so that all is to be tried again.
+    pub fn has_failed(&mut self) -> bool {
+        let mut has_failed = false;
+        for writer in Vec::from_iter(self.writers.extract_if(.., |writer| writer.is_finished())) {
+            let failure = writer.join().ok().and_then(Result::err);
+            if let Some(error) = failure.as_ref().filter(|_| self.failure.is_none()) {
+                tracing::warn!(%error, "this host cannot save the trust material that it has learned");
+            }
+            has_failed |= failure.is_some();
+            self.failure = failure;
+        }
+        has_failed
+    }
+
+    /// A folder that cannot be written is no fault until it lacks something that takes trust away.
+    pub fn alarm(&self, me: IsdAs, saved: &Credentials, trust: &TrustStore) -> Option<String> {
+        let failure = self.failure.as_ref()?;
+        let is_saved = |it: &Decision| {
+            saved.decisions.iter().any(|old| old.subject == it.subject && old.restricts())
+        };
+        let mut held = trust.decisions(me.isd()).chain(trust.lasting_revocations(me));
+        let subject = &held.find(|it| it.restricts() && !is_saved(it))?.subject;
+        Some(format!(
+            "this host cannot save {subject}, and would miss it at a start with no \
+             replica up: {failure}; see `tessa pki host grant`"
+        ))
     }
 
     /// Saves the own domain's TRCs and decisions, and the own member's `chain` and revocations of
@@ -59,12 +90,8 @@ impl Keeper {
         let decisions = trust.decisions(me.isd()).chain(trust.lasting_revocations(me));
         let decisions = Vec::from_iter(decisions.cloned());
         let (root, line) = (member.dir.root().to_owned(), trust.trcs(me.isd()).to_vec());
-        let work = move || {
-            if let Err(error) = write(&root, &line, chain.as_ref(), &decisions) {
-                tracing::warn!(%error, "this host cannot save the trust material that it has learned");
-            }
-        };
-        self.writers.retain(|writer| !writer.is_finished());
+        let work =
+            move || write(&root, &line, chain.as_ref(), &decisions).map_err(|it| it.to_string());
         match thread::Builder::new().name("keeper".into()).spawn(work) {
             Ok(writer) => self.writers.push(writer),
             Err(_) => (self.generation, self.chain) = (since, None),

@@ -88,6 +88,10 @@ impl Membership {
         }
         self.reload_at = now.mono + RELOAD_EVERY;
         self.warn_of_end(now);
+        if self.keeper.has_failed() {
+            self.keeper.look_again();
+            self.follow_trust(directory.trust(), engine, now);
+        }
         let stamp = Folder::new(self.member.dir.root()).stamp();
         if stamp == self.stamp && self.refusal.is_none() {
             return false;
@@ -142,8 +146,12 @@ impl Membership {
         engine.set_signer(signer, now);
     }
 
-    pub fn alarm(&self, now: Mono) -> Option<String> {
-        let (_, why) = self.refusal.as_ref().filter(|(since, _)| now - *since >= COPY_TIME)?;
-        Some(format!("this host's folder has changed, but the old configuration stays: {why}"))
+    pub fn alarms(&self, trust: &TrustStore, now: Mono) -> impl Iterator<Item = String> {
+        let refusal = self.refusal.as_ref().filter(|(since, _)| now - *since >= COPY_TIME);
+        let refusal = refusal.map(|(_, why)| {
+            format!("this host's folder has changed, but the old configuration stays: {why}")
+        });
+        let unsaved = self.keeper.alarm(self.member.topology.isd_as, &self.credentials, trust);
+        refusal.into_iter().chain(unsaved)
     }
 }

@@ -257,7 +257,11 @@ impl Driver {
     /// See [`Engine::status`].
     pub fn status(&self) -> Status {
         let now = self.clock.now();
-        let alarms = self.directory.alarms(now).chain(self.membership.alarm(now.mono)).collect();
+        let alarms = self
+            .directory
+            .alarms(now)
+            .chain(self.membership.alarms(self.directory.trust(), now.mono))
+            .collect();
         Status { alarms, ..self.engine.status(now) }
     }
 
