@@ -7,6 +7,8 @@ mod http;
 mod meter;
 mod reach;
 mod station;
+#[allow(unsafe_code)]
+mod tcp;
 pub mod tunnel;
 
 pub use http::{Application, Audit, BadUrl, Gateway, Options, RunError, Token, Unsaved};

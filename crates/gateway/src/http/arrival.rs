@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::coop::has_budget_remaining;
 
-use super::tcp;
+use crate::tcp;
 
 /// How often a thread notes that it is attending to its sockets.
 pub(super) const PULSE: Duration = Duration::from_millis(100);

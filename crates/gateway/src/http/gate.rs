@@ -12,8 +12,8 @@ use tessa_endpoint::Permit;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::tcp;
 use crate::cutoff;
+use crate::tcp;
 
 /// The range of TCP_USER_TIMEOUT, an int of milliseconds in which zero means none (tcp(7)).
 const USER_TIMEOUTS: (Duration, Duration) =

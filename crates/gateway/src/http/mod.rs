@@ -17,8 +17,6 @@ mod label;
 mod request;
 mod send;
 mod server;
-#[allow(unsafe_code)]
-mod tcp;
 mod threads;
 
 use std::io;

@@ -1,7 +1,10 @@
 //! Copies one TCP connection to and from frames.
 
+use std::future::pending;
 use std::io;
+use std::net::Shutdown;
 use std::os::fd::AsFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,15 +17,16 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::Kind;
 use super::stream::{Broken, DONE, Stream};
 use super::window::{FRAME_COST, cost};
+use crate::tcp;
 
 /// The most frames under way in one direction. Beyond it, small writes gather in the socket.
 const FRAMES_UNDER_WAY: usize = 32;
-/// How long what a failed socket still holds may make no progress: the bound on a failover.
+/// How long what was written before a reset may make no progress: the bound on a failover.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// Carries `socket` until each side has written all that the other read, or the stream is broken.
@@ -31,37 +35,8 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 /// even if the process is killed, a transfer that was cut short ends in a reset.
 pub(super) async fn carry(stream: &Arc<Stream>, mut socket: TcpStream) -> Result<(), Broken> {
     socket.set_nodelay(true)?;
-    let (reader, mut writer) = socket.split();
-    let (reader, mut upload, mut done) = (reader.as_ref(), Upload::new(stream), JoinSet::new());
-    let both_ended = AtomicBool::new(false);
-    let download = async {
-        download(stream, &mut writer).await?;
-        both_ended.store(has_ended(reader)?, Relaxed);
-        writer.shutdown().await?;
-        done.spawn(Arc::clone(stream).deliver(Kind::Done, 0, Bytes::new()));
-        Ok(())
-    };
-    // A program that has long since closed answers our end with a reset, and has lost nothing.
-    let failure = async {
-        let error = failure(reader).await;
-        if both_ended.load(Relaxed) { std::future::pending().await } else { error }
-    };
-    // What has arrived is written before a reset is heeded. The other side declines late frames of
-    // a connection that it has finished, but only after this side has had its done.
-    let carried = tokio::select! {
-        biased;
-        both = async { tokio::try_join!(download, upload.all(reader)) } => both.map(drop),
-        error = failure => Err(error),
-        why = stream.broken() => return Err(why),
-        never = stream.keep_alive() => match never {},
-    };
-    if let Err(error) = carried {
-        tokio::select! {
-            _ = upload.last_words(reader) => {}
-            _ = stream.broken() => {}
-        }
-        return Err(error.into());
-    }
+    let mut done = JoinSet::new();
+    copy(stream, &mut socket, &mut done).await?;
     SockRef::from(&socket).set_linger(None)?;
     drop(socket);
     tokio::select! {
@@ -71,11 +46,73 @@ pub(super) async fn carry(stream: &Arc<Stream>, mut socket: TcpStream) -> Result
     Ok(())
 }
 
-/// Returns when `socket` is reset, even if it is neither being read nor written.
-async fn failure(socket: &TcpStream) -> io::Error {
-    match socket.ready(Interest::ERROR).await.and_then(|_| socket.take_error()) {
-        Ok(error) => error.unwrap_or_else(|| io::ErrorKind::ConnectionReset.into()),
-        Err(error) => error,
+/// Copies both ways, and starts to tell the other side in `done` once its end is written.
+async fn copy(
+    stream: &Arc<Stream>,
+    socket: &mut TcpStream,
+    done: &mut JoinSet<()>,
+) -> Result<(), Broken> {
+    let (reader, writer) = socket.split();
+    let (socket, mut upload) = (reader.as_ref(), Upload::new(stream));
+    let (is_written, both_ended) = (AtomicBool::new(false), AtomicBool::new(false));
+    let mut writing = pin!(download(stream, writer));
+    let download = async {
+        writing.as_mut().await?;
+        is_written.store(true, Relaxed);
+        // A socket that was reset seems to have ended too, but then this shutdown fails. Tokio's does not.
+        let has_ended = has_ended(socket)?;
+        SockRef::from(socket).shutdown(Shutdown::Write)?;
+        both_ended.store(has_ended, Relaxed);
+        done.spawn(Arc::clone(stream).deliver(Kind::Done, 0, Bytes::new()));
+        Ok(())
+    };
+    // A reset is noticed even while the socket is neither read nor written.
+    let failure = async {
+        socket.ready(Interest::ERROR).await?;
+        // A program that has long since closed answers our end with one, and has lost nothing.
+        if both_ended.load(Relaxed) {
+            return pending().await;
+        }
+        Err(socket.take_error()?.unwrap_or_else(|| io::ErrorKind::ConnectionReset.into()))
+    };
+    // The other side declines late frames of a connection that it has finished, but only after this
+    // side has had its done.
+    let copied = tokio::select! {
+        biased;
+        both = async { tokio::try_join!(download, upload.all(socket)) } => both.map(drop).map_err(Broken::Socket),
+        failed = failure => failed.map_err(Broken::Socket),
+        why = stream.broken() => Err(why),
+        never = stream.keep_alive() => match never {},
+    };
+    let rest = async { is_written.load(Relaxed) || writing.await.is_ok() };
+    match copied {
+        Err(Broken::Socket(_)) => tokio::select! {
+            () = upload.last_words(socket) => {}
+            _ = stream.broken() => {}
+        },
+        Err(Broken::Reset) => tokio::select! {
+            biased;
+            false = rest => {}
+            () = last_words_read(stream, socket) => {}
+            () = async { while matches!(stream.broken().await, Broken::Reset) {} } => {}
+        },
+        _ => {}
+    }
+    copied
+}
+
+/// Waits until the program's kernel has all that came before a reset, or takes no more.
+async fn last_words_read(stream: &Stream, socket: &TcpStream) {
+    let (mut before, mut since) = ((0, 0), Instant::now());
+    loop {
+        let left = (stream.window().unwritten(), tcp::unacknowledged(socket).unwrap_or(0));
+        if left != before {
+            (before, since) = (left, Instant::now());
+        }
+        if left == (0, 0) || since.elapsed() > LAST_WORDS {
+            return;
+        }
+        sleep(LAST_WORDS / 100).await;
     }
 }
 
@@ -86,17 +123,18 @@ fn has_ended(socket: &TcpStream) -> io::Result<bool> {
 }
 
 /// Writes the other side's data, up to its end.
-async fn download(stream: &Arc<Stream>, socket: &mut WriteHalf<'_>) -> io::Result<()> {
+async fn download(stream: &Arc<Stream>, mut socket: WriteHalf<'_>) -> io::Result<()> {
     let mut credit;
     loop {
         let frame = stream.next().await;
         socket.write_all(&frame.data).await?;
+        let (len, counts) = (frame.data.len(), &stream.peer.tunnel.counts);
+        counts.bytes_received.fetch_add(len as u64, Relaxed);
+        let limit = stream.window().wrote(len, counts.open.load(Relaxed));
         if frame.kind == Kind::End {
             return Ok(());
         }
-        let (len, counts) = (frame.data.len(), &stream.peer.tunnel.counts);
-        counts.bytes_received.fetch_add(len as u64, Relaxed);
-        if let Some(limit) = stream.window().wrote(len, counts.open.load(Relaxed)) {
+        if let Some(limit) = limit {
             // A credit replaces all before it.
             credit = JoinSet::new();
             credit.spawn(Arc::clone(stream).deliver(Kind::Credit, limit, Bytes::new()));

@@ -109,7 +109,11 @@ impl Stream {
 
     /// Has [`Stream::broken`] return.
     pub fn cut(&self, why: Broken) {
-        self.why_cut.lock().expect("nothing panics while it holds this").get_or_insert(why);
+        let mut held = self.why_cut.lock().expect("nothing panics while it holds this");
+        // A reset lets the reader catch up first, and so must not hide any other cause.
+        if matches!(*held, None | Some(Broken::Reset)) {
+            *held = Some(why);
+        }
         self.was_cut.notify_one();
     }
 

@@ -106,7 +106,7 @@ impl Switch {
     fn take(&mut self, name: Name, frame: Frame) -> bool {
         if let Some(stream) = self.lines.get(&name) {
             if let Err(why) = stream.take(frame) {
-                self.cut(name, why);
+                stream.cut(why);
             }
         } else if let (Kind::Open, Some(target)) = (frame.kind, self.target.clone())
             && self.make_room(name.0.isd_as)

@@ -60,6 +60,11 @@ impl Window {
         self.held.remove(&self.next).inspect(|_| self.next += 1)
     }
 
+    /// The cost of what has arrived and is not yet in the socket.
+    pub fn unwritten(&self) -> u64 {
+        self.taken - self.written
+    }
+
     /// Notes that a frame's `len` bytes are in the socket. Returns a new limit to tell the writer,
     /// once that has moved by a quarter of this connection's share.
     pub fn wrote(&mut self, len: usize, connections: usize) -> Option<u64> {

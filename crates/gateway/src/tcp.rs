@@ -7,7 +7,7 @@ use nix::errno::Errno;
 use nix::libc;
 
 /// How many bytes have been written that the other end's kernel has not acknowledged.
-pub(super) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
+pub(crate) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
     let mut count: libc::c_int = 0;
     // SAFETY: on a socket this is SIOCOUTQ (tcp(7)), which writes one int.
     Errno::result(unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &mut count) })?;
@@ -15,7 +15,7 @@ pub(super) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
 }
 
 /// The connection's counters and ages (tcp(7)).
-pub(super) fn info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
+pub(crate) fn info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
     let (fd, mut len) =
         (socket.as_fd().as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
     // SAFETY: the structure holds only integers, and the kernel writes at most `len` bytes of it.
