@@ -447,6 +447,16 @@ fn a_false_alarm_resends_only_what_is_in_flight_and_a_later_cut_is_still_met_at_
     assert!(alarm(&mut world) > 0);
     world.run(SECOND);
     assert_all_delivered(&world, ms(65));
+
+    // The same after a silence, which a message and its knock end just before the cut.
+    let mut world = diamond();
+    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5; 3]);
+    world.run(3 * SECOND);
+    stream(&mut world, 100, ms(80), ms(80));
+    world.link(1).faults = [Fault::CUT; 2];
+    assert!(alarm(&mut world) > 0);
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(65));
 }
 
 #[test]

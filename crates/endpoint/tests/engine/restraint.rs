@@ -140,3 +140,46 @@ fn a_flow_is_back_at_its_rate_soon_after_heavy_loss_has_ended() {
         }
     }
 }
+
+/// So many `senders` offer a hundred receivers twice what a router carries, which queues for seconds.
+fn assert_deep_queue_is_survived(senders: u64, queue: Duration) {
+    let members = |isd, count: u64| (10..10 + count).map(|asn| IsdAs::new(isd, asn)).collect();
+    let (senders, receivers): (Vec<_>, Vec<_>) = (members(4, senders), members(5, 100));
+    let mut links = vec![(ALICE, BOB, 20)];
+    links.extend(senders.repeat(2).into_iter().map(|it| (it, ALICE, 1)));
+    links.extend(receivers.iter().map(|&it| (BOB, it, 1)));
+    let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+    senders.iter().chain(&receivers).for_each(|&it| world.start(it, Default::default()));
+    for &from in &senders {
+        receivers.iter().for_each(|&to| _ = world.send(from, to, 16));
+    }
+    world.run(SECOND);
+    world.link(1).capacity = Some((ms(1) / 4, queue));
+    let mut offer = |each_ms: u32, seconds: u32| {
+        let first = world.messages.len();
+        for _ in 0..1000 * seconds {
+            for _ in 0..each_ms {
+                let [from, to] = [&senders, &receivers].map(|it| it[random.usize(..it.len())]);
+                world.send(from, to, 256);
+            }
+            world.run(ms(1));
+        }
+        first..world.messages.len()
+    };
+    let phases = [offer(4, 10), offer(4, 10), offer(1, 6), offer(1, 2)];
+    world.run(6 * SECOND);
+    let all @ [_, steady, _, after] = phases.map(|it| tally(&world, it));
+    assert!(steady[0] > 10_000 && steady[2] < 400 && after[0] > 1500, "it has collapsed: {all:?}");
+}
+
+#[test]
+fn sparse_flows_through_a_deep_queue_are_told_not_sent() {
+    [SECOND, 3 * SECOND].into_iter().for_each(|queue| assert_deep_queue_is_survived(6, queue));
+}
+
+/// A known fault. The probes of 2,000 silent peers alone keep the queue full.
+#[test]
+#[should_panic(expected = "it has collapsed")]
+fn very_many_sparse_flows_through_a_deep_queue_are_told_not_sent() {
+    assert_deep_queue_is_survived(20, 3 * SECOND);
+}

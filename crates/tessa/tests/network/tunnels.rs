@@ -184,14 +184,17 @@ fn send_tells_unknown_from_not_sent() {
     let never_answers = runtime.block_on(host.endpoint(Default::default())).unwrap();
     let (address, file) = (never_answers.address().to_string(), lab.file("payment", "pay 100"));
     std::thread::spawn(move || {
-        [(); 2].map(|()| drop(runtime.block_on(never_answers.recv_pending())))
+        // The first is kept past its timeout, and the second is dropped.
+        drop([(); 2].map(|()| runtime.block_on(never_answers.recv_pending())))
     });
     let send = |to: &str, more: &[&str]| {
         let mut command = lab.at(ALICE, &["send", to, "--timeout", "2"]);
         command.arg(&file).args(more);
         command
     };
-    assert!(send(&address, &[]).fails(3).contains("outcome unknown"));
+    assert!(
+        send(&address, &[]).fails(3).contains("outcome unknown: no acknowledgement came in time")
+    );
     assert!(send(&address.replace("/0", "/7"), &[]).fails(1).contains("not sent"));
     // A later file that proves too long must not hide the unknown outcome.
     assert!(send(&address, &["/dev/zero"]).fails(3).contains("/dev/zero: not sent"));

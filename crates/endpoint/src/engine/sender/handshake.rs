@@ -137,7 +137,7 @@ impl Sender {
         peer.sessions.retain(|&other| other != session);
         peer.held -= held;
         if peer.sessions.is_empty() {
-            peer.rate.charge(0, &mut cx.rate, cx.now.mono);
+            peer.rate.charge(0, &mut cx.rate);
             cx.timers.set(&mut peer.timer, key, Mono::NEVER);
             peer.choice.known.iter().for_each(|&path| _ = cx.paths.remove(path));
             cx.routes.leave(peer.choice.route, peer.host, cx.now.mono);

@@ -250,6 +250,7 @@ impl Peer {
             && (is_jump && !self.flight.misses_before(sent)
                 || state.record.heard == Mono(0)
                 || elsewhere.is_some())
+            && cx.rate.believes_way(rtt, now)
         {
             state.rtt.lengthen(step);
             self.rate.window.reopen(2 * self.flight.bytes, now);
@@ -383,7 +384,7 @@ impl Peer {
     pub fn arm(&mut self, cx: &mut Context) {
         // A dead peer must not take up the host's window.
         let is_silent = self.is_silent(cx.now.mono);
-        self.rate.charge(if is_silent { 0 } else { self.flight.bytes }, &mut cx.rate, cx.now.mono);
+        self.rate.charge(if is_silent { 0 } else { self.flight.bytes }, &mut cx.rate);
         let search = if self.ladder.rung > 0 { self.ladder.next_at } else { Mono::NEVER };
         let due = self.flight.due.min(search).min(self.trials.due()).min(self.resume_at);
         cx.timers.set(&mut self.timer, self.key, due);

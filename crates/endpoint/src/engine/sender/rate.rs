@@ -40,6 +40,9 @@ pub(super) struct HostRate {
     queued: f32,
     /// The peers that have lost a resend since that time.
     troubled: (u32, Mono),
+    /// How many more paths may be taken to have grown to round trips of over a second. To a sparse flow
+    /// a deep queue looks like that, but it does to many at once.
+    long_ways: Budget,
     /// When a peer was last in trouble.
     troubled_at: Mono,
     /// The peers that wait for the window, in turn.
@@ -55,12 +58,18 @@ impl HostRate {
             queued: 0.0,
             troubled: (0, Mono(0)),
             troubled_at: Mono(0),
+            long_ways: Budget::new(1, QUORUM.into()),
             waiting: VecDeque::new(),
         }
     }
 
     pub fn is_open(&self) -> bool {
         self.in_flight < self.window.limit()
+    }
+
+    /// Whether a step to a round trip of `rtt` may be put down to a longer way.
+    pub fn believes_way(&mut self, rtt: Duration, now: Mono) -> bool {
+        rtt < PROMISE || self.long_ways.take(now)
     }
 
     /// Forgets a small window once it binds nobody, since nothing would make it grow.
@@ -87,6 +96,7 @@ pub(super) struct Rate {
     /// When it last lost a resend, and until when it is in trouble: that, or a severe queue, begins it,
     /// and any loss keeps it up.
     lost_again_at: Mono,
+    is_troubled: bool,
     troubled_until: Mono,
     pub hellos: Budget,
     /// When it last said that it takes no more sessions.
@@ -108,6 +118,7 @@ impl Rate {
             paused_at,
             refused_at,
             lost_again_at,
+            is_troubled: false,
             troubled_until: Mono(0),
             hellos: HELLOS,
             turned_away_at: Mono(0),
@@ -125,13 +136,13 @@ impl Rate {
     }
 
     /// Whether the host's window binds it.
-    pub fn shares(&self, host: &HostRate, now: Mono) -> bool {
-        now < self.troubled_until || host.window.limit() >= HOST_WINDOW
+    pub fn shares(&self, host: &HostRate) -> bool {
+        self.is_troubled || host.window.limit() >= HOST_WINDOW
     }
 
     /// Whether it is among the peers whose congestion has shrunk that window, or its intake is limited.
     pub fn is_held_back(&self, host: &HostRate, now: Mono) -> bool {
-        now < self.troubled_until && host.window.is_congested(now) || self.intake.is_limited(now)
+        self.is_troubled && host.window.is_congested(now) || self.intake.is_limited(now)
     }
 
     pub fn is_congested(&self, host: &HostRate, now: Mono) -> bool {
@@ -139,12 +150,13 @@ impl Rate {
     }
 
     fn note_trouble(&mut self, host: &mut HostRate, now: Mono) {
+        self.is_troubled = true;
         (self.troubled_until, host.troubled_at) = (now + CAREFUL.1, now);
     }
 
     /// Counts `bytes` as this peer's part of the host's window, if that binds it.
-    pub fn charge(&mut self, bytes: usize, host: &mut HostRate, now: Mono) {
-        let bytes = if self.shares(host, now) { bytes } else { 0 };
+    pub fn charge(&mut self, bytes: usize, host: &mut HostRate) {
+        let bytes = if self.shares(host) { bytes } else { 0 };
         host.busy = host.busy + u32::from(bytes > 0) - u32::from(self.charged > 0);
         host.in_flight = host.in_flight + bytes - std::mem::replace(&mut self.charged, bytes);
     }
@@ -187,10 +199,12 @@ impl Rate {
         if !excess.is_zero() {
             self.note_trouble(host, now);
         }
+        // Only an answer ends it. A peer that is held back loses nothing for want of packets.
+        self.is_troubled &= now < self.troubled_until;
         host.queued += (f32::from(u8::from(!excess.is_zero())) - host.queued) / 64.0;
         let excess =
             if host.queued > 0.75 && host.busy >= QUORUM { excess } else { Duration::ZERO };
-        if self.shares(host, now) {
+        if self.shares(host) {
             host.window.on_answer(Sample { in_flight: all, excess, ..sample }, host.in_flight, now);
         }
     }
@@ -198,10 +212,10 @@ impl Rate {
     /// `sent` is lost on a path that goes on delivering, out of so many bytes `used`.
     pub fn on_lost(&mut self, sent: &Sent, used: usize, host: &mut HostRate, now: Mono) {
         self.window.on_lost(sent.size.into(), used);
-        if self.shares(host, now) {
+        if self.shares(host) {
             host.window.on_lost(sent.size.into(), sent.in_flight[1] as usize);
         }
-        if now < self.troubled_until {
+        if self.is_troubled {
             self.note_trouble(host, now);
         }
     }
@@ -222,7 +236,7 @@ impl Rate {
 
     /// How long congestion will keep `bytes` from having left. Without any, that is no time at all.
     pub fn time_for(&self, bytes: usize, rtt: Duration, host: &HostRate, now: Mono) -> Duration {
-        let turns = if self.shares(host, now) { host.waiting.len() } else { 0 };
+        let turns = if self.shares(host) { host.waiting.len() } else { 0 };
         let at_host = host.window.wait_for(bytes * turns, rtt, now);
         self.window.wait_for(bytes, rtt, now).max(at_host).max(self.intake.wait_for(bytes, now))
     }
@@ -250,7 +264,7 @@ impl Rate {
             PROMISE / 4
         } else if self.intake.is_limited(now)
             || self.window.is_overloaded(now)
-            || self.shares(host, now) && host.window.is_overloaded(now)
+            || self.shares(host) && host.window.is_overloaded(now)
         {
             PROMISE
         } else {

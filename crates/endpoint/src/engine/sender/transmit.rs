@@ -120,7 +120,7 @@ impl Peer {
             Clearance::Nothing
         };
         if clearance != Clearance::Nothing
-            && self.rate.shares(&cx.rate, now)
+            && self.rate.shares(&cx.rate)
             && !(has_turn || cx.rate.is_open() && cx.rate.waiting.is_empty())
         {
             if !std::mem::replace(&mut self.rate.is_waiting, true) {
@@ -196,7 +196,7 @@ impl Peer {
         let size = self.transmit(key, path, Cargo::Lead(head), 0, cx)?;
         self.sent_at = now;
         self.rate.on_sent(size.into(), self.flight.bytes, rtt, now);
-        self.rate.charge(self.flight.bytes, &mut cx.rate, now);
+        self.rate.charge(self.flight.bytes, &mut cx.rate);
         if piece.losses == 0 && !piece.is_knock {
             self.rate.intake.on_sent(size.into(), now);
         }
