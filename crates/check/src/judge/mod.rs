@@ -204,7 +204,7 @@ impl Judge {
             Fact::Refuse { flow, seq } => _ = self.ledger(*flow)?.failed().refused.insert(*seq),
             Fact::Unknown { flow, seq } => {
                 self.ledger(*flow)?.failed().unknown.insert(*seq);
-                self.unknowns.note(t, *flow);
+                self.unknowns.note(t, *flow, &self.traffic.flows[*flow as usize]);
             }
             Fact::Abandon { flow, below, killed } => {
                 let ledger = self.ledger(*flow)?;

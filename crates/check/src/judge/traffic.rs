@@ -95,7 +95,7 @@ fn crosses(slots: &[u32], links: &[bool]) -> bool {
 }
 
 impl Flow {
-    fn recent_paths(&self, now: Nanos) -> impl Iterator<Item = u32> {
+    pub fn recent_paths(&self, now: Nanos) -> impl Iterator<Item = u32> {
         let used = self.earlier.iter().chain([&self.latest]);
         used.filter(move |(t, _)| *t > 0 && t + RECENT >= now).map(|(_, path)| *path)
     }

@@ -1,20 +1,24 @@
 //! Promise 5, for senders: an unknown outcome needs a fault. Overload must end in "not sent".
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::excuses::{Judged, RECOVERY};
-use super::traffic::Traffic;
+use super::traffic::{Flow, Traffic};
 use super::world::World;
 use crate::findings::Tally;
 use crate::history::{Harm, Nanos, SECOND};
 
-/// The unknown outcomes that are not yet judged, counted by second and flow.
+/// The unknown outcomes that are not yet judged, by second and flow: their number, and the
+/// paths that the flow had just used.
 #[derive(Default)]
-pub(super) struct Unknowns(BTreeMap<Nanos, BTreeMap<u32, u64>>);
+pub(super) struct Unknowns(BTreeMap<Nanos, BTreeMap<u32, (u64, BTreeSet<u32>)>>);
 
 impl Unknowns {
-    pub fn note(&mut self, t: Nanos, flow: u32) {
-        *self.0.entry(t / SECOND * SECOND).or_default().entry(flow).or_default() += 1;
+    pub fn note(&mut self, t: Nanos, number: u32, flow: &Flow) {
+        let (count, paths) =
+            self.0.entry(t / SECOND * SECOND).or_default().entry(number).or_default();
+        *count += 1;
+        paths.extend(flow.recent_paths(flow.latest.0));
     }
 
     /// Judges those from before `until`. A message was under way for at most `limit`.
@@ -28,22 +32,22 @@ impl Unknowns {
     ) {
         for (second, flows) in self.0.extract_if(..until, |_, _| true) {
             let period = second.saturating_sub(limit.saturating_add(RECOVERY))..second + SECOND;
-            let faults = || world.faults_in(period.clone());
-            // The promise of failover judges what became of the messages around a link's failure.
-            let link_failed = faults().any(|it| {
-                it.event.harm != Harm::Slight
-                    && !it.event.links.is_empty()
-                    && period.contains(&it.during.start)
-            });
-            let is_impaired =
-                |host: &str| faults().flat_map(|it| &it.event.impaired).any(|node| node == host);
+            let harmful =
+                || world.faults_in(period.clone()).filter(|it| it.event.harm != Harm::Slight);
+            let begun = harmful().filter(|it| period.contains(&it.during.start));
+            let failed: BTreeSet<_> = begun.flat_map(|it| &it.event.links).collect();
+            let has_failed = |&path: &u32| {
+                traffic.path(path).iter().any(|slot| failed.contains(&(*slot as usize / 2)))
+            };
+            let is_cut_off =
+                |host: &str| harmful().flat_map(|it| &it.event.impaired).any(|node| node == host);
             let down = world.links_down(period.clone());
             let mut judged = Judged::new(world, &down, period.clone());
-            for (number, count) in flows {
+            for (number, (count, paths)) in flows {
                 let flow = &traffic.flows[number as usize];
-                let is_explained = link_failed
-                    || is_impaired(&flow.from_host)
-                    || is_impaired(&flow.to_host)
+                let is_explained = paths.iter().any(has_failed)
+                    || is_cut_off(&flow.from_host)
+                    || is_cut_off(&flow.to_host)
                     || !judged.includes(flow);
                 tally.checked += count;
                 tally.fail(if is_explained { 0 } else { count }, || {

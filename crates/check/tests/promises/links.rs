@@ -140,15 +140,17 @@ fn a_stopped_end_excuses_only_the_time_on_a_failed_link_that_is_near_it() {
 
 #[test]
 fn busy_when_overloaded_is_broken_by_an_unknown_that_no_fault_explains() {
-    let unknown = |history: History| {
-        history.message(25_000, "send", 0, 25_000).message(30_000, "unknown", 0, 25_000)
-    };
+    let unknown = |history: History| history.sent(0, 25_000).message(30_000, "unknown", 0, 25_000);
     let stopped = |node| json!({"type": "outside", "stopped": [node]});
     let cut = |links| json!({"type": "outside", "links": links, "harm": "cut"});
     unknown(History::new()).breaks("busy_when_overloaded");
     unknown(History::new().with(24_000, stopped("3-1/host-1"))).breaks("busy_when_overloaded");
     unknown(History::new().with(24_000, stopped("2-1/host-1"))).keeps("busy_when_overloaded");
     unknown(History::new().with(24_000, cut(json!([0])))).keeps("busy_when_overloaded");
+    unknown(History::new().with(24_000, cut(json!([2])))).breaks("busy_when_overloaded");
+    let impaired = |harm| json!({"type": "outside", "impaired": ["2-1/host-1"], "harm": harm});
+    unknown(History::new().with(24_000, impaired("slight"))).breaks("busy_when_overloaded");
+    unknown(History::new().with(24_000, impaired("unusable"))).keeps("busy_when_overloaded");
     unknown(History::new().with(1_000, cut(json!([0])))).breaks("busy_when_overloaded");
     unknown(History::new().with(1_000, cut(json!([0, 1])))).keeps("busy_when_overloaded");
 }

@@ -61,6 +61,12 @@ impl History {
         self.with(ms, json!({"type": kind, "flow": 0, "seq": seq, "due": at(due), "size": 256}))
     }
 
+    /// A message of flow 0 that leaves on path 0 when it is due.
+    fn sent(self, seq: u32, due: u64) -> History {
+        self.message(due, "send", seq, due)
+            .with(due, json!({"type": "transmit", "flow": 0, "seq": seq, "path": 0}))
+    }
+
     /// A message of flow 0 that leaves on `path` when it is due, arrives, and is acknowledged.
     fn delivered(self, seq: u32, due: u64, path: u32, arrives: u64) -> History {
         self.message(due, "send", seq, due)

@@ -35,7 +35,7 @@ fn delivered_once_is_broken_by_a_twin_a_loss_a_false_refusal_or_damage() {
 
 #[test]
 fn delivered_once_is_broken_by_a_message_handed_over_more_than_2_s_after_its_deadline() {
-    let sent = || History::new().flapped().message(0, "send", 0, 0).message(5000, "unknown", 0, 0);
+    let sent = || History::new().flapped().sent(0, 0).message(5000, "unknown", 0, 0);
     let pause =
         |host: &str| sent().with(1, json!({"type": "outside", "do": "pause", "stopped": [host]}));
     sent().message(7000, "deliver", 0, 0).keeps("delivered_once");
@@ -53,7 +53,9 @@ fn two_machines(told: impl Fn(u32) -> &'static str, arrives: impl Fn(u32) -> boo
     for seq in 0..2000 {
         let due = 9500 + u64::from(seq);
         let settled = due + if told(seq) == "ack" { 9 } else { 5000 };
-        sender = sender.message(due, "send", seq, due).message(settled, told(seq), seq, due);
+        sender =
+            if seq == 7 { sender.sent(seq, due) } else { sender.message(due, "send", seq, due) };
+        sender = sender.message(settled, told(seq), seq, due);
         if arrives(seq) {
             receiver = receiver.message(due + 5, "deliver", seq, due);
         }
