@@ -1,15 +1,12 @@
-# STO-13: A dead peering link stayed in answers
+# STO-13: A dead peering link stayed in answers (partly fixed)
 
 - **Found by** an independent model tester.
-- **Showed as** (a) gRPC answers that listed it long after it was signed down; (b) paths over it while the replicas of
+- **Showed as** (a) gRPC answers that list it long after it was signed down; (b) paths over it while the replicas of
   both its ends were stalled.
-- **Cause.** (a) Entries listed every peering link, up or not. (b) Servers judge the links between hops, and a peering
-  link joins two answers.
-- **Fix.** (a) A member leaves out of its entries the peering links that it lists as down. (b) An answer to a host names
-  the members on it that have no fresh report, and the host makes no new path over a link between two of them. While the
-  replicas of both ends are stalled, a stock client can still be offered the link: nobody can sign the segments again,
-  and withholding them would take its other paths too.
-- **Cost.** When a peering link fails or returns, every network below its ends signs again. So the test that nothing is
-  signed again for a dead link no longer cuts a peering link.
-- **Test.** `a_dead_peering_link_leaves_the_segments_and_returns_to_them` and
-  `a_peering_link_whose_ends_both_fell_silent_makes_no_new_path`.
+- **Cause.** (a) Entries list every peering link, up or not, and stock clients get no link states. (b) Servers judge the
+  links between hops, and a peering link joins two answers.
+- **Fix.** (b) An answer to a host names the members on it that have no fresh report, and the host makes no new path
+  over a link between two of them. (a) is open. Leaving such links out of entries did mend it, but caused [STO-25 and
+  STO-26](sto-25-returned-peering-link.md), which were worse, and was undone. Withholding the segments would take their
+  other paths too. Untried: keeping a second signed version of each segment for stock clients.
+- **Test.** `a_peering_link_whose_ends_both_fell_silent_makes_no_new_path`. `repro/store/sto13a` shows what is open.

@@ -20,7 +20,8 @@ pub(super) const UNSIGNED_RETRY: Duration = Duration::from_secs(5);
 /// The member's links, as its entries describe them, and the keys that nobody signs onto any more.
 pub(super) struct Local {
     ports: BTreeMap<IfId, (Port, LinkTo)>,
-    /// The peering links that we do not list as down. Stock clients get no link states.
+    /// All peering links, up or not: link states say which are usable. Otherwise each one that
+    /// came up would have every network downstream sign again.
     peers: Vec<Port>,
     /// Where the member keeps the beacons that it has received and terminated.
     pub shelf: Shelf,
@@ -37,13 +38,9 @@ impl Local {
             .interfaces()
             .map(|link| (link.id, (port(member, link), link.link_to)))
             .collect();
+        let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        Local { peers: live_peers(cx, &ports), ports, shelf, version, old_keys: OldKeys::of(cx) }
-    }
-
-    /// Whether a peering link has been listed as down, or taken back, since this was made.
-    pub fn has_outdated_peers(&self, cx: &Cx) -> bool {
-        !live_peers(cx, &self.ports).iter().map(|it| it.id).eq(self.peers.iter().map(|it| it.id))
+        Local { peers: peers.collect(), ports, shelf, version, old_keys: OldKeys::of(cx) }
     }
 
     /// The link at `id`, if beacons come in by it.
@@ -84,11 +81,6 @@ impl Local {
     pub fn terminator<'a>(&'a self, cx: &'a Cx) -> Extender<'a> {
         self.extender(cx, if self.shelf == Shelf::Core { LinkTo::Core } else { LinkTo::Parent })
     }
-}
-
-fn live_peers(cx: &Cx, ports: &BTreeMap<IfId, (Port, LinkTo)>) -> Vec<Port> {
-    let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
-    peers.filter(|port| !cx.store.link_states().is_down(cx.me, port.id)).collect()
 }
 
 /// One of a member's links, as its entries describe it.

@@ -191,14 +191,6 @@ impl Beaconing {
                     self.supply.on_stored(*shelf, segment.id(), cx.now.mono);
                 }
             }
-            StoreEvent::Changed(Record::LinkState(state))
-                if state.isd_as() == cx.me && self.local.has_outdated_peers(cx) =>
-            {
-                self.local = Local::new(cx, self.local.version + 1);
-                self.supply.review_all(cx, &self.local);
-                self.collector.iter_mut().for_each(|it| it.on_reloaded(cx, &self.local));
-                self.originate_at = cx.now.mono;
-            }
             StoreEvent::Saved { records, replicas, .. } => shelve::on_saved(cx, records, replicas),
             _ => {}
         }

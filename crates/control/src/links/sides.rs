@@ -20,8 +20,10 @@ pub(super) struct Sides(BTreeMap<Isd, Side>);
 
 struct Side {
     core: IsdAs,
-    /// The nearest of the cores that it has no report of.
+    /// Of the cores that it has no report of, the nearest on each side.
     lacks: Vec<IsdAs>,
+    /// The cores that each of those last had reports of.
+    seen_by: BTreeMap<IsdAs, Vec<IsdAs>>,
     /// Until then, other cores' answers do not replace this.
     until: Mono,
 }
@@ -30,7 +32,10 @@ impl Sides {
     /// `core` has said which `members` it has reports of, in ascending order.
     pub fn on_answer(&mut self, cx: &Cx, core: IsdAs, members: &[IsdAs]) {
         let (isd, now) = (core.isd(), cx.now.mono);
-        if self.0.get(&isd).is_some_and(|side| side.core != core && now < side.until) {
+        if let Some(side) = self.0.get_mut(&isd).filter(|it| it.core != core && now < it.until) {
+            let cores = cx.trust.cores(isd, cx.now.wall).iter().copied();
+            side.seen_by
+                .insert(core, cores.filter(|it| members.binary_search(it).is_ok()).collect());
             return;
         }
         // Reports lapse on a starved machine too, where more questions would only add to the wait.
@@ -39,8 +44,16 @@ impl Sides {
         }
         let is_lacking = |other: &IsdAs| *other != core && members.binary_search(other).is_err();
         if cx.trust.cores(isd, cx.now.wall).iter().any(is_lacking) {
-            let lacks = live_cores(cx, isd).filter(is_lacking).take(MAX_OTHERS).collect();
-            self.0.insert(isd, Side { core, lacks, until: now + FRESH_FOR });
+            let mut seen_by = self.0.remove(&isd).map(|side| side.seen_by).unwrap_or_default();
+            seen_by.retain(|&other, _| cx.links.is_fresh(other, now));
+            let mut lacks = Vec::new();
+            for other in live_cores(cx, isd).filter(is_lacking) {
+                let mut sides = lacks.iter().filter_map(|asked| seen_by.get(asked));
+                if lacks.len() < MAX_OTHERS && !sides.any(|seen| seen.contains(&other)) {
+                    lacks.push(other);
+                }
+            }
+            self.0.insert(isd, Side { core, lacks, seen_by, until: now + FRESH_FOR });
         } else {
             self.0.remove(&isd);
         }

@@ -9,10 +9,10 @@ use tessa_wire::{IfId, IsdAs};
 use crate::{ControlPath, Peer, Routes};
 
 /// How long a link stays in doubt after a route over it went silent.
-pub const SILENT_DOUBT: Duration = Duration::from_secs(10);
+const SILENT_DOUBT: Duration = Duration::from_secs(10);
 /// The same after a route let only some packets through, as small ones. No link state will tell of
 /// that, and only the next large message would show that it lasts.
-pub const STUCK_DOUBT: Duration = Duration::from_secs(600);
+const STUCK_DOUBT: Duration = Duration::from_secs(600);
 /// A route in use is chosen afresh this often, which keeps it clear of its expiry.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
 /// However quickly routes change, a route is not chosen afresh more often than this.
@@ -34,6 +34,16 @@ pub struct Dial {
     chosen: Option<Chosen>,
     /// Links on routes that went silent: how often, and until when that counts.
     doubts: BTreeMap<(IsdAs, IfId), (u32, Instant)>,
+    /// Links on routes that got stuck, and until when that counts. Any silence weighs more.
+    stuck: BTreeMap<(IsdAs, IfId), Instant>,
+}
+
+/// Why a route is left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    Silent,
+    /// It lets only some packets through.
+    Stuck,
 }
 
 struct Chosen {
@@ -54,6 +64,7 @@ impl Dial {
             next_replica: 0,
             chosen: None,
             doubts: BTreeMap::new(),
+            stuck: BTreeMap::new(),
         }
     }
 
@@ -67,7 +78,7 @@ impl Dial {
         now: Instant,
     ) -> Option<(ControlPath, u16)> {
         if !self.attempts.is_empty() {
-            self.doubt(SILENT_DOUBT, now);
+            self.doubt(Failure::Silent, now);
         }
         let Some(route) = self.choose(peer, routes, now) else {
             self.next_attempt = now + Duration::from_millis(200);
@@ -103,25 +114,27 @@ impl Dial {
     }
 
     /// Blames every link of the route last chosen.
-    pub fn doubt(&mut self, lifetime: Duration, now: Instant) {
+    pub fn doubt(&mut self, failure: Failure, now: Instant) {
         for link in self.chosen.iter().flat_map(|chosen| &chosen.links) {
-            let (count, until) = self.doubts.entry(*link).or_insert((0, now));
-            (*count, *until) = (*count + 1, (*until).max(now + lifetime));
+            if failure == Failure::Stuck {
+                self.stuck.insert(*link, now + STUCK_DOUBT);
+            } else {
+                let (count, until) = self.doubts.entry(*link).or_insert((0, now));
+                (*count, *until) = (*count + 1, now + SILENT_DOUBT);
+            }
         }
     }
 
     /// The best route among those with the least doubt on them.
     pub fn choose(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) -> Option<ControlPath> {
         self.doubts.retain(|_, (_, until)| now < *until);
-        let doubt = |route: &ControlPath| -> u32 {
-            route
-                .links
-                .iter()
-                .filter_map(|link| self.doubts.get(link))
-                .map(|(count, _)| count)
-                .sum()
+        self.stuck.retain(|_, until| now < *until);
+        let doubt = |route: &ControlPath| -> (u32, usize) {
+            let silences = route.links.iter().filter_map(|link| self.doubts.get(link));
+            let stuck = route.links.iter().filter(|link| self.stuck.contains_key(link));
+            (silences.map(|(count, _)| count).sum(), stuck.count())
         };
-        let clear = routes.routes(peer).find(|route| doubt(route) == 0);
+        let clear = routes.routes(peer).find(|route| doubt(route) == (0, 0));
         let route = clear.or_else(|| routes.routes(peer).min_by_key(doubt));
         let links = route.as_ref().map(|route| route.links.clone()).unwrap_or_default();
         self.chosen = Some(Chosen { links, at: now, generation: routes.routes_generation() });

@@ -7,7 +7,7 @@ use tessa_wire::{IfId, IsdAs, ScionAddr};
 
 use super::carrier::{Carrier, Packer};
 use super::connection::{Connection, Stage};
-use super::dial::{Dial, SILENT_DOUBT, STUCK_DOUBT};
+use super::dial::{Dial, Failure};
 use super::slowness::Slowness;
 use super::timers::Timer;
 use super::{Mesh, alias};
@@ -82,9 +82,9 @@ impl Mesh {
     pub(super) fn tend_dial(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
         let Some(due) = self.due(peer) else { return };
         if due.unstick.is_some_and(|at| at <= now) {
-            self.leave_route(peer, STUCK_DOUBT, routes, now);
+            self.leave_route(peer, Failure::Stuck, routes, now);
         } else if due.switch.is_some_and(|at| at <= now) {
-            self.leave_route(peer, SILENT_DOUBT, routes, now);
+            self.leave_route(peer, Failure::Silent, routes, now);
         }
         if due.attempt.is_some_and(|at| at <= now) {
             self.attempt(peer, routes, now);
@@ -145,15 +145,15 @@ impl Mesh {
         }
     }
 
-    fn leave_route(&mut self, peer: Peer, doubt: Duration, routes: &dyn Routes, now: Instant) {
+    fn leave_route(&mut self, peer: Peer, failure: Failure, routes: &dyn Routes, now: Instant) {
         let (Some(dial), Some(&handle)) = (self.dials.get_mut(&peer), self.open.get(&peer)) else {
             return;
         };
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         self.counters.silent_routes += 1;
         dial.switched = Some(now);
-        dial.doubt(doubt, now);
-        connection.stuck_since.take_if(|_| doubt == STUCK_DOUBT);
+        dial.doubt(failure, now);
+        connection.stuck_since.take_if(|_| failure == Failure::Stuck);
         if let Some(route) = dial.choose(peer, routes, now) {
             connection.carrier = carrier(route, connection.carrier.to, connection.carrier.dial);
         }

@@ -132,8 +132,7 @@ fn neither_a_dead_link_nor_a_new_speaker_has_anything_signed_again() {
     let topology = small();
     let mut world = settled(topology.clone(), SIX_HOURS);
     let before = versions(&world);
-    // A dead peering link does: entries must stop listing it.
-    let faults = [LinkTo::Core, LinkTo::Child].map(|kind| {
+    let faults = [LinkTo::Core, LinkTo::Child, LinkTo::Peer].map(|kind| {
         Fault::Cut(2 * topology.links.iter().position(|link| link.kind == kind).unwrap())
     });
     let speakers = topology

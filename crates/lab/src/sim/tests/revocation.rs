@@ -309,22 +309,6 @@ fn a_member_that_lost_its_link_state_and_its_key_can_still_say_that_the_link_is_
 }
 
 #[test]
-fn a_dead_peering_link_leaves_the_segments_and_returns_to_them() {
-    let mut script = Script::new();
-    let is_offered = |script: &mut Script| {
-        let answer = script.look_up(E, None, Y).unwrap();
-        answer.segments().any(|it| (0..it.hops().len()).any(|at| it.peers(at).next().is_some()))
-    };
-    let cut = Fault::Cut(script.slot(E, 3));
-    script.world.begin(cut);
-    script.run_ms(3_000);
-    assert!(!is_offered(&mut script));
-    script.world.end(cut);
-    script.run_ms(3_000);
-    assert!(is_offered(&mut script));
-}
-
-#[test]
 fn a_peering_link_whose_ends_both_fell_silent_makes_no_new_path() {
     let ups = [(A, 1, B, 1, "CHILD"), (A, 2, C, 1, "CHILD"), (B, 2, C, 2, "PEER")];
     let links = [&ups[..], &[(B, 3, D, 1, "CHILD"), (C, 3, E, 1, "CHILD")]].concat();

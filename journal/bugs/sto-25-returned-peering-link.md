@@ -1,0 +1,10 @@
+# STO-25, STO-26: A peering link that returned was not taken up again
+
+- **Found by** an independent model tester.
+- **Showed as** a route that never learnt of the link, and a final, false "the policy forbids every path" while the
+  destination's replicas were dead.
+- **Cause.** The first fix of [STO-13](sto-13-dead-peering-link.md) took the link out of the segments. Nothing marked
+  those as lacking anything, and only their owner could put it back.
+- **Fix.** That fix was undone.
+- **Test.** `repro/store/sto25` and `sto26`. `neither_a_dead_link_nor_a_new_speaker_has_anything_signed_again` cuts a
+  peering link again.
