@@ -38,3 +38,20 @@ Transit networks were accused too at first. A network and the link into it are o
 blame, and only links are barred.
 
 With odds capped at 1,000, 24 lucky answers acquitted a link that loses a quarter, which a busy host sees every few seconds.
+
+## What fresh seeds and the full size found
+
+Of seeds from 1,000,000, `Tangle` broke 10 of 20,000 (before: 62 of 19,596) and `Crowd` 1 of 2,000. But **`Routers` broke 29 of 6,000** (before: 8 of 19,596),
+which 500 traced seeds had not shown. Probes on dead paths convicted the links of the one path that worked, and the peer left it for a silent one.
+Now, after a cut, the estimate alone convicts no path that has answered, and unheard paths rank below it. Of the first 1,500 of those seeds, 2 still
+miss the simulator's bound, by 46 and 110 ms, and none the second. Doing so after every loss cost `Crowd` 2 of 500 and `Noise` 6 of 150; as kept they are 1 and 3.
+
+`bad-day.yaml` ran before that mend, at 754d9d3, alternated with 93bb1d1 on a quiet machine of 32 cores. **It was worse.** Many other changes lie between the two, and the cause is not traced.
+
+| Seed | 93bb1d1 | 754d9d3 |
+| --- | --- | --- |
+| 1 | Held; longest 980 ms | The second broken 38,791 times, those shown at the paused router; 3,057 refused; longest 3,151 ms |
+| 2 | Held; 653 ms | Broken once, at the paused router; 1,880 ms |
+| 3 | Held; 928 ms | Held; 987 ms |
+
+The median delay rose from 37 ms to between 58 and 71, and memory from about 13,600 MiB to between 15,700 and 16,700. Nothing was lost or unknown.

@@ -621,3 +621,24 @@ fn a_quiet_flow_does_not_return_to_a_delaying_link_when_its_paths_are_renewed() 
     }
     assert_all_delivered(&world, ms(500));
 }
+
+#[test]
+fn a_notice_on_the_path_that_works_sends_no_flow_back_to_a_hostile_link() {
+    let mut world = diamond();
+    let began = world.now.mono;
+    world.link(1).faults[0].loss = 0.6;
+    stream(&mut world, 100, ms(10), 3 * SECOND);
+    for _ in 0..2 {
+        world.send(ALICE, BOB, 100);
+        world.run(Duration::ZERO);
+        world.inject(ALICE, &notice_of(3, &world.last_packets[&ALICE]));
+        stream(&mut world, 100, ms(10), 6 * SECOND);
+    }
+    assert_eq!(world.host(ALICE).stats().hints, 2);
+    let now = world.now;
+    assert!(
+        world.host(ALICE).status(now).avoided.iter().all(|it| it.link.0[0].1 != 3),
+        "answers refute the notice"
+    );
+    assert!(world.messages.iter().filter_map(|it| it.last_use(1)).all(|at| at - began < SECOND));
+}

@@ -20,6 +20,8 @@ pub(super) struct Choice {
     pub is_sound: bool,
     pub spares: SmallVec<[PathKey; 4]>,
     pub losses: Losses,
+    /// The path of the latest loss has passed nothing since.
+    pub is_cut: bool,
     /// When the packet left whose loss began the latest search. Only answers to later ones count.
     pub troubled_at: Mono,
     /// Nor do answers to packets under this size.
@@ -29,7 +31,7 @@ pub(super) struct Choice {
     pub salt: u32,
 }
 
-/// The order, the best first. Paths that a notice names come after all others, and cost breaks ties.
+/// The order, the best first. Cost breaks ties.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     /// It is sound, and has answered.
@@ -40,18 +42,33 @@ enum Standing {
     Clear,
     /// It is not sound, but has answered, or a search waits for it.
     Doubtful,
+    /// It is not sound, and has not been heard since a cut.
+    Unheard,
     /// It is convicted, but a wide search has nothing better.
     Poor,
     /// It has not answered, and is not expected to.
     Failed,
     /// It is convicted. One timeout is no reason to take it.
     Shunned,
+    /// It is convicted, and passes nothing.
+    Silent,
 }
 
 impl Choice {
     pub fn new(route: RouteKey, salt: u32) -> Choice {
         let (current, spares, losses, troubled_at, size, known, is_sound) = Default::default();
-        Choice { route, current, spares, losses, troubled_at, size, known, is_sound, salt }
+        Choice {
+            route,
+            current,
+            spares,
+            losses,
+            troubled_at,
+            size,
+            known,
+            is_sound,
+            is_cut: false,
+            salt,
+        }
     }
 
     /// The state of a candidate, which is made on first use.
@@ -92,9 +109,22 @@ impl Choice {
                 false => (self.standing(it, ladder, cx), it.cost),
             };
             // Floats that are not negative order as their bits do.
-            (it.is_noticed, standing, cost.to_bits())
+            (standing, cost.to_bits())
         };
-        ranking.iter().copied().min_by_key(order)
+        let first = |is_noticed| {
+            ranking.iter().copied().filter(|it| it.is_noticed == is_noticed).min_by_key(order)
+        };
+        let (Some(other), Some(noticed)) = (first(false), first(true)) else {
+            return first(false).or_else(|| first(true));
+        };
+        // A notice may be false. It takes a loss too to drive a peer onto a path that may break promise 4.
+        let is_risky = |it: &Ranked| it.is_convicted || it.is_barred && it.is_suspect;
+        let is_heard = noticed.key.is_some_and(|key| cx.paths[key].record.streak == 0);
+        let stays = self.is_current(&noticed)
+            && is_heard
+            && is_risky(&other)
+            && order(&noticed) < order(&other);
+        Some(if stays { noticed } else { other })
     }
 
     fn is_current(&self, path: &Ranked) -> bool {
@@ -115,11 +145,15 @@ impl Choice {
             _ if ladder.rung == 0 && may_answer && path.is_barred && !path.is_suspect => {
                 Standing::Clear
             }
+            (false, _) if ladder.rung < 2 && path.is_convicted && record.streak > 1 => {
+                Standing::Silent
+            }
             _ if ladder.rung < 2 && path.is_convicted => Standing::Shunned,
             (false, _) if !may_answer => Standing::Failed,
             _ if path.is_convicted => Standing::Poor,
             (true, true) => Standing::Working,
             (false, true) => Standing::Untried,
+            (false, false) if ladder.rung == 0 && self.is_cut => Standing::Unheard,
             (_, false) => Standing::Doubtful,
         }
     }

@@ -163,7 +163,11 @@ impl Links {
     }
 
     /// A packet that left at `sent` has crossed these parts, which refutes earlier notices.
+    #[inline]
     pub fn crossed(&mut self, ids: &[PartId], sent: Mono) {
+        if self.noticed.is_empty() {
+            return;
+        }
         for &id in ids {
             self.parts[id as usize].noticed_at.take_if(|at| *at <= sent);
         }

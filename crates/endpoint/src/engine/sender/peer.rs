@@ -203,9 +203,7 @@ impl Peer {
             cx.links.credit(&state.links, answer, now);
         }
         state.record.pass((sent.at, size), needed, || !self.flight.awaits_before(&sent), now);
-        if !is_current || matches!(sent.cargo, Cargo::Probe) {
-            cx.links.crossed(&state.links, sent.at);
-        }
+        cx.links.crossed(&state.links, sent.at);
         self.has_news |= self.trials.on_answer(sent.path, state.record.run, now);
         // While the current path is in doubt, any other that answers may be better.
         self.has_news |= !is_current && !self.choice.is_sound && state.record.run <= 1;

@@ -81,6 +81,8 @@ impl Choice {
             cx.is_crowded() || is_checked(loss.path) && !loss.suspects.iter().any(is_hostile)
         });
         self.losses.refresh(&cx.links, cx.now.mono);
+        let latest = self.losses.all.iter().max_by_key(|it| it.last);
+        self.is_cut = latest.is_some_and(|it| cx.paths[it.path].answered < it.last);
         cx.marks.resize(cx.links.count(), Mark::default());
         let cut_at = self.mark_suspects(cx);
         let route = &cx.routes.all[self.route];
@@ -192,6 +194,9 @@ impl Choice {
             false => 6.0 * loss * loss.max(HEAVY) + suspect / 2.0,
             true => 6.0 * loss * loss.max(HEAVY) + suspect / 2.0 + 8.0 * (barred + doubt).sqrt(),
         };
+        // After a cut, one answer shows that a path avoids it, whatever the estimate says.
+        let is_vouched =
+            self.is_cut && has_answered && (record.lost < 0.5 || record.missed < self.troubled_at);
         // A path that is this slow answers in the end, but too late for a message.
         let is_too_slow = !is_current && surplus > PENALTY;
         Some(Ranked {
@@ -204,7 +209,7 @@ impl Choice {
             is_noticed,
             is_suspect,
             is_barred,
-            is_convicted: is_lossy || is_barred && barred > CONVICTED || is_too_slow,
+            is_convicted: is_lossy || is_barred && barred > CONVICTED && !is_vouched || is_too_slow,
             has_answered,
         })
     }
