@@ -16,7 +16,8 @@ LATENESS_S = 2
 SLACK_S = 0.4
 # How long after a fault's end a flow may still feel it: lookups have 5 s, and links are held down.
 RECOVERY_S = 10
-HARMLESS = {"rotate", "policy", "policies"}
+POLICIES = {"policy", "policies"}
+HARMLESS = {"rotate", *POLICIES}
 NETWORK = {"kill_node", "pause_node", "cut", "lossy", "degrade", "shuffle"}
 STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504}
 
@@ -127,6 +128,9 @@ def timing(record, sent, ended, handed, hosts):
         if not handed or handed[0]["at"] < deadline - 0.3 - SLACK_S:
             yield "G7 M8 unknown after a planned restart"
     elif len(faults) == 1 and kinds <= NETWORK - {"degrade", "shuffle"} and is_dated and sent["host"] != "strict":
+        # A policy that is in force may forbid the only way round.
+        if any(it["kind"] in POLICIES for it in record.faults(began, ended["at"], hosts[:1])):
+            return
         if outcome != wanted or handed and handed[0]["at"] > began + 1 + SLACK_S:
             yield "F1 F2 one fault cost more than a second"
 
