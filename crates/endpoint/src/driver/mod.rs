@@ -209,14 +209,13 @@ impl Driver {
 
     /// The same, with the timeout counted from `now`, however long ago that was read. So no pause can
     /// move the deadline, and a batch needs one reading.
-    pub fn submit_at(&mut self, mut submission: Submission, now: Now) {
+    pub fn submit_at(&mut self, submission: Submission, now: Now) {
         // Catching up takes time, and the bound on late delivery rests on the caller's deadline.
         let deadline = now.mono + submission.timeout;
         let now = self.catch_up(now);
-        submission.timeout = deadline - now.mono;
         self.round.1 += Batch { packets: 1, bytes: submission.body.len(), more: false };
         self.engine.follow_trust(self.directory.trust(), now);
-        self.engine.submit(submission, now);
+        self.engine.submit_until(submission, deadline, now);
     }
 
     /// See [`Engine::serve_another_thread`].

@@ -210,8 +210,16 @@ impl Engine {
 
     /// Starts sending a message, by the next [`flush`](Self::flush). Its end is an [`Event::Settled`].
     pub fn submit(&mut self, submission: Submission, now: Now) {
-        self.sender.cx.now = now;
-        self.sender.submit(submission);
+        let deadline = now.mono + submission.timeout;
+        self.submit_until(submission, deadline, now);
+    }
+
+    /// The same with a `deadline`, which may have passed. An old `now` does not turn the time back.
+    pub(crate) fn submit_until(&mut self, submission: Submission, deadline: Mono, now: Now) {
+        if now.mono >= self.sender.cx.now.mono {
+            self.sender.cx.now = now;
+        }
+        self.sender.submit(submission, deadline);
     }
 
     /// Finds paths and opens a session ahead of need. Its end is an [`Event::Connected`].

@@ -49,3 +49,30 @@ fn a_stall_while_a_message_is_submitted_does_not_move_its_deadline() {
     };
     assert_eq!(outcome, Outcome::NotSent(NotSent::Late));
 }
+
+#[test]
+fn nor_does_it_move_that_of_the_first_message_of_a_batch() {
+    let lab = Lab::up(SMALL);
+    let bob = lab.receiver(BOB);
+    let mut driver = Driver::open(lab.net(ALICE), Default::default()).unwrap();
+    let from = driver.add_endpoint(Default::default()).unwrap().endpoint;
+    let message = || Submission::new(from, bob.address.parse().unwrap(), "late");
+    let next_settled = |driver: &mut Driver| loop {
+        match driver.next_event() {
+            Some(Event::Settled(settled)) => break settled,
+            Some(_) => {}
+            None => driver.turn(driver.clock().mono() + Duration::from_millis(100)).unwrap(),
+        }
+    };
+    driver.submit(message());
+    assert_eq!(next_settled(&mut driver).outcome, Outcome::Acknowledged);
+
+    sleep(Duration::from_millis(1500));
+    let (now, timeout) = (driver.clock().now(), Duration::from_millis(100));
+    sleep(Duration::from_millis(2500));
+    (0..100).for_each(|tag| driver.submit_at(Submission { tag, timeout, ..message() }, now));
+    for settled in (0..100).map(|_| next_settled(&mut driver)).collect::<Vec<_>>() {
+        let late = (Outcome::NotSent(NotSent::Late), now.mono + timeout);
+        assert_eq!((settled.outcome, settled.deadline), late, "message {}", settled.tag);
+    }
+}

@@ -195,8 +195,7 @@ impl Sender {
         self.cx.rtt.set_extra_wait(extra);
     }
 
-    pub fn submit(&mut self, submission: Submission) {
-        let deadline = self.cx.now.mono + submission.timeout;
+    pub fn submit(&mut self, submission: Submission, deadline: Mono) {
         self.submitted.push((submission, deadline));
         if self.submitted.len() >= FETCHED_TOGETHER {
             self.start_submitted();
