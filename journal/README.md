@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
 Figures are those of the commits that an entry names. Current ones are in [performance.md](../docs/performance.md).
-[bugs/](bugs/) has one file for each bug that was fixed: who found it, its cause, its fix and its test.
+[bugs/](bugs/) has one file for each bug: who found it, its cause, its fix, its test and what is left.
 
 ## Entries that describe the product
 

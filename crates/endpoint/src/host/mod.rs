@@ -39,7 +39,7 @@ pub struct Host {
     worker: Arc<Worker>,
 }
 
-/// Sends and receives messages under one address, key and policy.
+/// Sends and receives messages under one address and policy, with its host's key.
 ///
 /// Dropping it closes it at once. For a planned stop, [`close`](Self::close) it first.
 pub struct Endpoint {
@@ -278,8 +278,8 @@ impl Endpoint {
         }
     }
 
-    /// Stops so that no outcome is left unknown. It stops receiving, lets its own sends end, waits
-    /// up to 5 s for each [`Pending`] to be answered, and gives its senders time to hear.
+    /// Stops receiving, lets its own sends end, waits up to 5 s for each [`Pending`] to be answered,
+    /// and gives its senders time to hear. Only a `Pending` that is still unanswered ends unknown.
     pub async fn close(&self) {
         self.stop_receiving().await;
         if !self.is_closed.swap(true, Ordering::Relaxed) {
