@@ -145,9 +145,13 @@ def audit(record, sent, ended, seen):
             yield "G9 the sender's line and the reply differ"
         if line["outcome"] == "not_sent" and seen["head"]:
             yield "G9 the sender's line says not sent, but it was handed over"
+        if line["networks"] is None and not has_crashed:
+            yield "G9 the sender's line has no networks, though it did not crash"
     taken = [it for it in seen["audit_received"] if it["outcome"] != "not_sent"]
     if len(taken) > 1 or any(head["to"] not in [it["to"] for it in taken] for head in seen["head"]):
         yield "G9 G10 the receiver has not exactly one line"
+    if any(it["networks"] is None for it in taken):
+        yield "G9 the receiver's line has no networks"
     for line in lines + taken:
         if line["digest"] not in (None, sent["digest"]):
             yield "G9 wrong digest"
@@ -155,7 +159,7 @@ def audit(record, sent, ended, seen):
             yield "G9 a line says acknowledged, but it was not taken"
         if record.setup["forbidden"].get(sent["host"]) in (line["networks"] or []):
             yield "B14 M4 a line names a forbidden network"
-    if taken and outcome == "acknowledged" and not set(taken[0]["networks"]) <= set(ended["networks"]):
+    if taken and outcome == "acknowledged" and not set(taken[0]["networks"] or []) <= set(ended["networks"]):
         yield "M5 the reply omits a network that the receiver saw"
 
 
@@ -178,7 +182,9 @@ def stream(record, opened):
 
 def whole(record):
     for it in record.events["exit"]:
-        if not it["expected"] or it["code"] not in (0, -9, -15, 128 + 15):
+        # `recv` ends its present message first, and then reports the signal as a shell would.
+        terminated = 128 + 15 if it["host"] == "recv" else -15
+        if not it["expected"] or it["code"] not in (0, -9, terminated):
             yield "a program ended by itself, or badly", it
     for it in record.events["send_exit"]:
         code = 3 if "unknown" in it["outcomes"] else int("not_sent" in it["outcomes"])

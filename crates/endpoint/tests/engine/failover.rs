@@ -100,7 +100,8 @@ fn broken(trouble: Trouble, seeds: std::ops::Range<u64>) -> Vec<String> {
 /// Several lossy links on long paths are outside the bound, and break about one run in 320.
 #[test]
 fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
-    assert_eq!(broken(Trouble::Tangle, 0..24), [""; 0]);
+    let trials: Vec<_> = (0..24).map(|seed| trial_of(Trouble::Tangle, seed).unwrap()).collect();
+    assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
     let broken = broken(Trouble::Tangle, 24..800);
     assert!(broken.len() <= 3, "{broken:#?}");
 }
@@ -113,6 +114,7 @@ fn a_host_with_many_quiet_flows_leaves_one_hostile_link_after_another() {
 #[test]
 fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert_eq!(broken(Trouble::Routers, 0..300), [""; 0]);
+    assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
 }
 
 /// Each of these has broken a promise under some earlier rule. `journal/sender.md` has the kinds.
@@ -284,8 +286,8 @@ fn a_delaying_link_does_not_throttle_the_host() {
     }
 }
 
-#[test]
-fn one_flows_loss_keeps_the_hosts_new_flows_off_its_links() {
+/// Alice reaches Bob and Carol by a near and a far way. Link 1 is on both near ways.
+fn bob_and_carol() -> (World, IsdAs) {
     let carol = IsdAs::new(1, 3);
     let mut world = warmed(&[
         (ALICE, NEAR, 10),
@@ -296,11 +298,32 @@ fn one_flows_loss_keeps_the_hosts_new_flows_off_its_links() {
         (FAR, carol, 30),
     ]);
     world.start(carol, Default::default());
+    (world, carol)
+}
+
+#[test]
+fn one_flows_loss_keeps_the_hosts_new_flows_off_its_links() {
+    let (mut world, carol) = bob_and_carol();
     world.link(1).faults = [Fault::CUT; 2];
     stream(&mut world, 100, ms(10), SECOND);
     let new = world.send(ALICE, carol, 100);
     world.run(SECOND);
     assert_eq!(world.messages[new].delay(), Some(ms(180)), "a handshake and the way there");
+    assert_all_delivered(&world, ms(300));
+}
+
+/// A known fault. A peer with no trouble of its own compares its paths again only after 8 s.
+#[test]
+#[should_panic(expected = "it took the cut link")]
+fn one_flows_loss_moves_the_hosts_other_flows_before_they_lose_anything() {
+    let (mut world, carol) = bob_and_carol();
+    world.send(ALICE, carol, 100);
+    world.run(SECOND);
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(10), SECOND);
+    let quiet = world.send(ALICE, carol, 100);
+    world.run(SECOND);
+    assert_eq!(world.messages[quiet].last_use(1), None, "it took the cut link");
     assert_all_delivered(&world, ms(300));
 }
 
@@ -430,16 +453,38 @@ fn a_hostile_link_does_not_clear_itself_with_a_notice() {
     assert!(world.messages.iter().filter_map(|it| it.last_use(1)).all(|at| at - began < SECOND));
 }
 
+/// A router says that link 1 is down while five messages are under way. Returns how many go again.
+fn alarm(world: &mut World) -> u64 {
+    let before = world.host(ALICE).stats().rescued;
+    stream(world, 100, ms(1), ms(5));
+    world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+    stream(world, 100, ms(50), ms(500));
+    world.host(ALICE).stats().rescued - before
+}
+
+/// A known fault. Each false notice is believed, whatever became of those before it.
+#[test]
+#[should_panic(expected = "they were sent again")]
+fn false_alarms_in_a_row_resend_once() {
+    let mut world = diamond();
+    assert!(alarm(&mut world) > 0);
+    assert_eq!([alarm(&mut world), alarm(&mut world)], [0, 0], "they were sent again");
+}
+
+#[test]
+fn after_false_alarms_and_a_silence_a_cut_costs_only_the_knocks_round_trip_more() {
+    let mut world = diamond();
+    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5; 3]);
+    world.run(3 * SECOND);
+    world.link(1).faults = [Fault::CUT; 2];
+    alarm(&mut world);
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(65 + 120));
+}
+
 #[test]
 fn a_false_alarm_resends_only_what_is_in_flight_and_a_later_cut_is_still_met_at_once() {
     let mut world = diamond();
-    let alarm = |world: &mut World| {
-        let before = world.host(ALICE).stats().rescued;
-        stream(world, 100, ms(1), ms(5));
-        world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
-        stream(world, 100, ms(50), ms(500));
-        world.host(ALICE).stats().rescued - before
-    };
     assert_eq!([(); 3].map(|()| alarm(&mut world)), [5; 3]);
     // A flow that had fallen quiet would have a knock in flight, and no message.
     stream(&mut world, 100, ms(1500), 3 * SECOND);
@@ -470,8 +515,7 @@ fn a_link_that_comes_back_from_an_outage_has_raised_no_false_alarm() {
         stream(&mut world, 100, ms(50), 2 * SECOND);
         assert!(world.host(ALICE).stats().rescued > before);
         world.link(1).faults = Default::default();
-        // The hold-down, and a proof.
-        stream(&mut world, 100, ms(50), 4 * SECOND);
+        stream(&mut world, 100, ms(50), 2 * SECOND);
         assert_eq!(world.messages.last().unwrap().delay(), Some(ms(20)));
     }
 }
@@ -517,8 +561,8 @@ fn a_dead_peer_soon_costs_fewer_packets_than_a_live_one_and_is_found_again() {
     assert_all_delivered(&world, 4 * SECOND);
 }
 
-#[test]
-fn more_paths_are_asked_for_only_when_none_works() {
+/// Cuts one way and then the other. Returns how often more paths are asked for in the 20 s after that.
+fn pleas_once_no_path_works() -> usize {
     let mut world = diamond();
     world.link(1).faults = [Fault::CUT; 2];
     stream(&mut world, 100, ms(10), 3 * SECOND);
@@ -527,7 +571,20 @@ fn more_paths_are_asked_for_only_when_none_works() {
     world.link(3).faults = [Fault::CUT; 2];
     let cut = world.now.mono;
     stream(&mut world, 100, ms(10), 20 * SECOND);
-    assert!(world.pleas[0] - cut < SECOND && world.pleas.len() <= 7, "{:?}", world.pleas);
+    assert!(world.pleas[0] - cut < SECOND, "{:?}", world.pleas);
+    world.pleas.len()
+}
+
+#[test]
+fn more_paths_are_asked_for_only_when_none_works() {
+    assert!(pleas_once_no_path_works() <= 7);
+}
+
+/// A known fault. The pauses begin at 250 ms, which makes room for a seventh.
+#[test]
+#[should_panic(expected = "it asked too often")]
+fn more_paths_are_asked_for_six_times_in_20_s_at_most() {
+    assert!(pleas_once_no_path_works() <= 6, "it asked too often");
 }
 
 #[test]

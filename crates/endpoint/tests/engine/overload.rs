@@ -1,9 +1,10 @@
 //! Past capacity, senders are pushed back, and the network recovers by itself.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tessa_endpoint::NotSent;
-use tessa_endpoint::sim::{Fault, Line};
+use tessa_endpoint::sim::{Fault, Line, Record};
 
 use super::*;
 
@@ -141,45 +142,75 @@ fn past_capacity_the_network_stays_full_and_senders_soon_hear_of_it() {
 }
 
 /// Twenty peers, each with a fast way and one three times as long. Every link loses a little.
+/// Twenty peers with a near and a far way each, on links that all lose 1%.
+struct Noisy {
+    world: World,
+    peers: Vec<IsdAs>,
+}
+
+impl Noisy {
+    fn new() -> Noisy {
+        let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
+        let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];
+        links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 10), (FAR, peer, 30)]));
+        let mut world = warmed(&links);
+        peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+        (1..=links.len() as u16).for_each(|link| world.link(link).faults[0].loss = 0.01);
+        Noisy { world, peers }
+    }
+
+    fn pay(&mut self, turns: Range<usize>) {
+        for turn in turns {
+            self.world.send(ALICE, self.peers[turn % self.peers.len()], 256);
+            self.world.run(ms(1));
+        }
+    }
+
+    /// After 5 s of payments with no other fault.
+    fn settled() -> World {
+        let mut noisy = Noisy::new();
+        noisy.pay(0..5000);
+        noisy.world.run(2 * SECOND);
+        assert_all_delivered(&noisy.world, SECOND);
+        noisy.world
+    }
+
+    /// Has one link lose more, in twelve ways. `check` gets the link, its loss and the messages since.
+    fn with_hostile_link(check: impl Fn(u16, f64, &[Record])) {
+        for (link, loss, onset) in
+            (0..12).map(|turn| ([1, 4][turn % 2], [0.25, 0.5, 1.0][turn % 3], 4000 + 37 * turn))
+        {
+            let mut noisy = Noisy::new();
+            noisy.pay(0..onset);
+            noisy.world.link(link).faults[0].loss = loss;
+            noisy.pay(onset..onset + 3000);
+            check(link, loss, &noisy.world.messages[onset + 1..]);
+        }
+    }
+}
+
 #[test]
 fn loss_on_all_sides_keeps_flows_on_the_direct_ways_and_probes_in_bounds() {
-    let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
-    let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];
-    links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 10), (FAR, peer, 30)]));
-    let mut world = warmed(&links);
-    peers.iter().for_each(|&peer| world.start(peer, Default::default()));
-    (1..=links.len() as u16).for_each(|link| world.link(link).faults[0].loss = 0.01);
-    for turn in 0..5000 {
-        world.send(ALICE, peers[turn % peers.len()], 256);
-        world.run(ms(1));
-    }
-    world.run(2 * SECOND);
-    assert_all_delivered(&world, SECOND);
+    let mut world = Noisy::settled();
     let wandered = world.messages.iter().filter(|it| it.packets[0].1.hops().len() > 3).count();
     let probes = world.host(ALICE).stats().probes;
     assert!(wandered < 250 && probes < 2500, "{wandered} took a detour, after {probes} probes");
 }
 
+/// A known fault. One stray loss moves a peer, and its return takes a trial.
+#[test]
+#[should_panic(expected = "took the long way")]
+fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
+    let began_far = |it: &&Record| it.packets[0].1.hops()[1].isd_as == FAR;
+    let scattered = Noisy::settled().messages[3000..].iter().filter(began_far).count();
+    assert!(scattered < 100, "{scattered} of the last 2,000 took the long way");
+}
+
 #[test]
 fn a_lossy_link_stands_out_from_loss_on_all_sides() {
-    let peers: Vec<_> = (10..30).map(|asn| IsdAs::new(1, asn)).collect();
-    let mut links = vec![(ALICE, NEAR, 10), (ALICE, FAR, 30), (NEAR, BOB, 10)];
-    links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 10), (FAR, peer, 30)]));
-    for (link, loss, onset) in
-        (0..12).map(|turn| ([1, 4][turn % 2], [0.25, 0.5, 1.0][turn % 3], 4000 + 37 * turn))
-    {
-        let mut world = warmed(&links);
-        peers.iter().for_each(|&peer| world.start(peer, Default::default()));
-        (1..=links.len() as u16).for_each(|link| world.link(link).faults[0].loss = 0.01);
-        for turn in 0..onset + 3000 {
-            if turn == onset {
-                world.link(link).faults[0].loss = loss;
-            }
-            world.send(ALICE, peers[turn % peers.len()], 256);
-            world.run(ms(1));
-        }
-        for &peer in &peers {
-            let since = || world.messages[onset + 1..].iter().filter(|it| it.ends[1] == peer);
+    Noisy::with_hostile_link(|link, loss, messages| {
+        for peer in BTreeSet::from_iter(messages.iter().map(|it| it.ends[1])) {
+            let since = || messages.iter().filter(|it| it.ends[1] == peer);
             let first_loss = since().find(|it| {
                 it.resent_at.is_some()
                     && it.packets[0].1.hops().iter().any(|hop| hop.egress == link)
@@ -191,7 +222,20 @@ fn a_lossy_link_stands_out_from_loss_on_all_sides() {
                 "to {peer}: link {link} lost {loss}, and was used for {stayed:?}"
             );
         }
-    }
+    });
+}
+
+/// A known fault. A peer that has lost nothing on the link resends over it after a stray loss elsewhere.
+#[test]
+#[should_panic(expected = "and was used for")]
+fn a_whole_host_leaves_a_lossy_link_within_a_second_of_its_first_loss() {
+    Noisy::with_hostile_link(|link, loss, since| {
+        let first_loss =
+            since.iter().find(|it| it.resent_at.is_some() && it.last_use(link).is_some());
+        let last_use = since.iter().filter_map(|it| it.last_use(link)).max().unwrap();
+        let stayed = last_use - first_loss.unwrap().submitted;
+        assert!(stayed <= SECOND, "link {link} lost {loss}, and was used for {stayed:?}");
+    });
 }
 
 /// With round trips of 400 ms there is no time to try the same path again.

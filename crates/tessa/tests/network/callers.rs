@@ -26,6 +26,7 @@ fn idle_connections_keep_no_host_out_and_raise_an_alarm() {
     eventually(5, "an alarm names the address", || {
         lab.page(REPLICA, "/health").unwrap().contains("too many connections: those from 127.")
     });
+    assert_eq!(lab.paths("1-2", "1-1").len(), 1);
     lab.send("1-1", &receiver, b"pay");
 }
 

@@ -154,9 +154,8 @@ fn a_cut_link_is_withdrawn_in_time_whatever_one_ends_bfd_intervals() {
     assert_eq!(lab.metric(CORE, "tessa_link_failures_total"), 0.0);
     assert!(!lab.paths("1-1", "1-2").is_empty());
     lab.fault("{do: cut, link: '1-1#1'}");
-    eventually(3, "the quicker end calls it down", || {
-        lab.metric(CORE, "tessa_interfaces_up") == 0.0
+    eventually(3, "the quicker end calls it down, and an alarm says why", || {
+        lab.metric(CORE, "tessa_interfaces_up") == 0.0 && has_alarm(&lab, CORE, "has fallen silent")
     });
-    eventually(1, "an alarm says why", || has_alarm(&lab, CORE, "has fallen silent"));
     eventually(5, "no path has it", || lab.paths("1-1", "1-2").is_empty());
 }

@@ -273,25 +273,44 @@ fn an_answer_is_widened_until_the_policy_leaves_enough_paths_and_no_further() {
     assert_eq!((bench.directory.paths(route).len(), bench.lookups()), (32, lookups));
 }
 
-#[test]
-fn an_answer_is_widened_if_the_policy_leaves_it_no_spare() {
+/// The paths under a policy that allows one link that the host has a segment for between each of these
+/// pairs of cores, and one other between the first.
+fn paths_over_held_links_and_one_other(cores: &[[&str; 2]]) -> usize {
     let mut bench = Bench::new(40);
     bench.directory.host.options.enough = 1;
     bench.want();
     bench.run(SECOND);
-    // Of the links between 1-1 and 2-1, it allows one that the host has a segment for and one other.
-    let held = bench.directory.fetcher.sets.of_kind(tessa_path::set::SetKind::Core(2));
-    let link = |s: &tessa_path::Verified<tessa_path::Segment>| {
-        ((s.first(), s.last(), s.hops().len()) == (ia("2-1"), ia("1-1"), 2))
-            .then(|| s.last_hop().ingress)
-    };
-    let held = Vec::from_iter(held.filter_map(link));
-    let other = bench.shelf.iter().filter_map(link).rfind(|id| !held.contains(id)).unwrap();
-    let sequence = format!("0 (1-1#0,{} | 1-1#0,{other}) 2-1 0", held[0]);
+    let mut ways = Vec::new();
+    for &[near, far] in cores {
+        let held = bench.directory.fetcher.sets.of_kind(tessa_path::set::SetKind::Core(2));
+        let link = |s: &tessa_path::Verified<tessa_path::Segment>| {
+            ((s.first(), s.last(), s.hops().len()) == (ia(far), ia(near), 2))
+                .then(|| s.last_hop().ingress)
+        };
+        let held = Vec::from_iter(held.filter_map(link));
+        let other = bench.shelf.iter().filter_map(link).rfind(|id| !held.contains(id)).unwrap();
+        let ids = [held[0]].into_iter().chain(ways.is_empty().then_some(other));
+        ways.extend(ids.map(|id| format!("({near}#0,{id} {far})")));
+    }
+    let sequence = format!("0 ({}) 0", ways.join(" | "));
     let policy = Policy::new::<&str>(&[], Some(&sequence)).unwrap();
     let route = bench.directory.want(ia(BOB), &policy, bench.now);
     bench.run(SECOND * 2);
-    assert_eq!(bench.directory.paths(route).len(), 2);
+    bench.directory.paths(route).len()
+}
+
+#[test]
+fn an_answer_is_widened_if_the_policy_leaves_it_no_spare() {
+    assert_eq!(paths_over_held_links_and_one_other(&[["1-1", "2-1"]]), 2);
+}
+
+/// A known fault. One spare counts as enough, so two cuts cost a lookup.
+#[test]
+#[should_panic(expected = "it was not widened")]
+fn an_answer_is_widened_if_two_core_links_carry_all_that_the_policy_leaves() {
+    let paths = paths_over_held_links_and_one_other(&[["1-1", "2-1"], ["1-2", "2-2"]]);
+    assert!(paths >= 2);
+    assert_eq!(paths, 3, "it was not widened");
 }
 
 #[test]
