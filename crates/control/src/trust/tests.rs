@@ -1,5 +1,7 @@
 //! One replica against scripted neighbours, and CAs against a fast clock.
 
+mod alarms;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -30,6 +32,10 @@ impl Bench {
     }
 
     fn with(authority: impl FnOnce(&Domain) -> Option<tessa_trust::Authority>) -> Bench {
+        Bench::set_up(|domain, setup| setup.credentials.authority = authority(domain))
+    }
+
+    fn set_up(change: impl FnOnce(&Domain, &mut Setup)) -> Bench {
         let domain = Domain::with_members(&NEIGHBOURS[..2], &[ME, NEIGHBOURS[2]], START);
         let link = |at: usize, link_to| {
             let underlay = serde_json::json!({"local": "127.0.0.1:3", "remote": "127.0.0.1:4"});
@@ -41,7 +47,7 @@ impl Bench {
             "control_service": {"control-1": {"addr": "127.0.0.1:1"}},
             "border_routers": {"router-A": {"internal_addr": "127.0.0.1:2", "interfaces": interfaces}},
         });
-        let setup = Setup {
+        let mut setup = Setup {
             member: Member {
                 dir: NetDir::new(Path::new("unused")),
                 topology: serde_json::from_str(&topology.to_string()).unwrap(),
@@ -49,11 +55,9 @@ impl Bench {
             },
             master_key: Secret::generate(),
             internal_key: Secret::generate(),
-            credentials: Credentials {
-                member: domain.credentials(ME),
-                authority: authority(&domain),
-            },
+            credentials: Credentials { member: domain.credentials(ME), authority: None },
         };
+        change(&domain, &mut setup);
         let now = Now { mono: Mono::START, wall: START };
         let mut bench = Bench { replica: Replica::new(setup, 0, &[], 1, now), domain, now };
         for (isd_as, id) in NEIGHBOURS.into_iter().zip(1..) {

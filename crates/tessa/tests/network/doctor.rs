@@ -1,13 +1,14 @@
 //! `tessa doctor` names each cause on a running network.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, tessa};
+use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, eventually, tessa};
 
 /// Waits until the doctor's findings for `folder` are `wanted`. Each is given as one line of its
 /// cause, detail and fix.
@@ -210,4 +211,31 @@ fn a_member_whose_only_core_cannot_sign_is_told_that_it_has_no_segments() {
     lab.fault("{do: rollover, isd: 1, grace_s: 0}");
     diagnoses(&lab, "1-1", "short_certificate", "1-1");
     diagnoses(&lab, "1-2", "no_segments", "at its parents");
+}
+
+#[test]
+fn a_router_with_another_forwarding_key_and_an_exposed_key_are_named() {
+    let lab = Lab::up(PAIR);
+    let key = lab.net("1-2").join("keys/master0.key");
+    tessa_config::Secret::generate().write(&key).unwrap();
+    lab.signal("1-2/router-1", Signal::SIGHUP);
+    diagnoses(&lab, "1-2", "other_forwarding_key", "router-1 does not accept");
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    // The folders above it let everybody in, too.
+    for folder in key.ancestors().skip(1).take_while(|it| it.starts_with(lab.scratch(""))) {
+        fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    diagnoses(&lab, "1-2", "bad_folder", "everybody can read");
+}
+
+#[test]
+fn a_neighbour_whose_replicas_are_dead_is_named() {
+    let lab = Lab::up(PAIR);
+    lab.signal("1-2/control-1", Signal::SIGKILL);
+    let is_named = || {
+        let output = lab.at("1-1", &["doctor"]).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("silent neighbour")
+    };
+    eventually(35, "the doctor names it", is_named);
+    diagnoses(&lab, "1-1", "silent_neighbour", "no replica of 1-2 answers");
 }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
+mod alarms;
 mod beaconing;
 mod callers;
 mod ceremony;

@@ -1,5 +1,6 @@
 //! Random runs, and one small network for the scripted ones.
 
+mod alarms;
 mod clocks;
 mod detours;
 mod expiry;
