@@ -1,0 +1,40 @@
+"""OP-33: a running host of a core that becomes an ordinary member pays only its new parent's side.
+
+Breaks T11 and joining.md: "a running host takes up the new files, all of them or, with an alarm, none".
+Trigger: the host keeps running, and is granted anew. Control: it is also restarted.
+Cause: `Directory::on_topology` leaves `Host::core` as it was, so the host asks only for its member's own core segments.
+"""
+
+from harness import CONTROL, Network, main, tessa, time, verdict, within
+
+
+def script():
+    net = Network()
+    house, other, carrier = net.member("house"), net.member("other", core=True), net.member("carrier", core=True)
+    bank = net.member("bank")
+    net.link(house, other), net.link(other, bank)
+    old = net.link(house, carrier)
+    net.enrol().start()
+    payer, payee = carrier.host(), bank.host()
+    payer.first_payment(payee)
+
+    cores = ",".join(it.ia for it in (house, other))
+    update = ["--after", "ISD1-S1.trc", "--grace", "0s", "--cores", cores, "--authoritative", cores]
+    tessa("pki", "trc", "build", *update, "--out", "S2.payload")
+    house.pki("trc", "sign", "S2.payload", "--out", "S2.trc")
+    house.pki("trc", "publish", "S2.trc")
+    carrier.core = False
+    del house.interfaces[old], carrier.interfaces[old]
+    net.link(house, carrier)
+    carrier.apply(), house.apply()
+    payer.grant()
+    if CONTROL:
+        payer.stop(), payer.start()
+    time.sleep(8)
+
+    took = within(30, lambda: payer.pays(payee))
+    last = list(payer.ends.values())[-1]
+    verdict(not took and f"38 s after its new grant, the host's payments still end as {last}", "the host pays")
+
+
+main(script)
