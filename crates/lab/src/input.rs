@@ -7,7 +7,7 @@ use std::path::Path;
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 pub(crate) use serde_saphyr::Spanned;
-use tessa_path::YamlTag;
+use tessa_path::YamlTrap;
 
 /// A topology, scenario or event that was refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -38,8 +38,8 @@ impl Source<'_> {
         if text.trim().is_empty() {
             return Err(self.whole("it is empty"));
         }
-        YamlTag::refuse(text)
-            .map_err(|tag| InputError { line: Some(tag.line), ..self.whole(tag) })?;
+        YamlTrap::refuse(text)
+            .map_err(|trap| InputError { line: Some(trap.line), ..self.whole(trap) })?;
         serde_saphyr::from_str(text).map_err(|error| {
             let message = error.without_snippet().to_string();
             let message = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);

@@ -13,7 +13,7 @@ mod withdrawal;
 
 pub use combine::{Approaches, Link, Path, PathHop, Query, Risk, Risks, all_fall_to, combine};
 pub use link_state::{LinkState, LinkStates};
-pub use policy::{Policy, PolicyError, Rejection, YamlTag};
+pub use policy::{Policy, PolicyError, Rejection, YamlTrap};
 pub use segment::{
     EXP_TIME_UNIT, ExtendError, Extender, Hop, MAX_HOPS, MAX_SEGMENT_BYTES, Malformed, PeerHop,
     Port, Segment, SegmentId, Stamp, Version,

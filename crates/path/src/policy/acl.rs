@@ -10,7 +10,7 @@ use super::predicate::Predicate;
 
 const MAX_ENTRIES: usize = 4096;
 
-/// Entries of which the last, and only the last, matches everything.
+/// Entries of which the last, and only the last, matches everything. No denial is in vain.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "Vec<Entry>")]
 pub(super) struct Acl(Vec<Entry>);
@@ -30,6 +30,8 @@ pub(crate) enum Direction {
     Out,
 }
 
+const DIRECTIONS: [Direction; 2] = [Direction::In, Direction::Out];
+
 impl Acl {
     pub fn denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
         let first = self.0.iter().find(|e| e.predicate.matches_interface(isd_as, id, direction))?;
@@ -42,6 +44,33 @@ impl Acl {
         let first = matching.find(|entry| entry.allows || !entry.predicate.names_interface())?;
         (!first.allows).then_some(&first.text)
     }
+
+    /// Whether this surely denies all that `other` does.
+    pub fn is_as_strict_as(&self, other: &Acl) -> bool {
+        denials(&other.0).all(|(earlier, denial)| {
+            DIRECTIONS.into_iter().all(|way| {
+                let is_end =
+                    |it: &&Entry| !it.allows && it.predicate.covers(&denial.predicate, way);
+                let before = self.0.iter().take_while(|it| !is_end(it));
+                before
+                    .filter(|it| it.allows && it.predicate.meets(&denial.predicate, way))
+                    .all(|exception| exception.covered_by(earlier, way).is_some())
+            })
+        })
+    }
+}
+
+/// Each denial, with the entries before it.
+fn denials(entries: &[Entry]) -> impl Iterator<Item = (&[Entry], &Entry)> {
+    let all = entries.iter().enumerate().map(|(index, entry)| (&entries[..index], entry));
+    all.filter(|(_, entry)| !entry.allows)
+}
+
+impl Entry {
+    /// The first of `entries` that matches all that this one does.
+    fn covered_by<'a>(&self, entries: &'a [Entry], direction: Direction) -> Option<&'a Entry> {
+        entries.iter().find(|entry| entry.predicate.covers(&self.predicate, direction))
+    }
 }
 
 impl TryFrom<Vec<Entry>> for Acl {
@@ -51,10 +80,18 @@ impl TryFrom<Vec<Entry>> for Acl {
             return Err(PolicyError::TooLarge { what: "the acl's length", limit: MAX_ENTRIES });
         }
         let default = entries.iter().position(|entry| entry.predicate.network == IsdAs(0));
-        match entries.get(default.ok_or(PolicyError::NoDefault)? + 1) {
-            Some(extra) => Err(PolicyError::AfterDefault(extra.text.clone())),
-            None => Ok(Acl(entries)),
+        if let Some(extra) = entries.get(default.ok_or(PolicyError::NoDefault)? + 1) {
+            return Err(PolicyError::AfterDefault(extra.text.clone()));
         }
+        for (earlier, denial) in denials(&entries) {
+            if let [Some(a), Some(b)] = DIRECTIONS.map(|way| denial.covered_by(earlier, way))
+                && let Some(permission) = [a, b].into_iter().find(|entry| entry.allows)
+            {
+                let (denial, permission) = (denial.text.clone(), permission.text.clone());
+                return Err(PolicyError::Shadowed { denial, permission });
+            }
+        }
+        Ok(Acl(entries))
     }
 }
 

@@ -1,5 +1,6 @@
 //! A policy file: one policy, or SCION's named policies, of which one may extend others.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -8,23 +9,37 @@ use serde::Deserialize;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
-use super::PolicyError;
 use super::acl::Acl;
 use super::sequence::Sequence;
+use super::{Policy, PolicyError};
 
 /// How long a chain of `extends` may be. A circle is longer.
 const MAX_DEPTH: usize = 32;
 
 /// One policy, as it was written.
-#[derive(Clone, Default, Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Rules {
+struct Rules {
     #[serde(default, deserialize_with = "acl")]
-    pub acl: Option<Arc<Acl>>,
+    acl: Option<Arc<Acl>>,
     #[serde(default, deserialize_with = "sequence")]
-    pub sequence: Option<Arc<Sequence>>,
+    sequence: Option<Arc<Sequence>>,
     #[serde(default, deserialize_with = "extends")]
     extends: Vec<String>,
+}
+
+/// One policy, with what it extends.
+#[derive(Clone)]
+struct Resolved<'a> {
+    acl: Option<Written<'a, Arc<Acl>>>,
+    sequence: Option<Written<'a, Arc<Sequence>>>,
+}
+
+/// A rule, and the policy in which it stands.
+#[derive(Clone)]
+struct Written<'a, T> {
+    by: &'a str,
+    rule: &'a T,
 }
 
 fn acl<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<Acl>>, D::Error> {
@@ -59,16 +74,24 @@ impl File {
     /// the only one that no other extends.
     ///
     /// Every policy of the file must be sound, since a mistake in one can change which is chosen.
-    pub fn choose(mut self, name: Option<&str>) -> Result<Rules, PolicyError> {
+    pub fn choose(self, name: Option<&str>) -> Result<Policy, PolicyError> {
         let name = match name {
             Some(name) => Ok(name.to_owned()),
-            None if self.named.is_empty() => return Ok(self.unnamed),
+            None if self.named.is_empty() => {
+                return Ok(Policy { acl: self.unnamed.acl, sequence: self.unnamed.sequence });
+            }
             None => self.outermost(),
         };
-        for name in self.names() {
-            self.resolve(&name, 0)?;
+        let mut known = BTreeMap::new();
+        for name in self.named.keys() {
+            self.resolve(name, 0, &mut known)?;
         }
-        self.resolve(&name?, 0)
+        let name = name?;
+        let Resolved { acl, sequence } = self.resolve(&name, 0, &mut known)?;
+        Ok(Policy {
+            acl: acl.map(|it| it.rule.clone()),
+            sequence: sequence.map(|it| it.rule.clone()),
+        })
     }
 
     fn outermost(&self) -> Result<String, PolicyError> {
@@ -83,22 +106,72 @@ impl File {
     }
 
     /// A policy's own keys hold, and then those of the last one that it extends.
-    fn resolve(&mut self, name: &str, depth: usize) -> Result<Rules, PolicyError> {
+    fn resolve<'a>(
+        &'a self,
+        name: &'a str,
+        depth: usize,
+        known: &mut BTreeMap<&'a str, Resolved<'a>>,
+    ) -> Result<Resolved<'a>, PolicyError> {
+        if let Some(resolved) = known.get(name) {
+            return Ok(resolved.clone());
+        }
         if depth > MAX_DEPTH {
             return Err(PolicyError::Circle(name.to_owned()));
         }
         let missing = || PolicyError::NoSuchName { name: name.to_owned(), known: self.names() };
-        let mut rules = self.named.get(name).ok_or_else(missing)?.clone();
-        while let Some(extended) = rules.extends.pop() {
-            let extended = self.resolve(&extended, depth + 1)?;
-            rules.acl = rules.acl.or(extended.acl);
-            rules.sequence = rules.sequence.or(extended.sequence);
+        let rules = self.named.get(name).ok_or_else(missing)?;
+        let (mut acls, mut sequences) = (Vec::new(), Vec::new());
+        for extended in &rules.extends {
+            let Resolved { acl, sequence } = self.resolve(extended, depth + 1, known)?;
+            acls.extend(acl);
+            sequences.extend(sequence);
         }
-        if rules.acl.is_none() && rules.sequence.is_none() {
+        let acl = match &rules.acl {
+            Some(rule) => Some(Written { by: name, rule }),
+            None => self.inherit(name, "acl", acls, |a, b| a.is_as_strict_as(b))?,
+        };
+        let sequence = match &rules.sequence {
+            Some(rule) => Some(Written { by: name, rule }),
+            None => self.inherit(name, "sequence", sequences, Arc::eq)?,
+        };
+        if acl.is_none() && sequence.is_none() {
             return Err(PolicyError::EmptyNamed(name.to_owned()));
         }
-        self.named.insert(name.to_owned(), rules.clone());
-        Ok(rules)
+        Ok(known.entry(name).or_insert(Resolved { acl, sequence }).clone())
+    }
+
+    /// The last of the rules `offered`. It must forbid all that the others do, unless it was written
+    /// to replace them.
+    fn inherit<'a, T: Clone>(
+        &self,
+        name: &str,
+        key: &'static str,
+        mut offered: Vec<Written<'a, T>>,
+        is_as_strict: impl Fn(&T, &T) -> bool,
+    ) -> Result<Option<Written<'a, T>>, PolicyError> {
+        let Some(kept) = offered.pop() else { return Ok(None) };
+        let replaced = LazyCell::new(|| self.lineage(kept.by));
+        match offered
+            .iter()
+            .find(|it| !replaced.contains(it.by) && !is_as_strict(kept.rule, it.rule))
+        {
+            Some(dropped) => {
+                let [name, dropped, kept] = [name, dropped.by, kept.by].map(str::to_owned);
+                Err(PolicyError::Rivals { name, key, dropped, kept })
+            }
+            None => Ok(Some(kept.clone())),
+        }
+    }
+
+    /// A policy that has been resolved, and all that it extends, however indirectly.
+    fn lineage<'a>(&'a self, name: &'a str) -> BTreeSet<&'a str> {
+        let (mut found, mut next) = (BTreeSet::new(), vec![name]);
+        while let Some(name) = next.pop() {
+            if found.insert(name) {
+                next.extend(self.named[name].extends.iter().map(String::as_str));
+            }
+        }
+        found
     }
 
     fn names(&self) -> Vec<String> {

@@ -6,9 +6,9 @@ mod acl;
 mod file;
 mod predicate;
 mod sequence;
-mod tag;
 #[cfg(test)]
 mod tests;
+mod trap;
 
 use std::sync::Arc;
 
@@ -16,9 +16,9 @@ use tessa_wire::{IfId, IsdAs};
 
 use self::acl::Acl;
 pub(crate) use self::acl::Direction;
-use self::file::{File, Rules};
+use self::file::File;
 use self::sequence::Sequence;
-pub use self::tag::YamlTag;
+pub use self::trap::YamlTrap;
 use crate::PathHop;
 
 /// The longest policy text that is read.
@@ -75,9 +75,9 @@ pub enum PolicyError {
     /// One of the named policies sets no rule and extends none.
     #[error("the policy {0:?} has neither acl nor sequence")]
     EmptyNamed(String),
-    /// The text has a `!` that YAML would skip.
+    /// The text has something that YAML would skip.
     #[error("line {}: {}", .0.line, .0)]
-    Tag(YamlTag),
+    Trap(YamlTrap),
     /// The text has named policies, and none of them is the obvious one.
     #[error("the file has the policies {0:?}; choose one, as in FILE#NAME")]
     WhichOne(Vec<String>),
@@ -92,6 +92,21 @@ pub enum PolicyError {
     /// Policies extend each other without end.
     #[error("the policy {0:?} extends itself, or lies more than 32 deep")]
     Circle(String),
+    /// A policy extends two that both have a rule, and the later would lift what the earlier forbids.
+    #[error(
+        "the policy {name:?} gets its {key} from both {dropped:?} and {kept:?}, and only one can apply; \
+         give it its own, or extend only one"
+    )]
+    Rivals {
+        /// The policy that extends both.
+        name: String,
+        /// `acl` or `sequence`.
+        key: &'static str,
+        /// The policy whose rule would not apply.
+        dropped: String,
+        /// The policy whose rule would.
+        kept: String,
+    },
     /// The text, the access list or the sequence is over its limit.
     #[error("{what} is over the limit of {limit}")]
     TooLarge {
@@ -115,6 +130,16 @@ pub enum PolicyError {
     /// An access list entry follows one that matches everything.
     #[error("acl entry {0:?} follows the default and would never apply; move the default last")]
     AfterDefault(String),
+    /// Earlier entries allow all that a denial matches.
+    #[error(
+        "acl entry {denial:?} follows {permission:?} and would never apply; move it before that"
+    )]
+    Shadowed {
+        /// The denial, as it was written.
+        denial: String,
+        /// An earlier entry that decides in its place.
+        permission: String,
+    },
     /// The sequence has no hop.
     #[error("the sequence is blank; to allow any hops, write 0*")]
     BlankSequence,
@@ -153,13 +178,11 @@ impl Policy {
             return Err(PolicyError::TooLarge { what: "the size in bytes", limit: MAX_TEXT_BYTES });
         }
         let text = text.trim_start_matches('\u{feff}');
-        YamlTag::refuse(text).map_err(PolicyError::Tag)?;
+        YamlTrap::refuse(text).map_err(PolicyError::Trap)?;
         let file: Option<File> =
             serde_saphyr::from_str(text).map_err(|error| PolicyError::Syntax(error.to_string()))?;
-        match file.unwrap_or_default().choose(name)? {
-            Rules { acl: None, sequence: None, .. } => Err(PolicyError::Empty),
-            Rules { acl, sequence, .. } => Ok(Policy { acl, sequence }),
-        }
+        let policy = file.unwrap_or_default().choose(name)?;
+        if policy == Policy::default() { Err(PolicyError::Empty) } else { Ok(policy) }
     }
 
     /// Whether a path with these hops is allowed, and if not, why.

@@ -21,11 +21,28 @@ impl Predicate {
     }
 
     pub fn matches_interface(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> bool {
-        let wanted = match direction {
+        let wanted = self.interface(direction);
+        self.network.matches(isd_as) && (wanted == 0 || wanted == id)
+    }
+
+    /// Whether this matches every interface that `other` does, in this direction.
+    pub fn covers(&self, other: &Predicate, direction: Direction) -> bool {
+        self.matches_interface(other.network, other.interface(direction), direction)
+    }
+
+    /// Whether some interface matches both, in this direction.
+    pub fn meets(&self, other: &Predicate, direction: Direction) -> bool {
+        let parts = |it: &Predicate| {
+            [it.network.isd().into(), it.network.asn(), it.interface(direction).into()]
+        };
+        parts(self).into_iter().zip(parts(other)).all(|(a, b)| a == b || a == 0 || b == 0)
+    }
+
+    fn interface(&self, direction: Direction) -> IfId {
+        match direction {
             Direction::In => self.first,
             Direction::Out => self.egress.unwrap_or(self.first),
-        };
-        self.network.matches(isd_as) && (wanted == 0 || wanted == id)
+        }
     }
 
     pub fn matches_hop(&self, hop: &PathHop) -> bool {

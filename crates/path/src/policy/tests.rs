@@ -198,6 +198,74 @@ fn an_exclamation_mark_is_refused_and_not_skipped_as_a_tag() {
     assert!(Policy::parse("# Not through 3!\nacl: ['- 3', '+'] # !3").is_ok());
 }
 
+#[test]
+fn a_denial_behind_a_wider_permission_is_refused() {
+    assert_refused(
+        "would never apply",
+        &[
+            "acl: ['+ 1', '- 1-ff00:0:110', '-']",
+            "acl: ['+ 1-2', '- 1-2', '+']",
+            "acl: ['+ 0-2', '- 3', '- 1-2#4', '+']",
+            "acl: ['+ 1-2#4', '- 1-2#4,4', '+']",
+            "acl: ['+ 1-2#0,9', '+ 1-2#9,0', '- 1-2', '+']",
+            "acl: ['- 1-2#4', '+ 1', '- 1-2', '+']",
+        ],
+    );
+    for entries in [
+        &["+ 1-2", "- 1", "+"][..],
+        &["+ 1-2#4", "- 1-2", "+"],
+        &["+ 1-2#4,0", "- 1-2", "+"],
+        &["- 1", "+ 1-2", "- 1-2", "+"],
+    ] {
+        assert!(acl(entries).check(&through("2-1 1-2 2-2")).is_ok() == (entries[0] == "+ 1-2"));
+    }
+}
+
+#[test]
+fn a_rule_that_yaml_would_drop_is_refused() {
+    assert_refused(
+        "merges more than one",
+        &[
+            "<<: {acl: ['+']}\n<<: {acl: ['- 3', '+']}",
+            "<<: [{acl: ['+']}, {acl: ['- 3', '+']}]",
+            "a: &a {acl: ['+']}\nb: &b {acl: ['-']}\nc: {<<: *a, extends: [a, b], <<: *b}",
+        ],
+    );
+    for end in ['\u{85}', '\u{2028}', '\u{2029}'] {
+        assert_refused("line 2: U+", &[&format!("acl: ['+']\n# Stay at home{end}sequence: 1*")]);
+    }
+    assert_refused("YAML anchor", &["sequence: &1-ff00:0:110 0*", "acl: [&1 '+']"]);
+    let shared = "a: &a {acl: [&no '- 3', '+']}\nb: {<<: *a, sequence: 0* 2}\nc: {acl: [*no, '+']}";
+    assert_eq!(Policy::parse_named(shared, Some("b")), Policy::new(&["- 3", "+"], Some("0* 2")));
+}
+
+#[test]
+fn extending_two_policies_does_not_drop_what_the_first_forbids() {
+    let both = |a, b| format!("a: {{{a}}}\nb: {{{b}}}\nmain: {{extends: [a, b]}}");
+    assert_refused(
+        "only one can apply",
+        &[
+            &both("acl: ['- 2', '+']", "acl: ['- 3', '+']"),
+            &both("acl: ['+ 1', '-']", "acl: ['- 3', '+']"),
+            &both("acl: ['- 2', '+']", "acl: ['+ 2-1#4', '- 2', '+']"),
+            &both("sequence: 1*", "sequence: 0* 2"),
+            &both("extends: [b], acl: ['- 2', '+']", "acl: ['+']"),
+        ],
+    );
+    // The first is SCION's own example.
+    for (a, b) in [
+        ("acl: ['- 1-3#0', '+']", "acl: ['- 1-1#0', '- 1-2#0', '- 1-3#0', '+']"),
+        ("acl: ['+']", "acl: ['- 3', '+']"),
+        ("acl: ['+ 1-2', '- 1', '+']", "acl: ['+ 1-2', '- 1', '- 3', '+']"),
+        ("sequence: 1*", "sequence: 1*"),
+    ] {
+        assert_eq!(
+            Policy::parse(&both(a, b)).unwrap(),
+            Policy::parse(&format!("{{{b}}}")).unwrap()
+        );
+    }
+}
+
 proptest! {
     #[test]
     fn any_sequence_is_refused_or_unchanged_by_parentheses(text in "[0-2 ()|?+*#,é-]{1,24}") {
@@ -205,6 +273,23 @@ proptest! {
         if let Ok(policy) = sequence(&text) {
             let wrapped = sequence(&format!("({text})")).unwrap();
             prop_assert_eq!(policy.check(&path).is_ok(), wrapped.check(&path).is_ok());
+        }
+    }
+
+    #[test]
+    fn an_acl_that_is_as_strict_denies_all_that_the_other_does(
+        lists in prop::array::uniform2(prop::collection::vec("[+-] [0-2]-[0-2](#[0-2](,[0-2])?)?", 0..4)),
+        defaults in prop::array::uniform2("[+-]"),
+    ) {
+        let read = |i: usize| Policy::new(&[&lists[i][..], &defaults[i..=i]].concat(), None);
+        if let (Ok(a), Ok(b)) = (read(0), read(1))
+            && a.acl.as_ref().unwrap().is_as_strict_as(b.acl.as_ref().unwrap())
+        {
+            for n in 0..54u16 {
+                let (isd_as, id) = (IsdAs::new(1 + n % 3, (1 + n / 3 % 3).into()), 1 + n / 9 % 3);
+                let way = if n < 27 { Direction::In } else { Direction::Out };
+                prop_assert!(a.denial(isd_as, id, way).is_some() || b.denial(isd_as, id, way).is_none());
+            }
         }
     }
 
