@@ -1,10 +1,17 @@
 //! What the kernel knows of a TCP connection, and no safe wrapper asks for.
 
-use std::io;
+use std::io::{self, Read};
+use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
 
 use nix::errno::Errno;
 use nix::libc;
+use socket2::{SockRef, Socket, Type};
+
+/// Two of the values of `tcpi_state`.
+pub(crate) const CLOSED: u8 = 7;
+const LISTENING: u8 = 10;
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
 
 /// How many bytes have been written that the other end's kernel has not acknowledged.
 pub(crate) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
@@ -24,5 +31,66 @@ pub(crate) fn info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
         let place = (&raw mut info).cast();
         Errno::result(libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len))?;
         Ok(info)
+    }
+}
+
+/// How many bytes wait in the socket at the other end (sock_diag(7)). Fails unless that is in this
+/// network namespace.
+pub(crate) fn unread_by_peer(socket: &impl AsFd) -> io::Result<u32> {
+    let socket = SockRef::from(socket);
+    let ends = socket.peer_addr()?.as_socket().zip(socket.local_addr()?.as_socket());
+    let (theirs, ours) = ends.ok_or(io::ErrorKind::InvalidInput)?;
+    let family = if theirs.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
+    let padded = |ip| match ip {
+        IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
+        IpAddr::V6(ip) => ip.octets(),
+    };
+    // An nlmsghdr, and an inet_diag_req_v2 for any state, interface and cookie.
+    let request = [
+        &72u32.to_ne_bytes()[..],
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &(libc::NLM_F_REQUEST as u16).to_ne_bytes(),
+        &[0; 8],
+        &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
+        &[0xff; 4],
+        &theirs.port().to_be_bytes(),
+        &ours.port().to_be_bytes(),
+        &padded(theirs.ip()),
+        &padded(ours.ip()),
+        &[0; 4],
+        &[0xff; 8],
+    ];
+    let (kind, protocol) = (Type::DGRAM.nonblocking(), libc::NETLINK_SOCK_DIAG.into());
+    let mut kernel = Socket::new(libc::AF_NETLINK.into(), kind, Some(protocol))?;
+    kernel.send(&request.concat())?;
+    // An nlmsghdr, and an inet_diag_msg up to `idiag_rqueue`.
+    let mut reply = [0; 76];
+    let is_socket =
+        kernel.read(&mut reply)? == reply.len() && reply[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
+    match reply {
+        [.., a, b, c, d] if is_socket && reply[17] != LISTENING => {
+            Ok(u32::from_ne_bytes([a, b, c, d]))
+        }
+        _ => Err(io::ErrorKind::NotFound.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn each_byte_that_a_local_peer_reads_is_seen() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut ours = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut theirs = listener.accept().unwrap().0;
+        ours.write_all(b"12345").unwrap();
+        for left in (0..5).rev() {
+            theirs.read_exact(&mut [0]).unwrap();
+            assert_eq!(unread_by_peer(&ours).unwrap(), left);
+        }
     }
 }

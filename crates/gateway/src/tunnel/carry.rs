@@ -8,7 +8,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -17,17 +16,14 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
 
-use super::frame::Kind;
+use super::frame::{FAILING, Kind};
+use super::reader;
 use super::stream::{Broken, DONE, Stream};
 use super::window::{FRAME_COST, cost};
-use crate::tcp;
 
 /// The most frames under way in one direction. Beyond it, small writes gather in the socket.
 const FRAMES_UNDER_WAY: usize = 32;
-/// How long what was written before a reset may make no progress: the bound on a failover.
-const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// Carries `socket` until each side has written all that the other read, or the stream is broken.
 ///
@@ -38,10 +34,16 @@ pub(super) async fn carry(stream: &Arc<Stream>, mut socket: TcpStream) -> Result
     let mut done = JoinSet::new();
     copy(stream, &mut socket, &mut done).await?;
     SockRef::from(&socket).set_linger(None)?;
-    drop(socket);
     tokio::select! {
         _ = done.join_next() => {}
-        _ = stream.broken() => {}
+        why = stream.broken() => if !matches!(why, Broken::Reset | Broken::Gone(_)) {
+            return Ok(());
+        },
+    }
+    // Once it is closed, the kernel keeps a socket for a stalled reader only for some minutes.
+    tokio::select! {
+        () = reader::caught_up(&socket, || false) => {}
+        () = stream.given_up() => {}
     }
     Ok(())
 }
@@ -75,6 +77,10 @@ async fn copy(
         }
         Err(socket.take_error()?.unwrap_or_else(|| io::ErrorKind::ConnectionReset.into()))
     };
+    let mut stalled = pin!(async {
+        stream.failing().await;
+        reader::stalled(socket).await;
+    });
     // The other side declines late frames of a connection that it has finished, but only after this
     // side has had its done.
     let copied = tokio::select! {
@@ -82,38 +88,30 @@ async fn copy(
         both = async { tokio::try_join!(download, upload.all(socket)) } => both.map(drop).map_err(Broken::Socket),
         failed = failure => failed.map_err(Broken::Socket),
         why = stream.broken() => Err(why),
+        () = &mut stalled => Err(Broken::Stalled),
         never = stream.keep_alive() => match never {},
     };
-    let rest = async { is_written.load(Relaxed) || writing.await.is_ok() };
+    // What a program wrote before its connection failed goes before the reset. Only the side that has
+    // the reader can tell a slow one from a stalled one, so that side alone gives up.
     match copied {
-        Err(Broken::Socket(_)) => tokio::select! {
-            () = upload.last_words(socket) => {}
-            _ = stream.broken() => {}
-        },
-        Err(Broken::Reset) => tokio::select! {
-            biased;
-            false = rest => {}
-            () = last_words_read(stream, socket) => {}
-            () = async { while matches!(stream.broken().await, Broken::Reset) {} } => {}
+        Err(Broken::Socket(_)) => {
+            let notice = Arc::clone(stream).deliver(Kind::Ping, FAILING, Bytes::new());
+            tokio::select! {
+                _ = async { tokio::join!(notice, upload.last_words(socket)) } => {}
+                () = stream.failing() => {}
+                _ = stream.broken() => {}
+                never = stream.keep_alive() => match never {},
+            }
+        }
+        Err(Broken::Reset) if *stream.is_failing.borrow() => tokio::select! {
+            false = async { is_written.load(Relaxed) || writing.await.is_ok() } => {}
+            () = reader::caught_up(socket, || stream.window().has_more()) => {}
+            () = stalled => {}
+            () = stream.given_up() => {}
         },
         _ => {}
     }
     copied
-}
-
-/// Waits until the program's kernel has all that came before a reset, or takes no more.
-async fn last_words_read(stream: &Stream, socket: &TcpStream) {
-    let (mut before, mut since) = ((0, 0), Instant::now());
-    loop {
-        let left = (stream.window().unwritten(), tcp::unacknowledged(socket).unwrap_or(0));
-        if left != before {
-            (before, since) = (left, Instant::now());
-        }
-        if left == (0, 0) || since.elapsed() > LAST_WORDS {
-            return;
-        }
-        sleep(LAST_WORDS / 100).await;
-    }
 }
 
 /// Whether the program's end has arrived, even behind data that is not yet read.
@@ -170,10 +168,10 @@ impl<'a> Upload<'a> {
     /// Sends what a failed socket still holds, such as the reason for a refusal. It sends no end:
     /// once its error has been taken, a socket that was reset reads like one that ended in order.
     async fn last_words(&mut self, socket: &TcpStream) {
-        while let Ok(Ok(1..)) = timeout(LAST_WORDS, self.read(socket)).await {
+        while let Ok(1..) = self.read(socket).await {
             self.send(Kind::Data);
         }
-        while let Ok(Some(_)) = timeout(LAST_WORDS, self.sends.join_next()).await {}
+        while self.sends.join_next().await.is_some() {}
     }
 
     /// Reads one frame's data, when there is credit and it is this connection's turn. Safe to cancel.

@@ -3,6 +3,9 @@
 use bytes::{Buf, BufMut, Bytes};
 
 pub(super) const VERSION: u8 = 2;
+/// The sequence of a ping which says that its sender's socket has failed, and a reset will follow
+/// the data that it still held.
+pub(super) const FAILING: u64 = 1;
 const HEADER_BYTES: usize = 17;
 
 /// One message of a tunnel.

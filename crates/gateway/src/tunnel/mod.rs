@@ -4,6 +4,7 @@ mod carry;
 mod frame;
 mod pace;
 mod peer;
+mod reader;
 mod stream;
 mod switch;
 mod window;

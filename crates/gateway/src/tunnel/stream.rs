@@ -11,7 +11,7 @@ use tessa_endpoint::{DEFAULT_TIMEOUT, NotSent, Refusal, SendError};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
-use super::frame::{Frame, Kind};
+use super::frame::{FAILING, Frame, Kind};
 use super::peer::{Gone, PATIENCE, Peer};
 use super::window::{MIN_WINDOW, Overrun, Window};
 
@@ -33,6 +33,8 @@ pub(super) enum Broken {
     Gone(Gone),
     #[error("the other side reset the connection")]
     Reset,
+    #[error("the other side's connection failed, and the reader here takes nothing")]
+    Stalled,
     #[error("the other side sent more than it had credit for")]
     Overrun,
     #[error("the tunnel is full, and this member held the most connections")]
@@ -59,6 +61,8 @@ pub(super) struct Stream {
     arrived: Notify,
     /// How much the other side lets this one send.
     pub limit: watch::Sender<u64>,
+    /// Whether the other side's socket has failed.
+    pub is_failing: watch::Sender<bool>,
     why_cut: Mutex<Option<Broken>>,
     was_cut: Notify,
 }
@@ -72,6 +76,7 @@ impl Stream {
             window: Window::new().into(),
             arrived: Notify::new(),
             limit: watch::Sender::new(MIN_WINDOW),
+            is_failing: watch::Sender::new(false),
             why_cut: Mutex::default(),
             was_cut: Notify::new(),
         })
@@ -88,6 +93,7 @@ impl Stream {
             Kind::Credit => raise(frame.sequence.min(DONE - 1)),
             Kind::Done => raise(DONE),
             Kind::Reset => return Err(Broken::Reset),
+            Kind::Ping if frame.sequence == FAILING => drop(self.is_failing.send_replace(true)),
             Kind::Open | Kind::Ping => {}
         }
         Ok(())
@@ -119,16 +125,30 @@ impl Stream {
 
     /// Returns when the connection is cut, or its peer has gone. Safe to cancel.
     pub async fn broken(&self) -> Broken {
+        tokio::select! {
+            why = self.next_cut() => why,
+            gone = self.peer.gone(self.since) => Broken::Gone(gone),
+        }
+    }
+
+    /// Returns when this side gives the connection up, whatever the other does. Safe to cancel.
+    pub async fn given_up(&self) {
+        while matches!(self.next_cut().await, Broken::Reset) {}
+    }
+
+    async fn next_cut(&self) -> Broken {
         loop {
-            tokio::select! {
-                () = self.was_cut.notified() => {}
-                gone = self.peer.gone(self.since) => return Broken::Gone(gone),
-            }
+            self.was_cut.notified().await;
             let why = self.why_cut.lock().expect("nothing panics while it holds this").take();
             if let Some(why) = why {
                 return why;
             }
         }
+    }
+
+    /// Returns once the other side has said that its socket has failed.
+    pub async fn failing(&self) {
+        _ = self.is_failing.subscribe().wait_for(|&is_failing| is_failing).await;
     }
 
     /// Asks the serving side to connect, again and again while it is full or out of reach.

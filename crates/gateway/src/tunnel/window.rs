@@ -32,6 +32,7 @@ pub(super) struct Overrun;
 pub(super) struct Window {
     next: u64,
     held: BTreeMap<u64, Frame>,
+    is_writing: bool,
     written: u64,
     taken: u64,
     granted: u64,
@@ -39,7 +40,14 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new() -> Window {
-        Window { next: 0, held: BTreeMap::new(), written: 0, taken: 0, granted: MIN_WINDOW }
+        Window {
+            next: 0,
+            held: BTreeMap::new(),
+            is_writing: false,
+            written: 0,
+            taken: 0,
+            granted: MIN_WINDOW,
+        }
     }
 
     /// Keeps a data or end frame, unless it is a repeat.
@@ -57,18 +65,20 @@ impl Window {
 
     /// The frame to write next, if it has arrived.
     pub fn pop(&mut self) -> Option<Frame> {
-        self.held.remove(&self.next).inspect(|_| self.next += 1)
+        self.held
+            .remove(&self.next)
+            .inspect(|_| (self.next, self.is_writing) = (self.next + 1, true))
     }
 
-    /// The cost of what has arrived and is not yet in the socket.
-    pub fn unwritten(&self) -> u64 {
-        self.taken - self.written
+    /// Whether a frame is being written, or the next could be.
+    pub fn has_more(&self) -> bool {
+        self.is_writing || self.held.contains_key(&self.next)
     }
 
     /// Notes that a frame's `len` bytes are in the socket. Returns a new limit to tell the writer,
     /// once that has moved by a quarter of this connection's share.
     pub fn wrote(&mut self, len: usize, connections: usize) -> Option<u64> {
-        self.written += cost(len);
+        (self.written, self.is_writing) = (self.written + cost(len), false);
         debug_assert!(self.written <= self.taken);
         let share = (ALL_WINDOWS / connections.max(1) as u64).clamp(MIN_WINDOW, MAX_WINDOW);
         (self.written + share >= self.granted + share / 4).then(|| {
