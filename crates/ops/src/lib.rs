@@ -9,7 +9,7 @@ mod version;
 
 pub use histogram::Histogram;
 pub use http::{Page, Pages, get, serve};
-pub use log::{flush_logs, init_logs, print_logs, write_note};
+pub use log::{Output, flush_logs, init_logs, print_logs, write_note};
 pub use memory::{Trimmer, map_large_blocks};
 pub use snapshot::{Snapshot, metric_sum};
 pub use version::Build;

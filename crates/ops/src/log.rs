@@ -74,6 +74,30 @@ pub fn flush_logs() {
     }
 }
 
+/// Standard output, for a daemon whose work must not wait for its reader.
+pub struct Output(Arc<Log>);
+
+impl Output {
+    /// Starts its thread.
+    pub fn start() -> Output {
+        Output(Log::start(io::stdout()))
+    }
+
+    /// Adds a line. If too many are waiting, it goes to the log instead.
+    pub fn say(&self, line: &str) {
+        if self.0.queue().is_full() {
+            note!("standard output is not read, so this line is not there: {line}");
+        } else {
+            self.0.push(format!("{line}\n").into_bytes());
+        }
+    }
+
+    /// Waits until the reader has every line, or has gone.
+    pub fn finish(self) {
+        self.0.flush(Duration::MAX);
+    }
+}
+
 pub(crate) fn report(snapshot: &mut Snapshot) {
     if let Some(log) = LOG.get() {
         log.report(snapshot);
@@ -112,6 +136,10 @@ struct Queue {
 }
 
 impl Queue {
+    fn is_full(&self) -> bool {
+        self.bytes >= MAX_WAITING_BYTES
+    }
+
     fn drop_line(&mut self, why: impl ToString) {
         self.dropped += 1;
         self.why = why.to_string();
@@ -133,7 +161,7 @@ impl Log {
 
     fn push(&self, line: Vec<u8>) {
         let mut queue = self.queue();
-        if queue.bytes >= MAX_WAITING_BYTES {
+        if queue.is_full() {
             return queue.drop_line("it is not read, or too slowly");
         }
         queue.bytes += line.len();

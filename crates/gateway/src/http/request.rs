@@ -247,6 +247,7 @@ mod tests {
             let query = Query::parse(&format!("{TO}&deadline=2030-01-31T{time}"));
             assert_eq!(query.unwrap().deadline, noon, "{time}");
         }
+        assert_eq!(time("2030-01-31t12:00:00.25z").ok(), noon);
         for time in ["", "5", "2030-01-31", "2030-01-31T12:00:00", "2030-01-31T12:00:00+5:30"] {
             assert!(
                 Query::parse(&format!("{TO}&deadline={time}"))

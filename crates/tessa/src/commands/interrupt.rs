@@ -1,8 +1,9 @@
-//! SIGTERM and SIGINT, for the commands that have something to finish first.
+//! SIGTERM, SIGINT and SIGHUP, for the commands that have something to finish first.
 
 use std::io;
 use std::time::Duration;
 
+use nix::libc;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -14,12 +15,13 @@ const GRACE: Duration = Duration::from_secs(10);
 pub struct Interrupt(watch::Receiver<Option<u8>>);
 
 impl Interrupt {
-    /// Catches both on a thread of its own, which ends the process with `if_stuck` after [`GRACE`].
+    /// Catches them on a thread of its own, which ends the process with `if_stuck` after [`GRACE`].
     pub fn catch(if_stuck: u8) -> io::Result<Interrupt> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let (mut terminate, mut interrupt) = {
+        let (mut terminate, mut interrupt, mut hangup) = {
             let _entered = runtime.enter();
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+            let hangup = (!is_under_nohup()).then(|| signal(SignalKind::hangup())).transpose()?;
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?, hangup)
         };
         let (tell, told) = watch::channel(None);
         std::thread::Builder::new().name("signals".into()).spawn(move || {
@@ -27,6 +29,7 @@ impl Interrupt {
                 tokio::select! {
                     _ = terminate.recv() => SignalKind::terminate(),
                     _ = interrupt.recv() => SignalKind::interrupt(),
+                    Some(()) = async { hangup.as_mut()?.recv().await } => SignalKind::hangup(),
                 }
             });
             tell.send_replace(Some(128 + kind.as_raw_value() as u8));
@@ -43,5 +46,16 @@ impl Interrupt {
             Ok(code) = self.0.wait_for(Option::is_some) => Err(code.unwrap_or_default()),
             done = work => Ok(done),
         }
+    }
+}
+
+/// Whether SIGHUP is ignored, which catching it would undo.
+#[expect(unsafe_code)]
+fn is_under_nohup() -> bool {
+    // SAFETY: zeroes are a valid sigaction, and without a new action the call only fills in the old.
+    unsafe {
+        let mut old: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut old) == 0
+            && old.sa_sigaction == libc::SIG_IGN
     }
 }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use tessa_endpoint::{Endpoint, EndpointOptions, IsdAs, Message, Pending};
 use tessa_gateway::cutoff;
-use tessa_ops::note;
+use tessa_ops::{Output, note};
 
 use super::host::{HostArgs, block_on};
 use super::inbox::{Inbox, Unsaved};
@@ -38,19 +38,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let inbox = args.out.map(open).transpose()?;
     tessa_ops::init_logs();
     let interrupt = Interrupt::catch(2)?;
-    block_on(async {
+    let output = Output::start();
+    let result = block_on(async {
         let options = EndpointOptions { allow: args.allow, ..Default::default() };
         let endpoint = args.host.endpoint(options).await?;
         writeln!(io::stdout(), "{}", endpoint.address())?;
-        let result = receive(&endpoint, inbox, args.count, interrupt).await;
+        let result = receive(&endpoint, inbox, &output, args.count, interrupt).await;
         endpoint.close().await;
         result
-    })
+    });
+    output.finish();
+    result
 }
 
 async fn receive(
     endpoint: &Endpoint,
     mut inbox: Option<Inbox>,
+    output: &Output,
     count: Option<u64>,
     mut interrupt: Interrupt,
 ) -> Result<ExitCode> {
@@ -61,18 +65,18 @@ async fn receive(
             Err(code) => return Ok(code.into()),
         };
         received += u64::from(match &mut inbox {
-            Some(inbox) => save(inbox, pending),
+            Some(inbox) => save(inbox, output, pending),
             None => show(pending)?,
         });
     }
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns whether the message is acknowledged. It is answered before any line can hold that up.
-fn save(inbox: &mut Inbox, pending: Pending) -> bool {
+/// Returns whether the message is acknowledged.
+fn save(inbox: &mut Inbox, output: &Output, pending: Pending) -> bool {
     let (from, saved) = (pending.message.from, inbox.save(&pending));
     match &saved {
-        Ok(path) => say!("{}", line(&pending.acknowledge(), &path.display().to_string())),
+        Ok(path) => output.say(&line(&pending.acknowledge(), &path.display().to_string())),
         Err(Unsaved::Absent(error)) => {
             pending.decline();
             note!("declined a message from {from}, since it cannot be saved: {error}");

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -43,6 +43,52 @@ fn a_send_that_is_stopped_prints_a_line_for_each_file() {
         assert!(lines.iter().zip(expected).all(|(line, words)| line.contains(words)), "{text}");
     }
     assert_eq!(application.texts(), ["quick", "slow", "quick"]);
+}
+
+#[test]
+fn a_hang_up_stops_a_send_in_order_unless_it_runs_under_nohup() {
+    let lab = Lab::up(PAIR);
+    let application = Application::start("127.0.0.1:0", |_| {
+        thread::sleep(Duration::from_secs(4));
+        200
+    });
+    let bob = Gateway::start(&lab, "1-1", &["--deliver-to", &application.url]);
+    let file = lab.file("payment", "pay");
+    let mut send = lab.at("1-2", &["send", &bob.address, "--timeout", "60"]);
+    send.args([&file, &file]);
+    for (wrapper, codes, last) in [
+        (&["env", "--default-signal=HUP"][..], &[1, 3][..], "not sent: a signal"),
+        (&["nohup"], &[0], "acknowledged"),
+    ] {
+        let (before, mut wrapped) = (application.requests().len(), Command::new(wrapper[0]));
+        wrapped.args(&wrapper[1..]).arg(send.get_program()).args(send.get_args());
+        let send = wrapped.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let send = send.spawn().unwrap();
+        eventually(20, "the first file arrives", || application.requests().len() > before);
+        kill(Pid::from_raw(send.id().cast_signed()), Signal::SIGHUP).unwrap();
+        let output = send.wait_with_output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.code().is_some_and(|code| codes.contains(&code)), "{text}");
+        assert!(
+            matches!(text.lines().collect::<Vec<_>>()[..], [_, it] if it.contains(last)),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn a_receiver_saves_files_while_its_lines_are_not_read_and_prints_them_all_later() {
+    let lab = Lab::up(PAIR);
+    // With so long a name, these lines are more than a pipe holds.
+    let (inbox, count) = (lab.scratch("inbox").join(vec!["x".repeat(250); 12].join("/")), 50);
+    let mut recv = lab
+        .at("1-1", &["recv", "--count", &count.to_string(), "--out", inbox.to_str().unwrap()])
+        .background();
+    let files = vec![lab.file("payment", "pay"); count];
+    lab.at("1-2", &["send", &recv.line()]).args(files).succeeds();
+    assert_eq!(fs::read_dir(&inbox).unwrap().count(), count);
+    let (status, lines) = recv.finish();
+    assert_eq!((status.code(), lines.lines().count()), (Some(0), count));
 }
 
 #[test]
