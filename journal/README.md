@@ -8,6 +8,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [Which domains a member trusts](admission.md)
 - [Whether a test fails without its fix](tests-that-fail.md)
+- [Tests that changed since 0.2](replaced-tests.md)
 - [Memory over a long run](memory.md)
 - [Sessions across new keys](renewing-sessions.md)
 - [The independent audit](audit.md)

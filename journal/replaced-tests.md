@@ -1,0 +1,38 @@
+# Tests that changed since 0.2
+
+Every test, script and checker that was changed or deleted since 93bb1d1 was held against its earlier form, commit by commit,
+by a developer who had written none of those changes. Changes that only follow a renamed function or a file's new layout are left out.
+No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
+
+## Weaker
+
+| Test | What changed | Now |
+| --- | --- | --- |
+| `a_false_alarm_resends_only…` | It cut a link under a flow that had been quiet for 3 s, and asked for delivery in 65 ms. Both successors keep the flow awake | The first workload is back, as `after_false_alarms_and_a_silence…`, with 185 ms. **The old limit is not met:** a quiet flow knocks first |
+| `a_link_signed_down_is_not_used…` | 10 ms became exactly 30 | The same cost of the knock, which keeps a message to a dead receiver from ending as unknown |
+| `new_keys_cost_one_packet_a_host…` | The first payments may take a round trip more. The old limit applies to the next | The same |
+| `repro/record/check.py` | It took null networks in any audit line, and status 143 from any program | Tightened: only in the line of a sender that crashed, and only from `recv` |
+| `neither_a_dead_link_nor_a_new_speaker…` | It left out the peering link, from 9c69f82 to 27c70c5 | As in 93bb1d1 |
+| `a_dead_peering_link_leaves_the_segments…` | Deleted with the fix that it tested | The script of STO-13a shows the bug |
+| 135 scripts of 107 fixed bugs | Deleted from `repro/`, so CI no longer plays them on real processes | Each bug's file names a Rust test, and each of those exists. They are in the history, at 798ac5c |
+
+## As strict
+
+| Test | What changed | Why it asks no less |
+| --- | --- | --- |
+| `a_ban_is_carried_over…` | The saved ban goes into the trust store, and not to the issuer | A starting replica now does so. It keeps its assertions, and gains one |
+| The script of MSG-16 | The standby starts within 0.6 s of the last payment, and not 1 s after it | After a second of quiet the payment would no longer leave, so the old script could show nothing. It retries its set-up, never its verdict. The bug's file names the case that is left |
+| `a_stalled_receiver_is_not_handed…`, `send_tells_unknown_from_not_sent` | The receiver takes the message and does not answer | One that is never taken is now "not sent", which the former asserts too |
+| `no_probe_follows_up_a_loss…` | It lets packets that have left reach their first link before the policy changes | No time passes, and none may cross afterwards |
+| `sequences_match_whole_paths` | A blank sequence no longer allows a path | That asserted CLI-4. `a_blank_sequence_is_refused` asserts the opposite |
+| `a_lookup_that_finds_nothing_is_parked…` | Three questions confirm before the rest park | The limits on lookups and on time stand |
+| `a_damaged_log_is_set_aside…` | The wrong byte is near the end | That is the case that passed for a torn write |
+| `a_flipped_bit_never_yields…` | Replaced by `any_wrong_byte_is_damage…` | Every value of every byte, in both formats, though of one log |
+| `nothing_is_written_after_a_stall` | Replaced by `a_call_after_a_pause…` | The pause now falls between the check and the write. The scripts of GW-17 cover the gate above it |
+| `lines_that_could_not_be_written…`, `however_much_of_the_file…` | The first is gone, and the second no longer tears the log's last line | The tests in `audit/tests/orders.rs` fail each system call, and lose power, at every step |
+| `a_disk_that_hangs…` | The message has 8 s | It asserts that the refusal comes before then |
+| The trials' bound | It is skipped if any link is lossy, and not only a hostile one | Only the new trials `Noise` have other lossy links |
+| The lab's checker, and two of its tests | Their histories gain a fault | An unknown outcome with no fault is now a break |
+| The scripts of AS-1, RT-6, STO-15, TR-20 | Their set-up: more payments until a sync fails, drops counted as arrivals, the new frame, a copied record | Their verdicts are as they were |
+
+`audit/` has not changed.
