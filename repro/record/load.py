@@ -41,7 +41,7 @@ RECORD.mkdir()
 NET = harness.Network()
 HISTORY = os.fdopen(os.open(RECORD / "history.jsonl", os.O_WRONLY | os.O_CREAT), "w")
 NOISE = random.Random(0).randbytes(17 << 20)
-IDS, PORTS, TASKS = count(1), count(12000), set()
+IDS, PORTS, TASKS = count(1), count(17000), set()
 pick = random.Random(SEED)
 PIPE = asyncio.subprocess.PIPE
 
@@ -403,8 +403,8 @@ class Faults:
     async def play_shuffle(self, _, seconds, dice):
         """Damages a byte in some packets to hosts, and sends others twice."""
         rules = (
-            "udp dport 12000-12999 numgen random mod 100 < 3 @th,1200,8 set 77 udp checksum set 0\n"
-            "udp dport 12000-12999 meta mark 0 numgen random mod 100 < 20 meta mark set 1 dup to 127.0.0.1\n"
+            "udp dport 17000-17999 numgen random mod 100 < 3 @th,1200,8 set 77 udp checksum set 0\n"
+            "udp dport 17000-17999 meta mark 0 numgen random mod 100 < 20 meta mark set 1 dup to 127.0.0.1\n"
         )
         chain = f"chain c {{\ntype filter hook output priority 0;\n{rules}}}\n"
         await shell("nft", "-f", "-", text=f"table ip shuffle {{\n{chain}}}\n")
