@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use nix::errno::Errno;
 use nix::libc;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use socket2::{SockRef, Socket, Type};
 
 /// Two of the values of `tcpi_state`.
@@ -19,6 +20,12 @@ pub(crate) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
     // SAFETY: on a socket this is SIOCOUTQ (tcp(7)), which writes one int.
     Errno::result(unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &mut count) })?;
     Ok(count as usize)
+}
+
+/// Whether the other side's end has arrived, even behind data that is not yet read.
+pub(crate) fn has_ended(socket: &impl AsFd) -> io::Result<bool> {
+    let hang_up = PollFlags::from_bits_retain(libc::POLLRDHUP);
+    Ok(poll(&mut [PollFd::new(socket.as_fd(), hang_up)], PollTimeout::ZERO)? > 0)
 }
 
 /// The connection's counters and ages (tcp(7)).

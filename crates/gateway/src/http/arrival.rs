@@ -8,7 +8,7 @@
 
 use std::cell::Cell;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
@@ -117,6 +117,12 @@ impl Dated {
             (self.empty, self.segments) = (now, info.tcpi_data_segs_in);
         }
         Ok(date)
+    }
+}
+
+impl AsFd for Dated {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

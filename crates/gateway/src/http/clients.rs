@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Gateway;
 use super::arrival::{Arrival, Moment, PULSE};
+use super::caller::Caller;
 use super::request::BODY_TIMEOUT;
 use super::server::{answer, record_unreadable};
 use crate::ACCEPT_PAUSE;
@@ -178,14 +179,16 @@ async fn converse(
     socket.set_nodelay(true)?;
     socket.set_nonblocking(true)?;
     let (arrival, socket) = Arrival::of(TcpStream::from_std(socket)?, opened);
-    let service = service_fn(|request| answer(gateway, is_admitted, request, arrival.time()));
+    let caller = Caller::new(socket, arrival.time());
+    let service =
+        service_fn(|request| answer(gateway, is_admitted, &caller, request, arrival.time()));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
         .half_close(true)
         .title_case_headers(true)
-        .serve_connection(TokioIo::new(socket), service);
+        .serve_connection(TokioIo::new(caller.clone()), service);
     let unwelcome = async {
         sleep(FIRST_REQUEST_TIMEOUT).await;
         if is_admitted.load(Relaxed) {

@@ -9,6 +9,7 @@
 mod application;
 mod arrival;
 mod audit;
+mod caller;
 mod clients;
 mod deliver;
 mod gate;

@@ -47,6 +47,8 @@ pub(super) struct Order {
     pub to: Vec<Address>,
     pub began: Deadline,
     pub deadline: Deadline,
+    /// Whether the client gave a deadline, which no delay on the way can move.
+    pub is_dated: bool,
     pub protected: bool,
     pub label: Label,
     pub body: Bytes,
@@ -82,8 +84,8 @@ impl Order {
             Some(deadline) => deadline.min(began + query.timeout.unwrap_or(MAX_TIMEOUT)),
             None => began + query.timeout.unwrap_or(usual),
         };
-        let protected = query.protected.unwrap_or(false);
-        Ok(Order { to: query.to, began, deadline, protected, label, body, _room })
+        let (is_dated, protected) = (query.deadline.is_some(), query.protected.unwrap_or(false));
+        Ok(Order { to: query.to, began, deadline, is_dated, protected, label, body, _room })
     }
 }
 

@@ -17,6 +17,7 @@ use tessa_ops::{Page, Snapshot};
 use tokio::time::timeout;
 
 use super::audit::{Direction, Record};
+use super::caller::Caller;
 use super::label::Label;
 use super::request::{BODY_TIMEOUT, Order, Refusal, receivers};
 use super::send::{Verdict, send};
@@ -60,11 +61,12 @@ impl State {
 pub(super) async fn answer(
     gateway: &Arc<Gateway>,
     is_admitted: &AtomicBool,
+    caller: &Caller,
     request: Request<Incoming>,
     arrived: Deadline,
 ) -> Result<Reply, Infallible> {
     let (head, mut body) = request.into_parts();
-    let mut reply = match route(gateway, is_admitted, &head, &mut body, arrived).await {
+    let mut reply = match route(gateway, is_admitted, caller, &head, &mut body, arrived).await {
         Ok(reply) => reply,
         Err(refusal) => {
             // Closing on unread bytes would reset the connection, and lose the reply.
@@ -87,6 +89,7 @@ pub(super) async fn answer(
 async fn route(
     gateway: &Arc<Gateway>,
     is_admitted: &AtomicBool,
+    caller: &Caller,
     head: &Parts,
     body: &mut Incoming,
     arrived: Deadline,
@@ -94,7 +97,7 @@ async fn route(
     guard::admit(&head.headers, gateway.options.token.as_ref())?;
     is_admitted.store(true, Relaxed);
     match (&head.method, head.uri.path(), Page::at(head.uri.path())) {
-        (&Method::POST, "/v1/messages", _) => post(gateway, head, body, arrived).await,
+        (&Method::POST, "/v1/messages", _) => post(gateway, caller, head, body, arrived).await,
         (_, "/v1/messages", _) => {
             Err(Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "messages are sent with POST"))
         }
@@ -112,6 +115,7 @@ async fn route(
 
 async fn post(
     gateway: &Arc<Gateway>,
+    caller: &Caller,
     head: &Parts,
     body: &mut Incoming,
     arrived: Deadline,
@@ -126,6 +130,11 @@ async fn post(
         return Err(Refusal { body: order.ok().map(|it| it.body), ..refusal });
     }
     let order = Order::read(head, body, arrived, &gateway.room).await?;
+    if !order.is_dated && caller.has_left(order.deadline).await.unwrap_or(true) {
+        let why = "the request may have been held up, and its client has closed the connection";
+        let refusal = Refusal::new(StatusCode::SERVICE_UNAVAILABLE, why);
+        return Err(Refusal { body: Some(order.body), ..refusal });
+    }
     let sending = async move {
         let under_way = under_way;
         send(&under_way.0, order).await

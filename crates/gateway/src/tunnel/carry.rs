@@ -3,14 +3,12 @@
 use std::future::pending;
 use std::io;
 use std::net::Shutdown;
-use std::os::fd::AsFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -21,6 +19,7 @@ use super::frame::{FAILING, Kind};
 use super::reader;
 use super::stream::{Broken, DONE, Stream};
 use super::window::{FRAME_COST, cost};
+use crate::tcp;
 
 /// The most frames under way in one direction. Beyond it, small writes gather in the socket.
 const FRAMES_UNDER_WAY: usize = 32;
@@ -62,7 +61,7 @@ async fn copy(
         writing.as_mut().await?;
         is_written.store(true, Relaxed);
         // A socket that was reset seems to have ended too, but then this shutdown fails. Tokio's does not.
-        let has_ended = has_ended(socket)?;
+        let has_ended = tcp::has_ended(socket)?;
         SockRef::from(socket).shutdown(Shutdown::Write)?;
         both_ended.store(has_ended, Relaxed);
         done.spawn(Arc::clone(stream).deliver(Kind::Done, 0, Bytes::new()));
@@ -112,12 +111,6 @@ async fn copy(
         _ => {}
     }
     copied
-}
-
-/// Whether the program's end has arrived, even behind data that is not yet read.
-fn has_ended(socket: &TcpStream) -> io::Result<bool> {
-    let hang_up = PollFlags::from_bits_retain(nix::libc::POLLRDHUP);
-    Ok(poll(&mut [PollFd::new(socket.as_fd(), hang_up)], PollTimeout::ZERO)? > 0)
 }
 
 /// Writes the other side's data, up to its end.

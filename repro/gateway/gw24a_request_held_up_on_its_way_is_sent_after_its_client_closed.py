@@ -9,31 +9,19 @@ Control: the client ends its connection with a reset, which the manual does not 
 import socket
 import struct
 import time
-from datetime import UTC, datetime
-from urllib.parse import quote
 
 from harness import CONTROL, Application, Gateway, drop, heal, main, need, read_reply, sleep_until, wait_for
-
-
-def with_deadline(request, deadline):
-    moment = datetime.fromtimestamp(deadline, UTC).isoformat()
-    return request.replace(b" HTTP/1.1", f"&deadline={quote(moment)} HTTP/1.1".encode(), 1)
 
 
 def check():
     application = Application()
     alice, bob = Gateway("alice"), Gateway("bob", application)
-    # The advice for "no reply" rests on `deadline=`, where the gateway knows it.
-    with alice.connect() as trial:
-        trial.sendall(with_deadline(alice.request(bob, "trial"), time.time() + 5))
-        takes_deadlines = read_reply(trial, time.monotonic()).status == 200
     connection = alice.connect()
     connection.sendall(alice.request(bob, "earlier"))
     need(read_reply(connection, time.monotonic()).status == 200, "the first payment failed")
     drop(f"tcp dport {alice.port}")
     began = time.time()
-    request = alice.request(bob, "given-up", timeout=1)
-    connection.sendall(with_deadline(request, began + 1) if takes_deadlines else request)
+    connection.sendall(alice.request(bob, "given-up", timeout=1))
     sleep_until(began + 2)
     if CONTROL:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

@@ -1,0 +1,134 @@
+//! Whether the client of a request that may have been held up on its way is still there.
+//!
+//! A client's kernel goes on sending a request after the client has given up and closed. Its end then
+//! follows the request, but so does that of a client that only half-closes and waits. They differ in
+//! that the first answers data with a reset, so such a client gets its reply's first byte early.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use socket2::SockRef;
+use tessa_clock::Deadline;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::sleep;
+
+use super::arrival::Dated;
+use crate::tcp;
+
+/// A request that is whole within so long of the last reply, or of the handshake, was not held up
+/// for long enough to matter: it is within what the library leaves of `MAX_LATENESS`.
+const FRESH: Duration = Duration::from_millis(500);
+/// How often the kernel is asked what became of the early byte. It has no event for that.
+const RECHECK: Duration = Duration::from_millis(2);
+/// How every reply starts.
+const EARLY: &[u8] = b"H";
+
+/// A client's connection. Clones share it.
+#[derive(Clone)]
+pub(super) struct Caller(Arc<Mutex<Line>>);
+
+struct Line {
+    socket: Dated,
+    /// The next request was written after this, unless the handshake's last packet was held up too.
+    quiet_since: Deadline,
+    has_replied: bool,
+    /// Whether the last reply is partly written.
+    is_replying: bool,
+    /// Whether the next reply's first byte has been written.
+    is_ahead: bool,
+}
+
+impl Caller {
+    pub fn new(socket: Dated, quiet_since: Deadline) -> Caller {
+        let line =
+            Line { socket, quiet_since, has_replied: false, is_replying: false, is_ahead: false };
+        Caller(Arc::new(Mutex::new(line)))
+    }
+
+    /// Whether the client had given up the request that has just been read. Waits until `deadline` at most.
+    pub async fn has_left(&self, deadline: Deadline) -> io::Result<bool> {
+        let Some(round_trip) = self.line().doubt()? else { return Ok(false) };
+        sleep((2 * round_trip).min(deadline.left() / 4)).await;
+        if !self.line().ask_if_ended()? {
+            return Ok(false);
+        }
+        loop {
+            let (info, unanswered) = {
+                let socket = &self.line().socket;
+                (tcp::info(socket)?, tcp::unacknowledged(socket)?)
+            };
+            if info.tcpi_state == tcp::CLOSED || unanswered == 0 || deadline.has_passed() {
+                return Ok(info.tcpi_state == tcp::CLOSED || unanswered > 0);
+            }
+            sleep(RECHECK).await;
+        }
+    }
+
+    fn line(&self) -> MutexGuard<'_, Line> {
+        self.0.lock().expect("nothing panics while it holds a connection")
+    }
+}
+
+impl Line {
+    /// If the request may be old, how long its client's end takes to follow. A kernel that is resending
+    /// holds that back until the request is acknowledged.
+    fn doubt(&self) -> io::Result<Option<Duration>> {
+        let is_fresh = Deadline::now() - self.quiet_since < FRESH;
+        if is_fresh && self.has_replied {
+            return Ok(None);
+        }
+        let info = tcp::info(&self.socket)?;
+        // Before the first reply, only the handshake can have been sent again.
+        if is_fresh && info.tcpi_total_retrans == 0 {
+            return Ok(None);
+        }
+        SockRef::from(&self.socket).set_tcp_quickack(true)?;
+        Ok(Some(Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into())))
+    }
+
+    /// Returns whether the client's end has come. If so, it has data to acknowledge or refuse.
+    fn ask_if_ended(&mut self) -> io::Result<bool> {
+        let has_ended = tcp::has_ended(&self.socket)?;
+        if has_ended && !self.is_replying {
+            self.is_ahead = SockRef::from(&self.socket).send(EARLY).is_ok();
+        }
+        Ok(has_ended)
+    }
+}
+
+impl AsyncRead for Caller {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.line().socket).poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Caller {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let mut line = self.line();
+        (line.quiet_since, line.has_replied, line.is_replying) = (Deadline::now(), true, true);
+        if !bytes.is_empty() && std::mem::take(&mut line.is_ahead) {
+            debug_assert!(bytes.starts_with(EARLY));
+            return Poll::Ready(Ok(EARLY.len()));
+        }
+        Pin::new(&mut line.socket).poll_write(cx, bytes)
+    }
+
+    /// The library flushes once it has written all that it holds.
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let mut line = self.line();
+        ready!(Pin::new(&mut line.socket).poll_flush(cx))?;
+        line.is_replying = false;
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.line().socket).poll_shutdown(cx)
+    }
+}
