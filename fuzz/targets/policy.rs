@@ -4,7 +4,8 @@
 use tessa_fuzz::*;
 use tessa_path::{PathHop, Policy};
 
-const SEEDS: [&str; 2] = [
+const SEEDS: [&str; 3] = [
+    "a: &a {acl: [&no '- 3', '+']}\nb: {<<: *a, sequence: 0* 2}\nc: {acl: [*no, '-']}\nd: {extends: [a, b, c]}\n",
     "acl: ['- 2-ff00:0:1#3', '+ 1-0', '-']\nsequence: '1-1#0,1 (0* | 1-2#1,2+) 1-3?'\n",
     r#"{"acl": ["+"], "options": [{"weight": 1, "policy": {"sequence": "0*"}}], "local_isd_ases": ["1-1"]}"#,
 ];

@@ -6,5 +6,7 @@
 - **Fix.** Sessions, limits and the gateway's deadlines are on CLOCK_BOOTTIME. Timers only wake; the gate and `recv` ask the
   message's `Permit`.
 - **What is left.** A hypervisor that hides a stop from every clock cannot be seen from inside. The wall clock jumps only
-  once it is corrected, which is after the delivery. The manual names this.
+  once it is corrected, which is after the delivery. Asking the sender first would not help, since the stop can come after
+  its answer. The manual names this.
 - **Test.** The script as03, which hides ten seconds from a real process's CLOCK_MONOTONIC.
+  The script as03b hides them from every clock, and is expected to fail.

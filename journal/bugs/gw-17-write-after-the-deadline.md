@@ -8,7 +8,9 @@
   the descriptor that a timer's signal spoils at the deadline; a paused thread handles that signal before it goes on. `recv`
   links its files and writes its lines the same way.
 - **Cost.** Five more system calls a write.
-- **What is left.** Linux has no absolute deadline for bytes that it has taken. Its user timeout starts again at each sign
-  of progress and stands still in a suspend, so the rest of a request can trickle out of a paused gateway. A call that the
-  kernel has begun cannot be stopped either. The header covers both.
+- **What is left, and cannot be fixed.** Linux has no absolute deadline for bytes that it has taken. Its user timeout starts
+  again at each sign of progress and stands still in a suspend, so the rest of a request can trickle out of a paused gateway.
+  Holding the last byte back would narrow that, but a queue on the way or the application's own socket can delay any byte
+  after it has left. Only the application can close the gap, by the header.
 - **Test.** `a_call_after_a_pause_or_behind_a_full_pipe_fails_at_the_deadline`, and the scripts gw17a and gw17b.
+  The script gw17c shows what is left, and is expected to fail.

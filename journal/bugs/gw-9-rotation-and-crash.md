@@ -7,10 +7,12 @@
   file that holds those lines after the mark. So it is found under any name, and after a copy to another disk.
 - **What is left.** Two files cannot be written in one step. If the crash comes between the file's write and the mark, and
   the file also leaves the folder before the next start, that batch is added again with the same ids, and a warning says so.
-  The other choice would risk losing it.
+  The file that left may end in half a line. This cannot be fixed: a crash just before the write leaves the same folder as one
+  just after it, and there the batch must be added.
 - **Tried.** A hard link beside the log would keep the file within reach, but gzip and logrotate refuse files with other
   links.
 - **Test.** `a_rotation_that_a_second_start_and_a_crash_interrupt_leaves_one_line_a_message`, and
   `the_files_of_release_0_2_are_taken_up_whole_under_either_name` on files that release wrote. The three tests of orders in
   `audit/tests/orders.rs` run the files on a simulated disk that fails as Linux's do: every order of five of 14 events, each
   of six faults at each system call of every order of four, and 50,000 long histories.
+  `known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated` is expected to fail.

@@ -10,3 +10,4 @@
   crash only if each failover waited for a sync; the receiver's line has the networks.
 - **Test.** `one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for`,
   `each_message_has_one_line_at_each_end_even_after_a_crash`.
+  `known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full` is expected to fail.

@@ -11,6 +11,8 @@ mod station;
 mod tcp;
 pub mod tunnel;
 
+#[cfg(feature = "testing")]
+pub use http::testing::parse_as_each_input;
 pub use http::{Application, Audit, BadUrl, Gateway, Options, RunError, Token, Unsaved};
 pub use station::Station;
 

@@ -18,6 +18,8 @@ mod label;
 mod request;
 mod send;
 mod server;
+#[cfg(feature = "testing")]
+pub(crate) mod testing;
 mod threads;
 
 use std::io;

@@ -56,7 +56,7 @@ pub(super) struct Order {
 }
 
 #[derive(Debug, Default, PartialEq)]
-struct Query {
+pub(super) struct Query {
     to: Vec<Address>,
     timeout: Option<Duration>,
     deadline: Option<SystemTime>,
@@ -79,11 +79,7 @@ impl Order {
                 let why = format!("the body did not arrive within {} s", BODY_TIMEOUT.as_secs());
                 Refusal::new(StatusCode::REQUEST_TIMEOUT, why)
             })??;
-        let usual = DEFAULT_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
-        let deadline = match query.deadline.map(Deadline::at_wall) {
-            Some(deadline) => deadline.min(began + query.timeout.unwrap_or(MAX_TIMEOUT)),
-            None => began + query.timeout.unwrap_or(usual),
-        };
+        let deadline = query.ends(began, body.len());
         let (is_dated, protected) = (query.deadline.is_some(), query.protected.unwrap_or(false));
         Ok(Order { to: query.to, began, deadline, is_dated, protected, label, body, _room })
     }
@@ -98,7 +94,7 @@ pub(super) fn receivers(head: &Parts) -> Vec<Address> {
 
 /// Refuses a body that would reach the application packed, and unmarked. The library undoes one
 /// `chunked`, and nothing else.
-fn check_codings(headers: &HeaderMap) -> Result<(), Refusal> {
+pub(super) fn check_codings(headers: &HeaderMap) -> Result<(), Refusal> {
     let codings = |name| {
         let lists = headers.get_all(name).iter().map(|list| list.as_bytes());
         let codings =
@@ -153,7 +149,16 @@ async fn read_body(
 }
 
 impl Query {
-    fn parse(text: &str) -> Result<Query, String> {
+    /// When the timeout ends, for a body of `len` bytes.
+    pub fn ends(&self, began: Deadline, len: usize) -> Deadline {
+        let usual = DEFAULT_TIMEOUT + Duration::from_secs(len as u64 >> 20);
+        match self.deadline.map(Deadline::at_wall) {
+            Some(deadline) => deadline.min(began + self.timeout.unwrap_or(MAX_TIMEOUT)),
+            None => began + self.timeout.unwrap_or(usual),
+        }
+    }
+
+    pub fn parse(text: &str) -> Result<Query, String> {
         let mut query = Query::default();
         for (name, value) in form_urlencoded::parse(text.as_bytes()) {
             let is_repeat = match &*name {

@@ -20,7 +20,7 @@ const STEP: u64 = 32 << 10;
 
 /// The end of what is known to be on disk in the audit file. Whatever comes after that, the log has.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Mark {
+pub(in crate::http) struct Mark {
     pub inode: u64,
     pub len: u64,
 }
@@ -145,7 +145,7 @@ fn draft_of(path: &Path) -> PathBuf {
 
 /// The last mark of a log, and the last line of each message that no audit file is known to have.
 /// `None` if it is no log of a version that this release knows.
-pub(super) fn read(text: &[u8]) -> Option<(Mark, Vec<&[u8]>)> {
+pub(in crate::http) fn read(text: &[u8]) -> Option<(Mark, Vec<&[u8]>)> {
     // A torn line was never synced, so nothing was done on the strength of it.
     let mut lines = pieces(text);
     let first: MarkLine = serde_json::from_slice(lines.next()?).ok()?;

@@ -5,7 +5,7 @@
 
 mod disk;
 mod files;
-mod log;
+pub(super) mod log;
 mod record;
 mod recovery;
 #[cfg(test)]

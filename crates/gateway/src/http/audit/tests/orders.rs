@@ -291,3 +291,32 @@ fn a_full_disk_takes_the_outcomes_of_all_that_is_under_way_however_much_is_refus
     }
     assert!(files.unsaved().count() <= unsaved);
 }
+
+/// GW-9: nothing says whether a file that has gone took the lines of the last moment.
+#[test]
+#[should_panic(expected = "2 final lines")]
+fn known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated() {
+    let kill_at = |call: usize| {
+        let mut world = World::default();
+        world.apply(Start);
+        let before = world.sim.state().calls;
+        world.sim.state().faults.insert(before + call, Fault::Kill);
+        [Traffic, Rename, Archive].into_iter().for_each(|event| world.apply(event));
+        world.may_repeat = false;
+        world.check().err()
+    };
+    let errors: Vec<_> = (0..run(&[Traffic], &[])).filter_map(kill_at).collect();
+    assert!(errors.is_empty(), "{errors:?}");
+}
+
+/// GW-10: no room is left for them.
+#[test]
+#[should_panic(expected = "has Nothing, and is owed FinalLine")]
+fn known_issue_a_kill_on_a_full_disk_loses_no_refusal() {
+    let mut world = World::default();
+    [Start, Strike(Fault::Full)].into_iter().for_each(|event| world.apply(event));
+    let refusals: Vec<_> = (0..20_000).map(|_| (world.number(), true)).collect();
+    world.commit(&refusals);
+    world.apply(Strike(Fault::Kill));
+    world.check().unwrap();
+}

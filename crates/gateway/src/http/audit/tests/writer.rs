@@ -73,8 +73,8 @@ async fn a_stop_on_a_full_disk_fails_and_gives_up_the_lines_that_the_log_lacks()
     assert!(saved.len() > 300 && saved.len() + lines(&unsaved.lines).len() == 1001);
 }
 
-#[tokio::test]
-async fn one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for() {
+/// The lines after 7 more refusals than the backlog holds, on a disk that was full.
+async fn lines_after_an_overflow() -> Vec<Value> {
     let (sim, audit) = open();
     let (audit, mut refusals) = (Arc::new(audit), JoinSet::new());
     sim.state().strike(Fault::Full);
@@ -84,7 +84,19 @@ async fn one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for() {
     refusals.join_all().await;
     sim.state().is_full = false;
     audit.close().await.unwrap();
-    let lines = lines(&sim.state().audit_files()[0].1);
+    lines(&sim.state().audit_files()[0].1)
+}
+
+/// KN-18: neither the disk nor memory has room for them.
+#[tokio::test]
+#[should_panic(expected = "refusals share a line")]
+async fn known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full() {
+    assert_eq!(lines_after_an_overflow().await.len(), MAX_BACKLOG + 7, "refusals share a line");
+}
+
+#[tokio::test]
+async fn one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for() {
+    let lines = lines_after_an_overflow().await;
     assert_eq!(lines.len(), MAX_BACKLOG + 1);
     assert!(lines[MAX_BACKLOG]["reason"].as_str().unwrap().contains("stands for 7 messages"));
 }

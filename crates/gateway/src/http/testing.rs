@@ -1,0 +1,36 @@
+//! The gateway's parsers, for a fuzzer.
+
+use hyper::header::{HeaderName, HeaderValue};
+use hyper::{HeaderMap, Request};
+use tessa_clock::Deadline;
+
+use super::label::Label;
+use super::request::{Query, check_codings, receivers};
+use super::{Application, Token, audit, guard};
+
+/// Reads `bytes` as a request's target with a header on each later line, and as each other input.
+pub fn parse_as_each_input(bytes: &[u8]) {
+    let text = String::from_utf8_lossy(bytes);
+    _ = (text.parse::<Application>(), Token::new(&text), Label::parse(bytes));
+    _ = audit::log::read(bytes);
+
+    let mut lines = bytes.split(|&byte| byte == b'\n');
+    let Ok(request) = Request::post(lines.next().unwrap_or_default()).body(()) else { return };
+    let head = request.into_parts().0;
+    let headers: HeaderMap = lines.filter_map(header).collect();
+    let token = Token::new("0123456789abcdef").ok();
+    _ = (guard::admit(&headers, None), guard::admit(&headers, token.as_ref()));
+    _ = (check_codings(&headers), Label::key_of(&headers), receivers(&head));
+    if let Ok(label) = Label::of(&headers) {
+        assert_eq!(Label::parse(&label.to_bytes()), Ok(label));
+    }
+    if let Ok(query) = Query::parse(head.uri.query().unwrap_or_default()) {
+        let limit = query.ends(Deadline::now(), 0).wall_at_least();
+        _ = humantime::format_rfc3339_millis(limit).to_string();
+    }
+}
+
+fn header(line: &[u8]) -> Option<(HeaderName, HeaderValue)> {
+    let (name, value) = line.split_at(line.iter().position(|&byte| byte == b':')?);
+    Some((HeaderName::from_bytes(name).ok()?, HeaderValue::from_bytes(&value[1..]).ok()?))
+}
