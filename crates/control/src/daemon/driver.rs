@@ -19,6 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::yield_now;
 
 use super::alarm::Alarm;
+use super::certs::Certs;
 use super::edge::Edge;
 use super::fixed::Fixed;
 use super::listen::{Front, bind};
@@ -35,6 +36,7 @@ struct Driver<L> {
     arrivals: Edge,
     disk: Disk,
     memo: Memo,
+    certs: Certs,
     data_dir: PathBuf,
     streams: BTreeMap<Peer, Outbox>,
     front: Rc<Front>,
@@ -141,6 +143,7 @@ impl<L: Logic> Driver<L> {
             arrivals,
             disk,
             memo,
+            certs: Certs::default(),
             data_dir,
             streams: BTreeMap::new(),
             front,
@@ -301,7 +304,7 @@ impl<L: Logic> Driver<L> {
                     }
                 }
                 Action::Disk(write) => self.disk.submit(write),
-                Action::SaveTrcs(trcs) => super::certs::save(&self.replica.member().dir, trcs),
+                Action::SaveTrcs(trcs) => self.certs.save(&self.replica.member().dir, trcs),
                 Action::Identity(signer) => {
                     if let Err(error) = self.mesh.set_identity(&signer, now) {
                         tracing::error!(%error, "the member's key cannot be used for TLS");
@@ -324,6 +327,7 @@ impl<L: Logic> Driver<L> {
             snapshot.alarm(format!("{member} speaks another version of the control protocol"));
         }
         self.front.complaints.report(&mut snapshot);
+        self.certs.report(&mut snapshot);
         self.fixed.report(self.replica.member(), &mut snapshot);
         let addr = self.replica.member().topology.replicas[usize::from(self.front.index)].addr;
         snapshot.status("node_address", addr.to_string());
