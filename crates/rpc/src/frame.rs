@@ -16,6 +16,9 @@ pub const HOST_PREFACE: &[u8; 6] = b"tessa\x02";
 
 const HEADER_BYTES: usize = 4;
 
+/// Less than this of a long message is no sign that it is on its way.
+const PROGRESS_BYTES: usize = 512;
+
 /// A frame may hold so many repeated elements, and one more for every few bytes. None of ours is
 /// shorter than that, and none takes over 16 times as much in memory.
 const FREE_ELEMENTS: usize = 256;
@@ -50,6 +53,8 @@ pub fn encode(body: Body) -> Bytes {
 pub struct Decoder {
     buffer: BytesMut,
     limit: usize,
+    /// How much of the unfinished message had arrived when [`Decoder::take_progress`] last said so.
+    reported: usize,
 }
 
 impl Default for Decoder {
@@ -61,12 +66,21 @@ impl Default for Decoder {
 impl Decoder {
     /// A decoder that refuses envelopes of over `limit` bytes.
     pub fn with_limit(limit: usize) -> Decoder {
-        Decoder { buffer: BytesMut::new(), limit }
+        Decoder { buffer: BytesMut::new(), limit, reported: 0 }
     }
 
     /// Appends bytes from the stream.
     pub fn push(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
+    }
+
+    /// Whether much more of an unfinished message has arrived since this last said so.
+    pub fn take_progress(&mut self) -> bool {
+        let has_progressed = self.buffer.len() >= self.reported + PROGRESS_BYTES;
+        if has_progressed {
+            self.reported = self.buffer.len();
+        }
+        has_progressed
     }
 
     /// At most how many bytes the next [`Decoder::pop`] decodes, if it has a whole frame.
@@ -94,6 +108,7 @@ impl Decoder {
                 questions => questions,
             };
             self.buffer.advance(HEADER_BYTES + length);
+            self.reported = 0;
             if self.buffer.is_empty() {
                 self.buffer = BytesMut::new();
             }

@@ -95,6 +95,11 @@ impl HostLink {
         }
     }
 
+    /// Whether much more of an unfinished message has arrived since this last said so.
+    pub fn take_progress(&mut self) -> bool {
+        self.decoder.take_progress()
+    }
+
     fn forget(&mut self, mut written: usize) {
         self.backlog_bytes -= written;
         while let Some(frame) = self.backlog.front_mut() {

@@ -184,6 +184,9 @@ impl Client {
             };
             self.directory.on_message(replica, body, now);
         }
+        if link.as_mut().is_some_and(HostLink::take_progress) {
+            self.directory.on_progress(replica, now);
+        }
         Ok(())
     }
 

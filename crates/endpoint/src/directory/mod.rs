@@ -325,6 +325,12 @@ impl Directory {
         }
     }
 
+    /// More of a long message has arrived, which may be an answer or have one behind it.
+    pub fn on_progress(&mut self, replica: usize, now: Now) {
+        self.fetcher.replicas.on_heard(replica, now.mono);
+        self.fetcher.client.on_progress(replica, now.mono);
+    }
+
     /// The connection to a replica has ended, or could not be made.
     pub fn on_closed(&mut self, replica: usize, now: Now) {
         self.fetcher.on_closed(replica, now.mono);

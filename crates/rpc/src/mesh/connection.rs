@@ -20,9 +20,6 @@ use crate::frame::{self, Decoder};
 /// Past this many bytes that QUIC has not taken yet, the connection is closed.
 const MAX_BACKLOG_BYTES: usize = 8 * frame::MAX_FRAME_BYTES;
 
-/// Less than this of a long message is no sign that it is on its way.
-const PROGRESS_BYTES: usize = 512;
-
 pub struct Connection {
     pub quic: quinn_proto::Connection,
     pub peer: Peer,
@@ -39,8 +36,6 @@ pub struct Connection {
     /// Since when data has arrived that cannot be read, for want of some before it.
     pub stuck_since: Option<Instant>,
     stream_frames: u64,
-    /// What has been read of an unfinished message since that was last reported.
-    unreported_bytes: usize,
     /// How often the far end has changed its key.
     pub new_keys: u8,
     /// The longest recent wait that did end.
@@ -84,7 +79,6 @@ impl Connection {
             waiting_since: None,
             stuck_since: None,
             stream_frames: 0,
-            unreported_bytes: 0,
             new_keys: 0,
             slowness: Slowness::default(),
             asked: 0,
@@ -170,11 +164,7 @@ impl Connection {
 
     /// Whether much more of an unfinished message has arrived since this last said so.
     pub fn take_progress(&mut self) -> bool {
-        let has_progressed = self.unreported_bytes >= PROGRESS_BYTES;
-        if has_progressed {
-            self.unreported_bytes = 0;
-        }
-        has_progressed
+        self.decoder.take_progress()
     }
 
     /// Hands `deliver` everything that has arrived whole.
@@ -189,13 +179,11 @@ impl Connection {
         let mut chunks = stream.read(true).map_err(|_| Broken)?;
         while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
             self.decoder.push(&chunk.bytes);
-            self.unreported_bytes += chunk.bytes.len();
             self.stuck_since = None;
         }
         // The connection is polled for transmissions after every read.
         let _ = chunks.finalize();
         while let Some(body) = self.decoder.pop().map_err(|_| Broken)? {
-            self.unreported_bytes = 0;
             deliver(match body {
                 Body::NewKey(new) => MeshEvent::NewKey(self.peer, self.check_key(&new)?),
                 body => MeshEvent::Message(self.peer, body),

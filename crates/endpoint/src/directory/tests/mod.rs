@@ -1,5 +1,6 @@
 //! The directory against scripted replicas, in virtual time.
 
+mod lines;
 mod pacing;
 mod patches;
 mod rollover;
