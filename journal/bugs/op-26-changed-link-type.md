@@ -6,7 +6,8 @@
   And its child would have kept the segment anyway, which hid the working path with the same hops.
 - **Fix.** A reload reviews all that is offered, and a new core subscribes afresh: without that, the dead path went and no other came.
   A segment that is no longer offered, and that the TRC's cores forbid, is withdrawn.
-  Not covered: a link above a member that changes between child and peer, or turns round, under the same number.
-  The members further down keep their segments over it until those expire.
-- **Cost.** None.
-- **Test.** `repro/run OP-26`.
+  The same befell those below a link that changed between child and peer, or turned round, under the same number. Its
+  lower end now marks its withdrawal as void, and each member names its void segments to its children, also to one that was away.
+- **Not chosen.** Withdrawing all that is no longer offered: a parent that has lost its disk would take good paths away.
+- **Cost.** A new field in withdrawals and a new kind of beacon message. A member of 0.2 skips both, and keeps its segments.
+- **Test.** `repro/run OP-26`, and `segments_over_a_link_that_has_changed_its_type_go_at_every_member_below`.

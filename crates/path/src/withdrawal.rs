@@ -26,6 +26,7 @@ struct Inner {
     id: [u8; 16],
     expiry: Wall,
     items: Box<[(SegmentId, Version)]>,
+    is_void: bool,
 }
 
 impl Withdrawal {
@@ -34,13 +35,33 @@ impl Withdrawal {
 
     /// Withdraws `segments`, in as many records as that takes.
     pub fn sign(signer: &Signer, segments: &[Segment], now: Wall) -> Vec<Withdrawal> {
+        Withdrawal::sign_as(false, signer, segments, now)
+    }
+
+    /// The same, saying whether they [are void](Withdrawal::is_void).
+    pub fn sign_as(
+        void: bool,
+        signer: &Signer,
+        segments: &[Segment],
+        now: Wall,
+    ) -> Vec<Withdrawal> {
         let expiry = segments.iter().map(Segment::expiry).max().unwrap_or(now);
         let items: Vec<_> = segments.iter().map(|s| (s.id(), s.version())).collect();
-        Withdrawal::sign_items(signer, &items, expiry, now)
+        Withdrawal::sign_all(void, signer, &items, expiry, now)
     }
 
     /// Withdraws segments that are known only by name, and all expire by `expiry`.
     pub fn sign_items(
+        signer: &Signer,
+        items: &[(SegmentId, Version)],
+        expiry: Wall,
+        now: Wall,
+    ) -> Vec<Withdrawal> {
+        Withdrawal::sign_all(false, signer, items, expiry, now)
+    }
+
+    fn sign_all(
+        void: bool,
         signer: &Signer,
         items: &[(SegmentId, Version)],
         expiry: Wall,
@@ -52,7 +73,7 @@ impl Withdrawal {
             let mut items: Vec<_> = items.iter().map(encode).collect();
             items.sort_unstable();
             let body =
-                WithdrawalBody { expiry: expiry.as_secs() + 1, items: items.concat().into() };
+                WithdrawalBody { expiry: expiry.as_secs() + 1, items: items.concat().into(), void };
             Withdrawal::decode(&Statement::sign(signer, KIND, &body, now))
                 .expect("the items are sorted and few enough")
         };
@@ -78,7 +99,7 @@ impl Withdrawal {
         let mut hash = Context::new(&SHA256);
         hash.update(&statement.signed.message.header_and_body);
         let (id, expiry) = (truncated(hash), Wall::from_secs(body.expiry));
-        Ok(Withdrawal(Arc::new(Inner { statement, id, expiry, items })))
+        Ok(Withdrawal(Arc::new(Inner { statement, id, expiry, items, is_void: body.void })))
     }
 
     /// The encoded `SignedMessage`.
@@ -104,6 +125,11 @@ impl Withdrawal {
     /// The segments, each with the newest version that is withdrawn, in ascending order.
     pub fn items(&self) -> &[(SegmentId, Version)] {
         &self.0.items
+    }
+
+    /// Whether the segments carry nothing any more, so that those which extend them must go too.
+    pub fn is_void(&self) -> bool {
+        self.0.is_void
     }
 
     /// Whether it removes `segment`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
-use tessa_path::{LinkStates, Segment, SegmentId, Verified, Version};
+use tessa_path::{LinkStates, Segment, SegmentId, Verified, Version, Withdrawal};
 use tessa_proto::tessa::store::{Entry, StoreMessage, store_message::Kind};
 use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
@@ -224,6 +224,11 @@ impl Store {
     /// The newest version of a segment that its owner has withdrawn.
     pub fn withdrawn(&self, owner: IsdAs, id: SegmentId) -> Option<Version> {
         self.table.withdrawn(owner, id)
+    }
+
+    /// A member's withdrawals.
+    pub fn withdrawals(&self, owner: IsdAs) -> impl Iterator<Item = &Verified<Withdrawal>> {
+        self.table.withdrawals(owner)
     }
 
     /// Every member's newest link state.

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Now, Wall};
-use tessa_path::{LinkStates, Rejected, Segment, SegmentId, Verified, Version};
+use tessa_path::{LinkStates, Rejected, Segment, SegmentId, Verified, Version, Withdrawal};
 use tessa_proto::tessa::store::Entry;
 use tessa_trust::{TrustError, TrustStore};
 use tessa_wire::IsdAs;
@@ -156,6 +156,13 @@ impl Table {
         self.withdrawn.get(&(owner, id)).copied()
     }
 
+    pub fn withdrawals(&self, owner: IsdAs) -> impl Iterator<Item = &Verified<Withdrawal>> {
+        self.slots.range(withdrawals_of(owner)).filter_map(|(_, slot)| match &slot.record {
+            Record::Withdrawal(withdrawal) => Some(withdrawal),
+            _ => None,
+        })
+    }
+
     pub fn link_states(&self) -> &LinkStates {
         &self.link_states
     }
@@ -200,11 +207,10 @@ impl Table {
 
     /// The size of a member's withdrawals once `records` are in.
     fn withdrawal_bytes(&self, owner: IsdAs, records: &[Record]) -> usize {
-        let [first, last] =
-            [0, 0xff].map(|byte| Key { kind: Kind::Withdrawal, owner, id: [byte; 16] });
-        let is_new = |key: Key| (first..=last).contains(&key) && !self.slots.contains_key(&key);
+        let keys = withdrawals_of(owner);
+        let is_new = |key: Key| keys.contains(&key) && !self.slots.contains_key(&key);
         let added = records.iter().filter(|it| is_new(it.head().key)).map(|it| it.body().len());
-        self.slots.range(first..=last).map(|(_, slot)| slot.bytes).chain(added).sum()
+        self.slots.range(keys.clone()).map(|(_, slot)| slot.bytes).chain(added).sum()
     }
 
     /// Takes `record` unless it is outdated or withdrawn. Returns the segments that it withdraws.
@@ -328,6 +334,11 @@ impl Table {
         }
         Some(slot.record)
     }
+}
+
+fn withdrawals_of(owner: IsdAs) -> RangeInclusive<Key> {
+    let [first, last] = [0, 0xff].map(|byte| Key { kind: Kind::Withdrawal, owner, id: [byte; 16] });
+    first..=last
 }
 
 fn note_withdrawn(withdrawn: &mut BTreeMap<(IsdAs, SegmentId), Version>, record: &Record) {

@@ -169,6 +169,15 @@ impl Collector {
         self.wake_at = cx.now.mono;
     }
 
+    /// The parent on `ingress` says that these segments of its own carry nothing any more.
+    pub fn on_void(&mut self, cx: &Cx, ingress: IfId, void: &pb::Void) {
+        let ids = void.ids.as_chunks().0.iter().map(|&id| SegmentId(id)).collect();
+        if let Some(ups) = self.pools.get_mut(&IsdAs(0)) {
+            ups.on_void(cx, ingress, &ids);
+            self.wake_at = cx.now.mono;
+        }
+    }
+
     /// A neighbour lacks a path or a spare until these segments are replaced.
     pub fn on_needed(&mut self, cx: &Cx, local: &Local, routes: &[pb::Route]) {
         for route in routes.iter().take(MAX_HELD).filter_map(Itinerary::decode) {
@@ -235,7 +244,7 @@ impl Collector {
             return now;
         }
         self.pools.retain(|_, pool| !pool.is_empty());
-        let withdraw_at = self.withdraw_displaced(cx, counters);
+        let withdraw_at = self.withdraw_displaced(cx, local, counters);
 
         // A new connection's subscription must precede its first want, which is ignored otherwise.
         self.upstreams.iter_mut().for_each(|(&ingress, upstream)| _ = upstream.poll(cx, ingress));
@@ -272,10 +281,15 @@ impl Collector {
     }
 
     /// Returns when to be called again.
-    fn withdraw_displaced(&mut self, cx: &mut Cx, counters: &mut Counters) -> Mono {
+    fn withdraw_displaced(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
         if self.withdraw_at <= cx.now.mono && mem::take(&mut self.may_withdraw) {
-            let displaced = Vec::from_iter(self.pools.values().flat_map(Pool::displaced).cloned());
-            shelve::withdraw(cx, &displaced, counters);
+            for void in [false, true] {
+                let displaced = self.pools.values().flat_map(Pool::displaced);
+                let displaced = displaced.filter(|entry| entry.is_void(cx, local) == void);
+                let held = displaced.filter_map(|entry| entry.held.as_ref());
+                let segments = Vec::from_iter(held.map(|held| Segment::clone(&held.segment)));
+                shelve::withdraw(cx, void, &segments, counters);
+            }
             self.withdraw_at = cx.now.mono + WITHDRAWAL_GAP;
         }
         if self.may_withdraw { self.withdraw_at } else { Mono::NEVER }

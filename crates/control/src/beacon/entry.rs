@@ -28,6 +28,8 @@ pub(super) struct Entry {
     /// Whether the last attempt came to nothing.
     pub failed: bool,
     pub urgency: Urgency,
+    /// The neighbour has withdrawn its part as void.
+    pub is_void_above: bool,
 }
 
 /// Whether a segment under a superseded key is replaced ahead of its pool's refill.
@@ -67,6 +69,7 @@ impl Entry {
             not_before: Mono(0),
             failed: false,
             urgency: Urgency::None,
+            is_void_above: false,
         }
     }
 
@@ -153,10 +156,21 @@ impl Entry {
         self.offer.is_none() && self.route.beacon().iter().enumerate().any(is_misplaced)
     }
 
+    /// Whether one of its links has become another under the same number, which no link state shows.
+    pub fn is_void(&self, cx: &Cx, local: &Local) -> bool {
+        self.is_void_above
+            || cx.member.topology.interface(self.ingress()).is_some() && !self.has_its_link(local)
+    }
+
+    fn has_its_link(&self, local: &Local) -> bool {
+        let neighbour = self.route.beacon().last().map(|step| step.isd_as);
+        local.ingress(self.ingress()).map(|port| port.neighbour) == neighbour
+    }
+
     pub fn standing(&self, cx: &Cx, local: &Local) -> Standing {
         let now = cx.now;
-        let neighbour = self.route.beacon().last().map(|step| step.isd_as);
-        if local.ingress(self.ingress()).map(|port| port.neighbour) != neighbour
+        if !self.has_its_link(local)
+            || self.is_void_above
             || !self.terms().any(|terms| terms.servable(now.wall))
             || self.is_obsolete(cx)
         {

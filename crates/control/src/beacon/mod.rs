@@ -142,7 +142,8 @@ impl Beaconing {
             (Kind::Beacons(beacons), Some(collector)) => {
                 collector.on_beacons(cx, link, beacons, &mut self.counters);
             }
-            (Kind::Wish(_), _) => {}
+            (Kind::Void(void), Some(collector)) => collector.on_void(cx, link, &void),
+            (Kind::Wish(_) | Kind::Void(_), _) => {}
             (Kind::Offers(offers), None) => {
                 offers.added.iter().for_each(|_| self.counters.refuse(Refusal::NotWanted));
             }
@@ -190,6 +191,9 @@ impl Beaconing {
                 if [Shelf::Beacon, self.local.shelf].contains(shelf) {
                     self.supply.on_stored(*shelf, segment.id(), cx.now.mono);
                 }
+            }
+            StoreEvent::Changed(Record::Withdrawal(it)) if it.is_void() && it.by() == cx.me => {
+                self.supply.on_void(cx.now.mono)
             }
             StoreEvent::Saved { records, replicas, .. } => shelve::on_saved(cx, records, replicas),
             _ => {}

@@ -55,7 +55,7 @@ pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> 
     }
     shelve::put(cx, records);
     if let Some(unwanted) = originated(cx, 0).filter(|_| !local.has_peers()) {
-        shelve::withdraw(cx, &[Segment::clone(unwanted)], counters);
+        shelve::withdraw(cx, false, &[Segment::clone(unwanted)], counters);
     }
     wake_for(next, cx.now)
 }

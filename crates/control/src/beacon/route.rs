@@ -112,6 +112,11 @@ impl Itinerary {
         )]))
     }
 
+    /// Of a terminated segment, the ID under which the network before the last keeps its part.
+    pub fn id_above(&self) -> SegmentId {
+        Itinerary(self.beacon().into()).id_leaving_by(0)
+    }
+
     /// The ID of this beacon's segment, once `isd_as` has received it on `ingress`.
     pub fn id_ending_at(&self, isd_as: IsdAs, ingress: IfId) -> SegmentId {
         SegmentId::of(self.0.iter().map(Step::hop).chain([(isd_as, ingress, 0)]))

@@ -15,9 +15,9 @@ pub(super) fn put(cx: &mut Cx, records: Vec<Record>) {
     }
 }
 
-pub(super) fn withdraw(cx: &mut Cx, segments: &[Segment], counters: &mut Counters) {
+pub(super) fn withdraw(cx: &mut Cx, void: bool, segments: &[Segment], counters: &mut Counters) {
     let mut records = Vec::new();
-    for withdrawal in Withdrawal::sign(&cx.signer, segments, cx.now.wall) {
+    for withdrawal in Withdrawal::sign_as(void, &cx.signer, segments, cx.now.wall) {
         counters.signatures_made += 1;
         let verified = cx.verifier.verify(&cx.trust, withdrawal, cx.now.wall);
         records.extend(verified.map(Record::Withdrawal));

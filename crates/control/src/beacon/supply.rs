@@ -73,6 +73,8 @@ struct Subscriber {
     /// How many messages of offers it has been sent.
     last_offers: u64,
     reset_after: Mono,
+    /// It has yet to be told which of our segments are void.
+    lacks_void: bool,
     wants: VecDeque<Itinerary>,
 }
 
@@ -105,6 +107,7 @@ impl Supply {
             subscribe: None,
             last_offers: 0,
             reset_after: Mono(0),
+            lacks_void: false,
             wants: VecDeque::new(),
         });
         subscriber.subscribe = Some(subscribe);
@@ -133,6 +136,12 @@ impl Supply {
         }
     }
 
+    /// Some of our segments have been withdrawn as void.
+    pub fn on_void(&mut self, now: Mono) {
+        self.subscribers.values_mut().for_each(|subscriber| subscriber.lacks_void = true);
+        self.offer_at = self.offer_at.min(now + BATCH);
+    }
+
     pub fn on_trust_changed(&mut self, cx: &Cx) {
         let now = cx.now.mono;
         self.judge_at = self.judge_at.min(now + TRUST_BATCH + cx.work.strain(now));
@@ -157,6 +166,7 @@ impl Supply {
             self.offer_at = Mono::NEVER;
             self.offer_changes(cx, local, counters);
             self.compare_digests(cx, local, counters);
+            self.tell_void(cx, local);
         }
         if self.sign_at <= cx.now.mono {
             self.sign_at = if can_sign(cx) {
@@ -237,6 +247,7 @@ impl Supply {
             }
             subscriber.reset_after = cx.now.mono + RESET_GAP;
             subscriber.offered.clear();
+            subscriber.lacks_void = true;
             let mut offers = Offers { reset: true, ..Offers::default() };
             let is_child = local.egress(subscriber.egress).is_some_and(|it| it.1 == LinkTo::Child);
             let stock = stock(cx, local).take_while(|it| !is_child || it.0 != Shelf::Core);
@@ -249,6 +260,20 @@ impl Supply {
             }
             if theirs != subscriber.own_digest() {
                 subscriber.send_offers(cx, peer, offers, counters);
+            }
+        }
+    }
+
+    /// A segment that is merely no longer offered stays good downstream. These do not.
+    fn tell_void(&mut self, cx: &mut Cx, local: &Local) {
+        for (&peer, subscriber) in self.subscribers.iter_mut().filter(|_| local.shelf == Shelf::Up)
+        {
+            if mem::take(&mut subscriber.lacks_void) {
+                let void = cx.store.withdrawals(cx.me).filter(|it| it.is_void());
+                let ids = Vec::from_iter(void.flat_map(|it| it.items()).flat_map(|(id, _)| id.0));
+                if !ids.is_empty() {
+                    send(cx, peer, Kind::Void(pb::Void { ids: ids.into() }));
+                }
             }
         }
     }

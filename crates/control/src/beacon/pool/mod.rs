@@ -9,7 +9,7 @@
 mod plan;
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
@@ -158,7 +158,7 @@ impl Pool {
         let was_old = entry.has_old_offer(local);
         entry.failed &= !was_old;
         let was_passed_over = self.hindered && was_old && entry.held.is_none();
-        (entry.route, entry.offer) = (route, Some(terms));
+        (entry.route, entry.offer, entry.is_void_above) = (route, Some(terms), false);
         // A mere refresh changes nothing that the choice depends on.
         if !was_current || !is_same || was_passed_over || self.parked.contains(&id) {
             let is_full = self.chosen.len() >= self.share;
@@ -176,6 +176,19 @@ impl Pool {
             if !entry.is_good(cx) || entry.is_obsolete(cx) {
                 self.on_lost(cx, id);
             }
+        }
+    }
+
+    /// The neighbour on `ingress` has withdrawn these segments of its own as void.
+    pub fn on_void(&mut self, cx: &Cx, ingress: IfId, ids: &BTreeSet<SegmentId>) {
+        let mut has_news = false;
+        for entry in self.entries.values_mut().filter(|entry| entry.ingress() == ingress) {
+            if entry.offer.is_none() && ids.contains(&entry.route.id_above()) {
+                has_news |= !std::mem::replace(&mut entry.is_void_above, true);
+            }
+        }
+        if has_news {
+            self.select_for(cx, Need::NoSpare);
         }
     }
 
@@ -334,16 +347,16 @@ impl Pool {
         self.displaced.iter().any(|id| self.entries.get(id).is_some_and(|it| it.held.is_some()))
     }
 
-    /// The segments whose places others have taken. One goes only once the one that displaces it is
+    /// The entries whose segments' places others have taken. One goes only once the one that displaces it is
     /// verified and stored.
-    pub fn displaced(&self) -> impl Iterator<Item = &Segment> {
-        let held = |id: &SegmentId| self.entries.get(id)?.held.as_deref();
+    pub fn displaced(&self) -> impl Iterator<Item = &Entry> {
+        let held = |id: &SegmentId| self.entries.get(id).filter(|entry| entry.held.is_some());
         let is_settled =
             self.select_at[..Need::Refresh as usize].iter().all(|&at| at == Mono::NEVER);
         let displaced = if is_settled { &self.displaced[..] } else { &[] };
         let chosen = if displaced.is_empty() { &[] } else { &self.chosen[..] };
         let missing = chosen.iter().filter(|id| held(id).is_none()).count();
-        displaced.iter().filter_map(held).skip(missing).map(|held| &*held.segment)
+        displaced.iter().filter_map(held).skip(missing)
     }
 
     /// What is to be done about a route, if it is still chosen.

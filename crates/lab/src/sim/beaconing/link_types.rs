@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tessa_path::testing::ia;
+use tessa_store::Shelf;
 use tessa_wire::{IsdAs, LinkTo};
 
 use super::Census;
@@ -91,5 +92,43 @@ fn a_link_that_becomes_disputed_gives_no_path_until_its_ends_agree_again() {
         declare(&mut world, member, id, truth);
         world.run_for(Duration::from_secs(40));
         assert!(is_used(&mut world, ia(end)), "{member} no longer says {claim:?}");
+    }
+}
+
+#[test]
+fn segments_over_a_link_that_has_changed_its_type_go_at_every_member_below() {
+    const LINE: &str = r#"
+ASes: {1-1: {core: true}, 1-2: {}, 1-3: {}, 1-4: {}, 1-5: {}}
+links:
+  - {a: "1-1#1", b: "1-2#1", linkAtoB: CHILD}
+  - {a: "1-1#2", b: "1-3#1", linkAtoB: CHILD}
+  - {a: "1-2#9", b: "1-3#9", linkAtoB: CHILD}
+  - {a: "1-3#2", b: "1-4#1", linkAtoB: CHILD}
+  - {a: "1-4#2", b: "1-5#1", linkAtoB: CHILD}
+"#;
+    let holders = |world: &World| {
+        let holds = |&node: &usize| {
+            let store = world.replica(node).unwrap().store();
+            let mut held = [Shelf::Up, Shelf::Down].into_iter().flat_map(|it| store.segments(it));
+            held.any(|it| it.hops().iter().any(|hop| (hop.isd_as, hop.ingress) == (ia("1-3"), 9)))
+        };
+        world.replicas().filter(holds).count()
+    };
+    for (link_to, is_away) in [(LinkTo::Peer, false), (LinkTo::Parent, false), (LinkTo::Peer, true)]
+    {
+        let topology = Topology::parse("line", LINE).unwrap();
+        let blueprint = Blueprint::new(topology, Duration::from_secs(21_600)).unwrap();
+        let mut world = World::new(&blueprint, 1);
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(holders(&world), 12);
+        let away = world.replicas_of(ia("1-5")).filter(|_| is_away);
+        let kills = Vec::from_iter(away.map(|node| Fault::Kill(node, DiskAfter::Kept)));
+        kills.iter().for_each(|&kill| world.begin(kill));
+        declare(&mut world, "1-2", 9, link_to);
+        declare(&mut world, "1-3", 9, link_to.reversed());
+        world.run_for(Duration::from_secs(10));
+        kills.iter().for_each(|&kill| world.end(kill));
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(holders(&world), 0, "{link_to:?}, {is_away}");
     }
 }
