@@ -1,9 +1,7 @@
 """A gateway makes its first payment to B while the peering link A-B is down. The link returns, and stays up for 40 s.
 
 F6, L8: the flow must return to that path, its fastest and its only spare. Then A's parent link is cut, and B6 asks that
-payments go on over the peering link. Since STO-13 segments leave out a peering link that is down, and nothing marks
-such a set as reduced, so neither the route (directory/mod.rs, `came_up`) nor a replica's cache looks again.
-The control leaves the peering link up throughout. 93bb1d1 holds.
+payments go on over the peering link. The control leaves the peering link up throughout.
 """
 
 import json

@@ -151,6 +151,11 @@ impl LinkStates {
         self.down.contains(&(isd_as, interface))
     }
 
+    /// Whether any member says that a link is down.
+    pub fn lists_any(&self) -> bool {
+        !self.down.is_empty()
+    }
+
     /// Whether a link between two of the segment's hops is down. Peer entries do not count.
     pub fn blocks(&self, segment: &Segment) -> bool {
         segment.hops().iter().any(|hop| {

@@ -41,6 +41,9 @@ struct Reading {
     gaps: Gaps,
     /// Our ends of the peering links that neither end vouches for.
     unvouched: Vec<(IsdAs, IfId)>,
+    /// A peering link between the two ends is listed as down, and whether only by members without a
+    /// fresh report, which may be unable to take that back.
+    closed_peering: Option<bool>,
     /// Some segments did not verify.
     rejected: bool,
     /// Beaconing was at work on one of the sets.
@@ -120,7 +123,9 @@ impl RouteState {
         self.settled &= self.refusal != Refusal::Doubted;
         (self.failures, self.failed_since) = (0, None);
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
-        self.reduced = gaps.reduced || reading.stock.0.iter().flatten().any(is_blocked);
+        self.reduced = gaps.reduced
+            || reading.closed_peering.is_some()
+            || reading.stock.0.iter().flatten().any(is_blocked);
 
         if let Some(step) = next {
             let need = match need {
@@ -191,11 +196,21 @@ impl RouteState {
         let mut gaps = Gaps::default();
         answers().for_each(|(_, fetched)| gaps |= fetched.gaps);
         let is_silent = |member| any(&|fetched| fetched.silent.binary_search(&member).is_ok());
-        let mut unvouched = Vec::new();
-        for up in &stock.0[Stock::place(SetKind::Up)] {
-            for (at, hop) in up.hops().iter().enumerate().filter(|(_, hop)| is_silent(hop.isd_as)) {
-                let peers = up.peers(at).filter(|peer| is_silent(peer.isd_as));
-                unvouched.extend(peers.map(|peer| (hop.isd_as, peer.ingress)));
+        let (mut unvouched, mut closed_peering) = (Vec::new(), None);
+        let [ups, _, downs] = &stock.0;
+        let leads_down = |to| downs.iter().flat_map(|it| it.hops()).any(|hop| hop.isd_as == to);
+        let may_matter = |member| is_silent(member) || host.link_states.lists_any();
+        for up in ups {
+            for (at, hop) in up.hops().iter().enumerate().filter(|(_, hop)| may_matter(hop.isd_as))
+            {
+                for peer in up.peers(at) {
+                    let ends = [(hop.isd_as, peer.ingress), (peer.isd_as, peer.remote)];
+                    unvouched.extend(ends.iter().all(|end| is_silent(end.0)).then_some(ends[0]));
+                    let listing = ends.iter().filter(|end| host.link_states.is_down(end.0, end.1));
+                    let is_doubtful = listing.map(|end| is_silent(end.0)).min();
+                    closed_peering =
+                        closed_peering.max(is_doubtful.filter(|_| leads_down(peer.isd_as)));
+                }
             }
         }
         gaps.partial |= !unvouched.is_empty();
@@ -212,6 +227,7 @@ impl RouteState {
             settling: any(&|fetched| fetched.set.is_settling(now)),
             stock,
             unvouched,
+            closed_peering,
             gaps,
         }
     }
@@ -256,6 +272,7 @@ impl RouteState {
         let mut lacking =
             origins.filter(|&it| it != host.me && cores.iter().all(|core| core.first() != it));
         reading.is_outdated
+            || reading.closed_peering == Some(true)
             || reading.gaps.unheard
                 && reading.has_both_ends
                 && (!is_forbidden || lacking.next().is_some())
