@@ -1,8 +1,16 @@
-# TR-21: A revocation stops at a core whose replicas are all dead (open)
+# TR-21: A revocation stopped at a core whose replicas were all dead
 
 - **Found by** an independent model tester of the fix for [TR-2](tr-2-news-stopped-at-a-dead-parent.md). 0.2 does the same.
-- **Shows as** revoked hosts paying on held paths, to and from a member none of whose cores has a running replica.
-- **Cause.** Such a member has control paths only to its own cores.
-- **Not fixed.** Dialling another core over cached core segments would not do: a member whose hosts only receive has none. Each
-  member would have to keep a core segment to a further core at all times. That was not built.
-- **Test.** `repro/run TR-21`, expected to fail.
+- **Showed as** revoked hosts paying on held paths, to and from a member none of whose cores had a running replica.
+- **Cause.** Such a member had control paths only to its own cores.
+- **Fix.** A core gives each member four of its segments beforehand, to other cores or else to other members. While no
+  core answers, the speaker dials along those. A dead far end leaves its connection open for a minute, so the transport
+  now says when a call goes unanswered.
+- **Not chosen.** Cached core segments: a member whose hosts only receive has none. A standing connection to a further
+  core: one more handshake for every member at each start and rollover.
+- **Left.** The ways are kept in memory, so they are lost if all of the member's replicas restart together during the
+  outage. News also stops if all four far ends are dead too, and waits 10 s on a starved machine.
+- **Cost.** For each member, a small question every 10 minutes (six in its first minute), and a dozen signature checks
+  when the answer changes. Two new kinds of trust message, which 0.2 skips.
+- **Test.** `new_roots_reach_a_member_none_of_whose_cores_has_a_replica`,
+  `ways_past_the_cores_outlast_a_restart_of_each_replica_in_turn`, and `repro/run TR-21` for the transport's part.

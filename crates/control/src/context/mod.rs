@@ -61,8 +61,8 @@ pub(crate) struct Cx {
     pub rng: fastrand::Rng,
     /// Whether this replica speaks for the member. Two may, briefly.
     pub speaker: bool,
-    /// Whether it keeps the member's link state current. The speaker does; so does a replica with a
-    /// wrong clock when no sibling can, although it must date no segment.
+    /// Whether it keeps the member's link state current. The speaker does. When no sibling can, so
+    /// does a replica with a wrong clock or no majority to catch up from, although it signs no segment.
     pub watches_links: bool,
     // The rest is for the replica itself. Modules use the methods.
     pub rounds: Rounds,
@@ -102,6 +102,13 @@ impl Cx {
     /// Whether `peer` has had its [`Event::Connected`].
     pub fn is_connected(&self, peer: Peer) -> bool {
         self.sessions.is_connected(peer)
+    }
+
+    /// Whether this replica and the siblings that it is connected to are a majority.
+    pub fn has_majority(&self) -> bool {
+        let replicas = self.member.topology.replicas.len() as u8;
+        let siblings = (0..replicas).filter(|&it| self.is_connected(Peer::Sibling(it))).count();
+        2 * (1 + siblings) > replicas.into()
     }
 
     /// Every peer that has had its [`Event::Connected`], in order.

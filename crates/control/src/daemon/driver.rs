@@ -267,6 +267,9 @@ impl<L: Logic> Driver<L> {
         for peer in self.mesh.take_progress() {
             self.replica.on_progress(peer, self.clock.now());
         }
+        for member in self.mesh.take_unanswered() {
+            self.replica.on_unanswered(member, self.clock.now());
+        }
         while let Some(event) = self.mesh.next_event() {
             let now = self.clock.now();
             match event {

@@ -65,8 +65,11 @@ struct Link {
     probed_at: Option<Mono>,
     /// Since when a majority has missed its router.
     missed_since: Option<Mono>,
-    /// It was listed as down while this replica had a majority, or for a cause that it has seen.
+    /// It was listed as down before this replica started, while it had a majority, or for a cause
+    /// that it has seen.
     is_explained: bool,
+    /// It has been listed since this replica started, or known not to be.
+    is_known: bool,
     /// Since when its router has told this replica that it is up, while it is listed as down.
     back_since: Option<Mono>,
     /// It is up, and listed as down for having flapped.
@@ -232,7 +235,9 @@ impl OwnLinks {
             let has_majority = self.siblings.are_majority(cx);
             for (&id, link) in &mut self.links {
                 let is_listed = cx.store.link_states().is_down(cx.me, id);
-                link.is_explained = is_listed && (link.is_explained || has_majority);
+                link.is_explained =
+                    is_listed && (link.is_explained || has_majority || !link.is_known);
+                link.is_known |= is_listed || has_majority;
             }
         }
         next_ask.min(self.judge_at).min(self.probe(cx))
@@ -384,7 +389,8 @@ impl OwnLinks {
 
     /// Without a majority, another speaker may be at work, or this machine may have been replaced.
     /// So it lists only what it sees down, and takes a link back only once for each time that it knows
-    /// it to have been down, so that no two speakers take turns.
+    /// it to have been down, so that no two speakers take turns. It vouches for no record that its
+    /// routers contradict.
     fn keep_to_first_hand(&self, cx: &Cx, survey: &mut Survey) {
         let listed = cx.store.link_states().get(cx.me).into_iter().flat_map(|state| state.down());
         let wait = if survey.unsure.is_empty() { Duration::ZERO } else { NEWS_COMES_IN };
@@ -394,7 +400,8 @@ impl OwnLinks {
         };
         let down: BTreeSet<IfId> =
             listed.filter(|id| !is_back(id)).chain(&survey.seen_down).copied().collect();
-        survey.as_of = survey.as_of.filter(|_| survey.down.is_subset(&down));
+        survey.as_of =
+            survey.as_of.filter(|_| survey.down.is_subset(&down) && survey.up.is_disjoint(&down));
         survey.down = down;
     }
 

@@ -40,6 +40,9 @@ const SWEEP_GAP: Duration = Duration::from_secs(5);
 /// A sweep waits this long for a wake-up that happens anyway.
 const SWEEP_SLACK: Duration = Duration::from_secs(1);
 
+/// How long a replica that has started waits for a majority before it watches the links by itself.
+const ALONE_AFTER: Duration = Duration::from_secs(3);
+
 /// Threads for a large batch of segments, as in a catch-up. They last only as long as the batch.
 const VERIFIER_THREADS: usize = 6;
 
@@ -64,6 +67,7 @@ pub struct Replica {
     trust_generation: u64,
     routes_generation: u64,
     next_sweep: Mono,
+    alone_from: Mono,
     /// When it last asked to be polled.
     due_at: Mono,
 }
@@ -145,6 +149,7 @@ impl Replica {
             neighbours,
             routes_generation: 0,
             next_sweep: now.mono + SWEEP_GAP,
+            alone_from: now.mono + ALONE_AFTER,
             due_at: Mono::NEVER,
         }
     }
@@ -169,6 +174,11 @@ impl Replica {
     /// More of a long message has arrived on an open connection.
     pub fn on_progress(&mut self, peer: Peer, now: Now) {
         self.modules.lookup.on_progress(peer, now.mono);
+    }
+
+    /// A member that is dialled has left a call unanswered, whether or not a connection is open.
+    pub fn on_unanswered(&mut self, member: IsdAs, now: Now) {
+        self.modules.trust.ways.on_unanswered(member, now.mono);
     }
 
     /// A connection has opened. Another member's far end has shown `chain` and holds its key;
@@ -275,7 +285,7 @@ impl Replica {
     /// Whether other members should be let in. If not, they try a sibling.
     pub fn accepts_callers(&self) -> bool {
         let is_fit = self.cx.links.clock_ok() && !self.cx.links.is_outdone;
-        self.cx.watches_links || self.caught_up() && is_fit
+        self.caught_up() && (self.cx.watches_links || is_fit)
     }
 
     /// What it holds.
@@ -389,10 +399,15 @@ impl Replica {
         let (now, caught_up, clock_ok) =
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         let is_fit = clock_ok && !self.cx.links.is_outdone;
-        let (able, speaking) = (caught_up && is_fit, self.speaker.speaks(caught_up, is_fit, now));
-        if (speaking, speaking && clock_ok) != (self.cx.watches_links, self.cx.speaker) {
-            tracing::info!(speaking, clock_ok, "the speaker changed");
-            (self.cx.watches_links, self.cx.speaker) = (speaking, speaking && clock_ok);
+        // One that finds no majority to catch up from still has links to keep and news to hear.
+        let is_alone = self.alone_from <= now && !self.cx.has_majority();
+        let may_speak = caught_up || is_alone || self.cx.watches_links;
+        let able = caught_up && is_fit;
+        let speaking = self.speaker.speaks(may_speak, able, now);
+        let roles = (speaking, speaking && clock_ok && caught_up);
+        if roles != (self.cx.watches_links, self.cx.speaker) {
+            tracing::info!(speaking, clock_ok, caught_up, "the speaker changed");
+            (self.cx.watches_links, self.cx.speaker) = roles;
             self.cx.raise(Event::SpeakerChanged);
         }
         if self.speaker.beat_due(Beat { able, speaking }, self.cx.now) {

@@ -18,7 +18,13 @@ impl Routes for Replica {
             Peer::Neighbour(id) => {
                 Box::new(one_hop(&cx.member, &cx.hop_key, id, cx.now.wall).into_iter())
             }
-            Peer::Member(core) => Box::new(self.to_core(core)),
+            Peer::Member(member) => {
+                let further =
+                    std::iter::once_with(move || self.modules.trust.ways.paths_to(cx, member));
+                let further =
+                    further.flatten().filter_map(move |path| along(&cx.member, member, &path));
+                Box::new(self.to_core(member).chain(further))
+            }
             Peer::Sibling(_) | Peer::Caller(_) | Peer::Host(_) => Box::new(std::iter::empty()),
         }
     }
@@ -71,10 +77,13 @@ pub fn one_hop(member: &Member, hop_key: &HopKey, id: IfId, now: Wall) -> Option
 
 /// The path from `member` to the origin of one of its own segments.
 pub fn back_along(member: &Member, segment: &Verified<Segment>) -> Option<ControlPath> {
-    let path = Path::back_along(segment)?;
+    along(member, segment.first(), &Path::back_along(segment)?)
+}
+
+fn along(member: &Member, to: IsdAs, path: &Path) -> Option<ControlPath> {
     let exits = path.hops().iter().filter(|hop| hop.egress != 0);
     Some(ControlPath {
-        to: segment.first(),
+        to,
         path: path.raw().clone(),
         next_hop: member.topology.router_of(path.first_egress())?.internal_addr,
         mtu: path.mtu(),

@@ -113,13 +113,13 @@ impl Speaker {
         }
     }
 
-    /// Whether we speak. One that is not fit, for a doubtful clock or routers that only others hear,
-    /// speaks only if no sibling can.
-    pub fn speaks(&mut self, caught_up: bool, is_fit: bool, now: Mono) -> bool {
+    /// Whether we speak. One that is not fit, for a doubtful clock, routers that only others hear or
+    /// a store that has not caught up, speaks only if no sibling can.
+    pub fn speaks(&mut self, may_speak: bool, is_fit: bool, now: Mono) -> bool {
         self.excuse_own_stall(now);
         let ahead = if is_fit { usize::from(self.me) } else { self.siblings.len() };
         self.speaking =
-            caught_up && self.siblings[..ahead].iter().all(|sibling| sibling.able_until <= now);
+            may_speak && self.siblings[..ahead].iter().all(|sibling| sibling.able_until <= now);
         self.speaking
     }
 

@@ -15,6 +15,7 @@ use tessa_clock::{Budget, Mono};
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
+use tessa_store::State;
 use tessa_trust::{Material, MaterialId};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
@@ -445,7 +446,12 @@ impl Flood {
                     send(cx, peer, Kind::Digest(digest.to_vec().into()));
                 }
                 let is_last = is_standby || matches!(peer, Peer::Caller(_));
-                neighbour.compare_at = if is_last { Mono::NEVER } else { cx.next_round() };
+                neighbour.compare_at = match cx.store.state() {
+                    _ if is_last => Mono::NEVER,
+                    // It takes no calls, and so gets no offers.
+                    State::CatchingUp => now + COMPARE_SOON,
+                    State::Partial | State::Ready => cx.next_round(),
+                };
             }
         }
         let times = self.neighbours.values().map(|it| it.compare_at.min(it.owed.1));

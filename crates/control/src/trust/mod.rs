@@ -15,6 +15,7 @@ mod model;
 mod saving;
 #[cfg(test)]
 mod tests;
+mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,6 +39,7 @@ use self::far::FarCores;
 use self::flood::Flood;
 use self::issuer::Issuer;
 use self::saving::Saving;
+use self::ways::Ways;
 use crate::context::{Action, Cx, Event, Line, Module, Sender};
 
 /// How long a piece waits for the TRC that it needs, which another neighbour may be sending.
@@ -86,6 +88,7 @@ pub(crate) struct Trust {
     issuer: Option<Issuer>,
     flood: Flood,
     far_cores: FarCores,
+    pub ways: Ways,
     saving: Saving,
     /// Whether a decision was refused that a roster may yet attest.
     awaits_roster: bool,
@@ -117,6 +120,7 @@ impl Trust {
             own,
             flood: Flood::new(cx),
             far_cores: FarCores::new(),
+            ways: Ways::default(),
             saving: Saving::new(cx),
             awaits_roster: false,
             hosts: BTreeSet::new(),
@@ -155,6 +159,9 @@ impl Trust {
         if let Some(Kind::Digest(_)) = message.kind {
             self.flood.enlist(from);
         }
+        if let (Some(Kind::Ways(ways)), Peer::Sibling(_)) = (&message.kind, from.peer) {
+            self.ways.on_ways(cx, from.peer, ways);
+        }
         if !is_known || !self.flood.affords(cx, from, &message) {
             return;
         }
@@ -165,6 +172,10 @@ impl Trust {
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
             Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
+            Some(Kind::WantWays(_)) if !from_host => ways::give(cx, from),
+            Some(Kind::Ways(ways)) if matches!(from.peer, Peer::Member(_)) => {
+                self.ways.on_ways(cx, from.peer, &ways)
+            }
             _ => {}
         }
     }
@@ -184,9 +195,7 @@ impl Trust {
 
     /// Tells the hosts when this replica gains or loses touch with a majority.
     fn confirm(&mut self, cx: &mut Cx) {
-        let replicas = cx.member.topology.replicas.len() as u8;
-        let siblings = (0..replicas).filter(|&it| cx.is_connected(Peer::Sibling(it))).count();
-        let is_sure = cx.store.state() != State::CatchingUp && 2 * (1 + siblings) > replicas.into();
+        let is_sure = cx.store.state() != State::CatchingUp && cx.has_majority();
         if std::mem::replace(&mut self.is_sure, is_sure) != is_sure {
             let end = self.end_of_feed(cx);
             self.hosts.iter().for_each(|&host| send(cx, host, end.clone()));
@@ -362,9 +371,15 @@ impl Module for Trust {
                 self.hosts.remove(&peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
+                self.ways.look_again();
             }
-            Event::Connected(sender) => self.flood.on_proven(cx, sender),
+            Event::Connected(sender) => {
+                self.flood.on_proven(cx, sender);
+                self.ways.on_connected(cx, sender.peer);
+            }
+            Event::Reloaded => self.ways.look_again(),
             Event::SpeakerChanged => {
+                self.ways.look_again();
                 self.flood.compare_far_soon(cx);
                 self.far_cores.choose_soon(cx);
             }
@@ -403,7 +418,7 @@ impl Module for Trust {
         self.pass_on(cx);
         self.confirm(cx);
         let waits = self.waiting.values().map(|waiting| waiting.until);
-        let due = self.flood.poll(cx).min(self.far_cores.poll(cx));
+        let due = self.flood.poll(cx).min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
         waits.fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }
 

@@ -92,6 +92,11 @@ impl Dial {
         Some((route, replica))
     }
 
+    /// Whether it has made an attempt since its last success.
+    pub fn has_tried(&self) -> bool {
+        self.tried > 0
+    }
+
     /// An attempt was turned away, so the next replica need not wait for it.
     pub fn on_refused(&mut self, now: Instant) {
         let pause = Duration::from_millis(20) * self.tried.min(25);

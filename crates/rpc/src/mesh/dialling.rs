@@ -163,6 +163,11 @@ impl Mesh {
 
     fn attempt(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) {
         let Some(dial) = self.dials.get_mut(&peer) else { return };
+        if let Peer::Member(member) = peer
+            && dial.has_tried()
+        {
+            self.unanswered.insert(member);
+        }
         // A replica that has answered since our start was not stopped along with us.
         let starting = if dial.has_answered { Duration::ZERO } else { self.starting.at(now) };
         let allowance = self.strain.at(now).max(starting) * SLOWNESS_FACTOR;

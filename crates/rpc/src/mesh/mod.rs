@@ -69,6 +69,7 @@ pub struct Mesh {
     loose: Vec<(Carrier, Vec<u8>)>,
     events: VecDeque<MeshEvent>,
     progressed: BTreeSet<Peer>,
+    unanswered: BTreeSet<IsdAs>,
     next_caller: CallerId,
     packer: Packer,
     halves: Halves,
@@ -134,6 +135,7 @@ impl Mesh {
             loose: Vec::new(),
             events: VecDeque::new(),
             progressed: BTreeSet::new(),
+            unanswered: BTreeSet::new(),
             next_caller: 0,
             packer: Packer::new(local),
             halves: Halves::default(),
@@ -212,6 +214,12 @@ impl Mesh {
     /// The peers from which more of a long message has arrived since the last call.
     pub fn take_progress(&mut self) -> BTreeSet<Peer> {
         std::mem::take(&mut self.progressed)
+    }
+
+    /// The dialled members that have left an attempt unanswered since the last call. A connection
+    /// stays open for a long while after its far end has died.
+    pub fn take_unanswered(&mut self) -> BTreeSet<IsdAs> {
+        std::mem::take(&mut self.unanswered)
     }
 
     /// Running totals.

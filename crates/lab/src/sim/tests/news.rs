@@ -5,18 +5,21 @@ use crate::sim::{DiskAfter, Fault};
 
 impl Script {
     /// Replaces the roots of domain 1 while `stalled` has no replica, and says whether every replica
-    /// of `member` then holds the new TRC within 2 s.
+    /// of `member` that runs then holds the new TRC within 2 s.
     fn hears_of_new_roots(&mut self, member: &str, stalled: &str) -> bool {
-        for replica in self.world.replicas_of(ia(stalled)) {
-            self.world.begin(Fault::Kill(replica, DiskAfter::Kept));
-        }
+        self.each_replica(stalled, |replica| Fault::Kill(replica, DiskAfter::Kept));
+        self.keeps_hearing(member)
+    }
+
+    fn keeps_hearing(&mut self, member: &str) -> bool {
         // Twice, so that no round of comparisons can do it by chance.
         (0..2).all(|_| {
             self.run_ms(5_000);
             let trc = self.world.roll_over(1, false);
             self.run_ms(2_000);
-            let mut replicas = self.world.replicas_of(ia(member));
-            replicas.all(|it| self.world.replica(it).unwrap().trust().trc(trc).is_some())
+            let replicas = self.world.replicas_of(ia(member));
+            let running = Vec::from_iter(replicas.filter_map(|it| self.world.replica(it)));
+            !running.is_empty() && running.iter().all(|it| it.trust().trc(trc).is_some())
         })
     }
 }
@@ -30,4 +33,36 @@ fn new_roots_pass_a_parent_whose_replicas_do_not_run() {
 fn new_roots_pass_a_core_whose_replicas_do_not_run() {
     let links = [("1-1", 1, "2-1", 1, "CORE"), ("2-1", 2, "3-1", 1, "CORE")];
     assert!(Script::small(&["1-1", "2-1", "3-1"], &links).hears_of_new_roots("3-1", "2-1"));
+}
+
+#[test]
+fn new_roots_reach_a_replica_that_has_restarted_alone() {
+    for member in [D, X] {
+        let mut script = Script::new();
+        script.run_ms(10_000);
+        let kills = script.each_replica(member, |replica| Fault::Kill(replica, DiskAfter::Kept));
+        script.world.end(kills[1]);
+        script.run_ms(4_000);
+        assert!(script.keeps_hearing(member), "{member}");
+    }
+}
+
+const BELOW_X: [(&str, IfId, &str, IfId, &str); 2] = [(A, 1, X, 1, "CORE"), (X, 2, Y, 1, "CHILD")];
+
+#[test]
+fn new_roots_reach_a_member_none_of_whose_cores_has_a_replica() {
+    assert!(Script::small(&[A, X], &BELOW_X).hears_of_new_roots(Y, X));
+}
+
+#[test]
+fn ways_past_the_cores_outlast_a_restart_of_each_replica_in_turn() {
+    let mut script = Script::small(&[A, X], &BELOW_X);
+    script.each_replica(X, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    for replica in script.world.replicas_of(ia(Y)) {
+        let kill = Fault::Kill(replica, DiskAfter::Kept);
+        script.world.begin(kill);
+        script.world.end(kill);
+        script.run_ms(3_000);
+    }
+    assert!(script.keeps_hearing(Y));
 }

@@ -5,7 +5,7 @@ use tessa_path::Policy;
 use tessa_store::Shelf;
 
 use super::*;
-use crate::sim::Fault;
+use crate::sim::{DiskAfter, Fault};
 
 impl Script {
     pub(super) fn each_replica(&mut self, member: &str, fault: fn(NodeId) -> Fault) -> Vec<Fault> {
@@ -110,4 +110,57 @@ fn a_cached_set_makes_no_refusal_final() {
     let route = script.want_without(Y, E, C);
     script.assert_nothing_is_final(route, 30);
     assert!(script.paths(Y, route) > 0);
+}
+
+/// The core A has the children B and C, which peer.
+const PEERS: [(&str, IfId, &str, IfId, &str); 3] =
+    [(A, 1, B, 1, "CHILD"), (A, 2, C, 1, "CHILD"), (B, 2, C, 2, "PEER")];
+
+#[test]
+fn a_route_that_was_made_while_a_peering_link_was_down_takes_it_up() {
+    let mut script = Script::small(&[A], &PEERS);
+    let cut = Fault::Cut(script.slot(B, 2));
+    script.world.begin(cut);
+    script.run_ms(60_000);
+    let route = script.want(B, C);
+    script.run_ms(120_000);
+    assert_eq!(script.paths(B, route), 1);
+    script.world.end(cut);
+    script.run_ms(33_000);
+    assert_eq!(script.paths(B, route), 2);
+}
+
+#[test]
+fn a_peering_link_that_only_a_silent_member_lists_as_down_makes_no_refusal_final() {
+    let mut script = Script::small(&[A], &PEERS);
+    let cut = Fault::Cut(script.slot(B, 2));
+    script.world.begin(cut);
+    script.run_ms(70_000);
+    let route = script.want_without(B, C, A);
+    assert!(matches!(script.refusals_in(Duration::from_secs(3))[&route], NoPaths::Policy(_)));
+    script.each_replica(C, Fault::Pause);
+    script.world.end(cut);
+    let told = script.refusals_in(Duration::from_secs(15)).remove(&route);
+    assert!(told.as_ref().is_some_and(NoPaths::is_transient), "{told:?}");
+    script.assert_nothing_is_final(route, 100);
+}
+
+#[test]
+fn a_lone_replica_does_not_vouch_for_a_down_that_it_cannot_take_back() {
+    let mut script = Script::new();
+    script.run_ms(60_000);
+    let (away, cut) = (Fault::Isolate(script.replica(C, 2)), Fault::Cut(script.slot(C, 2)));
+    script.world.begin(away);
+    script.run_ms(8_000);
+    script.world.begin(cut);
+    script.run_ms(5_000);
+    for replica in [0, 1] {
+        script.world.begin(Fault::Kill(script.replica(C, replica), DiskAfter::Kept));
+    }
+    script.world.end(cut);
+    script.run_ms(3_000);
+    script.world.end(away);
+    script.run_ms(40_000);
+    let route = script.want(A, D);
+    script.assert_nothing_is_final(route, 50);
 }

@@ -194,3 +194,20 @@ fn a_member_that_is_cut_off_further_up_raises_an_alarm() {
     script.run_ms(6_000);
     assert_eq!(script.alarms(node), "");
 }
+
+#[test]
+fn a_replica_that_restarts_alone_takes_back_a_repaired_link() {
+    for disk in [DiskAfter::Kept, DiskAfter::Old] {
+        let mut script = Script::new();
+        script.world.back_up();
+        let cut = Fault::Cut(script.slot(C, 2));
+        script.world.begin(cut);
+        script.run_ms(8_000);
+        let kills = [0, 1, 2].map(|replica| Fault::Kill(script.replica(C, replica), disk));
+        kills.into_iter().for_each(|kill| script.world.begin(kill));
+        script.world.end(cut);
+        script.world.end(kills[2]);
+        script.run_ms(12_000);
+        assert!(crosses(&script.look_up(A, None, D).unwrap(), C, 2), "{disk:?}");
+    }
+}

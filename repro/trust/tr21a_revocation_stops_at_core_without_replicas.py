@@ -1,7 +1,7 @@
 """TR-21: bank < house = other > shop, where house and other are cores. Other's replica is dead, and its router forwards.
 
-T8: the bank and the shop each revoke a host. Each goes on paying the other member, whose replica runs and says ok. The fix
-for TR-2 gets news past a parent only by way of the cores above it. Control: the replica stays up.
+T8: the bank and the shop each revoke a host. Each goes on paying the other member, whose replica runs and says ok.
+Control: the replica stays up.
 """
 
 import signal
