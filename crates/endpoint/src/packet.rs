@@ -17,6 +17,8 @@ pub enum Kind {
     Data = 0x2,
     /// The sender's host has a new credential.
     Renewal = 0x3,
+    /// The sender's host hears no replica, and asks for some members' link states.
+    Inquiry = 0x4,
     /// Answers a hello.
     Welcome = 0x9,
     /// Receipts and acknowledgements.
@@ -25,6 +27,8 @@ pub enum Kind {
     Refusal = 0xb,
     /// The receiver's host has a new credential.
     ReturningRenewal = 0xc,
+    /// Answers an inquiry.
+    LinkStates = 0xd,
 }
 
 impl Kind {
@@ -58,9 +62,19 @@ impl Prefix {
     pub(crate) fn parse_any(mut payload: &[u8]) -> Option<(u8, Prefix, &[u8])> {
         let first = payload.try_get_u8().ok()?;
         use Kind::*;
-        let kind = [Data, Receipt, Hello, Welcome, Refusal, Renewal, ReturningRenewal]
-            .into_iter()
-            .find(|&kind| first & 0xf == kind as u8)?;
+        let kind = [
+            Data,
+            Receipt,
+            Hello,
+            Welcome,
+            Refusal,
+            Renewal,
+            ReturningRenewal,
+            Inquiry,
+            LinkStates,
+        ]
+        .into_iter()
+        .find(|&kind| first & 0xf == kind as u8)?;
         let session = payload.try_get_u64().ok()?;
         let number = payload.try_get_u32().ok()?;
         Some((first >> 4, Prefix { kind, session, number }, payload))

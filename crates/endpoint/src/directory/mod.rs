@@ -280,6 +280,16 @@ impl Directory {
         self.host.link_states.is_down(isd_as, ifid)
     }
 
+    /// A member's signed link state, for a peer that asks.
+    pub(crate) fn link_state(&self, isd_as: IsdAs) -> Option<&Bytes> {
+        self.host.link_states.get(isd_as).map(|state| state.bytes())
+    }
+
+    /// Whether no replica has been heard for longer than a running one stays quiet.
+    pub(crate) fn hears_no_replica(&self, now: Now) -> bool {
+        self.fetcher.replicas.currency.behind_for(now.mono) >= currency::FRESH_FOR
+    }
+
     /// What the host trusts.
     pub fn trust(&self) -> &TrustStore {
         &self.host.trust
@@ -387,6 +397,16 @@ impl Directory {
     /// The next piece of news.
     pub fn next_event(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    /// A peer has sent a link state. It counts only if it takes a link back, since anybody can keep an
+    /// old "down" to play it later.
+    pub(crate) fn on_peers_link_state(&mut self, bytes: &Bytes, now: Now) {
+        let Ok(state) = LinkState::decode(bytes) else { return };
+        let held = self.host.link_states.get(state.isd_as());
+        if held.is_some_and(|held| held.down().iter().any(|&id| !state.is_down(id))) {
+            self.on_link_state(bytes, now);
+        }
     }
 
     fn on_link_state(&mut self, bytes: &Bytes, now: Now) {

@@ -95,6 +95,7 @@ pub struct Driver {
     /// Directory events that are the application's own business.
     lookups: VecDeque<directory::Event>,
     directory_due: Mono,
+    inquiry_due: Mono,
     pacer: Pacer,
     poller: Poller,
     /// When this round of work began, and what it has moved.
@@ -143,6 +144,7 @@ impl Driver {
             route_keys: BTreeMap::new(),
             lookups: VecDeque::new(),
             directory_due: now.mono,
+            inquiry_due: Mono::NEVER,
             pacer,
             poller: Poller::default(),
             round: (now.mono, Batch::default()),
@@ -304,7 +306,7 @@ impl Driver {
         self.flush();
         let (began, batch) = self.round;
         let has_events = self.engine.has_events() || !self.lookups.is_empty();
-        let due = until.min(self.engine.deadline()).min(self.directory_due);
+        let due = until.min(self.engine.deadline()).min(self.directory_due).min(self.inquiry_due);
         let due = if has_events || batch.more { Mono(0) } else { due };
         if let Some(next) = self.pacer.next_round(began, batch) {
             self.pacer.nap(next, &self.clock);
@@ -339,6 +341,11 @@ impl Driver {
             }
             now = self.clock.now();
         };
+        self.engine.answer_inquiries(|member| self.directory.link_state(member));
+        while let Some(state) = self.engine.next_link_state() {
+            self.directory.on_peers_link_state(&state, now);
+            self.directory_due = now.mono;
+        }
         if self.engine.holds_handshakes() && self.directory.catch_up(now) {
             self.directory_due = now.mono;
         }
@@ -352,6 +359,8 @@ impl Driver {
     /// Sends what is queued, as before the host is dropped.
     pub fn flush(&mut self) {
         let now = self.catch_up(self.clock.now());
+        let is_unheard = self.directory.hears_no_replica(now);
+        self.inquiry_due = if is_unheard { self.engine.inquire(now) } else { Mono::NEVER };
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
         socket.flush();

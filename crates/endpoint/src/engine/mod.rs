@@ -2,6 +2,7 @@
 
 mod channel;
 mod closing;
+mod inquiry;
 mod outbox;
 mod receive;
 mod sender;
@@ -19,6 +20,7 @@ use tessa_wire::scmp::ScmpError;
 use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
 
 use self::closing::Closing;
+use self::inquiry::Inquiries;
 use self::outbox::Outbox;
 pub(crate) use self::receive::Recalled;
 use self::receive::{Arrival, Context, Receiver};
@@ -66,6 +68,7 @@ pub struct Engine {
     /// While no session may open: the hellos and welcomes that have come, and by which router.
     held: Option<Vec<(SocketAddr, Vec<u8>)>>,
     closing: BTreeMap<EndpointId, Closing>,
+    inquiries: Inquiries,
     scratch: Vec<u8>,
 }
 
@@ -105,6 +108,7 @@ impl Engine {
             authorities: Authorities::new(),
             held: None,
             closing: BTreeMap::new(),
+            inquiries: Inquiries::default(),
             scratch: Vec::new(),
         }
     }
@@ -263,7 +267,7 @@ impl Engine {
         self.sender(now).set_paths(route, found);
     }
 
-    /// Takes a verified link state. Nothing is sent over a link while either end says down.
+    /// Takes a verified link state. No message or probe crosses a link while either end says down.
     pub fn set_link(&mut self, isd_as: IsdAs, interface: IfId, down: bool, now: Now) {
         self.sender(now).set_link(isd_as, interface, down);
     }
@@ -422,6 +426,8 @@ impl Engine {
             Kind::Receipt => sender.on_receipt(*prefix, body, scratch),
             Kind::Welcome => sender.on_welcome(*prefix, body, trust, authorities),
             Kind::Refusal => sender.on_refusal(*prefix, Refusal::parse(body)?),
+            Kind::Inquiry => self.inquiries.on_inquiry(arrival),
+            Kind::LinkStates => self.inquiries.on_answer(*prefix, body),
         }
     }
 

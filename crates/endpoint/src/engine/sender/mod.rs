@@ -32,6 +32,7 @@ mod restart;
 mod route;
 mod rtt;
 mod session;
+mod stranded;
 mod timers;
 mod transmit;
 mod trial;
