@@ -24,6 +24,8 @@ struct Feed {
     /// Set once the open connection has brought all that the replica held. News then comes unasked.
     end: Option<End>,
     heard: Option<Mono>,
+    /// Since when it has said that it lacks a majority.
+    unsure_since: Option<Mono>,
     /// During a wait: when it was called, and whether its connection has ended since.
     called: Option<(Mono, bool)>,
 }
@@ -50,6 +52,8 @@ impl Currency {
     pub fn on_heard(&mut self, replica: usize, end: Option<End>, now: Mono) {
         let Some(feed) = self.feeds.get_mut(replica) else { return };
         (feed.end, feed.heard) = (end.or(feed.end), Some(now));
+        feed.unsure_since =
+            feed.unsure_since.or(Some(now)).filter(|_| feed.end == Some(End::Unsure));
         if feed.end.is_some() {
             self.last_current = now;
         }
@@ -70,6 +74,10 @@ impl Currency {
             feed.end == Some(End::Complete) && feed.heard.is_some_and(|at| now - at < FRESH_FOR)
         };
         self.wait == Wait::InVain || self.feeds.iter().any(is_fresh)
+    }
+
+    pub fn unsure_since(&self, replica: usize) -> Option<Mono> {
+        self.feeds.get(replica)?.unsure_since
     }
 
     pub fn behind_for(&self, now: Mono) -> Duration {

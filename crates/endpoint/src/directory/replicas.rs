@@ -196,7 +196,8 @@ impl Replicas {
         self.pass_over(replica);
     }
 
-    /// Keeps the primary and one other connected, and returns when to be polled again.
+    /// Keeps the primary and one other connected, and all while the primary lacks a majority, since
+    /// any of them may be the one that hears the news. Returns when to be polled again.
     pub fn poll(&mut self, trust: &TrustStore, now: Mono) -> Mono {
         let home = self.home.filter(|&home| home != self.primary);
         let standby = home.unwrap_or((self.primary + 1) % self.count());
@@ -206,7 +207,11 @@ impl Replicas {
                 Err(due) => break due,
             }
         };
-        for (replica, from) in [(self.primary, now), (standby, self.standby_from)] {
+        let all_from = self.currency.unsure_since(self.primary).map(|since| since + QUIET_FOR);
+        let all = (0..self.count()).filter_map(|replica| Some((replica, all_from?)));
+        for (replica, from) in
+            [(self.primary, now), (standby, self.standby_from)].into_iter().chain(all)
+        {
             match self.closed_until[replica].map(|until| until.max(from)) {
                 Some(due) if due <= now => self.connect(replica, trust),
                 Some(due) => deadline = deadline.min(due),
@@ -269,6 +274,17 @@ mod tests {
         (0..3).for_each(|replica| replicas.on_heard(replica, Mono(0)));
         replicas.on_stale(home, Mono(0));
         assert_eq!(replicas.primary(), home);
+    }
+
+    #[test]
+    fn every_replica_is_followed_while_the_primary_lacks_a_majority() {
+        for (end, followed) in [(feed::End::Complete, 2), (feed::End::Unsure, 5)] {
+            let mut replicas = Replicas::new(5, &mut fastrand::Rng::with_seed(1), Mono(0));
+            replicas.currency.on_heard(replicas.primary(), Some(end), Mono(0));
+            replicas.poll(&TrustStore::new(), Mono(0) + 2 * QUIET_FOR);
+            let connects = replicas.outputs.iter().filter(|it| matches!(it, Output::Connect(_)));
+            assert_eq!(connects.count(), followed);
+        }
     }
 
     #[test]
