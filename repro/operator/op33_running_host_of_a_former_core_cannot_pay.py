@@ -2,7 +2,6 @@
 
 Breaks T11 and joining.md: "a running host takes up the new files, all of them or, with an alarm, none".
 Trigger: the host keeps running, and is granted anew. Control: it is also restarted.
-Cause: `Directory::on_topology` leaves `Host::core` as it was, so the host asks only for its member's own core segments.
 """
 
 from harness import CONTROL, Network, main, tessa, time, verdict, within

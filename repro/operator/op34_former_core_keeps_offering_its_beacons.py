@@ -3,7 +3,6 @@
 Breaks O4 and beaconing.md ("it must start at a core"). The child pays and is paid, but its /health stays 503 for up
 to 6 hours, and a rolling restart waits for "ok". Trigger: the child's link keeps its number, as nothing about it
 changes. Control: it gets a new one.
-Cause: `stock` in beacon/supply.rs offers the beacon shelf at any member, and only what is no longer offered is obsolete.
 """
 
 from harness import CONTROL, Network, main, tessa, verdict, within

@@ -374,7 +374,8 @@ impl Subscriber {
             let terms = || {
                 Some(Terms::new(segment, segment.latency_us(), segment.stamp(0)?, segment.expiry()))
             };
-            return (segment.last_hop().egress == egress.id)
+            // A former core still holds those that it has originated.
+            return (local.shelf == Shelf::Core && segment.last_hop().egress == egress.id)
                 .then(|| Itinerary::of(segment))
                 .zip(terms());
         }

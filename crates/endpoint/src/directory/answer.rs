@@ -44,6 +44,8 @@ struct Reading {
     /// A peering link between the two ends is listed as down, and whether only by members without a
     /// fresh report, which may be unable to take that back.
     closed_peering: Option<bool>,
+    /// Some leave by an interface that the host's folder does not have yet.
+    has_unknown_exit: bool,
     /// Some segments did not verify.
     rejected: bool,
     /// Beaconing was at work on one of the sets.
@@ -125,6 +127,7 @@ impl RouteState {
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
         self.reduced = gaps.reduced
             || reading.closed_peering.is_some()
+            || reading.has_unknown_exit
             || reading.stock.0.iter().flatten().any(is_blocked);
 
         if let Some(step) = next {
@@ -197,7 +200,7 @@ impl RouteState {
         answers().for_each(|(_, fetched)| gaps |= fetched.gaps);
         let is_silent = |member| any(&|fetched| fetched.silent.binary_search(&member).is_ok());
         let (mut unvouched, mut closed_peering) = (Vec::new(), None);
-        let [ups, _, downs] = &stock.0;
+        let [ups, cores, downs] = &stock.0;
         let leads_down = |to| downs.iter().flat_map(|it| it.hops()).any(|hop| hop.isd_as == to);
         let may_matter = |member| is_silent(member) || host.link_states.lists_any();
         for up in ups {
@@ -218,8 +221,14 @@ impl RouteState {
         let mut answered = answers().flat_map(|(_, fetched)| fetched.set.segments());
         let is_outdated = answered
             .any(|it| host.link_states.blocks(it) || !it.servable(now) || !host.is_good(it, now));
+        let mut exits = ups
+            .iter()
+            .chain(cores)
+            .filter(|it| it.last() == host.me)
+            .map(|it| it.last_hop().ingress);
         Reading {
             is_outdated,
+            has_unknown_exit: exits.any(|id| id != 0 && !host.routers.contains_key(&id)),
             has_both_ends: stock.has_both_ends(are_cores, |it| !host.link_states.blocks(it)),
             has_more_downs: answers()
                 .any(|(kind, fetched)| matches!(kind, SetKind::Down(_)) && fetched.gaps.truncated),
@@ -272,6 +281,7 @@ impl RouteState {
         let mut lacking =
             origins.filter(|&it| it != host.me && cores.iter().all(|core| core.first() != it));
         reading.is_outdated
+            || reading.has_unknown_exit
             || reading.closed_peering == Some(true)
             || reading.gaps.unheard
                 && reading.has_both_ends

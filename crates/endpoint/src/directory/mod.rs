@@ -32,7 +32,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_config::Topology;
-use tessa_path::set::{Breadth, Work};
+use tessa_path::set::{Breadth, Need, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
@@ -45,7 +45,7 @@ use self::fetch::{Fetcher, Owner};
 use self::host::Host;
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
 use self::replicas::Replicas;
-use self::route::RouteState;
+use self::route::{RECENT, RouteState, Step};
 use self::routes::Routes;
 use self::uncached::Uncached;
 use self::verdicts::Verdicts;
@@ -165,7 +165,21 @@ impl Directory {
     /// Takes up the member's topology, read again. Paths leave only by interfaces that it lists, and
     /// only the replicas that it lists are asked.
     pub fn on_topology(&mut self, topology: &Topology, now: Now) {
-        (self.host.routers, self.mtu) = (routers_of(topology), topology.mtu);
+        let before = std::mem::replace(&mut self.host.routers, routers_of(topology));
+        self.mtu = topology.mtu;
+        if self.host.routers.keys().any(|id| !before.contains_key(id)) {
+            self.links_news.get_or_insert((now.mono, false, false)).2 = true;
+        }
+        // A core makes its paths of other sets than an ordinary member.
+        if std::mem::replace(&mut self.host.core, topology.core) != topology.core {
+            self.fetcher.sets = Default::default();
+            for id in Vec::from_iter(self.routes.by_destination()) {
+                self.routes.update(id, &mut self.events, now, |route| {
+                    route.is_inherited = true;
+                    route.hurry(Need::NoPath, Step::Usual, RECENT, now.mono);
+                });
+            }
+        }
         let new = Vec::from_iter(topology.replicas.iter().map(|replica| replica.addr));
         if new != self.replicas {
             let old = std::mem::replace(&mut self.replicas, new.clone());

@@ -66,7 +66,7 @@ pub(super) struct RouteState {
     pub policy: Policy,
     pub users: u32,
     pub paths: Arc<[Path]>,
-    /// They were made of other routes' segments, and stand in until an answer gives some.
+    /// They were made of other routes' segments, or for another kind of member, and stand in until an answer gives some.
     pub is_inherited: bool,
     /// Why `paths` is empty, once that is known.
     pub why: Option<NoPaths>,

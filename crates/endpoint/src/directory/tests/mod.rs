@@ -440,6 +440,20 @@ fn a_cut_causes_a_prompt_lookup_only_when_no_path_is_left() {
 }
 
 #[test]
+fn an_interface_that_the_host_has_yet_to_be_told_of_makes_no_refusal_final() {
+    let mut bench = Bench::new(1);
+    let (whole, mut older) = (topology(&bench.net), topology(&bench.net));
+    older.routers[0].interfaces.clear();
+    bench.directory.on_topology(&older, bench.now);
+    let route = bench.want();
+    bench.run(SECOND * 10);
+    assert_eq!(bench.last_refusal(), Some(&NoPaths::Partial(ia(BOB))));
+    bench.directory.on_topology(&whole, bench.now);
+    bench.run(SECOND / 2);
+    assert!(!bench.directory.paths(route).is_empty());
+}
+
+#[test]
 fn an_old_link_state_changes_nothing() {
     let mut bench = Bench::new(1);
     for (number, down) in [(1, &[1][..]), (2, &[]), (1, &[1])] {
