@@ -298,6 +298,10 @@ impl Channel {
         Run(Arc::clone(&self.authority))
     }
 
+    pub fn is_with(&self, run: &Option<Run>) -> bool {
+        run.as_ref().is_some_and(|run| Arc::ptr_eq(&run.0, &self.authority))
+    }
+
     /// Since this time at the latest, the peer has had its address and has forgotten nothing.
     pub fn unbroken_since(&self) -> Mono {
         self.clock.at - slow(Duration::from_millis(self.clock.showed_ms.into()) + self.unbroken_for)

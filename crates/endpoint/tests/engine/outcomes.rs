@@ -87,6 +87,55 @@ fn a_quiet_flow_leaves_a_cut_link_as_fast_as_a_busy_one() {
     assert!(delay(10_000) <= delay(500) + ms(20), "{:?}", [delay(10_000), delay(500)]);
 }
 
+/// A session on ways of 480 and 500 ms, there and back, that has been quiet for 10 s.
+fn quiet_on_long_ways() -> World {
+    let mut world =
+        warmed(&[(ALICE, NEAR, 120), (NEAR, BOB, 120), (ALICE, FAR, 125), (FAR, BOB, 125)]);
+    stream(&mut world, 256, ms(100), 2 * SECOND);
+    world.run(10 * SECOND);
+    world
+}
+
+#[test]
+fn a_quiet_flow_on_a_long_path_has_its_second_whenever_the_cut_comes() {
+    for after in [0, 200, 400, 500] {
+        let mut world = quiet_on_long_ways();
+        let (message, before) = (world.send(ALICE, BOB, 256), world.host(ALICE).stats().probes);
+        world.run(ms(after));
+        let probes = world.host(ALICE).stats().probes - before;
+        world.link(2).faults = [Fault::CUT; 2];
+        world.run(2 * SECOND);
+        let delay = world.messages[message].delay().unwrap();
+        assert!(delay < SECOND, "{delay:?} with a cut after {after} ms, and {probes} probes");
+    }
+}
+
+/// Sends a message on long ways, after a planned stop whose goodbyes were lost.
+fn outcome_after_lost_goodbyes(is_reported: bool) -> Outcome {
+    let mut world = quiet_on_long_ways();
+    world.link(2).faults = [Fault::CUT; 2];
+    let now = world.now;
+    world.host(ALICE).set_link(BOB, 2, is_reported, now);
+    world.host(BOB).close_endpoint(0, now);
+    world.run(5 * SECOND);
+    world.stop(BOB);
+    let message = world.send(ALICE, BOB, 256);
+    world.run(6 * SECOND);
+    outcome(&world, message)
+}
+
+#[test]
+fn a_quiet_flow_on_a_long_path_knocks_once_that_has_been_reported_down() {
+    assert!(matches!(outcome_after_lost_goodbyes(true), Outcome::NotSent(_)));
+}
+
+/// A known fault. Only a knock could tell, and that would take the failover's time.
+#[test]
+#[should_panic(expected = "it is in doubt")]
+fn a_planned_stop_behind_a_long_and_hostile_path_leaves_nothing_unknown() {
+    assert!(matches!(outcome_after_lost_goodbyes(false), Outcome::NotSent(_)), "it is in doubt");
+}
+
 #[test]
 fn many_quiet_flows_cost_one_small_knock_a_host() {
     let peers: Vec<_> = (10..210).map(|asn| IsdAs::new(1, asn)).collect();

@@ -1,6 +1,6 @@
 //! A receiver that has crashed leaves only those messages in doubt that it may have had.
 
-use tessa_endpoint::{EndpointId, EndpointOptions};
+use tessa_endpoint::{EndpointId, EndpointOptions, Policy};
 
 use super::*;
 
@@ -43,6 +43,24 @@ fn once_a_restart_is_known_nothing_is_sent_in_any_older_session() {
     net.run(ms(100));
     for (_, it) in tags.iter().map(|tag| &net.settled[tag]) {
         assert_eq!((&it.outcome, it.resent), (&Outcome::Acknowledged, false));
+    }
+}
+
+#[test]
+fn a_new_policy_does_not_put_messages_in_doubt_after_a_later_crash() {
+    let mut net = with_sessions(6);
+    let policy = Policy::new(&["- 9".to_owned(), "+".to_owned()], None).unwrap();
+    for from in 0..6 {
+        let now = net.now;
+        net.host(ALICE).engine.set_policy(from, policy.clone(), now);
+    }
+    net.run(SECOND);
+    net.start(BOB);
+    net.run(5 * SECOND);
+    for from in 0..6 {
+        let tag = net.submit(ALICE, Submission::new(from, address(BOB), "next"));
+        net.run(ms(200));
+        assert_eq!(net.outcome(tag), Outcome::Acknowledged, "from endpoint {from}");
     }
 }
 

@@ -3,6 +3,9 @@
 //! Once it has left whole, only the receiver can say that it does not have it. So if its host has not
 //! answered for a few seconds, a **knock** goes first: a probe that climbs the ladder in the message's
 //! place. The session's unsent messages wait for its answer.
+//!
+//! That takes a round trip, which promise 4 does not have on a long or busy path. There a message trusts
+//! that a goodbye would have come, unless its way has been reported down.
 
 use std::time::Duration;
 
@@ -24,14 +27,18 @@ impl Peer {
     pub(super) fn knock_or(
         &mut self,
         piece: Piece,
-        rto: Duration,
+        [rtt, rto]: [Duration; 2],
         cx: &mut Context,
     ) -> Option<Piece> {
         let message = &cx.messages[piece.message];
         let session = &mut cx.sessions[message.session];
-        let is_quiet = cx.now.mono >= session.answered.at.max(self.answered.at) + message.lease();
-        // Its message rests on that answer, so a successor must not speak for the time before it.
-        session.answered.sent = session.answered.sent.max(self.answered.sent);
+        let mut answered = session.answered.at;
+        if session.channel().is_some_and(|it| it.is_with(&self.run)) {
+            answered = answered.max(self.answered.at);
+            // Its message rests on that answer, so a successor must not speak for the time before it.
+            session.answered.sent = session.answered.sent.max(self.answered.sent);
+        }
+        let is_quiet = cx.now.mono >= answered + message.lease();
         if piece.is_knock {
             if !is_quiet {
                 // The knock was lost, and its cover was answered.
@@ -40,7 +47,9 @@ impl Peer {
             return is_quiet.then_some(piece);
         }
         let has_time = message.deadline - message.submitted > 2 * rto;
-        if !has_time || !is_quiet && session.knock.is_none() {
+        let leaves_a_failover = rtt + 3 * rto + rtt / 2 <= PROMISE;
+        let is_due = is_quiet && (leaves_a_failover || self.was_cut_off || message.has_reserve());
+        if !has_time || !is_due && session.knock.is_none() {
             return Some(piece);
         }
         session.behind_knock.push(piece);
@@ -49,8 +58,9 @@ impl Peer {
         }
         session.knock = Some(piece.message);
         // On a long path, a failover has no time for a round trip more.
+        let is_pressed = !leaves_a_failover && message.has_reserve();
         let is_full =
-            !cx.is_unsteady(&self.rate) && (4 * rto > PROMISE || cx.full_knocks.take(cx.now.mono));
+            !cx.is_unsteady(&self.rate) && (is_pressed || cx.full_knocks.take(cx.now.mono));
         Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
     }
 

@@ -345,7 +345,7 @@ impl Peer {
         if failed.is_empty() {
             return;
         }
-        self.plan_at = cx.now.mono;
+        (self.plan_at, self.was_cut_off) = (cx.now.mono, true);
         // Overloaded routers raise false alarms, and sending everything twice would keep them so.
         if self.flight.bytes == 0 || self.rate.is_held_back(&cx.rate, cx.now.mono) {
             return;

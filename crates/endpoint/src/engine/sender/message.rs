@@ -97,10 +97,15 @@ impl Message {
         self.content.len() > SMALL
     }
 
+    /// Whether it keeps time for another receiver.
+    pub fn has_reserve(&self) -> bool {
+        self.leave_by < self.deadline
+    }
+
     /// For how long after its last answer a peer is taken to be there. A message that has another
     /// receiver to go to waits only for a failover.
     pub fn lease(&self) -> Duration {
-        if self.leave_by < self.deadline { PROMISE } else { LEASE }
+        if self.has_reserve() { PROMISE } else { LEASE }
     }
 
     /// When it is given up, as things stand, in a session that was last `answered` then.

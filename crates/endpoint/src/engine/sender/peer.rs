@@ -33,11 +33,13 @@ pub(super) struct Peer {
     pub sessions: Vec<SessionKey>,
     /// The session that was answered last, which is the one to send probes.
     pub prober: SessionKey,
-    /// The run of its process that has welcomed a session last.
+    /// The run of its process that has answered or welcomed a session last.
     pub run: Option<Run>,
     /// The last answer in any of its sessions. `at` is forgotten when a goodbye or a farewell could let
     /// it stop at once.
     pub answered: Answered,
+    /// Its path has been reported down since, so a goodbye may have been lost.
+    pub was_cut_off: bool,
     /// What its unsettled messages count for.
     pub held: usize,
     /// When it was last sent some of a message.
@@ -71,6 +73,7 @@ impl Peer {
             prober: SessionKey::default(),
             run: None,
             answered: Answered::default(),
+            was_cut_off: false,
             held: 0,
             sent_at: Mono(0),
             backlog: Backlog::default(),

@@ -105,6 +105,10 @@ impl Peer {
             let session = &mut cx.sessions[key];
             session.answered = Answered { at: now, sent: sent.at.max(session.answered.sent) };
             self.answered = Answered { at: now, sent: sent.at.max(self.answered.sent) };
+            self.was_cut_off = false;
+            if let Some(channel) = session.channel().filter(|it| !it.is_with(&self.run)) {
+                self.run = Some(channel.run());
+            }
             // The answer to a knock's cover says nothing of the path that the messages would take.
             if session.knock.is_some() && (is_searching || !matches!(sent.cargo, Cargo::Probe)) {
                 self.end_knock(session);

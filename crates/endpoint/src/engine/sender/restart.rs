@@ -31,7 +31,7 @@ impl Sender {
         let (new, peer) = (cx.sessions[key].channel(), &mut self.peers[cx.sessions[key].peer]);
         let new = new.expect("it has just opened");
         let mut gone = Vec::new();
-        if peer.run.replace(new.run()).is_some_and(|run| run != new.run()) {
+        if peer.run.replace(new.run()) != Some(new.run()) {
             // A welcome can be held up, so it speaks only of sessions that are older than its hello.
             let is_gone = |old: &SessionKey| {
                 let old = cx.sessions[*old].channel();

@@ -169,7 +169,7 @@ impl Peer {
                     cx.settle(piece.message, End::GivenUp(NotSent::Busy, Unknown::TimedOut));
                 return None;
             }
-            piece = self.knock_or(piece, rto, cx)?;
+            piece = self.knock_or(piece, [rtt, rto], cx)?;
         }
         if is_protected && !std::mem::replace(&mut self.is_protected, true) {
             self.plan_at = now;
