@@ -6,6 +6,7 @@ use prost::Message;
 use tessa_clock::{Now, Wall};
 use tessa_path::Segment;
 use tessa_proto::tessa::store::Entry;
+use tessa_trust::LINGER;
 
 use crate::format::{self, Soundness};
 use crate::log::Sealer;
@@ -66,7 +67,12 @@ impl Store {
                 }
                 Some(head) => {
                     let verify = |at| Some((checks.verify(head.key.kind, &entry.body, at)?, at));
-                    self.take([now.wall, Wall(entry.verified_at)].into_iter().find_map(verify));
+                    let mut then = Wall(entry.verified_at);
+                    // What the trust store would drop at once would be news again at every reading.
+                    if head.key.kind == Kind::Trust && self.may_delete {
+                        then = then.max(now.wall - LINGER);
+                    }
+                    self.take([now.wall, then].into_iter().find_map(verify));
                 }
                 None => self.counters.rejected += 1,
             }

@@ -48,7 +48,7 @@ pub struct Store {
     trust_generation: u64,
     trust_losses: u64,
     trust_dropped: u64,
-    may_delete: bool,
+    pub(crate) may_delete: bool,
     swept_at: Mono,
     sweep_gap: Duration,
     sweep_at: Wall,

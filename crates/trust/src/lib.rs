@@ -41,6 +41,6 @@ pub use register::{Enrolment, Register};
 pub use roster::Roster;
 pub use signed::Signed;
 pub use signer::Signer;
-pub use store::{CHANGEOVER, TrustStore};
+pub use store::{CHANGEOVER, LINGER, TrustStore};
 pub use trc::{Draft, Payload, Trc, TrcId, Update};
 pub use validity::Validity;

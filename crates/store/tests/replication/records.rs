@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tessa_path::Withdrawal;
 use tessa_store::{Quotas, Record, Refused, Shelf};
+use tessa_trust::Subject;
 
 use crate::cluster::{Cluster, core, leaf};
 
@@ -166,4 +167,34 @@ fn what_a_revoked_key_has_withdrawn_may_be_stored_again() {
     cluster.store(2).set_clock_confirmed(true);
     cluster.run_ms(3_000);
     assert!(!is_withdrawn(&mut cluster));
+}
+
+#[test]
+fn ended_chains_that_a_sibling_keeps_are_not_fetched_for_ever() {
+    let mut cluster = Cluster::new(3);
+    let now = cluster.now.wall;
+    let (domain, trust) =
+        (cluster.net.domains.get_mut(&1).unwrap(), &mut cluster.replicas[1].trust);
+    let key = Subject::Key(leaf(0), domain.signer(leaf(0)).chain().key().clone());
+    domain.roll_over(Duration::ZERO, true, now).unwrap();
+    domain.add_to(trust, now).unwrap();
+    // Its chain is refused at any time, so the sibling is read again at each change of trust.
+    let revocation = domain.authority(core()).unwrap().decide(&key, false, now, domain.trc());
+    trust.add_decision(revocation.unwrap(), now).unwrap();
+    // The first replica has no witness for its clock, and so drops nothing.
+    let run_s = |cluster: &mut Cluster, seconds| {
+        for _ in 0..100 * seconds {
+            cluster.run_ms(10);
+            for replica in [1, 2] {
+                cluster.store(replica).set_clock_confirmed(true);
+                cluster.replicas[usize::from(replica)].trust.tick(cluster.now.wall);
+            }
+        }
+        cluster.replicas[1].trust.generation()
+    };
+    run_s(&mut cluster, 70);
+    cluster.kill(0);
+    cluster.start(0);
+    assert_eq!(run_s(&mut cluster, 2), run_s(&mut cluster, 2));
+    assert_eq!(cluster.sync(1), Some(false));
 }

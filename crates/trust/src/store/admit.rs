@@ -21,7 +21,7 @@ const MAX_MEMBERS_PER_DOMAIN: usize = 16_384;
 const MAX_CHAINS_PER_MEMBER: usize = 8;
 
 /// A chain stays this long after it lost trust, so that a refusal can name the cause.
-const LINGER: Duration = Duration::from_secs(60);
+pub const LINGER: Duration = Duration::from_secs(60);
 const MOMENT: Duration = Duration::from_nanos(1);
 
 impl TrustStore {
@@ -302,7 +302,9 @@ impl TrustStore {
 
     /// Whether [`TrustStore::tick`] keeps what has ended, since the clock may be wrong.
     pub fn keep_ended(&mut self, keeps: bool) {
-        self.keeps_ended = keeps;
+        if std::mem::replace(&mut self.keeps_ended, keeps) && !keeps {
+            self.next_change = Some(Wall(0));
+        }
     }
 
     /// The clock has been set, so the next [`TrustStore::tick`] looks at everything again.

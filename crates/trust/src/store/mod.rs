@@ -12,6 +12,7 @@ use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::{Isd, IsdAs};
 
+pub use admit::LINGER;
 pub use roots::CHANGEOVER;
 
 use crate::{

@@ -231,3 +231,15 @@ fn a_ca_cannot_give_another_key_the_name_of_a_members() {
     store.add_roster(Roster::sign(real.ca(), ca, [twin.member()], &[], NOW).unwrap(), NOW).unwrap();
     assert!(store.add_chain(twin, NOW).unwrap_err().to_string().contains("key identifier"));
 }
+
+#[test]
+fn what_was_kept_for_want_of_a_sure_clock_goes_once_there_is_one() {
+    let (mut domain, mut store) = founded();
+    domain.roll_over(Duration::ZERO, true, NOW).unwrap();
+    domain.add_to(&mut store, NOW).unwrap();
+    for (keeps, chains) in [(true, 2), (false, 1)] {
+        store.keep_ended(keeps);
+        store.tick(NOW + HOUR);
+        assert_eq!(store.chains(LEAF).len(), chains);
+    }
+}
