@@ -37,6 +37,7 @@ pub(crate) struct Status {
     pub neighbours: Vec<Neighbour>,
     neighbour_clocks: Vec<NeighbourClock>,
     pub silent_routers: Option<Vec<String>>,
+    pub trusted_peers: Vec<IsdAs>,
     pub untrusted_peers: Vec<IsdAs>,
     certificate_trusted: Option<bool>,
     pub clock_ok: Option<bool>,

@@ -127,7 +127,10 @@ fn unused(
             Cause::BannedNeighbour.finding(format!("{name} leads to a banned member"), fix),
         );
     }
-    if evidence.replicas().any(|status| status.untrusted_peers.contains(&neighbour)) {
+    // A dead replica's connection outlasts its key, and anybody can call in a member's name.
+    if evidence.replicas().any(|status| status.untrusted_peers.contains(&neighbour))
+        && !evidence.replicas().any(|status| status.trusted_peers.contains(&neighbour))
+    {
         let detail = format!("the neighbour {neighbour} shows no certificate that we trust");
         return Some(Cause::BadCertificate.finding(detail, ask_there));
     }

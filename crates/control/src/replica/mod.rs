@@ -318,10 +318,11 @@ impl Replica {
         snapshot.gauge("tessa_speaker", &[], f64::from(self.cx.speaker));
         let open = self.cx.sessions.all().count();
         snapshot.gauge("tessa_connections", &[], open as f64);
-        let unproven: BTreeSet<IsdAs> =
-            self.cx.sessions.all().filter(|(_, proven)| !proven).map(|(s, _)| s.isd_as).collect();
-        snapshot
-            .status("untrusted_peers", unproven.iter().map(IsdAs::to_string).collect::<Vec<_>>());
+        for (name, wanted) in [("trusted_peers", true), ("untrusted_peers", false)] {
+            let peers = self.cx.sessions.all().filter(|&(_, proven)| proven == wanted);
+            let members = BTreeSet::from_iter(peers.map(|(sender, _)| sender.isd_as));
+            snapshot.status(name, Vec::from_iter(members.iter().map(IsdAs::to_string)));
+        }
         for module in self.modules.each() {
             module.report(&self.cx, &mut snapshot);
         }

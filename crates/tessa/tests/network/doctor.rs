@@ -9,6 +9,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, eventually, tessa};
+use crate::trust::{lists, status};
 
 /// Waits until the doctor's findings for `folder` are `wanted`. Each is given as one line of its
 /// cause, detail and fix.
@@ -238,4 +239,30 @@ fn a_neighbour_whose_replicas_are_dead_is_named() {
     };
     eventually(35, "the doctor names it", is_named);
     diagnoses(&lab, "1-1", "silent_neighbour", "no replica of 1-2 answers");
+}
+
+#[test]
+fn a_dead_replicas_old_key_is_not_held_against_its_member() {
+    let lab = Lab::up(SMALL);
+    lab.signal("2-ff00:0:210/control-1", Signal::SIGKILL);
+    lab.fault("{do: rollover, isd: 2, grace_s: 0, new_keys: true}");
+    // Its connections stay open for half a minute.
+    eventually(15, "their key has lost its trust", || {
+        (1..=3).any(|number| {
+            let status = status(&lab, &format!("1-ff00:0:110/control-{number}"));
+            lists(&status, "untrusted_peers", "2-ff00:0:210")
+        })
+    });
+    finds(&lab.net("1-ff00:0:110"), <[String]>::is_empty);
+}
+
+#[test]
+fn a_neighbour_that_has_only_an_old_key_is_named() {
+    let lab = Lab::up(PAIR);
+    lab.edit("1-1", "crypto/ca/register.json", |register| {
+        register["members"].as_object_mut().unwrap().remove("1-2");
+    });
+    lab.reload("1-1");
+    lab.fault("{do: rollover, isd: 1, grace_s: 0}");
+    diagnoses(&lab, "1-1", "bad_certificate", "the neighbour 1-2 shows no certificate");
 }

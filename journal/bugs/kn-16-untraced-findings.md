@@ -1,0 +1,8 @@
+# KN-16: Findings of the audit that were never traced
+
+- **Found by** the independent audit of 0.1 and 0.2.
+- **Showed as** `doctor` saying that a neighbour had no trusted certificate, 35 s after its domain's new keys (seed 9015).
+- **Cause.** The connection of a dead replica stays open for half a minute, under the key that it had. One such connection was enough for the
+  finding, although the member's other replicas were trusted. Killing one replica before new keys repeats it, for 32 s.
+- **Fix.** The finding needs that no connection with that member is trusted.
+- **Test.** `a_dead_replicas_old_key_is_not_held_against_its_member`; `a_neighbour_that_has_only_an_old_key_is_named` shows that the finding still comes.
