@@ -129,6 +129,9 @@ impl Driver {
         granted.transpose().map_err(OpenError::Grant)?;
         let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
         engine.set_routers(membership.routers());
+        if let Ok(machine) = socket::machine(socket.local_addr()) {
+            engine.set_machine(machine);
+        }
         if !socket::is_assigned(socket.local_addr().ip()) {
             engine.await_address();
         }

@@ -1,8 +1,11 @@
 //! Finds a host an address that its routers deliver to.
 
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::unix::fs::MetadataExt;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use tessa_config::{Member, PortRange};
 use tessa_underlay::{Bundling, HostSocket};
@@ -43,6 +46,14 @@ pub(super) fn is_assigned(ip: IpAddr) -> bool {
         })
     };
     ip.is_loopback() || getifaddrs().is_ok_and(|mut interfaces| interfaces.any(has_it))
+}
+
+/// A name for this kernel and network namespace, in which only one socket at a time is bound to `addr`.
+pub(super) fn machine(addr: SocketAddr) -> io::Result<u32> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let namespace = fs::metadata("/proc/thread-self/ns/net")?.ino();
+    let name = digest(&SHA256, format!("{boot} {namespace} {addr}").as_bytes());
+    Ok(u32::from_be_bytes(*name.as_ref().first_chunk().expect("a digest has 32 bytes")))
 }
 
 /// The configured address, or else the one that leads to the member's first router or replica.

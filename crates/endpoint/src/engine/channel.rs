@@ -120,6 +120,7 @@ impl Greeting {
             id: self.id,
             keys: welcome.keys,
             incarnation: welcome.incarnation,
+            machine: welcome.machine,
             authority: welcome.authority,
             opened: now.mono,
             unbroken_for: welcome.memory.unbroken_for,
@@ -139,6 +140,8 @@ pub(super) struct Channel {
     keys: Keys,
     /// New each time that the peer's endpoint opens.
     pub incarnation: u64,
+    /// Differs between machines, if the peer tells it.
+    pub machine: Option<u32>,
     authority: Arc<Authority>,
     pub opened: Mono,
     /// For how long the peer had forgotten nothing, when its session clock showed 0.

@@ -61,6 +61,7 @@ pub struct Engine {
     host: SocketAddr,
     signer: Signer,
     key: Arc<HostKey>,
+    machine: Option<u32>,
     certify_at: Mono,
     sender: Sender,
     receiver: Receiver,
@@ -102,6 +103,7 @@ impl Engine {
             host,
             signer,
             key: Arc::new(HostKey::new(isd_as, host)),
+            machine: None,
             certify_at: Mono::NEVER,
             sender,
             receiver: Receiver::new(),
@@ -116,6 +118,11 @@ impl Engine {
     /// Names the router that owns each of the network's interfaces.
     pub fn set_routers(&mut self, routers: impl IntoIterator<Item = (IfId, SocketAddr)>) {
         self.sender.set_routers(routers.into_iter().collect());
+    }
+
+    /// Names the machine, on which only one host at a time can have an address, for endpoints that open later.
+    pub fn set_machine(&mut self, machine: u32) {
+        self.machine = Some(machine);
     }
 
     /// Says that another machine may hold the host's address, as when this one stands by. The host then
@@ -140,7 +147,7 @@ impl Engine {
             return Err(NumberTaken(number));
         }
         let address = Address { isd_as: self.isd_as, host: self.host, endpoint: number };
-        let identity = Identity::new(Arc::clone(&self.key));
+        let identity = Identity::new(Arc::clone(&self.key), self.machine);
         let EndpointOptions { policy, allow, .. } = options;
         let opened = now.mono;
         endpoints.insert(number, Endpoint { identity, policy, allow, opened, is_receiving: true });

@@ -51,11 +51,15 @@ pub(crate) struct Identity {
     pub host: Arc<HostKey>,
     /// New each time that an endpoint opens.
     pub(super) incarnation: u64,
+    /// Whether the incarnation's upper half names the host's machine.
+    pub(super) is_placed: bool,
 }
 
 impl Identity {
-    pub fn new(host: Arc<HostKey>) -> Identity {
-        Identity { host, incarnation: u64::from_be_bytes(random()) }
+    pub fn new(host: Arc<HostKey>, machine: Option<u32>) -> Identity {
+        let [upper, lower] = [random(), random()].map(u32::from_be_bytes);
+        let incarnation = u64::from(machine.unwrap_or(upper)) << 32 | u64::from(lower);
+        Identity { host, incarnation, is_placed: machine.is_some() }
     }
 
     pub(super) fn private_key(&self) -> &[u8] {

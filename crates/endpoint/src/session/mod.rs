@@ -76,6 +76,8 @@ pub(crate) struct Welcome {
     pub authority: Arc<Authority>,
     /// New each time that the peer's endpoint opens.
     pub incarnation: u64,
+    /// Differs between machines, if the peer tells it.
+    pub machine: Option<u32>,
     pub memory: Memory,
 }
 
@@ -113,13 +115,16 @@ impl Opening {
         let len = self.state.read_message(welcome, &mut payload)?;
         let (mut head, credential) =
             payload[..len].split_at_checked(WELCOME_HEAD).unwrap_or((&[0; WELCOME_HEAD], &[]));
-        let knows_replaced = head.get_u8() & 1 == 1;
+        let flags = head.get_u8();
+        let knows_replaced = flags & 1 == 1;
         let memory =
             Memory { knows_replaced, unbroken_for: Duration::from_millis(head.get_u32().into()) };
         let authority = authorities.admit(peer_of(&self.state, peer)?, credential, trust, now)?;
         let (sealing, opening) = self.state.dangerously_get_raw_split();
         let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
-        Ok(Welcome { keys, authority, incarnation: head.get_u64(), memory })
+        let incarnation = head.get_u64();
+        let machine = (flags & 2 == 2).then_some((incarnation >> 32) as u32);
+        Ok(Welcome { keys, authority, incarnation, machine, memory })
     }
 }
 
@@ -157,7 +162,8 @@ impl<'a> Hello<'a> {
         let len = state.read_message(message, &mut credential)?;
         let authority =
             authorities.admit(peer_of(&state, peer)?, &credential[..len], trust, now)?;
-        let (mut payload, mut welcome) = (vec![memory.knows_replaced.into()], Vec::new());
+        let flags = u8::from(memory.knows_replaced) | u8::from(own.is_placed) << 1;
+        let (mut payload, mut welcome) = (vec![flags], Vec::new());
         payload.put_u32(millis(memory.unbroken_for));
         payload.put_u64(own.incarnation);
         payload.put_slice(own.credential());

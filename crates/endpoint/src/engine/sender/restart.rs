@@ -89,11 +89,14 @@ impl Sender {
     #[inline]
     pub(super) fn judge_predecessors(&mut self, key: SessionKey) {
         for old in std::mem::take(&mut self.cx.sessions[key].predecessors) {
-            let since = self.cx.sessions[key].channel().expect("it is open").unbroken_since();
+            let new = self.cx.sessions[key].channel().expect("it is open");
+            let (since, machine) = (new.unbroken_since(), new.machine);
             let Some(session) = self.cx.sessions.get(old) else { continue };
             // If the old session was answered after that, two hosts have shared the address, and
-            // neither can speak for the other.
-            let is_shared = session.answered.sent > since
+            // neither can speak for the other. Those on two machines may always have.
+            let machines = machine.zip(session.channel().and_then(|it| it.machine));
+            let is_shared = machines.is_some_and(|(new, old)| new != old)
+                || session.answered.sent > since
                 || session.channel().is_some_and(|it| it.was_heard_well_after(since));
             let safe = if is_shared { Mono::NEVER } else { since };
             let never_arrived = self.select(old, |it| it.first_sent >= safe);
