@@ -19,6 +19,9 @@ on a busy machine. None failed.
 | `frame` | 58 | `scenario` | 1 |
 | `topology` | 8 | `policy` | 7 |
 
+No target fed the gateway's parsers, durations, times or PEM. `gateway` and `text` now do. On e7fdd94 all sixteen ran for
+200 s each, and none failed.
+
 ## A cold CI
 
 CI must take under 20 minutes on 2 cores. Run whole, from a new clone with the crates downloaded, it
