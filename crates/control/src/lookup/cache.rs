@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Now};
 use tessa_path::set::{Breadth, SetKind, SetName};
 
 use super::entry::Entry;
@@ -16,6 +16,9 @@ const MAX_BYTES: usize = 128 << 20;
 /// A set that nobody asked for in this time is dropped at a later request.
 const UNUSED_FOR: Duration = Duration::from_secs(7_200);
 
+/// The same for one whose segments have all expired, and how often both are looked for.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(super) struct Cache {
     entries: BTreeMap<SetName, Entry>,
@@ -25,13 +28,15 @@ pub(super) struct Cache {
 
 impl Cache {
     /// The set's entry, made if need be, and marked as used.
-    pub fn open(&mut self, name: SetName, now: Mono) -> &mut Entry {
-        if self.entries.len() > MAX_SETS || self.bytes > MAX_BYTES || now - self.swept > UNUSED_FOR
-        {
+    pub fn open(&mut self, name: SetName, now: Now) -> &mut Entry {
+        if now.mono - self.swept > SWEEP_EVERY {
             self.sweep(now);
         }
+        if self.entries.len() > MAX_SETS || self.bytes > MAX_BYTES {
+            self.make_room();
+        }
         let entry = self.entries.entry(name).or_default();
-        entry.used = now;
+        entry.used = now.mono;
         entry
     }
 
@@ -63,15 +68,24 @@ impl Cache {
         self.bytes
     }
 
-    fn sweep(&mut self, now: Mono) {
-        self.swept = now;
+    fn sweep(&mut self, now: Now) {
+        self.swept = now.mono;
+        self.entries.retain(|_, entry| {
+            let unused_for = now.mono - entry.used;
+            !entry.waiting.is_empty()
+                || unused_for < SWEEP_EVERY
+                || unused_for < UNUSED_FOR && !entry.has_expired(now.wall)
+        });
+        self.bytes = self.entries.values().map(Entry::bytes).sum();
+    }
+
+    fn make_room(&mut self) {
         self.bytes = self.entries.values().map(Entry::bytes).sum();
         let idle = self.entries.iter().filter(|(_, entry)| entry.waiting.is_empty());
         let mut idle: Vec<_> = idle.map(|(&name, entry)| (entry.used, name)).collect();
         idle.sort();
-        for (used, name) in idle {
-            let roomy = self.entries.len() < MAX_SETS / 4 * 3 && self.bytes < MAX_BYTES / 4 * 3;
-            if roomy && now - used < UNUSED_FOR {
+        for (_, name) in idle {
+            if self.entries.len() < MAX_SETS / 4 * 3 && self.bytes < MAX_BYTES / 4 * 3 {
                 break;
             }
             self.bytes -= self.entries.remove(&name).map_or(0, |entry| entry.bytes());

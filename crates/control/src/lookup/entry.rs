@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Wall};
 use tessa_path::set::{Ask, Breadth, Fetched, Gaps, Need, PARK_FOR, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::lookup::Segments;
 use tessa_rpc::Peer;
@@ -174,6 +174,13 @@ impl Entry {
     pub fn bytes(&self) -> usize {
         let parts = self.parts.values().filter_map(|part| part.fetched.as_ref());
         parts.flat_map(|fetched| fetched.set.segments()).map(|segment| segment.bytes().len()).sum()
+    }
+
+    /// Whether it holds segments, and none that can still be served.
+    pub fn has_expired(&self, now: Wall) -> bool {
+        let parts = self.parts.values().filter_map(|part| part.fetched.as_ref());
+        let held = parts.flat_map(|fetched| fetched.set.segments()).chain(&self.view.whole);
+        held.map(|segment| segment.expiry()).max().is_some_and(|last| last < now)
     }
 
     fn list_sources(&mut self, cx: &Cx, name: SetName, upstreams: &mut Upstreams) {

@@ -259,7 +259,7 @@ impl Lookup {
 
     fn join(&mut self, cx: &mut Cx, request: Request) {
         let name = request.name;
-        let entry = self.cache.open(name, cx.now.mono);
+        let entry = self.cache.open(name, cx.now);
         // Those who wait already hear of news in their turn, so only the newcomer is looked at.
         let mut earlier = std::mem::replace(&mut entry.waiting, vec![request]);
         self.advance(cx, name);

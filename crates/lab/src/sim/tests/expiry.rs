@@ -52,3 +52,22 @@ fn a_host_keeps_its_paths_through_four_lifetimes_with_few_lookups() {
         assert!(lookups <= 4 * 6, "{lookups}");
     }
 }
+
+#[test]
+fn a_cached_set_that_nobody_uses_goes_once_its_segments_have_expired() {
+    for (lifetime_s, stays) in [(21_600, true), (40, false)] {
+        let mut script = Script::cold(lifetime_s);
+        script.run_ms(5_000);
+        let sets_after = |script: &mut Script, to| {
+            assert!(
+                script.look_up(Y, Some(1), to).is_some_and(|it| it.segments().count() > 0),
+                "{to} {lifetime_s}"
+            );
+            script.world.metric_sum("tessa_lookup_cached_sets")
+        };
+        let for_one = sets_after(&mut script, D);
+        assert!(sets_after(&mut script, E) > for_one);
+        script.run_ms(125_000);
+        assert_eq!(sets_after(&mut script, D) > for_one, stays);
+    }
+}
