@@ -205,7 +205,7 @@ impl ClockGuard {
             }
             let is_confirmed = !is_off && self.has_witnesses(cx);
             cx.store.set_clock_confirmed(is_confirmed);
-            cx.trust.keep_ended(!is_confirmed);
+            cx.trust.keep_ended(!is_confirmed, cx.now.wall);
         }
         self.ask_at.min(self.tell_at)
     }

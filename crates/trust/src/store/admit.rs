@@ -267,9 +267,7 @@ impl TrustStore {
         }
         self.look_for_losses(now);
         let surely_now = if self.keeps_ended { Wall(0) } else { now };
-        let chains = self.members.values().flat_map(|member| &member.chains);
-        let dead = chains.filter(|chain| self.trusted_until(chain) + LINGER < surely_now);
-        for chain in dead.cloned().collect::<Vec<_>>() {
+        for chain in self.dead(surely_now).cloned().collect::<Vec<_>>() {
             self.log.remove(chain.id());
             let member = self.members.entry(chain.isd_as());
             member.and_modify(|member| member.chains.retain(|held| *held != chain));
@@ -301,10 +299,16 @@ impl TrustStore {
     }
 
     /// Whether [`TrustStore::tick`] keeps what has ended, since the clock may be wrong.
-    pub fn keep_ended(&mut self, keeps: bool) {
-        if std::mem::replace(&mut self.keeps_ended, keeps) && !keeps {
-            self.next_change = Some(Wall(0));
+    pub fn keep_ended(&mut self, keeps: bool, now: Wall) {
+        if std::mem::replace(&mut self.keeps_ended, keeps) && !keeps && self.dead(now).count() > 0 {
+            self.next_change = Some(now);
         }
+    }
+
+    /// The chains that have lingered long enough.
+    fn dead(&self, now: Wall) -> impl Iterator<Item = &Chain> {
+        let chains = self.members.values().flat_map(|member| &member.chains);
+        chains.filter(move |chain| self.trusted_until(chain) + LINGER < now)
     }
 
     /// The clock has been set, so the next [`TrustStore::tick`] looks at everything again.

@@ -238,7 +238,7 @@ fn what_was_kept_for_want_of_a_sure_clock_goes_once_there_is_one() {
     domain.roll_over(Duration::ZERO, true, NOW).unwrap();
     domain.add_to(&mut store, NOW).unwrap();
     for (keeps, chains) in [(true, 2), (false, 1)] {
-        store.keep_ended(keeps);
+        store.keep_ended(keeps, NOW + HOUR);
         store.tick(NOW + HOUR);
         assert_eq!(store.chains(LEAF).len(), chains);
     }
