@@ -273,7 +273,9 @@ impl Flood {
     pub fn reconsider(&mut self, cx: &mut Cx) {
         for neighbour in self.neighbours.values_mut() {
             let room = MAX_OFFERS.saturating_sub(neighbour.holds.len());
-            let declined = std::mem::take(&mut neighbour.declined).into_iter();
+            let declined = std::mem::take(&mut neighbour.declined);
+            self.asked.retain(|id, asked| !(asked.has_come && declined.contains(id)));
+            let declined = declined.into_iter();
             neighbour.holds.extend(declined.filter(|&id| !cx.trust.holds(id)).take(room));
         }
         self.ask_around(cx);

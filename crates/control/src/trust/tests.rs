@@ -165,6 +165,26 @@ fn a_domain_that_is_not_admitted_is_fetched_once_and_again_on_its_admission() {
 }
 
 #[test]
+fn a_withdrawn_domains_chains_do_not_come_back_without_its_revocations() {
+    let (mut bench, far) = (Bench::new(), IsdAs::new(2, 1));
+    let other = Domain::with_members(&[far], &[], START);
+    let decide = |bench: &Bench, lifted, at| {
+        let (root, subject) =
+            (bench.domain.authority(NEIGHBOURS[0]), Subject::domain_of(other.trc()));
+        Material::Decision(root.unwrap().decide(&subject, lifted, at, bench.domain.trc()).unwrap())
+    };
+    bench.give(1, decide(&bench, true, START));
+    let host = PrivateKey::generate().public().clone();
+    let revocation = Decision::revoke_host(&host, &other.signer(far), START).unwrap();
+    bench.give(1, Material::Trc(other.trc().clone()));
+    bench.give(1, Material::Chain(other.signer(far).chain().clone()));
+    bench.give(1, Material::Decision(revocation.clone()));
+    bench.give(1, decide(&bench, false, START + SECOND));
+    let trust = bench.replica.trust();
+    assert!(!trust.chains(far).is_empty() && trust.holds(revocation.id()));
+}
+
+#[test]
 fn a_connection_that_rests_on_a_revoked_key_is_ended() {
     let mut bench = Bench::new();
     let [child, parent] = [2, 0].map(|at| bench.chain(NEIGHBOURS[at]));

@@ -11,8 +11,8 @@ use tessa_wire::{Isd, IsdAs};
 use super::roots::Ca;
 use super::{Member, Roots, TrustStore};
 use crate::{
-    Certificate, Chain, Decision, FormatError, Material, Roster, Trc, TrcError, TrustError,
-    Validity,
+    Certificate, Chain, Decision, FormatError, Material, Roster, Subject, Trc, TrcError,
+    TrustError, Validity,
 };
 
 const MAX_TRCS_PER_DOMAIN: usize = 1024;
@@ -131,7 +131,14 @@ impl TrustStore {
 
     pub(super) fn forget_domain(&mut self, isd: Isd) {
         if self.domains.remove(&isd).is_some() {
-            self.members.retain(|member, _| member.isd() != isd);
+            // If it is admitted again, its chains may well come back before these do.
+            for (member, held) in self.members.extract_if(.., |member, _| member.isd() == isd) {
+                for revocation in held.revoked_hosts {
+                    if let Subject::Host(_, host) = &revocation.subject {
+                        self.saved_hosts.insert((member, host.clone()), revocation);
+                    }
+                }
+            }
             self.drop_pieces(isd);
         }
     }

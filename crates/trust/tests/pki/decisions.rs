@@ -226,3 +226,18 @@ fn what_a_host_has_saved_of_a_revoked_keys_word_counts_only_once_it_is_signed_ag
     folder.merge([&Decision::revoke_host(&other, &domain.signer(LEAF), NOW).unwrap()]).unwrap();
     assert!(is_revoked());
 }
+
+#[test]
+fn a_hosts_revocation_outlasts_its_domains_withdrawal() {
+    let ((domain, _), other) = (founded(), abroad());
+    let (mut store, subject) =
+        (domain.credentials(LEAF).trust_store(NOW).unwrap(), Subject::domain_of(other.trc()));
+    other.add_to(&mut store, NOW).unwrap();
+    let host = tessa_trust::PrivateKey::generate().public().clone();
+    let revocation = Decision::revoke_host(&host, &other.signer(ABROAD), NOW).unwrap();
+    store.add_decision(revocation.clone(), NOW).unwrap();
+    store.add_decision(decide(&domain, &subject, true, NOW), NOW).unwrap();
+    store.add_decision(decide(&domain, &subject, false, NOW + SECOND), NOW).unwrap();
+    other.add_to(&mut store, NOW).unwrap();
+    assert_eq!(store.decision(2, &revocation.subject), Some(&revocation));
+}
