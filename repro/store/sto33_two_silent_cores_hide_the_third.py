@@ -1,7 +1,7 @@
 """A and B are children of three cores. The two that are nearer to A lose their replicas, and their routers go on.
 
-L6, B4: the third core answers, and its links are sound, so A must pay B. A's replica makes no view of a set while any
-of its questions is open. Once other lookups have put its waits for the two silent cores out of step, one always is.
+L6, B4: the third core answers, and its links are sound, so A must pay B. A's replica made no view of a set while any
+of its questions was open. Once other lookups have put its waits for the two silent cores out of step, one always is.
 That is a matter of chance, so there are five members like A. The control stops only the nearest core's replica.
 """
 

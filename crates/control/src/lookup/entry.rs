@@ -301,7 +301,12 @@ impl Entry {
         if uses_shelf {
             gaps.partial |= conditions.synced_for(request)?;
         }
-        let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
+        // A part may have come since the view was made, and is then a reason to make it anew.
+        let has_segments =
+            |part: &Part| part.fetched.iter().any(|it| !it.set.segments().is_empty());
+        let can_do_without = uses_shelf
+            || !self.view.set.segments().is_empty()
+            || self.view.is_invalid() && self.parts.values().any(has_segments);
         let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
         // A missing report is usually just late, and a partial answer would be asked for again.
         if !overdue && self.view.unsure_since.is_some_and(|since| cx.now.mono - since < REPORT_WAIT)

@@ -76,6 +76,10 @@ impl View {
         self.made = None;
     }
 
+    pub fn is_invalid(&self) -> bool {
+        self.made.is_none()
+    }
+
     /// Signers are judged again only if trust or the candidates have changed, and a new selection
     /// is made only if other segments are servable than before.
     pub fn renew<'a, C: Iterator<Item = &'a Verified<Segment>>>(
