@@ -27,7 +27,14 @@ impl Draft {
         prefix.push(".");
         let mut builder = tempfile::Builder::new();
         builder.prefix(&prefix).suffix(".tmp").permissions(Permissions::from_mode(mode));
-        builder.tempfile_in(folder_of(path)).map(Draft)
+        let draft = builder.tempfile_in(folder_of(path))?;
+        // One user's umask must not lock another out of a public file in that one's own folder.
+        if mode == PUBLIC
+            && draft.as_file().metadata()?.uid() != fs::metadata(folder_of(path))?.uid()
+        {
+            draft.as_file().set_permissions(Permissions::from_mode(mode))?;
+        }
+        Ok(Draft(draft))
     }
 
     /// Adds `bytes`, and waits until they are on the disk.
