@@ -10,8 +10,8 @@ use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind as Message;
 use tessa_trust::folder::Folder;
 use tessa_trust::{
-    Authority, Decision, Domain, Draft, Handover, Identity, Kind, Material, PrivateKey, Subject,
-    Trc, TrustStore, feed,
+    Authority, Credentials, Decision, Domain, Draft, Handover, Identity, Kind, Material,
+    PrivateKey, Subject, Trc, TrustStore, feed,
 };
 use tessa_wire::IsdAs;
 
@@ -32,6 +32,8 @@ struct World {
     replica: TrustStore,
     /// Another member's replica, which hears everything over the network.
     neighbour: TrustStore,
+    /// The first holder's own signing keys, which revoke its hosts.
+    member: Credentials,
     subjects: Vec<Subject>,
     /// By place in `subjects`, whether the last decision was a lifting.
     model: BTreeMap<usize, bool>,
@@ -63,6 +65,7 @@ impl World {
         let domain = Domain::with_members(&ROOTS, &[BANK], START);
         let abroad = Domain::with_members(&[IsdAs::new(2, 1)], &[], START);
         let key = || Subject::Key(BANK, PrivateKey::generate().public().clone());
+        let host = || Subject::Host(ROOTS[0], PrivateKey::generate().public().clone());
         let trcs = vec![domain.trc().clone()];
         let mut world = World {
             dir: tempfile::tempdir().unwrap(),
@@ -72,7 +75,15 @@ impl World {
             replica: store_with(&trcs, START),
             neighbour: store_with(&trcs, START),
             trcs,
-            subjects: vec![Subject::Member(BANK), Subject::domain_of(abroad.trc()), key(), key()],
+            subjects: vec![
+                Subject::Member(BANK),
+                Subject::domain_of(abroad.trc()),
+                key(),
+                key(),
+                host(),
+                host(),
+            ],
+            member: domain.credentials(ROOTS[0]),
             model: BTreeMap::new(),
         };
         for holder in 0..2 {
@@ -116,6 +127,13 @@ impl World {
     }
 
     fn decide(&mut self, holder: usize, is_online: bool, subject: usize, lifted: bool) {
+        if let Subject::Host(_, host) = &self.subjects[subject] {
+            let signer = self.member.signer(&self.view(0, is_online), self.now);
+            let revocation = Decision::revoke_host(host, &signer, self.now).unwrap();
+            self.folder(0).save_decision(&revocation).unwrap();
+            self.model.insert(subject, false);
+            return self.export(0, self.view(0, is_online));
+        }
         let mut view = self.view(holder, is_online);
         let (trc, about) = (view.trcs(1).last().unwrap(), &self.subjects[subject]);
         let lifted = lifted && !matches!(about, Subject::Key(..));
@@ -190,6 +208,7 @@ impl World {
         self.holders[0].certs.clone_from(&ca.certs);
         ca.root_keys.clear();
         Issuer::new(ca).poll(&mut self.replica, Now { mono: Mono::START, wall: self.now });
+        self.replica.revoke_hosts_again(&self.member.signer(&self.replica, self.now), self.now);
         tell(&self.replica, &mut self.neighbour, self.now);
     }
 
@@ -213,7 +232,7 @@ fn only_a_later_decision_changes_one_in_any_order_of_events() {
         let mut story = vec![format!("seed {seed}")];
         for _ in 0..25 {
             let (holder, is_online) = (rng.usize(..2), rng.bool());
-            let (step, subject, flag) = (rng.u8(..12), rng.usize(..6) % 4, rng.bool());
+            let (step, subject, flag) = (rng.u8(..12), rng.usize(..8) % 6, rng.bool());
             story.push(format!("{:?}", (step, holder, is_online, subject, flag)));
             match step {
                 0..5 => world.decide(holder, is_online, subject, flag),

@@ -110,6 +110,33 @@ fn the_runbook_ends_if_the_keys_are_revoked_first() {
 }
 
 #[test]
+fn a_backup_from_before_a_theft_is_restored() {
+    let backup = section("Back up and restore");
+    let (backup, restore) = backup.split_at(backup.find("tar -xzf").unwrap());
+    let steps = [
+        backup,
+        "cp -r house-replica ca-thief",
+        &section("A CA replica"),
+        "stop house-router house-replica; rm -r house house-router house-replica",
+        restore,
+        "pays teller",
+        &section("A CA replica"),
+        "pays teller; share_nothing ca-thief house-replica; share_nothing ca-thief house-router",
+    ];
+    run_after_joining(34, &steps);
+}
+
+#[test]
+fn a_stolen_members_folder_does_not_survive_its_runbook() {
+    let steps = [
+        "cp -r bank thief && pay thief",
+        &section("A member's own folder"),
+        "pays teller; cannot_pay thief; share_nothing thief bank",
+    ];
+    run_after_joining(35, &steps);
+}
+
+#[test]
 fn a_restored_ca_serves_again_and_undoes_no_revocation() {
     let backup = section("Back up and restore");
     let (backup, restore) = backup.split_at(backup.find("tar -xzf").unwrap());
