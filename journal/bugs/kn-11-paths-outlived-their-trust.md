@@ -8,3 +8,4 @@
 - **Kept.** The 6 s after a root's replacement. Nothing tells an urgent rollover from a planned one with `--grace 0s`, and
   without them every route of the domain would stall until it had new segments. A stolen key is revoked as well.
 - **Test.** `a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll`.
+  `no_path_outlives_a_root_that_was_replaced_without_grace` shows what is kept.

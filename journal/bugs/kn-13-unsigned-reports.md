@@ -13,3 +13,4 @@
 - **Cost.** A sixth more questions for reports while lookups wait, and a standby dials a second core.
 - **Test.** `a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_with_a_second_core`. Two earlier versions
   passed without the fix, since an honest core held the segments and left them out.
+  `a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_without_a_second_core` shows what is open.

@@ -41,9 +41,11 @@ struct Reading {
     gaps: Gaps,
     /// Our ends of the peering links that neither end vouches for.
     unvouched: Vec<(IsdAs, IfId)>,
-    /// A peering link between the two ends is listed as down, and whether only by members without a
-    /// fresh report, which may be unable to take that back.
-    closed_peering: Option<bool>,
+    /// A peering link between the two ends is listed as down.
+    has_closed_peering: bool,
+    /// A member on the way has no fresh report. It may be unable to pass on a beacon, or to take
+    /// back a "down".
+    has_silent_member: bool,
     /// Some leave by an interface that the host's folder does not have yet.
     has_unknown_exit: bool,
     /// Some segments did not verify.
@@ -73,6 +75,7 @@ impl RouteState {
         if found.is_empty() {
             reading.gaps.partial |=
                 self.may_be_misled(&reading, forbidden.is_some(), host, now.wall);
+            reading.gaps.detouring |= reading.has_silent_member;
         }
         let Reading { gaps, rejected, .. } = reading;
         let in_flux = gaps.partial || gaps.detouring || gaps.refilling;
@@ -126,7 +129,7 @@ impl RouteState {
         (self.failures, self.failed_since) = (0, None);
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
         self.reduced = gaps.reduced
-            || reading.closed_peering.is_some()
+            || reading.has_closed_peering
             || reading.has_unknown_exit
             || reading.stock.0.iter().flatten().any(is_blocked);
 
@@ -199,7 +202,7 @@ impl RouteState {
         let mut gaps = Gaps::default();
         answers().for_each(|(_, fetched)| gaps |= fetched.gaps);
         let is_silent = |member| any(&|fetched| fetched.silent.binary_search(&member).is_ok());
-        let (mut unvouched, mut closed_peering) = (Vec::new(), None);
+        let (mut unvouched, mut has_closed_peering) = (Vec::new(), false);
         let [ups, cores, downs] = &stock.0;
         let leads_down = |to| downs.iter().flat_map(|it| it.hops()).any(|hop| hop.isd_as == to);
         let may_matter = |member| is_silent(member) || host.link_states.lists_any();
@@ -209,10 +212,9 @@ impl RouteState {
                 for peer in up.peers(at) {
                     let ends = [(hop.isd_as, peer.ingress), (peer.isd_as, peer.remote)];
                     unvouched.extend(ends.iter().all(|end| is_silent(end.0)).then_some(ends[0]));
-                    let listing = ends.iter().filter(|end| host.link_states.is_down(end.0, end.1));
-                    let is_doubtful = listing.map(|end| is_silent(end.0)).min();
-                    closed_peering =
-                        closed_peering.max(is_doubtful.filter(|_| leads_down(peer.isd_as)));
+                    has_closed_peering |=
+                        ends.iter().any(|end| host.link_states.is_down(end.0, end.1))
+                            && leads_down(peer.isd_as);
                 }
             }
         }
@@ -236,7 +238,8 @@ impl RouteState {
             settling: any(&|fetched| fetched.set.is_settling(now)),
             stock,
             unvouched,
-            closed_peering,
+            has_closed_peering,
+            has_silent_member: any(&|fetched| !fetched.silent.is_empty()),
             gaps,
         }
     }
@@ -282,7 +285,6 @@ impl RouteState {
             origins.filter(|&it| it != host.me && cores.iter().all(|core| core.first() != it));
         reading.is_outdated
             || reading.has_unknown_exit
-            || reading.closed_peering == Some(true)
             || reading.gaps.unheard
                 && reading.has_both_ends
                 && (!is_forbidden || lacking.next().is_some())

@@ -295,3 +295,16 @@ fn a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll() {
         assert!(bench.directory.paths(route).is_empty(), "{subject}");
     }
 }
+
+/// KN-11 is open.
+#[test]
+#[should_panic(expected = "paths outlive their root")]
+fn no_path_outlives_a_root_that_was_replaced_without_grace() {
+    let mut bench = Bench::new(1);
+    let route = bench.want();
+    bench.run(SECOND * 20);
+    bench.manners = [Manner::Busy; 3];
+    bench.roll_over(true);
+    bench.run(tessa_trust::CHANGEOVER + SECOND * 2);
+    assert!(bench.directory.paths(route).is_empty(), "paths outlive their root");
+}

@@ -164,3 +164,38 @@ fn a_lone_replica_does_not_vouch_for_a_down_that_it_cannot_take_back() {
     let route = script.want(A, D);
     script.assert_nothing_is_final(route, 50);
 }
+
+#[test]
+fn no_refusal_is_final_while_a_member_on_the_way_has_no_replica_to_take_a_beacon() {
+    let mut script = Script::cold(21_600);
+    let direct = Fault::Cut(script.slot(B, 3));
+    script.world.begin(direct);
+    script.run_ms(70_000);
+    let pauses = script.each_replica(E, Fault::Pause);
+    script.world.end(direct);
+    script.run_ms(20_000);
+    let route = script.want_without(X, E, C);
+    script.assert_nothing_is_final(route, 100);
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    script.run_ms(10_000);
+    assert!(script.paths(X, route) > 0);
+}
+
+/// What is left of KN-12. The way through C has not been beaconed under the new keys.
+#[test]
+#[should_panic(expected = "Some(Policy(")]
+fn no_refusal_is_final_while_a_member_on_no_segment_has_no_replica_to_take_a_beacon() {
+    let links = [
+        (A, 1, B, 1, "CHILD"),
+        (A, 2, C, 1, "CHILD"),
+        (B, 2, D, 1, "CHILD"),
+        (C, 2, D, 2, "CHILD"),
+    ];
+    let mut script = Script::small(&[A], &links);
+    script.each_replica(C, Fault::Pause);
+    script.checker.rolled_over = true;
+    script.world.roll_over(1, true);
+    script.run_ms(200_000);
+    let route = script.want_without(A, D, B);
+    script.assert_nothing_is_final(route, 100);
+}
