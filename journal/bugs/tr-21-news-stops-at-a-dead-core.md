@@ -8,9 +8,8 @@
   now says when a call goes unanswered.
 - **Not chosen.** Cached core segments: a member whose hosts only receive has none. A standing connection to a further
   core: one more handshake for every member at each start and rollover.
-- **Left.** The ways are kept in memory, so they are lost if all of the member's replicas restart together during the
-  outage. News also stops if all four far ends are dead too, and waits 10 s on a starved machine.
-- **Cost.** For each member, a small question every 10 minutes (six in its first minute), and a dozen signature checks
+- **Left.** News still stops if all four far ends are dead too, and waits 10 s on a starved machine.
+- **Cost.** For each member, a small question every 10 minutes (six in its first minute), and a dozen signature checks and four stored segments
   when the answer changes. Two new kinds of trust message, which 0.2 skips.
 - **Test.** `new_roots_reach_a_member_none_of_whose_cores_has_a_replica`,
-  `ways_past_the_cores_outlast_a_restart_of_each_replica_in_turn`, and `repro/run TR-21` for the transport's part.
+  `ways_past_the_cores_outlast_a_restart_of_all_replicas_at_once`, and `repro/run TR-21` for the transport's part.

@@ -22,7 +22,7 @@ pub enum Record {
 /// The role in which a segment is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Shelf {
-    /// A beacon, which still leads somewhere.
+    /// At a core, its own beacons. Elsewhere, segments that lead past the member's cores.
     Beacon,
     /// From a core to this member.
     Up,

@@ -10,6 +10,7 @@ use tessa_wire::{HopKey, IfId, IsdAs, RawPath};
 
 use super::Replica;
 use crate::context::Event;
+use crate::trust::ways;
 
 impl Routes for Replica {
     fn routes(&self, peer: Peer) -> Box<dyn Iterator<Item = ControlPath> + '_> {
@@ -19,8 +20,7 @@ impl Routes for Replica {
                 Box::new(one_hop(&cx.member, &cx.hop_key, id, cx.now.wall).into_iter())
             }
             Peer::Member(member) => {
-                let further =
-                    std::iter::once_with(move || self.modules.trust.ways.paths_to(cx, member));
+                let further = std::iter::once_with(move || ways::paths_to(cx, member));
                 let further =
                     further.flatten().filter_map(move |path| along(&cx.member, member, &path));
                 Box::new(self.to_core(member).chain(further))

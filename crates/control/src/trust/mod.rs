@@ -15,7 +15,7 @@ mod model;
 mod saving;
 #[cfg(test)]
 mod tests;
-mod ways;
+pub(crate) mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +27,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
-use tessa_store::Event::Changed;
+use tessa_store::Event::{Changed, Removed};
 use tessa_store::{Record, Shelf, State};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
@@ -159,9 +159,6 @@ impl Trust {
         if let Some(Kind::Digest(_)) = message.kind {
             self.flood.enlist(from);
         }
-        if let (Some(Kind::Ways(ways)), Peer::Sibling(_)) = (&message.kind, from.peer) {
-            self.ways.on_ways(cx, from.peer, ways);
-        }
         if !is_known || !self.flood.affords(cx, from, &message) {
             return;
         }
@@ -174,7 +171,7 @@ impl Trust {
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
             Some(Kind::WantWays(_)) if !from_host => ways::give(cx, from),
             Some(Kind::Ways(ways)) if matches!(from.peer, Peer::Member(_)) => {
-                self.ways.on_ways(cx, from.peer, &ways)
+                self.ways.on_ways(cx, &ways)
             }
             _ => {}
         }
@@ -223,12 +220,13 @@ impl Trust {
                     self.flood.compare_soon(cx);
                 }
                 Ok(_) => {}
-                Err(error) if error.is_unknown() => {
+                Err(error) if may_pass(&error) => {
+                    self.refused += u64::from(!error.is_unknown());
                     let fresh = Waiting { pieces: Vec::new(), until: cx.now.mono + MAX_WAIT };
                     let pieces = &mut self.waiting.entry(from.peer).or_insert(fresh).pieces;
                     pieces.extend((pieces.len() < MAX_WAITING).then_some(piece));
                 }
-                Err(error @ (TrustError::Conflict(_) | TrustError::Withdrawn(_))) => {
+                Err(error @ TrustError::Conflict(_)) => {
                     self.flood.decline(from.peer, piece.id());
                     self.refuse(from.peer, error);
                 }
@@ -256,7 +254,7 @@ impl Trust {
         while tried_at.replace(cx.trust.generation()) != Some(cx.trust.generation()) {
             self.waiting.retain(|_, Waiting { pieces, .. }| {
                 let mut learn = |piece: &Material| cx.trust.learn(piece.clone(), cx.now.wall);
-                pieces.retain(|piece| learn(piece).is_err_and(|error| error.is_unknown()));
+                pieces.retain(|piece| learn(piece).is_err_and(|error| may_pass(&error)));
                 !pieces.is_empty()
             });
         }
@@ -375,7 +373,7 @@ impl Module for Trust {
             }
             Event::Connected(sender) => {
                 self.flood.on_proven(cx, sender);
-                self.ways.on_connected(cx, sender.peer);
+                self.ways.on_connected(sender.peer);
             }
             Event::Reloaded => self.ways.look_again(),
             Event::SpeakerChanged => {
@@ -385,6 +383,9 @@ impl Module for Trust {
             }
             Event::LinksChanged | Event::Store(Changed(Record::Segment(Shelf::Core, _))) => {
                 self.far_cores.choose_soon(cx)
+            }
+            Event::Store(Removed(Record::Segment(Shelf::Beacon, _))) => {
+                self.ways.on_removed(cx.now.mono)
             }
             Event::Store(ref event) => self.saving.on_store(cx, event),
             _ => {}
@@ -435,6 +436,12 @@ impl Module for Trust {
             issuer.report(&cx.trust, cx.now.wall, snapshot);
         }
     }
+}
+
+/// Whether a piece that fails so may verify once another has come. All of a withdrawn domain's wait
+/// alike, lest its chains come back without its revocations.
+fn may_pass(error: &TrustError) -> bool {
+    error.is_unknown() || matches!(error, TrustError::Withdrawn(_))
 }
 
 /// The pieces added after `generation` that are worth passing on.

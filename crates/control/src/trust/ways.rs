@@ -8,13 +8,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Wall};
+use tessa_clock::Mono;
 use tessa_path::set::Need;
 use tessa_path::{Path, Policy, Query, Segment, Verified, combine};
 use tessa_proto::tessa::trust::Ways as Message;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
-use tessa_store::Shelf;
+use tessa_store::{Record, Shelf};
 use tessa_wire::IsdAs;
 
 use super::send;
@@ -34,8 +34,6 @@ const UNANSWERED_FOR: Duration = Duration::from_millis(2_500);
 
 #[derive(Default)]
 pub struct Ways {
-    /// Core and down segments of one of our cores, the best first.
-    held: Vec<Verified<Segment>>,
     ask_at: Mono,
     ask_gap: Duration,
     /// When each dialled member last left a call unanswered.
@@ -46,13 +44,11 @@ pub struct Ways {
 }
 
 impl Ways {
-    pub fn on_connected(&mut self, cx: &mut Cx, peer: Peer) {
-        match peer {
-            Peer::Member(member) => _ = self.unanswered.remove(&member),
-            Peer::Sibling(_) if !self.held.is_empty() => send(cx, peer, message(&self.held)),
-            _ => return,
+    pub fn on_connected(&mut self, peer: Peer) {
+        if let Peer::Member(member) = peer {
+            self.unanswered.remove(&member);
+            self.look_again();
         }
-        self.look_again();
     }
 
     pub fn on_unanswered(&mut self, member: IsdAs, now: Mono) {
@@ -65,21 +61,23 @@ impl Ways {
         self.look_at = Mono(0);
     }
 
-    /// From a core that we have asked, or from a sibling.
-    pub fn on_ways(&mut self, cx: &mut Cx, from: Peer, ways: &Message) {
-        let decoded = ways.segments.iter().take(MAX_WAYS).filter_map(|it| Segment::decode(it).ok());
-        let verify = |segment| cx.verifier.verify(&cx.trust, segment, cx.now.wall).ok();
-        let ways = Vec::from_iter(decoded.filter_map(verify));
-        let is_from_core = matches!(from, Peer::Member(_));
-        if ways.is_empty() || ways == self.held || !is_from_core && end(&ways) < end(&self.held) {
-            return;
-        }
-        self.held = ways;
-        self.ask_at = self.ask_at.min(self.renew_at(cx));
+    /// One has expired or lost its trust.
+    pub fn on_removed(&mut self, now: Mono) {
+        self.ask_at = self.ask_at.min(now + ASK_GAPS[0]);
         self.look_again();
-        for sibling in (0..cx.member.topology.replicas.len() as u8).filter(|_| is_from_core) {
-            send(cx, Peer::Sibling(sibling), message(&self.held));
+    }
+
+    /// A core has answered.
+    pub fn on_ways(&mut self, cx: &mut Cx, ways: &Message) {
+        let decoded = ways.segments.iter().take(MAX_WAYS).filter_map(|it| Segment::decode(it).ok());
+        for way in decoded.filter(|way| way.last() != cx.me) {
+            if let Ok(way) = cx.verifier.verify(&cx.trust, way, cx.now.wall) {
+                let renew_in = ((way.expiry() - cx.now.wall) / 4).max(ASK_GAPS[0]);
+                self.ask_at = self.ask_at.min(cx.now.mono + renew_in);
+                cx.store.share([Record::Segment(Shelf::Beacon, way)], cx.now);
+            }
         }
+        self.look_again();
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
@@ -103,27 +101,6 @@ impl Ways {
         self.look_at
     }
 
-    /// The paths to `member`, if a way leads there.
-    pub fn paths_to(&self, cx: &Cx, member: IsdAs) -> Vec<Path> {
-        let Some(way) = self.held.iter().find(|way| far_end(cx, way) == member) else {
-            return Vec::new();
-        };
-        let (is_down_segment, way) = (way.last() == member, std::slice::from_ref(way));
-        let (cores, downs) = if is_down_segment { (&[][..], way) } else { (way, &[][..]) };
-        combine(&Query {
-            src: cx.me,
-            dst: member,
-            ups: &Vec::from_iter(cx.store.segments(Shelf::Up).cloned()),
-            cores,
-            downs,
-            policy: &Policy::default(),
-            is_down: &|isd_as, id| cx.store.link_states().is_down(isd_as, id),
-            router_of: &|_| 0,
-            now: cx.now.wall,
-            limit: MAX_WAYS,
-        })
-    }
-
     fn answers(&self, cx: &Cx, member: IsdAs) -> bool {
         cx.is_connected(Peer::Member(member)) && !self.unanswered.contains_key(&member)
     }
@@ -137,23 +114,19 @@ impl Ways {
             }
             send(cx, Peer::Member(core), Kind::WantWays(true));
             self.ask_gap = (2 * self.ask_gap).clamp(ASK_GAPS[0], ASK_GAPS[1]);
-            self.ask_at = (now + self.ask_gap).min(self.renew_at(cx));
+            self.ask_at = now + self.ask_gap;
         }
         self.ask_at
-    }
-
-    fn renew_at(&self, cx: &Cx) -> Mono {
-        match end(&self.held).filter(|&end| cx.now.wall < end) {
-            Some(end) => cx.now.mono + ((end - cx.now.wall) / 4).max(ASK_GAPS[0]),
-            None => Mono::NEVER,
-        }
     }
 
     /// Dials as far down the list as it takes for one to answer.
     fn dial(&self, cx: &mut Cx, waited: Duration) {
         let patience = if cx.work.is_starved(cx.now.mono) { STARVED_PATIENCE } else { PATIENCE };
-        let members = self.held.iter().map(|way| far_end(cx, way));
-        let members = members.filter(|&member| !self.paths_to(cx, member).is_empty());
+        let mut ends = Vec::from_iter(held(cx).map(|way| far_end(cx, way)));
+        let is_core = |it: &IsdAs| cx.trust.cores(it.isd(), cx.now.wall).contains(it);
+        ends.sort_by_key(|end| (!is_core(end), end.isd() != cx.me.isd(), *end));
+        ends.dedup();
+        let members = ends.into_iter().filter(|&member| !paths_to(cx, member).is_empty());
         for member in Vec::from_iter(members.take(waited.div_duration_f32(patience) as usize)) {
             if cx.dial(member) && self.answers(cx, member) {
                 return;
@@ -162,11 +135,32 @@ impl Ways {
     }
 }
 
+/// The paths to `member` along the ways that lead there.
+pub(crate) fn paths_to(cx: &Cx, member: IsdAs) -> Vec<Path> {
+    let ways = held(cx).filter(|way| far_end(cx, way) == member).cloned();
+    let (downs, cores): (Vec<_>, Vec<_>) = ways.partition(|way| way.last() == member);
+    if downs.is_empty() && cores.is_empty() {
+        return Vec::new();
+    }
+    combine(&Query {
+        src: cx.me,
+        dst: member,
+        ups: &Vec::from_iter(cx.store.segments(Shelf::Up).cloned()),
+        cores: &cores,
+        downs: &downs,
+        policy: &Policy::default(),
+        is_down: &|isd_as, id| cx.store.link_states().is_down(isd_as, id),
+        router_of: &|_| 0,
+        now: cx.now.wall,
+        limit: MAX_WAYS,
+    })
+}
+
 /// A core's answer.
 pub fn give(cx: &mut Cx, to: Sender) {
     if cx.member.topology.core && to.isd_as.isd() == cx.me.isd() {
-        let ways = message(&choose(cx, to.isd_as));
-        send(cx, to.peer, ways);
+        let segments = choose(cx, to.isd_as).iter().map(|way| way.bytes().clone()).collect();
+        send(cx, to.peer, Kind::Ways(Message { segments }));
     }
 }
 
@@ -199,13 +193,9 @@ fn choose(cx: &Cx, asker: IsdAs) -> Vec<Verified<Segment>> {
     ways.take(MAX_WAYS).collect()
 }
 
-fn message(ways: &[Verified<Segment>]) -> Kind {
-    Kind::Ways(Message { segments: ways.iter().map(|way| way.bytes().clone()).collect() })
-}
-
-/// When the first of them expires.
-fn end(ways: &[Verified<Segment>]) -> Option<Wall> {
-    ways.iter().map(|way| way.expiry()).min()
+/// They share the shelf on which a core keeps the beacons that it has originated.
+fn held(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
+    cx.store.segments(Shelf::Beacon).filter(|way| way.last() != cx.me)
 }
 
 /// A core segment ends at our core, and a down segment starts there.

@@ -55,14 +55,11 @@ fn new_roots_reach_a_member_none_of_whose_cores_has_a_replica() {
 }
 
 #[test]
-fn ways_past_the_cores_outlast_a_restart_of_each_replica_in_turn() {
+fn ways_past_the_cores_outlast_a_restart_of_all_replicas_at_once() {
     let mut script = Script::small(&[A, X], &BELOW_X);
+    script.run_ms(20_000);
     script.each_replica(X, |replica| Fault::Kill(replica, DiskAfter::Kept));
-    for replica in script.world.replicas_of(ia(Y)) {
-        let kill = Fault::Kill(replica, DiskAfter::Kept);
-        script.world.begin(kill);
-        script.world.end(kill);
-        script.run_ms(3_000);
-    }
+    let kills = script.each_replica(Y, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    kills.into_iter().for_each(|kill| script.world.end(kill));
     assert!(script.keeps_hearing(Y));
 }
