@@ -91,3 +91,21 @@ grows about a quarter faster than the live heap. **A replica's first half hour s
 
 A wrong guess: the router's growth was booked to the function that receives packets, into which the log is inlined, and we took it for send queues
 that were sampled just before their minute was up. The sizes of the blocks, 256 notes each, gave it away.
+
+## The rich topology, by owner
+
+The audit's seed 12001 (`--rich --heavy 100 --no-wait`) on 46c8a82, under glibc. A preloaded library noted the stack of one allocation in every 8 KiB,
+in a shared mapping, which the audit does not count as private. Mean KiB of the processes that lived throughout:
+
+| Process | Owner | Minutes 10-14 | 25-29 |
+| --- | --- | --- | --- |
+| 6 replicas | Anonymous resident | 19,516 | 23,713 |
+| | All that is live | 12,254 | 15,399 |
+| | **Segments in cached sets** | 7,871 | 10,310 |
+| 2 gateways | Anonymous resident | 8,493 | 9,258 |
+| | **In the threads' heaps** | 6,677 | 7,675 |
+| | All that is live | 1,911 | 1,791 |
+| 22 hosts | All that is live | 1,845 | 2,337 |
+| | Segments | 773 | 991 |
+
+So three quarters of a replica's growth was its cache, and all of a gateway's was the allocator's. [KN-15](bugs/kn-15-memory-grew.md) mends both.

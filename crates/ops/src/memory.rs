@@ -40,7 +40,7 @@ impl Trimmer {
     }
 }
 
-/// Has blocks of a MiB or more mapped on their own. For a process with many short-lived threads:
+/// Has blocks of a MiB or more mapped on their own. For a process with several threads:
 /// once such a block has been freed, the C library would put the next into the thread's own heap,
 /// and keep that much in each of those heaps for good.
 pub fn map_large_blocks() {

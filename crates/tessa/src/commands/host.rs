@@ -30,6 +30,7 @@ impl HostArgs {
 
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    tessa_ops::map_large_blocks();
     runtime.spawn(trim());
     runtime.block_on(work)
 }

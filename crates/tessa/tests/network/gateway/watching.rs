@@ -105,3 +105,17 @@ fn every_process_shows_its_version_and_commit() {
         assert_eq!(tessa_ops::metric_sum(&metrics, &series), 1.0);
     }
 }
+
+#[test]
+fn large_messages_leave_no_memory_in_the_threads_heaps() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let (bob, to) = bob(&lab, &application, &[]);
+    let alice = Gateway::start(&lab, ALICE, &[]);
+    for _ in 0..4 {
+        assert_eq!(alice.post(&format!("{to}&timeout=50"), &[], &vec![7; 15 << 20]).0, 200);
+    }
+    // Send queues are freed once a minute.
+    eventually(120, "less than one message's worth is left", || {
+        [&alice, &bob].iter().all(|gateway| gateway.process.private_mib() < 15)
+    });
+}

@@ -58,6 +58,13 @@ fn exits(command: &mut Command, code: i32) -> Output {
 }
 
 impl Background {
+    /// Its resident memory that no file backs, in MiB.
+    pub fn private_mib(&self) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024
+    }
+
     /// Its next line of output, without the line end. Panics if it has ended.
     #[track_caller]
     pub fn line(&mut self) -> String {
