@@ -23,6 +23,8 @@ pub(super) struct Request {
     pub id: u64,
     pub name: SetName,
     pub need: Need,
+    /// How many others its client had open when it came.
+    pub ahead: usize,
     /// The digest of the set that the client holds.
     pub held: u64,
     /// The client waits for anything but that set with these gaps.
@@ -45,6 +47,7 @@ impl Request {
             id: question.id,
             name: SetName::of(question)?,
             need: Need::from_number(question.need),
+            ahead: 0,
             held: question.held,
             park: (question.park && avoid.is_empty()).then(|| Gaps::from_bits(question.held_gaps)),
             is_parked: false,
@@ -83,7 +86,7 @@ impl Admission {
         if client.queue.is_empty() {
             self.turns.push_back(request.client);
         }
-        client.queue.push_back(request);
+        client.queue.push_back(Request { ahead: client.open, ..request });
         client.open += 1;
         self.open += 1;
         true

@@ -107,6 +107,11 @@ impl Entry {
         }
     }
 
+    /// [`Request::ahead`] of the most modest client that waits for it.
+    pub fn ahead(&self) -> Option<usize> {
+        self.waiting.iter().map(|request| request.ahead).min()
+    }
+
     /// The member's own part has changed.
     pub fn on_shelf_changed(&mut self) {
         self.view.invalidate();
@@ -218,6 +223,7 @@ impl Entry {
     fn ask(&mut self, cx: &Cx, name: SetName, conditions: &Conditions, upstreams: &mut Upstreams) {
         let now = cx.now.mono;
         let sources = Vec::from_iter(self.parts.keys().copied());
+        let ahead = self.ahead().unwrap_or_default();
         for source in sources {
             let Some((need, max_age, park)) =
                 self.question(cx, name, source, conditions, upstreams)
@@ -230,6 +236,7 @@ impl Entry {
             let ask = Ask {
                 name: name_there,
                 need,
+                ahead,
                 max_age,
                 made: now,
                 verify_by: Mono::NEVER,

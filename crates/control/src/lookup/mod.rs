@@ -292,6 +292,7 @@ impl Lookup {
         // reading its reply be.
         let late = now - self.next_tick.replace(now + TICK).unwrap_or(now);
         self.upstreams.check_patience(now);
+        self.upstreams.client.review_queues(|&(name, _)| self.cache.get(name)?.ahead());
         self.take_replies(cx);
         let wait_for = |deadline: Duration, late: Duration| match readiness {
             Freshness::Stale => Duration::ZERO,

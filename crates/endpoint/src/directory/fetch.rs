@@ -202,6 +202,7 @@ impl Fetcher {
         let ask = Ask {
             name,
             need,
+            ahead: 0,
             max_age,
             made: now,
             verify_by: Mono::NEVER,
@@ -237,6 +238,7 @@ impl Fetcher {
         let ask = Ask {
             name,
             need,
+            ahead: 0,
             max_age,
             made: fetch.started.mono,
             verify_by: match fetch.owner {

@@ -40,6 +40,8 @@ pub struct Ask {
     pub name: SetName,
     /// How badly it is wanted.
     pub need: Need,
+    /// How many other questions its asker had open. Of equal needs, the one with fewest leaves first.
+    pub ahead: usize,
     /// How long before `made` the set may have been read at its source.
     pub max_age: Duration,
     /// When it was made.
@@ -104,7 +106,7 @@ pub struct Client<S, T> {
 type Turn = (Need, Mono, u64);
 
 struct Server<T> {
-    queued: BTreeMap<(Need, u64), Open<T>>,
+    queued: BTreeMap<(Need, usize, u64), Open<T>>,
     /// By number: those that are answered at once, and the parked ones.
     sent: [BTreeMap<u64, Open<T>>; 2],
     /// Since when `queued` has not been empty.
@@ -154,7 +156,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
         if server.queued.is_empty() {
             server.queued_since = now;
         }
-        server.queued.insert((ask.need, self.next_id), Open { ask, tag, owed_from: now });
+        server.queue(self.next_id, Open { ask, tag, owed_from: now });
     }
 
     /// The servers that questions wait to be sent to.
@@ -171,7 +173,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
     pub fn flush(&mut self, server: S, now: Mono) -> Option<LookupMessage> {
         let (server, mut message) = (self.servers.get_mut(&server)?, LookupMessage::default());
         while server.sent[0].len() < self.window
-            && let Some(((_, id), mut open)) = server.queued.pop_first()
+            && let Some(((.., id), mut open)) = server.queued.pop_first()
         {
             let is_parked = open.ask.park.is_some();
             open.owed_from = if is_parked { now + PARK_FOR } else { now };
@@ -254,6 +256,25 @@ impl<S: Copy + Ord, T> Client<S, T> {
         self.abandon(|open| open.ask.park.is_some() && is_unwanted(&open.tag));
     }
 
+    /// Looks at the questions that wait for a full window. Each gets its present [`Ask::ahead`]. One
+    /// that has none, since nobody wants it any more, ends as if the server had been busy.
+    ///
+    /// Those that wait for a connection stay, or the server's silence would go unnoticed.
+    pub fn review_queues(&mut self, mut ahead: impl FnMut(&T) -> Option<usize>) {
+        let full = self.servers.iter_mut().filter(|(_, it)| it.sent[0].len() >= self.window);
+        for (&name, server) in full {
+            for ((.., id), mut open) in std::mem::take(&mut server.queued) {
+                if let Some(ahead) = ahead(&open.tag) {
+                    open.ask.ahead = ahead;
+                    server.queue(id, open);
+                } else {
+                    let busy = Reply::Busy(Cause::Fetching, Duration::ZERO);
+                    self.ended.push_back(open.end(name, busy));
+                }
+            }
+        }
+    }
+
     fn abandon(&mut self, mut is_unwanted: impl FnMut(&Open<T>) -> bool) {
         let unwanted = self.intakes.extract_if(.., |_, (_, open, _)| is_unwanted(open));
         let end = |(_, (server, open, _)): (_, (S, Open<T>, _))| {
@@ -267,7 +288,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
         let Some(server) = self.servers.get_mut(&server) else { return };
         server.queued_since = server.silent_since().min(now);
         for (id, open) in std::mem::take(&mut server.sent).into_iter().flatten() {
-            server.queued.insert((open.ask.need, id), open);
+            server.queue(id, open);
         }
     }
 
@@ -321,6 +342,10 @@ impl Ask {
 }
 
 impl<T> Server<T> {
+    fn queue(&mut self, id: u64, open: Open<T>) {
+        self.queued.insert((open.ask.need, open.ask.ahead, id), open);
+    }
+
     fn is_idle(&self) -> bool {
         self.queued.is_empty() && self.sent.iter().all(BTreeMap::is_empty)
     }
@@ -356,6 +381,7 @@ mod tests {
         let ask = Ask {
             name: SetName::UP,
             need: Need::NoPath,
+            ahead: 0,
             max_age: Duration::MAX,
             made: now.mono,
             verify_by: Mono::NEVER,

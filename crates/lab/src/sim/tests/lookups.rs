@@ -225,3 +225,26 @@ fn questions_for_made_up_members_stop_at_the_first_core_of_their_domain() {
     assert!(routes.iter().all(|route| matches!(refusals[route], NoPaths::NoneExists(_))));
     assert_eq!(script.questions_between_members(), before);
 }
+
+/// A's replica may have 128 questions open at X, which is 160 ms away.
+#[test]
+fn a_greedy_host_delays_no_modest_one_and_leaves_no_questions_behind() {
+    let mut script = Script::new();
+    let greedy = script.world.add_host(ia(A));
+    assert!(script.look_up(A, Some(1), X).is_some());
+    let (directory, now) = script.world.directory(greedy);
+    for n in 0..1_900 {
+        let dst = ia(&format!("2-ff00:9:{n:x}"));
+        directory.lookup(Lookup { dst, replica: Some(1), ..Lookup::default() }, now);
+    }
+    script.refusals_in(Duration::from_millis(100));
+    script.world.begin(Fault::Pause(greedy));
+    script.ask(A, Some(1), Y);
+    script.run_ms(600);
+    assert!(script.answers().iter().any(|it| it.segments().any(|it| it.last() == ia(Y))));
+
+    script.run_ms(600);
+    let sent = script.questions_between_members();
+    script.run_ms(3_000);
+    assert_eq!(script.questions_between_members(), sent);
+}
