@@ -1,8 +1,9 @@
 //! Which neighbours the speaker keeps a connection to, and in which order it opens them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 use tessa_config::Interface;
 use tessa_path::set::{HANDSHAKE, Need, Standing};
 use tessa_rpc::Peer;
@@ -16,12 +17,18 @@ use crate::links::is_needed;
 /// member's replicas have wrong.
 const AT_ONCE: usize = 2;
 
+/// The pace at which peers are dialled, unless the member is cut off. They are a spare way for trust
+/// news, and most of a network's links: after a restart of all, they would crowd out the rest.
+const PEERS: Budget = Budget::one_in(Duration::from_secs(2), AT_ONCE as u64);
+
 pub(super) struct Neighbours {
     /// The links that had brought beacons before this start.
     upstream: BTreeSet<IfId>,
     dialled: BTreeSet<IfId>,
     /// Those that wait for the budget.
     waiting: BTreeSet<(Need, IfId)>,
+    /// The peers that wait for their pace first.
+    peers: (Vec<IfId>, Budget),
     /// Whether all links towards cores are down; `None` until one has been up.
     is_cut_off: Option<bool>,
     /// The number of each neighbour's link state when it was last called again.
@@ -35,6 +42,7 @@ impl Neighbours {
             upstream: upstream.collect(),
             dialled: BTreeSet::new(),
             waiting: BTreeSet::new(),
+            peers: (Vec::new(), PEERS),
             is_cut_off: None,
             called_at: BTreeMap::new(),
         }
@@ -76,6 +84,12 @@ impl Neighbours {
             (need, id)
         };
         self.waiting = new.into_iter().map(with_need).collect();
+        let can_wait = |&(need, id): &(Need, IfId)| {
+            let is_peer =
+                cx.member.topology.interface(id).is_some_and(|it| it.link_to == LinkTo::Peer);
+            is_peer && need == Need::Refresh && self.is_cut_off != Some(true)
+        };
+        self.peers.0 = self.waiting.extract_if(.., can_wait).map(|(_, id)| id).collect();
         self.poll(cx);
     }
 
@@ -112,16 +126,21 @@ impl Neighbours {
 
     /// Dials as many as the budget allows, and returns when it allows the next.
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let (peers, pace) = &mut self.peers;
+        while let Some(id) = peers.pop_if(|_| pace.take(cx.now.mono)) {
+            self.waiting.insert((Need::Refresh, id));
+        }
+        let next_peer = if peers.is_empty() { Mono::NEVER } else { pace.ready_at(1) };
         while let Some(&(need, id)) = self.waiting.first() {
             if let Err(at) = cx.work.allows(need, cx.now.mono) {
-                return at;
+                return at.min(next_peer);
             }
             cx.work.spend(HANDSHAKE, cx.now.mono);
             self.waiting.pop_first();
             self.dialled.insert(id);
             cx.act(Action::Dial(Peer::Neighbour(id)));
         }
-        Mono::NEVER
+        next_peer
     }
 }
 

@@ -5,7 +5,8 @@
 //! has no valid identity until it has been sent one.
 //!
 //! A neighbour may be dead, or not trust a domain that we do. So members and their cores, which are
-//! *far* from each other, make offers too: both ways, and late enough that the links usually win.
+//! *far* from each other, make offers too, and so do the ends of a peering link. There are many such
+//! *spare* ways, so each carries one late offer, of urgent news. Whoever needed that asks for the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,10 +28,12 @@ const OFFER_GAP: Duration = Duration::from_millis(50);
 /// How long a core keeps other domains' news from its children. A rollover's chains come from
 /// several CAs, and so wake the many processes below it once, and after the cores have had their turn.
 const FOREIGN_WAIT: Duration = Duration::from_millis(300);
-/// How long an offer to a far member waits: of a decision or a TRC, and of anything else. The end
-/// that dialled waits half as long again, so that offers seldom cross.
-const FAR_URGENT_WAIT: Duration = Duration::from_millis(500);
-const FAR_WAIT: Duration = Duration::from_secs(2);
+/// How long an offer on a spare way waits, so that the usual ways win. One end waits half as long
+/// again, so that offers seldom cross.
+const SPARE_WAIT: Duration = Duration::from_millis(500);
+/// If they did not win, holdings are compared so many times, this far apart, for the chains that follow.
+const FOLLOW_UPS: u8 = 2;
+const FOLLOW_UP_GAP: Duration = Duration::from_secs(2);
 /// After this long, a piece is asked of the next neighbour that offered it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How soon holdings are compared when a neighbour sent what we cannot place.
@@ -80,15 +83,20 @@ struct Neighbour {
     /// What it has sent of domains that we do not trust. That is not asked for again.
     declined: BTreeSet<MaterialId>,
     compare_at: Mono,
-    /// What a far member is yet to be offered, and when.
+    /// On a spare way: what it is yet to be offered, and when.
     owed: (BTreeSet<MaterialId>, Mono),
+    follow_ups: u8,
 }
 
 impl Neighbour {
     fn new(isd_as: IsdAs, link_to: Option<LinkTo>) -> Neighbour {
         let (holds, declined, owed) = Default::default();
         let (compare_at, owed) = (Mono::NEVER, (owed, Mono::NEVER));
-        Neighbour { isd_as, link_to, holds, declined, compare_at, owed }
+        Neighbour { isd_as, link_to, holds, declined, compare_at, owed, follow_ups: 0 }
+    }
+
+    fn is_spare(&self) -> bool {
+        matches!(self.link_to, None | Some(LinkTo::Peer))
     }
 }
 
@@ -119,8 +127,10 @@ impl Flood {
         }
         self.neighbours.insert(peer, Neighbour::new(sender.isd_as, link.map(|link| link.1)));
         match link {
-            Some(_) if is_dialled(peer) => {
-                offer_all(cx, peer);
+            Some((_, link_to)) if is_dialled(peer) => {
+                if link_to != LinkTo::Peer {
+                    offer_all(cx, peer);
+                }
                 // The far end may take its own connection to an earlier start of ours for open.
                 self.compare_by(peer, soon);
             }
@@ -175,11 +185,12 @@ impl Flood {
             (!cx.trust.holds(*id) || unoffered.contains(id)) && !neighbour.declined.contains(id)
         };
         self.offered = true;
-        if !neighbour.owed.0.is_empty() {
-            MaterialId::split(ids).for_each(|id| _ = neighbour.owed.0.remove(&id));
-        }
         let room = MAX_OFFERS.saturating_sub(neighbour.holds.len());
         neighbour.holds.extend(MaterialId::split(ids).filter(relevant).take(room));
+        let is_owed = |it: &&mut Neighbour| it.isd_as == from.isd_as && !it.owed.0.is_empty();
+        for same in self.neighbours.values_mut().filter(is_owed) {
+            MaterialId::split(ids).for_each(|id| _ = same.owed.0.remove(&id));
+        }
         self.ask(cx, from.peer);
     }
 
@@ -342,7 +353,7 @@ impl Flood {
             self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);
         }
         for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
-            if waits && to.link_to == Some(LinkTo::Child) {
+            if to.is_spare() || waits && to.link_to == Some(LinkTo::Child) {
                 continue;
             }
             // What one parent has, the others get from the cores as well.
@@ -357,7 +368,10 @@ impl Flood {
                 send(cx, peer, Kind::Have(ids));
             }
         }
-        self.owe_far_members(cx, since, &news);
+        let is_urgent = |it: &Material| matches!(it, Material::Trc(_) | Material::Decision(_));
+        let urgent = Vec::from_iter(live(cx, since).filter(|it| is_urgent(it.1)).map(|it| it.0));
+        self.owe_on_spare_ways(cx, &news, !urgent.is_empty());
+        urgent.into_iter().for_each(|id| self.follow_up(cx, id));
         for neighbour in self.neighbours.values_mut() {
             neighbour.holds.retain(|&id| !cx.trust.holds(id));
         }
@@ -367,20 +381,42 @@ impl Flood {
         }
     }
 
-    fn owe_far_members(&mut self, cx: &Cx, since: u64, news: &[MaterialId]) {
-        let is_urgent =
-            |(_, it): (_, &Material)| matches!(it, Material::Trc(_) | Material::Decision(_));
-        let wait = if live(cx, since).any(is_urgent) { FAR_URGENT_WAIT } else { FAR_WAIT };
-        for (peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.link_to.is_none()) {
-            let wait = match peer {
+    /// News that is not urgent goes along with what is, or waits for the next comparison.
+    fn owe_on_spare_ways(&mut self, cx: &Cx, news: &[MaterialId], is_urgent: bool) {
+        let spare = self.neighbours.values().filter(|it| it.is_spare());
+        let held =
+            BTreeSet::from_iter(spare.flat_map(|it| it.holds.iter().map(|&id| (it.isd_as, id))));
+        for (peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.is_spare()) {
+            let goes_second = match peer {
+                _ if !is_urgent && to.owed.1 == Mono::NEVER => continue,
                 Peer::Member(_) if !cx.watches_links => continue,
-                Peer::Member(_) => wait * 3 / 2,
-                _ => wait,
+                Peer::Caller(_) if to.link_to.is_some() => continue,
+                Peer::Member(_) => true,
+                Peer::Neighbour(_) => cx.me > to.isd_as,
+                _ => false,
             };
-            to.owed.0.extend(news.iter().filter(|id| !to.holds.contains(id)));
+            to.owed.0.extend(news.iter().filter(|&&id| !held.contains(&(to.isd_as, id))));
             if !to.owed.0.is_empty() {
+                let wait = if goes_second { SPARE_WAIT * 3 / 2 } else { SPARE_WAIT };
                 to.owed.1 = to.owed.1.min(cx.now.mono + wait);
                 self.next_compare = self.next_compare.min(to.owed.1);
+            }
+        }
+    }
+
+    /// If no usual way has brought this urgent piece, the chains that follow it may not come either.
+    /// They are asked of those who had it, or else of the cores, whose reports may have brought it.
+    fn follow_up(&mut self, cx: &Cx, id: MaterialId) {
+        let mut holders = self.neighbours.values().filter(|it| it.holds.contains(&id));
+        let has_holder = holders.clone().next().is_some();
+        if holders.any(|it| !it.is_spare()) {
+            return;
+        }
+        let at = cx.now.mono + FOLLOW_UP_GAP;
+        for (peer, it) in &mut self.neighbours {
+            if it.holds.contains(&id) || !has_holder && matches!(peer, Peer::Member(_)) {
+                (it.follow_ups, it.compare_at) = (FOLLOW_UPS, it.compare_at.min(at));
+                self.next_compare = self.next_compare.min(at);
             }
         }
     }
@@ -394,7 +430,9 @@ impl Flood {
         };
         let overdue =
             Vec::from_iter(live(cx, since).filter(is_overdue).map(|(id, it)| (id, it.clone())));
-        for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
+        let usual =
+            self.neighbours.iter().filter(|(peer, to)| is_dialled(**peer) && !to.is_spare());
+        for (&peer, to) in usual {
             let is_held = |id| {
                 self.neighbours.values().any(|it| it.isd_as == to.isd_as && it.holds.contains(id))
             };
@@ -448,7 +486,9 @@ impl Flood {
                     send(cx, peer, Kind::Digest(digest.to_vec().into()));
                 }
                 let is_last = is_standby || matches!(peer, Peer::Caller(_));
+                neighbour.follow_ups = neighbour.follow_ups.saturating_sub(1);
                 neighbour.compare_at = match cx.store.state() {
+                    _ if neighbour.follow_ups > 0 => now + FOLLOW_UP_GAP,
                     _ if is_last => Mono::NEVER,
                     // It takes no calls, and so gets no offers.
                     State::CatchingUp => now + COMPARE_SOON,

@@ -488,3 +488,25 @@ fn a_far_member_is_offered_a_ban_that_the_links_have_not_brought_it() {
     bench.hear(9, Kind::Want(ids));
     assert!(matches!(sent_to_it(&mut bench, SECOND)[..], [Kind::Batch(_)]));
 }
+
+#[test]
+fn a_spare_way_carries_only_urgent_news_and_is_asked_for_what_follows() {
+    let (mut bench, far) = (Bench::new(), Peer::Caller(9));
+    let sender = Sender { peer: far, isd_as: NEIGHBOURS[0], interface: None };
+    bench.replica.on_opened(sender, Some(bench.chain(NEIGHBOURS[0])), bench.now);
+    bench.hear(9, Kind::Digest(vec![0; 16].into()));
+    bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[0])));
+    let sent_in = |bench: &mut Bench, seconds| {
+        let sent = (0..2 * seconds).flat_map(|_| bench.sent_after(SECOND / 2));
+        Vec::from_iter(sent.filter(|(to, _)| *to == far).map(|(_, kind)| kind))
+    };
+    assert_ne!(sent_in(&mut bench, 3), []);
+    bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[2])));
+    assert_eq!(sent_in(&mut bench, 5), []);
+
+    let root = bench.domain.authority(NEIGHBOURS[0]).unwrap();
+    let ban = root.decide(&Subject::Member(NEIGHBOURS[2]), false, START, bench.domain.trc());
+    bench.give(9, Material::Decision(ban.unwrap()));
+    let sent = sent_in(&mut bench, 8);
+    assert!(matches!(sent[..], [Kind::Digest(_), Kind::Digest(_)]), "{sent:?}");
+}

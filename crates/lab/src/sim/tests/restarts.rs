@@ -83,3 +83,23 @@ fn a_core_that_was_silent_for_a_moment_is_asked_again_where_a_spare_needs_it() {
     let answer = answer.unwrap();
     assert!(answer.segments().any(|it| (it.first(), it.last()) == (ia(X), ia(B))), "{answer:?}");
 }
+
+#[test]
+fn a_restarted_member_dials_its_many_peers_one_by_one() {
+    let peers = Vec::from_iter((3..13).map(|number| (number, format!("1-{number}"))));
+    let mut links = vec![("1-1", 2, "1-2", 1, "CHILD")];
+    for (number, peer) in &peers {
+        links.extend([("1-1", *number, &**peer, 1, "CHILD"), ("1-2", *number, peer, 2, "PEER")]);
+    }
+    let mut script = Script::small(&["1-1"], &links);
+    script.run_ms(30_000);
+    let kills = [0, 1, 2].map(|at| Fault::Kill(script.replica("1-2", at), DiskAfter::Kept));
+    kills.into_iter().for_each(|kill| script.world.begin(kill));
+    kills.into_iter().for_each(|kill| script.world.end(kill));
+    let dialled = [3_000, 20_000].map(|millis| {
+        script.run_ms(millis);
+        let connections = &script.world.nodes[script.replica("1-2", 0)].connections;
+        connections.keys().filter(|it| matches!(it, tessa_rpc::Peer::Neighbour(3..))).count()
+    });
+    assert!(dialled[0] <= 5 && dialled[1] == 10, "{dialled:?}");
+}
