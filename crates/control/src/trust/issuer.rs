@@ -160,8 +160,8 @@ impl Issuer {
         chain.ok()
     }
 
-    /// Signs a roster for each of our CA certificates whose present one lacks half of its chains,
-    /// or a decision of a replaced root.
+    /// Signs a roster for each of our CA certificates whose present one lacks half of its chains
+    /// once more are `issued`, or a decision of a replaced root.
     fn sign_rosters(&mut self, issued: &[Chain], trust: &mut TrustStore, now: Wall) {
         let key = &self.authority.key;
         let mut attested = Vec::from_iter(trust.by_replaced_roots(self.trc.isd, now));
@@ -179,7 +179,9 @@ impl Issuer {
             let is_listed = |member| trust.roster(ca).is_some_and(|roster| roster.lists(member));
             let unlisted = members.iter().filter(|member| !is_listed(member)).count();
             let is_attested = |it| trust.roster(ca).is_some_and(|roster| roster.attests(it));
-            unlisted >= WORTH_A_ROSTER.max(members.len() / 2)
+            // A sibling may hold the same certificates with other signatures, and would sign back.
+            let has_cause = !issued.is_empty() || trust.roster(ca).is_none();
+            has_cause && unlisted >= WORTH_A_ROSTER.max(members.len() / 2)
                 || !attested.iter().copied().all(is_attested)
         });
         let rosters: Vec<_> =

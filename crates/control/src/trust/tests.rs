@@ -510,3 +510,26 @@ fn a_spare_way_carries_only_urgent_news_and_is_asked_for_what_follows() {
     let sent = sent_in(&mut bench, 8);
     assert!(matches!(sent[..], [Kind::Digest(_), Kind::Digest(_)]), "{sent:?}");
 }
+
+/// Their certificates then differ only in the signatures, so each keeps its own.
+#[test]
+fn two_replicas_that_issue_in_one_second_do_not_replace_each_others_roster_for_ever() {
+    let (mut domain, trust) = founded();
+    domain.roll_over(Duration::ZERO, false, START).unwrap();
+    let mut replicas = [(); 2].map(|()| {
+        let mut trust = trust.clone();
+        trust.learn(Material::Trc(domain.trc().clone()), START).unwrap();
+        (Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone()), trust)
+    });
+    let generations = Vec::from_iter((0..10).map(|second| {
+        let now = START + second * SECOND;
+        replicas.iter_mut().for_each(|(issuer, trust)| _ = issuer.poll(trust, at(now)));
+        let pieces = replicas.iter().flat_map(|(_, trust)| trust.since(0).map(|it| it.1.clone()));
+        for piece in Vec::from_iter(pieces) {
+            replicas.iter_mut().for_each(|(_, trust)| drop(trust.learn(piece.clone(), now)));
+        }
+        replicas.each_ref().map(|(_, trust)| trust.generation())
+    }));
+    assert!(replicas[0].1.since(0).any(|(_, piece)| matches!(piece, Material::Roster(_))));
+    assert_eq!(generations[5], generations[9]);
+}
