@@ -227,12 +227,14 @@ impl World {
 
 #[test]
 fn only_a_later_decision_changes_one_in_any_order_of_events() {
-    for seed in 0..40 {
+    // With the roots' subjects alone, and with the hosts too.
+    for (seed, subjects) in (0..40).flat_map(|seed| [(seed, 4), (seed, 6)]) {
         let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
-        let mut story = vec![format!("seed {seed}")];
+        let mut story = vec![format!("seed {seed}, {subjects} subjects")];
         for _ in 0..25 {
             let (holder, is_online) = (rng.usize(..2), rng.bool());
-            let (step, subject, flag) = (rng.u8(..12), rng.usize(..8) % 6, rng.bool());
+            let (step, subject, flag) =
+                (rng.u8(..12), rng.usize(..subjects + 2) % subjects, rng.bool());
             story.push(format!("{:?}", (step, holder, is_online, subject, flag)));
             match step {
                 0..5 => world.decide(holder, is_online, subject, flag),

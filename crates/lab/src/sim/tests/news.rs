@@ -63,3 +63,16 @@ fn ways_past_the_cores_outlast_a_restart_of_all_replicas_at_once() {
     kills.into_iter().for_each(|kill| script.world.end(kill));
     assert!(script.keeps_hearing(Y));
 }
+
+#[test]
+fn ways_past_the_cores_outlast_a_restart_of_each_replica_in_turn() {
+    let mut script = Script::small(&[A, X], &BELOW_X);
+    script.each_replica(X, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    for replica in script.world.replicas_of(ia(Y)) {
+        let kill = Fault::Kill(replica, DiskAfter::Kept);
+        script.world.begin(kill);
+        script.world.end(kill);
+        script.run_ms(3_000);
+    }
+    assert!(script.keeps_hearing(Y));
+}
