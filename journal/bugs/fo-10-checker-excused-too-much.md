@@ -12,4 +12,4 @@
   `failover_1s_is_broken_by_a_flow_that_returns_to_a_link_that_drops_large_packets` and
   `a_stopped_end_excuses_only_the_time_on_a_failed_link_that_is_near_it`. Three older tests had an unknown outcome with no
   fault before it. Their histories now have one, and their assertions are unchanged.
-- **Left** (KN-20): the checker allows 2 s for a busy reply, does not count too few paths, and does not time faults from outside.
+- **Left:** [KN-20](kn-20-checker-excuses.md).

@@ -36,6 +36,8 @@ struct Slot {
 }
 
 const SLOT: Nanos = SECOND / 10;
+/// A fault from outside may have ended so long before the lab saw that.
+const NOTICED_IN: Nanos = SECOND;
 
 impl Window {
     /// Works out the worst delay, once every message of the window has had its time.
@@ -133,15 +135,14 @@ impl Losses {
         self.flows.entry(flow).or_default().entry(t / SLOT).or_default()
     }
 
-    pub fn close(
-        self,
-        world: &World,
-        traffic: &Traffic,
-        found: &mut EventFindings,
-        tally: &mut Tally,
-    ) {
+    /// Returns the longest stay.
+    pub fn close(self, world: &World, traffic: &Traffic, tally: &mut Tally) -> Nanos {
         let fault = &world.faults[self.fault];
-        let stretches = stretches(world, &fault.during);
+        let (kind, unsure) =
+            if fault.is_outside { ("outside fault", NOTICED_IN) } else { ("event", 0) };
+        let start = fault.during.start;
+        let during = start..fault.during.end.saturating_sub(unsure).max(start);
+        let stretches = stretches(world, &during);
         let downs: Vec<_> = stretches.iter().map(|it| world.links_down(excusing(it))).collect();
         let mut judged: Vec<_> = (stretches.iter().zip(&downs))
             .map(|(stretch, down)| Judged::new(world, down, excusing(stretch)))
@@ -149,7 +150,7 @@ impl Losses {
         let mut longest = 0;
         for (number, slots) in self.flows {
             let flow = &traffic.flows[number as usize];
-            let mut worst = Stay::within(&slots, &fault.during);
+            let mut worst = Stay::within(&slots, &during);
             // Searching for a flow's path is dear, and only needed where it can change the result.
             if worst.is_some_and(|stay| stay.lasted > longest.min(FAILOVER)) {
                 let mut since = fault.during.start;
@@ -167,11 +168,11 @@ impl Losses {
                 tally.check(lasted <= FAILOVER, || {
                     let (event, flow) = (fault.event.index + 1, flow.describe(number as usize));
                     let [lost, ms] = [first_loss - fault.during.start, lasted].map(|t| t / 1_000_000);
-                    format!("event {event}: {flow} lost a message after {lost} ms and used the link {ms} ms later")
+                    format!("{kind} {event}: {flow} lost a message after {lost} ms and used the link {ms} ms later")
                 });
             }
         }
-        found.moved_off = Some(longest);
+        longest
     }
 }
 

@@ -230,7 +230,7 @@ impl Judge {
             Fact::Event(event) => self.begin(t, event)?,
             Fact::Outside(event) => {
                 self.check_links(event)?;
-                self.world.faults.push(Fault::new(t, event, true));
+                self.add_fault(Fault::new(t, event, true));
             }
             Fact::Undo { index } | Fact::OutsideEnd { index } => {
                 let which = (*index, matches!(fact, Fact::OutsideEnd { .. }));
@@ -331,8 +331,11 @@ impl Judge {
     }
 
     fn close_losses(&mut self, losses: Losses) {
-        let found = &mut self.events[self.world.faults[losses.fault].event.index];
-        losses.close(&self.world, &self.traffic, found, &mut self.promises.failover_1s);
+        let fault = &self.world.faults[losses.fault];
+        let longest = losses.close(&self.world, &self.traffic, &mut self.promises.failover_1s);
+        if !fault.is_outside {
+            self.events[fault.event.index].moved_off = Some(longest);
+        }
     }
 
     #[inline]
@@ -428,12 +431,17 @@ impl Judge {
         found.endpoints_hit =
             (!event.links.is_empty()).then(|| self.traffic.senders_over(t, &event.links));
         self.windows.played(event.index, t);
+        self.add_fault(Fault::new(t, event, false));
+        Ok(())
+    }
+
+    fn add_fault(&mut self, fault: Fault) {
+        let event = &fault.event;
         if event.harm != Harm::Slight && !event.links.is_empty() {
             self.losses.push(Losses::new(self.world.faults.len()));
             event.links.iter().for_each(|link| self.harmed[*link] = true);
             self.traffic.mark_harmed(&self.harmed);
         }
-        self.world.faults.push(Fault::new(t, event, false));
-        Ok(())
+        self.world.faults.push(fault);
     }
 }

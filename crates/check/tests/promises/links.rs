@@ -154,3 +154,22 @@ fn busy_when_overloaded_is_broken_by_an_unknown_that_no_fault_explains() {
     unknown(History::new().with(1_000, cut(json!([0])))).breaks("busy_when_overloaded");
     unknown(History::new().with(1_000, cut(json!([0, 1])))).keeps("busy_when_overloaded");
 }
+
+#[test]
+fn failover_1s_is_broken_by_a_flow_that_stays_on_a_link_that_was_cut_from_outside() {
+    let last_use_at = |ms| {
+        let history =
+            History::new().with(20_000, json!({"type": "outside", "links": [0], "harm": "cut"}));
+        let history = history.delivered(0, 20_100, 0, 20_300).delivered(1, ms, 0, ms + 200);
+        history.with(25_000, json!({"type": "outside_end", "index": 0}))
+    };
+    last_use_at(21_000).keeps("failover_1s");
+    last_use_at(21_200).breaks("failover_1s");
+    last_use_at(24_900).keeps("failover_1s");
+}
+
+#[test]
+#[should_panic = "left: []"]
+fn kn_20_a_busy_that_takes_over_its_second_breaks_the_promise() {
+    History::new().lookup(1_000, 2_800, json!({"outcome": "busy"})).breaks("busy_when_overloaded");
+}

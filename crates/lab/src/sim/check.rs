@@ -14,6 +14,10 @@ use tessa_wire::{IsdAs, LinkTo};
 use super::world::{NodeId, Observation, World};
 
 const EXCLUDED_WITHIN: Duration = Duration::from_secs(5);
+/// For a bounded set, and for a whole one.
+const BUSY_WITHIN: [Duration; 2] = [Duration::from_millis(1_000), Duration::from_millis(1_300)];
+/// The most that a question and its reply take between a host and its replica.
+const HOST_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// A repaired link may be held down for this long: detection, damping and the flood.
 const RESTORED_WITHIN: Duration = Duration::from_secs(40);
 
@@ -247,6 +251,13 @@ impl Checker {
             self.expect(world, Promise::BusyWhenOverloaded, replied, || {
                 format!("{}, and did not reply", asked())
             });
+            if let Outcome::Busy { .. } = attempt.outcome {
+                let took = world.elapsed() - began;
+                let is_in_time = took <= BUSY_WITHIN[usize::from(wide)] + HOST_ROUND_TRIP;
+                self.expect(world, Promise::BusyWhenOverloaded, is_in_time, || {
+                    format!("{}, and said busy only after {took:.3?}", asked())
+                });
+            }
         }
         if let Outcome::Answered { partial } = attempt.outcome {
             let expired = attempt.segments().find(|segment| segment.expiry() <= world.wall());
