@@ -83,6 +83,7 @@ pub(crate) struct Log {
 }
 
 struct InFlight {
+    began: Mono,
     upto: u64,
     length: usize,
     replaces: bool,
@@ -110,6 +111,11 @@ impl Log {
         self.synced && change <= self.written
     }
 
+    /// For how long the write that is under way has been.
+    pub fn writing_for(&self, now: Mono) -> Duration {
+        self.in_flight.as_ref().map_or(Duration::ZERO, |write| now - write.began)
+    }
+
     /// The write to start now, or else when to ask again. `awaited` is whether an acknowledgement
     /// hangs on it.
     pub fn poll(&mut self, table: &Table, awaited: bool, now: Mono) -> Result<DiskWrite, Mono> {
@@ -118,7 +124,8 @@ impl Log {
             return Err(Mono::NEVER);
         }
         let lazily = *self.dirty_since.get_or_insert(now) + self.lazy_for;
-        let due = if awaited { self.not_before } else { self.not_before.max(lazily) };
+        let due =
+            if awaited || self.failing { self.not_before } else { self.not_before.max(lazily) };
         if now < due {
             return Err(due);
         }
@@ -129,8 +136,12 @@ impl Log {
             start == 0,
             table.changed_after(after).map(|(_, slot)| self.sealer.seal(slot.entry())),
         );
-        self.in_flight =
-            Some(InFlight { upto: table.changes(), length: start + bytes.len(), replaces });
+        self.in_flight = Some(InFlight {
+            began: now,
+            upto: table.changes(),
+            length: start + bytes.len(),
+            replaces,
+        });
         self.dirty_since = None;
         self.not_before = now + COMMIT_GAP;
         Ok(if replaces { DiskWrite::Replace(bytes) } else { DiskWrite::Append(bytes) })

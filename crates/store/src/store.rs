@@ -182,6 +182,11 @@ impl Store {
         self.log.failing
     }
 
+    /// For how long the disk has been at its present write. Nothing new is acknowledged meanwhile.
+    pub fn writing_for(&self, now: Mono) -> Duration {
+        self.log.writing_for(now)
+    }
+
     /// Its counters.
     pub fn counters(&self) -> Counters {
         Counters {

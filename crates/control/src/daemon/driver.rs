@@ -176,7 +176,11 @@ impl<L: Logic> Driver<L> {
         setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
         self.front.tls.replace(SiblingTls::new(setup.internal_key.as_bytes())?);
         self.replica.on_reload(setup, self.clock.now());
-        interfaces::note(&self.data_dir, &self.replica.member().topology, self.clock.now().wall);
+        interfaces::note_later(
+            &self.data_dir,
+            &self.replica.member().topology,
+            self.clock.now().wall,
+        );
         Ok(())
     }
 

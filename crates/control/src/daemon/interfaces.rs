@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Mutex;
 
 use tessa_clock::Wall;
 use tessa_config::Topology;
@@ -31,6 +32,19 @@ pub(super) fn note(data_dir: &Path, topology: &Topology, now: Wall) -> Vec<IfId>
         write(&path, &known).unwrap_or_else(complain);
     }
     known.into_iter().filter_map(|(id, removed_at)| removed_at.map(|_| id)).collect()
+}
+
+/// The same on a thread of its own, since the disk may hang.
+pub(super) fn note_later(data_dir: &Path, topology: &Topology, now: Wall) {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let (data_dir, topology) = (data_dir.to_owned(), topology.clone());
+    let work = move || {
+        let _turn = ONE_AT_A_TIME.lock();
+        note(&data_dir, &topology, now);
+    };
+    if let Err(error) = std::thread::Builder::new().spawn(work) {
+        tracing::error!(%error, "links removed during a restart may go unnoticed");
+    }
 }
 
 fn read(path: &Path) -> io::Result<Known> {

@@ -1,5 +1,7 @@
 //! What operators and `tessa doctor` are told about the store, siblings and neighbours.
 
+use std::time::Duration;
+
 use serde_json::json;
 use tessa_ops::Snapshot;
 use tessa_rpc::Peer;
@@ -7,6 +9,9 @@ use tessa_store::{Shelf, State};
 
 use super::clock::{ClockGuard, Witness};
 use crate::context::Cx;
+
+/// Twice the time after which a put counts as not saved.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     let (state, counters) = (cx.store.state(), cx.store.counters());
@@ -23,6 +28,9 @@ pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     alarm.into_iter().for_each(|alarm| snapshot.alarm(alarm));
     if cx.store.disk_is_failing() {
         snapshot.alarm("the store cannot write to its disk, which may be full");
+    }
+    if cx.store.writing_for(cx.now.mono) >= HUNG_AFTER {
+        snapshot.alarm("the store's disk hangs, so this replica acknowledges nothing");
     }
     snapshot.gauge("tessa_store_ready", &[], f64::from(state != State::CatchingUp));
     snapshot.gauge("tessa_store_partial", &[], f64::from(state == State::Partial));

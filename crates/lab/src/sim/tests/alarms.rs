@@ -47,3 +47,13 @@ fn a_store_says_that_it_is_behind_and_then_that_it_is_partial() {
     script.run_ms(3_000);
     assert_eq!(script.alarms(node), "");
 }
+
+#[test]
+fn a_disk_that_hangs_raises_an_alarm() {
+    let mut script = Script::cold(20);
+    script.run_ms(5_000);
+    let node = script.replica(E, 1);
+    script.world.begin(Fault::SlowDisk(node, Duration::from_secs(600)));
+    script.run_ms(30_000);
+    assert!(script.alarms(node).contains("disk hangs"));
+}
