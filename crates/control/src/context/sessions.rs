@@ -21,6 +21,8 @@ use super::Sender;
 const DIAL_LIFETIME: Duration = Duration::from_secs(60);
 /// How often a connection that is waited for is tried while its far end is unproven.
 const KNOCK_GAP: Duration = Duration::from_millis(500);
+/// Longer than the pause between two calls to a member that does not answer.
+const UNANSWERED_FOR: Duration = Duration::from_millis(2_500);
 /// How much an unproven peer's messages may take up. Past that, it is hung up on.
 const MAX_HELD_BYTES: usize = 1 << 20;
 
@@ -28,6 +30,8 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 pub(crate) struct Sessions {
     open: BTreeMap<Peer, Session>,
     wanted_until: BTreeMap<IsdAs, Mono>,
+    /// When each dialled member last left a call unanswered.
+    unanswered: BTreeMap<IsdAs, Mono>,
 }
 
 struct Session {
@@ -71,6 +75,18 @@ impl Sessions {
             knock_from: Mono(0),
         };
         self.open.insert(sender.peer, session);
+        if let Peer::Member(member) = sender.peer {
+            self.unanswered.remove(&member);
+        }
+    }
+
+    pub fn on_unanswered(&mut self, member: IsdAs, now: Mono) {
+        self.unanswered.insert(member, now);
+    }
+
+    /// Whether `member` leaves our calls unanswered. A connection stays open long after its far end has died.
+    pub fn is_unanswered(&self, member: IsdAs, now: Mono) -> bool {
+        self.unanswered.get(&member).is_some_and(|&at| now < at + UNANSWERED_FOR)
     }
 
     /// The far end is now known by this chain, which is yet to be judged.

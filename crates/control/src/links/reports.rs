@@ -149,12 +149,14 @@ pub(super) fn take(
 }
 
 /// The cores that our up segments reach over links that are up: those we are connected to first,
-/// then the nearest.
+/// then the nearest. One that does not answer comes last, unless all are slow on a starved machine.
 pub(super) fn nearby_cores(cx: &mut Cx) -> Vec<IsdAs> {
     let mut cores = cx.links.cores.get_or_insert_with(|| rank_cores(&cx.store)).clone();
     cores.retain(|(core, _)| cx.trust.cores(cx.me.isd(), cx.now.wall).contains(core));
     cores.sort_by_key(|&(core, (blocked, latency))| {
-        (blocked, !cx.is_connected(Peer::Member(core)), latency)
+        let is_dead =
+            cx.sessions.is_unanswered(core, cx.now.mono) && !cx.work.is_starved(cx.now.mono);
+        (blocked, is_dead, !cx.is_connected(Peer::Member(core)), latency)
     });
     cores.into_iter().map(|(core, _)| core).collect()
 }

@@ -178,7 +178,8 @@ impl Replica {
 
     /// A member that is dialled has left a call unanswered, whether or not a connection is open.
     pub fn on_unanswered(&mut self, member: IsdAs, now: Now) {
-        self.modules.trust.ways.on_unanswered(member, now.mono);
+        self.cx.sessions.on_unanswered(member, now.mono);
+        self.modules.trust.ways.look_again();
     }
 
     /// A connection has opened. Another member's far end has shown `chain` and holds its key;

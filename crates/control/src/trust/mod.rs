@@ -373,7 +373,7 @@ impl Module for Trust {
             }
             Event::Connected(sender) => {
                 self.flood.on_proven(cx, sender);
-                self.ways.on_connected(sender.peer);
+                self.ways.look_again();
             }
             Event::Reloaded => self.ways.look_again(),
             Event::SpeakerChanged => {

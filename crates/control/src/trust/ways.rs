@@ -5,7 +5,6 @@
 //! members. While no core answers, the speaker dials along those, and the [flood](super::flood)
 //! takes it from there.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -29,33 +28,17 @@ const ASK_GAPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(600
 const PATIENCE: Duration = Duration::from_secs(1);
 /// On a starved machine the cores are most likely just slow, and new connections would add to that.
 const STARVED_PATIENCE: Duration = Duration::from_secs(10);
-/// Longer than the pause between two calls to a member that does not answer.
-const UNANSWERED_FOR: Duration = Duration::from_millis(2_500);
 
 #[derive(Default)]
 pub struct Ways {
     ask_at: Mono,
     ask_gap: Duration,
-    /// When each dialled member last left a call unanswered.
-    unanswered: BTreeMap<IsdAs, Mono>,
     /// Since when no core has answered.
     lost_since: Option<Mono>,
     look_at: Mono,
 }
 
 impl Ways {
-    pub fn on_connected(&mut self, peer: Peer) {
-        if let Peer::Member(member) = peer {
-            self.unanswered.remove(&member);
-            self.look_again();
-        }
-    }
-
-    pub fn on_unanswered(&mut self, member: IsdAs, now: Mono) {
-        self.unanswered.insert(member, now);
-        self.look_again();
-    }
-
     /// The speaker or its connections have changed.
     pub fn look_again(&mut self) {
         self.look_at = Mono(0);
@@ -85,24 +68,19 @@ impl Ways {
         if now < self.look_at {
             return self.look_at;
         }
-        self.unanswered.retain(|_, at| now < *at + UNANSWERED_FOR);
         let cores = cx.trust.cores(cx.me.isd(), cx.now.wall);
-        let core = cores.iter().copied().find(|&core| self.answers(cx, core));
+        let core = cores.iter().copied().find(|&core| answers(cx, core));
         let lost_since = self.lost_since.take().unwrap_or(now);
         self.look_at = match core {
             _ if cx.member.topology.core || !cx.watches_links => Mono::NEVER,
             Some(core) => self.ask(cx, core),
             None => {
                 self.lost_since = Some(lost_since);
-                self.dial(cx, now - lost_since);
+                dial(cx, now - lost_since);
                 now + PATIENCE
             }
         };
         self.look_at
-    }
-
-    fn answers(&self, cx: &Cx, member: IsdAs) -> bool {
-        cx.is_connected(Peer::Member(member)) && !self.unanswered.contains_key(&member)
     }
 
     /// Returns when to ask next.
@@ -118,21 +96,25 @@ impl Ways {
         }
         self.ask_at
     }
+}
 
-    /// Dials as far down the list as it takes for one to answer.
-    fn dial(&self, cx: &mut Cx, waited: Duration) {
-        let patience = if cx.work.is_starved(cx.now.mono) { STARVED_PATIENCE } else { PATIENCE };
-        let mut ends = Vec::from_iter(held(cx).map(|way| far_end(cx, way)));
-        let is_core = |it: &IsdAs| cx.trust.cores(it.isd(), cx.now.wall).contains(it);
-        ends.sort_by_key(|end| (!is_core(end), end.isd() != cx.me.isd(), *end));
-        ends.dedup();
-        let members = ends.into_iter().filter(|&member| !paths_to(cx, member).is_empty());
-        for member in Vec::from_iter(members.take(waited.div_duration_f32(patience) as usize)) {
-            if cx.dial(member) && self.answers(cx, member) {
-                return;
-            }
+/// Dials as far down the list as it takes for one to answer.
+fn dial(cx: &mut Cx, waited: Duration) {
+    let patience = if cx.work.is_starved(cx.now.mono) { STARVED_PATIENCE } else { PATIENCE };
+    let mut ends = Vec::from_iter(held(cx).map(|way| far_end(cx, way)));
+    let is_core = |it: &IsdAs| cx.trust.cores(it.isd(), cx.now.wall).contains(it);
+    ends.sort_by_key(|end| (!is_core(end), end.isd() != cx.me.isd(), *end));
+    ends.dedup();
+    let members = ends.into_iter().filter(|&member| !paths_to(cx, member).is_empty());
+    for member in Vec::from_iter(members.take(waited.div_duration_f32(patience) as usize)) {
+        if cx.dial(member) && answers(cx, member) {
+            return;
         }
     }
+}
+
+fn answers(cx: &Cx, member: IsdAs) -> bool {
+    cx.is_connected(Peer::Member(member)) && !cx.sessions.is_unanswered(member, cx.now.mono)
 }
 
 /// The paths to `member` along the ways that lead there.
