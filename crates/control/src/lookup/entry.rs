@@ -76,8 +76,12 @@ impl Entry {
     ) {
         self.list_sources(cx, name, upstreams);
         self.parts.values_mut().for_each(|part| part.judge(cx));
-        // Making a view is the costly step. It can wait while the outcome is "wait" anyway.
-        let asking = self.parts.values().any(|part| part.open[0].is_some());
+        // Making a view is the costly step. It can wait while the outcome is "wait" anyway, but
+        // not for a dead source, to which some question is always open.
+        let is_awaited = |(&source, part): (&Source, &Part)| {
+            part.open[0].is_some() && !(self.view.is_invalid() && upstreams.seems_dead(cx, source))
+        };
+        let asking = self.parts.iter().any(is_awaited);
         let verdict = |request| self.verdict(cx, request, conditions, upstreams);
         let is_worth_it = !asking
             || self.view.gaps.partial
@@ -308,12 +312,7 @@ impl Entry {
         if uses_shelf {
             gaps.partial |= conditions.synced_for(request)?;
         }
-        // A part may have come since the view was made, and is then a reason to make it anew.
-        let has_segments =
-            |part: &Part| part.fetched.iter().any(|it| !it.set.segments().is_empty());
-        let can_do_without = uses_shelf
-            || !self.view.set.segments().is_empty()
-            || self.view.is_invalid() && self.parts.values().any(has_segments);
+        let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
         let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
         // A missing report is usually just late, and a partial answer would be asked for again.
         if !overdue && self.view.unsure_since.is_some_and(|since| cx.now.mono - since < REPORT_WAIT)

@@ -30,6 +30,14 @@ pub(super) enum Source {
 }
 
 impl Source {
+    /// The one core that it stands for.
+    pub fn core(self) -> Option<IsdAs> {
+        match self {
+            Source::Core(core, _) | Source::Also(core) | Source::Gatherer(core) => Some(core),
+            Source::AnyCore(_) => None,
+        }
+    }
+
     /// What it is asked for, as its part of the set `name`.
     pub fn name(self, name: SetName) -> SetName {
         match self {

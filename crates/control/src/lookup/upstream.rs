@@ -109,10 +109,14 @@ impl Upstreams {
 
     /// Whether an answer from this source is not worth waiting for. An old silence proves nothing.
     pub fn is_silent(&self, source: Source, now: Mono) -> bool {
-        let (Source::Core(core, _) | Source::Also(core) | Source::Gatherer(core)) = source else {
-            return false;
-        };
-        self.failed.get(&core).is_some_and(|core| core.silent && now < core.avoid_until)
+        let failed = source.core().and_then(|core| self.failed.get(&core));
+        failed.is_some_and(|core| core.silent && now < core.avoid_until)
+    }
+
+    /// The same, or it does not even take calls.
+    pub fn seems_dead(&self, cx: &Cx, source: Source) -> bool {
+        self.is_silent(source, cx.now.mono)
+            || source.core().is_some_and(|core| cx.sessions.is_unanswered(core, cx.now.mono))
     }
 
     /// Whether `core` has been silent for a while, and another one is now preferred for `source`.
