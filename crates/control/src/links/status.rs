@@ -9,6 +9,7 @@ use tessa_store::{Shelf, State};
 
 use super::clock::{ClockGuard, Witness};
 use crate::context::Cx;
+use crate::trust::ways;
 
 /// Twice the time after which a put counts as not saved.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
@@ -35,7 +36,8 @@ pub(super) fn store(cx: &Cx, snapshot: &mut Snapshot) {
     snapshot.gauge("tessa_store_ready", &[], f64::from(state != State::CatchingUp));
     snapshot.gauge("tessa_store_partial", &[], f64::from(state == State::Partial));
     snapshot.gauge("tessa_store_catch_up_seconds", &[], counters.catch_up.as_secs_f64());
-    snapshot.gauge("tessa_segments_stored", &[], counters.segments as f64);
+    let own_segments = counters.segments - ways::held(cx).count() as u64;
+    snapshot.gauge("tessa_segments_stored", &[], own_segments as f64);
     let now = cx.now.wall;
     // A segment of one hop only lists a core's peers.
     let mut own =

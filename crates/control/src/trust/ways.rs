@@ -24,6 +24,8 @@ const MAX_WAYS: usize = 4;
 const OF_EACH_KIND: usize = 2;
 /// The pause between questions for ways doubles from the first to the second, as the network settles.
 const ASK_GAPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(600)];
+/// A new speaker that finds ways in the store goes on from this pause, and so adds nothing to a restart.
+const SETTLED: Duration = Duration::from_secs(120);
 /// Each time that this passes without an answer, one more way is tried.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// On a starved machine the cores are most likely just slow, and new connections would add to that.
@@ -57,7 +59,10 @@ impl Ways {
             if let Ok(way) = cx.verifier.verify(&cx.trust, way, cx.now.wall) {
                 let renew_in = ((way.expiry() - cx.now.wall) / 4).max(ASK_GAPS[0]);
                 self.ask_at = self.ask_at.min(cx.now.mono + renew_in);
-                cx.store.share([Record::Segment(Shelf::Beacon, way)], cx.now);
+                if held(cx).all(|old| *old != way) {
+                    // One that is refused comes again with the next answer.
+                    cx.store.put(vec![Record::Segment(Shelf::Beacon, way)], cx.now).ok();
+                }
             }
         }
         self.look_again();
@@ -86,6 +91,9 @@ impl Ways {
     /// Returns when to ask next.
     fn ask(&mut self, cx: &mut Cx, core: IsdAs) -> Mono {
         let now = cx.now.mono;
+        if self.ask_at == Mono(0) && held(cx).any(|way| way.servable(cx.now.wall + SETTLED)) {
+            (self.ask_at, self.ask_gap) = (now + SETTLED / 2, SETTLED);
+        }
         if self.ask_at <= now {
             if let Err(at) = cx.work.allows(Need::Refresh, now) {
                 return at;
@@ -176,7 +184,7 @@ fn choose(cx: &Cx, asker: IsdAs) -> Vec<Verified<Segment>> {
 }
 
 /// They share the shelf on which a core keeps the beacons that it has originated.
-fn held(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
+pub(crate) fn held(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
     cx.store.segments(Shelf::Beacon).filter(|way| way.last() != cx.me)
 }
 
