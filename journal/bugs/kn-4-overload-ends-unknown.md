@@ -4,14 +4,30 @@
 - **Showed as** 2.2 to 3.0 million unknown of 15 in `transit-peak.yaml --rate 500000`. With its small forms mended
   ([FO-2](fo-2-slow-application.md), [FO-3](fo-3-full-line.md), [MSG-11](msg-11-past-the-handshake-limit.md),
   [MSG-12](msg-12-full-inbox.md)), one run still left 3.5 million.
-- **Cause,** as far as the simulator shows it. To a sparse flow, a queue that grows between two of its packets looks like
-  a longer way, so no window reacted. And every silent peer is probed four times a second or more, which with thousands
-  of peers keeps the queue full by itself, also after the load has fallen.
-- **Fix.** A host believes round trips of over a second of only eight paths, and then of one a second. A peer stays
-  under the host's window until an answer shows that its trouble is over. With 600 flows at twice a router's capacity,
-  none is unknown after the first 10 s. This was not run again at full size.
-- **Tried and failed.** A budget for the probes of silent peers: an answer that had queued for seconds then ended the
-  silence, and more were unknown than before. Keeping overdue packets in the host's window changed little.
-- **Still open.** 2,000 such flows, or a queue of 8 s, collapse as before. Next, try that budget together with a rule
-  that only a timely answer ends a silence.
-- **Tests.** `sparse_flows_through_a_deep_queue_are_told_not_sent`. The same with `very_many_` is expected to fail.
+- **Causes.**
+  - To a sparse flow, a queue that grows between two of its packets looks like a longer way, so no window reacted.
+  - RTOs grew past their margin only while a third of the answers were late, so that is where an overload settled. Each false timeout
+    cost a resend, and moved peers to longer paths, which took still more of the machine.
+  - New messages followed overdue ones into the queue, some after they had waited for seconds.
+  - Every silent peer was probed four times a second or more, which with thousands of peers keeps a queue full by itself.
+- **Fix.** A host believes round trips of over a second of only eight paths, and then of one a second. RTOs grow from a tenth of late answers.
+  A host that needs this is swamped: its peers stay on their paths, send nothing behind an overdue message, and refuse what has
+  waited for a second. The probes of silent peers have a budget, and only a timely answer ends a silence.
+- **Cost.** A swamped host leaves a silent path with no notice two rungs later. With a hundred silent peers and no other, it finds
+  each of them again only after some seconds.
+
+One run each on 32 cores, on different machines:
+
+| Run | Refused, before; after | Unknown, before; after |
+| --- | --- | --- |
+| `transit-peak.yaml --rate 500000`, of 15 million | 9,073,520; 3,700,559 | 364,897; 6,372 |
+| `peak-cut.yaml --rate 650000` | 5,884,371; 0 | 25,401; 0 |
+| `peak-cut.yaml --rate 1000000`, of 30 million | Not run; 4,264,850 | Not run; 221 |
+
+- **Tried and failed.** The budget alone: an answer that had queued for seconds ended the silence, and more were unknown than before.
+  Keeping overdue packets in the host's window changed little. On six cores, switching off the intake, the shared evidence or the comparison of paths
+  changed nothing beyond the noise; keeping peers on their paths did.
+- **Still open.** In both overloads some lookups get no reply in 2 s. In the simulator, 2,000 flows through a queue of 3 s get
+  a quarter of its capacity, and leave 13% unknown in the first 10 s.
+- **Tests.** `a_swamped_host_sends_little_into_a_deep_queue_and_little_on_detours`, `the_probes_of_very_many_silent_peers_do_not_keep_a_queue_full`,
+  `sparse_flows_through_a_deep_queue_are_told_not_sent`. The last with `very_many_` is expected to fail.

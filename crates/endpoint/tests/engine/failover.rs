@@ -504,6 +504,31 @@ fn a_false_alarm_resends_only_what_is_in_flight_and_a_later_cut_is_still_met_at_
     assert_all_delivered(&world, ms(65));
 }
 
+/// Links 1 and 5 end at one router, which dies. Only the first is noticed, and no link state comes.
+#[test]
+fn a_flow_keeps_off_a_dead_routers_other_link_until_the_link_states_have_come() {
+    for pause in [2, 5] {
+        let mut world = warmed(&[
+            (ALICE, NEAR, 10),
+            (NEAR, BOB, 10),
+            (ALICE, FAR, 30),
+            (FAR, BOB, 30),
+            (ALICE, NEAR, 60),
+        ]);
+        // The message is resent for the notice, but its receipt still comes.
+        let first = world.send(ALICE, BOB, 100);
+        world.run(ms(35));
+        [1, 5].into_iter().for_each(|link| world.link(link).faults[0] = Fault::CUT);
+        world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+        world.run(ms(1));
+        stream(&mut world, 100, ms(500), pause * SECOND);
+        world.stall(BOB, ms(250));
+        stream(&mut world, 100, ms(200), SECOND);
+        assert!(world.messages[first].resent_at.is_some());
+        assert!(world.messages.iter().all(|it| it.last_use(5).is_none()), "after {pause} s");
+    }
+}
+
 #[test]
 fn a_link_that_comes_back_from_an_outage_has_raised_no_false_alarm() {
     let mut world = diamond();

@@ -87,10 +87,14 @@ fn a_quiet_flow_leaves_a_cut_link_as_fast_as_a_busy_one() {
     assert!(delay(10_000) <= delay(500) + ms(20), "{:?}", [delay(10_000), delay(500)]);
 }
 
-/// A session on ways of 480 and 500 ms, there and back, that has been quiet for 10 s.
-fn quiet_on_long_ways() -> World {
-    let mut world =
-        warmed(&[(ALICE, NEAR, 120), (NEAR, BOB, 120), (ALICE, FAR, 125), (FAR, BOB, 125)]);
+/// A session that has been quiet for 10 s, on two ways whose links take about `each` ms.
+fn quiet_on_long_ways(each: u64) -> World {
+    let mut world = warmed(&[
+        (ALICE, NEAR, each),
+        (NEAR, BOB, each),
+        (ALICE, FAR, each + 5),
+        (FAR, BOB, each + 5),
+    ]);
     stream(&mut world, 256, ms(100), 2 * SECOND);
     world.run(10 * SECOND);
     world
@@ -99,7 +103,7 @@ fn quiet_on_long_ways() -> World {
 #[test]
 fn a_quiet_flow_on_a_long_path_has_its_second_whenever_the_cut_comes() {
     for after in [0, 200, 400, 500] {
-        let mut world = quiet_on_long_ways();
+        let mut world = quiet_on_long_ways(120);
         let (message, before) = (world.send(ALICE, BOB, 256), world.host(ALICE).stats().probes);
         world.run(ms(after));
         let probes = world.host(ALICE).stats().probes - before;
@@ -112,7 +116,7 @@ fn a_quiet_flow_on_a_long_path_has_its_second_whenever_the_cut_comes() {
 
 /// Sends a message on long ways, after a planned stop whose goodbyes were lost.
 fn outcome_after_lost_goodbyes(is_reported: bool) -> Outcome {
-    let mut world = quiet_on_long_ways();
+    let mut world = quiet_on_long_ways(70);
     world.link(2).faults = [Fault::CUT; 2];
     let now = world.now;
     world.host(ALICE).set_link(BOB, 2, is_reported, now);

@@ -141,13 +141,55 @@ fn a_flow_is_back_at_its_rate_soon_after_heavy_loss_has_ended() {
     }
 }
 
-/// So many `senders` offer a hundred receivers twice what a router carries, which queues for seconds.
-fn assert_deep_queue_is_survived(senders: u64, queue: Duration) {
+#[test]
+fn a_flow_is_back_soon_after_heavy_loss_on_a_line_that_has_become_longer() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    stream(&mut world, 2000, ms(5), 2 * SECOND);
+    let longer = Fault { delay: ms(80), ..Fault::default() };
+    world.link(1).faults[0] = Fault { loss: 0.75, ..longer };
+    stream(&mut world, 2000, ms(5), 7 * SECOND);
+    world.link(1).faults[0] = longer;
+    stream(&mut world, 2000, ms(5), 3 * SECOND);
+    let first = world.messages.len();
+    stream(&mut world, 2000, ms(5), 3 * SECOND);
+    world.run(6 * SECOND);
+    assert_eq!(tally(&world, first..first + 600), [600, 0, 0]);
+}
+
+#[test]
+fn a_flow_whose_messages_are_all_refused_still_finds_out_that_the_loss_has_ended() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    let offer = |world: &mut World, seconds| {
+        let first = world.messages.len();
+        for _ in 0..20 * seconds {
+            world.send_as(ALICE, BOB, 60_000, |it| it.timeout = 2 * SECOND);
+            world.run(ms(50));
+        }
+        first..world.messages.len()
+    };
+    let mut later = Vec::new();
+    for _ in 0..6 {
+        offer(&mut world, 2);
+        world.link(1).faults[0].loss = 0.85;
+        offer(&mut world, 8);
+        world.link(1).faults = Default::default();
+        offer(&mut world, 3);
+        later.push(offer(&mut world, 2));
+    }
+    world.run(3 * SECOND);
+    later.into_iter().for_each(|it| assert_eq!(tally(&world, it), [40, 0, 0]));
+}
+
+/// So many `senders` offer a hundred receivers twice what a router carries, which queues for seconds. They
+/// may have a `detour` to it. Returns the tallies of 10 s, of 10 s more, and of 6 and 2 s at half its capacity.
+fn deep_queue(senders: u64, queue: Duration, detour: bool) -> (World, [[usize; 3]; 4]) {
     let members = |isd, count: u64| (10..10 + count).map(|asn| IsdAs::new(isd, asn)).collect();
     let (senders, receivers): (Vec<_>, Vec<_>) = (members(4, senders), members(5, 100));
     let mut links = vec![(ALICE, BOB, 20)];
     links.extend(senders.repeat(2).into_iter().map(|it| (it, ALICE, 1)));
     links.extend(receivers.iter().map(|&it| (BOB, it, 1)));
+    links.extend(detour.then_some((ALICE, FAR, 20)));
+    links.extend(detour.then_some((senders[0], FAR, 20)));
     let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
     senders.iter().chain(&receivers).for_each(|&it| world.start(it, Default::default()));
     for &from in &senders {
@@ -168,7 +210,13 @@ fn assert_deep_queue_is_survived(senders: u64, queue: Duration) {
     };
     let phases = [offer(4, 10), offer(4, 10), offer(1, 6), offer(1, 2)];
     world.run(6 * SECOND);
-    let all @ [_, steady, _, after] = phases.map(|it| tally(&world, it));
+    let tallies = phases.map(|it| tally(&world, it));
+    println!("{} senders, {queue:?}: {tallies:?}", senders.len());
+    (world, tallies)
+}
+
+fn assert_deep_queue_is_survived(senders: u64, queue: Duration) {
+    let all @ [_, steady, _, after] = deep_queue(senders, queue, false).1;
     assert!(steady[0] > 10_000 && steady[2] < 400 && after[0] > 1500, "it has collapsed: {all:?}");
 }
 
@@ -177,7 +225,22 @@ fn sparse_flows_through_a_deep_queue_are_told_not_sent() {
     [SECOND, 3 * SECOND].into_iter().for_each(|queue| assert_deep_queue_is_survived(6, queue));
 }
 
-/// A known fault. The probes of 2,000 silent peers alone keep the queue full.
+#[test]
+fn the_probes_of_very_many_silent_peers_do_not_keep_a_queue_full() {
+    let all @ [_, steady, _, after] = deep_queue(20, 3 * SECOND, false).1;
+    assert!(steady[0] > 4000 && steady[2] < 40 && after[0] > 500, "{all:?}");
+}
+
+#[test]
+fn a_swamped_host_sends_little_into_a_deep_queue_and_little_on_detours() {
+    let (world, [onset, ..]) = deep_queue(6, 3 * SECOND, true);
+    let paths = world.messages.iter().flat_map(|it| &it.packets).map(|it| it.1.hops());
+    let detours = paths.filter(|hops| hops[1].isd_as == FAR).count();
+    println!("{detours} detours");
+    assert!(onset[2] < 1500 && detours < 1200, "{onset:?}, and {detours} detours");
+}
+
+/// A known fault. With 2,000 flows, only a quarter of what the router could carry gets through.
 #[test]
 #[should_panic(expected = "it has collapsed")]
 fn very_many_sparse_flows_through_a_deep_queue_are_told_not_sent() {

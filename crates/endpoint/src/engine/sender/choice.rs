@@ -98,6 +98,12 @@ impl Choice {
         is_unsteady: bool,
         cx: &Context,
     ) -> Option<Ranked> {
+        if ladder.is_waiting_out(cx)
+            && let Some(current) = ranking.iter().find(|it| self.is_current(it) && !it.is_noticed)
+            && self.current.is_some_and(|key| !cx.paths[key].is_plainly_lossy())
+        {
+            return Some(*current);
+        }
         let order = |it: &Ranked| {
             // Where timeouts are mostly false, moving would only spread the queues. But a timeout that
             // still stands when its links are barred was real, and so are two that have been overtaken.
@@ -199,9 +205,15 @@ impl Choice {
     }
 
     /// When the order will change with time alone, at the latest.
-    pub fn changes_at(&self, now: Mono) -> Mono {
-        let bars = self.losses.all.iter().map(|it| it.first + GRACE);
-        bars.filter(|&at| at > now).min().unwrap_or(Mono::NEVER)
+    pub fn changes_at(&self, cx: &Context) -> Mono {
+        let since = self
+            .losses
+            .all
+            .iter()
+            .map(|it| it.first)
+            .chain(self.reports(cx).map(|it| it.reported_since));
+        let bars = since.map(|at| at + GRACE);
+        bars.filter(|&at| at > cx.now.mono).min().unwrap_or(Mono::NEVER)
     }
 
     /// Forgets the paths that have long had no use.

@@ -10,7 +10,7 @@ use tessa_trust::TrustStore;
 
 use super::backlog::Piece;
 use super::flight::Cargo;
-use super::ladder::{FEW, RETRY};
+use super::ladder::{FEW, RETRY, in_turn};
 use super::peer::Peer;
 use super::session::{Answered, Session, Stage};
 use super::{Context, PROMISE, Sender, SessionKey};
@@ -68,7 +68,7 @@ impl Peer {
             ranked = self.choice.cover(base, 2, &ranked, cx);
         } else {
             ranked.retain(|it| it.key != current);
-            ranked.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
+            in_turn(&mut ranked, cx);
             ranked.truncate(if rung > 2 || due.is_none() { FEW } else { usize::MAX });
         }
         let is_urgent = due.is_some() && !cx.is_overloaded(&self.rate);

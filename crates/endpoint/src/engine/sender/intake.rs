@@ -14,6 +14,7 @@ use super::PROMISE;
 use super::flight::{Cargo, Sent};
 use super::ladder::RETRY;
 use super::rate::QUEUED_BYTES;
+use super::record::CHECK;
 use super::route::PathKey;
 use super::window::LEAST;
 
@@ -95,8 +96,8 @@ impl Intake {
     /// When a probe may go in place of the messages that wait, with so many packets `awaited`. At a low
     /// rate, their own answers would take long to show that a fault has ended.
     pub fn scout_at(&self, awaited: usize) -> Mono {
-        let may_go = |it: &&Limit| !it.fell.1 && awaited <= self.run.min(CLEAN) as usize;
-        self.limit.as_ref().filter(may_go).map_or(Mono::NEVER, |it| it.lost_at + RETRY)
+        let limit = self.limit.as_ref().filter(|_| awaited <= self.run.min(CLEAN) as usize);
+        limit.map_or(Mono::NEVER, |it| it.lost_at + if it.fell.1 { PROMISE } else { RETRY })
     }
 
     /// The most that may be in flight, resends included, with round trips of `rtt`.
@@ -152,10 +153,13 @@ impl Intake {
         }
         self.run = self.run.saturating_add(1);
         let gap = now - std::mem::replace(&mut self.answered_at, now);
-        if let Some(limit) = self.limit.as_mut().filter(|_| !is_queued && self.run > CLEAN) {
+        // What looks like a queue may be a longer way, which stays however little is sent.
+        let is_over = self.run > CHECK.into();
+        let is_clean = is_over || !is_queued && self.run > CLEAN;
+        if let Some(limit) = self.limit.as_mut().filter(|_| is_clean) {
             let worked = 1.25 * self.worked[0].max(self.worked[1]);
-            let restored =
-                if limit.fell.1 { 0.0 } else { worked.max(MODEST).min(2.0 * limit.rate) };
+            let was_a_fault = !limit.fell.1 || is_over && now - limit.lost_at > PROMISE;
+            let restored = if was_a_fault { worked.max(MODEST).min(2.0 * limit.rate) } else { 0.0 };
             limit.rate = restored.max(limit.rate * gap.div_duration_f32(ROUND.0).min(0.5).exp2());
         }
         let is_pardoned = is_late && sent.at >= self.round.began;

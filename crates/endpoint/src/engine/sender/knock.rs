@@ -48,7 +48,9 @@ impl Peer {
         }
         let has_time = message.deadline - message.submitted > 2 * rto;
         let leaves_a_failover = rtt + 3 * rto + rtt / 2 <= PROMISE;
-        let is_due = is_quiet && (leaves_a_failover || self.was_cut_off || message.has_reserve());
+        // If its way has failed, a goodbye is more likely lost than the new way is to fail twice over.
+        let is_wary = self.was_cut_off && 2 * rto + rto / 2 <= PROMISE;
+        let is_due = is_quiet && (leaves_a_failover || is_wary || message.has_reserve());
         if !has_time || !is_due && session.knock.is_none() {
             return Some(piece);
         }

@@ -53,6 +53,11 @@ pub(super) struct Ladder {
 }
 
 impl Ladder {
+    /// Whether the peer keeps to its path, with no copy or probe on another, because the host is swamped.
+    pub fn is_waiting_out(&self, cx: &Context) -> bool {
+        self.rung < 3 && cx.rtt.is_swamped(cx.now.mono)
+    }
+
     /// The least copies of a packet. Two nearly always avoid one fault; a last try gets many.
     pub fn width(&self) -> usize {
         match self.copies {
@@ -61,6 +66,11 @@ impl Ladder {
             _ => 2,
         }
     }
+}
+
+/// Puts first the paths that have waited longest for a packet.
+pub(super) fn in_turn(paths: &mut Ranking, cx: &Context) {
+    paths.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
 }
 
 impl Peer {
@@ -215,7 +225,9 @@ impl Peer {
             let ranking = self.plan(cx);
             // Messages may not take a barred path, so a probe stands in for their copy.
             let base = self.choice.current.and_then(|key| cx.paths[key].place);
-            if let Some(base) = base.filter(|_| ranking.iter().any(|it| it.is_barred)) {
+            if let Some(base) = base.filter(|_| ranking.iter().any(|it| it.is_barred))
+                && !self.ladder.is_waiting_out(cx)
+            {
                 let mut cover = self.choice.cover(base, 0, &ranking, cx);
                 cover.insert_many(0, ranking.iter().copied().filter(|it| it.place == base));
                 cover.retain(|it| it.is_barred);
@@ -233,6 +245,9 @@ impl Peer {
             // Nothing waits. The next message takes the search up again.
             self.ladder.next_at = Mono::NEVER;
             return;
+        }
+        if self.is_silent(now) && !cx.calls.take_spare(now) {
+            return self.call(cx);
         }
         if cx.is_overloaded(&self.rate) && !cx.searches.take(now) {
             // Comparing paths and probing them would add to the overload.
@@ -265,18 +280,30 @@ impl Peer {
         if rung > 2 && (rung - 2).is_power_of_two() || rung == 2 && is_mostly_cut {
             self.ask_for_more(cx);
         }
-        // Those that have waited longest have their turn, as far as the budget goes.
         ranking.retain(|it| it.key != self.choice.current);
-        ranking.sort_by_key(|it| (it.key.map(|key| cx.paths[key].used_at), it.cost.to_bits()));
-        ranking.truncate(if rung > 3 || rung == 2 && cx.is_overloaded(&self.rate) {
-            FEW
-        } else {
-            usize::MAX
+        in_turn(&mut ranking, cx);
+        ranking.truncate(match rung {
+            _ if self.ladder.is_waiting_out(cx) => 0,
+            2 if !cx.is_overloaded(&self.rate) => usize::MAX,
+            3 if !cx.rtt.is_swamped(now) => usize::MAX,
+            _ => FEW,
         });
         if let Some(current) = self.choice.current {
             self.look_at(current, cx);
         }
         self.search(&ranking, rung < 3 || has_slept, cx);
+    }
+
+    /// One of many silent peers has its turn: a probe a second at most, on each path in turn.
+    fn call(&mut self, cx: &mut Context) {
+        let is_paid = cx.calls.take(cx.now.mono);
+        self.ladder.next_at = cx.now.mono + if is_paid { PROMISE } else { RETRY };
+        if is_paid {
+            let mut paths = self.choice.rank(cx);
+            in_turn(&mut paths, cx);
+            paths.truncate(1);
+            self.search(&paths, false, cx);
+        }
     }
 
     /// Probes a path with what was lost, or with the largest packet that it would be sent now.

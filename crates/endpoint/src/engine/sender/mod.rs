@@ -84,6 +84,9 @@ const SEARCH_BURST: usize = 1400;
 const SEARCHES: Budget = Budget::new(100, SEARCH_BURST as u64);
 /// Probes that prove a path: enough for 10 proofs at once. Answers earn more of these too.
 const TRIALS: Budget = Budget::new(25, 720);
+/// Rungs for peers that have fallen silent. Each answer that comes in time earns one, so this floor binds
+/// only a host that hears next to nothing. The probes of many such hosts would keep a queue full.
+const CALLS: Budget = Budget::new(12, 200);
 
 pub(super) struct Sender {
     pub cx: Context,
@@ -117,6 +120,7 @@ pub(super) struct Context {
     rtt: HostRtt,
     rate: HostRate,
     searches: Budget,
+    calls: Budget,
     full_knocks: Budget,
     trials: Budget,
     timers: Timers,
@@ -175,6 +179,7 @@ impl Sender {
             rtt: HostRtt::new(),
             rate: HostRate::new(),
             searches: SEARCHES,
+            calls: CALLS,
             full_knocks: knock::FULL_KNOCKS,
             trials: TRIALS,
             timers: Timers::new(),

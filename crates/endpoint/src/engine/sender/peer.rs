@@ -124,7 +124,9 @@ impl Peer {
             let [slow, fast] = [left, path].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
             self.recall(|sent| sent.path == left && sent.at + slow > now + fast + RETRY, cx);
             // Messages wait for a barred path's answer, for as long as they can afford.
-            let waits = self.ladder.rung > 0 && best.is_barred && best.is_suspect;
+            let must_leave = cx.paths[left].links.iter().any(|&id| cx.links[id].is_reported());
+            let is_risky = best.is_suspect || !best.has_answered && !must_leave;
+            let waits = self.ladder.rung > 0 && best.is_barred && is_risky;
             let rto = cx.paths[path].rtt.rto(&cx.rtt, now);
             self.ladder.wait_until =
                 if waits { self.choice.troubled_at + PROMISE - rto } else { Mono(0) };
@@ -137,7 +139,7 @@ impl Peer {
         {
             self.ladder.copies = 0;
         }
-        if self.ladder.copies > 0 || self.is_protected {
+        if self.ladder.copies > 0 && !self.ladder.is_waiting_out(cx) || self.is_protected {
             let mut open = ranking.clone();
             open.retain(|it| {
                 !it.is_barred || self.ladder.is_late && it.has_answered && it.loss < HEAVY / 2.0
@@ -151,13 +153,15 @@ impl Peer {
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
         self.rate.start(rtt - cx.paths[path].rtt.queued(rtt).min(rtt), now);
         let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
-        // The host's evidence changes all the time, and tells no peer.
+        // The host's evidence changes all the time, and tells no peer. Nor does the end of an overload.
         let review_at = if best.is_barred && !cx.is_overloaded(&self.rate) {
             review_at.min(now + LEAST_MARGIN)
+        } else if !best.is_sound() && self.ladder.is_waiting_out(cx) {
+            review_at.min(now + RETRY)
         } else {
             review_at
         };
-        self.plan_at = review_at.min(self.choice.changes_at(now)).min(self.try_growing(path, cx));
+        self.plan_at = review_at.min(self.choice.changes_at(cx)).min(self.try_growing(path, cx));
         ranking
     }
 
@@ -179,6 +183,11 @@ impl Peer {
         if is_late && !matches!(sent.cargo, Cargo::Hello) {
             self.on_false_timeout(&sent, cx);
         }
+        // An answer that has queued for so long shows no way that a message could take.
+        let is_timely = cx.paths[sent.path].rtt.queued(now - sent.at) <= PROMISE;
+        if is_timely {
+            cx.calls.earn_one_in(1);
+        }
         let (state, is_current) =
             (&mut cx.paths[sent.path], self.choice.current == Some(sent.path));
         let size = if sent.size >= state.mtu { u16::MAX } else { sent.size };
@@ -190,7 +199,9 @@ impl Peer {
             .take_if(|(lost, _)| is_current && size >= *lost && sent.at > self.ladder.widened);
         // Shrunk packets speak for those that it is sent now, but clear no link for larger ones.
         let needed = self.choice.losses.size().min(mtu);
-        if size >= self.choice.size.min(mtu) || matches!(sent.cargo, Cargo::Hello) {
+        if (is_timely || !self.is_silent(now)) && size >= self.choice.size.min(mtu)
+            || matches!(sent.cargo, Cargo::Hello)
+        {
             state.passed = state.passed.max(sent.at);
         }
         if (!is_late || now - sent.at < GRACE)
@@ -280,9 +291,11 @@ impl Peer {
     /// delay is then its path's, and no reason for the host to be slower to notice failures.
     fn is_outrun(&self, sent: &Sent, cx: &Context) -> bool {
         let others = self.choice.known.iter().filter(|&&key| key != sent.path);
-        others.map(|&key| &cx.paths[key]).any(|it| {
-            it.answered >= sent.at && cx.now.mono - sent.at > it.rtt.smoothed(&cx.rtt) + RETRY
-        })
+        // In an overload some path is always faster, until it is taken.
+        !cx.rtt.is_very_unsteady(cx.now.mono)
+            && others.map(|&key| &cx.paths[key]).any(|it| {
+                it.answered >= sent.at && cx.now.mono - sent.at > it.rtt.smoothed(&cx.rtt) + RETRY
+            })
     }
 
     /// Takes back what a timeout has done, as Eifel does (RFC 4015).

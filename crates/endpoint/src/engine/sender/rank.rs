@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tessa_clock::Mono;
 
 use super::choice::Choice;
-use super::links::PartId;
+use super::links::{Part, PartId};
 use super::losses::{AFTERMATH, GRACE};
 use super::record::{HEAVY, PROOF};
 use super::route::PathKey;
@@ -118,7 +118,20 @@ impl Choice {
                 cut_at = cut_at.max(Some(loss.first));
             }
         }
-        cut_at
+        // A report does so until the link's state has come, which names a dead router's other links too.
+        let bars = |it: &&Part| {
+            let age = cx.now.mono - it.reported_since;
+            age >= GRACE && (age < AFTERMATH || !it.down)
+        };
+        cut_at.max(self.reports(cx).filter(bars).map(|it| it.reported_since).max())
+    }
+
+    /// The links that have been reported down under the peer's packets.
+    pub fn reports<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Part> {
+        self.known.iter().map(|&key| &cx.paths[key]).flat_map(|state| {
+            let parts = state.links.iter().map(|&id| &cx.links[id]);
+            parts.filter(|it| it.is_reported() && state.used_at + PROMISE > it.reported_since)
+        })
     }
 
     fn judge(
@@ -159,7 +172,7 @@ impl Choice {
         }
         // A path can fail although its links work for others.
         let loss = f32::max(loss, record.lost / (record.packets() + 2.0));
-        let is_lossy = record.is_known() && record.lost > record.passed * HEAVY;
+        let is_lossy = record.is_lossy();
         let barred = if is_lossy { barred.max(1.0) } else { barred };
         let quiet_for = if state.is_some() { now - record.heard } else { Duration::MAX };
         // Half a proof will do for a path that has never lost anything itself.

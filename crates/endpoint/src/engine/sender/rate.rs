@@ -246,9 +246,9 @@ impl Rate {
         self.turned_away_at > Mono(0) && now - self.turned_away_at < PROMISE
     }
 
-    /// Whether a message has waited too long, while newer ones are being refused.
-    pub fn is_stale(&self, submitted: Mono, now: Mono) -> bool {
-        now - self.refused_at < PROMISE && now - submitted > PROMISE
+    /// Whether its backlog has been too long to join of late.
+    pub fn is_refusing(&self, now: Mono) -> bool {
+        now - self.refused_at < PROMISE
     }
 
     /// Whether a backlog of `bytes` is too long to join: a second in lasting congestion, and three in a
@@ -260,7 +260,7 @@ impl Rate {
         host: &HostRate,
         now: Mono,
     ) -> bool {
-        let longest = if now - self.refused_at < PROMISE {
+        let longest = if self.is_refusing(now) {
             PROMISE / 4
         } else if self.intake.is_limited(now)
             || self.window.is_overloaded(now)

@@ -104,6 +104,11 @@ impl Record {
         self.lost > 2.5
     }
 
+    /// Whether that rate is heavy.
+    pub fn is_lossy(&self) -> bool {
+        self.is_known() && self.lost > self.passed * HEAVY
+    }
+
     /// Whether more probes would tell nothing new: it is known, or passes no large packet.
     pub fn is_closed(&self) -> bool {
         self.is_known() || self.oversized > 2

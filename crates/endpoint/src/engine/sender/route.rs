@@ -120,6 +120,13 @@ pub(super) struct PathState {
     pub record: Record,
 }
 
+impl PathState {
+    /// Whether it is lossy, and no queue explains that: it has answered a later packet than all that are overdue.
+    pub fn is_plainly_lossy(&self) -> bool {
+        self.record.is_lossy() && self.answered > self.record.missed
+    }
+}
+
 impl Routes {
     pub fn find_or_want(&mut self, dst: IsdAs, policy: &Policy) -> RouteKey {
         *self.by_purpose.entry((dst, policy.clone())).or_insert_with(|| {

@@ -71,7 +71,7 @@ impl HostRtt {
         self.late += (1.0 - self.late) / 32.0;
         // One stalled peer must not make the host slow to notice a failure.
         let (patience, most) =
-            (self.patience(now), if self.late > 0.5 { ms(FADES_IN) } else { MARGIN_MS.1 });
+            (self.patience(now), if self.late > 0.2 { ms(FADES_IN) } else { MARGIN_MS.1 });
         self.patience = ((patience + PATIENCE_MS).min(most).max(patience), now);
     }
 
@@ -88,6 +88,12 @@ impl HostRtt {
     /// Whether dozens have been.
     pub fn is_very_unsteady(&self, now: Mono) -> bool {
         self.patience(now) > MARGIN_MS.1 / 2.0
+    }
+
+    /// Whether they keep coming although the RTO has its widest margin. The network is then past its
+    /// capacity, and every detour takes more of that.
+    pub fn is_swamped(&self, now: Mono) -> bool {
+        self.patience(now) > MARGIN_MS.1
     }
 
     /// What so many nodes add to a round trip when nothing is congested.

@@ -12,7 +12,7 @@ use super::ladder::RETRY;
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::{PathKey, PathState, SAFE_MTU};
 use super::session::{Session, Stage};
-use super::{Context, SessionKey};
+use super::{Context, PROMISE, SessionKey};
 use crate::engine::channel::{Channel, Part};
 use crate::engine::outbox::Way;
 use crate::{Event, NotSent, Unknown};
@@ -31,7 +31,7 @@ impl Peer {
     pub fn offer(&mut self, piece: Piece, cx: &mut Context) {
         let mut rest = Some(piece);
         while let Some(piece) = rest.filter(|it| !it.is_large && self.backlog.is_empty())
-            && (!piece.is_new() || self.rate.intake.next_at(cx.now.mono) <= cx.now.mono)
+            && (!piece.is_new() || self.next_new_at(cx) <= cx.now.mono)
             && let Some((path, rtt, Clearance::Anything)) = self.clearance(false, cx)
         {
             rest = self.send_piece(piece, path, rtt, cx);
@@ -51,7 +51,7 @@ impl Peer {
             && let Some((path, rtt, clearance)) = self.clearance(has_turn, cx)
             && clearance != Clearance::Nothing
         {
-            let next_new = self.rate.intake.next_at(cx.now.mono);
+            let next_new = self.next_new_at(cx);
             let may_be_new = next_new <= cx.now.mono;
             let Some(piece) = self.backlog.pop(clearance == Clearance::Anything, may_be_new) else {
                 if !may_be_new {
@@ -68,6 +68,22 @@ impl Peer {
         }
         self.rate.paused_at = if self.resume_at == Mono::NEVER { Mono::NEVER } else { cx.now.mono };
         self.arm(cx);
+    }
+
+    /// When a new piece may leave. While the host is swamped, none follows a message that is overdue, or
+    /// that will take over a second, since each that leaves may end unknown.
+    #[inline]
+    fn next_new_at(&self, cx: &Context) -> Mono {
+        let now = cx.now.mono;
+        let is_slow = |key: PathKey| cx.paths[key].rtt.smoothed(&cx.rtt) > PROMISE;
+        let is_behind = || {
+            self.ladder.rung > 0
+                || self.flight.bytes > 0 && self.choice.current.is_some_and(is_slow)
+        };
+        match cx.rtt.is_swamped(now) && is_behind() {
+            true => now + RETRY,
+            false => self.rate.intake.next_at(now),
+        }
     }
 
     /// Sends the probes that the intake asks for. Returns when it will ask for more.
@@ -158,7 +174,8 @@ impl Peer {
             let is_late =
                 now - message.submitted > rtt / 2 && now + least.max(rtt) > message.deadline;
             let needed = self.rate.time_for(piece.len as usize, rtt, &cx.rate, now);
-            let is_stale = !piece.is_large && self.rate.is_stale(message.submitted, now);
+            let is_crowded = self.rate.is_refusing(now) || cx.rtt.is_swamped(now);
+            let is_stale = !piece.is_large && is_crowded && now - message.submitted > PROMISE;
             // A window that has only just shrunk will have grown again long before a large message ends.
             let is_lasting = !piece.is_large || self.rate.window.is_overloaded(now);
             if is_stale
@@ -167,6 +184,8 @@ impl Peer {
             {
                 self.held -=
                     cx.settle(piece.message, End::GivenUp(NotSent::Busy, Unknown::TimedOut));
+                // If all are refused, no answer to one would ever raise the intake.
+                self.scout(path, cx);
                 return None;
             }
             piece = self.knock_or(piece, [rtt, rto], cx)?;

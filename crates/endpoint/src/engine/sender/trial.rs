@@ -235,6 +235,7 @@ impl Peer {
                     .unwrap_or(0),
             };
             let is_paid = match self.trials.is_leisurely || cx.is_overloaded(&self.rate) {
+                _ if cx.rtt.is_swamped(now) => false,
                 true => cx.trials.take_spare(now),
                 false => cx.trials.take(now),
             };
