@@ -117,6 +117,31 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
 }
 
+/// A known fault, of about one seed in 2,000: each try on a lossy path costs another timeout.
+#[test]
+#[should_panic(expected = "took 1.")]
+fn no_message_is_late_among_three_hostile_links() {
+    for seed in [3_000_208, 3_001_590, 3_003_236, 3_006_803] {
+        trial_of(Trouble::Tangle, seed).unwrap();
+    }
+}
+
+/// A known fault, which is rarer: a few packets do not always show which link of a path is hostile.
+#[test]
+#[should_panic(expected = "used link")]
+fn no_flow_returns_to_one_of_several_hostile_links() {
+    trial_of(Trouble::Tangle, 3_001_148).and(trial_of(Trouble::Crowd, 3_000_227)).unwrap();
+}
+
+/// A known fault. These keep the second.
+#[test]
+#[should_panic(expected = "the bound is")]
+fn three_dead_routers_never_cost_more_than_the_ladders_bound() {
+    for seed in [2_002_869, 2_003_340, 3_001_934] {
+        trial_of(Trouble::Routers, seed).unwrap();
+    }
+}
+
 /// Each of these has broken a promise under some earlier rule. `journal/sender.md` has the kinds.
 #[test]
 fn hard_seeds_keep_the_promises() {
