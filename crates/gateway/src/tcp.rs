@@ -1,7 +1,7 @@
 //! What the kernel knows of a TCP connection, and no safe wrapper asks for.
 
 use std::io::{self, Read};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 
 use nix::errno::Errno;
@@ -9,7 +9,8 @@ use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use socket2::{SockRef, Socket, Type};
 
-/// Two of the values of `tcpi_state`.
+/// Some of the values of `tcpi_state`.
+const SYN_RECEIVED: u8 = 3;
 pub(crate) const CLOSED: u8 = 7;
 const LISTENING: u8 = 10;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
@@ -47,23 +48,44 @@ pub(crate) fn unread_by_peer(socket: &impl AsFd) -> io::Result<u32> {
     let socket = SockRef::from(socket);
     let ends = socket.peer_addr()?.as_socket().zip(socket.local_addr()?.as_socket());
     let (theirs, ours) = ends.ok_or(io::ErrorKind::InvalidInput)?;
-    let family = if theirs.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
+    match diagnose(theirs, ours, u32::MAX, 0)? {
+        Some(reply @ [.., a, b, c, d]) if reply[17] != LISTENING => {
+            Ok(u32::from_ne_bytes([a, b, c, d]))
+        }
+        _ => Err(io::ErrorKind::NotFound.into()),
+    }
+}
+
+/// Whether a SYN to this port has been answered, and the handshake is not over.
+pub(crate) fn has_handshakes(listener: SocketAddr) -> io::Result<bool> {
+    let anybody = SocketAddr::new(listener.ip(), 0);
+    Ok(diagnose(listener, anybody, 1 << SYN_RECEIVED, libc::NLM_F_DUMP)?.is_some())
+}
+
+/// The socket with these ends, or in a dump the first with these ports and one of the `states`.
+fn diagnose(
+    local: SocketAddr,
+    remote: SocketAddr,
+    states: u32,
+    flags: libc::c_int,
+) -> io::Result<Option<[u8; 76]>> {
+    let family = if local.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
     let padded = |ip| match ip {
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
         IpAddr::V6(ip) => ip.octets(),
     };
-    // An nlmsghdr, and an inet_diag_req_v2 for any state, interface and cookie.
+    // An nlmsghdr, and an inet_diag_req_v2 for any interface and cookie.
     let request = [
         &72u32.to_ne_bytes()[..],
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
-        &(libc::NLM_F_REQUEST as u16).to_ne_bytes(),
+        &((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes(),
         &[0; 8],
         &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
-        &[0xff; 4],
-        &theirs.port().to_be_bytes(),
-        &ours.port().to_be_bytes(),
-        &padded(theirs.ip()),
-        &padded(ours.ip()),
+        &states.to_ne_bytes(),
+        &local.port().to_be_bytes(),
+        &remote.port().to_be_bytes(),
+        &padded(local.ip()),
+        &padded(remote.ip()),
         &[0; 4],
         &[0xff; 8],
     ];
@@ -74,12 +96,7 @@ pub(crate) fn unread_by_peer(socket: &impl AsFd) -> io::Result<u32> {
     let mut reply = [0; 76];
     let is_socket =
         kernel.read(&mut reply)? == reply.len() && reply[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
-    match reply {
-        [.., a, b, c, d] if is_socket && reply[17] != LISTENING => {
-            Ok(u32::from_ne_bytes([a, b, c, d]))
-        }
-        _ => Err(io::ErrorKind::NotFound.into()),
-    }
+    Ok(is_socket.then_some(reply))
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ use super::arrival::{Arrival, Moment, PULSE};
 use super::caller::Caller;
 use super::request::BODY_TIMEOUT;
 use super::server::{answer, record_unreadable};
-use crate::ACCEPT_PAUSE;
+use crate::{ACCEPT_PAUSE, tcp};
 
 /// How long a connection may wait for its next request. Clients' pools give theirs up sooner (Go's
 /// after 90 s, Java 17's after 20 minutes), so a request seldom meets a closing connection.
@@ -35,8 +35,10 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// How long a stopping gateway answers "not sent" before it closes idle connections. A client cannot
 /// tell a request that met a closing connection from one that was sent.
 const LAST_CALL: Duration = Duration::from_millis(250);
-/// How long the handshakes that it has answered then have to end.
-const LAST_HANDSHAKES: Duration = Duration::from_millis(100);
+/// How long the handshakes that it has answered then have to end, which allows for one lost packet, and
+/// how often it looks.
+const LAST_HANDSHAKES: Duration = Duration::from_secs(2);
+const HANDSHAKE_GLANCE: Duration = Duration::from_millis(100);
 /// How long a connection that has made no request then has for its first.
 const LAST_REQUESTS: Duration = Duration::from_secs(2);
 
@@ -84,7 +86,13 @@ pub(super) async fn serve(
         if let Err(error) = ignore_new_connections(&listener) {
             tracing::warn!(%error, "connections that are being made may be reset");
         }
-        sleep(LAST_HANDSHAKES).await;
+        let handshakes = async {
+            while {
+                sleep(HANDSHAKE_GLANCE).await;
+                listener.local_addr().and_then(tcp::has_handshakes).unwrap_or(false)
+            } {}
+        };
+        let _ = timeout(LAST_HANDSHAKES, handshakes).await;
     };
     let (mut drained, mut pulse) = (Box::pin(drained), Box::pin(sleep(PULSE)));
     loop {

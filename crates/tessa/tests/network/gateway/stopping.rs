@@ -5,7 +5,9 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
+use nix::libc::{BPF_K, BPF_RET};
 use nix::sys::signal::Signal;
+use socket2::{Domain, SockFilter, Socket, Type};
 
 use super::{begin_post, bob, holding, status_from};
 use crate::harness::http::{Application, Gateway};
@@ -64,4 +66,20 @@ fn a_client_that_connects_during_a_stop_is_answered_or_refused() {
             }
         });
     }
+}
+
+#[test]
+fn a_stop_waits_for_a_handshake_that_has_lost_a_packet() {
+    let lab = Lab::up(SMALL);
+    let alice = Gateway::start(&lab, ALICE, &[]);
+    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
+    // The gateway's answer is dropped, and its kernel repeats that after a second.
+    socket.attach_filter(&[SockFilter::new((BPF_RET | BPF_K) as u16, 0, 0, 0)]).unwrap();
+    socket.connect(&alice.listen.into()).unwrap_err();
+    socket.detach_filter().unwrap();
+    alice.process.signal(Signal::SIGTERM);
+    socket.set_nonblocking(false).unwrap();
+    let socket = TcpStream::from(socket);
+    begin_post(&socket, "to=nobody", 0);
+    assert_eq!(status_from(&socket), 503);
 }

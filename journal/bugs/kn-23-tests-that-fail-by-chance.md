@@ -1,0 +1,9 @@
+# KN-23: Tests that fail by chance
+
+- **Found by** repeating the suite under the old sender ([ci-and-fuzzing.md](../ci-and-fuzzing.md)).
+- **Repeated** without root, on two cores of a machine that other work was filling. The tests without a network passed once, and those with one twice
+  with two labs at a time. With four labs, one of 181 failed: a stopping gateway reset a client. [GW-11](gw-11-restart-resets-clients.md) has its probable cause,
+  which is mended. A thousand more stops of the same build did not repeat it.
+- **"Killed and paused hosts"** passed 40 runs of 40, four at a time on two cores. It had failed 6 of 84.
+- **`lab up`** returned with every segment stored in each of some 50 starts, with replicas paused in bursts, or ten labs on one core. We changed nothing.
+- **Left.** The tests with stock SCION are skipped unless `TESSA_SCION_BIN` names its programs.
