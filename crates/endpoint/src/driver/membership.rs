@@ -93,7 +93,13 @@ impl Membership {
             self.follow_trust(directory.trust(), engine, now);
         }
         let stamp = Folder::new(self.member.dir.root()).stamp();
-        if stamp == self.stamp && self.refusal.is_none() {
+        // A TRC is saved just after it has come, when the host has the least time to read everything.
+        if self.refusal.is_none()
+            && let Some(added) = stamp.added_trcs(&self.stamp)
+            && added.iter().all(|trc| directory.trust().trcs(trc.id().isd).contains(trc))
+        {
+            self.stamp = stamp;
+            self.credentials.trcs.extend(added);
             return false;
         }
         match self.take_up(directory, ip, now) {
