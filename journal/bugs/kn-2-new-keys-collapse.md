@@ -27,15 +27,51 @@
 | 93bb1d1 | 92,669; 13,225; 10,752 | 19,336; 2,758; 9 | 10,870; 41; 5 | 1,002; 332; 278 | 0; 0; 0 |
 | 5e9e27d | 676,069; 582,055; 656,260 | 114,226; 45,067; 43,100 | 87,413; 65,747; 67,678 | 72,720; 43,392; 35,336 | 123,742; 108,072; 127,561 |
 
-**So payments flow again by the end on 93bb1d1, and not on 5e9e27d.** The cause is not isolated. The new code is worse before any key is replaced:
+**So payments flow again by the end on 93bb1d1, and not on 5e9e27d.** That code was worse before any key is replaced:
 in the first 16 s its hosts use 8.2 cores for 6.8, and the mean delay is 184 to 222 ms for 70 to 84. Over a run they send 2.9 to 3.2 million
 probes, for 1.2 to 1.7. Without these rules a138049 refused 721,203 and 136,444, on another machine. Whether the rules help or harm at this size is not known.
 
+## What had become worse
+
+Found by giving hosts and replicas different builds in one lab, by switching changes off one at a time, and by profiles.
+
+| Cause | Showed as | Now |
+| --- | --- | --- |
+| Two replicas of a CA replaced each other's roster for ever | No recovery | Fixed: [TR-28](tr-28-rosters-replaced-for-ever.md) |
+| Every peering link and far connection carried each piece of trust news | In the small form, members' speakers took 0.35 cores in a rollover for 0.17, and cores' 0.99 for 0.73 | They carry one offer, of a TRC or decision: about 0.24 and 0.85. Other news takes up to a round, 25 s, past a member without replicas |
+| All peers were dialled at once after a restart | `bad-day.yaml` broke `busy_when_overloaded` about 1,500 times in two runs | One every 2 s. One run held, on another machine |
+| Each host read and verified its whole folder when a replica saved a TRC there | 1.7 s of 80 hosts' time in two rollovers | 0.85 s. A TRC that the host holds is only noted |
+| The sender | With the same replicas, the hosts of 93bb1d1 had a third of the timeouts | See [KN-4](kn-4-overload-ends-unknown.md) |
+
+Tests: `a_spare_way_carries_only_urgent_news_and_is_asked_for_what_follows`, `a_restarted_member_dials_its_many_peers_one_by_one`,
+`a_stamp_names_the_added_trcs_only_if_nothing_else_has_changed`.
+
+`transit-rollover.yaml` on 32 cores, one run a row. Each group had a machine of its own. The first run met cold memory, and a busy host.
+
+| Replicas | Hosts | Refused | Unknown | Failed in the last 2 s |
+| --- | --- | --- | --- | --- |
+| 32c2058 less a few commits, so without TR-28's fix | The same | 1,752,301 | 256,064 | 108,945 |
+| That, with no strain | The same | 746,114 | 40,152 | 71,997 |
+| That, also with nothing done about stale or parted cores | The same, with no handshake held | 429,577 | 48,494 | 26,380 |
+| As in the first row | 93bb1d1 | 81,470 | 21,086 | 0 |
+| As in the third | 93bb1d1 | 38,621 | 2,999 | 0 |
+| bcca5cc with the hosts' folder mended; seeds 1 and 2 | The same | 333,729; 244,016 | 36,919; 36,982 | 2,161; 737 |
+| That, with no strain | The same | 521,848 | 54,608 | 55,726 |
+
+**The rules of strain stay,** on thin evidence: that last pair, and the small form, where four runs with them refused 2,434 to 10,133,
+and three without them 817, 11,278 and 11,580.
+
+On that build `flood.yaml` held with no flow short of paths at time 0 (KN-7 did not repeat, and was not traced). `rollover.yaml` refused 494, left none unknown, and had
+two late replies. `transit-stampede.yaml` broke `failover_1s` on three flows, the first with 1,062 ms (KN-5, open, with no small test).
+
+**Still open.** `kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine` is expected to fail.
+
 ## A small form
 
-72 members on 6 cores collapsed in the same way on a busy machine, and barely on a calmer one, so it is no test. Take
-`tessa lab topology --networks 72 --domains 4 --neighbours 25 --cores 36 --endpoints 3000` for the topology of
-`transit-rollover.yaml`, with 8,000 messages and 40 lookups a second, and run it under `taskset -c 0-5`.
+Take `tessa lab topology --networks 72 --domains 4 --neighbours 25 --cores 36 --endpoints 3000` for the topology of
+`transit-rollover.yaml`, with 8,000 messages and 40 lookups a second, on a machine of 5 or 6 cores. `taskset` on a larger one misleads:
+batching goes by the whole machine's idle time, so the routers took 1.3 or 3.9 cores, as the neighbours happened to be busy or not. We fed it
+the idle time of the lab's own cores.
 
 ## What failed
 

@@ -58,3 +58,22 @@ fn another_members_keys_are_refused() {
     let problem = Credentials::of(&member).unwrap_err().to_string();
     assert!(problem.contains("but topology.json is for 1-1"), "{problem}");
 }
+
+#[test]
+fn a_stamp_names_the_added_trcs_only_if_nothing_else_has_changed() {
+    let ((mut domain, _), dir) = (crate::founded(), tempfile::tempdir().unwrap());
+    domain.write(crate::CORES[0], dir.path()).unwrap();
+    let folder = tessa_trust::folder::Folder::scratch(dir.path());
+    let (first, before) = (domain.trc().clone(), folder.stamp());
+    domain.roll_over(std::time::Duration::ZERO, false, crate::NOW).unwrap();
+    let path = folder.save_trc(domain.trc()).unwrap();
+    let after = folder.stamp();
+    assert_eq!(after.added_trcs(&before), Some(vec![domain.trc().clone()]));
+
+    let other = path.with_extension("ban");
+    std::fs::copy(&path, &other).unwrap();
+    assert_eq!(folder.stamp().added_trcs(&before), None);
+    std::fs::remove_file(other).unwrap();
+    std::fs::remove_file(folder.save_trc(&first).unwrap()).unwrap();
+    assert_eq!(folder.stamp().added_trcs(&after), None);
+}

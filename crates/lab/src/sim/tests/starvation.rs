@@ -92,3 +92,43 @@ fn the_refill_yields_on_a_starved_machine_and_ends_after_it() {
     // Their choices differ a little.
     assert!(100 * starved.good() >= 99 * calm.good(), "{} of {}", starved.good(), calm.good());
 }
+
+#[test]
+#[should_panic = "routes have no path"]
+fn kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine() {
+    let mut net = Starved::new();
+    net.run(1, 0..1);
+    let mut routes = Vec::new();
+    for (&host, dst) in
+        net.hosts.iter().flat_map(|it| std::iter::repeat(it).zip(net.members())).collect::<Vec<_>>()
+    {
+        let (directory, now) = net.world.directory(host);
+        routes.push((host, directory.want(dst, &Default::default(), now)));
+    }
+    let without = |net: &mut Starved| {
+        routes
+            .iter()
+            .filter(|(host, it)| net.world.directory(*host).0.paths(*it).is_empty())
+            .count()
+    };
+    net.run(5, 0..1);
+    assert_eq!(without(&mut net), 0);
+    net.world.roll_over(1, true);
+    net.run(9, 400..1_200);
+    let stranded = without(&mut net);
+    net.run(10, 0..1);
+    assert_eq!(without(&mut net), 0);
+    assert_eq!(stranded, 0, "routes have no path");
+}
+
+#[test]
+#[should_panic = "paths under replaced keys"]
+fn kn_3_a_host_whose_replicas_are_not_run_drops_its_old_paths_in_time() {
+    let mut script = Script::new();
+    let route = script.want(D, Y);
+    script.run_ms(2_000);
+    script.world.replicas_of(ia(D)).for_each(|node| script.world.begin(Fault::Pause(node)));
+    script.world.roll_over(2, true);
+    script.world.run_for(Duration::from_secs(11));
+    assert_eq!(script.paths(D, route), 0, "paths under replaced keys");
+}
