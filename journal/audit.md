@@ -5,6 +5,26 @@ The lab's checker was written beside the product, so the two could share a misun
 reading either. It makes its own topology, runs real clients against overlapping random faults, and
 verifies signatures and hop authenticators itself.
 
+## Since 0.2
+
+Three runs of 30 minutes, with `--no-wait`, on a machine that other work was filling (load 80 to 320). None lost or doubled a message, handed one over
+late or broke a policy, in 1,612,324 messages. **All three exit with 1.**
+
+| Commit | Seed | Messages | Late or refused; in stalls | Longest | Replicas' memory | Other breaks outside stalls |
+| --- | --- | --- | --- | --- | --- | --- |
+| 798ac5c | 13001 | 657,147 | 861; 3,976 | Refused | **15.5%** | 108 senders told late; 1 large message refused |
+| 46c8a82 | 12001, `--rich --heavy 100` | 475,921 | 37; 1,401 | Refused | **21%** | 6 senders never told; 1 partial answer |
+| 8325fc4 | The same | 479,256 | 0; 8 | 1.89 s, in a stall | **22%** | 1 partial answer |
+
+| Break | Cause | What became of it |
+| --- | --- | --- |
+| The late and refused messages outside stalls, and senders that were told late | Their hosts, or their receivers, stood still for up to 76 s. The six that were never told had a host that was standing still, by all signs for the same cause, when the run ended | [STO-35](bugs/sto-35-ended-chains-went-round.md), fixed before the third run |
+| Memory | [Counted by owner](memory.md#the-rich-topology-by-owner) | [KN-15](bugs/kn-15-memory-grew.md). Replicas are a seventh smaller and gateways 44%, but **replicas still break the rule** |
+| Partial answers in the check-up: 23, then 1 | Nearly all were for a whole core set of some 1,500 segments. A request is answered with what there is after 800 ms, which is probably too short to verify those on a busy machine. They were marked as partial | **Open** |
+| 4 flows used a failed link 4 to 8 s after their loss, each in a stall of under 2 s (13001) | Not traced | Not seen in the other two runs |
+
+The lab's own checker missed a saved segment in seed 13001. The audit had revoked its signer's key 0.3 s before, of which the lab is not told.
+
 ## Release 0.2
 
 On 69a2d2e, three runs of 30 minutes on new seeds gave no wrong answer in 1,974,836 messages and 82,306 payments

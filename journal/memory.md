@@ -108,4 +108,5 @@ in a shared mapping, which the audit does not count as private. Mean KiB of the 
 | 22 hosts | All that is live | 1,845 | 2,337 |
 | | Segments | 773 | 991 |
 
-So three quarters of a replica's growth was its cache, and all of a gateway's was the allocator's. [KN-15](bugs/kn-15-memory-grew.md) mends both.
+So three quarters of a replica's growth was its cache, and all of a gateway's was the allocator's. [KN-15](bugs/kn-15-memory-grew.md) has the two fixes.
+With them, the same seed's replicas had 10,173, 9,898, 11,159, 12,367 and 11,773 KiB live in the five periods from minute 5. Their resident memory still grew by 22%.

@@ -1,7 +1,7 @@
 # Tests that changed since 0.2
 
-Every test, script and checker that was changed or deleted since 93bb1d1 was held against its earlier form, commit by commit,
-by a developer who had written none of those changes. Changes that only follow a renamed function or a file's new layout are left out.
+Every test, script and checker that was changed or deleted since 93bb1d1 was held against its earlier form, commit by commit up to d20b81a,
+by a developer other than the change's author. Changes that only follow a renamed function or a file's new layout are left out.
 No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 
 ## Weaker
@@ -17,6 +17,7 @@ No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 | `ways_past_the_cores_outlast_a_restart_of_each…` | Its successor restarts all replicas at once, but 20 s later | Restored beside it |
 | `only_a_later_decision_changes_one…` | Two more subjects gave its seeds other stories | It plays both sets |
 | `repro/record/check.py` | It no longer judges a failover while a changed policy is in force | Kept: that policy may forbid the only way round. It skips also where it does not |
+| `a_quiet_flow_on_a_long_path_knocks_once…` | Its round trip went from 480 to 280 ms, in 69af4e1 | The first is back as `…on_a_very_long_path…`. **It fails,** with an unknown outcome, and is marked as expected to |
 | The script of GW-24 | It gave an absolute deadline | The first script is back, as GW-24a |
 | 135 scripts of 107 fixed bugs | Deleted from `repro/`, so CI no longer plays them on real processes | Each bug's file names a Rust test, and each of those exists. They are in the history, at 798ac5c |
 
@@ -37,7 +38,7 @@ No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 | `a_disk_that_hangs…` | The message has 8 s | It asserts that the refusal comes before then |
 | The trials' bound | It is skipped if any link is lossy, and not only a hostile one | Only the new trials `Noise` have other lossy links |
 | The lab's checker, and two of its tests | Their histories gain a fault | An unknown outcome with no fault is now a break |
-| The scripts of MSG-19, OP-35 and STO-29 | Deleted with their fixes | Each has a Rust test. That of OP-35 runs the runbook itself |
+| The scripts of FO-20, FO-21, MSG-19, OP-35 and STO-29 | Deleted with their fixes | Each has a Rust test. That of OP-35 runs the runbook itself |
 | The scripts of AS-1, RT-6, STO-15, TR-20 | Their set-up: more payments until a sync fails, drops counted as arrivals, the new frame, a copied record | Their verdicts are as they were |
 
 `audit/` has not changed.

@@ -115,8 +115,8 @@ fn a_quiet_flow_on_a_long_path_has_its_second_whenever_the_cut_comes() {
 }
 
 /// Sends a message on long ways, after a planned stop whose goodbyes were lost.
-fn outcome_after_lost_goodbyes(is_reported: bool) -> Outcome {
-    let mut world = quiet_on_long_ways(70);
+fn outcome_after_lost_goodbyes(each: u64, is_reported: bool) -> Outcome {
+    let mut world = quiet_on_long_ways(each);
     world.link(2).faults = [Fault::CUT; 2];
     let now = world.now;
     world.host(ALICE).set_link(BOB, 2, is_reported, now);
@@ -130,14 +130,25 @@ fn outcome_after_lost_goodbyes(is_reported: bool) -> Outcome {
 
 #[test]
 fn a_quiet_flow_on_a_long_path_knocks_once_that_has_been_reported_down() {
-    assert!(matches!(outcome_after_lost_goodbyes(true), Outcome::NotSent(_)));
+    assert!(matches!(outcome_after_lost_goodbyes(70, true), Outcome::NotSent(_)));
+}
+
+/// A known fault. With a round trip of 480 ms the outcome is unknown, though the link was reported.
+#[test]
+#[should_panic(expected = "it is in doubt")]
+fn a_quiet_flow_on_a_very_long_path_knocks_once_that_has_been_reported_down() {
+    let outcome = outcome_after_lost_goodbyes(120, true);
+    assert!(matches!(outcome, Outcome::NotSent(_)), "it is in doubt: {outcome:?}");
 }
 
 /// A known fault. Only a knock could tell, and that would take the failover's time.
 #[test]
 #[should_panic(expected = "it is in doubt")]
 fn a_planned_stop_behind_a_long_and_hostile_path_leaves_nothing_unknown() {
-    assert!(matches!(outcome_after_lost_goodbyes(false), Outcome::NotSent(_)), "it is in doubt");
+    assert!(
+        matches!(outcome_after_lost_goodbyes(70, false), Outcome::NotSent(_)),
+        "it is in doubt"
+    );
 }
 
 #[test]
