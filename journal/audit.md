@@ -23,6 +23,10 @@ late or broke a policy, in 1,612,324 messages. **All three exit with 1.**
 | Partial answers in the check-up: 23, then 1 | Nearly all were for a whole core set of some 1,500 segments. A request is answered with what there is after 800 ms, which is probably too short to verify those on a busy machine. They were marked as partial | **Open** |
 | 4 flows used a failed link 4 to 8 s after their loss, each in a stall of under 2 s (13001) | Not traced | Not seen in the other two runs |
 
+Seed 12003 (`--heavy 300`) then ran for 5.5 minutes on af291d0, with no stall and no wrong answer in 169,402 messages. **It exits with 1 too,** for two breaks that are open.
+One message first left after 1.5 s, just as two paused replicas of its core resumed. That was 8 s after its receiver's old keys had ended, and 5 s after a restart of
+nearly all replicas, so it probably waited for a lookup. And one flow used a link with 30% loss 1.47 s after its loss there.
+
 The lab's own checker missed a saved segment in seed 13001. The audit had revoked its signer's key 0.3 s before, of which the lab is not told.
 
 ## Release 0.2
