@@ -71,7 +71,7 @@ two late replies. `transit-stampede.yaml` broke `failover_1s` on three flows, th
 Take `tessa lab topology --networks 72 --domains 4 --neighbours 25 --cores 36 --endpoints 3000` for the topology of
 `transit-rollover.yaml`, with 8,000 messages and 40 lookups a second, on a machine of 5 or 6 cores. `taskset` on a larger one misleads:
 batching goes by the whole machine's idle time, so the routers took 1.3 or 3.9 cores, as the neighbours happened to be busy or not. We fed it
-the idle time of the lab's own cores.
+the idle time of the lab's own cores. On 5 cores d20b81a, which has the mended sender too, then refused 163 and 93bb1d1 219. Neither left any unknown (one run each).
 
 ## What failed
 
