@@ -133,6 +133,13 @@ fn no_flow_returns_to_one_of_several_hostile_links() {
     trial_of(Trouble::Tangle, 3_001_148).and(trial_of(Trouble::Crowd, 3_000_227)).unwrap();
 }
 
+/// A known fault, which is rarer still.
+#[test]
+#[should_panic(expected = "took 1.")]
+fn no_message_is_late_among_three_dead_routers() {
+    trial_of(Trouble::Routers, 4_007_494).unwrap();
+}
+
 /// A known fault. These keep the second.
 #[test]
 #[should_panic(expected = "the bound is")]
