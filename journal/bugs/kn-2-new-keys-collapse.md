@@ -1,4 +1,4 @@
-# KN-2: New keys collapse a starved network (open, and worse than in 0.2)
+# KN-2: New keys collapse a starved network (open)
 
 - **Found by** the project's own records.
 - **Showed as** `transit-rollover.yaml` getting worse to its end. Replicas kept 16 of 32 cores busy while half of all
@@ -57,11 +57,15 @@ Tests: `a_spare_way_carries_only_urgent_news_and_is_asked_for_what_follows`, `a_
 | As in the third | 93bb1d1 | 38,621 | 2,999 | 0 |
 | bcca5cc with the hosts' folder mended; seeds 1 and 2 | The same | 333,729; 244,016 | 36,919; 36,982 | 2,161; 737 |
 | That, with no strain | The same | 521,848 | 54,608 | 55,726 |
+| d20b81a, with the mended sender; seeds 1 and 2 | The same | 57,521; 78,108 | 2,901; 1,738 | 0; 0 |
 
-**The rules of strain stay,** on thin evidence: that last pair, and the small form, where four runs with them refused 2,434 to 10,133,
+**The rules of strain stay,** on thin evidence: seed 1 of bcca5cc with and without them, and the small form, where four runs with them refused 2,434 to 10,133,
 and three without them 817, 11,278 and 11,580.
 
-On that build `flood.yaml` held with no flow short of paths at time 0 (KN-7 did not repeat, and was not traced). `rollover.yaml` refused 494, left none unknown, and had
+On d20b81a no message failed from 14 s after the new keys on, but `failover_1s` broke 14 and 604 times, and `busy_when_overloaded` 3,335 and 2,446.
+Three runs of `rollover.yaml`, seed 1, refused 643, 1,294 and 52, left none unknown, and had one late reply each.
+
+On bcca5cc with the hosts' folder mended, `flood.yaml` held with no flow short of paths at time 0 (KN-7 did not repeat, and was not traced). `rollover.yaml` refused 494, left none unknown, and had
 two late replies. `transit-stampede.yaml` broke `failover_1s` on three flows, the first with 1,062 ms (KN-5, open, with no small test).
 
 **Still open.** `kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine` is expected to fail.
