@@ -6,6 +6,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 ## Entries that describe the product
 
+- [Where the manual promised less than the brief](exceptions.md)
 - [Which domains a member trusts](admission.md)
 - [Whether a test fails without its fix](tests-that-fail.md)
 - [Tests that changed since 0.2](replaced-tests.md)
