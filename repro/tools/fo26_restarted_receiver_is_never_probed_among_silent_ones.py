@@ -1,0 +1,73 @@
+"""FO-26: while a gateway's other receivers are down, one that has restarted is sent nothing for 10 s and more.
+
+All 30 receivers crash, and payments to them go on. One is started again at its address. Payments made after that must
+be delivered (M9): the host has 12 probes a second for silent peers, so each could have one in 2.5 s. But the same peers
+take them again and again. The script restarts the receiver that has had the fewest packets of late, which it stops
+again, to try the next, if that one is found in time. In the control there are 10 receivers.
+"""
+
+import http.client
+import json
+import random
+import re
+import time
+from collections import Counter
+
+from harness import ALICE, BOB, CONTROL, Network, Program, background, fault, held, run, unsure, wait_for
+
+PORTS, EXCUSED_S, WATCH_S = range(31000, 31010 if CONTROL else 31030), 10, 20
+network = Network()
+replies = []
+
+
+def receiver(port):
+    return network.recv("--bind", f"{network.ip(BOB)}:{port}")
+
+
+def pay(port):
+    began, connection = time.monotonic(), http.client.HTTPConnection("127.0.0.1", 8001)
+    connection.request("POST", f"/v1/messages?to={BOB},{network.ip(BOB)}:{port}/0", b"pay 100")
+    replies.append((began, port, json.load(connection.getresponse())["outcome"], time.monotonic()))
+
+
+def keep_paying():
+    while True:
+        for port in random.sample(PORTS, len(PORTS)):
+            background(pay, port)
+            time.sleep(1 / len(PORTS))
+
+
+def packets():
+    found = re.findall(r"dport (\d+) counter packets (\d+)", run("nft", "list", "table", "ip", "count"))
+    return Counter({int(port): int(count) for port, count in found})
+
+
+def outcomes(port, since):
+    return Counter(it[2] for it in replies if it[1] == port and it[0] > since)
+
+
+receivers = [receiver(port) for port in PORTS]
+Program("gateway", "--net", network.net(ALICE), "--listen", "127.0.0.1:8001").first_line()
+rules = "".join(f"  ip daddr {network.ip(BOB)} udp dport {port} counter\n" for port in PORTS)
+run("nft", "-f", "-", input=f"table ip count {{\n chain c {{\n  type filter hook input priority 0;\n{rules} }}\n}}\n")
+background(keep_paying)
+if not wait_for(lambda: all(outcomes(port, 0)["acknowledged"] for port in PORTS), 10):
+    unsure("the first payments failed")
+for it in receivers:
+    it.kill()
+time.sleep(10)
+waits = []
+for _ in range(4):
+    before = packets()
+    time.sleep(5)
+    probes = packets() - before
+    print("packets for each receiver in 5 s:", [probes[port] for port in PORTS])
+    port = min(PORTS, key=probes.__getitem__)
+    successor, opened = receiver(port), time.monotonic()
+    wait_for(lambda it=successor: len(it.lines()) > 1, WATCH_S)
+    waits.append(round(time.monotonic() - opened, 1))
+    if waits[-1] > EXCUSED_S:
+        fault(f"a restarted receiver got nothing for {waits[-1]} s; its payments ended {dict(outcomes(port, opened))}")
+    successor.kill()
+    time.sleep(3)
+held(f"restarted receivers were paid after {waits} s")
