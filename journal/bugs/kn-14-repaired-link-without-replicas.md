@@ -3,7 +3,7 @@
 - **Found by** the project's own audit (seed 3001).
 - **Showed as** a flow that sent nothing although its only permitted link had come back.
 - **Cause.** A signed "down" never ends, and a host heard link states only from its own replicas.
-- **Fix.** A host that has heard no replica for 5 s, and whose messages get through on no path, sends the peer an inquiry
+- **Fix.** A host whose messages get through on no path sends the peer an inquiry
   over the paths that are signed down. The peer's host answers with the signed records that it holds.
 - **Not chosen.** Taking an answered probe for "up": a drained link answers too, and so could a liar.
 - **Left.** A link that the sender's own member has listed stays out, since nobody is there to sign it up.

@@ -213,11 +213,15 @@ pub(super) fn compare(cx: &mut Cx, peer: Peer) {
 }
 
 pub(super) fn on_digest(cx: &mut Cx, from: Sender, theirs: Digest) {
-    let states = cx.store.link_states();
-    if theirs.hash != digest(states) {
-        let numbers = states.iter().map(|state| (state.isd_as().0, state.number())).collect();
-        send(cx, from.peer, Kind::Have(Have { numbers }));
+    if theirs.hash != digest(cx.store.link_states()) {
+        ask_for_news(cx, from.peer);
     }
+}
+
+/// Has `peer` send the link states that we lack.
+pub(crate) fn ask_for_news(cx: &mut Cx, peer: Peer) {
+    let numbers = cx.store.link_states().iter().map(|it| (it.isd_as().0, it.number())).collect();
+    send(cx, peer, Kind::Have(Have { numbers }));
 }
 
 pub(super) fn on_have(cx: &mut Cx, from: Sender, have: &Have) {

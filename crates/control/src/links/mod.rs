@@ -39,6 +39,7 @@ use tessa_wire::IfId;
 use self::clock::ClockGuard;
 pub(crate) use self::damping::{is_cut_off, is_needed};
 use self::flood::Flood;
+pub(crate) use self::flood::ask_for_news;
 use self::followers::Followers;
 use self::gather::Gather;
 use self::own::OwnLinks;

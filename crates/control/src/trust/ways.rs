@@ -18,6 +18,7 @@ use tessa_wire::IsdAs;
 
 use super::send;
 use crate::context::{Cx, Sender};
+use crate::links;
 
 /// So many ways in all, and so many to each of: the domain's cores, other cores, and members.
 const MAX_WAYS: usize = 4;
@@ -73,8 +74,9 @@ impl Ways {
         if now < self.look_at {
             return self.look_at;
         }
-        let cores = cx.trust.cores(cx.me.isd(), cx.now.wall);
-        let core = cores.iter().copied().find(|&core| answers(cx, core));
+        let is_above = |&core: &IsdAs| cx.store.starting_at(Shelf::Up, core).next().is_some();
+        let cores = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().copied();
+        let core = cores.filter(is_above).find(|&core| answers(cx, core));
         let lost_since = self.lost_since.take().unwrap_or(now);
         self.look_at = match core {
             _ if cx.member.topology.core || !cx.watches_links => Mono::NEVER,
@@ -106,7 +108,7 @@ impl Ways {
     }
 }
 
-/// Dials as far down the list as it takes for one to answer.
+/// Dials as far down the list as it takes for one to answer. No core sends us link states either.
 fn dial(cx: &mut Cx, waited: Duration) {
     let patience = if cx.work.is_starved(cx.now.mono) { STARVED_PATIENCE } else { PATIENCE };
     let mut ends = Vec::from_iter(held(cx).map(|way| far_end(cx, way)));
@@ -116,7 +118,7 @@ fn dial(cx: &mut Cx, waited: Duration) {
     let members = ends.into_iter().filter(|&member| !paths_to(cx, member).is_empty());
     for member in Vec::from_iter(members.take(waited.div_duration_f32(patience) as usize)) {
         if cx.dial(member) && answers(cx, member) {
-            return;
+            return links::ask_for_news(cx, Peer::Member(member));
         }
     }
 }

@@ -6,7 +6,7 @@ use tessa_clock::Mono;
 use tessa_trust::feed::End;
 
 /// A revocation has this long to reach a host.
-pub(super) const FRESH_FOR: Duration = Duration::from_secs(5);
+const FRESH_FOR: Duration = Duration::from_secs(5);
 /// A replica that has been called and says nothing for this long counts as tried.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Nobody waits longer than this for replicas that keep talking.

@@ -299,11 +299,6 @@ impl Directory {
         self.host.link_states.get(isd_as).map(|state| state.bytes())
     }
 
-    /// Whether no replica has been heard for longer than a running one stays quiet.
-    pub(crate) fn hears_no_replica(&self, now: Now) -> bool {
-        self.fetcher.replicas.currency.behind_for(now.mono) >= currency::FRESH_FOR
-    }
-
     /// What the host trusts.
     pub fn trust(&self) -> &TrustStore {
         &self.host.trust

@@ -362,8 +362,7 @@ impl Driver {
     /// Sends what is queued, as before the host is dropped.
     pub fn flush(&mut self) {
         let now = self.catch_up(self.clock.now());
-        let is_unheard = self.directory.hears_no_replica(now);
-        self.inquiry_due = if is_unheard { self.engine.inquire(now) } else { Mono::NEVER };
+        self.inquiry_due = self.engine.inquire(now);
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
         socket.flush();

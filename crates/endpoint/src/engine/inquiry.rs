@@ -1,4 +1,5 @@
-//! A host that hears no replica asks its peers for the link states that keep it from them.
+//! A host asks its peers for the link states that keep it from them. Its own replicas may be dead, or
+//! run and yet hear no news.
 //!
 //! An **inquiry** is the only packet that crosses a link which is signed down. Its answer proves nothing
 //! by arriving, since a drained link forwards too. The signed records in it do.

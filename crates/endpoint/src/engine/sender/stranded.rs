@@ -1,4 +1,4 @@
-//! Whom to ask for link states, and by which way, when no replica can be asked.
+//! Whom to ask for link states, and by which way.
 
 use smallvec::SmallVec;
 use tessa_wire::IsdAs;

@@ -76,3 +76,27 @@ fn ways_past_the_cores_outlast_a_restart_of_each_replica_in_turn() {
     }
     assert!(script.keeps_hearing(Y));
 }
+
+#[test]
+fn a_links_return_reaches_a_member_none_of_whose_cores_has_a_replica() {
+    for (core, member) in [(X, Y), (B, D)] {
+        a_links_return_reaches(member, core);
+    }
+}
+
+fn a_links_return_reaches(member: &str, core: &str) {
+    let links = [(A, 1, core, 1, "CORE"), (core, 2, member, 1, "CHILD"), (A, 2, C, 1, "CHILD")];
+    let mut script = Script::small(&[A, core], &links);
+    let is_down =
+        |script: &mut Script| script.world.directory(script.host(member)).0.is_down(ia(A), 2);
+    script.want(member, C);
+    let cut = Fault::Cut(script.slot(A, 2));
+    script.world.begin(cut);
+    script.run_ms(8_000);
+    assert!(is_down(&mut script));
+    script.each_replica(core, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    script.run_ms(5_000);
+    script.world.end(cut);
+    script.run_ms(5_000);
+    assert!(!is_down(&mut script));
+}
