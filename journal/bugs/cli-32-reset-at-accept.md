@@ -1,7 +1,7 @@
-# CLI-32: What a server writes before it resets at once can be lost (open)
+# CLI-32: What a server wrote before it reset at once could be lost
 
 - **Found by** an independent model tester.
-- **Shows as** 59 of 400 clients of a tunnel getting the reset without the line before it.
-- **Cause,** from reading. `connect_from` takes a reset that comes before it has looked for a failed connection.
-- **Not tried yet.** Read such a socket to its end.
-- **Test.** `repro/run CLI-32`, expected to fail.
+- **Showed as** 59 of 400 clients of a tunnel getting the reset without the line before it.
+- **Cause.** Tokio's `connect` takes any error that the socket has once it is writable, and drops the socket with its data.
+- **Fix.** A connection has failed only if it is closed and nothing came on it. Otherwise the error stays on the socket, behind the data.
+- **Test.** `a_server_that_resets_as_it_accepts_was_reached_and_is_heard`.

@@ -1,8 +1,11 @@
-# GW-30: A held-up request that expects 100 is sent after its client has closed (open)
+# GW-30: A held-up request that expects 100 was sent after its client had closed
 
 - **Found by** an independent model tester.
-- **Shows as** a POST with `Expect: 100-continue`, a timeout of 1 s and no `deadline`, paid at 6.6 s although its client closed at 2 s.
-  It is a gap in the fix of [GW-24](gw-24-request-held-up.md).
-- **Cause,** from reading. Writing `100 Continue` counts as a reply in `http/caller.rs`, so the request seems fresh.
-- **Not tried yet.** Count only final replies.
-- **Test.** `repro/run GW-30`, expected to fail.
+- **Showed as** a POST with `Expect: 100-continue`, a timeout of 1 s and no `deadline`, paid at 6.6 s although its client closed at 2 s.
+  It was a gap in the fix of [GW-24](gw-24-request-held-up.md).
+- **Cause.** Any reply made the next half second's request fresh. But a client need not wait for `100 Continue`, nor for the reply
+  to its last request.
+- **Fix.** A reply counts only once the client's kernel has acknowledged it, which that of a closed client never does.
+- **Not taken.** Counting only final replies, the first idea, would have left pipelined requests out.
+- **Cost.** One more system call a request. A pipelined request may wait two round trips.
+- **Test.** `a_reply_that_the_client_did_not_take_makes_no_request_fresh`.

@@ -4,9 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use nix::libc;
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use crate::tcp;
 
 /// How long an address has before the next is tried beside it (RFC 8305, section 5).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -33,13 +37,26 @@ pub(crate) async fn reach(target: &str, patience: Duration) -> io::Result<TcpStr
 }
 
 async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    connect_from(socket, address).await
+    connect_from(socket_for(address)?, address).await
 }
 
-async fn connect_from(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpStream> {
-    socket.set_zero_linger()?;
-    let socket = socket.connect(address).await?;
+fn socket_for(address: SocketAddr) -> io::Result<Socket> {
+    Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
+}
+
+/// Tokio's `connect` takes a reset for a failure, and drops what the server wrote before it.
+async fn connect_from(socket: Socket, address: SocketAddr) -> io::Result<TcpStream> {
+    socket.set_linger(Some(Duration::ZERO))?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+        _ => {}
+    }
+    let socket = TcpStream::from_std(socket.into())?;
+    socket.writable().await?;
+    let info = tcp::info(&socket)?;
+    if info.tcpi_state == tcp::CLOSED && info.tcpi_bytes_received == 0 {
+        return Err(socket.take_error()?.unwrap_or_else(|| io::ErrorKind::NotConnected.into()));
+    }
     // While nothing listens, the kernel may give a socket the very port that it calls. That is a
     // simultaneous open with itself (RFC 9293, section 3.5), and it would read what it writes.
     if socket.local_addr()? == socket.peer_addr().unwrap_or(address) {
@@ -50,13 +67,34 @@ async fn connect_from(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpS
 
 #[cfg(test)]
 mod tests {
+    use socket2::SockRef;
+    use tokio::io::AsyncReadExt;
+
     use super::*;
 
     #[tokio::test]
+    async fn a_server_that_resets_as_it_accepts_was_reached_and_is_heard() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = async {
+            let (mut socket, _) = listener.accept().unwrap();
+            io::Write::write_all(&mut socket, b"421 too busy").unwrap();
+            SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
+        };
+        let (socket, ()) = tokio::join!(biased; connect(listener.local_addr().unwrap()), server);
+        let mut heard = Vec::new();
+        let end = socket.unwrap().read_to_end(&mut heard).await.unwrap_err();
+        assert_eq!(
+            (&heard[..], end.kind()),
+            (&b"421 too busy"[..], io::ErrorKind::ConnectionReset)
+        );
+    }
+
+    #[tokio::test]
     async fn a_socket_that_reaches_itself_was_refused() {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let own = socket.local_addr().unwrap();
+        let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
+        let socket = socket_for(loopback).unwrap();
+        socket.bind(&loopback.into()).unwrap();
+        let own = socket.local_addr().unwrap().as_socket().unwrap();
         let error = connect_from(socket, own).await.unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }

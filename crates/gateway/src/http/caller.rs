@@ -32,7 +32,7 @@ pub(super) struct Caller(Arc<Mutex<Line>>);
 
 struct Line {
     socket: Dated,
-    /// The next request was written after this, unless the handshake's last packet was held up too.
+    /// When the handshake ended, or the last reply was written.
     quiet_since: Deadline,
     has_replied: bool,
     /// Whether the last reply is partly written.
@@ -77,12 +77,14 @@ impl Line {
     /// holds that back until the request is acknowledged.
     fn doubt(&self) -> io::Result<Option<Duration>> {
         let is_fresh = Deadline::now() - self.quiet_since < FRESH;
-        if is_fresh && self.has_replied {
+        // A client need not wait for `100 Continue`, nor for its last request's reply. So a reply
+        // shows that it is there only once it is acknowledged.
+        if is_fresh && self.has_replied && tcp::unacknowledged(&self.socket)? == 0 {
             return Ok(None);
         }
         let info = tcp::info(&self.socket)?;
         // Before the first reply, only the handshake can have been sent again.
-        if is_fresh && info.tcpi_total_retrans == 0 {
+        if is_fresh && !self.has_replied && info.tcpi_total_retrans == 0 {
             return Ok(None);
         }
         SockRef::from(&self.socket).set_tcp_quickack(true)?;
@@ -130,5 +132,50 @@ impl AsyncWrite for Caller {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.line().socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::Shutdown;
+
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::super::arrival::{Arrival, Moment};
+    use super::*;
+
+    /// A request has waited for seconds when the gateway writes `reply`.
+    async fn has_left_after(
+        reply: &[u8],
+        client_does: impl FnOnce(std::net::TcpStream) -> Option<std::net::TcpStream>,
+    ) -> bool {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (_, socket) = Arrival::of(listener.accept().await.unwrap().0, Moment::now());
+        let mut caller = Caller::new(socket, Deadline::now() - 10 * FRESH);
+        client.write_all(b"POST").unwrap();
+        let client = client_does(client);
+        while !tcp::has_ended(&caller.line().socket).unwrap() {
+            sleep(RECHECK).await;
+        }
+        caller.write_all(reply).await.unwrap();
+        caller.flush().await.unwrap();
+        if let Some(mut client) = client.as_ref() {
+            client.read_exact(&mut vec![0; reply.len()]).unwrap();
+        }
+        caller.has_left(Deadline::after(Duration::from_secs(20))).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_reply_that_the_client_did_not_take_makes_no_request_fresh() {
+        // An interim reply, and the reply to the request before a pipelined one.
+        for reply in [&b"HTTP/1.1 100 Continue\r\n\r\n"[..], b"HTTP/1.1 200 OK\r\n\r\n"] {
+            assert!(has_left_after(reply, |_closed| None).await);
+            let half_closes =
+                |it: std::net::TcpStream| it.shutdown(Shutdown::Write).ok().map(|()| it);
+            assert!(!has_left_after(reply, half_closes).await);
+        }
     }
 }
