@@ -71,6 +71,20 @@ impl Entry {
     fn covered_by<'a>(&self, entries: &'a [Entry], direction: Direction) -> Option<&'a Entry> {
         entries.iter().find(|entry| entry.predicate.covers(&self.predicate, direction))
     }
+
+    /// The earlier permission that lets through what this denial names, if the denial changes nothing.
+    /// One that names only a part of it is an exception, and is meant.
+    fn undone_by<'a>(&self, earlier: &'a [Entry], later: &[Entry]) -> Option<&'a Entry> {
+        if let [Some(a), Some(b)] = DIRECTIONS.map(|way| self.covered_by(earlier, way)) {
+            return [a, b].into_iter().find(|entry| entry.allows);
+        }
+        let opposes = |it: &Entry, way| it.allows && it.predicate.meets(&self.predicate, way);
+        if DIRECTIONS.into_iter().any(|way| later.iter().any(|it| opposes(it, way))) {
+            return None;
+        }
+        let undoes = |it, way| opposes(it, way) && !self.predicate.covers(&it.predicate, way);
+        earlier.iter().find(|it| DIRECTIONS.into_iter().any(|way| undoes(it, way)))
+    }
 }
 
 impl TryFrom<Vec<Entry>> for Acl {
@@ -84,9 +98,8 @@ impl TryFrom<Vec<Entry>> for Acl {
             return Err(PolicyError::AfterDefault(extra.text.clone()));
         }
         for (earlier, denial) in denials(&entries) {
-            if let [Some(a), Some(b)] = DIRECTIONS.map(|way| denial.covered_by(earlier, way))
-                && let Some(permission) = [a, b].into_iter().find(|entry| entry.allows)
-            {
+            let later = &entries[earlier.len() + 1..];
+            if let Some(permission) = denial.undone_by(earlier, later) {
                 let (denial, permission) = (denial.text.clone(), permission.text.clone());
                 return Err(PolicyError::Shadowed { denial, permission });
             }

@@ -30,6 +30,14 @@ enum Kind {
     LineEnd(u32),
 }
 
+/// What a node is to a merge. An alias is what its anchor's node is.
+#[derive(Clone, Copy, PartialEq)]
+enum Node {
+    MergeKey,
+    List,
+    Other,
+}
+
 impl YamlTrap {
     /// Fails on a trap in `text`. Other mistakes are left to whatever reads the text next.
     pub fn refuse(text: &str) -> Result<(), YamlTrap> {
@@ -42,22 +50,32 @@ impl YamlTrap {
         }
         // Whether each open mapping has had a merge key, and the lines of words with unused anchors.
         let (mut merged, mut unused, mut follows_merge) = (Vec::new(), BTreeMap::new(), false);
+        let mut anchored = BTreeMap::new();
         for parsed in Parser::new_from_str(text) {
             let Ok((event, span)) = parsed else { return Ok(()) };
             let line = span.start.line();
             if event.tag().is_some() {
                 return trap(span.tag_start().unwrap_or(span.start).line(), Kind::Tag);
             }
+            let node = match &event {
+                Event::Scalar { value, .. } if value == "<<" => Node::MergeKey,
+                Event::SequenceStart { .. } => Node::List,
+                Event::Alias { anchor_id, .. } => {
+                    anchored.get(anchor_id).copied().unwrap_or(Node::Other)
+                }
+                _ => Node::Other,
+            };
+            anchored.extend(event.anchor_id().map(|id| (id, node)));
             match &event {
                 Event::Comment { .. } => continue,
+                _ if follows_merge && node == Node::List => return trap(line, Kind::Merges),
                 Event::MappingStart { .. } => merged.push(false),
                 Event::MappingEnd { .. } => drop(merged.pop()),
-                Event::SequenceStart { .. } if follows_merge => return trap(line, Kind::Merges),
                 Event::Scalar { .. } => unused.extend(event.anchor_id().map(|id| (id, line))),
                 Event::Alias { anchor_id, .. } => drop(unused.remove(anchor_id)),
                 _ => {}
             }
-            follows_merge = matches!(&event, Event::Scalar { value, .. } if value == "<<");
+            follows_merge = node == Node::MergeKey;
             if follows_merge && merged.last_mut().is_some_and(|had| std::mem::replace(had, true)) {
                 return trap(line, Kind::Merges);
             }
