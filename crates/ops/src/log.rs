@@ -23,6 +23,7 @@ const MAX_WAITING_BYTES: usize = 1 << 20;
 const LAST_WAIT: Duration = Duration::from_secs(1);
 /// How often a log that has failed is tried while there is nothing new to say.
 const RETRY: Duration = Duration::from_secs(1);
+const UNREAD: &str = "it is not read, or too slowly";
 
 static LOG: OnceLock<Arc<Log>> = OnceLock::new();
 
@@ -49,7 +50,7 @@ pub fn write_note(text: fmt::Arguments<'_>) {
 ///
 /// `TESSA_LOG` names the least level shown; the default is `info`.
 pub fn init_logs() {
-    let log = LOG.get_or_init(|| Log::start(io::stderr()));
+    let log = LOG.get_or_init(|| Log::start(io::stderr(), Queue::drop_line));
     // The usual hook would wait for the log's reader, and the process would never end.
     panic::set_hook(Box::new(|panic| {
         note!("thread '{}' {panic}", thread::current().name().unwrap_or_default());
@@ -74,28 +75,38 @@ pub fn flush_logs() {
     }
 }
 
-/// Standard output, for a daemon whose work must not wait for its reader.
+/// Standard output, for a daemon whose work must not wait for its reader. A line that cannot go
+/// there goes to standard error. Clones share it.
+#[derive(Clone)]
 pub struct Output(Arc<Log>);
 
 impl Output {
     /// Starts its thread.
     pub fn start() -> Output {
-        Output(Log::start(io::stdout()))
+        Output(Log::start(io::stdout(), |_, line, why| {
+            write_note(format_args!("{}", diverted(line, why)))
+        }))
     }
 
-    /// Adds a line. If too many are waiting, it goes to the log instead.
+    /// Adds a line.
     pub fn say(&self, line: &str) {
-        if self.0.queue().is_full() {
-            note!("standard output is not read, so this line is not there: {line}");
-        } else {
-            self.0.push(format!("{line}\n").into_bytes());
-        }
+        self.0.push(format!("{line}\n").into_bytes());
+    }
+
+    /// Copies the lines that wait to standard error, and waits for that. For a process that must end.
+    pub fn give_up(&self) {
+        let lines = self.0.queue().lines.clone();
+        lines.iter().for_each(|line| _ = io::stderr().write_all(diverted(line, UNREAD).as_bytes()));
     }
 
     /// Waits until the reader has every line, or has gone.
     pub fn finish(self) {
         self.0.flush(Duration::MAX);
     }
+}
+
+fn diverted(line: &[u8], why: &str) -> String {
+    format!("standard output may lack this line ({why}): {}", String::from_utf8_lossy(line))
 }
 
 pub(crate) fn report(snapshot: &mut Snapshot) {
@@ -117,8 +128,11 @@ fn subscribe(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
     tracing::info!(version, commit, "starting");
 }
 
-#[derive(Default)]
+/// Takes a line that finds no room or cannot be written, and the cause.
+type Overflow = fn(&mut Queue, &[u8], &str);
+
 struct Log {
+    overflow: Overflow,
     queue: Mutex<Queue>,
     filled: Condvar,
     emptied: Condvar,
@@ -126,8 +140,8 @@ struct Log {
 
 #[derive(Default)]
 struct Queue {
+    /// The first stays until it is written.
     lines: VecDeque<Vec<u8>>,
-    /// Those of `lines`, and of the one being written.
     bytes: usize,
     dropped: u64,
     /// How many of the dropped lines the log itself has told of.
@@ -136,19 +150,16 @@ struct Queue {
 }
 
 impl Queue {
-    fn is_full(&self) -> bool {
-        self.bytes >= MAX_WAITING_BYTES
-    }
-
-    fn drop_line(&mut self, why: impl ToString) {
+    fn drop_line(&mut self, _line: &[u8], why: &str) {
         self.dropped += 1;
         self.why = why.to_string();
     }
 }
 
 impl Log {
-    fn start(out: impl Write + Send + 'static) -> Arc<Log> {
-        let log = Arc::new(Log::default());
+    fn start(out: impl Write + Send + 'static, overflow: Overflow) -> Arc<Log> {
+        let (queue, filled, emptied) = Default::default();
+        let log = Arc::new(Log { overflow, queue, filled, emptied });
         let shared = log.clone();
         let write = move || shared.write_to(Sink { out, torn: false });
         thread::Builder::new().name("log".to_owned()).spawn(write).expect("no thread for the log");
@@ -161,8 +172,8 @@ impl Log {
 
     fn push(&self, line: Vec<u8>) {
         let mut queue = self.queue();
-        if queue.is_full() {
-            return queue.drop_line("it is not read, or too slowly");
+        if queue.bytes >= MAX_WAITING_BYTES {
+            return (self.overflow)(&mut queue, &line, UNREAD);
         }
         queue.bytes += line.len();
         queue.lines.push_back(line);
@@ -186,12 +197,13 @@ impl Log {
         _ = SigSet::from(Signal::SIGXFSZ).thread_block();
         let mut queue = self.queue();
         loop {
-            while let Some(line) = queue.lines.pop_front() {
+            while let Some(line) = queue.lines.front().cloned() {
                 drop(queue);
                 let written = sink.write(&line);
                 queue = self.queue();
+                queue.lines.pop_front();
                 queue.bytes -= line.len();
-                written.unwrap_or_else(|error| queue.drop_line(error));
+                written.unwrap_or_else(|why| (self.overflow)(&mut queue, &line, &why.to_string()));
             }
             self.emptied.notify_all();
             let (dropped, told) = (queue.dropped, queue.told);
@@ -277,7 +289,7 @@ mod tests {
     #[test]
     fn every_line_for_a_stalled_reader_is_kept_in_order_or_counted() {
         let (reader, writer) = io::pipe().unwrap();
-        let log = Log::start(writer);
+        let log = Log::start(writer, Queue::drop_line);
         (0..5_000).for_each(|n| log.push(format!("{n:1000}\n").into_bytes()));
         log.flush(Duration::from_millis(10));
         let (dropped, alarms) = dropped_and_alarms(&log);
@@ -316,7 +328,7 @@ mod tests {
     fn a_disk_that_has_room_again_is_told_what_it_missed_and_the_alarm_ends() {
         let disk = Disk::default();
         disk.0.lock().unwrap().0 = 6;
-        let log = Log::start(disk.clone());
+        let log = Log::start(disk.clone(), Queue::drop_line);
         ["one\n", "two\n", "three\n"].into_iter().for_each(|line| log.push(line.into()));
         log.flush(LONG);
         let (dropped, alarms) = dropped_and_alarms(&log);

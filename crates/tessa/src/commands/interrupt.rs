@@ -10,13 +10,18 @@ use tokio::sync::watch;
 
 /// How long a command has to finish. It may be stuck on a disk, or on output that nobody reads.
 const GRACE: Duration = Duration::from_secs(10);
+const LAST_WORDS: Duration = Duration::from_secs(3);
 
 /// Holds the exit code that a shell gives for the signal, once one has come.
 pub struct Interrupt(watch::Receiver<Option<u8>>);
 
 impl Interrupt {
     /// Catches them on a thread of its own, which ends the process with `if_stuck` after [`GRACE`].
-    pub fn catch(if_stuck: u8) -> io::Result<Interrupt> {
+    /// `last_words` runs for the end of that time.
+    pub fn catch(
+        if_stuck: u8,
+        last_words: impl FnOnce() + Send + 'static,
+    ) -> io::Result<Interrupt> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (mut terminate, mut interrupt, mut hangup) = {
             let _entered = runtime.enter();
@@ -33,7 +38,9 @@ impl Interrupt {
                 }
             });
             tell.send_replace(Some(128 + kind.as_raw_value() as u8));
-            std::thread::sleep(GRACE);
+            std::thread::sleep(GRACE - LAST_WORDS);
+            _ = std::thread::Builder::new().spawn(last_words);
+            std::thread::sleep(LAST_WORDS);
             std::process::exit(if_stuck.into());
         })?;
         Ok(Interrupt(told))

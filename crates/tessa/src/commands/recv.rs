@@ -37,8 +37,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let inbox = args.out.map(open).transpose()?;
     tessa_ops::init_logs();
-    let interrupt = Interrupt::catch(2)?;
     let output = Output::start();
+    let waiting = output.clone();
+    let interrupt = Interrupt::catch(2, move || waiting.give_up())?;
     let result = block_on(async {
         let options = EndpointOptions { allow: args.allow, ..Default::default() };
         let endpoint = args.host.endpoint(options).await?;

@@ -50,7 +50,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for file in &args.files {
         check(file).with_context(|| format!("{}; nothing was sent", file.display()))?;
     }
-    let mut interrupt = Interrupt::catch(UNKNOWN)?;
+    let mut interrupt = Interrupt::catch(UNKNOWN, || ())?;
     block_on(async {
         let endpoint = args.host.endpoint(EndpointOptions { policy, ..Default::default() }).await?;
         let mut code = 0;

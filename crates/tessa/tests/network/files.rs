@@ -92,6 +92,38 @@ fn a_receiver_saves_files_while_its_lines_are_not_read_and_prints_them_all_later
 }
 
 #[test]
+fn a_receiver_that_is_stopped_while_its_lines_are_not_read_puts_them_on_standard_error() {
+    let lab = Lab::up(PAIR);
+    let (inbox, log) =
+        (lab.scratch("inbox").join(vec!["x".repeat(250); 12].join("/")), lab.scratch("log"));
+    let mut recv = lab.at("1-1", &["recv", "--out", inbox.to_str().unwrap()]);
+    let mut recv = recv.stdout(Stdio::piped()).stderr(File::create(&log).unwrap()).spawn().unwrap();
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(recv.stdout.take().unwrap()));
+    let address = lines.next().unwrap().unwrap();
+    lab.at("1-2", &["send", &address]).args(vec![lab.file("payment", "pay"); 50]).succeeds();
+    kill(Pid::from_raw(recv.id() as i32), Signal::SIGTERM).unwrap();
+    recv.wait().unwrap();
+    let said = lines.map(Result::unwrap).collect::<String>() + &fs::read_to_string(log).unwrap();
+    let names =
+        fs::read_dir(&inbox).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    assert_eq!(names.filter(|name| said.contains(name)).count(), 50);
+}
+
+#[test]
+fn a_receiver_whose_output_is_closed_puts_its_lines_on_standard_error() {
+    let lab = Lab::up(PAIR);
+    let (inbox, log) = (lab.scratch("inbox"), lab.scratch("log"));
+    let mut recv = lab.at("1-1", &["recv", "--count", "1", "--out", inbox.to_str().unwrap()]);
+    let mut recv = recv.stdout(Stdio::piped()).stderr(File::create(&log).unwrap()).spawn().unwrap();
+    let address =
+        std::io::BufRead::lines(std::io::BufReader::new(recv.stdout.take().unwrap())).next();
+    lab.at("1-2", &["send", &address.unwrap().unwrap()]).arg(lab.file("payment", "pay")).succeeds();
+    assert!(recv.wait().unwrap().success());
+    let log = fs::read_to_string(log).unwrap();
+    assert!(log.contains(&format!("3 bytes {}", inbox.display())), "{log}");
+}
+
+#[test]
 fn a_file_that_cannot_be_saved_is_not_sent_and_the_receiver_goes_on() {
     let lab = Lab::up(PAIR);
     let (bob, away) = (lab.receiver("1-1"), lab.scratch("away"));
