@@ -13,7 +13,7 @@ An independent model reader listed 23 such places in the manual of 0.2. Each was
 | E7 | A core can keep a dead link in answers | Removed for a member with two cores. Known issue with one (KN-13) |
 | E8 | The 5 s start again at a second failure | Still in the manual. Nobody has tried to remove it |
 | E10 | Flows can be short of paths | Known issue (KN-7) |
-| E11, E13 | The lab judges less than is promised | Mended in part (FO-10, FO-19). Known issue (KN-20). A registrant's withdrawal still counts as a revocation, since otherwise no quota could hold |
+| E11, E13 | The lab judges less than is promised | Mended (FO-10, FO-19, KN-20, which lists the excuses that remain). A registrant's withdrawal still counts as a revocation, since otherwise no quota could hold |
 | E12 | 50,000 checks a second were measured on 0.1, on fast cores | Not measured again. performance.md says so |
 | E14 | A restarted replica trusts its seal | By design. It takes the member's key and disk, and hosts verify for themselves |
 | E15 | Slow links are not left, and hostile ones not revoked | By design, in the README. Only a link's owners can sign it down |

@@ -42,3 +42,9 @@ No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 | The scripts of AS-1, RT-6, STO-15, TR-20 | Their set-up: more payments until a sync fails, drops counted as arrivals, the new frame, a copied record | Their verdicts are as they were |
 
 `audit/` has not changed.
+
+## The checker (KN-20)
+
+- The two expected failures `kn_20_…` gave way to tests of the history's new lines, `reply` and `paths`, which must pass.
+- Three tests of other promises had a message fail beside a cut from outside, which now breaks `failover_1s`. Their cut comes earlier, or leaves no path.
+- A hand-over that is late because its sender was paused was asserted to keep the promise, and is now asserted to break it.

@@ -48,6 +48,9 @@ pub struct Promises {
     pub delivered_once: Tally,
     /// No packet crosses what its sender forbids.
     pub policy_respected: Tally,
+    /// A flow has 20 paths, where topology and policy allow so many.
+    #[serde(default)]
+    pub enough_paths: Tally,
 }
 
 /// How one promise fared.
@@ -113,7 +116,7 @@ macro_rules! for_each_promise {
     ($($name:ident),*) => {
         impl Promises {
             /// Each promise, with its name.
-            pub fn all(&self) -> [(&'static str, &Tally); 8] {
+            pub fn all(&self) -> [(&'static str, &Tally); 9] {
                 [$((stringify!($name), &self.$name)),*]
             }
 
@@ -135,7 +138,8 @@ for_each_promise!(
     revoked_excluded_5s,
     busy_when_overloaded,
     delivered_once,
-    policy_respected
+    policy_respected,
+    enough_paths
 );
 
 impl Promises {

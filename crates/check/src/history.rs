@@ -66,12 +66,29 @@ pub enum Fact {
     /// The sender was told that the message was delivered.
     Ack { flow: u32, seq: u32 },
     /// The sender was told that it was not sent.
-    Refuse { flow: u32, seq: u32 },
+    Refuse {
+        flow: u32,
+        seq: u32,
+        #[serde(default)]
+        due: Nanos,
+    },
     /// The sender was told that its outcome is unknown.
-    Unknown { flow: u32, seq: u32 },
+    Unknown {
+        flow: u32,
+        seq: u32,
+        #[serde(default)]
+        due: Nanos,
+    },
     /// All messages numbered `below` this were due, and the sender will settle no more of them,
     /// because it was `killed` or because the run is over.
     Abandon { flow: u32, below: u32, killed: bool },
+    /// The run is over, and the sender is so far behind that it has not come to the deadlines of the
+    /// messages numbered `below` this. Those that it has not yet handed over will not be sent.
+    Behind { flow: u32, below: u32 },
+    /// How many paths each of these flows has.
+    Paths { counts: Vec<(u32, usize)> },
+    /// A `replica` has sent its reply to a question. The lab lists the slowest of each second.
+    Reply { replica: String, question: Question },
     /// One question to a replica has ended.
     Lookup(Box<Lookup>),
     /// A network called a segment saved.
@@ -97,11 +114,15 @@ pub enum Fact {
     Event(Box<Event>),
     /// The event at this position of the scenario was undone.
     Undo { index: usize },
-    /// A fault that is not the scenario's. It excuses what any fault does, but nothing is measured
-    /// about it. These are numbered on their own.
+    /// A fault that is not the scenario's. It has no figures in the report, and no lookups are made
+    /// for it. These are numbered on their own.
     Outside(Box<Event>),
-    /// The fault from outside with this number has ended.
-    OutsideEnd { index: usize },
+    /// The fault from outside with this number has ended, at some time since it was last `seen`.
+    OutsideEnd {
+        index: usize,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        seen: Option<Nanos>,
+    },
     /// An emulated link saw a packet pass.
     Crossing(Box<Crossing>),
     /// A TRC, in DER.
@@ -209,6 +230,18 @@ pub struct Lookup {
     pub down: Vec<End>,
     /// The answer claims to show this shelf of the replica's network whole.
     pub complete_for: Option<Shelf>,
+}
+
+/// A question, as its replica saw it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Question {
+    /// When the replica read it.
+    pub read: Nanos,
+    /// It asks for a whole set.
+    pub all: bool,
+    /// It may be kept until the set changes.
+    pub parked: bool,
 }
 
 /// Who made a lookup.

@@ -14,7 +14,8 @@ use crate::ranges::Runs;
 
 /// The messages that are due from 1 s before an event to 5 s after it.
 pub(crate) struct Window {
-    pub index: usize,
+    /// The event's.
+    pub name: String,
     pub due: Range<Nanos>,
     /// By flow.
     pub flows: Vec<Seen>,
@@ -36,8 +37,6 @@ struct Slot {
 }
 
 const SLOT: Nanos = SECOND / 10;
-/// A fault from outside may have ended so long before the lab saw that.
-const NOTICED_IN: Nanos = SECOND;
 
 impl Window {
     /// Works out the worst delay, once every message of the window has had its time.
@@ -85,8 +84,10 @@ impl Window {
             any_missing |= missing > 0;
             if found.is_link_fault {
                 tally.check(missing == 0 && delay <= FAILOVER, || {
-                    let (event, flow, ms) = (self.index + 1, flow.describe(number), delay / 1_000_000);
-                    format!("event {event}: on {flow}, {missing} never arrived and the slowest took {ms} ms")
+                    let (event, flow, ms) = (&self.name, flow.describe(number), delay / 1_000_000);
+                    format!(
+                        "{event}: on {flow}, {missing} never arrived and the slowest took {ms} ms"
+                    )
                 });
             }
         }
@@ -138,10 +139,7 @@ impl Losses {
     /// Returns the longest stay.
     pub fn close(self, world: &World, traffic: &Traffic, tally: &mut Tally) -> Nanos {
         let fault = &world.faults[self.fault];
-        let (kind, unsure) =
-            if fault.is_outside { ("outside fault", NOTICED_IN) } else { ("event", 0) };
-        let start = fault.during.start;
-        let during = start..fault.during.end.saturating_sub(unsure).max(start);
+        let during = fault.during.start..fault.seen_until;
         let stretches = stretches(world, &during);
         let downs: Vec<_> = stretches.iter().map(|it| world.links_down(excusing(it))).collect();
         let mut judged: Vec<_> = (stretches.iter().zip(&downs))
@@ -166,9 +164,9 @@ impl Losses {
             if let Some(Stay { lasted, first_loss }) = worst {
                 longest = longest.max(lasted);
                 tally.check(lasted <= FAILOVER, || {
-                    let (event, flow) = (fault.event.index + 1, flow.describe(number as usize));
+                    let (event, flow) = (fault.name(), flow.describe(number as usize));
                     let [lost, ms] = [first_loss - fault.during.start, lasted].map(|t| t / 1_000_000);
-                    format!("{kind} {event}: {flow} lost a message after {lost} ms and used the link {ms} ms later")
+                    format!("{event}: {flow} lost a message after {lost} ms and used the link {ms} ms later")
                 });
             }
         }

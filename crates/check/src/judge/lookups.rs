@@ -2,10 +2,14 @@
 
 use super::world::{Fault, World};
 use crate::findings::{EventFindings, Tally};
-use crate::history::{Asker, Harm, Lookup, Nanos, Outcome, SECOND, network_of};
+use crate::history::{Asker, Harm, Lookup, Nanos, Outcome, Question, SECOND, network_of};
 
-/// How soon a running replica must reply.
-const REPLY: Nanos = 2 * SECOND;
+/// How soon after reading a question a replica must reply: to one for a bounded set, and for a whole.
+const REPLY: [Nanos; 2] = [SECOND, 13 * SECOND / 10];
+/// A parked question may wait so much longer.
+const PARKING: Nanos = 3 * SECOND;
+/// An asker cannot tell when its question was read, and takes this long a silence for no reply.
+const SILENCE: Nanos = 2 * SECOND;
 /// How soon after an overload or a fault a lookup must have its answer.
 const ANSWER: Nanos = 5 * SECOND;
 /// How soon a cut link must be gone from answers.
@@ -13,11 +17,28 @@ const EXCLUDED: Nanos = 5 * SECOND;
 /// A replica that is started again counts as running this much later.
 const STARTING: Nanos = 2 * SECOND;
 
-/// Judges a lookup that ended at `t`.
-pub(crate) fn check_reply(world: &World, t: Nanos, lookup: &Lookup, tally: &mut Tally) {
+/// Judges a reply that left at `t`. A replica that is paused meanwhile cannot make it in time.
+pub(crate) fn check_reply(
+    world: &World,
+    t: Nanos,
+    replica: &str,
+    question: &Question,
+    tally: &mut Tally,
+) {
+    let limit = REPLY[usize::from(question.all)] + if question.parked { PARKING } else { 0 };
+    let took = t.saturating_sub(question.read);
+    let was_paused = || world.faults_in(question.read..t).any(|it| it.stopped.contains(replica));
+    tally.check(took <= limit || was_paused(), || {
+        let [took, limit] = [took, limit].map(|time| time.div_ceil(1_000_000));
+        format!("{replica} replied {took} ms after it had read a question, and had {limit} ms")
+    });
+}
+
+/// Judges a lookup that ended at `t`, as its asker saw it.
+pub(crate) fn check_lookup(world: &World, t: Nanos, lookup: &Lookup, tally: &mut Tally) {
     let Lookup { asked, start, replica, outcome, .. } = lookup;
     let took = t.saturating_sub(*start);
-    let period = start.saturating_sub(STARTING)..start + REPLY;
+    let period = start.saturating_sub(STARTING)..start + SILENCE;
     // A paused host hears its replies late, and nobody can tell when they came.
     let host_stopped = |fault: &Fault| {
         !fault.without_host.is_empty()
@@ -26,8 +47,8 @@ pub(crate) fn check_reply(world: &World, t: Nanos, lookup: &Lookup, tally: &mut 
     let running = !world
         .faults_in(period)
         .any(|fault| fault.stopped.contains(replica) || host_stopped(fault));
-    if running && (*outcome != Outcome::Unanswered || took >= REPLY) {
-        tally.check(*outcome != Outcome::Unanswered && took <= REPLY, || {
+    if running && (*outcome != Outcome::Unanswered || took >= SILENCE) {
+        tally.check(*outcome != Outcome::Unanswered && took <= SILENCE, || {
             format!("{replica} gave no reply in 2 s ({outcome:?} after {} ms)", took / 1_000_000)
         });
     }

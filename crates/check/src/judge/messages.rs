@@ -100,6 +100,28 @@ impl Ledger {
         }
     }
 
+    /// The sender will settle no more of those numbered `below` this. Only one that was `killed`
+    /// may leave them so.
+    pub fn abandon(&mut self, below: u32, killed: bool) {
+        self.offered = self.offered.max(below);
+        let unsettled = if killed { self.unsettled() } else { Runs::default() };
+        for run in unsettled.runs() {
+            self.failed().unknown.insert_run(run.start..run.end.min(below));
+        }
+    }
+
+    /// The run has ended before the sender came to those numbered `below` this. Returns how many it
+    /// had handed over, whose outcome is thus unknown.
+    pub fn cut_short(&mut self, below: u32) -> u64 {
+        let (handed, count) = (self.offered, self.unsettled().count());
+        self.abandon(handed, true);
+        self.offered = handed.max(below);
+        if handed < below {
+            self.failed().refused.insert_run(handed..below);
+        }
+        count
+    }
+
     /// Adds this flow to the counts. With `remote`, only one of its sides is known here.
     pub fn close(&self, flow: u32, book: &mut Book, remote: bool) {
         let Failed { refused, unknown } = self.failed.as_deref().cloned().unwrap_or_default();

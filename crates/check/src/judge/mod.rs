@@ -8,6 +8,8 @@ pub(crate) mod messages;
 mod revocations;
 mod saved;
 mod segments;
+mod setbacks;
+mod supply;
 mod traffic;
 mod unknowns;
 mod windows;
@@ -17,7 +19,7 @@ pub use traffic::Traffic;
 pub use windows::window_of;
 pub use world::{Reach, World};
 
-use crate::findings::{EventFindings, Findings, Promises};
+use crate::findings::{EventFindings, FAILOVER, Findings, Promises};
 use crate::graph::End;
 use crate::history::{
     self, Attempt, Event, Fact, Harm, Lookup, Nanos, Outcome, Record, SECOND, Setup,
@@ -29,6 +31,8 @@ use failover::{Losses, Window};
 use messages::{Book, Ledger, MAX_SPANS};
 use saved::Shelves;
 use segments::Segments;
+use setbacks::Setbacks;
+use supply::Supply;
 use traffic::Flow;
 use unknowns::Unknowns;
 use windows::Windows;
@@ -49,12 +53,16 @@ pub struct Judge {
     wanting: Vec<usize>,
     room_for_doubt: usize,
     losses: Vec<Losses>,
+    setbacks: Setbacks,
     unknowns: Unknowns,
+    supply: Supply,
     /// By link: whether one of `losses` has ever been about it.
     harmed: Vec<bool>,
     crossings: Crossings,
     shelves: Shelves,
     segments: Segments,
+    /// Time 0.
+    start: Nanos,
     /// The latest time so far.
     now: Nanos,
     next_tick: Nanos,
@@ -108,11 +116,14 @@ impl Judge {
             wanting: Vec::new(),
             room_for_doubt: 2 * MAX_SPANS,
             losses: Vec::new(),
+            setbacks: Setbacks::default(),
             unknowns: Unknowns::default(),
+            supply: Supply::default(),
             harmed: vec![false; setup.links.len()],
             crossings: Crossings::default(),
             shelves: Shelves::default(),
             segments: Segments::default(),
+            start: 0,
             now: 0,
             next_tick: 0,
         })
@@ -170,9 +181,12 @@ impl Judge {
             Fact::Deliver { flow, seq, due, asked } => {
                 if self.ledger(flow)?.delivered.insert(seq) {
                     self.windows.delivered(flow, due, t);
+                    if t.saturating_sub(due) > FAILOVER {
+                        self.setbacks.note(t, flow, seq, due, Some(t - due));
+                    }
                     let after = asked.unwrap_or(t).saturating_sub(due);
                     if self.limit.is_some_and(|limit| after > limit) {
-                        self.late(flow, seq, due, after);
+                        self.late(flow, seq, after);
                     }
                 } else {
                     self.book.counts.duplicated += 1;
@@ -193,6 +207,7 @@ impl Judge {
             Fact::Setup(_) => return Err(BadRecord::SecondSetup),
             Fact::Flow(flow) => self.add_flow(flow)?,
             Fact::Start => {
+                self.start = t;
                 self.windows = Windows::new(self.events_at.iter().map(|at| t + at));
                 self.advance(t);
             }
@@ -201,18 +216,33 @@ impl Judge {
                 self.book.counts.corrupted += 1;
                 self.book.tally.check(false, || format!("{host} was handed a damaged message"));
             }
-            Fact::Refuse { flow, seq } => _ = self.ledger(*flow)?.failed().refused.insert(*seq),
-            Fact::Unknown { flow, seq } => {
+            Fact::Refuse { flow, seq, due } => {
+                self.ledger(*flow)?.failed().refused.insert(*seq);
+                self.setbacks.note(t, *flow, *seq, *due, None);
+            }
+            Fact::Unknown { flow, seq, due } => {
                 self.ledger(*flow)?.failed().unknown.insert(*seq);
+                self.setbacks.note(t, *flow, *seq, *due, None);
                 self.unknowns.note(t, *flow, &self.traffic.flows[*flow as usize]);
             }
-            Fact::Abandon { flow, below, killed } => {
-                let ledger = self.ledger(*flow)?;
-                ledger.offered = ledger.offered.max(*below);
-                let unsettled = if *killed { ledger.unsettled() } else { Default::default() };
-                unsettled.runs().for_each(|run| {
-                    ledger.failed().unknown.insert_run(run.start..run.end.min(*below))
+            Fact::Abandon { flow, below, killed } => self.ledger(*flow)?.abandon(*below, *killed),
+            Fact::Behind { flow, below } => {
+                let count = self.ledger(*flow)?.cut_short(*below);
+                self.promises.busy_when_overloaded.checked += count;
+                self.promises.busy_when_overloaded.fail(count, || {
+                    let flow = self.traffic.flows[*flow as usize].describe(*flow as usize);
+                    format!("{count} messages of {flow} had no outcome yet: its sender was behind")
                 });
+            }
+            Fact::Paths { counts } => {
+                for &(flow, count) in counts {
+                    self.ledger(flow)?;
+                    self.supply.note(t, flow, count, &mut self.promises.enough_paths);
+                }
+            }
+            Fact::Reply { replica, question } => {
+                let tally = &mut promises.busy_when_overloaded;
+                lookups::check_reply(world, t, replica, question, tally)
             }
             Fact::Lookup(lookup) => self.lookup(t, lookup)?,
             Fact::Saved(saved) => {
@@ -232,15 +262,12 @@ impl Judge {
                 self.check_links(event)?;
                 self.add_fault(Fault::new(t, event, true));
             }
-            Fact::Undo { index } | Fact::OutsideEnd { index } => {
-                let which = (*index, matches!(fact, Fact::OutsideEnd { .. }));
-                let fault =
-                    world.faults.iter_mut().find(|f| (f.event.index, f.is_outside) == which);
-                let fault = fault.ok_or(BadRecord::Unknown("event"))?;
-                if !fault.event.momentary {
-                    fault.during.end = t;
-                }
+            Fact::Undo { index } => {
+                world.end((*index, false), t, t).ok_or(BadRecord::Unknown("event"))?
             }
+            Fact::OutsideEnd { index, seen } => world
+                .end((*index, true), t, seen.unwrap_or(t))
+                .ok_or(BadRecord::Unknown("event"))?,
             Fact::Crossing(crossing) => self.crossings.observe(world, t, crossing, promises),
             Fact::Trc { der } => {
                 let rolled = |domain| {
@@ -273,6 +300,7 @@ impl Judge {
         for losses in std::mem::take(&mut self.losses) {
             self.close_losses(losses);
         }
+        self.supply.close(self.start, &self.world, &self.traffic, &mut self.promises.enough_paths);
         for fault in self.world.faults.iter().filter(|fault| !fault.is_outside) {
             let event = &mut self.events[fault.event.index];
             event.rest_of_run = self.now - fault.during.start;
@@ -294,7 +322,8 @@ impl Judge {
     fn advance(&mut self, now: Nanos) {
         let Judge { world, traffic, promises, .. } = self;
         while let Some((index, due, flows)) = self.windows.close_one(now.saturating_sub(SETTLED)) {
-            let (window, found) = (Window { index, due, flows }, &mut self.events[index]);
+            let window = Window { name: format!("event {}", index + 1), due, flows };
+            let found = &mut self.events[index];
             if found.target.is_some()
                 && window.close(
                     world,
@@ -308,6 +337,12 @@ impl Judge {
             }
         }
         let (settled, limit) = (now.saturating_sub(SETTLED), self.limit.unwrap_or(SETTLED));
+        self.setbacks.sort(now, world);
+        while let Some(window) = self.setbacks.close_one(settled, world) {
+            let found = &mut EventFindings { is_link_fault: true, ..EventFindings::default() };
+            // Only this machine has heard of the fault, so no other is asked what arrived.
+            window.close(world, traffic, found, &mut promises.failover_1s, &mut 0);
+        }
         self.unknowns.judge(settled, limit, world, traffic, &mut promises.busy_when_overloaded);
         self.shelves.advance(world, now, &mut promises.saved_segments_stay);
         self.segments.advance(now, &mut promises.only_valid_segments);
@@ -319,12 +354,9 @@ impl Judge {
         }
     }
 
-    /// A sender that is stopped between reading the clock and sending sets a later deadline.
-    fn late(&mut self, number: u32, seq: u32, due: Nanos, after: Nanos) {
+    fn late(&mut self, number: u32, seq: u32, after: Nanos) {
         let flow = &self.traffic.flows[number as usize];
-        let mut faults = self.world.faults_in(due..due.saturating_add(after));
-        let was_stopped = faults.any(|fault| fault.stopped.contains(&*flow.from_host));
-        self.book.tally.fail(u64::from(!was_stopped), || {
+        self.book.tally.fail(1, || {
             let (flow, ms) = (flow.describe(number as usize), after / 1_000_000);
             format!("message {seq} of {flow} was handed over {ms} ms after it was due")
         });
@@ -410,7 +442,7 @@ impl Judge {
         if lookup.start.max(lookup.asked) > LATEST {
             return Err(BadRecord::Time);
         }
-        lookups::check_reply(world, t, lookup, &mut promises.busy_when_overloaded);
+        lookups::check_lookup(world, t, lookup, &mut promises.busy_when_overloaded);
         if lookup.outcome == Outcome::Answered {
             lookups::check_exclusion(world, t, lookup, events, &mut promises.revoked_excluded_5s);
             shelves.answered(world, t, lookup, &mut promises.saved_segments_stay);

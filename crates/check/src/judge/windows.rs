@@ -95,8 +95,7 @@ impl Windows {
             let seen = Seen { sent: 0..0, worst_us: std::mem::take(worst_us) };
             self.slices[std::mem::replace(of, slice) as usize].add(flow, seen);
         }
-        let delay_us = t.saturating_sub(due).div_ceil(1000).clamp(1, u32::MAX.into());
-        *worst_us = (*worst_us).max(delay_us as u32);
+        *worst_us = (*worst_us).max(Seen::micros(t.saturating_sub(due)));
     }
 
     /// Reads what a flow's next message will change. See [`Judge::warm`](super::Judge::warm).
@@ -167,7 +166,13 @@ impl Slice {
 }
 
 impl Seen {
-    fn merge(&mut self, other: &Seen) {
+    /// A delay as `worst_us` holds it.
+    #[inline]
+    pub fn micros(delay: Nanos) -> u32 {
+        delay.div_ceil(1000).clamp(1, u32::MAX.into()) as u32
+    }
+
+    pub fn merge(&mut self, other: &Seen) {
         self.worst_us = self.worst_us.max(other.worst_us);
         if self.sent.is_empty() {
             self.sent = other.sent.clone();

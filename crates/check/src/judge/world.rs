@@ -32,6 +32,8 @@ pub(crate) struct Fault {
     pub without_host: HashSet<Name>,
     /// Ends at `Nanos::MAX` until it is undone.
     pub during: Range<Nanos>,
+    /// Until when it is known to have lasted: a fault from outside is seen to have ended only later.
+    pub seen_until: Nanos,
 }
 
 /// Answers "is there a permitted path?" for many pairs, with some links out.
@@ -74,6 +76,15 @@ impl World {
         self.replicas.get(&network).map_or(0, |count| usize::from(*count))
     }
 
+    /// A fault is over at `t`, and was last `seen` in force then.
+    pub(crate) fn end(&mut self, which: (usize, bool), t: Nanos, seen: Nanos) -> Option<()> {
+        let fault = self.faults.iter_mut().find(|it| (it.event.index, it.is_outside) == which)?;
+        if !fault.event.momentary {
+            (fault.during.end, fault.seen_until) = (t, seen.min(t).max(fault.during.start));
+        }
+        Some(())
+    }
+
     /// The faults that lasted into `period`.
     pub(crate) fn faults_in(&self, period: Range<Nanos>) -> impl Iterator<Item = &Fault> {
         self.faults
@@ -91,13 +102,21 @@ impl World {
 impl Fault {
     pub fn new(t: Nanos, event: &Event, is_outside: bool) -> Fault {
         let hosts = event.stopped.iter().filter(|node| node.contains("/host"));
+        let end = if event.momentary { t } else { Nanos::MAX };
         Fault {
             event: event.clone(),
             is_outside,
             stopped: event.stopped.iter().cloned().collect(),
             without_host: hosts.filter_map(|host| network_of(host)).collect(),
-            during: t..if event.momentary { t } else { Nanos::MAX },
+            during: t..end,
+            seen_until: end,
         }
+    }
+
+    /// What the report calls it.
+    pub fn name(&self) -> String {
+        let kind = if self.is_outside { "outside fault" } else { "event" };
+        format!("{kind} {}", self.event.index + 1)
     }
 }
 

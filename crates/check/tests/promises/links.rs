@@ -146,8 +146,8 @@ fn busy_when_overloaded_is_broken_by_an_unknown_that_no_fault_explains() {
     unknown(History::new()).breaks("busy_when_overloaded");
     unknown(History::new().with(24_000, stopped("3-1/host-1"))).breaks("busy_when_overloaded");
     unknown(History::new().with(24_000, stopped("2-1/host-1"))).keeps("busy_when_overloaded");
-    unknown(History::new().with(24_000, cut(json!([0])))).keeps("busy_when_overloaded");
-    unknown(History::new().with(24_000, cut(json!([2])))).breaks("busy_when_overloaded");
+    unknown(History::new().with(19_000, cut(json!([0])))).keeps("busy_when_overloaded");
+    unknown(History::new().with(19_000, cut(json!([2])))).breaks("busy_when_overloaded");
     let impaired = |harm| json!({"type": "outside", "impaired": ["2-1/host-1"], "harm": harm});
     unknown(History::new().with(24_000, impaired("slight"))).breaks("busy_when_overloaded");
     unknown(History::new().with(24_000, impaired("unusable"))).keeps("busy_when_overloaded");
@@ -161,15 +161,30 @@ fn failover_1s_is_broken_by_a_flow_that_stays_on_a_link_that_was_cut_from_outsid
         let history =
             History::new().with(20_000, json!({"type": "outside", "links": [0], "harm": "cut"}));
         let history = history.delivered(0, 20_100, 0, 20_300).delivered(1, ms, 0, ms + 200);
-        history.with(25_000, json!({"type": "outside_end", "index": 0}))
+        history.with(25_000, json!({"type": "outside_end", "index": 0, "seen": at(24_750)}))
     };
     last_use_at(21_000).keeps("failover_1s");
     last_use_at(21_200).breaks("failover_1s");
+    last_use_at(24_700).breaks("failover_1s");
     last_use_at(24_900).keeps("failover_1s");
 }
 
 #[test]
-#[should_panic = "left: []"]
-fn kn_20_a_busy_that_takes_over_its_second_breaks_the_promise() {
-    History::new().lookup(1_000, 2_800, json!({"outcome": "busy"})).breaks("busy_when_overloaded");
+fn failover_1s_is_broken_by_a_late_or_failed_message_around_a_fault_from_outside() {
+    let cut = |history: History, links: Value| {
+        history.with(20_000, json!({"type": "outside", "links": links, "harm": "cut"}))
+    };
+    let late = |due, links| cut(History::new(), links).delivered(0, due, 1, due + 1_100);
+    late(24_900, json!([0])).breaks("failover_1s");
+    assert!(late(25_100, json!([0])).verdict().promises.held());
+    assert!(late(24_900, json!([0, 1])).verdict().promises.held(), "it had no path");
+
+    let refused = |due| History::new().message(due, "send", 0, due).message(due, "refuse", 0, due);
+    cut(refused(19_100), json!([0])).breaks("failover_1s");
+    assert!(cut(refused(18_900), json!([0])).verdict().promises.held());
+
+    let sent = cut(History::new(), json!([0])).sent(0, 20_100);
+    sent.clone().message(25_100, "unknown", 0, 20_100).breaks("failover_1s");
+    let arrived = sent.message(20_300, "deliver", 0, 20_100);
+    arrived.message(25_100, "unknown", 0, 20_100).keeps("failover_1s");
 }

@@ -2,6 +2,7 @@
 
 mod links;
 mod messages;
+mod paths;
 mod segments;
 
 use serde_json::{Value, json};
@@ -80,9 +81,9 @@ impl History {
         self.with(10_000, json!({"type": "event", "do": "cut", "links": [0], "harm": "cut"}))
     }
 
-    /// Link 0 fails for a moment at time 0, which explains an unknown outcome.
+    /// Both links of 1-1 fail for a moment at time 0, which explains an unknown outcome.
     fn flapped(self) -> History {
-        self.with(0, json!({"type": "outside", "links": [0], "harm": "cut", "momentary": true}))
+        self.with(0, json!({"type": "outside", "links": [0, 1], "harm": "cut", "momentary": true}))
     }
 
     /// A lookup at 1-1's first replica from `start` to `end`, with the fields of `more`.

@@ -41,7 +41,7 @@ fn delivered_once_is_broken_by_a_message_handed_over_more_than_2_s_after_its_dea
     sent().message(7000, "deliver", 0, 0).keeps("delivered_once");
     sent().message(7001, "deliver", 0, 0).breaks("delivered_once");
     pause("2-1/host-1").message(9000, "deliver", 0, 0).breaks("delivered_once");
-    pause("1-1/host-1").message(9000, "deliver", 0, 0).keeps("delivered_once");
+    pause("1-1/host-1").message(9000, "deliver", 0, 0).breaks("delivered_once");
     let deliver = json!({"type": "deliver", "flow": 0, "seq": 0, "due": at(0), "asked": at(6000)});
     sent().with(9000, deliver).keeps("delivered_once");
 }
@@ -104,4 +104,31 @@ fn busy_when_overloaded_is_broken_by_staying_busy() {
         |ms| healed.clone().lookup(ms - 10, ms, json!({"asked": at(11_000), "last": true}));
     answered(19_900).keeps("busy_when_overloaded");
     answered(20_100).breaks("busy_when_overloaded");
+}
+
+#[test]
+fn busy_when_overloaded_is_broken_by_a_reply_that_leaves_after_its_second() {
+    let reply = |history: History, took: u64, all: bool, parked: bool| {
+        let question = json!({"read": at(11_000), "all": all, "parked": parked});
+        let line = json!({"type": "reply", "replica": "1-1/control-1", "question": question});
+        history.with(11_000 + took, line)
+    };
+    for (limit, all, parked) in [(1000, false, false), (1300, true, false), (4000, false, true)] {
+        reply(History::new(), limit, all, parked).keeps("busy_when_overloaded");
+        reply(History::new(), limit + 1, all, parked).breaks("busy_when_overloaded");
+    }
+    let paused = |node| History::new().with(11_500, json!({"type": "outside", "stopped": [node]}));
+    reply(paused("1-1/control-1"), 1800, false, false).keeps("busy_when_overloaded");
+    reply(paused("1-1/control-2"), 1800, false, false).breaks("busy_when_overloaded");
+}
+
+#[test]
+fn a_sender_that_is_behind_at_the_end_has_lost_nothing_but_owes_its_outcomes() {
+    let history = History::new().delivered(0, 5, 0, 9).sent(1, 30_000);
+    let behind = history.clone().with(39_000, json!({"type": "behind", "flow": 0, "below": 5}));
+    let counts = behind.breaks("busy_when_overloaded").messages;
+    assert_eq!([counts.offered, counts.refused, counts.unknown, counts.lost], [5, 3, 1, 0]);
+
+    let silent = json!({"type": "abandon", "flow": 0, "below": 2, "killed": false});
+    assert_eq!(history.with(39_000, silent).breaks("delivered_once").messages.lost, 1);
 }

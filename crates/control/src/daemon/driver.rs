@@ -220,6 +220,7 @@ impl<L: Logic> Driver<L> {
             }
             Input::Message(peer, number, body, _room) if is_current(peer, number) => {
                 self.silence.on_heard(peer, now.mono);
+                self.replica.will_read(peer, &body);
                 self.replica.on_message(peer, body, now)
             }
             Input::Closed(peer, number) if is_current(peer, number) => self.drop_stream(peer),
@@ -280,7 +281,10 @@ impl<L: Logic> Driver<L> {
                 MeshEvent::Opened { peer, isd_as, interface, chain } => {
                     self.replica.on_opened(Sender { peer, isd_as, interface }, Some(chain), now)
                 }
-                MeshEvent::Message(peer, body) => self.replica.on_message(peer, body, now),
+                MeshEvent::Message(peer, body) => {
+                    self.replica.will_read(peer, &body);
+                    self.replica.on_message(peer, body, now)
+                }
                 MeshEvent::NewKey(peer, chain) => self.replica.on_new_key(peer, chain, now),
                 MeshEvent::Closed(peer) => self.replica.on_closed(peer, now),
             }

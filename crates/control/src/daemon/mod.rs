@@ -25,6 +25,8 @@ use std::path::Path;
 
 use tessa_clock::Clock;
 use tessa_config::Member;
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
 
 use crate::context::Action;
 use crate::replica::{Replica, Setup};
@@ -32,6 +34,9 @@ use crate::trust::Credentials;
 
 /// What the daemon drives: a replica, or another program that is built round one.
 pub trait Logic: DerefMut<Target = Replica> {
+    /// Sees each message just before the replica does.
+    fn will_read(&mut self, _from: Peer, _body: &Body) {}
+
     /// The next thing to carry out.
     fn take_action(&mut self) -> Option<Action>;
 }

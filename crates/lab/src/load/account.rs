@@ -57,13 +57,23 @@ pub(super) fn event(
 pub(super) struct Outsiders {
     open: Vec<(usize, Outside)>,
     count: usize,
+    /// When the keeper was last asked.
+    asked: Nanos,
 }
 
 impl Outsiders {
-    /// The lines that bring the history up to date with the faults that are `in_force`.
-    pub fn news(&mut self, layout: &Layout, in_force: Vec<Outside>) -> Vec<(Nanos, Fact)> {
+    /// The lines that bring the history up to date with the faults that the keeper had `in_force`
+    /// when `asked`.
+    pub fn news(
+        &mut self,
+        layout: &Layout,
+        asked: Nanos,
+        in_force: Vec<Outside>,
+    ) -> Vec<(Nanos, Fact)> {
+        let seen = Some(std::mem::replace(&mut self.asked, asked));
         let over = self.open.extract_if(.., |(_, known)| !in_force.contains(known));
-        let mut lines = Vec::from_iter(over.map(|(index, _)| (now(), Fact::OutsideEnd { index })));
+        let mut lines =
+            Vec::from_iter(over.map(|(index, _)| (now(), Fact::OutsideEnd { index, seen })));
         for outside in in_force {
             if self.open.iter().any(|(_, known)| *known == outside) {
                 continue;

@@ -1,6 +1,5 @@
 //! Drains every node's notes into the checker, the figures and the history file.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::sync::Arc;
@@ -8,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use tessa_check::history::{self, Attempt, Fact, Nanos, Record};
-use tessa_check::{Findings, Judge, World};
+use tessa_check::{Findings, Judge};
 
 use super::duty::Duty;
 use super::flows::Flows;
@@ -39,8 +38,6 @@ pub struct Collector {
     arrivals: Vec<(usize, Nanos, u32, u32)>,
     next_source: usize,
     paths: u32,
-    /// By flow, how many paths it had at time 0.
-    path_counts: BTreeMap<u32, usize>,
     start: Nanos,
     /// See [`tap::replica_keys`].
     replicas: foldhash::HashSet<u64>,
@@ -72,6 +69,7 @@ struct Host {
     killed: u32,
     /// How many events have stopped it and are not undone.
     stopped: u32,
+    is_past_deadlines: bool,
     done: bool,
 }
 
@@ -84,8 +82,6 @@ const BACKLOG_S: f64 = 600.0;
 const AT_ONCE: usize = 30_000;
 /// So many notes are [warmed](Judge::warm) together.
 const BATCH: usize = 128;
-/// A flow with fewer paths is short, if topology and policy allow that many.
-const ENOUGH_PATHS: usize = 20;
 
 impl Collector {
     /// Writes each host's duty, and opens the queues and the history.
@@ -141,7 +137,6 @@ impl Collector {
             arrivals: Vec::new(),
             next_source: 0,
             paths: 0,
-            path_counts: BTreeMap::new(),
             start: 0,
             replicas: tap::replica_keys(&layout),
             pace: Pace::new(now()),
@@ -299,7 +294,6 @@ impl Collector {
             Note::Connected { flows, ready, waiting } => {
                 (host.connected, host.ready, host.waiting) = (flows, ready, waiting)
             }
-            Note::Paths(counts) => self.path_counts.extend(counts),
             Note::Trail(trail) => {
                 let attempts =
                     trail.attempts.iter().map(|a| Attempt { path: host.path(a.path), ..*a });
@@ -307,6 +301,7 @@ impl Collector {
             }
             Note::Counted(counted) => self.figures.counted(t, &counted),
             Note::Renewed { index } => self.figures.renewed(t, index),
+            Note::PastDeadlines => host.is_past_deadlines = true,
             Note::Done => host.done = true,
             Note::Fact(_) | Note::Packet { .. } | Note::Unnumbered { .. } => {}
         }
@@ -320,6 +315,11 @@ impl Collector {
                 self.record(now(), Fact::Withdrawn { segment, up_to: None });
             }
         }
+    }
+
+    /// The history has told of every fault from outside up to `t`.
+    pub fn outside_told(&mut self, t: Nanos) {
+        self.pace.outside_told(t);
     }
 
     /// An event has stopped these nodes, or let them run again.
@@ -368,11 +368,13 @@ impl Collector {
 
     /// Ends the history.
     pub fn finish(mut self) -> Result<(Findings, Figures)> {
+        // Hosts run on, and a later acknowledgement could be read without its delivery.
+        let end = now();
+        self.pace.end_at(end);
         // The first round may have passed some nodes already.
         for _ in 0..2 {
             while !self.drain() {}
         }
-        let end = now();
         let mut owed = Vec::new();
         let mut remarks = Vec::new();
         for (node, host) in self.hosts() {
@@ -385,10 +387,10 @@ impl Collector {
             }
             for &(flow, mut cursor) in host.flows.iter().filter(|_| !host.done) {
                 while self.schedule.next(&mut cursor).is_some() {}
-                owed.push(Fact::Abandon {
-                    flow,
-                    below: cursor.count,
-                    killed: died || host.stopped > 0,
+                let (below, killed) = (cursor.count, died || host.stopped > 0);
+                owed.push(match killed || host.is_past_deadlines {
+                    true => Fact::Abandon { flow, below, killed },
+                    false => Fact::Behind { flow, below },
                 });
             }
         }
@@ -408,19 +410,10 @@ impl Collector {
         }
 
         let hosts = self.hosts().filter(|(_, host)| host.starts == 1 && host.killed == 0).count();
-        let world = World::new(&self.flows.setup)?;
-        let mut reach = world.reach(&[]);
         let ends = |flow: u32| {
             let flow = &self.flows.flows[flow as usize];
             [flow.from, flow.to].map(|end| self.flows.endpoints[end])
         };
-        for (&flow, &count) in &self.path_counts {
-            let [from, to] = ends(flow).map(|end| end.network);
-            let mut allowed = || reach.towards(from, to).paths(from, ENOUGH_PATHS).len();
-            let short = count < ENOUGH_PATHS && allowed() == ENOUGH_PATHS;
-            let names = || [from, to].map(|network| self.flows.setup.networks[network]);
-            self.figures.paths_of_flow(count, short.then(names));
-        }
         let describe = |flow| {
             let [from, to] = ends(flow)
                 .map(|end| format!("{}/{}", self.layout.nodes[end.host].name, end.number));

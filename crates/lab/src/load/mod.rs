@@ -230,11 +230,14 @@ impl Load {
         });
     }
 
-    /// Tells the checker which faults are in force that are not the scenario's.
-    pub fn set_outside(&self, faults: Vec<Outside>) {
-        for (t, fact) in lock(&self.outsiders).news(&self.layout, faults) {
-            self.with(|collector| collector.record(t, fact));
-        }
+    /// Tells the checker which faults are in force that are not the scenario's, by what the keeper
+    /// said when `asked`.
+    pub fn set_outside(&self, asked: Nanos, faults: Vec<Outside>) {
+        let news = lock(&self.outsiders).news(&self.layout, asked, faults);
+        self.with(|collector| {
+            news.into_iter().for_each(|(t, fact)| collector.record(t, fact));
+            collector.outside_told(asked);
+        });
     }
 
     /// Adds a remark to the report.

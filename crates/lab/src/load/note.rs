@@ -15,8 +15,6 @@ pub enum Note {
     Started,
     /// So many of a host's flows have paths and a session. `waiting` says why it is not `ready`.
     Connected { flows: usize, ready: bool, waiting: Option<String> },
-    /// How many paths each of a host's flows has at time 0.
-    Paths(Vec<(u32, usize)>),
     /// A message too short to carry its number has arrived.
     Unnumbered { flow: u32, size: u32 },
     /// How a slow or failed message fared.
@@ -25,6 +23,8 @@ pub enum Note {
     Counted(Box<Counted>),
     /// All of a host's flows have a path under the TRC of the rollover at this position.
     Renewed { index: usize },
+    /// A host has had a turn after the last deadline, so nothing should be left to settle.
+    PastDeadlines,
     /// A host has settled all its messages and lookups.
     Done,
 }
@@ -126,8 +126,12 @@ impl Note {
                 words.extend([head(DELIVER, flow, seq), t, due])
             }
             Note::Fact(Fact::Ack { flow, seq }) => words.extend([head(ACK, flow, seq), t]),
-            Note::Fact(Fact::Refuse { flow, seq }) => words.extend([head(REFUSE, flow, seq), t]),
-            Note::Fact(Fact::Unknown { flow, seq }) => words.extend([head(UNKNOWN, flow, seq), t]),
+            Note::Fact(Fact::Refuse { flow, seq, due }) => {
+                words.extend([head(REFUSE, flow, seq), t, due])
+            }
+            Note::Fact(Fact::Unknown { flow, seq, due }) => {
+                words.extend([head(UNKNOWN, flow, seq), t, due])
+            }
             Note::Fact(Fact::Path { path, ref exits }) => {
                 words.extend([head(PATH, exits.len() as u32, path), t]);
                 words.extend(exits.iter().flat_map(|End(network, id)| [network.0, u64::from(*id)]));
@@ -168,8 +172,8 @@ impl Note {
             }
             DELIVER => Fact::Deliver { flow, seq, due: next()?, asked: None },
             ACK => Fact::Ack { flow, seq },
-            REFUSE => Fact::Refuse { flow, seq },
-            UNKNOWN => Fact::Unknown { flow, seq },
+            REFUSE => Fact::Refuse { flow, seq, due: next()? },
+            UNKNOWN => Fact::Unknown { flow, seq, due: next()? },
             PATH => {
                 let exits = (0..flow).map(|_| Some(End(Name(next()?), next()? as u16)));
                 Fact::Path { path: seq, exits: exits.collect::<Option<_>>()? }
@@ -230,8 +234,8 @@ mod tests {
             Fact::Deliver { flow, seq, due: 6, asked: None },
             Fact::Deliver { flow, seq, due: 6, asked: Some(7) },
             Fact::Ack { flow, seq },
-            Fact::Refuse { flow, seq },
-            Fact::Unknown { flow, seq },
+            Fact::Refuse { flow, seq, due: 8 },
+            Fact::Unknown { flow, seq, due: 9 },
             Fact::Path { path: 0, exits: vec![from] },
         ];
         let notes: Vec<_> =

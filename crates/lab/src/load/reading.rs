@@ -30,10 +30,16 @@ pub struct Pace {
     in_round: bool,
     /// The lab's own lines, while it is behind.
     held: VecDeque<(Nanos, Fact)>,
+    /// The nodes' lines wait until the faults from outside that came before them are known.
+    told: Nanos,
+    /// Lines after the run's end are never read.
+    end: Nanos,
 }
 
 /// The most time that one round covers.
 const STRIDE: Nanos = 2 * SECOND;
+/// They wait no longer than this, since a router's queue is short.
+const PATIENCE: Nanos = SECOND;
 /// So many words are taken from a queue at a time, which fit the processor's nearest cache.
 const PIECE: usize = 2048;
 
@@ -74,7 +80,16 @@ impl Reader {
 
 impl Pace {
     pub fn new(now: Nanos) -> Pace {
-        Pace { reached: now, is_behind: false, in_round: false, held: VecDeque::new() }
+        let (told, end) = (Nanos::MAX, Nanos::MAX);
+        Pace { reached: now, is_behind: false, in_round: false, held: VecDeque::new(), told, end }
+    }
+
+    pub fn outside_told(&mut self, t: Nanos) {
+        self.told = t;
+    }
+
+    pub fn end_at(&mut self, t: Nanos) {
+        (self.told, self.end) = (Nanos::MAX, t);
     }
 
     /// Unless a round is under way, begins one, and returns the held lines that belong to it.
@@ -84,13 +99,19 @@ impl Pace {
         }
         self.reached = now.min(self.reached + STRIDE);
         self.is_behind = self.reached < now;
-        let horizon = self.horizon();
+        let horizon = self.stride_end();
         Some(std::iter::from_fn(|| self.held.pop_front_if(|(t, _)| *t <= horizon)).collect())
     }
 
     /// The latest time that this round reads.
     #[inline]
     pub fn horizon(&self) -> Nanos {
+        let told = self.told.max(self.reached.saturating_sub(PATIENCE));
+        self.stride_end().min(told).min(self.end)
+    }
+
+    #[inline]
+    fn stride_end(&self) -> Nanos {
         if self.is_behind { self.reached } else { self.reached + STRIDE }
     }
 
@@ -116,6 +137,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn no_line_is_read_ahead_of_the_faults_from_outside_or_past_the_end() {
+        let mut pace = Pace::new(9 * SECOND);
+        pace.outside_told(9 * SECOND + 1);
+        pace.begin_round(10 * SECOND);
+        assert_eq!(pace.horizon(), 9 * SECOND + 1);
+        pace.end_at(10 * SECOND + 1);
+        assert_eq!(pace.horizon(), 10 * SECOND + 1);
+    }
+
+    #[test]
     fn a_backlog_of_a_minute_is_read_whole_and_nearly_in_order() {
         const STEP: Nanos = SECOND / 100;
         let folder = tempfile::tempdir().unwrap();
@@ -123,7 +154,7 @@ mod tests {
             let ring = Ring::create(&folder.path().join(name), 1 << 16).unwrap();
             let mut words = Vec::new();
             let send = |seq| Note::Fact(Fact::Send { flow: 0, seq, due: 0, size: 0 });
-            Note::Paths(vec![(1, 2); 9000]).pack(0, &mut words);
+            Note::Fact(Fact::Paths { counts: vec![(1, 2); 9000] }).pack(0, &mut words);
             (1..6000).for_each(|seq| send(seq).pack(Nanos::from(seq) * STEP, &mut words));
             assert!(ring.push(&words));
             Reader::new(ring)

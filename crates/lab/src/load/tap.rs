@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
-use tessa_check::history::{self, Crossing, Fact, Saved};
+use tessa_check::history::{self, Crossing, Fact, Nanos, Question, Saved};
 use tessa_check::{End, Name};
 use tessa_path::{LinkState, Segment, SegmentId, Version, Withdrawal};
 use tessa_store::Shelf;
@@ -73,13 +73,24 @@ impl Tap {
         self.tell(Fact::LinkState { network, number: Some(state.number()), down });
     }
 
+    /// The `replica` has replied at `t`. Only a run wants to know.
+    pub fn replied(&self, t: Nanos, replica: &str, question: Question) {
+        if self.sample_one_in() > 0 {
+            self.note_at(t, &Note::Fact(Fact::Reply { replica: replica.to_owned(), question }));
+        }
+    }
+
     fn tell(&self, fact: Fact) {
         self.note(&Note::Fact(fact));
     }
 
     fn note(&self, note: &Note) {
+        self.note_at(now(), note);
+    }
+
+    fn note_at(&self, t: Nanos, note: &Note) {
         let mut words = Vec::new();
-        note.pack(now(), &mut words);
+        note.pack(t, &mut words);
         self.ring.push_or_drop(&words);
     }
 }

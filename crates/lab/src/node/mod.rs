@@ -3,6 +3,7 @@
 #[allow(unsafe_code)]
 pub(crate) mod huge_pages;
 mod replica;
+mod stopwatch;
 
 use anyhow::{Result, ensure};
 use nix::sys::prctl;
@@ -11,6 +12,7 @@ use nix::unistd::getppid;
 use tessa_config::Member;
 
 use self::replica::Watched;
+use self::stopwatch::Stopwatch;
 use crate::LabDir;
 use crate::emulate::{FaultTable, Links};
 use crate::events::lie::Liar;
@@ -46,7 +48,18 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
             let (node, network) = (spec.index, spec.node.network);
             let faults = FaultTable::open(&dir.faults())?;
             let is_isolated = Box::new(move || faults.is_isolated(node));
-            let wrap = |replica| Watched { replica, table, node, network, liar, tap, interfaces };
+            let (name, stopwatch) = (spec.node.name.clone(), Stopwatch::default());
+            let wrap = |replica| Watched {
+                replica,
+                table,
+                node,
+                name,
+                network,
+                liar,
+                tap,
+                stopwatch,
+                interfaces,
+            };
             tessa_control::run_wrapped(&netdir, spec.node.local_name(), clock, wrap, is_isolated)?;
         }
         Role::Host => load::host::run(dir, &spec, clock)?,

@@ -3,25 +3,42 @@
 use std::ops::{Deref, DerefMut};
 
 use tessa_control::{Action, Logic, Replica};
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
+use super::stopwatch::Stopwatch;
 use crate::emulate::FaultTable;
 use crate::events::lie::Liar;
-use crate::load::Tap;
+use crate::load::{Tap, now};
 
 pub(super) struct Watched {
     pub replica: Replica,
     pub table: FaultTable,
     pub node: usize,
+    pub name: String,
     pub network: IsdAs,
     pub liar: Liar,
     pub tap: Tap,
+    pub stopwatch: Stopwatch,
     pub interfaces: usize,
 }
 
 impl Logic for Watched {
+    fn will_read(&mut self, from: Peer, body: &Body) {
+        if let Body::Lookup(message) = body {
+            self.stopwatch.read(now(), from, message);
+        }
+    }
+
     fn take_action(&mut self) -> Option<Action> {
         let mut action = self.replica.next_action()?;
+        if let Action::Send(to, Body::Lookup(message)) = &action {
+            let t = now();
+            for question in self.stopwatch.sent(t, *to, message) {
+                self.tap.replied(t, &self.name, question);
+            }
+        }
         match &mut action {
             Action::Send(_, body) if self.table.is_lying(self.node) => self.liar.alter(body),
             Action::Saved(shelf, segment, replicas) => {

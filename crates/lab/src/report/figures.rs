@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tessa_check::Judge;
 use tessa_check::history::{Asker, Fact, Lookup, Nanos, Outcome, Record, SECOND};
-use tessa_check::{Judge, Name};
 
 use super::flows::Listed;
 use super::histogram::Histogram;
@@ -23,7 +23,6 @@ pub struct Figures {
     /// From a lookup's first try to its end.
     pub(super) lookup_times: Histogram,
     pub(super) paths: Histogram,
-    pub(super) flows_short: u64,
     pub(super) resent: u64,
     pub(super) wire_bytes: u64,
     /// The largest offset of a machine's clock, and the largest error that remains of one.
@@ -134,6 +133,9 @@ impl Figures {
             }
             Fact::Refuse { .. } | Fact::Unknown { .. } => self.in_step(t, |step| step.failed += 1),
             Fact::Start => self.start = t,
+            Fact::Paths { ref counts } if t <= self.start => {
+                counts.iter().for_each(|(_, count)| self.paths.add(*count as u64))
+            }
             Fact::Event(ref event) => self.events[event.index].played = Some(t),
             Fact::Lookup(ref lookup) if lookup.by != Asker::Checker => self.lookup(t, lookup),
             _ => {}
@@ -189,17 +191,6 @@ impl Figures {
         self.events[index].recover(t);
     }
 
-    /// One flow had `count` paths at time 0; if that is `short`, these are its networks.
-    pub(crate) fn paths_of_flow(&mut self, count: usize, short: Option<[Name; 2]>) {
-        self.paths.add(count as u64);
-        if let Some([from, to]) = short {
-            self.flows_short += 1;
-            if self.flows_short <= 2 {
-                self.remark(format!("{from} has only {count} paths to {to}"));
-            }
-        }
-    }
-
     /// This machine's clock was `offset` off, which was corrected to within `error`.
     pub(crate) fn clock(&mut self, offset: Nanos, error: Nanos) {
         self.clock = (offset.div_ceil(1000), error.div_ceil(1000));
@@ -240,7 +231,6 @@ impl Figures {
         self.lookup_times.merge(&other.lookup_times);
         self.paths.merge(&other.paths);
         self.lookups.iter_mut().zip(other.lookups).for_each(|(count, other)| *count += other);
-        self.flows_short += other.flows_short;
         self.clock = (self.clock.0.max(other.clock.0), self.clock.1.max(other.clock.1));
         self.resent += other.resent;
         self.wire_bytes += other.wire_bytes;

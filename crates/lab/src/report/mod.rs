@@ -63,7 +63,7 @@ pub struct Size {
     pub machines: usize,
 }
 
-/// How many paths the flows had at time 0.
+/// How many paths the flows had at time 0, and how many flows were short then or at the end.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs)]
 pub struct PathsPerFlow {
@@ -200,6 +200,7 @@ impl Report {
         let delay = |share| millis(figures.delays.quantile(share));
         let [answered, busy, refused, unanswered] = figures.lookups;
         let (steps, step_s) = (&figures.timeline, figures.step as f64 / 1e9);
+        let flows_short = verdict.promises.enough_paths.broken;
         let mut cost = measured.cost.clone();
         let sums = [&mut cost.cores, &mut cost.idle_cores, &mut cost.memory_mib].into_iter();
         sums.chain(cost.cores_by_role.values_mut()).for_each(|sum| *sum = ratio(*sum, 1.0));
@@ -209,7 +210,7 @@ impl Report {
             size,
             ready_s: ratio(measured.ready_s, 1.0),
             duration_s,
-            paths_per_flow: PathsPerFlow { min, p50, max, flows_short: figures.flows_short },
+            paths_per_flow: PathsPerFlow { min, p50, max, flows_short },
             messages: Messages {
                 counts: verdict.messages,
                 resent: figures.resent,

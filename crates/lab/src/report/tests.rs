@@ -32,7 +32,7 @@ fn part_with(machine: usize, seed: u64, name_len: usize) -> Part {
             Fact::Deliver { flow, seq, due, asked: None },
         ));
         facts.push((due, Fact::Send { flow, seq: 2 * seq + 1, due, size: 0 }));
-        facts.push((due, Fact::Refuse { flow, seq: 2 * seq }));
+        facts.push((due, Fact::Refuse { flow, seq: 2 * seq, due }));
     }
     for (t, fact) in facts {
         let record = Record { t, fact };
@@ -98,20 +98,4 @@ fn parts_that_are_missing_doubled_or_foreign_are_refused() {
 fn text_stays_text_on_the_page() {
     let page = Report::merge(vec![part(0, 1), part(1, 1)]).unwrap().html();
     assert!(!page.contains("<script") && page.contains("&lt;script&gt;"));
-}
-
-#[test]
-#[should_panic = "counted as held"]
-fn kn_20_a_flow_that_is_short_of_paths_breaks_a_promise() {
-    let scenario = Scenario::idle(Scenario::built_in().topology);
-    let machine = Machine { name: "m1".into(), ip: [127, 0, 0, 1].into() };
-    let layout = Layout::unplaced(&scenario, vec![machine], Underlay::default());
-    let (setup, mut figures) = (setup(&scenario), Figures::new(&scenario, 1, []));
-    figures.paths_of_flow(1, Some([setup.networks[0], setup.networks[1]]));
-    let size = Size { networks: 1, links: 1, processes: 1, endpoints: 1, flows: 1, machines: 1 };
-    let findings = Judge::new(&setup).unwrap().finish();
-    let part = Part::new(&scenario, &layout, 0, size, Measured::default(), findings, figures);
-    let report = Report::merge(vec![part]).unwrap();
-    assert_eq!(report.paths_per_flow.flows_short, 1);
-    assert!(!report.promises_held, "the run counted as held");
 }

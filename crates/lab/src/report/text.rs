@@ -7,7 +7,7 @@ use tessa_check::{Counts, Promises, Tally};
 use super::{Clocks, EventReport, FlowDelays, Report, Story};
 
 /// What each promise says, in the order of [`Promises::all`].
-pub(super) const PROMISES: [&str; 8] = [
+pub(super) const PROMISES: [&str; 9] = [
     "Packets cross only the networks in their header",
     "Saved segments have a majority and stay",
     "Endpoints get only genuine, current segments",
@@ -16,6 +16,7 @@ pub(super) const PROMISES: [&str; 8] = [
     "Servers answer, or say that they are busy",
     "Acknowledged messages arrived once and intact",
     "No packet goes where its sender forbids",
+    "Flows have 20 paths where there are so many",
 ];
 
 impl Display for Report {

@@ -8,6 +8,7 @@ use tessa_ops::Trimmer;
 
 use super::Stage;
 use crate::layout::Role;
+use crate::load::now;
 use crate::measure::Meter;
 use crate::scenario::Action;
 
@@ -68,8 +69,8 @@ pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
 
 /// Keeps the checker informed of the faults that are not the scenario's.
 pub(super) fn outside(stage: Stage, over: &Receiver<()>) {
-    while let Ok(status) = stage.lab.keeper.status() {
-        stage.load.set_outside(status.outside);
+    while let (asked, Ok(status)) = (now(), stage.lab.keeper.status()) {
+        stage.load.set_outside(asked, status.outside);
         if !wait(over, Instant::now() + OUTSIDE_GAP) {
             return;
         }

@@ -203,6 +203,10 @@ fn policy(source: Source, raw: &RawPolicy, topology: &Topology) -> Result<Policy
             network(source, pattern, topology)?;
         }
     }
+    if raw.acl.as_ref().is_none_or(|acl| acl.value.is_empty()) && raw.sequence.is_none() {
+        let problem = "this policy has no rule; give it an `acl` or a `sequence`, or `acl: [\"+\"]` to allow all";
+        return Err(source.at(&raw.networks, problem));
+    }
     if let Some(acl) = &raw.acl {
         Policy::new(&acl.value, None).map_err(|problem| source.at(acl, problem))?;
     }
@@ -281,6 +285,8 @@ mod tests {
                 "load: {flows: [&f {from: 1-ff00:1:1, to: 1-ff00:1:2, messages_per_s: 1, bytes: 3}, *f]}",
                 "cannot be told apart",
             ),
+            ("policies: [{networks: [1-0], acl: []}]", "has no rule"),
+            ("policies: [{networks: [1-0], acl: }]", "has no rule"),
             ("policies: [{networks: [7-0], acl: ['+']}]", "7-0 matches no"),
             ("policies: [{networks: [1-0], acl: ['- 2']}]", "no default"),
             ("events: [{at_s: 1, do: cutt, link: any}]", "mean `cut`?"),

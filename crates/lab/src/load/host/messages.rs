@@ -46,6 +46,8 @@ struct Sending {
     route: FlowEnd,
     /// The path that it used last, and its number. Held, so that no other can take its address.
     path: Option<(SharedPath, u32)>,
+    /// When its last message was due.
+    last_due: Nanos,
 }
 
 /// A message that is not settled yet.
@@ -82,7 +84,7 @@ impl<'a> Messages<'a> {
             outgoing: duty
                 .outgoing
                 .iter()
-                .map(|out| Sending { route: out.route, path: None })
+                .map(|out| Sending { route: out.route, path: None, last_due: 0 })
                 .collect(),
             agenda: Agenda::new(&duty.schedule, Vec::new()),
             flights: Vec::new(),
@@ -128,12 +130,13 @@ impl<'a> Messages<'a> {
             }
             let route = self.outgoing[place].route;
             let (flow, seq, due) = (route.flow, message.seq, self.start + message.after);
+            self.outgoing[place].last_due = due;
             let size = schedule.size(flow, seq);
             pen.fact(t, Fact::Send { flow, seq, due, size });
             let body = content::make(schedule, flow, message, size, &mut self.block);
             let Some(left) = (due + DEADLINE).checked_sub(read_at) else {
                 self.trails.failed("not sent: its host was too far behind");
-                pen.fact(t, Fact::Refuse { flow, seq });
+                pen.fact(t, Fact::Refuse { flow, seq, due });
                 continue;
             };
 
@@ -224,9 +227,11 @@ impl<'a> Messages<'a> {
             self.flights[settled.tag as usize];
         let (fact, failure) = match &settled.outcome {
             Outcome::Acknowledged => (Fact::Ack { flow, seq }, None),
-            Outcome::NotSent(why) => (Fact::Refuse { flow, seq }, Some(format!("not sent: {why}"))),
+            Outcome::NotSent(why) => {
+                (Fact::Refuse { flow, seq, due }, Some(format!("not sent: {why}")))
+            }
             Outcome::Unknown(why) => {
-                (Fact::Unknown { flow, seq }, Some(format!("outcome unknown: {why}")))
+                (Fact::Unknown { flow, seq, due }, Some(format!("outcome unknown: {why}")))
             }
         };
         pen.fact(t, fact);
@@ -274,6 +279,20 @@ impl<'a> Messages<'a> {
             };
             pen.note(checked_at, &note);
         }
+    }
+
+    /// How many paths each flow has that has had a message `since` then.
+    pub fn path_counts(&self, since: Nanos, driver: &Driver) -> Fact {
+        let count = |route: FlowEnd| {
+            driver.paths(route.local, route.peer_address()).map_or(0, |paths| paths.len())
+        };
+        let busy = self.outgoing.iter().filter(|out| out.last_due >= since);
+        Fact::Paths { counts: busy.map(|out| (out.route.flow, count(out.route))).collect() }
+    }
+
+    /// Whether no message is still to come.
+    pub fn all_submitted(&self) -> bool {
+        self.agenda.next_after().is_none()
     }
 
     /// Whether no message waits for its outcome.

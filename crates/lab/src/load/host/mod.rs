@@ -21,7 +21,7 @@ use tessa_endpoint::{Address, Driver, EndpointOptions, Event, HostOptions, Polic
 use super::board::{Board, Order};
 use super::duty::{Duty, FlowEnd};
 use super::note::{Counted, Note};
-use super::now;
+use super::{DEADLINE, now};
 use crate::LabDir;
 use crate::emulate::FaultTable;
 use crate::layout::NodeSpec;
@@ -37,6 +37,11 @@ const GLANCE: Nanos = SECOND / 10;
 const READY_GLANCE: Nanos = SECOND / 2;
 /// So long after the load has ended, the run is about to end too.
 const LAST_CALL: Nanos = 9 * SECOND;
+/// Every message has its outcome so long after the load has ended.
+const PAST_DEADLINES: Nanos = DEADLINE + 2 * SECOND;
+/// The time that a lookup has. At the end, a flow's paths are counted if it has had a message in this
+/// time, once the lookups for more have ended or had as long.
+const LOOKUP_TIME: Nanos = 5 * SECOND;
 /// How often it passes on its counters, and how often while it makes lookups of its own, which are
 /// counted by their time.
 const COUNT_EVERY: Nanos = 2 * SECOND;
@@ -112,7 +117,7 @@ impl Host<'_> {
             }
         };
         if born < start {
-            self.pen.note(start, &Note::Paths(self.sessions.path_counts(&self.driver)));
+            self.pen.fact(start, self.messages.path_counts(0, &self.driver));
         } else {
             self.orders = (0..).take_while(|order| self.board.order(*order).is_some()).count();
         }
@@ -120,11 +125,11 @@ impl Host<'_> {
         self.messages.begin(start, born, &mut self.pen);
         self.lookups.begin(start, born);
 
-        let mut done = false;
+        let (end, mut done, mut is_past) = (start + self.duty.schedule.duration(), false, false);
         loop {
             let t = now();
             self.obey(t);
-            if t >= start + self.duty.schedule.duration() + LAST_CALL {
+            if t >= end + LAST_CALL {
                 self.lookups.give_up(t, &mut self.pen);
             }
             let due = self.messages.submit_due(t, &mut self.driver, &mut self.pen);
@@ -133,15 +138,21 @@ impl Host<'_> {
                 due.min(self.renewal.check(t, &self.clock, self.duty, &self.driver, &mut self.pen));
             let ends =
                 !done && due == Nanos::MAX && self.messages.settled() && self.lookups.settled();
-            let ends = ends && t >= start + self.duty.schedule.duration();
+            let has_paths = || t >= end + LOOKUP_TIME || self.driver.known().unsettled() == 0;
+            let ends = ends && t >= end && has_paths();
             if ends || self.is_count_due(t) {
                 self.count(t);
             }
             if ends {
                 done = true;
+                self.pen.fact(t, self.messages.path_counts(end - LOOKUP_TIME, &self.driver));
                 self.pen.note(t, &Note::Done);
             }
+            let was_settling = self.messages.all_submitted() && t >= end + PAST_DEADLINES;
             self.turn(due.min(t + GLANCE))?;
+            if was_settling && !std::mem::replace(&mut is_past, true) {
+                self.pen.note(now(), &Note::PastDeadlines);
+            }
         }
     }
 

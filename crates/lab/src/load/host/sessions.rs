@@ -89,14 +89,6 @@ impl<'a> Sessions<'a> {
             }
         }
     }
-
-    /// How many paths each flow has now.
-    pub fn path_counts(&self, driver: &Driver) -> Vec<(u32, usize)> {
-        let count = |route: FlowEnd| {
-            driver.paths(route.local, route.peer_address()).map_or(0, |paths| paths.len())
-        };
-        self.duty.outgoing.iter().map(|out| (out.route.flow, count(out.route))).collect()
-    }
 }
 
 /// Touches the memory that the load will need. A virtual machine takes milliseconds to back a new

@@ -1,0 +1,67 @@
+//! Whether each flow has the 20 paths that it is due.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::excuses::RECOVERY;
+use super::traffic::Traffic;
+use super::world::World;
+use crate::findings::Tally;
+use crate::history::{Nanos, SECOND};
+
+/// The flows that had too few, by the time of the count, and how many. Whether topology and policy
+/// allow more is dear to find out, so that waits for the end.
+#[derive(Default)]
+pub(super) struct Supply(BTreeMap<Nanos, Vec<(u32, usize)>>);
+
+const ENOUGH: usize = 20;
+/// The longest that a link is held down after its repair.
+const HELD_DOWN: Nanos = 32 * SECOND;
+
+impl Supply {
+    /// `flow` had `count` paths at `t`.
+    pub fn note(&mut self, t: Nanos, flow: u32, count: usize, tally: &mut Tally) {
+        tally.checked += 1;
+        if count < ENOUGH {
+            self.0.entry(t).or_default().push((flow, count));
+        }
+    }
+
+    /// A flow that is short more than once counts once.
+    pub fn close(self, start: Nanos, world: &World, traffic: &Traffic, tally: &mut Tally) {
+        let mut by_down = BTreeMap::<_, Vec<_>>::new();
+        for (t, flows) in self.0.into_iter().filter(|(t, _)| is_calm(world, *t)) {
+            let faults = world.faults_in(t.saturating_sub(HELD_DOWN + RECOVERY)..t);
+            let down = Vec::from_iter(faults.flat_map(|fault| fault.event.links.iter().copied()));
+            by_down.entry(down).or_default().extend(flows.into_iter().map(|flow| (t, flow)));
+        }
+        let mut short = BTreeSet::new();
+        for (down, counts) in by_down {
+            let (mut reach, mut allows_enough) = (world.reach(&down), HashMap::new());
+            for (t, (number, count)) in counts {
+                let flow = &traffic.flows[number as usize];
+                let search = || reach.towards(flow.from, flow.to).paths(flow.from, ENOUGH).len();
+                let allowed = *allows_enough.entry((flow.from, flow.to)).or_insert_with(search);
+                tally.fail(u64::from(allowed == ENOUGH && short.insert(number)), || {
+                    let (flow, s) = (flow.describe(number as usize), t.saturating_sub(start));
+                    format!("{flow} had only {count} paths at {} s", s / SECOND)
+                });
+            }
+        }
+    }
+}
+
+/// Whether lookups have had their time since the last fault. A link that stays out is only a
+/// smaller topology.
+fn is_calm(world: &World, t: Nanos) -> bool {
+    world.faults.iter().filter(|fault| fault.during.start <= t).all(|fault| {
+        let (event, during) = (&fault.event, &fault.during);
+        let last = match event.rollover {
+            Some(rollover) => during.start.saturating_add(rollover.grace),
+            None if during.end > t && event.stopped.is_empty() && event.impaired.is_empty() => {
+                during.start
+            }
+            None => during.end,
+        };
+        last.saturating_add(RECOVERY) < t
+    })
+}
