@@ -8,7 +8,7 @@
   now says when a call goes unanswered.
 - **Not chosen.** Cached core segments: a member whose hosts only receive has none. A standing connection to a further
   core: one more handshake for every member at each start and rollover.
-- **Left.** News still stops if all four far ends are dead too, and waits 10 s on a starved machine.
+- **Left.** See [TR-29](tr-29-two-dead-cores.md), which widened the ways.
 - **Cost.** For each member, a small question every 10 minutes (six in its first minute), and a dozen signature checks and four stored segments
   when the answer changes. Two new kinds of trust message, which 0.2 skips.
 - **Test.** `new_roots_reach_a_member_none_of_whose_cores_has_a_replica`,

@@ -22,7 +22,7 @@ pub enum Record {
 /// The role in which a segment is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Shelf {
-    /// At a core, its own beacons. Elsewhere, segments that lead past the member's cores.
+    /// A core's own beacons, and segments that lead past cores that do not answer.
     Beacon,
     /// From a core to this member.
     Up,

@@ -44,7 +44,11 @@ impl FarCores {
         if !cx.watches_links {
             return self.choose_at;
         }
-        for core in choose(cx) {
+        let is_neighbour = |core: &IsdAs| {
+            let mut links = cx.member.topology.interfaces();
+            links.any(|link| link.isd_as == *core && cx.links.is_up(link.id))
+        };
+        for core in Vec::from_iter(choose(cx).into_iter().filter(|core| !is_neighbour(core))) {
             let is_open = cx.sessions.is_open(Peer::Member(core));
             let allowed = if is_open { Ok(()) } else { cx.work.allows(Need::Refresh, cx.now.mono) };
             // A connection is kept for longer than a round after it was last asked for.
@@ -55,18 +59,16 @@ impl FarCores {
     }
 }
 
-fn choose(cx: &Cx) -> Vec<IsdAs> {
+/// The cores that this one keeps in touch with, over a link if it has one.
+pub fn choose(cx: &Cx) -> Vec<IsdAs> {
     let mut by_domain = BTreeMap::<Isd, Vec<IsdAs>>::new();
     let is_core = |it: &IsdAs| *it != cx.me && cx.trust.cores(it.isd(), cx.now.wall).contains(it);
     for core in cx.store.origins(Shelf::Core).filter(is_core) {
         by_domain.entry(core.isd()).or_default().push(core);
     }
-    let is_neighbour = |core: &IsdAs| {
-        cx.member.topology.interfaces().any(|link| link.isd_as == *core && cx.links.is_up(link.id))
-    };
     let chosen = by_domain.into_iter().flat_map(|(isd, mut cores)| {
         cores.sort_by_cached_key(|&core| cx.preference_for(core));
         cores.into_iter().take(if isd == cx.me.isd() { OWN_CORES } else { FOREIGN_CORES })
     });
-    chosen.filter(|core| !is_neighbour(core)).collect()
+    chosen.collect()
 }

@@ -118,7 +118,8 @@ impl Flood {
         }
     }
 
-    pub fn on_opened(&mut self, cx: &mut Cx, sender: Sender) {
+    /// A member that `is_lost` has no usual way whose news a far one could wait for.
+    pub fn on_opened(&mut self, cx: &mut Cx, sender: Sender, is_lost: bool) {
         let (peer, soon) = (sender.peer, cx.now.mono + COMPARE_SOON);
         let link = sender.interface.and_then(|id| cx.member.topology.interface(id));
         let link = link.map(|link| (link.id, link.link_to));
@@ -136,7 +137,7 @@ impl Flood {
             }
             // The same the other way round: a message shows whether ours still is.
             Some((id, _)) => self.compare_by(Peer::Neighbour(id), soon),
-            None => self.compare_by(peer, soon),
+            None => self.compare_by(peer, if is_lost { cx.now.mono } else { soon }),
         }
     }
 

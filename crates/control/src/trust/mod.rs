@@ -170,8 +170,8 @@ impl Trust {
             Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
             Some(Kind::WantWays(_)) if !from_host => ways::give(cx, from),
-            Some(Kind::Ways(ways)) if matches!(from.peer, Peer::Member(_)) => {
-                self.ways.on_ways(cx, &ways)
+            Some(Kind::Ways(ways)) if matches!(from.peer, Peer::Member(_) | Peer::Neighbour(_)) => {
+                self.ways.on_ways(cx, from, &ways)
             }
             _ => {}
         }
@@ -364,7 +364,7 @@ impl Module for Trust {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         self.pass_on(cx);
         match *event {
-            Event::Opened(sender) => self.flood.on_opened(cx, sender),
+            Event::Opened(sender) => self.flood.on_opened(cx, sender, self.ways.is_lost()),
             Event::Gone(peer) => {
                 self.hosts.remove(&peer);
                 self.waiting.remove(&peer);

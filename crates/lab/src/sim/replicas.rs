@@ -65,6 +65,23 @@ impl World {
         }
     }
 
+    /// Hands a member's running replicas the revocation of a host's key.
+    #[cfg(test)]
+    pub(super) fn revoke_a_host(&mut self, isd_as: IsdAs) -> tessa_trust::MaterialId {
+        let signer = self.blueprint.credentials(isd_as).installed_signer().clone();
+        let revocation =
+            tessa_trust::Decision::revoke_host(signer.chain().key(), &signer, self.wall()).unwrap();
+        for node in self.replicas_of(isd_as) {
+            let (mut setup, now) = (self.setup(node), self.now(node));
+            setup.credentials.member.decisions.push(revocation.clone());
+            if let Some(replica) = self.replica_mut(node) {
+                replica.on_reload(setup, now);
+                self.wake(node, Mono(0));
+            }
+        }
+        revocation.id()
+    }
+
     fn setup(&self, node: NodeId) -> Setup {
         let member = self.nodes[node].member;
         let folder = self.changed_folders.get(&member).unwrap_or(&self.blueprint.members[member]);

@@ -100,3 +100,52 @@ fn a_links_return_reaches(member: &str, core: &str) {
     script.run_ms(5_000);
     assert!(!is_down(&mut script));
 }
+
+/// Cores in a row with so many children each, named by the core and 1, 2 and so on.
+fn families(cores: &[&str], children: IfId) -> Script {
+    let names = cores.iter().flat_map(|core| (1..=children).map(move |n| (core, n)));
+    let names = Vec::from_iter(names.map(|(&core, n)| (core, n, format!("{core}{n}"))));
+    let row = cores.windows(2).map(|pair| (pair[0], 100, pair[1], 101, "CORE"));
+    let down = names.iter().map(|(core, n, child)| (*core, *n, child.as_str(), 1, "CHILD"));
+    let mut script = Script::small(cores, &Vec::from_iter(row.chain(down)));
+    script.run_ms(15_000);
+    script
+}
+
+/// Kills every replica of the `dead`. Returns the members that run, and lack 5 s later a revocation
+/// that `by` has made `after_ms`.
+fn left_out(mut script: Script, dead: &[&str], after_ms: u64, by: &str) -> BTreeSet<String> {
+    for member in dead {
+        script.each_replica(member, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    }
+    script.run_ms(after_ms);
+    let revocation = script.world.revoke_a_host(ia(by));
+    script.run_ms(5_000);
+    let world = &script.world;
+    let lacks =
+        |&node: &NodeId| world.replica(node).is_some_and(|it| !it.trust().holds(revocation));
+    world.replicas().filter(lacks).map(|node| world.isd_as(node).to_string()).collect()
+}
+
+#[test]
+fn a_revocation_reaches_every_member_while_no_core_has_a_replica() {
+    let rows: [&[&str]; 3] =
+        [&["1-1", "1-2"], &["1-1", "2-1"], &["1-1", "1-2", "1-3", "2-1", "3-1"]];
+    for cores in rows {
+        for by in ["1-11", "1-16"] {
+            assert_eq!(left_out(families(cores, 6), cores, 5_000, by), [].into(), "{cores:?} {by}");
+        }
+    }
+}
+
+#[test]
+fn a_revocation_passes_three_dead_members_beside_the_only_core() {
+    let dead = ["1-1", "1-11", "1-12", "1-13"];
+    assert_eq!(left_out(families(&["1-1"], 6), &dead, 5_000, "1-16"), [].into());
+}
+
+#[test]
+fn a_revocation_reaches_every_member_in_time_if_the_cores_die_at_that_moment() {
+    let cores = ["1-1", "1-2"];
+    assert_eq!(left_out(families(&cores, 6), &cores, 0, "1-16"), [].into());
+}
