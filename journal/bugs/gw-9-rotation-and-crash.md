@@ -5,12 +5,14 @@
 - **Cause.** The log did not say which lines the file had taken, and a file with another inode counted as having none.
 - **Fix.** A mark in the log follows each sync of the file. For the last batch, a start looks through the folder for the
   file that holds those lines after the mark. So it is found under any name, and after a copy to another disk.
-- **What is left.** Two files cannot be written in one step. If the crash comes between the file's write and the mark, and
-  the file also leaves the folder before the next start, that batch is added again with the same ids, and a warning says so.
-  The file that left may end in half a line. This cannot be fixed: a crash just before the write leaves the same folder as one
-  just after it, and there the batch must be added.
+- **What is left.** If a crash comes between the file's write and the mark, and the file also leaves the folder before the next start, that
+  batch is added again, byte for byte, and a warning says so. The file that left may end in half a line.
+  No order of writes avoids it. Some one system call puts a line into the file, and changes no other file. A crash just before that call and one just after
+  it leave the same folder, once the file has gone. The start must add the line in the first case, and so adds it in the second. Only a way to reach the file
+  that has gone could tell them apart.
 - **Tried.** A hard link beside the log would keep the file within reach, but gzip and logrotate refuse files with other
-  links.
+  links. A link that lasts only from the write to the mark is nearly always there under load. A file handle (`name_to_handle_at`) needs a privilege,
+  and ends with the file, which gzip removes.
 - **Test.** `a_rotation_that_a_second_start_and_a_crash_interrupt_leaves_one_line_a_message`, and
   `the_files_of_release_0_2_are_taken_up_whole_under_either_name` on files that release wrote. The three tests of orders in
   `audit/tests/orders.rs` run the files on a simulated disk that fails as Linux's do: every order of five of 14 events, each

@@ -5,6 +5,9 @@
 //! stays in memory, since no sync is tried twice: a file whose sync has failed is cut back to its
 //! mark, and such a log is replaced.
 //!
+//! Refusals that the log has no room for wait in memory. The first of them is logged all the same, as a
+//! record that says so, and its final line follows theirs. So a crash leaves no gap unmarked.
+//!
 //! `FILE.lock` keeps a second gateway away from both, whatever they are called at the time.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,9 +26,11 @@ const USUAL_LINE_BYTES: usize = 640;
 /// What a final line may add to a message's first record: paths, a reason, and a mark after it.
 const GROWTH: u64 = 2 << 10;
 /// Room in the log for some 300 refusals, once the disk is full.
-const MARGIN: u64 = 128 << 10;
+const MARGIN: u64 = (128 << 10) + GAP_ROOM;
 /// What refusals leave of that, for marks.
 const LAST_ROOM: u64 = 4 << 10;
+/// What they leave for the record that marks a gap, and for its final line.
+const GAP_ROOM: u64 = 16 << 10;
 /// How often a rotated file is cut back in vain before it is given up.
 const MAX_CUTS: u32 = 3;
 
@@ -38,6 +43,13 @@ struct Entry {
     number: u64,
     line: Vec<u8>,
     is_final: bool,
+}
+
+impl Entry {
+    /// The same line, with the key that says that later refusals may have none.
+    fn before_gap(&self) -> Vec<u8> {
+        [br#"{"gap_follows":true,"#, &self.line[1..]].concat()
+    }
 }
 
 impl Batch {
@@ -78,6 +90,8 @@ pub(super) struct Files<D: Disk> {
     /// Final lines that the log lacks: for those messages, and for messages that never moved.
     ended: Vec<Entry>,
     refused: VecDeque<Entry>,
+    /// The refusal that marks a gap. It counts as under way until the log has all the others.
+    gap: Option<Entry>,
     /// Final lines that are on disk only in the log, and how many this process has made.
     logged: Vec<u8>,
     logged_lines: usize,
@@ -103,6 +117,7 @@ impl<D: Disk> Files<D> {
             under_way_len: 0,
             ended: Vec::new(),
             refused: VecDeque::new(),
+            gap: None,
             logged: Vec::new(),
             logged_lines: 0,
             added: 0,
@@ -174,7 +189,7 @@ impl<D: Disk> Files<D> {
     /// message is under way.
     pub fn close(&mut self) -> io::Result<()> {
         self.secure()?;
-        if !self.logged.is_empty() || self.unsaved().next().is_some() {
+        if !self.logged.is_empty() || self.gap.is_some() || self.unsaved().next().is_some() {
             return Err(io::Error::other("it lacks lines"));
         }
         self.with_log(Log::sync)?;
@@ -299,9 +314,12 @@ impl<D: Disk> Files<D> {
         let log = self.log.as_mut().expect("it has just been renewed");
         let reserved = log.reserve(needed);
         starting.retain(|_, _| reserved.is_ok());
-        let mut room = log.room().saturating_sub(owed + LAST_ROOM);
+        let kept = if self.gap.is_none() { LAST_ROOM + GAP_ROOM } else { LAST_ROOM };
+        let mut room = log.room().saturating_sub(owed + kept);
         let fitting = for_refused.map_while(|len| room.checked_sub(len).map(|left| room = left));
         let refusals = fitting.count();
+        let opens_gap = self.refused.get(refusals).filter(|_| self.gap.is_none());
+        starting.extend(opens_gap.map(|first| (first.number, first.before_gap())));
 
         let mut entries = Entries::default();
         starting.values().for_each(|line| entries.add(line, false));
@@ -317,7 +335,11 @@ impl<D: Disk> Files<D> {
         }
         self.under_way_len += starting.values().map(|line| line.len() as u64).sum::<u64>();
         self.under_way.extend(starting);
-        reserved
+        self.gap = self.gap.take().or_else(|| self.refused.pop_front());
+        if reserved.is_ok() {
+            self.ended.extend(self.gap.take());
+        }
+        if self.ended.is_empty() { reserved } else { self.write_log(BTreeMap::new()) }
     }
 
     /// The room that the final lines of the messages under way are owed.

@@ -2,10 +2,12 @@ mod disk;
 mod orders;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use self::disk::{Fault, Sim};
 use super::disk::Real;
 use super::files::{Batch, Files};
 
@@ -142,4 +144,39 @@ fn an_idle_gateway_of_release_0_2_keeps_its_log_though_its_file_is_renamed() {
     fs::write(&log, &mark).unwrap();
     assert!(Files::open(Real, &path).err().unwrap().to_string().contains("another gateway"));
     assert_eq!(text(&log), mark);
+}
+
+/// The lines after 20,000 refusals on a full disk, which then has room again, and a kill at the
+/// disk's `call` from then on. `None` if there are not so many.
+fn after_a_full_disk_and_a_kill(call: usize) -> Option<Vec<String>> {
+    let (sim, path) = (Sim::default(), Path::new("audit"));
+    let mut files = Files::open(sim.clone(), path).unwrap();
+    sim.state().strike(Fault::Full);
+    for batch in [0..10_000, 10_000..20_000] {
+        files.commit(batch.map(|it| entry(it, true)).collect()).unwrap_err();
+    }
+    let at = sim.state().calls + call;
+    sim.state().is_full = false;
+    sim.state().faults.insert(at, Fault::Kill);
+    _ = files.commit(Vec::new()).and_then(|()| files.close());
+    drop(files);
+    sim.state().end.take()?;
+    Files::open(sim.clone(), path).unwrap().close().unwrap();
+    let text = String::from_utf8(sim.state().audit_files().remove(0).1).unwrap();
+    Some(text.split_inclusive('\n').map(str::to_owned).collect())
+}
+
+#[test]
+fn refusals_that_a_kill_takes_from_a_full_disk_leave_a_line_that_marks_the_gap() {
+    let all: BTreeSet<_> = (0..20_000).map(|it| line(it, true)).collect();
+    let mut last = Vec::new();
+    for lines in (0..).map_while(after_a_full_disk_and_a_kill) {
+        let (marks, plain): (Vec<_>, Vec<_>) = lines.iter().partition(|it| it.contains("gap_"));
+        let unmarked = marks.iter().map(|it| it.replace(r#""gap_follows":true,"#, ""));
+        let distinct: BTreeSet<_> = unmarked.chain(plain.into_iter().cloned()).collect();
+        assert!(distinct.is_subset(&all) && distinct.len() == lines.len());
+        assert!(marks.len() == 1 || distinct == all, "{} lines, and no mark", lines.len());
+        last = lines;
+    }
+    assert!(BTreeSet::from_iter(last) == all, "a mark stays though no line is missing");
 }

@@ -98,7 +98,8 @@ async fn known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full
 async fn one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for() {
     let lines = lines_after_an_overflow().await;
     assert_eq!(lines.len(), MAX_BACKLOG + 1);
-    assert!(lines[MAX_BACKLOG]["reason"].as_str().unwrap().contains("stands for 7 messages"));
+    let reasons = lines.iter().map(|line| line["reason"].as_str().unwrap());
+    assert_eq!(reasons.filter(|it| it.contains("stands for 7 messages")).count(), 1);
 }
 
 #[tokio::test]
