@@ -14,11 +14,13 @@ from pathlib import Path
 LATENESS_S = 2
 # What the recorder's own loop may add to a time that it notes.
 SLACK_S = 0.4
-# How long after a fault's end a flow may still feel it: lookups have 5 s, and links are held down.
-RECOVERY_S = 10
+# A flow that has lost every path waits for a lookup, which has so long after the last fault (L6).
+LOOKUP_S = 5
 POLICIES = {"policy", "policies"}
 HARMLESS = {"rotate", *POLICIES}
 NETWORK = {"kill_node", "pause_node", "cut", "lossy", "degrade", "shuffle"}
+# These hit every path. Any other fault alone leaves one (F1), or ends with the host at work again (M9).
+EVERY_PATH = {"degrade", "shuffle", "isolate"}
 STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504}
 
 
@@ -46,6 +48,18 @@ class Record:
             it
             for it in self.events["fault"]
             if it["began"] <= end and it["at"] >= start and (it["kind"] in NETWORK or it["target"] in hosts)
+        ]
+
+    def felt(self, start, end, hosts):
+        """The faults that a message can feel: those of its time, and earlier ones that may have left it no path."""
+        recent = self.faults(start - LOOKUP_S, end, hosts)
+        harmful = [it for it in recent if it["kind"] not in HARMLESS]
+        has_one_way = "strict" in hosts or any(it["kind"] in POLICIES for it in recent)
+        may_strand = sum(it["kind"] in NETWORK for it in harmful) + has_one_way > 1
+        return [
+            it
+            for it in harmful
+            if it["at"] >= start - SLACK_S or it["kind"] in EVERY_PATH or it["kind"] in NETWORK and may_strand
         ]
 
 
@@ -117,7 +131,7 @@ def timing(record, sent, ended, handed, hosts):
         yield "G7 no reply" + " (planned restart: GW-11)" * ("restart" in own)
     if sent["timeout"] < 2.5 or sent["size"] > 70_000 or outcome == "no_reply":
         return
-    faults = [it for it in record.faults(began - RECOVERY_S, ended["at"], hosts) if it["kind"] not in HARMLESS]
+    faults = record.felt(began, ended["at"], hosts)
     kinds = {it["kind"] for it in faults}
     wanted = {"fail": "unknown", "mute": "unknown", "drop": "unknown", "decline": "not_sent"}
     wanted = wanted.get(sent["manner"], "acknowledged")
@@ -127,7 +141,7 @@ def timing(record, sent, ended, handed, hosts):
         # One that reached the successor just before its deadline left the application no time.
         if not handed or handed[0]["at"] < deadline - 0.3 - SLACK_S:
             yield "G7 M8 unknown after a planned restart"
-    elif len(faults) == 1 and kinds <= NETWORK - {"degrade", "shuffle"} and is_dated and sent["host"] != "strict":
+    elif len(faults) == 1 and kinds <= NETWORK - EVERY_PATH and is_dated and sent["host"] != "strict":
         # A policy that is in force may forbid the only way round.
         if any(it["kind"] in POLICIES for it in record.faults(began, ended["at"], hosts[:1])):
             return
@@ -172,7 +186,7 @@ def stream(record, opened):
             yield "C3 a stream has wrong bytes"
         if it["end"] == "closed" and it["size"] != opened[it["side"]]:
             yield "C4 a transfer was cut short, and ended in order"
-        faults = record.faults(opened["at"] - RECOVERY_S, it["at"], ["serve", "connect"])
+        faults = record.faults(opened["at"] - SLACK_S, it["at"], ["serve", "connect"])
         stops = [fault for fault in faults if fault["kind"] in ("kill", "restart")]
         if it["end"] == "hung":
             yield "C3 C4 a connection hung"
