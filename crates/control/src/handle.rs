@@ -2,17 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use prost::Message;
 use tessa_clock::Now;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::Answer;
 use tessa_rpc::Peer;
 use tokio::signal::unix::Signal;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use crate::backlog::{Backlog, Charge};
 use crate::replica::Replica;
 
 /// When this many inputs wait, connections are not read. They take turns as room comes.
@@ -86,21 +88,24 @@ impl Handle {
     }
 
     /// Joins as a host.
-    pub async fn open_host(&self) -> (Inlet, Outlet) {
-        self.open(Peer::Host).await
+    pub async fn open_host(&self, backlog: Arc<Backlog>) -> (Inlet, Outlet) {
+        self.open(Peer::Host, backlog).await
     }
 
     /// Joins as the peer that `name` makes of the connection's number.
-    pub async fn open(&self, name: impl FnOnce(u64) -> Peer) -> (Inlet, Outlet) {
+    pub async fn open(
+        &self,
+        name: impl FnOnce(u64) -> Peer,
+        backlog: Arc<Backlog>,
+    ) -> (Inlet, Outlet) {
         let connection = self.last_connection.fetch_add(1, Ordering::Relaxed);
         let peer = name(connection);
         let (messages, receiver) = mpsc::unbounded_channel();
-        let bytes = Arc::new(AtomicUsize::new(0));
         let limit = if let Peer::Sibling(_) = peer { 128 << 20 } else { 32 << 20 };
-        let outbox = Outbox { connection, messages, bytes: bytes.clone(), limit };
+        let outbox = Outbox { connection, messages, backlog, limit };
         let _ = self.inputs.send(Input::Opened(peer, outbox)).await;
         let (inputs, room) = (self.inputs.clone(), self.room.clone());
-        (Inlet { peer, connection, inputs, room }, Outlet { receiver, bytes })
+        (Inlet { peer, connection, inputs, room }, Outlet { receiver })
     }
 }
 
@@ -143,16 +148,13 @@ impl Drop for Inlet {
 
 /// The replica's messages to a connection.
 pub(crate) struct Outlet {
-    receiver: mpsc::UnboundedReceiver<(Body, usize)>,
-    bytes: Arc<AtomicUsize>,
+    receiver: mpsc::UnboundedReceiver<(Body, Charge)>,
 }
 
 impl Outlet {
-    /// The next message, or `None` once the replica has hung up.
-    pub async fn recv(&mut self) -> Option<Body> {
-        let (body, size) = self.receiver.recv().await?;
-        self.bytes.fetch_sub(size, Ordering::Relaxed);
-        Some(body)
+    /// The next message, or `None` once the replica has hung up. Keep the charge until it is sent.
+    pub async fn recv(&mut self) -> Option<(Body, Charge)> {
+        self.receiver.recv().await
     }
 
     pub fn is_empty(&self) -> bool {
@@ -167,18 +169,22 @@ impl Outlet {
 /// The driver's end of an [`Outlet`]. Dropping it hangs up.
 pub(crate) struct Outbox {
     pub connection: u64,
-    messages: mpsc::UnboundedSender<(Body, usize)>,
-    bytes: Arc<AtomicUsize>,
+    messages: mpsc::UnboundedSender<(Body, Charge)>,
+    backlog: Arc<Backlog>,
     limit: usize,
 }
 
 impl Outbox {
     /// Queues a message. Returns false if the far end has fallen too far behind to be kept.
     pub fn push(&self, body: Body) -> bool {
+        // A short answer takes far more room here than on the wire.
+        let answers = if let Body::Lookup(it) = &body { it.answers.capacity() } else { 0 };
         let envelope = Envelope { body: Some(body) };
-        let size = envelope.encoded_len() + size_of::<Body>();
-        self.bytes.fetch_add(size, Ordering::Relaxed) < self.limit
-            && envelope.body.is_some_and(|body| self.messages.send((body, size)).is_ok())
+        let size = envelope.encoded_len() + size_of::<Body>() + answers * size_of::<Answer>();
+        self.backlog.behind().is_none_or(|(bytes, _)| bytes < self.limit)
+            && envelope
+                .body
+                .is_some_and(|body| self.messages.send((body, self.backlog.charge(size))).is_ok())
     }
 }
 
@@ -193,7 +199,7 @@ mod tests {
     #[tokio::test]
     async fn large_frames_wait_until_the_replica_has_taken_others_and_small_ones_pass() {
         let (handle, mut inputs) = Handle::new();
-        let (inlet, _outlet) = handle.open_host().await;
+        let (inlet, _outlet) = handle.open_host(Arc::default()).await;
         inlet
             .send_in(inlet.room_for(LARGE_FRAMES_BYTES).await, Body::Lookup(Default::default()))
             .await;

@@ -9,6 +9,7 @@
 //! daemon ─► grpc ─► handle ─► replica ─► lookup, register ─► beacon, links ─► trust ─► context
 //! ```
 
+mod backlog;
 mod beacon;
 mod context;
 mod daemon;

@@ -16,7 +16,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use super::complaints::Complaints;
-use super::seats::{Seat, Seats};
+use super::seats::{Displaced, Seat, Seats};
 use super::siblings::Siblings;
 use super::stream::{Terms, pump};
 use super::{Error, IsIsolated};
@@ -71,6 +71,8 @@ impl Front {
     /// Starts to take connections, and to call the siblings.
     pub fn open(self: &Rc<Front>, socket: TcpSocket) -> io::Result<()> {
         spawn_local(self.clone().accept(socket.listen(BACKLOG)?));
+        let front = self.clone();
+        spawn_local(async move { front.seats.shed_backlogs().await });
         for sibling in self.siblings.other_than(self.index) {
             spawn_local(self.clone().call_sibling(sibling));
         }
@@ -99,9 +101,14 @@ impl Front {
             ended = self.serve(stream, from, &seat) => {
                 tracing::debug!(?ended, %from, "a connection ended");
             }
-            () = seat.displaced() => self.complaints.raise(format!(
-                "too many connections: those from {from} are being closed to make room"
-            )),
+            why = seat.displaced() => self.complaints.raise(match why {
+                Displaced::TooMany => {
+                    format!("too many connections: those from {from} are being closed to make room")
+                }
+                Displaced::Behind => {
+                    format!("too many answers wait to be read: connections from {from} are being closed")
+                }
+            }),
         }
     }
 
@@ -116,7 +123,7 @@ impl Front {
         }
         let heard = &|| seat.heard();
         if first != HOST_PREFACE[..1] {
-            crate::grpc::serve(stream, self.handle.clone(), heard).await;
+            crate::grpc::serve(stream, self.handle.clone(), seat.backlog(), heard).await;
             return Ok(());
         }
         let mut preface = [0; HOST_PREFACE.len()];
@@ -131,6 +138,6 @@ impl Front {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let terms = Terms { max_frame_bytes: MAX_HOST_FRAME_BYTES, held: &|| false, heard };
-        pump(stream, self.handle.open_host().await, terms).await
+        pump(stream, self.handle.open_host(seat.backlog()).await, terms).await
     }
 }

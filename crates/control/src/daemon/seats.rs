@@ -7,20 +7,29 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tessa_rpc::gives_way;
 use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::backlog::{Backlog, Total};
 
 const MAX_SILENT: usize = 1024;
 const MAX_CLIENTS: usize = 8192;
 /// Descriptors that are kept for the disk, the siblings and the operator's pages.
 const SPARE_FILES: usize = 128;
+/// A client that reads is not behind for this long.
+const BEHIND_AFTER: Duration = Duration::from_secs(1);
+const SHED_GAP: Duration = Duration::from_millis(100);
 
 pub(super) struct Seats {
     silent: Pool,
     clients: Pool,
     /// Counts what has happened on all connections, to tell which has been quiet for longest.
     ticks: Cell<u64>,
+    backlogs: Arc<Total>,
 }
 
 struct Pool {
@@ -31,7 +40,17 @@ struct Pool {
 struct Occupant {
     octets: [u8; 16],
     heard: Cell<u64>,
-    displaced: Notify,
+    backlog: Arc<Backlog>,
+    displaced: (Notify, Cell<Displaced>),
+}
+
+/// Why a connection has to make room.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Displaced {
+    #[default]
+    TooMany,
+    /// Too much waits to be sent, and its own part has waited for longest.
+    Behind,
 }
 
 /// One connection's place, until it is dropped.
@@ -50,7 +69,12 @@ impl Seats {
             limit: (limit * affordable / wanted).max(1),
             taken: RefCell::default(),
         };
-        Seats { silent: pool(MAX_SILENT), clients: pool(MAX_CLIENTS), ticks: Cell::new(0) }
+        Seats {
+            silent: pool(MAX_SILENT),
+            clients: pool(MAX_CLIENTS),
+            ticks: Cell::new(0),
+            backlogs: Arc::default(),
+        }
     }
 
     pub fn take(&self, from: IpAddr) -> Seat<'_> {
@@ -59,10 +83,37 @@ impl Seats {
             IpAddr::V6(ip) => ip.octets(),
         };
         let number = self.tick();
-        let occupant =
-            Rc::new(Occupant { octets, heard: Cell::new(number), displaced: Notify::new() });
+        let occupant = Rc::new(Occupant {
+            octets,
+            heard: Cell::new(number),
+            backlog: Backlog::within(&self.backlogs),
+            displaced: Default::default(),
+        });
         self.silent.seat(number, occupant.clone());
         Seat { seats: self, number, occupant }
+    }
+
+    /// Keeps the clients' backlogs within their common bound. It never returns.
+    pub async fn shed_backlogs(&self) {
+        loop {
+            self.backlogs.exceeded().await;
+            self.shed(Instant::now());
+            sleep(SHED_GAP).await;
+        }
+    }
+
+    fn shed(&self, now: Instant) {
+        let (taken, mut excess) = (self.clients.taken.borrow(), self.backlogs.excess());
+        let behind = taken.values().filter_map(|it| Some((it.backlog.behind()?, it)));
+        let mut behind = Vec::from_iter(behind);
+        behind.sort_by_key(|&((_, since), _)| since);
+        for ((bytes, since), loser) in behind {
+            if excess == 0 || now < since + BEHIND_AFTER {
+                break;
+            }
+            excess = excess.saturating_sub(bytes);
+            loser.displace(Displaced::Behind);
+        }
     }
 
     fn tick(&self) -> u64 {
@@ -78,7 +129,7 @@ impl Pool {
             let seats =
                 taken.iter().map(|(&number, it)| (&it.octets[..], (it.heard.get(), number)));
             if let Some(loser) = gives_way(seats).and_then(|(_, number)| taken.remove(&number)) {
-                loser.displaced.notify_one();
+                loser.displace(Displaced::TooMany);
             }
         }
     }
@@ -88,7 +139,19 @@ impl Pool {
     }
 }
 
+impl Occupant {
+    fn displace(&self, why: Displaced) {
+        self.displaced.1.set(why);
+        self.displaced.0.notify_one();
+    }
+}
+
 impl Seat<'_> {
+    /// What waits to be sent on it.
+    pub fn backlog(&self) -> Arc<Backlog> {
+        self.occupant.backlog.clone()
+    }
+
     /// A whole request has arrived.
     pub fn heard(&self) {
         self.occupant.heard.set(self.seats.tick());
@@ -104,13 +167,37 @@ impl Seat<'_> {
     }
 
     /// Returns once the connection has to make room.
-    pub async fn displaced(&self) {
-        self.occupant.displaced.notified().await;
+    pub async fn displaced(&self) -> Displaced {
+        self.occupant.displaced.0.notified().await;
+        self.occupant.displaced.1.get()
     }
 }
 
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
         self.leave();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_as_many_as_must_go_for_their_backlogs_and_none_that_has_just_fallen_behind() {
+        let seats = Seats::new(usize::MAX);
+        let clients = [(); 4].map(|()| seats.take(IpAddr::from([127, 0, 0, 1])));
+        clients.iter().for_each(Seat::heard);
+        let _charges = [1, 2, 3].map(|client| clients[client].backlog().charge(30 << 20));
+        let first_behind = clients[1].backlog().behind().unwrap().1;
+        for (at, losers) in [(first_behind, vec![]), (Instant::now() + BEHIND_AFTER, vec![1])] {
+            seats.shed(at);
+            for (place, client) in clients.iter().enumerate() {
+                let is_displaced = timeout(Duration::ZERO, client.displaced()).await.is_ok();
+                assert_eq!(is_displaced, losers.contains(&place), "{place}");
+            }
+        }
     }
 }

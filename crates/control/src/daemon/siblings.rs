@@ -133,7 +133,8 @@ impl Front {
         connections.update(|count| count + 1);
         let held = &*self.is_isolated;
         let terms = Terms { max_frame_bytes: MAX_FRAME_BYTES, held, heard: &|| {} };
-        let ended = pump(stream, self.handle.open(|_| Peer::Sibling(sibling)).await, terms).await;
+        let ends = self.handle.open(|_| Peer::Sibling(sibling), Default::default()).await;
+        let ended = pump(stream, ends, terms).await;
         connections.update(|count| count - 1);
         ended
     }

@@ -65,12 +65,13 @@ async fn write(
     mut outlet: Outlet,
     terms: &Terms<'_>,
 ) -> io::Result<()> {
-    while let Some(body) = outlet.recv().await {
-        let mut batch = Vec::from(frame::encode(body));
+    while let Some((body, charge)) = outlet.recv().await {
+        let (mut batch, mut charges) = (Vec::from(frame::encode(body)), vec![charge]);
         while batch.len() < WRITE_BYTES
             && !outlet.is_empty()
-            && let Some(body) = outlet.recv().await
+            && let Some((body, charge)) = outlet.recv().await
         {
+            charges.push(charge);
             batch.extend_from_slice(&frame::encode(body));
         }
         released(terms).await;

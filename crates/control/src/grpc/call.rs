@@ -1,5 +1,7 @@
 //! One unary gRPC call on an HTTP/2 stream.
 
+use std::sync::Arc;
+
 use bytes::{BufMut, Bytes, BytesMut};
 use h2::RecvStream;
 use h2::server::SendResponse;
@@ -8,6 +10,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response};
 use prost::Message;
 
 use super::REQUEST_TIMEOUT;
+use super::unsent::Unsent;
 
 /// Requests are a few numbers each.
 const MAX_REQUEST_BYTES: usize = 4 << 10;
@@ -22,6 +25,7 @@ const PARTIAL: HeaderName = HeaderName::from_static("tessa-partial");
 pub(super) struct Call {
     request: Request<RecvStream>,
     responder: SendResponse<Bytes>,
+    unsent: Arc<Unsent>,
 }
 
 /// Why a call fails.
@@ -50,8 +54,12 @@ impl Status {
 }
 
 impl Call {
-    pub fn new(request: Request<RecvStream>, responder: SendResponse<Bytes>) -> Call {
-        Call { request, responder }
+    pub fn new(
+        request: Request<RecvStream>,
+        responder: SendResponse<Bytes>,
+        unsent: Arc<Unsent>,
+    ) -> Call {
+        Call { request, responder, unsent }
     }
 
     pub fn path(&self) -> &str {
@@ -92,6 +100,7 @@ impl Call {
         let trailers = HeaderMap::from_iter([(STATUS, HeaderValue::from_static("0"))]);
         // Sending fails only if the client has given up on the call.
         if let Ok(mut stream) = self.responder.send_response(response, false) {
+            let message = self.unsent.count(message);
             let _ = stream.send_data(message, false).and_then(|()| stream.send_trailers(trailers));
         }
     }

@@ -6,13 +6,17 @@
 mod call;
 mod material;
 mod segments;
+mod unsent;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 
 use self::call::{Call, Code, Status};
+use self::unsent::Unsent;
+use crate::backlog::Backlog;
 use crate::handle::Handle;
 
 /// Calls that one connection may have open. HTTP/2 makes the client hold back further ones.
@@ -25,6 +29,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     handle: Handle,
+    backlog: Arc<Backlog>,
     heard: impl Fn(),
 ) {
     let handshake = h2::server::Builder::new()
@@ -35,15 +40,17 @@ pub(crate) async fn serve(
         return;
     };
     let (lookups, queue) = mpsc::channel(MAX_CALLS as usize);
+    let unsent = Unsent::new(backlog.clone());
     let accept = async {
         while let Some(Ok((request, responder))) = connection.accept().await {
             heard();
-            tokio::spawn(route(Call::new(request, responder), lookups.clone(), handle.clone()));
+            let call = Call::new(request, responder, unsent.clone());
+            tokio::spawn(route(call, lookups.clone(), handle.clone()));
         }
     };
     tokio::select! {
         () = accept => {}
-        () = segments::serve(queue, &handle) => {}
+        () = segments::serve(queue, &handle, backlog) => {}
     }
 }
 

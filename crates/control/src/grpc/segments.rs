@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 
 use super::MAX_CALLS;
 use super::call::{Call, Code, Status, frame};
+use crate::backlog::Backlog;
 use crate::handle::Handle;
 
 /// A connection forgets the sets and responses that it keeps once all keep this much together, or
@@ -41,8 +42,12 @@ pub(super) type Asked = (api::SegmentsRequest, Call);
 type Ends = (IsdAs, IsdAs);
 
 /// Answers one connection's calls until it ends, or the replica hangs up.
-pub(super) async fn serve(mut queue: mpsc::Receiver<Asked>, handle: &Handle) {
-    let (inlet, mut outlet) = handle.open_host().await;
+pub(super) async fn serve(
+    mut queue: mpsc::Receiver<Asked>,
+    handle: &Handle,
+    backlog: Arc<Backlog>,
+) {
+    let (inlet, mut outlet) = handle.open_host(backlog).await;
     let (mut lookups, mut batch) = (Lookups::default(), Vec::new());
     let (mut place, mut place_until) = (Place::default(), Instant::now());
     loop {
@@ -58,7 +63,7 @@ pub(super) async fn serve(mut queue: mpsc::Receiver<Asked>, handle: &Handle) {
                 inlet.send(Body::Lookup(lookups.ask(&place, batch.drain(..)))).await;
             }
             body = outlet.recv() => match body {
-                Some(Body::Lookup(message)) => {
+                Some((Body::Lookup(message), _)) => {
                     let again = each_answer(message.answers).filter_map(|it| lookups.on_answer(it));
                     let message = LookupMessage { questions: again.collect(), answers: Vec::new() };
                     if !message.questions.is_empty() {

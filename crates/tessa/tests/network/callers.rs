@@ -1,9 +1,13 @@
-//! A replica's port, crowded by clients that ask nothing, and called by the wrong version.
+//! A replica's port, crowded by clients that ask nothing or read nothing, and called by the wrong version.
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Duration;
 
-use tessa_rpc::frame::HOST_PREFACE;
+use tessa_path::set::SetName;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::LookupMessage;
+use tessa_rpc::frame::{self, HOST_PREFACE};
 
 use crate::harness::{Lab, PAIR, eventually, skipped};
 
@@ -28,6 +32,31 @@ fn idle_connections_keep_no_host_out_and_raise_an_alarm() {
     });
     assert_eq!(lab.paths("1-2", "1-1").len(), 1);
     lab.send("1-1", &receiver, b"pay");
+}
+
+/// STO-42. Each stays far below what one connection may fall behind.
+#[test]
+fn hosts_that_ask_and_never_read_are_closed_and_named() {
+    let lab = Lab::up(PAIR);
+    let connect = |_| {
+        let mut stream = TcpStream::connect(lab.node(REPLICA, "grpc")).unwrap();
+        stream.write_all(HOST_PREFACE).unwrap();
+        stream
+    };
+    let mut deaf = Vec::from_iter((0..16).map(connect));
+    let questions = (0..500).map(|id| SetName::UP.question(id, 0, Duration::MAX)).collect();
+    let questions = frame::encode(Body::Lookup(LookupMessage { questions, answers: Vec::new() }));
+    let is_named = || {
+        let alarm = "too many answers wait to be read: connections from 127.";
+        lab.page(REPLICA, "/health").is_some_and(|page| page.contains(alarm))
+    };
+    let mut closed = 0;
+    eventually(120, "a connection is closed", || {
+        closed += deaf.extract_if(.., |it| it.write_all(&questions).is_err()).count();
+        closed > 0
+    });
+    assert!(is_named());
+    assert_eq!(lab.paths("1-2", "1-1").len(), 1);
 }
 
 #[test]
