@@ -8,7 +8,7 @@
   Its siblings fetched those chains, took them as of when they were first verified, and dropped them at once. One that rested on the revoked key was
   refused, so each change of trust had them read that replica again. Every turn went to the hosts as news, and each chain cost them two signature checks.
 - **Fix.** A replica whose clock is confirmed takes no trust material that it would drop at once. One that gains its witnesses drops what it has kept.
-- **Left.** A host reads up to 16,384 messages of a replica before it sends again, so one that floods it can still hold it up.
+- **Left.** Nothing. The hosts' part is [STO-43](sto-43-replica-floods-a-host.md).
 - **Wrong guesses.** The lab's collector, and the disk. A restart from an old disk does not show it: that disk lacks the new TRC, so its chains count as verified now.
 - **Test.** `ended_chains_that_a_sibling_keeps_are_not_fetched_for_ever`, `what_was_kept_for_want_of_a_sure_clock_goes_once_there_is_one`.
   On six real members, 23 of 72 samples after restarts had a spinning replica, and none with the fix.

@@ -30,6 +30,9 @@ struct Inner {
 }
 
 impl LinkState {
+    /// The most in one message. Further ones are not looked at.
+    pub const PER_MESSAGE: usize = 64;
+
     /// Signs record `number` of the signer's member.
     ///
     /// # Panics

@@ -15,6 +15,9 @@ use crate::frame::{self, Decoder, HOST_PREFACE};
 /// Past this many unsent bytes, the replica is taken for dead and [`HostLink::flush`] fails.
 const MAX_BACKLOG_BYTES: usize = 2 * frame::MAX_FRAME_BYTES;
 
+/// Past this many bytes without a message that this release knows, [`HostLink::receive`] fails.
+const MAX_SKIPPED_BYTES: usize = 2 * frame::MAX_FRAME_BYTES;
+
 /// The connection fails once the replica's machine has acknowledged nothing for this long. After an
 /// outage, news would otherwise wait out TCP's back-off. A replica that is merely slow is kept.
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(2);
@@ -28,6 +31,7 @@ pub struct HostLink {
     backlog: VecDeque<Bytes>,
     backlog_bytes: usize,
     decoder: Decoder,
+    read_since_message: usize,
 }
 
 impl HostLink {
@@ -45,6 +49,7 @@ impl HostLink {
             backlog: [Bytes::from_static(HOST_PREFACE)].into(),
             backlog_bytes: HOST_PREFACE.len(),
             decoder: Decoder::default(),
+            read_since_message: 0,
         })
     }
 
@@ -83,12 +88,19 @@ impl HostLink {
     pub fn receive(&mut self) -> io::Result<Option<Body>> {
         loop {
             if let Some(body) = self.decoder.pop().map_err(io::Error::other)? {
+                self.read_since_message = 0;
                 return Ok(Some(body));
+            }
+            if self.read_since_message > MAX_SKIPPED_BYTES {
+                return Err(io::Error::new(ErrorKind::InvalidData, "the replica sends nonsense"));
             }
             let mut chunk = [0; 32 << 10];
             match self.stream.read(&mut chunk) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok(read) => self.decoder.push(&chunk[..read]),
+                Ok(read) => {
+                    self.read_since_message += read;
+                    self.decoder.push(&chunk[..read]);
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
                 Err(error) => return Err(error),
             }

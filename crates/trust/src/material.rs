@@ -9,6 +9,8 @@ use crate::{Certificate, Chain, Decision, FormatError, Hash, Roster, Trc, TrustS
 
 /// A batch is closed once it passes this size.
 const BATCH_BYTES: usize = 48 * 1024;
+/// Over twice as many as those can hold. It bounds the work of one message.
+const MAX_PIECES: usize = 1024;
 
 /// A TRC, a chain, a decision or a roster. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +112,12 @@ impl Material {
             })
         });
         let mut is_whole = true;
-        let pieces = trcs.chain(rosters).chain(decisions).chain(chains).chain(revoked_hosts);
+        let pieces = trcs
+            .chain(rosters)
+            .chain(decisions)
+            .chain(chains)
+            .chain(revoked_hosts)
+            .take(MAX_PIECES);
         pieces.take_while(|piece| std::mem::replace(&mut is_whole, piece.is_ok())).collect()
     }
 

@@ -22,7 +22,6 @@ use crate::context::{Cx, Event, Sender};
 const LEAST_GAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_millis(400);
 const CALM_AFTER: Duration = Duration::from_secs(1);
-const STATES_PER_MESSAGE: usize = 64;
 /// Link states that wait for their signer's key. Past this the oldest goes, and a digest brings it back.
 const MAX_PARKED: usize = 512;
 /// New link states taken from one signer in a second. Reports and digests bring any that are dropped.
@@ -68,7 +67,7 @@ impl Flood {
     }
 
     pub fn on_states(&mut self, cx: &mut Cx, from: Sender, states: States) {
-        for bytes in states.states.iter().take(STATES_PER_MESSAGE) {
+        for bytes in states.states.iter().take(LinkState::PER_MESSAGE) {
             match LinkState::decode(bytes) {
                 Ok(state) => self.take(cx, from, state),
                 Err(_) => self.rejected += 1,
@@ -249,7 +248,7 @@ fn send_states(cx: &mut Cx, peer: Peer, wanted: impl Fn(&LinkState) -> bool) {
 pub(super) fn send_those(cx: &mut Cx, peer: Peer, members: impl IntoIterator<Item = IsdAs>) {
     let states = members.into_iter().filter_map(|member| cx.store.link_states().get(member));
     let states: Vec<Bytes> = states.map(|state| state.bytes().clone()).collect();
-    for batch in states.chunks(STATES_PER_MESSAGE) {
+    for batch in states.chunks(LinkState::PER_MESSAGE) {
         send(cx, peer, Kind::States(States { states: batch.to_vec() }));
     }
 }

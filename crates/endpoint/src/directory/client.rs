@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use nix::time::ClockId;
 use tessa_clock::{Clock, Mono, Now};
 use tessa_config::{Service, Topology};
 use tessa_path::{Path, Policy};
@@ -24,6 +25,10 @@ const MESSAGES_PER_DRIVE: usize = 16;
 /// the next message is sent.
 const MESSAGES_AFTER_PAUSE: usize = 16_384;
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// A replica whose waiting messages take more processor time than this is left. Subscribing afresh
+/// brings only what the host lacks.
+const LONGEST_READ: Duration = Duration::from_millis(400);
 
 /// How long [`Client::find`] waits for more paths once it has some: enough for two wider lookups.
 const WIDER_WAIT: Duration = Duration::from_secs(3);
@@ -174,14 +179,20 @@ impl Client {
     }
 
     fn read(&mut self, replica: usize, now: Now) -> io::Result<()> {
-        let Connection { link, readable, .. } = &mut self.connections[replica];
+        let Connection { addr, link, readable } = &mut self.connections[replica];
         let is_behind = now.mono - self.drained >= PAUSE;
+        let mut began = None;
         for _ in 0..if is_behind { MESSAGES_AFTER_PAUSE } else { MESSAGES_PER_DRIVE } {
             let body = link.as_mut().filter(|_| *readable).map_or(Ok(None), HostLink::receive)?;
             let Some(body) = body else {
                 *readable = false;
                 break;
             };
+            let spent = processor_time()?;
+            if spent - *began.get_or_insert(spent) > LONGEST_READ {
+                tracing::warn!(%addr, "a replica sends more than this host can read");
+                return Err(io::ErrorKind::QuotaExceeded.into());
+            }
             self.directory.on_message(replica, body, now);
         }
         if link.as_mut().is_some_and(HostLink::take_progress) {
@@ -216,6 +227,11 @@ impl Client {
         (connection.link, connection.readable) = (None, false);
         self.directory.on_closed(replica, now);
     }
+}
+
+/// This thread's. Neither a pause nor a busy machine adds to it.
+fn processor_time() -> io::Result<Duration> {
+    Ok(ClockId::CLOCK_THREAD_CPUTIME_ID.now()?.into())
 }
 
 impl AsFd for Client {

@@ -338,7 +338,8 @@ impl Directory {
                 }
             }
             Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
-                states.states.iter().for_each(|state| self.on_link_state(state, now));
+                let states = states.states.iter().take(LinkState::PER_MESSAGE);
+                states.for_each(|state| self.on_link_state(state, now));
             }
             _ => {}
         }
