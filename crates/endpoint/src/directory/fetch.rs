@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_path::set::{Ask, Client, Ended, Fetched, Need, Reply, SegmentSet, SetKind, SetName};
 use tessa_proto::tessa::envelope::Body;
-use tessa_proto::tessa::lookup::{Answer, Cause, answer};
+use tessa_proto::tessa::lookup::{Answer, Cause};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
@@ -118,9 +118,6 @@ impl Fetcher {
     }
 
     pub fn on_answers(&mut self, replica: usize, answers: Vec<Answer>, now: Mono) {
-        if answers.iter().any(|it| matches!(it.outcome, Some(answer::Outcome::Segments(_)))) {
-            self.replicas.on_answered(replica);
-        }
         self.client.on_answers(replica, answers, now);
     }
 
@@ -132,6 +129,9 @@ impl Fetcher {
     /// Hands the questions that have ended to their fetches.
     pub fn take_replies(&mut self, trust: &TrustStore, now: Now) {
         while let Some(Ended { server, ask, tag, reply }) = self.client.next_ended() {
+            if matches!(reply, Reply::Fetched(_)) {
+                self.replicas.on_answered(server, ask.name);
+            }
             let Some(question) = self.questions.remove(&tag) else { continue };
             let key = (server, ask.name, ask.park.is_some());
             if self.newest.get(&key) == Some(&tag) {
@@ -157,7 +157,7 @@ impl Fetcher {
                 }
                 Reply::Busy(cause, retry) => {
                     if cause == Cause::Stale {
-                        self.on_stale(server, now.mono);
+                        self.on_stale(server, ask.name, now.mono);
                     }
                     Err(Outcome::Busy { retry })
                 }
@@ -195,8 +195,8 @@ impl Fetcher {
     }
 
     /// Asks another replica whether it is any better, if it is time.
-    fn on_stale(&mut self, replica: usize, now: Mono) {
-        let Some(other) = self.replicas.on_stale(replica, now) else { return };
+    fn on_stale(&mut self, replica: usize, name: SetName, now: Mono) {
+        let Some(other) = self.replicas.on_stale(replica, name, now) else { return };
         let held = self.sets.fetched(SetName::UP).map(|it| it.set.clone()).unwrap_or_default();
         let (name, need, max_age) = (SetName::UP, Need::Refresh, Duration::MAX);
         let ask = Ask {

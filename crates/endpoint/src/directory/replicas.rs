@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessa_clock::Mono;
+use tessa_path::set::SetName;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
 use tessa_trust::{TrustStore, feed};
@@ -57,8 +58,15 @@ pub(super) struct Replicas {
 #[derive(Default)]
 struct Standing {
     has_answered: bool,
-    /// While it says that it is stale: when to probe next, and how many probes were sent.
-    stale: Option<(Mono, usize)>,
+    stale: Option<Stale>,
+}
+
+/// A replica that is cut off from its siblings is stale only for the sets that they keep together.
+struct Stale {
+    /// The set that it last had no answer for.
+    name: SetName,
+    next_probe: Mono,
+    probes: usize,
     /// A replica that has answered meanwhile.
     better: Option<usize>,
 }
@@ -148,11 +156,12 @@ impl Replicas {
         self.standing = Standing { has_answered: true, ..Standing::default() };
     }
 
-    pub fn on_answered(&mut self, replica: usize) {
+    pub fn on_answered(&mut self, replica: usize, name: SetName) {
         if replica == self.primary {
-            self.settle_on(replica);
-        } else if self.standing.stale.is_some() {
-            self.standing.better = Some(replica);
+            (self.home, self.standing.has_answered) = (None, true);
+            self.standing.stale.take_if(|stale| stale.name == name);
+        } else if let Some(stale) = &mut self.standing.stale {
+            stale.better = Some(replica);
         }
     }
 
@@ -160,7 +169,7 @@ impl Replicas {
     ///
     /// The primary's cache holds what this host needs, and an overload makes all replicas stale
     /// alike. So it is left only for one that answers while it still does not.
-    pub fn on_stale(&mut self, replica: usize, now: Mono) -> Option<usize> {
+    pub fn on_stale(&mut self, replica: usize, name: SetName, now: Mono) -> Option<usize> {
         let count = self.count();
         if replica != self.primary || count == 1 {
             return None;
@@ -169,14 +178,16 @@ impl Replicas {
             self.pass_over(replica);
             return None;
         }
-        if let Some(better) = self.standing.better {
+        let first = Stale { name, next_probe: now + PROBE_GAP, probes: 0, better: None };
+        let stale = self.standing.stale.get_or_insert(first);
+        stale.name = name;
+        if let Some(better) = stale.better {
             self.settle_on(better);
             return None;
         }
-        let (next_probe, probes) = self.standing.stale.get_or_insert((now + PROBE_GAP, 0));
-        (*next_probe <= now).then(|| {
-            (*next_probe, *probes) = (now + PROBE_GAP, *probes + 1);
-            (replica + 1 + (*probes - 1) % (count - 1)) % count
+        (stale.next_probe <= now).then(|| {
+            (stale.next_probe, stale.probes) = (now + PROBE_GAP, stale.probes + 1);
+            (replica + 1 + (stale.probes - 1) % (count - 1)) % count
         })
     }
 
@@ -261,7 +272,7 @@ mod tests {
     fn bereft() -> (Replicas, usize) {
         let mut replicas = Replicas::new(3, &mut fastrand::Rng::with_seed(1), Mono(0));
         let home = replicas.primary();
-        replicas.on_answered(home);
+        replicas.on_answered(home, SetName::UP);
         replicas.on_closed(home, Mono(0));
         assert_ne!(replicas.primary(), home);
         (replicas, home)
@@ -272,7 +283,7 @@ mod tests {
         let (mut replicas, home) = bereft();
         replicas.on_closed(replicas.primary(), Mono(0));
         (0..3).for_each(|replica| replicas.on_heard(replica, Mono(0)));
-        replicas.on_stale(home, Mono(0));
+        replicas.on_stale(home, SetName::UP, Mono(0));
         assert_eq!(replicas.primary(), home);
     }
 
@@ -291,7 +302,7 @@ mod tests {
     fn a_successor_that_answers_is_kept() {
         let (mut replicas, home) = bereft();
         let successor = replicas.primary();
-        replicas.on_answered(successor);
+        replicas.on_answered(successor, SetName::UP);
         replicas.on_heard(home, Mono(0));
         assert_eq!(replicas.primary(), successor);
     }

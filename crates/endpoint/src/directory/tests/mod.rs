@@ -27,6 +27,8 @@ enum Manner {
     Refuses,
     Busy,
     Stale,
+    /// Is cut off from its siblings, so it is stale for the up set, and fetches the others.
+    Alone,
     Tampers,
     /// Says that its answers are partial.
     CutOff,
@@ -174,7 +176,7 @@ impl Bench {
             Manner::Busy => {
                 answer::Outcome::Busy(pb::Busy { cause: 0, retry_ms: 400, also: vec![] })
             }
-            Manner::Stale => {
+            Manner::Stale | Manner::Alone if manner == Manner::Stale || name == SetName::UP => {
                 answer::Outcome::Busy(pb::Busy { cause: 2, retry_ms: 300, also: vec![] })
             }
             _ => answer::Outcome::Segments(pb::Segments {
@@ -499,7 +501,11 @@ fn uncached_lookups_are_each_answered_but_a_held_set_is_not_sent_again() {
 #[test]
 fn a_stale_replica_is_left_only_for_one_that_answers() {
     use Manner::*;
-    for (manners, leaves) in [([Stale, Stale, Stale], false), ([Stale, Stale, Honest], true)] {
+    for (manners, leaves) in [
+        ([Stale, Stale, Stale], false),
+        ([Stale, Stale, Honest], true),
+        ([Manner::Alone, Stale, Honest], true),
+    ] {
         let mut bench = Bench::new(1);
         bench.want();
         bench.run(SECOND / 4);
