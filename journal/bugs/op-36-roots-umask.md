@@ -1,7 +1,8 @@
-# OP-36: One `send` by root could keep a host from starting
+# OP-36, OP-38: One `send` by root could keep a host from starting
 
 - **Found by** an independent model tester. It came with hosts saving what they learn.
 - **Showed as** "Permission denied" on a ban in the host's own folder.
 - **Cause.** Root's process saved it under root's umask of 077.
-- **Fix.** A public file that is written into another user's folder gets mode 0644 whatever the umask.
-- **Test.** `repro/run OP-36`, which needs two users.
+- **Fix.** A public file gets mode 0644 whatever the umask; its folder's mode says who may read it.
+- **Tried.** Doing so only in another user's folder. A second tester found that this misses a folder that root owns and a host's user reads (OP-38).
+- **Test.** `repro/run OP-36 OP-38`, which need two users.

@@ -10,7 +10,8 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-/// The mode of a file that anybody may read.
+/// The mode of a file that anybody may read who can reach its folder. No umask narrows it, since
+/// processes of several users may share that folder.
 pub const PUBLIC: u32 = 0o644;
 /// The mode of a file that only its owner may read.
 pub const PRIVATE: u32 = 0o600;
@@ -28,10 +29,7 @@ impl Draft {
         let mut builder = tempfile::Builder::new();
         builder.prefix(&prefix).suffix(".tmp").permissions(Permissions::from_mode(mode));
         let draft = builder.tempfile_in(folder_of(path))?;
-        // One user's umask must not lock another out of a public file in that one's own folder.
-        if mode == PUBLIC
-            && draft.as_file().metadata()?.uid() != fs::metadata(folder_of(path))?.uid()
-        {
+        if mode == PUBLIC {
             draft.as_file().set_permissions(Permissions::from_mode(mode))?;
         }
         Ok(Draft(draft))
