@@ -68,6 +68,8 @@ impl Credentials {
     pub fn add_to(&self, store: &mut TrustStore, now: Wall) -> Result<(), TrustError> {
         store.set_home(self.installed.isd_as().isd());
         store.serves_host = matches!(self.keys, Keys::Host(..));
+        let own = |key: &PrivateKey| (self.installed.isd_as(), key.public().clone());
+        store.own_keys = self.keys().iter().map(own).collect();
         let installed = store.install(&self.trcs, now);
         installed.and(store.add_saved(&self.chains, &self.decisions, now))
     }
@@ -83,6 +85,24 @@ impl Credentials {
         });
         let best = usable.max_by_key(|&(order, _)| order);
         best.map_or_else(|| self.installed.clone(), |(_, signer)| signer)
+    }
+
+    /// The revocation of a `host`'s key, by the key in use. While the member has no trusted chain to
+    /// say which that is, one by each key that is not revoked.
+    pub fn revoke_host(
+        &self,
+        host: &PublicKey,
+        store: &TrustStore,
+        now: Wall,
+    ) -> Result<Vec<Decision>, FormatError> {
+        let (signer, me) = (self.signer(store, now), self.installed.isd_as());
+        let sound = self.keys().iter().filter(|key| !store.is_revoked(me.isd(), key.public()));
+        match store.trcs(me.isd()).last() {
+            Some(trc) if !store.is_certified(me, now) && sound.clone().count() > 0 => sound
+                .map(|key| Decision::revoke_host_with(host, (me, key), trc.id(), now))
+                .collect(),
+            _ => Ok(vec![Decision::revoke_host(host, &signer, now)?]),
+        }
     }
 
     /// Lets `key` vouch for the endpoints at `ip`. There is a grant from each of the member's keys,

@@ -11,8 +11,8 @@ use tessa_wire::{Isd, IsdAs};
 
 use crate::error::{FormatError, limit, require};
 use crate::{
-    Certificate, Hash, Identity, MaterialId, PublicKey, Signed, Signer, Trc, TrcId, TrustError,
-    signed,
+    Certificate, Hash, Identity, MaterialId, PrivateKey, PublicKey, Signed, Signer, Trc, TrcId,
+    TrustError, signed,
 };
 
 const MAX_BYTES: usize = 512;
@@ -135,6 +135,21 @@ impl Decision {
         let subject = Subject::Host(by.isd_as(), host.clone());
         let message = by.sign(&subject.body(false, at), &[subject.context()], at);
         Decision::parse(&message.encode_to_vec())
+    }
+
+    /// The same with a key that has no chain.
+    pub(crate) fn revoke_host_with(
+        host: &PublicKey,
+        (member, key): (IsdAs, &PrivateKey),
+        trc: TrcId,
+        at: Wall,
+    ) -> Result<Decision, FormatError> {
+        let subject = Subject::Host(member, host.clone());
+        let (name, body) =
+            (signed::name_key(member, &key.public().id(), trc), subject.body(false, at));
+        Decision::parse(
+            &signed::sign(key, &name, None, &body, &[subject.context()], at).encode_to_vec(),
+        )
     }
 
     /// Reads what [`Decision::encode`] wrote.

@@ -5,8 +5,9 @@
 //! has no valid identity until it has been sent one.
 //!
 //! A neighbour may be dead, or not trust a domain that we do. So members and their cores, which are
-//! *far* from each other, make offers too, and so do the ends of a peering link. There are many such
-//! *spare* ways, so each carries one late offer, of urgent news. Whoever needed that asks for the rest.
+//! *far* from each other, make offers too, and so do the ends of a peering link, and a child that is
+//! between two parents. There are many such *spare* ways, so each carries one late offer, of urgent
+//! news. Whoever needed that asks for the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -384,19 +385,29 @@ impl Flood {
 
     /// News that is not urgent goes along with what is, or waits for the next comparison.
     fn owe_on_spare_ways(&mut self, cx: &Cx, news: &[MaterialId], is_urgent: bool) {
-        let spare = self.neighbours.values().filter(|it| it.is_spare());
-        let held =
-            BTreeSet::from_iter(spare.flat_map(|it| it.holds.iter().map(|&id| (it.isd_as, id))));
-        for (peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.is_spare()) {
+        let is_late = |it: &Neighbour| it.is_spare() || it.link_to == Some(LinkTo::Parent);
+        let (mut held, mut from_parents) = (BTreeSet::new(), BTreeSet::new());
+        let mut dialled = BTreeSet::new();
+        for (&peer, it) in self.neighbours.iter().filter(|(_, it)| is_late(it)) {
+            held.extend(it.holds.iter().map(|&id| (it.isd_as, id)));
+            from_parents.extend(it.holds.iter().copied().filter(|_| !it.is_spare()));
+            dialled.extend(is_dialled(peer).then_some(it.isd_as));
+        }
+        for (peer, to) in self.neighbours.iter_mut().filter(|(_, to)| is_late(to)) {
             let goes_second = match peer {
                 _ if !is_urgent && to.owed.1 == Mono::NEVER => continue,
                 Peer::Member(_) if !cx.watches_links => continue,
-                Peer::Caller(_) if to.link_to.is_some() => continue,
                 Peer::Member(_) => true,
-                Peer::Neighbour(_) => cx.me > to.isd_as,
-                _ => false,
+                Peer::Neighbour(_) => cx.me > to.isd_as || !to.is_spare(),
+                _ if to.link_to.is_none() => false,
+                // A peer that has called may still wait for our own call.
+                _ if to.is_spare() && !dialled.contains(&to.isd_as) => true,
+                _ => continue,
             };
-            to.owed.0.extend(news.iter().filter(|&&id| !held.contains(&(to.isd_as, id))));
+            // A parent has been offered at once whatever no parent had.
+            let is_spare = to.is_spare();
+            let news = news.iter().filter(|id| is_spare || from_parents.contains(id));
+            to.owed.0.extend(news.filter(|&&id| !held.contains(&(to.isd_as, id))));
             if !to.owed.0.is_empty() {
                 let wait = if goes_second { SPARE_WAIT * 3 / 2 } else { SPARE_WAIT };
                 to.owed.1 = to.owed.1.min(cx.now.mono + wait);
@@ -410,7 +421,7 @@ impl Flood {
     fn follow_up(&mut self, cx: &Cx, id: MaterialId) {
         let mut holders = self.neighbours.values().filter(|it| it.holds.contains(&id));
         let has_holder = holders.clone().next().is_some();
-        if holders.any(|it| !it.is_spare()) {
+        if holders.any(|it| matches!(it.link_to, Some(LinkTo::Parent | LinkTo::Core))) {
             return;
         }
         let at = cx.now.mono + FOLLOW_UP_GAP;

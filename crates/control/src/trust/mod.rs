@@ -182,7 +182,10 @@ impl Trust {
         self.confirm(cx);
         if self.hosts.insert(host) {
             let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
-            let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
+            // A command must see that the member holds its revocation, also while it has no chain.
+            let own = cx.trust.select(cx.trust.revoked_hosts(cx.me).iter().map(Decision::id));
+            let own = own.into_iter().filter(|it| !is_live(cx, it)).map(|it| (it.id(), it));
+            let lacking = live(cx, 0).chain(own).filter(|(id, _)| !held.contains(id));
             let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
             let end = self.end_of_feed(cx);
@@ -446,13 +449,17 @@ fn may_pass(error: &TrustError) -> bool {
 
 /// The pieces added after `generation` that are worth passing on.
 fn live(cx: &Cx, generation: u64) -> impl Iterator<Item = (MaterialId, &Material)> {
-    cx.trust.since(generation).filter(|(_, piece)| match piece {
+    cx.trust.since(generation).filter(|(_, piece)| is_live(cx, piece))
+}
+
+fn is_live(cx: &Cx, piece: &Material) -> bool {
+    match piece {
         Material::Chain(chain) => cx.now.wall <= cx.trust.trusted_until(chain),
         Material::Decision(it) if !it.is_by_root() => {
             cx.trust.chains(it.signed_by()).iter().any(|chain| chain.key_id() == it.key_id())
         }
         _ => true,
-    })
+    }
 }
 
 /// The pieces added after `generation`, and the earlier decisions that only those let a host verify.

@@ -511,6 +511,42 @@ fn a_spare_way_carries_only_urgent_news_and_is_asked_for_what_follows() {
     assert!(matches!(sent[..], [Kind::Digest(_), Kind::Digest(_)]), "{sent:?}");
 }
 
+/// What a replica offers within a second, over a link of this type, of a ban that a parent has given it.
+fn ban_is_offered(peer: Peer, link_to: &str, is_offered_back: bool) -> bool {
+    let mut bench = Bench::set_up(|_, setup| {
+        let link = &mut setup.member.topology.routers[0].interfaces[1];
+        link.link_to = serde_json::from_str(&format!("{link_to:?}")).unwrap();
+    });
+    let sender = Sender { peer, isd_as: NEIGHBOURS[1], interface: Some(2) };
+    bench.replica.on_opened(sender, Some(bench.chain(NEIGHBOURS[1])), bench.now);
+    bench.sent_after(2 * SECOND);
+    let root = bench.domain.authority(NEIGHBOURS[0]).unwrap();
+    let ban = root.decide(&Subject::Member(NEIGHBOURS[2]), false, START, bench.domain.trc());
+    let ban = Material::Decision(ban.unwrap());
+    let offer = Kind::Have(MaterialId::join([ban.id()]));
+    bench.give(1, ban);
+    let mut sent = bench.sent_after(SECOND / 10);
+    if is_offered_back {
+        bench.hear(2, offer.clone());
+    }
+    sent.extend(bench.sent_after(SECOND * 9 / 10));
+    sent.contains(&(peer, offer))
+}
+
+/// TR-31.
+#[test]
+fn a_parent_that_has_not_offered_a_ban_is_offered_the_other_parents() {
+    assert!(ban_is_offered(Peer::Neighbour(2), "parent", false));
+    assert!(!ban_is_offered(Peer::Neighbour(2), "parent", true));
+}
+
+/// TR-32.
+#[test]
+fn a_peer_that_is_not_yet_dialled_is_offered_a_ban_on_its_own_call() {
+    assert!(ban_is_offered(Peer::Caller(2), "peer", false));
+    assert!(!ban_is_offered(Peer::Caller(2), "peer", true));
+}
+
 /// Their certificates then differ only in the signatures, so each keeps its own.
 #[test]
 fn two_replicas_that_issue_in_one_second_do_not_replace_each_others_roster_for_ever() {

@@ -3,11 +3,15 @@
 use std::fs::File;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use tessa_config::Member;
 use tessa_trust::folder::Folder;
 use tessa_trust::{Chain, Credentials, Decision, Material, MaterialId, Trc, TrustStore};
 use tessa_wire::IsdAs;
+
+/// A write that takes this long counts as failed until it ends, and a host that closes leaves it.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Keeper {
     /// The trust store's generation at the last look.
@@ -15,7 +19,7 @@ pub(super) struct Keeper {
     /// The member's chain that was last written.
     chain: Option<MaterialId>,
     /// Each file waits for the disk, so messages must not.
-    writers: Vec<JoinHandle<Result<(), String>>>,
+    writers: Vec<(JoinHandle<Result<(), String>>, Instant)>,
     /// Why the last write failed.
     failure: Option<String>,
 }
@@ -30,18 +34,30 @@ impl Keeper {
         (self.generation, self.chain) = (0, None);
     }
 
-    /// Notes how the writes have ended. Returns whether one failed, so that all is to be tried again.
+    /// Notes how the writes have ended. Returns whether one failed or was late, so that all is to be tried again.
     pub fn has_failed(&mut self) -> bool {
         let mut has_failed = false;
-        for writer in Vec::from_iter(self.writers.extract_if(.., |writer| writer.is_finished())) {
+        for (writer, began) in Vec::from_iter(self.writers.extract_if(.., |it| it.0.is_finished()))
+        {
             let failure = writer.join().ok().and_then(Result::err);
-            if let Some(error) = failure.as_ref().filter(|_| self.failure.is_none()) {
-                tracing::warn!(%error, "this host cannot save the trust material that it has learned");
-            }
-            has_failed |= failure.is_some();
-            self.failure = failure;
+            has_failed |= failure.is_some() || began.elapsed() >= HUNG_AFTER;
+            self.note(failure);
+        }
+        if self.is_hung() {
+            self.note(Some("its folder is locked, or its disk hangs".to_owned()));
         }
         has_failed
+    }
+
+    fn note(&mut self, failure: Option<String>) {
+        if let Some(error) = failure.as_ref().filter(|_| self.failure.is_none()) {
+            tracing::warn!(%error, "this host cannot save the trust material that it has learned");
+        }
+        self.failure = failure;
+    }
+
+    fn is_hung(&self) -> bool {
+        self.writers.iter().any(|(_, began)| began.elapsed() >= HUNG_AFTER)
     }
 
     /// A folder that cannot be written is no fault until it lacks something that takes trust away.
@@ -81,6 +97,7 @@ impl Keeper {
             chain != saved.installed_signer().chain() && self.chain != Some(chain.id());
         // A member's or a replica's folder is its operator's to keep.
         if saved.installed_signer().grant().is_none()
+            || self.is_hung()
             || !(is_new_chain || trust.since(since).any(is_news))
         {
             return;
@@ -93,7 +110,7 @@ impl Keeper {
         let work =
             move || write(&root, &line, chain.as_ref(), &decisions).map_err(|it| it.to_string());
         match thread::Builder::new().name("keeper".into()).spawn(work) {
-            Ok(writer) => self.writers.push(writer),
+            Ok(writer) => self.writers.push((writer, Instant::now())),
             Err(_) => (self.generation, self.chain) = (since, None),
         }
     }
@@ -101,7 +118,11 @@ impl Keeper {
 
 impl Drop for Keeper {
     fn drop(&mut self) {
-        self.writers.drain(..).for_each(|writer| drop(writer.join()));
+        for (writer, began) in &self.writers {
+            while !writer.is_finished() && began.elapsed() < HUNG_AFTER {
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
     }
 }
 

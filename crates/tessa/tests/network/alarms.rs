@@ -114,3 +114,15 @@ fn a_host_says_so_while_it_cannot_save_a_ban() {
     fs::remove_dir(&obstacle).unwrap();
     eventually(30, "it is saved", || obstacle.is_file() && alarms().is_empty());
 }
+
+/// TR-35.
+#[test]
+fn a_host_says_so_while_saving_a_ban_hangs_and_can_still_be_closed() {
+    let lab = Lab::up(SMALL);
+    let folder = new_host(&lab, "teller");
+    let (alarms, lock) = (watch(&folder), fs::File::open(&folder).unwrap());
+    lock.lock().unwrap();
+    lab.at("1-ff00:0:110", &["pki", "ban", "1-ff00:0:120"]).succeeds();
+    eventually(40, "an alarm", || alarms().contains("this host cannot save"));
+    drop(alarms);
+}

@@ -198,6 +198,9 @@ impl TrustStore {
         }
         self.make_room(isd_as, until)?;
         let is_new_key = self.chains(isd_as).iter().all(|held| held.key_id() != chain.key_id());
+        let lasts =
+            |held: &Chain| held.key_id() == chain.key_id() && now <= self.trusted_until(held);
+        let is_back = !self.chains(isd_as).iter().any(lasts);
         let chain = chain.sharing(&ca.cert);
         let chains = &mut self.member(isd_as)?.chains;
         chains.reserve_exact(1);
@@ -205,6 +208,9 @@ impl TrustStore {
         self.domains.entry(isd_as.isd()).and_modify(|roots| roots.keep_ca(ca));
         self.wake_for(Validity { from: chain.validity().from, until }, now);
         self.record(Material::Chain(chain.clone()));
+        if is_back {
+            self.repeat_revocations(isd_as, chain.key_id());
+        }
         let chains = self.chains(isd_as);
         let others = Vec::from_iter(chains.iter().filter(|it| it.key_id() != chain.key_id()));
         let superseded = |old: &&Chain| self.is_superseded(isd_as, old.key_id(), now);
@@ -279,10 +285,14 @@ impl TrustStore {
             let member = self.members.entry(chain.isd_as());
             member.and_modify(|member| member.chains.retain(|held| *held != chain));
         }
-        for Member { chains, revoked_hosts, .. } in self.members.values_mut() {
+        let revoking = self.members.iter().filter(|(_, it)| !it.revoked_hosts.is_empty());
+        let certified =
+            revoking.map(|(&member, _)| member).filter(|&it| self.is_certified(it, now));
+        let certified = BTreeSet::from_iter(certified);
+        for (member, Member { chains, revoked_hosts, .. }) in &mut self.members {
             // A member that has moved on has signed them again.
             let is_replaced = |it: &mut Decision| {
-                !chains.is_empty() && chains.iter().all(|c| c.key_id() != it.key_id())
+                certified.contains(member) && chains.iter().all(|c| c.key_id() != it.key_id())
             };
             revoked_hosts.extract_if(.., is_replaced).for_each(|it| self.log.remove(it.id()));
         }

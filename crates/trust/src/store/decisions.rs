@@ -165,12 +165,8 @@ impl TrustStore {
         if self.holds(decision.id()) {
             return Ok(false);
         }
-        // A banned member may still shut out its own host.
-        let signed = |chain: &&Chain| chain.key_id() == decision.key_id();
-        let mut chains = self.chains(member).iter().filter(signed);
-        let chain = chains.find(|chain| self.standing(chain, now).is_ok());
-        decision
-            .verify(chain.ok_or_else(|| self.why_no_chain(member, decision.key_id()))?.key())?;
+        let key = self.revoking_key(member, decision.key_id(), now);
+        decision.verify(key.ok_or_else(|| self.why_no_chain(member, decision.key_id()))?)?;
         self.signatures_checked += 1;
         let is_new = self.decision(member.isd(), &decision.subject).is_none();
         let held = &mut self.member(member)?.revoked_hosts;
@@ -183,6 +179,31 @@ impl TrustStore {
         // No segment is affected, so there is no warning.
         self.losses += u64::from(is_new);
         Ok(true)
+    }
+
+    /// A banned member may still shut out its own host. While it has no trusted chain, only the member
+    /// itself can tell that it has, and keeps that for when it has one again.
+    fn revoking_key(&self, member: IsdAs, key_id: &[u8], now: Wall) -> Option<&PublicKey> {
+        if self.is_certified(member, now) {
+            let mut chains = self.chains(member).iter().filter(|chain| chain.key_id() == key_id);
+            return chains.find(|chain| self.standing(chain, now).is_ok()).map(Chain::key);
+        }
+        let mut own = self.own_keys.iter().filter(|(me, _)| *me == member).map(|(_, key)| key);
+        own.find(|key| key.id() == key_id && !self.is_revoked(member.isd(), key))
+    }
+
+    /// Whether the member has a chain that is trusted, bans aside.
+    pub(crate) fn is_certified(&self, member: IsdAs, now: Wall) -> bool {
+        self.chains(member).iter().any(|chain| self.standing(chain, now).is_ok())
+    }
+
+    /// Makes news again of what a key has revoked. Nobody could take that while the key had no chain.
+    pub(super) fn repeat_revocations(&mut self, member: IsdAs, key_id: &[u8]) {
+        let by_key = self.revoked_hosts(member).iter().filter(|it| it.key_id() == key_id);
+        for revocation in Vec::from_iter(by_key.cloned()) {
+            self.log.remove(revocation.id());
+            self.record(Material::Decision(revocation));
+        }
     }
 
     /// What the domain `by`, or for a host its member, has last decided on this subject.

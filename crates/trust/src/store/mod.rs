@@ -36,6 +36,8 @@ pub struct TrustStore {
     members: BTreeMap<IsdAs, Member>,
     /// Whether the own folder is a host's, which also holds what nobody has looked at.
     pub(crate) serves_host: bool,
+    /// The own member's signing keys in that folder.
+    pub(crate) own_keys: Vec<(IsdAs, PublicKey)>,
     /// The revocations of hosts in the own folder and those of withdrawn domains, which need no chain.
     /// In an operator's folder they count even if their key is revoked.
     saved_hosts: BTreeMap<(IsdAs, PublicKey), Decision>,

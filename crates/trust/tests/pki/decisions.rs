@@ -5,7 +5,9 @@ use std::time::Duration;
 use tessa_clock::Wall;
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_trust::folder::Folder;
-use tessa_trust::{Credentials, Decision, Domain, Material, Subject, TrustError, TrustStore, feed};
+use tessa_trust::{
+    Chain, Credentials, Decision, Domain, Material, Subject, TrustError, TrustStore, feed,
+};
 use tessa_wire::IsdAs;
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
@@ -240,4 +242,46 @@ fn a_hosts_revocation_outlasts_its_domains_withdrawal() {
     store.add_decision(decide(&domain, &subject, false, NOW + SECOND), NOW).unwrap();
     other.add_to(&mut store, NOW).unwrap();
     assert_eq!(store.decision(2, &revocation.subject), Some(&revocation));
+}
+
+/// The store once `LEAF`'s chain has ended with its root, and the next chain.
+fn with_ended_chain(domain: &mut Domain, mut store: TrustStore, at: Wall) -> (TrustStore, Chain) {
+    domain.roll_over(Duration::ZERO, false, NOW).unwrap();
+    store.add_trc(domain.trc().clone(), NOW).unwrap();
+    store.tick(at);
+    (store, domain.signer(LEAF).chain().clone())
+}
+
+/// TR-33.
+#[test]
+fn a_hosts_revocation_is_news_again_when_its_members_chain_comes_back() {
+    for later in [NOW + 10 * SECOND, NOW + HOUR] {
+        let (mut domain, mut store) = founded();
+        let host = domain.signer(CORES[0]).public().clone();
+        let revocation = Decision::revoke_host(&host, &domain.signer(LEAF), NOW).unwrap();
+        store.add_decision(revocation.clone(), NOW).unwrap();
+        let (mut store, chain) = with_ended_chain(&mut domain, store, later);
+        let before = store.generation();
+        store.add_chain(chain.clone(), later).unwrap();
+        let news = Vec::from_iter(store.since(before).map(|(id, _)| id));
+        assert_eq!(news, [chain.id(), revocation.id()]);
+    }
+}
+
+/// TR-30.
+#[test]
+fn a_member_without_a_trusted_chain_takes_its_own_revocation_of_a_host_and_nobody_else_does() {
+    for later in [NOW + 10 * SECOND, NOW + HOUR] {
+        for (holder, signed_by) in [(LEAF, LEAF), (CORES[0], LEAF), (LEAF, CORES[0])] {
+            let (mut domain, _) = founded();
+            let store = domain.credentials(holder).trust_store(NOW).unwrap();
+            let (host, signer) =
+                (domain.signer(CORES[1]).public().clone(), domain.signer(signed_by));
+            let revocation = Decision::revoke_host(&host, &signer, later).unwrap();
+            let (mut store, _) = with_ended_chain(&mut domain, store, later);
+            store.learn(Material::Decision(revocation.clone()), later).ok();
+            store.tick(later + HOUR);
+            assert_eq!(store.holds(revocation.id()), holder == signed_by, "{holder} {signed_by}");
+        }
+    }
 }

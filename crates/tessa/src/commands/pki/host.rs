@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
 use tessa_trust::folder::{Folder, read_one, to_pem};
-use tessa_trust::{Credentials, Decision, PublicKey, Subject, Validity};
+use tessa_trust::{Credentials, PublicKey, Subject, Validity};
 
 use super::{Net, check_digest, decide, digest, out};
 
@@ -123,10 +123,14 @@ fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
         "{} has no record of a grant to that key; check the folder, or add --force",
         args.net.dir.display()
     );
-    let signer = own.signer(&args.net.current(now)?, now);
-    let revocation = Decision::revoke_host(&key, &signer, now)?;
-    say!("saved {}", args.net.folder().save_decision(&revocation)?.display());
-    decide::hand_over(&args.net, Vec::new(), revocation)?;
+    let revocations = own.revoke_host(&key, &args.net.current(now)?, now)?;
+    say!("saved {}", args.net.folder().save_decision(&revocations[0])?.display());
+    // The replicas may hold any one of the keys.
+    let mut outcomes =
+        revocations.into_iter().map(|it| decide::hand_over(&args.net, Vec::new(), it));
+    if let Some(Err(error)) = outcomes.next() {
+        outcomes.find(Result::is_ok).ok_or(error)??;
+    }
     say!("host key {} is revoked", key.digest());
     Ok(())
 }
