@@ -6,7 +6,9 @@ joins the house again as a child, by a new link. Control: the update keeps the c
 Cause: the bank keeps the up segment that starts at the former core, and goes on asking that one.
 """
 
-from harness import CONTROL, Network, main, say, tessa, time, verdict, within
+import time
+
+from harness import CONTROL, Network, main, say, tessa, verdict, within
 
 
 def script():

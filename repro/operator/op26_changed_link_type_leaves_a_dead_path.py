@@ -7,7 +7,9 @@ Cause: the child keeps the old up segment over that link, whose turn is now forb
 ends it, and it has the same hops as the path that works, which is left out in its favour.
 """
 
-from harness import CONTROL, Network, main, say, tessa, time, verdict, within
+import time
+
+from harness import CONTROL, Network, main, say, tessa, verdict, within
 
 
 def script():

@@ -6,7 +6,9 @@ Control: the range is 30000-32767.
 Cause: `Topology::check` does not compare the two, and routers send the replica's packets to port 30041.
 """
 
-from harness import CONTROL, Network, json, main, say, verdict, within
+import json
+
+from harness import CONTROL, Network, main, say, verdict, within
 
 
 def script():

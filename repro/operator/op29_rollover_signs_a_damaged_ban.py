@@ -6,8 +6,9 @@ Cause: `carry_over` signs the folder's decisions again without having checked th
 """
 
 import base64
+import time
 
-from harness import CONTROL, Network, main, need, tessa, time, verdict
+from harness import CONTROL, Network, main, need, tessa, verdict
 
 
 def script():

@@ -5,7 +5,10 @@ so it exits at its start. Control: it has its own, and is killed.
 Cause: doctor takes whatever answers at that address for the replica, and nothing refuses the file.
 """
 
-from harness import CONTROL, Network, main, say, signal, time, verdict, wait
+import signal
+import time
+
+from harness import CONTROL, Network, main, say, verdict, wait
 
 
 def script():

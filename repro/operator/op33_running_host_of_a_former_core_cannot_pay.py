@@ -4,7 +4,9 @@ Breaks T11 and joining.md: "a running host takes up the new files, all of them o
 Trigger: the host keeps running, and is granted anew. Control: it is also restarted.
 """
 
-from harness import CONTROL, Network, main, tessa, time, verdict, within
+import time
+
+from harness import CONTROL, Network, main, tessa, verdict, within
 
 
 def script():

@@ -6,7 +6,9 @@ Cause: a host whose folder has only S2 says that it holds it, so it is not sent.
 host forgets the domain's other TRCs, and nobody sends them again.
 """
 
-from harness import CONTROL, Network, main, say, tessa, time, verdict, within
+import time
+
+from harness import CONTROL, Network, main, say, tessa, verdict, within
 
 
 def script():

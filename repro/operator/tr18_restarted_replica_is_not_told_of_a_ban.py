@@ -7,7 +7,11 @@ Likely cause: trust material is offered only by the end that dials, when its con
 the house takes its connection to the old process for open.
 """
 
-from harness import CONTROL, Network, main, say, shutil, signal, time, verdict, wait, within
+import shutil
+import signal
+import time
+
+from harness import CONTROL, Network, main, say, verdict, wait, within
 
 
 def script():

@@ -6,11 +6,8 @@ lock of the member's folder. So the revocation waits its turn, and the last gran
 
 import signal
 import subprocess
-import sys
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "trust"))
 from harness import CONTROL, TESSA, Network, run, tell, verdict
 
 HOSTS = 70

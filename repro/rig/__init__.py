@@ -1,0 +1,1 @@
+"""What the scripts share. Each area's `harness.py` picks the names that its scripts use."""

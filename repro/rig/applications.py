@@ -1,0 +1,89 @@
+"""What a gateway delivers to: an application that records it, or one of the examples."""
+
+import select
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from datetime import datetime
+from io import BufferedReader
+
+from .process import Process
+from .setting import BIN, PORTS, WORK
+from .tcp import accept_all
+from .verdict import need
+
+
+@dataclass
+class Delivery:
+    """Times are Unix seconds: `at` for the head, and `whole_at` for the body's last byte."""
+
+    headers: dict[str, str]
+    at: float
+    body: bytearray = field(default_factory=bytearray)
+    whole_at: float | None = None
+    has_ended: bool = False
+
+    @property
+    def key(self) -> str | None:
+        return self.headers.get("idempotency-key")
+
+    @property
+    def deadline(self) -> float:
+        return datetime.fromisoformat(self.headers["tessa-deadline"]).timestamp()
+
+
+class Application:
+    """Records what it is POSTed. `answer` may take its time, and returns the status."""
+
+    def __init__(self, answer: Callable[[Delivery], int] = lambda delivery: 204) -> None:
+        self.port, self.answer = next(PORTS), answer
+        self.deliveries: list[Delivery] = []
+        self.listener = socket.create_server(("127.0.0.1", self.port), backlog=1024)
+        accept_all(self.listener, self.converse)
+
+    def got(self, key: str) -> Delivery | None:
+        return next((it for it in self.deliveries if it.key == key), None)
+
+    def converse(self, connection: socket.socket) -> None:
+        with connection.makefile("rb") as stream:
+            while stream.readline():
+                lines = iter(lambda: stream.readline().decode().strip(), "")
+                headers = {name.lower(): value for name, _, value in (it.partition(": ") for it in lines)}
+                self.deliveries.append(delivery := Delivery(headers, time.time()))
+                self.serve(connection, stream, delivery)
+
+    def serve(self, connection: socket.socket, stream: BufferedReader, delivery: Delivery) -> None:
+        if self.read_body(stream, delivery):
+            self.reply(connection, self.answer(delivery))
+
+    def read_body(self, stream: BufferedReader, delivery: Delivery) -> float | None:
+        length = int(delivery.headers["content-length"])
+        try:
+            while len(delivery.body) < length and (more := stream.read1(length - len(delivery.body))):
+                delivery.body += more
+            if len(delivery.body) == length:
+                delivery.whole_at = time.time()
+        finally:
+            delivery.has_ended = True
+        return delivery.whole_at
+
+    def reply(self, connection: socket.socket, status: int) -> None:
+        connection.sendall(f"HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n".encode())
+
+
+def example(language: str, *arguments: object) -> "subprocess.Popen[str]":
+    """Starts one of the examples. A receiver is ready when this returns."""
+    folder, started = BIN / "checkout" / "examples", Process()
+    program = {
+        "python": [sys.executable, str(folder / "python" / "payments.py")],
+        "java": ["java", "-XX:+UseSerialGC", "-XX:-UsePerfData", str(folder / "java" / "Payments.java")],
+    }
+    started.launch(
+        *program[language], *arguments, stdout=subprocess.PIPE, stderr=WORK / f"{language}-{next(PORTS)}.log"
+    )
+    if arguments[0] == "receive" and (printed := started.process.stdout):
+        need(select.select([printed], [], [], 60)[0] and printed.readline(), f"the {language} receiver did not start")
+    return started.process

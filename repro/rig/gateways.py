@@ -1,0 +1,167 @@
+"""Gateways and their clients, on a network of five members.
+
+core1 and core2 are linked. alice and bob are children of both, and carol of core2 alone.
+"""
+
+import http.client
+import json
+import socket
+import subprocess
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+from .applications import Application
+from .domains import Network
+from .pages import fetch
+from .process import Process
+from .setting import PORTS, TESSA, WORK
+from .timing import wait
+from .verdict import need
+
+MEMBERS = {
+    "core1": "1-ff00:0:1",
+    "core2": "1-ff00:0:2",
+    "alice": "1-ff00:0:10",
+    "bob": "1-ff00:0:20",
+    "carol": "1-ff00:0:30",
+}
+# By number. The first member is the parent, or a core.
+LINKS = {
+    1: ("core1", "core2"),
+    2: ("core1", "alice"),
+    3: ("core2", "alice"),
+    4: ("core1", "bob"),
+    5: ("core2", "bob"),
+    6: ("core2", "carol"),
+}
+
+
+def start_network() -> None:
+    net = Network()
+    members = {name: net.add(name, isd_as, core=name.startswith("core")) for name, isd_as in MEMBERS.items()}
+    for upper, lower in LINKS.values():
+        net.link(members[upper], "core" if members[lower].core else "child", members[lower])
+    core1, core2, alice, bob, carol = members.values()
+    net.found(core1, core2)
+    net.start()
+    for source, to, through in (alice, bob, [core1, core2]), (bob, alice, [core1, core2]), (alice, carol, [core2]):
+        wait(f"paths from {source.name} to {to.name}", lambda: source.reaches(to, through), 60)
+
+
+@dataclass
+class Reply:
+    """`status` is None if no reply came."""
+
+    status: int | None
+    body: dict[str, Any]
+    took: float
+
+    def __str__(self) -> str:
+        return f"{self.status} {self.body.get('outcome')} after {self.took:.2f} s ({self.body.get('reason')})"
+
+
+class Gateway(Process):
+    """It keeps both its addresses when it is started again."""
+
+    def __init__(
+        self,
+        member: str,
+        application: Application | int | None = None,
+        *,
+        audit: Path | None = None,
+        policy: Path | None = None,
+        log: Path | int | None = None,
+        start: bool = True,
+    ) -> None:
+        self.port, bind = next(PORTS), next(PORTS)
+        self.address = f"{MEMBERS[member]},127.0.0.1:{bind}/0"
+        self.log = log or WORK / f"gateway-{self.port}.log"
+        self.command = [TESSA, "gateway", "--net", member, "--listen", f"127.0.0.1:{self.port}"]
+        port = getattr(application, "port", application)
+        url = port and f"http://127.0.0.1:{port}/"
+        for option, value in (
+            ("--bind", f"127.0.0.1:{bind}"),
+            ("--deliver-to", url),
+            ("--audit", audit),
+            ("--policy", policy),
+        ):
+            self.command += [option, str(value)] if value else []
+        if start:
+            self.start()
+
+    def start(self, env: Mapping[str, str] | None = None) -> None:
+        self.launch(*self.command, stdout=subprocess.PIPE, stderr=self.log, env=env)
+        printed = self.process.stdout
+        need(printed and printed.readline().strip() == self.address, "a gateway did not start")
+
+    def target(self, to: "Receivers", timeout: float | None = None) -> str:
+        query = [("to", it.address) for it in (to if isinstance(to, list) else [to])]
+        return "/v1/messages?" + urlencode(query + ([("timeout", str(timeout))] if timeout else []))
+
+    def request(
+        self,
+        to: "Receivers",
+        key: str,
+        body: bytes = b"pay 100",
+        timeout: float | None = None,
+        headers: list[str] | None = None,
+    ) -> bytes:
+        """The bytes of a POST. `headers` stand in place of Content-Length."""
+        headers = headers or [f"Content-Length: {len(body)}"]
+        head = [f"POST {self.target(to, timeout)} HTTP/1.1", "Host: 127.0.0.1", f"Idempotency-Key: {key}"]
+        return "\r\n".join(head + headers + ["", ""]).encode() + body
+
+    def connect(self) -> socket.socket:
+        return socket.create_connection(("127.0.0.1", self.port), timeout=90)
+
+    def post(
+        self,
+        to: "Receivers",
+        key: str,
+        body: bytes = b"pay 100",
+        timeout: float | None = None,
+        headers: list[str] | None = None,
+    ) -> Reply:
+        """One POST on a connection of its own. The outcome is "refused" if none could be made."""
+        began = time.monotonic()
+        try:
+            connection = self.connect()
+        except OSError as error:
+            return Reply(None, {"outcome": "refused", "reason": repr(error)}, 0)
+        with connection:
+            try:
+                connection.sendall(self.request(to, key, body, timeout, headers))
+            except OSError:
+                pass  # A reply may have come all the same.
+            return read_reply(connection, began)
+
+    def pay(self, to: "Receivers", key: str, **options: Any) -> Reply:
+        """A POST that must succeed."""
+        reply = self.post(to, key, **options)
+        need(reply.status == 200, f"{key} should have been acknowledged: {reply}")
+        return reply
+
+    def health(self) -> tuple[int, str]:
+        return fetch(("127.0.0.1", self.port), "/health", timeout=10)
+
+
+Receivers = Gateway | list[Gateway]
+
+
+def read_reply(connection: socket.socket, began: float) -> Reply:
+    try:
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+        return Reply(response.status, json.loads(response.read() or "{}"), time.monotonic() - began)
+    except (OSError, http.client.HTTPException) as error:
+        return Reply(None, {"outcome": "no reply", "reason": repr(error)}, time.monotonic() - began)
+
+
+def audit_lines(*files: Path) -> list[Any]:
+    """What follows a file's last line end is no line."""
+    texts = (file.read_text() for file in files if file.exists())
+    return [json.loads(line) for text in texts for line in text.split("\n")[:-1] if line.strip()]

@@ -1,0 +1,50 @@
+"""The operator's pages of a router, replica or gateway."""
+
+import http.client
+import json
+import re
+from contextlib import closing, suppress
+from typing import Any
+
+# As `ip:port`, or as sockets take it.
+Address = str | tuple[str, int]
+
+
+def fetch(address: Address, path: str, body: str | None = None, timeout: float = 2) -> tuple[int, str]:
+    """The status and text of a GET, or with a body of a POST."""
+    host = address if isinstance(address, str) else "%s:%d" % address
+    with closing(http.client.HTTPConnection(host, timeout=timeout)) as connection:
+        connection.request("GET" if body is None else "POST", "/" + path.removeprefix("/"), body)
+        response = connection.getresponse()
+        return response.status, response.read().decode().strip()
+
+
+def get(address: Address, path: str, timeout: float = 2) -> str:
+    """The text is empty if the page does not come."""
+    with suppress(OSError, http.client.HTTPException):
+        return fetch(address, path, timeout=timeout)[1]
+    return ""
+
+
+class Pages:
+    pages: Address
+
+    def page(self, path: str, timeout: float = 2, address: Address | None = None) -> str:
+        return get(address or self.pages, path, timeout)
+
+    def health(self) -> str:
+        return self.page("health")
+
+    def is_ok(self) -> bool:
+        return self.health() == "ok"
+
+    def status(self) -> Any:
+        return json.loads(self.page("status") or "{}")
+
+    def metric(self, series: str) -> float:
+        """The sum of the series that match this regular expression, with whatever labels follow it."""
+        return sum(map(float, re.findall(rf"^{series}(?:{{.*}})? (\S+)$", self.page("metrics"), re.M)))
+
+    def state(self, interface: int) -> str | None:
+        """A router's `up`, `down` or `unknown`."""
+        return next((it["state"] for it in self.status().get("interfaces", []) if it["id"] == interface), None)

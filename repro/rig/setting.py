@@ -1,0 +1,19 @@
+"""What `run` gives a script: the programs, a folder of its own to work in, and whether it is the control."""
+
+import os
+import sys
+from itertools import count
+from pathlib import Path
+
+BIN = Path(os.environ["TESSA_BIN"])
+TESSA, OLD_TESSA = str(BIN / "tessa"), str(BIN / "tessa-0.1")
+WORK = Path(os.environ["TMPDIR"])
+CONTROL = "--control" in sys.argv
+# The script has its network namespace to itself.
+PORTS = count(22000)
+
+
+def write(name: str, content: str | bytes) -> Path:
+    path = WORK / name
+    path.write_bytes(content.encode() if isinstance(content, str) else content)
+    return path
