@@ -23,11 +23,7 @@ def script():
     payee = shop.host()
     bank.host().first_payment(payee)
 
-    cores = f"{house.ia},{carrier.ia}" if CONTROL else house.ia
-    update = ["--after", "ISD1-S1.trc", "--grace", "0s", "--cores", cores, "--authoritative", cores]
-    tessa("pki", "trc", "build", *update, "--out", "S2.payload")
-    house.pki("trc", "sign", "S2.payload", "--out", "S2.trc")
-    house.pki("trc", "publish", "S2.trc")
+    house.make_cores(*[house, carrier] if CONTROL else [house])
     carrier.core = CONTROL
     del house.interfaces[old], carrier.interfaces[old]
     net.link(house, carrier)

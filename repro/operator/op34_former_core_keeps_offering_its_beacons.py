@@ -5,7 +5,7 @@ to 6 hours, and a rolling restart waits for "ok". Trigger: the child's link keep
 changes. Control: it gets a new one.
 """
 
-from harness import CONTROL, Network, main, tessa, verdict, within
+from harness import CONTROL, Network, main, verdict, within
 
 
 def script():
@@ -18,11 +18,7 @@ def script():
     payer, payee = house.host(), bank.host()
     payer.first_payment(payee)
 
-    cores = ",".join(it.ia for it in (house, other))
-    update = ["--after", "ISD1-S1.trc", "--grace", "0s", "--cores", cores, "--authoritative", cores]
-    tessa("pki", "trc", "build", *update, "--out", "S2.payload")
-    house.pki("trc", "sign", "S2.payload", "--out", "S2.trc")
-    house.pki("trc", "publish", "S2.trc")
+    house.make_cores(house, other)
     carrier.core = False
     del house.interfaces[old], carrier.interfaces[old]
     net.link(house, carrier)

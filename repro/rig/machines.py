@@ -82,6 +82,14 @@ class Member:
             node.export(**how)
             node.reload()
 
+    def make_cores(self, *cores: "Member") -> None:
+        """As its domain's only voter, publishes the first update of the TRC, with these cores and no grace."""
+        names = ",".join(it.ia for it in cores)
+        update = ["--after", f"ISD{self.isd}-S1.trc", "--grace", "0s", "--cores", names, "--authoritative", names]
+        tessa("pki", "trc", "build", *update, "--out", "S2.payload")
+        self.pki("trc", "sign", "S2.payload", "--out", "S2.trc")
+        self.pki("trc", "publish", "S2.trc")
+
     def back_up(self) -> None:
         shutil.copytree(self.dir, f"{self.dir}.backup")
 

@@ -6,6 +6,7 @@ its hosts at .100. Link n is a veth pair of its own, and has interface number n 
 
 import json
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,10 +14,10 @@ from . import joining
 from .commands import call, ip, run, tessa
 from .firewall import Firewall
 from .folder import Json, both_ends, write_settings, write_topology
-from .pages import Pages
+from .pages import Pages, fetch
 from .process import Process, Program, daemon
 from .segments import Answer, ask
-from .setting import TESSA, WORK, write
+from .setting import PORTS, TESSA, WORK, write
 from .timing import wait_for
 from .verdict import need, say
 
@@ -118,6 +119,18 @@ class Member:
     def receive(self) -> str:
         """Starts `tessa recv`, and returns its address."""
         return Program("recv", "--net", self.folder).first_line()
+
+    def gateway(self, to: str, timeout: float = 5) -> Callable[[], Any]:
+        """Starts a gateway, and makes a first payment. The result makes another, and returns the reply's body."""
+        listen = f"127.0.0.1:{next(PORTS)}"
+        Program("gateway", "--net", self.folder, "--listen", listen).first_line()
+
+        def pay() -> Any:
+            return json.loads(fetch(listen, f"/v1/messages?to={to}&timeout={timeout}", "pay 100 EUR", timeout + 10)[1])
+
+        first = pay()
+        need(first["outcome"] == "acknowledged", f"the first payment failed: {first}")
+        return pay
 
     def send(self, address: str, options: str = "") -> str:
         """Sends one message with `tessa send`. Returns "acknowledged", or else what it printed."""

@@ -4,13 +4,10 @@ L10: a gateway in A holds a path that works again, and must use it. While the li
 must not (F4). The control leaves A's replicas running.
 """
 
-import json
 import signal
-import subprocess
 import time
-import urllib.error
 
-from harness import CONTROL, PAGES, TESSA, Network, fault, held, sample, tally, unsure, wait_for, wait_for_paths
+from harness import CONTROL, Network, fault, held, sample, tally, wait_for_paths
 
 net = Network()
 core = net.member("K", core=True)
@@ -23,18 +20,10 @@ address = b.receive()
 
 
 def pay():
-    try:
-        return json.load(PAGES.open(f"http://127.0.0.1:8001/v1/messages?to={address}&timeout=2", b"pay"))["outcome"]
-    except urllib.error.HTTPError as error:
-        return json.load(error)["outcome"]
-    except OSError:
-        return None
+    return post()["outcome"]
 
 
-command = [TESSA, "gateway", "--net", a.folder, "--listen", "127.0.0.1:8001"]
-subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-if wait_for(pay, 10, "the gateway") != "acknowledged":
-    unsure("set-up: the first payment failed")
+post = a.gateway(address, timeout=2)
 b.settings["drained"] = [above_b.number]
 b.reload()
 time.sleep(3)

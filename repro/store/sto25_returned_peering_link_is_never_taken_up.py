@@ -4,12 +4,9 @@ F6, L8: the flow must return to that path, its fastest and its only spare. Then 
 payments go on over the peering link. The control leaves the peering link up throughout.
 """
 
-import json
-import subprocess
 import time
-import urllib.error
 
-from harness import CONTROL, PAGES, TESSA, Network, fault, held, sample, say, tally, unsure, wait_for, wait_for_paths
+from harness import CONTROL, Network, fault, held, sample, say, tally, wait_for, wait_for_paths
 
 net = Network()
 core = net.member("K", core=True)
@@ -25,24 +22,12 @@ if not CONTROL:
 time.sleep(8)
 
 
-def pay():
-    try:
-        return json.load(PAGES.open(f"http://127.0.0.1:8001/v1/messages?to={address}", b"pay 100 EUR"))
-    except urllib.error.HTTPError as error:
-        return json.load(error)
-    except OSError:
-        return None
-
-
 def timed():
     began = time.monotonic()
     return pay()["outcome"], round(time.monotonic() - began, 1)
 
 
-command = [TESSA, "gateway", "--net", a.folder, "--listen", "127.0.0.1:8001"]
-subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-if wait_for(pay, 10, "the gateway")["outcome"] != "acknowledged":
-    unsure("set-up: the first payment failed")
+pay = a.gateway(address)
 # A new route may look once more by itself. Let that pass, with sets read after the cut.
 a.paths(b, "--fresh")
 time.sleep(25)

@@ -6,10 +6,10 @@ replica tells a starting host that it has all the news, so the host asks no othe
 
 import os
 import subprocess
-import threading
 import time
 
 from harness import CONTROL, SPREAD, Network, need, run, verdict, within
+from restarts import paid_during_starts
 
 STARTS = 15
 # All connections on loopback come from one address, so the cut tells processes apart by their group.
@@ -41,21 +41,7 @@ def main():
     time.sleep(SPREAD)
     need(all(stolen.digest in bank.status(n)["revoked_keys"] for n in (1, 2)), "the majority lacks the revocation")
 
-    paid, done = [], threading.Event()
-
-    def keep_trying():
-        while not done.wait(0.05):
-            if stolen.pay(till, 0.5) == "acknowledged":
-                paid.append(till.process.pid)
-
-    thief = threading.Thread(target=keep_trying, daemon=True)
-    thief.start()
-    for _ in range(STARTS):
-        till.stop()
-        till.recv()
-        time.sleep(1.5)
-    done.set()
-    thief.join()
+    paid = paid_during_starts(stolen, till, STARTS)
     honest.must_pay(till)
     verdict(
         paid,

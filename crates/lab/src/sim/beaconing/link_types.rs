@@ -32,8 +32,8 @@ const DISPUTES: [(&str, &str, u16, LinkTo); 6] = [
     ("1-3", "1-4", 2, LinkTo::Parent),
 ];
 
-fn world() -> World {
-    let topology = Topology::parse("disputes", TOPOLOGY).unwrap();
+fn world(topology: &str) -> World {
+    let topology = Topology::parse("disputes", topology).unwrap();
     World::new(&Blueprint::new(topology, Duration::from_secs(21_600)).unwrap(), 1)
 }
 
@@ -62,7 +62,7 @@ fn is_used(world: &mut World, end: IsdAs) -> bool {
 #[test]
 fn a_link_that_is_disputed_from_the_start_is_in_no_segment_and_no_path() {
     for (end, member, id, claim) in DISPUTES {
-        let mut world = world();
+        let mut world = world(TOPOLOGY);
         declare(&mut world, member, id, claim);
         world.run_for(Duration::from_secs(5));
         let census = Census::of(&world);
@@ -76,7 +76,7 @@ fn a_link_that_is_disputed_from_the_start_is_in_no_segment_and_no_path() {
 #[test]
 fn a_link_that_becomes_disputed_gives_no_path_until_its_ends_agree_again() {
     for (end, member, id, claim) in DISPUTES {
-        let mut world = world();
+        let mut world = world(TOPOLOGY);
         world.run_for(Duration::from_secs(5));
         assert!(is_used(&mut world, ia(end)));
         let truth = declare(&mut world, member, id, claim);
@@ -116,9 +116,7 @@ links:
     };
     for (link_to, is_away) in [(LinkTo::Peer, false), (LinkTo::Parent, false), (LinkTo::Peer, true)]
     {
-        let topology = Topology::parse("line", LINE).unwrap();
-        let blueprint = Blueprint::new(topology, Duration::from_secs(21_600)).unwrap();
-        let mut world = World::new(&blueprint, 1);
+        let mut world = world(LINE);
         world.run_for(Duration::from_secs(5));
         assert_eq!(holders(&world), 12);
         let away = world.replicas_of(ia("1-5")).filter(|_| is_away);
