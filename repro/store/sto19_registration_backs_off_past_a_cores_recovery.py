@@ -28,7 +28,7 @@ opened = b.replicas[0].metric("tessa_connections_opened_total")
 wait_for(lambda: b.replicas[0].metric("tessa_connections_opened_total") > opened, 26)
 for replica in lost:
     replica.start()
-wait_for(lambda: all(it.page("health") == "ok\n" for it in core.replicas), 10, "a healthy core")
+wait_for(lambda: all(it.is_ok() for it in core.replicas), 10, "a healthy core")
 began = time.monotonic()
 say("the core has all its replicas again, and they say ok")
 
