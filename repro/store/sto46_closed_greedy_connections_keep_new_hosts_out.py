@@ -1,0 +1,84 @@
+"""One machine asks on 2,000 connections, reads nothing, and connects again when it is closed.
+
+"Greedy clients do not delay a modest one" holds for a host that is connected. But the replica accepts one
+connection in each round of all the others, and those that it closes for their backlog come back to the same
+queue. So a host that starts meanwhile gets no paths. In the control the closed ones stay away.
+"""
+
+import os
+import resource
+import select
+import socket
+import struct
+import time
+
+from harness import CONTROL, Network, fault, held, isd_as_number, say, sh, varint, wait_for_paths
+
+CONNECTIONS, QUESTIONS = 2000, 600
+
+
+def field(number, data):
+    return varint(number << 3 | 2) + varint(len(data)) + data
+
+
+def frame(questions):
+    body = field(4, b"".join(field(1, it) for it in questions))
+    return struct.pack(">I", len(body)) + body
+
+
+def question(number):
+    """For the segments that lead down to B."""
+    target = struct.pack("<Q", isd_as_number(b.isd_as))
+    return b"\x08" + varint(number) + b"\x10\x03\x19" + target + b"\x20\x01\x38" + varint(300_000)
+
+
+def flood():
+    poll, lines, questions = select.epoll(), {}, frame(question(it + 1) for it in range(QUESTIONS))
+
+    def connect():
+        line = socket.socket()
+        line.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 16384)
+        line.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        line.setblocking(False)
+        line.bind((greedy, 0))
+        line.connect_ex((a.replicas[0].ip, 30252))
+        lines[line.fileno()] = [line, b"tessa\x02" + frame([])]
+        poll.register(line, select.EPOLLOUT)
+
+    for _ in range(CONNECTIONS):
+        connect()
+    while True:
+        for number, _ in poll.poll():
+            line, rest = lines[number]
+            try:
+                lines[number][1] = rest[line.send(rest) :] or questions
+            except BlockingIOError:
+                pass
+            except OSError:
+                line.close()
+                if not CONTROL:
+                    connect()
+
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (20000, 20000))
+network = Network()
+core = network.member("K", core=True, replicas=1)
+a, b = network.member("A", replicas=1), network.member("B", replicas=1)
+network.link(core, a)
+network.link(core, b)
+network.start()
+wait_for_paths(a, b)
+greedy = f"10.{a.number}.0.101"
+sh(f"ip addr add {greedy}/24 dev lan{a.number}")
+if not os.fork():
+    flood()
+time.sleep(15)
+waits = []
+for _ in range(3):
+    began = time.monotonic()
+    paths = a.paths(b)
+    waits.append(round(time.monotonic() - began, 1))
+    say(f"{paths} after {waits[-1]} s")
+if max(waits) > 5:
+    fault(f"hosts that started beside the greedy one waited {waits} s for their paths")
+held(f"hosts that started beside the greedy one had their paths after {waits} s")
