@@ -5,6 +5,7 @@
 //! of its own. An issuing member's CA ([`issuer`]) certifies the keys in its register when they
 //! are due, and each member picks its own chain out of the flood.
 
+mod disputes;
 mod far;
 mod flood;
 mod health;
@@ -35,6 +36,7 @@ use tessa_trust::{
 };
 use tessa_wire::Isd;
 
+use self::disputes::Disputes;
 use self::far::FarCores;
 use self::flood::Flood;
 use self::issuer::Issuer;
@@ -98,8 +100,7 @@ pub(crate) struct Trust {
     waiting: BTreeMap<Peer, Waiting>,
     /// The generation that the hosts and the signer are up to date with.
     passed_on: u64,
-    /// Domains for which a neighbour has other TRCs than we do.
-    disputed: BTreeSet<Isd>,
+    disputes: Disputes,
     refused: u64,
     /// Until when the CA waits to hear from a neighbour, after a start.
     deaf_until: Mono,
@@ -127,7 +128,7 @@ impl Trust {
             is_sure: false,
             waiting: BTreeMap::new(),
             passed_on: 0,
-            disputed: BTreeSet::new(),
+            disputes: Disputes::default(),
             refused: 0,
             deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
         };
@@ -141,7 +142,6 @@ impl Trust {
         credentials.install(&mut cx.trust, cx.now.wall);
         self.own = credentials.member;
         self.issuer = credentials.authority.map(Issuer::new);
-        self.disputed.clear();
         // A new TRC leaves together with the chains under it.
         self.issue(cx);
         self.flood.push(cx, before);
@@ -230,6 +230,13 @@ impl Trust {
                     pieces.extend((pieces.len() < MAX_WAITING).then_some(piece));
                 }
                 Err(error @ TrustError::Conflict(_)) => {
+                    if !matches!(from.peer, Peer::Host(_)) {
+                        self.disputes.on_conflict(
+                            (piece.isd(), piece.id()),
+                            from.peer,
+                            cx.now.mono,
+                        );
+                    }
                     self.flood.decline(from.peer, piece.id());
                     self.refuse(from.peer, error);
                 }
@@ -265,14 +272,7 @@ impl Trust {
 
     fn refuse(&mut self, from: Peer, error: TrustError) {
         self.refused += 1;
-        match error {
-            TrustError::Conflict(id) if !matches!(from, Peer::Host(_)) => {
-                if self.disputed.insert(id.isd) {
-                    tracing::warn!(?from, %error, "a neighbour trusts another TRC");
-                }
-            }
-            _ => tracing::debug!(?from, %error, "trust material refused"),
-        }
+        tracing::debug!(?from, %error, "trust material refused");
     }
 
     /// Lets the CA do what is due, and returns when more will be.
@@ -305,7 +305,10 @@ impl Trust {
         let (mut decided, mut updated) = (BTreeSet::new(), BTreeSet::new());
         for (_, piece) in news(cx, since) {
             match piece {
-                Material::Trc(trc) if !self.own.trcs.contains(trc) => updated.insert(piece.isd()),
+                // After the start, the folder may no longer be as it was read.
+                Material::Trc(trc) if since > 0 || !self.own.trcs.contains(trc) => {
+                    updated.insert(piece.isd())
+                }
                 Material::Decision(Decision { subject: Subject::Domain(isd, _), .. }) => {
                     piece.isd() == cx.me.isd() && decided.insert(*isd)
                 }
@@ -333,7 +336,6 @@ impl Trust {
     /// Fetches what we lack of domains that are trusted since the generation `since`. The own
     /// domain has just `decided` on some.
     fn follow_domains(&mut self, cx: &mut Cx, since: u64, decided: &BTreeSet<Isd>) {
-        self.disputed.retain(|isd| !decided.contains(isd));
         let is_first = |&(id, piece): &(MaterialId, &Material)| {
             cx.trust.trcs(piece.isd()).first().is_some_and(|trc| trc.material_id() == id)
         };
@@ -423,16 +425,13 @@ impl Module for Trust {
         self.confirm(cx);
         let waits = self.waiting.values().map(|waiting| waiting.until);
         let due = self.flood.poll(cx).min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
+        let due = due.min(self.disputes.poll(cx));
         waits.fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
         health::report(cx, &self.own, snapshot);
-        for isd in &self.disputed {
-            snapshot.alarm(format!(
-                "a neighbour has a conflicting TRC for domain {isd}; compare `tessa pki trc digest`"
-            ));
-        }
+        self.disputes.report(snapshot);
         snapshot.counter("tessa_trust_refused_total", &[], self.refused);
         snapshot.counter("tessa_trust_over_budget_total", &[], self.flood.over_budget);
         if let Some(issuer) = &self.issuer {

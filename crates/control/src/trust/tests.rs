@@ -146,6 +146,44 @@ fn a_new_domain_is_learned_only_by_the_own_domains_admission() {
     assert_eq!(bench.replica.trust().trcs(3), []);
 }
 
+/// OP-37.
+#[test]
+fn a_conflict_is_an_alarm_for_as_long_as_the_neighbour_has_that_trc() {
+    let mut bench = Bench::new();
+    let rival = Material::Trc(Domain::with_members(&NEIGHBOURS[..1], &[], START).trc().clone());
+    let mut alarms_for = |seconds, has_it: bool| {
+        Vec::from_iter((0..seconds).map(|second| {
+            let want = (Peer::Caller(1), Kind::Want(MaterialId::join([rival.id()])));
+            if (bench.sent_after(SECOND).contains(&want) || second == 0) && has_it {
+                bench.give(1, rival.clone());
+            }
+            let snapshot = bench.replica.snapshot(bench.now);
+            snapshot.alarms().iter().any(|alarm| alarm.contains("conflicting TRC for domain 1"))
+        }))
+    };
+    assert_eq!(alarms_for(90, true), [true; 90]);
+    assert_eq!(alarms_for(30, false)[15..], [false; 15]);
+}
+
+/// TR-34.
+#[test]
+fn a_trc_that_was_in_the_folder_is_saved_again_once_another_has_displaced_it() {
+    let [right, wrong] = [(); 2].map(|()| Domain::with_members(&[IsdAs::new(2, 1)], &[], START));
+    let mut bench =
+        Bench::set_up(|_, setup| setup.credentials.member.trcs.push(right.trc().clone()));
+    bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[0])));
+    for domain in [&wrong, &right] {
+        bench.sent_after(SECOND);
+        let admission = bench.domain.admit(domain.trc(), bench.now.wall).unwrap().clone();
+        bench.give(1, Material::Decision(admission));
+        bench.give(1, Material::Trc(domain.trc().clone()));
+        bench.replica.poll(bench.now);
+        let is_saved =
+            |action| matches!(action, Action::SaveTrcs(it) if it[0].trcs == [domain.trc().clone()]);
+        assert!(std::iter::from_fn(|| bench.replica.next_action()).any(is_saved));
+    }
+}
+
 #[test]
 fn a_domain_that_is_not_admitted_is_fetched_once_and_again_on_its_admission() {
     let mut bench = Bench::new();
