@@ -38,6 +38,8 @@ pub(crate) struct LinkView {
     as_of: Vec<(IsdAs, Mono)>,
     /// Reports that name a link state which has yet to reach us.
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
+    /// The time of the last report in which a member said that a working link brings it no beacon.
+    unfed: BTreeMap<IsdAs, Mono>,
     /// The cores above us; `None` once an up segment or a link state has changed.
     pub cores: Option<Vec<(IsdAs, Distance)>>,
     /// By domain: cores that we reach, and that do not reach each other.
@@ -183,6 +185,23 @@ impl LinkView {
             self.ahead.insert(member, (number, as_of));
         }
         held
+    }
+
+    /// The report of that time, which has been taken, says that `member` is unfed.
+    pub fn on_unfed(&mut self, member: IsdAs, as_of: Mono) {
+        if self.place(member).is_ok() {
+            let newest = self.unfed.entry(member).or_default();
+            *newest = as_of.max(*newest);
+        }
+    }
+
+    pub fn unfed_as_of(&self, member: IsdAs) -> Option<Mono> {
+        self.unfed.get(&member).copied()
+    }
+
+    /// A later report does not end this at once, since the beacon has yet to go on from there.
+    pub fn is_unfed(&self, member: IsdAs, now: Mono) -> bool {
+        self.unfed_as_of(member).is_some_and(|as_of| now < as_of + FRESH_FOR)
     }
 
     pub fn on_record(&mut self, member: IsdAs, number: u64) {

@@ -276,7 +276,8 @@ impl Set {
         let gaps = Gaps::from_bits(answer.gaps);
         gaps.partial
             || gaps.truncated
-            || (gaps.detouring || gaps.unheard) && self.between(ends).next().is_none()
+            || (gaps.detouring || gaps.unheard || answer.held_up)
+                && self.between(ends).next().is_none()
     }
 
     fn encode(&self, kind: SetKind, ends: Ends) -> Bytes {

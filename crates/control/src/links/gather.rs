@@ -112,11 +112,14 @@ impl Gather {
         });
         let members = Vec::from_iter(members);
         let reports = (members.iter().copied().zip(&answer.numbers).zip(&answer.ages_ms))
+            .zip((0..).map(|place| answer.unfed.binary_search(&place).is_ok()))
             // A core vouches for other domains only to its own.
-            .filter(|((member, _), _)| {
+            .filter(|(((member, _), _), _)| {
                 answer.scope() == Scope::All || member.isd() == from.isd_as.isd()
             })
-            .map(|((member, &number), &age)| (member, number, answered_at - ms(age.into())));
+            .map(|(((member, &number), &age), unfed)| {
+                (member, number, answered_at - ms(age.into()), unfed)
+            });
         if answer.scope() == Scope::All {
             let oldest = answer.ages_ms.iter().copied().max().unwrap_or(0);
             self.whole_until = answered_at - ms(oldest.into()) + FRESH_FOR;
@@ -227,6 +230,9 @@ fn known_reports(cx: &Cx, scope: Scope) -> Answer {
     let (mut answer, mut previous) = (Answer { scope: scope.into(), ..Answer::default() }, 0);
     for (member, as_of) in cx.links.fresh_members(cx.now.mono) {
         if scope == Scope::All || member.isd() == cx.me.isd() {
+            if cx.links.unfed_as_of(member) >= Some(as_of) {
+                answer.unfed.push(answer.members.len() as u32);
+            }
             answer.members.push(member.0 - mem::replace(&mut previous, member.0));
             answer
                 .numbers

@@ -23,6 +23,7 @@ mod routers;
 mod siblings;
 mod sides;
 mod status;
+mod unfed;
 
 use std::time::Duration;
 

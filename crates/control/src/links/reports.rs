@@ -14,6 +14,7 @@ use tessa_rpc::Peer;
 use tessa_store::{Shelf, Store};
 use tessa_wire::{IsdAs, LinkTo};
 
+use super::unfed::is_unfed;
 use super::{flood, send};
 use crate::context::links::{Distance, FRESH_FOR};
 use crate::context::{Cx, Sender};
@@ -73,6 +74,10 @@ impl Reports {
         }
         self.sent = confirmed;
         cx.links.on_report((cx.store.link_states(), &cx.trust), cx.me, number, as_of);
+        let unfed = is_unfed(cx);
+        if unfed {
+            cx.links.on_unfed(cx.me, as_of);
+        }
         if cx.member.topology.core {
             return;
         }
@@ -87,7 +92,7 @@ impl Reports {
                 let after_token_ms = token
                     .map_or(0, |&(_, at)| (as_of.0 as i64 - at.0 as i64).div_euclid(1_000_000));
                 let (token, spare) = (token.map(|&(token, _)| token), place > 0);
-                let report = Report { number, token, after_token_ms, digest, spare };
+                let report = Report { number, token, after_token_ms, digest, spare, unfed };
                 send(cx, core, Kind::Report(report));
             }
         }
@@ -121,24 +126,27 @@ pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
         send(cx, from.peer, Kind::Token(Token { token: now.0 }));
     }
     if let Some((_, as_of)) = dated.filter(|&(token, _)| now - token < 10 * TOKEN_LIFETIME) {
-        take(cx, from, [(from.isd_as, report.number, as_of)]);
+        take(cx, from, [(from.isd_as, report.number, as_of, report.unfed)]);
     }
 }
 
-/// Takes (member, number, as of) reports, and asks `from` for the link states that we lack.
+/// Takes (member, number, as of, unfed) reports, and asks `from` for the link states that we lack.
 /// Returns whether we lack none.
 pub(super) fn take(
     cx: &mut Cx,
     from: Sender,
-    reports: impl IntoIterator<Item = (IsdAs, u64, Mono)>,
+    reports: impl IntoIterator<Item = (IsdAs, u64, Mono, bool)>,
 ) -> bool {
     let mut members = Vec::new();
-    for (member, number, as_of) in reports {
+    for (member, number, as_of, unfed) in reports {
         if member != cx.me {
             cx.links.in_touch_until = cx.links.in_touch_until.max(as_of + FRESH_FOR);
         }
         if !cx.links.on_report((cx.store.link_states(), &cx.trust), member, number, as_of) {
             members.push(member.0);
+        }
+        if unfed {
+            cx.links.on_unfed(member, as_of);
         }
     }
     let complete = members.is_empty();

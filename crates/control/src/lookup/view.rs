@@ -32,6 +32,8 @@ pub(super) struct View {
     pub gaps: Gaps,
     /// The members on up and down segments that have no fresh report.
     pub silent: BTreeSet<IsdAs>,
+    /// A member on the segments has no fresh report, or is unfed. A beacon may be stuck there or above.
+    pub held_up: bool,
     /// Some segments have expired, so their replacements should exist.
     pub expired: bool,
     /// The same, or some are losing trust.
@@ -117,9 +119,13 @@ impl View {
         };
         let whole = Vec::from_iter(segments.iter().filter(is_servable));
         let may_peer = matches!(name.kind, SetKind::Up | SetKind::Down(_));
-        let members =
-            whole.iter().filter(|_| may_peer).flat_map(|it| it.hops()).map(|it| it.isd_as);
-        self.silent = members.filter(|&member| !cx.links.is_fresh(member, now)).collect();
+        let members = || whole.iter().flat_map(|it| it.hops()).map(|it| it.isd_as);
+        let is_silent = |&member: &IsdAs| !cx.links.is_fresh(member, now);
+        self.silent =
+            if may_peer { members().filter(is_silent).collect() } else { BTreeSet::new() };
+        let end = if let SetKind::Down(dst) = name.kind { dst } else { cx.me };
+        self.held_up = cx.links.is_unfed(end, now)
+            || members().any(|member| is_silent(&member) || cx.links.is_unfed(member, now));
         self.expired = !expired.is_empty();
         self.lapsed = self.expired || self.trusted.worst > Some(Standing::Good);
         self.unsure_since = self.gaps.partial.then(|| self.unsure_since.unwrap_or(now));

@@ -43,9 +43,8 @@ struct Reading {
     unvouched: Vec<(IsdAs, IfId)>,
     /// A peering link between the two ends is listed as down.
     has_closed_peering: bool,
-    /// A member on the way has no fresh report. It may be unable to pass on a beacon, or to take
-    /// back a "down".
-    has_silent_member: bool,
+    /// A member on the way, or above it, may be unable to pass on a beacon, or to take back a "down".
+    is_held_up: bool,
     /// Some leave by an interface that the host's folder does not have yet.
     has_unknown_exit: bool,
     /// Some segments did not verify.
@@ -75,7 +74,7 @@ impl RouteState {
         if found.is_empty() {
             reading.gaps.partial |=
                 self.may_be_misled(&reading, forbidden.is_some(), host, now.wall);
-            reading.gaps.detouring |= reading.has_silent_member;
+            reading.gaps.detouring |= reading.is_held_up;
         }
         let Reading { gaps, rejected, .. } = reading;
         let in_flux = gaps.partial || gaps.detouring || gaps.refilling;
@@ -239,7 +238,7 @@ impl RouteState {
             stock,
             unvouched,
             has_closed_peering,
-            has_silent_member: any(&|fetched| !fetched.silent.is_empty()),
+            is_held_up: any(&|fetched| fetched.held_up || !fetched.silent.is_empty()),
             gaps,
         }
     }

@@ -44,6 +44,8 @@ pub struct Fetched {
     pub lapsed: u32,
     /// The members on it that had no fresh report at the server, in order.
     pub silent: Vec<IsdAs>,
+    /// A beacon may be held up on its way to it, at a member that has no running replica.
+    pub held_up: bool,
 }
 
 /// Why a set may lack segments.
@@ -102,7 +104,7 @@ impl Intake {
     /// Starts on the answer to a question of `asker`. Segments past the protocol's limit are not
     /// looked at, and count as one forgery.
     pub fn new(ask: &Ask, asker: IsdAs, answer: Segments, now: Mono) -> Intake {
-        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms, silent } = answer;
+        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms, silent, held_up } = answer;
         let mut silent = Vec::from_iter(silent.into_iter().map(IsdAs));
         silent.sort_unstable();
         let (gaps, held) = (Gaps::from_bits(gaps), ask.held.clone());
@@ -125,6 +127,7 @@ impl Intake {
                 forged: surplus.min(1) as u32,
                 lapsed: 0,
                 silent,
+                held_up,
             },
         }
     }

@@ -131,6 +131,13 @@ impl Script {
     /// A settled network of one domain, by its cores and its links. Each link is a millisecond slower
     /// than the one before.
     fn small(cores: &[&str], links: &[(&str, IfId, &str, IfId, &str)]) -> Script {
+        let mut script = Script::small_and_cold(cores, links);
+        script.run_ms(5_000);
+        script
+    }
+
+    /// The moment at which that starts.
+    fn small_and_cold(cores: &[&str], links: &[(&str, IfId, &str, IfId, &str)]) -> Script {
         let members = BTreeSet::from_iter(links.iter().flat_map(|link| [link.0, link.2]));
         let members =
             members.iter().map(|it| format!(r#""{it}": {{core: {}}}"#, cores.contains(it)));
@@ -138,9 +145,7 @@ impl Script {
             format!(r#"{{a: "{a}#{a_id}", b: "{b}#{b_id}", linkAtoB: {kind}, latency_ms: {ms}}}"#)
         });
         let [members, links] = [Vec::from_iter(members), links.collect()].map(|it| it.join(", "));
-        let mut script = Script::of(&format!("{{ASes: {{{members}}}, links: [{links}]}}"), 21_600);
-        script.run_ms(5_000);
-        script
+        Script::of(&format!("{{ASes: {{{members}}}, links: [{links}]}}"), 21_600)
     }
 
     fn run_ms(&mut self, millis: u64) {
