@@ -10,6 +10,7 @@
 //! quick. The reports make it certain: a server that may have missed one finds the reports too old,
 //! and stops serving the link.
 
+mod apart;
 mod clock;
 mod damping;
 mod exchange;
@@ -37,6 +38,7 @@ use tessa_store::Event::{Changed, Removed};
 use tessa_store::{Record, Shelf};
 use tessa_wire::IfId;
 
+use self::apart::Apart;
 use self::clock::ClockGuard;
 pub(crate) use self::damping::{is_cut_off, is_needed};
 use self::flood::Flood;
@@ -53,6 +55,7 @@ pub(crate) struct Links {
     flood: Flood,
     followers: Followers,
     reports: Reports,
+    apart: Apart,
     gather: Gather,
     clock: ClockGuard,
 }
@@ -64,6 +67,7 @@ impl Links {
             flood: Flood::default(),
             followers: Followers::default(),
             reports: Reports::default(),
+            apart: Apart::new(cx.now.mono),
             gather: Gather::default(),
             clock: ClockGuard::new(cx.now),
         }
@@ -103,6 +107,7 @@ impl Links {
                 }
             }
             (Kind::Token(token), _) => self.reports.on_token(cx, from, token),
+            (Kind::Apart(apart), _) => self.reports.on_apart(cx, from, &apart),
             (Kind::Question(question), _) => self.gather.on_question(cx, from, question),
             (Kind::Answer(answer), _) => self.gather.on_answer(cx, from, &answer),
             (Kind::ClockQuestion(question), _) => self.clock.on_question(cx, from, question),
@@ -121,6 +126,15 @@ impl Module for Links {
         if let Event::Store(Changed(Record::Segment(_, segment))) = event {
             self.own.on_segment(cx, segment);
         }
+        if let Event::Store(
+            Changed(Record::LinkState(_) | Record::Segment(Shelf::Core, _))
+            | Removed(Record::Segment(Shelf::Core, _)),
+        )
+        | Event::TrustChanged
+        | Event::Reloaded = event
+        {
+            self.apart.look_soon(cx);
+        }
         match *event {
             Event::Connected(sender) => {
                 if let (Peer::Caller(_), Some(interface)) = (sender.peer, sender.interface) {
@@ -128,6 +142,7 @@ impl Module for Links {
                 }
                 self.clock.on_connected(cx, sender);
                 self.reports.on_connected(sender.peer);
+                self.apart.on_connected(cx, sender);
                 flood::on_connected(cx, sender.peer);
             }
             Event::Gone(peer) => {
@@ -164,7 +179,7 @@ impl Module for Links {
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
         let own = self.own.poll(cx);
-        let flood = self.flood.poll(cx).min(self.followers.poll(cx));
+        let flood = self.flood.poll(cx).min(self.followers.poll(cx)).min(self.apart.poll(cx));
         self.reports.poll(cx, self.own.confirmed());
         own.min(flood).min(self.gather.poll(cx)).min(self.clock.poll(cx))
     }

@@ -9,7 +9,7 @@ use std::mem;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_proto::tessa::links::{Report, Token, Want, links_message::Kind};
+use tessa_proto::tessa::links::{Apart, Report, Token, Want, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::{Shelf, Store};
 use tessa_wire::{IsdAs, LinkTo};
@@ -32,6 +32,8 @@ const SUSPECT_AGE: Duration = Duration::from_millis(400);
 pub(super) struct Reports {
     /// Each core's token, and when it came.
     tokens: BTreeMap<Peer, (u64, Mono)>,
+    /// The cores that each has said it has no way to.
+    apart: BTreeMap<Peer, Vec<Peer>>,
     sent: Option<(u64, Mono)>,
     send_again: bool,
     /// Rounds in a row that reached too few cores; each dials one more.
@@ -48,6 +50,15 @@ impl Reports {
 
     pub fn on_gone(&mut self, peer: Peer) {
         self.send_again |= self.tokens.remove(&peer).is_some();
+        self.apart.remove(&peer);
+    }
+
+    pub fn on_apart(&mut self, cx: &Cx, from: Sender, apart: &Apart) {
+        if let Peer::Member(_) = from.peer {
+            let cores = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().copied();
+            let lost = cores.filter(|core| apart.cores.contains(&core.0));
+            self.apart.insert(from.peer, lost.map(Peer::Member).collect());
+        }
     }
 
     pub fn on_token(&mut self, cx: &Cx, from: Sender, token: Token) {
@@ -87,7 +98,11 @@ impl Reports {
         // The parents vouch for the links of a member without children too, so its cores take turns.
         let has_children = cx.member.topology.interfaces().any(|it| it.link_to == LinkTo::Child);
         for (place, &core) in cores.iter().enumerate() {
-            if again || has_children || place == self.rounds % cores.len() {
+            if again
+                || has_children
+                || place == self.rounds % cores.len().min(CORES)
+                || place >= CORES
+            {
                 let token = self.tokens.get(&core);
                 let after_token_ms = token
                     .map_or(0, |&(_, at)| (as_of.0 as i64 - at.0 as i64).div_euclid(1_000_000));
@@ -99,13 +114,22 @@ impl Reports {
         self.short_rounds = if enough { 0 } else { self.short_rounds + usize::from(is_new) };
     }
 
-    /// The cores to report to that we are connected to, and whether no more are needed.
+    /// The cores to report to that we are connected to, and whether no more are needed. Past the
+    /// usual number come those that would hear of us from none of the others.
     fn reach_cores(&self, cx: &mut Cx) -> (Vec<Peer>, bool) {
         let cores = nearby_cores(cx);
         let tried = cores.iter().take(CORES + self.short_rounds.saturating_sub(1));
         let reached = tried.filter(|&&core| cx.dial(core)).take(CORES);
-        let reached: Vec<_> = reached.map(|&core| Peer::Member(core)).collect();
+        let mut reached: Vec<_> = reached.map(|&core| Peer::Member(core)).collect();
         let enough = reached.len() == CORES || cores.is_empty();
+        for core in cores.into_iter().map(Peer::Member) {
+            let lost = self.apart.get(&core);
+            if lost.is_some_and(|lost| {
+                reached.iter().all(|other| *other != core && lost.contains(other))
+            }) {
+                reached.push(core);
+            }
+        }
         (reached, enough)
     }
 }

@@ -23,7 +23,7 @@ pub(super) fn is_unfed(cx: &Cx) -> bool {
             && cx.links.is_up(link.id)
             && !states.is_down(link.isd_as, link.remote_id)
             && !cx.trust.is_banned(link.isd_as)
-            && cx.trust.latest(link.isd_as.isd(), cx.now.wall).is_some()
+            && cx.trust.is_admitted(link.isd_as.isd())
     });
     let mut owing = BTreeSet::from_iter(links.map(|link| link.isd_as));
     let mut segments = cx.store.segments(shelf);

@@ -312,7 +312,10 @@ impl Entry {
         if uses_shelf {
             gaps.partial |= conditions.synced_for(request)?;
         }
-        let can_do_without = uses_shelf || !self.view.set.segments().is_empty();
+        // Even an empty part is worth having: the asker may need no segment of this set.
+        let can_do_without = uses_shelf
+            || !self.view.set.segments().is_empty()
+            || self.parts.values().any(|part| self.serves(cx, part, request, conditions));
         let overdue = cx.now.mono - request.arrived >= PARTIAL_AFTER;
         // A missing report is usually just late, and a partial answer would be asked for again.
         if !overdue && self.view.unsure_since.is_some_and(|since| cx.now.mono - since < REPORT_WAIT)

@@ -158,7 +158,8 @@ pub(crate) fn live_cores(cx: &Cx, isd: Isd) -> impl Iterator<Item = IsdAs> {
     nearest_cores(cx, isd).into_iter().filter(|&core| core != cx.me && has_way(cx, core))
 }
 
-fn has_way(cx: &Cx, core: IsdAs) -> bool {
+/// Whether this member holds a segment from `core` whose links are up.
+pub(crate) fn has_way(cx: &Cx, core: IsdAs) -> bool {
     let is_way =
         |s: &Verified<Segment>| s.servable(cx.now.wall) && !cx.store.link_states().blocks(s);
     cx.store.starting_at(own_shelf(cx), core).any(is_way)

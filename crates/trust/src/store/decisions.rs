@@ -298,6 +298,11 @@ impl TrustStore {
         self.admission(isd).is_some_and(|admission| admission.lifted)
     }
 
+    /// Whether this domain counts, or will once its first TRC has come.
+    pub fn is_admitted(&self, isd: Isd) -> bool {
+        !self.trcs(isd).is_empty() || self.admission(isd).is_some_and(|it| !it.lifted)
+    }
+
     /// Whether the own domain admits another from this very TRC.
     pub(super) fn admits(&self, trc: &Trc) -> bool {
         let admission = self.admission(trc.id().isd);

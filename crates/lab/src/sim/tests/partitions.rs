@@ -104,3 +104,40 @@ fn reports_go_round_a_cut_between_two_replicas_of_a_core() {
         assert!(script.finds(C, D, (E, 2)), "{cut:?}");
     }
 }
+
+#[test]
+fn a_core_that_has_lost_those_to_which_a_member_reports_gets_reports_too() {
+    let cores = [(A, 1, B, 1, "CORE"), (B, 2, K, 1, "CORE")];
+    let carrier = [(A, 2, E, 1, "CHILD"), (B, 3, E, 2, "CHILD"), (K, 2, E, 3, "CHILD")];
+    // D is nearer to A and B too, since all of its ways lead through E.
+    let links = [&cores[..], &carrier, &[(E, 4, D, 1, "CHILD"), (K, 3, C, 1, "CHILD")]].concat();
+    for restarts in [false, true] {
+        let mut script = Script::small(&[A, B, K], &links);
+        script.run_ms(20_000);
+        script.world.begin(Fault::Cut(script.slot(B, 2)));
+        script.run_ms(5_000);
+        for member in [E, D].into_iter().filter(|_| restarts) {
+            let kills = script.each_replica(member, |it| Fault::Kill(it, DiskAfter::Kept));
+            kills.into_iter().for_each(|kill| script.world.end(kill));
+            script.run_ms(5_000);
+        }
+        let route = script.want(C, D);
+        script.run_ms(3_000);
+        assert!(script.paths(C, route) > 0, "{restarts}");
+    }
+}
+
+#[test]
+fn a_silent_core_that_has_lost_the_other_stops_no_path_that_needs_no_core_segment() {
+    let below = |member, id| [(A, id, member, 1, "CHILD"), (B, id, member, 2, "CHILD")];
+    let links = [&[(A, 1, B, 1, "CORE")], &below(C, 2)[..], &below(D, 3)].concat();
+    for silent in [A, B] {
+        let mut script = Script::small(&[A, B], &links);
+        script.each_replica(silent, |it| Fault::Kill(it, DiskAfter::Kept));
+        script.world.begin(Fault::Cut(script.slot(A, 1)));
+        script.run_ms(10_000);
+        let route = script.want(C, D);
+        script.run_ms(5_000);
+        assert!(script.paths(C, route) > 0, "{silent}");
+    }
+}
