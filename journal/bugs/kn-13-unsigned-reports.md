@@ -5,12 +5,14 @@
   neither end can sign.
 - **Cause.** A server took one core's word for which link states are current, and heard from a second core only in its
   turn.
-- **Fix.** While lookups wait, a member asks a second core too, every 1.5 s, and fetches any record that it names. The
-  rest stands. Signed reports would have every server with lookups check about 500 signatures a second among 420
-  members. A hash chain would be cheap, but like a signature it dates a report by the wall clock, and 2 s of skew do not
-  fit into the 5 s beside 1.5 s of detection and the reports' way. Neither was built. Nor was the restart of the 5 s at
-  a second failure changed.
-- **Cost.** A sixth more questions for reports while lookups wait, and a standby dials a second core.
-- **Test.** `a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_with_a_second_core`. Two earlier versions
-  passed without the fix, since an honest core held the segments and left them out.
-  `a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_without_a_second_core` shows what is open.
+- **Fix.** While lookups wait, a member asks a second core too, every 1.5 s, and fetches any record that it names. A member
+  below one core reaches the second along the ways that it has for trust news. The first lookup after a pause waits for it.
+- **Left.** A core that lies, where no other core answers: the network has no other, or the liar drops what goes there.
+  To refuse lookups then would make every core's failure an outage. Signed reports would have every server with lookups check
+  about 500 signatures a second among 420 members. A hash chain would be cheap, but like a signature it dates a report by the
+  wall clock, and 2 s of skew do not fit into the 5 s beside 1.5 s of detection and the reports' way. Neither was built.
+- **Cost.** A sixth more questions for reports while lookups wait, and each replica dials a second core. The first lookup
+  after 3 s without any takes up to 0.4 s longer.
+- **Test.** `a_core_that_hides_a_link_state_keeps_no_dead_link_…`: `at_a_member_with_a_second_core` and `at_a_member_without_a_second_core`.
+  Two earlier versions passed without the fix, since an honest core held the segments and left them out.
+  `if_no_other_core_can_be_asked` shows what is open.

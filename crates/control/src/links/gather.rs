@@ -20,7 +20,7 @@ use super::sides::Sides;
 use super::{reports, send, siblings};
 use crate::context::links::FRESH_FOR;
 use crate::context::{Cx, Sender};
-use crate::trust::missed;
+use crate::trust::{missed, ways};
 
 const SIBLINGS: Pace = Pace {
     scope: Scope::Replica,
@@ -39,8 +39,10 @@ const UPSTREAM: Pace = Pace {
     linger: ms(0),
     phase: None,
 };
-/// A second core is asked too, so that one that lies cannot hide a link state.
-const SECOND: Pace = Pace { ask_every: ms(1_500), ..UPSTREAM };
+/// A second core is asked too, so that one that lies cannot hide a link state. A member with one core
+/// above it reaches past that.
+const SECOND: Pace =
+    Pace { ask_every: ms(1_500), good_for: ms(3_000), patience: HEDGE_AFTER, ..UPSTREAM };
 /// After this, the next core is asked too.
 const HEDGE_AFTER: Duration = ms(400);
 
@@ -180,10 +182,15 @@ impl Gather {
         } else if cx.member.topology.core {
             Some(self.upstream.ask_any(cx, siblings(cx).collect(), &UPSTREAM, None))
         } else {
-            let cores = Vec::from_iter(reports::nearby_cores(cx).into_iter().map(Peer::Member));
-            let second = cores.get(1).copied();
-            next = next.min(self.second.ask_all(cx, second, &SECOND).1);
-            let (until, due) = self.upstream.ask_any(cx, cores, &UPSTREAM, Some(HEDGE_AFTER));
+            let cores = reports::nearby_cores(cx);
+            let second = cores.get(1).copied().or_else(|| ways::far_core(cx));
+            let (checked_until, due) = self.second.ask_all(cx, second.map(Peer::Member), &SECOND);
+            next = next.min(due);
+            let cores = cores.into_iter().map(Peer::Member).collect();
+            let (mut until, due) = self.upstream.ask_any(cx, cores, &UPSTREAM, Some(HEDGE_AFTER));
+            if second.is_some_and(|core| !cx.sessions.is_unanswered(core, now)) {
+                until = until.min(checked_until);
+            }
             // They may be dead, so lookups do not wait for them.
             let others = self.sides.others(cx).into_iter().map(Peer::Member);
             Some((until, due.min(self.upstream.ask_all(cx, others, &UPSTREAM).1)))

@@ -201,6 +201,11 @@ impl World {
         {
             answer.numbers.fill(0);
         }
+        if let Body::Links(LinksMessage { kind: Some(Kind::Report(report)) }) = &mut body
+            && far.is_some_and(|far| self.nodes[far].hides_link_states)
+        {
+            report.number = 0;
+        }
         let mut bytes = Vec::new();
         body.encode(&mut bytes);
         self.add_to_trace(node, &bytes);

@@ -160,6 +160,16 @@ fn dial(cx: &mut Cx, waited: Duration) -> Mono {
     Mono::NEVER
 }
 
+/// The best of the cores that the ways lead to: one that takes calls, and if possible the own domain's.
+pub(crate) fn far_core(cx: &Cx) -> Option<IsdAs> {
+    let ways = held(cx).filter(|way| is_core(cx, way.last()) && is_core(cx, way.first()));
+    let open = ways.filter(|way| way.servable(cx.now.wall) && !cx.store.link_states().blocks(way));
+    open.map(|way| way.first()).min_by_key(|&core| {
+        let is_dead = cx.sessions.is_unanswered(core, cx.now.mono);
+        (is_dead, core.isd() != cx.me.isd(), cx.preference_for(core))
+    })
+}
+
 fn answers(cx: &Cx, member: IsdAs) -> bool {
     cx.is_connected(Peer::Member(member)) && !cx.sessions.is_unanswered(member, cx.now.mono)
 }

@@ -352,14 +352,11 @@ fn a_down_from_a_member_that_has_fallen_silent_makes_the_answer_partial() {
     assert!(!is_complete(&script.look_up(Y, None, E).unwrap()));
 }
 
-/// KN-13 is open.
-#[test]
-#[should_panic(expected = "the dead link is still served")]
-fn a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_without_a_second_core() {
-    let cores = [(A, 1, C, 1, "CHILD"), (A, 2, B, 1, "CORE")];
-    let carrier = [(A, 3, E, 1, "CHILD"), (B, 3, E, 2, "CHILD")];
-    let links = [&cores[..], &carrier, &[(E, 3, D, 1, "CHILD"), (E, 4, D, 2, "CHILD")]].concat();
-    let mut script = Script::small(&[A, B], &links);
+/// A is the only core above C, and `other` links the rest of the network to it.
+fn assert_the_only_core_hides_no_dead_link(cores: &[&str], other: &[(&str, u16, &str, u16, &str)]) {
+    let members = [(A, 1, C, 1), (A, 3, E, 1), (E, 3, D, 1), (E, 4, D, 2)];
+    let members = members.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CHILD"));
+    let mut script = Script::small(cores, &[&members, other].concat());
     script.each_replica(A, Fault::HideLinkStates);
     script.world.begin(Fault::Cut(script.slot(E, 3)));
     script.run_ms(5_000);
@@ -367,4 +364,17 @@ fn a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_without_a_secon
         !crosses(&script.look_up(C, Some(1), D).unwrap(), E, 3),
         "the dead link is still served"
     );
+}
+
+#[test]
+fn a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_without_a_second_core() {
+    let second = [(A, 2, B, 1, "CORE"), (B, 3, E, 2, "CHILD")];
+    assert_the_only_core_hides_no_dead_link(&[A, B], &second);
+}
+
+/// What is left of KN-13.
+#[test]
+#[should_panic(expected = "the dead link is still served")]
+fn a_core_that_hides_a_link_state_keeps_no_dead_link_if_no_other_core_can_be_asked() {
+    assert_the_only_core_hides_no_dead_link(&[A], &[]);
 }
