@@ -28,6 +28,8 @@ pub(crate) struct LinkView {
     pub hearing: Hearing,
     /// A sibling that could speak hears more of them.
     pub is_outdone: bool,
+    /// That has lasted, so hosts had better ask the sibling: calls to other members may not get out.
+    pub is_deaf: bool,
     pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub clock_was_off: bool,

@@ -199,7 +199,6 @@ fn neighbours(cx: &Cx) -> BTreeMap<IsdAs, Peer> {
     dialled.map(|sender| (sender.isd_as, sender.peer)).collect()
 }
 
-/// Each end dials the other, so each only has to offer what it holds itself.
 pub(super) fn on_connected(cx: &mut Cx, peer: Peer) {
     if let Peer::Neighbour(_) = peer {
         compare(cx, peer);
@@ -223,7 +222,16 @@ pub(crate) fn ask_for_news(cx: &mut Cx, peer: Peer) {
     send(cx, peer, Kind::Have(Have { numbers }));
 }
 
+/// Asks for those that we lack too: the other end may be comparing with a sibling that we cannot reach.
 pub(super) fn on_have(cx: &mut Cx, from: Sender, have: &Have) {
+    let held = |member| cx.store.link_states().get(member).map(|state| state.number());
+    let newer = have.numbers.iter().filter(|&(&member, &number)| {
+        held(IsdAs(member)) < Some(number) && !cx.trust.chains(IsdAs(member)).is_empty()
+    });
+    let members = Vec::from_iter(newer.map(|(&member, _)| member));
+    if !members.is_empty() {
+        send(cx, from.peer, Kind::Want(Want { members }));
+    }
     send_states(cx, from.peer, |state| have.numbers.get(&state.isd_as().0) < Some(&state.number()));
 }
 

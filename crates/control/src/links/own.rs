@@ -12,7 +12,7 @@ use tessa_ops::Snapshot;
 use tessa_path::{LinkState, Segment};
 use tessa_proto::tessa::{Hearing, Heartbeat};
 use tessa_rpc::Peer;
-use tessa_store::{Record, Shelf};
+use tessa_store::{Record, Shelf, State};
 use tessa_wire::IfId;
 use tessa_wire::status::InterfaceState;
 
@@ -40,8 +40,9 @@ const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct OwnLinks {
     routers: Routers,
-    /// Whether the routers are being asked.
-    asks: bool,
+    /// Whether this replica or a sibling goes by what the routers tell it. If not, it asks them only
+    /// to learn whether it reaches them.
+    at_stake: bool,
     siblings: Siblings,
     links: BTreeMap<IfId, Link>,
     /// Interfaces that the topology no longer has, and until when they are listed as down.
@@ -106,7 +107,7 @@ impl OwnLinks {
     pub fn new(cx: &mut Cx) -> OwnLinks {
         let mut own = OwnLinks {
             routers: Routers::new(cx),
-            asks: false,
+            at_stake: false,
             siblings: Siblings::default(),
             links: BTreeMap::new(),
             removed: BTreeMap::new(),
@@ -217,13 +218,18 @@ impl OwnLinks {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
-        let asks = cx.watches_links || self.is_router_missed(cx);
-        if asks != std::mem::replace(&mut self.asks, asks) {
+        let at_stake = cx.watches_links || self.is_router_missed(cx);
+        if at_stake != std::mem::replace(&mut self.at_stake, at_stake)
+            && cx.links.hearing.unheard.is_empty()
+        {
             self.routers = Routers::new(cx);
             self.links.values_mut().for_each(|link| link.unknown_since = None);
             self.judge_at = now;
         }
-        let (asked, next_ask) = if asks { self.routers.poll(cx) } else { (false, Mono::NEVER) };
+        // One that is catching up serves nobody yet.
+        let asks = at_stake || cx.store.state() != State::CatchingUp;
+        let (asked, next_ask) =
+            if asks { self.routers.poll(cx, at_stake) } else { (false, Mono::NEVER) };
         if asked || now >= self.judge_at {
             self.judge_at = Mono::NEVER;
             if cx.watches_links {
@@ -243,7 +249,7 @@ impl OwnLinks {
         next_ask.min(self.judge_at).min(self.probe(cx))
     }
 
-    /// Whether some replica misses a router, so that all must ask.
+    /// Whether some replica misses a router, so that all must say what they hear.
     fn is_router_missed(&self, cx: &Cx) -> bool {
         !cx.links.hearing.unheard.is_empty() || self.siblings.miss_a_router(cx.now.mono)
     }
@@ -276,6 +282,8 @@ impl OwnLinks {
         if !is_outdone {
             self.judge_at = self.judge_at.min(outdone_from);
         }
+        cx.links.is_deaf =
+            is_outdone && !cx.watches_links && self.routers.iter().any(Router::is_doubted);
         if hearing.unheard.is_empty() && !self.siblings.miss_a_router(now) {
             hearing = Hearing::default();
         }

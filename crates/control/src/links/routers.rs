@@ -125,12 +125,13 @@ impl Routers {
         true
     }
 
-    /// Asks those that are due. Returns whether there were any, and when the next is.
-    pub fn poll(&mut self, cx: &mut Cx) -> (bool, Mono) {
+    /// Asks those that are due, half as often if nothing is `at_stake`. Returns whether there were
+    /// any, and when the next is.
+    pub fn poll(&mut self, cx: &mut Cx, at_stake: bool) -> (bool, Mono) {
         let now = cx.now.mono;
         let round = now >= self.next_round;
         if round {
-            self.next_round = cx.now.next_multiple(ASK_EVERY);
+            self.next_round = cx.now.next_multiple(ASK_EVERY * if at_stake { 1 } else { 2 });
         }
         let mut asked = round;
         for (index, router) in self.routers.iter_mut().enumerate() {

@@ -1,7 +1,7 @@
 //! What the siblings hear of the routers.
 //!
 //! A router's silence towards one replica may be that replica's fault. So once any replica misses a
-//! router, all ask the routers, and tell each other in their heartbeats what they hear.
+//! router, all tell each other in their heartbeats what they hear.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

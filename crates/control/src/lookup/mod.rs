@@ -430,7 +430,7 @@ fn wish(cx: &mut Cx, sender: Sender, request: &Request) {
 
 /// Whether this replica can vouch for its answers now, in a moment, or not at all.
 fn readiness(cx: &Cx) -> Freshness {
-    if cx.store.state() == State::CatchingUp || !cx.links.clock_ok() {
+    if cx.store.state() == State::CatchingUp || !cx.links.clock_ok() || cx.links.is_deaf {
         Freshness::Stale
     } else {
         cx.links.freshness(cx.now)

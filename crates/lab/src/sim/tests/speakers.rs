@@ -211,3 +211,30 @@ fn a_replica_that_restarts_alone_takes_back_a_repaired_link() {
         assert!(crosses(&script.look_up(A, None, D).unwrap(), C, 2), "{disk:?}");
     }
 }
+
+#[test]
+fn hosts_and_members_leave_a_standby_that_cannot_reach_a_router() {
+    for standby in [1, 2] {
+        let mut script = Script::new();
+        let deaf = script.replica(X, standby);
+        // Has the child call that one.
+        let others = (0..3).filter(|&it| it != standby).map(|it| script.replica(X, it));
+        let blocks = others.flat_map(|to| script.world.replicas_of(ia(Y)).map(move |it| (it, to)));
+        let blocks = Vec::from_iter(blocks.map(|(from, to)| Fault::Block(from, to)));
+        blocks.iter().for_each(|&block| script.world.begin(block));
+        script.run_ms(40_000);
+        (0..3).for_each(|replica| _ = script.look_up(Y, Some(replica), A));
+        blocks.iter().for_each(|&block| script.world.end(block));
+        // The child is behind the first router, and so is one of the two ways to the other cores.
+        script.world.begin(Fault::Cut(script.slot(X, 1)));
+        script.run_ms(5_000);
+        script.world.begin(Fault::PartFromRouter(deaf, 1));
+        script.run_ms(1_000);
+        let routes = [X, Y].map(|from| (from, script.want(from, D)));
+        script.run_ms(6_000);
+        for (from, route) in routes {
+            assert!(script.paths(from, route) > 0, "{from} at replica {standby}");
+        }
+        assert!(script.alarms(deaf).contains("answers only this replica's siblings"));
+    }
+}
