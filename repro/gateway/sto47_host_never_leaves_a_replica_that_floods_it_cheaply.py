@@ -10,7 +10,7 @@ import shutil
 import socket
 import time
 
-from harness import CONTROL, MEMBERS, PORTS, WORK, Application, Gateway, Later, main, topology
+from harness import CONTROL, MEMBERS, PORTS, WORK, Application, Gateway, Later, main
 
 EMPTY_LOOKUP = b"\x00\x00\x00\x02\x22\x00"
 
@@ -33,7 +33,7 @@ def pays(bob, place):
     """From a host whose topology has the broken replica in this place."""
     name, port = f"host-{place}", next(PORTS)
     Later(accept, socket.create_server(("127.0.0.1", port)))
-    MEMBERS[name], layout = MEMBERS["alice"], topology("alice")
+    MEMBERS[name], layout = MEMBERS["alice"], json.loads((WORK / "alice" / "topology.json").read_text())
     layout["control_service"][f"control-{place}"] = {"addr": f"127.0.0.1:{port}"}
     shutil.copytree(WORK / "alice", WORK / name)
     (WORK / name / "topology.json").write_text(json.dumps(layout))

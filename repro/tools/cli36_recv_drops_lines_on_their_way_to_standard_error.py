@@ -22,7 +22,7 @@ logger = subprocess.Popen(["bash", "-c", 'while read -r line; do echo "$line"; d
 receiver = network.recv("--out", "in", stdout=subprocess.PIPE, stderr=logger.stdin)
 logger.stdin.close()
 pipe = receiver.process.stdout
-address = pipe.readline().decode().strip()
+address = pipe.readline().strip()
 if CONTROL:
     pipe.close()
 payment = write("payment", "pay")
