@@ -12,6 +12,7 @@ mod outcomes;
 mod overload;
 mod policy;
 mod restraint;
+mod silence;
 
 use std::time::Duration;
 

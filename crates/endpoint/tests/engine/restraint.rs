@@ -157,6 +157,23 @@ fn a_flow_is_back_soon_after_heavy_loss_on_a_line_that_has_become_longer() {
 }
 
 #[test]
+fn a_line_that_comes_back_longer_is_not_taken_for_a_queue() {
+    for (paths, outage, loss) in [(1, 200, 1.0), (1, 500, 1.0), (4, 1000, 1.0), (4, 2000, 0.5)] {
+        let mut world = warmed(&[vec![(NEAR, BOB, 5)], vec![(ALICE, NEAR, 5); paths]].concat());
+        stream(&mut world, 2000, ms(5) / 2, 2 * SECOND);
+        world.link(1).faults = [Fault { loss, ..Fault::default() }; 2];
+        stream(&mut world, 2000, ms(5) / 2, ms(outage));
+        world.link(1).faults = [Fault { delay: ms(150), ..Fault::default() }; 2];
+        stream(&mut world, 2000, ms(5) / 2, 10 * SECOND);
+        let first = world.messages.len();
+        stream(&mut world, 2000, ms(5) / 2, 5 * SECOND);
+        world.run(6 * SECOND);
+        let tally = tally(&world, first..first + 2000);
+        assert_eq!(tally, [2000, 0, 0], "{paths} paths lost {loss} for {outage} ms");
+    }
+}
+
+#[test]
 fn a_flow_whose_messages_are_all_refused_still_finds_out_that_the_loss_has_ended() {
     let mut world = warmed(&[(ALICE, BOB, 10)]);
     let offer = |world: &mut World, seconds| {

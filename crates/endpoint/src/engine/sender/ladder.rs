@@ -50,6 +50,8 @@ pub(super) struct Ladder {
     pub greeted: (u8, Mono),
     /// The current path is barred, so messages wait for its answer until then.
     pub wait_until: Mono,
+    /// It is among the silent peers that wait for a probe.
+    is_in_line: bool,
 }
 
 impl Ladder {
@@ -247,7 +249,12 @@ impl Peer {
             return;
         }
         if self.is_silent(now) && !cx.calls.take_spare(now) {
-            return self.call(cx);
+            // It is one of many, which take turns at a probe.
+            self.ladder.next_at = now + PROMISE;
+            if !std::mem::replace(&mut self.ladder.is_in_line, true) {
+                cx.uncalled.push_back(self.key);
+            }
+            return;
         }
         if cx.is_overloaded(&self.rate) && !cx.searches.take(now) {
             // Comparing paths and probing them would add to the overload.
@@ -294,15 +301,23 @@ impl Peer {
         self.search(&ranking, rung < 3 || has_slept, cx);
     }
 
-    /// One of many silent peers has its turn: a probe a second at most, on each path in turn.
-    fn call(&mut self, cx: &mut Context) {
-        let is_paid = cx.calls.take(cx.now.mono);
-        self.ladder.next_at = cx.now.mono + if is_paid { PROMISE } else { RETRY };
-        if is_paid {
+    /// One of many silent peers has its turn: a probe, on the fastest path that answers however late,
+    /// or else on each in turn.
+    pub fn call(&mut self, cx: &mut Context) {
+        self.ladder.is_in_line = false;
+        if self.is_silent(cx.now.mono) && cx.calls.take(cx.now.mono) {
             let mut paths = self.choice.rank(cx);
+            let answers = |key: PathKey| {
+                let state = &cx.paths[key];
+                state.answered >= self.choice.troubled_at && state.record.streak < 2
+            };
             in_turn(&mut paths, cx);
+            paths.sort_by_key(|it| {
+                if it.key.is_some_and(answers) { it.delay.to_bits() } else { u32::MAX }
+            });
             paths.truncate(1);
             self.search(&paths, false, cx);
+            self.arm(cx);
         }
     }
 

@@ -40,7 +40,7 @@ mod turnstile;
 mod warm;
 mod window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -121,6 +121,8 @@ pub(super) struct Context {
     rate: HostRate,
     searches: Budget,
     calls: Budget,
+    /// The silent peers that wait for that budget, in turn.
+    uncalled: VecDeque<PeerKey>,
     full_knocks: Budget,
     trials: Budget,
     timers: Timers,
@@ -180,6 +182,7 @@ impl Sender {
             rate: HostRate::new(),
             searches: SEARCHES,
             calls: CALLS,
+            uncalled: VecDeque::new(),
             full_knocks: knock::FULL_KNOCKS,
             trials: TRIALS,
             timers: Timers::new(),
@@ -339,7 +342,17 @@ impl Sender {
             self.peers[key].timer = None;
             self.peers[key].on_timer(&mut self.cx);
         }
+        while self.next_call() <= self.cx.now.mono {
+            if let Some(peer) = self.cx.uncalled.pop_front().and_then(|key| self.peers.get_mut(key))
+            {
+                peer.call(&mut self.cx);
+            }
+        }
         self.do_chores();
+    }
+
+    fn next_call(&self) -> Mono {
+        if self.cx.uncalled.is_empty() { Mono::NEVER } else { self.cx.calls.ready_at(1) }
     }
 
     fn do_chores(&mut self) {
@@ -386,6 +399,6 @@ impl Sender {
 
     pub fn deadline(&self) -> Mono {
         let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
-        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline())
+        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline()).min(self.next_call())
     }
 }

@@ -242,6 +242,15 @@ impl Peer {
         let is_the_paths = is_late && self.is_outrun(sent, cx);
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
         let rtt = now - sent.at;
+        // A queue of our making grows while answers keep coming, and only where our messages go. A small
+        // step is left to the window's tolerance.
+        let is_sudden = 2 * (now - state.record.heard) > state.rtt.queued(rtt);
+        if is_sudden && rtt > state.rtt.smoothed(&cx.rtt) + RETRY / 2 {
+            state.rtt.suspect_step(rtt, now);
+        }
+        if !cx.rtt.is_swamped(now) {
+            state.rtt.confirm_step(rtt, state.record.missed, now);
+        }
         if self.flight.bytes < SMALL && state.record.heard < now && !is_the_paths {
             cx.rtt.observe(&state.rtt, rtt);
         }
@@ -252,9 +261,7 @@ impl Peer {
         if elsewhere.is_none() && is_slow && { cx.trials }.take_spare(now) {
             self.plan_at = self.plan_at.min(self.planned + RETRY / 2);
         }
-        // A queue of our making grows while answers keep coming, and only where our messages go. A small
-        // step is left to the window's tolerance.
-        let is_jump = is_late && 2 * (now - state.record.heard) > state.rtt.queued(rtt);
+        let is_jump = is_late && is_sudden;
         let step = state.rtt.queued(rtt).saturating_sub(elsewhere.unwrap_or_default());
         let is_calm = !self.rate.is_congested(&cx.rate, now);
         if step > RETRY / 2

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
+use super::PROMISE;
+
 /// The RTO exceeds the smoothed round trip by four mean deviations (RFC 9002, 6.2.1), within these
 /// limits. The least is what a busy scheduler may cost; the most leaves time for two more rungs.
 pub(super) const LEAST_MARGIN: Duration = Duration::from_millis(30);
@@ -22,6 +24,8 @@ const FRESH: Duration = Duration::from_millis(500);
 const PATIENCE_MS: f32 = 4.0;
 /// That fades to nothing in this time without another.
 const FADES_IN: Duration = Duration::from_secs(2);
+/// A delay is steady while it changes by less than this share.
+const STEADY: f32 = 0.125;
 
 fn ms(duration: Duration) -> f32 {
     duration.as_nanos() as u64 as f32 * 1e-6
@@ -141,6 +145,17 @@ pub(super) struct PathRtt {
     sampled_at: Mono,
     /// The least sample of the last period that had any, and of the present one, which began then.
     lasting: ([f32; 2], Mono),
+    step: Option<Step>,
+}
+
+/// A sudden delay that is not yet known to be a longer way.
+#[derive(Clone, Copy)]
+struct Step {
+    /// It has held steady at this size since then, with no loss.
+    size: f32,
+    since: Mono,
+    /// Below this size it was a queue.
+    least: f32,
 }
 
 impl PathRtt {
@@ -157,6 +172,7 @@ impl PathRtt {
             likely_least: f32::MAX,
             sampled_at,
             lasting: ([f32::MAX; 2], sampled_at),
+            step: None,
         }
     }
 
@@ -201,9 +217,31 @@ impl PathRtt {
         ms(self.queued(self.smoothed(host))) > self.margin(0.0, host)
     }
 
+    /// The round trip has jumped to `rtt`, which is a longer way if it stays there.
+    pub fn suspect_step(&mut self, rtt: Duration, now: Mono) {
+        let size = ms(self.queued(rtt));
+        if self.step.is_none_or(|it| size > it.size * (1.0 + STEADY)) {
+            self.step = Some(Step { size, least: (size / 2.0).min(ms(PROMISE)), since: now });
+        }
+    }
+
+    /// Takes a later sample. A queue would drain, or stay full and lose packets: the latest `missed` then.
+    pub fn confirm_step(&mut self, rtt: Duration, missed: Mono, now: Mono) {
+        let size = ms(self.queued(rtt));
+        self.step.take_if(|it| size < it.least);
+        let Some(step) = &mut self.step else { return };
+        if size < step.size * (1.0 - STEADY) || missed > step.since {
+            (step.size, step.since) = (step.size.min(size), now);
+        } else if now - step.since > PROMISE && size < step.size * (1.0 + STEADY) {
+            let size = step.size.min(size);
+            self.lengthen(from_ms(size));
+        }
+    }
+
     /// Adds `step` to its round trip with no queue.
     pub fn lengthen(&mut self, step: Duration) {
         (self.least, self.likely_least) = (self.least.min(self.likely_least) + ms(step), f32::MAX);
+        self.step = None;
     }
 
     /// Takes what `other`, to the same peer, says of the round trip with no queue. A path that is first

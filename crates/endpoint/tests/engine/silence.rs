@@ -1,0 +1,60 @@
+//! A peer that has fallen silent is found again.
+
+use tessa_endpoint::sim::Fault;
+
+use super::*;
+
+/// Alice has so many `uplinks`, the first links, and behind them an open session with each of her peers.
+fn star(uplinks: usize, peers: u64) -> (World, Vec<IsdAs>) {
+    let peers: Vec<_> = (10..10 + peers).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, BOB, 5); uplinks];
+    links.extend(peers.iter().map(|&it| (BOB, it, 5)));
+    let mut world = warmed(&links);
+    peers.iter().for_each(|&it| world.start(it, Default::default()));
+    pay(&mut world, &peers, 2);
+    (world, peers)
+}
+
+/// Pays each of the `peers` twice a second.
+fn pay(world: &mut World, peers: &[IsdAs], seconds: usize) {
+    for &peer in peers.iter().cycle().take(2 * seconds * peers.len()) {
+        world.send(ALICE, peer, 256);
+        world.run(SECOND / 2 / peers.len() as u32);
+    }
+}
+
+#[test]
+fn peers_are_paid_again_over_ways_that_have_grown_by_more_than_a_second() {
+    for (uplinks, peers, outage) in [(1, 1, 3), (2, 16, 0), (2, 40, 3), (30, 16, 3)] {
+        let (mut world, peers) = star(uplinks, peers);
+        let set = |world: &mut World, fault| {
+            (1..=uplinks as u16).for_each(|link| world.link(link).faults = [fault; 2]);
+        };
+        set(&mut world, Fault::CUT);
+        pay(&mut world, &peers, outage);
+        set(&mut world, Fault { delay: ms(650), ..Fault::default() });
+        pay(&mut world, &peers, 12);
+        let first = world.messages.len();
+        pay(&mut world, &peers, 10);
+        world.run(6 * SECOND);
+        let failed = (first..world.messages.len())
+            .filter(|&it| outcome(&world, it) != Outcome::Acknowledged)
+            .count();
+        assert_eq!(failed, 0, "{} peers behind {uplinks} uplinks", peers.len());
+    }
+}
+
+#[test]
+fn each_of_many_silent_peers_has_its_turn() {
+    for place in 0..30 {
+        let (mut world, peers) = star(1, 30);
+        let links = 2..2 + peers.len() as u16;
+        links.for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+        pay(&mut world, &peers, 10);
+        world.link(2 + place).faults = Default::default();
+        let back = world.now.mono;
+        pay(&mut world, &peers, 4);
+        let is_paid = world.messages.iter().any(|it| it.delivered.iter().any(|&at| at > back));
+        assert!(is_paid, "peer {place} had nothing in 4 s");
+    }
+}
