@@ -7,6 +7,7 @@ mod delivery;
 mod failover;
 mod forbidden;
 mod forgery;
+mod knocks;
 mod lines;
 mod outcomes;
 mod overload;

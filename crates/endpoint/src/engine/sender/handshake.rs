@@ -321,9 +321,10 @@ impl Sender {
         cx.out.stats.sessions_opened += 1;
         let session = &mut cx.sessions[key];
         (session.stage, session.heard) = (Stage::Open(channel), now.mono);
-        session.answered = Answered { at: now.mono, sent: first_at };
         let (peer, number) = (&mut self.peers[session.peer], session.at_peer(prefix.number));
-        let path = peer.on_answer((key, number), Duration::ZERO, cx).map(|sent| sent.path);
+        let sent = peer.on_answer((key, number), Duration::ZERO, cx);
+        let (path, at) = (sent.map(|it| it.path), sent.map_or(first_at, |it| it.at));
+        cx.sessions[key].answered = Answered { at: now.mono.min(at + PROMISE), sent: first_at };
         if let Some(current) =
             peer.choice.current.filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
             && cx.paths[current].answered < first_at

@@ -9,18 +9,24 @@
 
 use std::time::Duration;
 
-use tessa_clock::Budget;
+use tessa_clock::{Budget, Mono};
 
 use super::backlog::Piece;
 use super::flight::Cargo;
+use super::message::Message;
 use super::peer::Peer;
 use super::route::PathKey;
-use super::session::Session;
+use super::session::{GRAIN, Session};
 use super::{Context, PROMISE, SessionKey};
 
 /// A full knock is as large as its message, and its cover is probed with it, so that a failure delays the
 /// message no more than in a busy flow. A host affords so many, or quiet flows would triple its load.
 pub(super) const FULL_KNOCKS: Budget = Budget::new(5, 20);
+
+/// Whether the ladder's last rung ends within the second, after a knock's round trip.
+fn leaves_a_failover([rtt, rto]: [Duration; 2]) -> bool {
+    rtt + 3 * rto + rtt / 2 <= PROMISE
+}
 
 impl Peer {
     /// What leaves for the first `piece` of an unsent message: itself, a knock, or nothing for now.
@@ -47,23 +53,45 @@ impl Peer {
             return is_quiet.then_some(piece);
         }
         let has_time = message.deadline - message.submitted > 2 * rto;
-        let leaves_a_failover = rtt + 3 * rto + rtt / 2 <= PROMISE;
-        // If its way has failed, a goodbye is more likely lost than the new way is to fail twice over.
-        let is_wary = self.was_cut_off && 2 * rto + rto / 2 <= PROMISE;
-        let is_due = is_quiet && (leaves_a_failover || is_wary || message.has_reserve());
+        let is_due = is_quiet && (message.has_reserve() || self.affords_knock([rtt, rto]));
         if !has_time || !is_due && session.knock.is_none() {
             return Some(piece);
         }
         session.behind_knock.push(piece);
-        if session.knock.is_some() {
+        // A protected message needs a knock that is protected too.
+        if session.knock.is_some_and(|it| cx.messages[it].is_protected >= message.is_protected) {
             return None;
         }
         session.knock = Some(piece.message);
         // On a long path, a failover has no time for a round trip more.
-        let is_pressed = !leaves_a_failover && message.has_reserve();
+        let is_pressed = !leaves_a_failover([rtt, rto]) && message.has_reserve();
         let is_full =
             !cx.is_unsteady(&self.rate) && (is_pressed || cx.full_knocks.take(cx.now.mono));
+        cx.wake_by(cx.messages[piece.message].session, cx.now.mono + rtt.max(GRAIN));
         Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
+    }
+
+    fn affords_knock(&self, times @ [_, rto]: [Duration; 2]) -> bool {
+        // If its way has failed, a goodbye is more likely lost than the new way is to fail twice over.
+        leaves_a_failover(times) || self.was_cut_off && 2 * rto + rto / 2 <= PROMISE
+    }
+
+    /// Gives up a session's knock if all paths have since become too slow for one, while its message can
+    /// still arrive in time. Returns when to look again.
+    pub(super) fn review_knock(&self, key: SessionKey, cx: &mut Context) -> Mono {
+        let now = cx.now.mono;
+        let is_pressing = |it: &&Message| !it.has_reserve() && now - it.submitted < PROMISE;
+        if cx.sessions[key].knock.map(|it| &cx.messages[it]).filter(is_pressing).is_none() {
+            return Mono::NEVER;
+        }
+        let times = |&path: &PathKey| {
+            let rtt = &cx.paths[path].rtt;
+            [rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)]
+        };
+        if !self.choice.known.iter().map(times).any(|it| self.affords_knock(it)) {
+            cx.sessions[key].knock = None;
+        }
+        now + GRAIN
     }
 
     /// Probes the cover of a full knock that has just taken `path`. If that has failed, the message can then

@@ -172,12 +172,13 @@ impl Peer {
         held: Duration,
         cx: &mut Context,
     ) -> Option<Sent> {
+        let was_paused = cx.now.mono - self.flight.due > 2 * PROMISE;
         let (sent, is_late) = self.flight.answer(number, session)?;
         let (now, mtu) = (cx.now.mono, self.mtu(sent.path, cx)?);
         self.prober = session;
-        // A handshake's round trip includes its cryptography, and a straggler's is not the path's.
+        // A handshake's round trip includes its cryptography, and neither a straggler's nor a paused host's is the path's.
         let is_overtaken = is_late && cx.paths[sent.path].answered > sent.at;
-        if !matches!(sent.cargo, Cargo::Hello) && !is_overtaken {
+        if !matches!(sent.cargo, Cargo::Hello) && !is_overtaken && !was_paused {
             self.measure(&sent, is_late, held, cx);
         }
         if is_late && !matches!(sent.cargo, Cargo::Hello) {

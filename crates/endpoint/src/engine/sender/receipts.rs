@@ -9,7 +9,7 @@ use super::fate::End;
 use super::flight::Cargo;
 use super::ladder::RETRY;
 use super::peer::Peer;
-use super::session::{Answered, GRAIN, Stage};
+use super::session::{GRAIN, Stage};
 use super::{Context, MessageKey, Sender, SessionKey};
 use crate::packet::{Note, Prefix, Verdict};
 
@@ -103,8 +103,8 @@ impl Peer {
             let (number, is_searching) = (cx.sessions[key].at_peer(number), self.ladder.rung > 0);
             let Some(sent) = self.on_answer((key, number), held, cx) else { continue };
             let session = &mut cx.sessions[key];
-            session.answered = Answered { at: now, sent: sent.at.max(session.answered.sent) };
-            self.answered = Answered { at: now, sent: sent.at.max(self.answered.sent) };
+            session.answered.note(sent.at, now);
+            self.answered.note(sent.at, now);
             self.was_cut_off = false;
             if let Some(channel) = session.channel().filter(|it| !it.is_with(&self.run)) {
                 self.run = Some(channel.run());

@@ -11,7 +11,7 @@ use super::ladder::RETRY;
 use super::message::{Message, charge};
 use super::numbered::Numbered;
 use super::turnstile::Turnstile;
-use super::{Context, MessageKey, PeerKey, Sender, SessionKey};
+use super::{Context, MessageKey, PROMISE, PeerKey, Sender, SessionKey};
 use crate::engine::SENDER_IDLE;
 use crate::engine::channel::Channel;
 use crate::{Address, EndpointId, Event, NotSent, Refusal, Settled, Unknown};
@@ -58,6 +58,15 @@ pub(super) struct Session {
 pub(super) struct Answered {
     pub at: Mono,
     pub sent: Mono,
+}
+
+impl Answered {
+    /// Takes the answer to a packet that left at `sent`. One that is read much later may have waited
+    /// for a paused host, and does not show that the peer is there now.
+    #[inline]
+    pub fn note(&mut self, sent: Mono, now: Mono) {
+        (self.at, self.sent) = (self.at.max(now.min(sent + PROMISE)), self.sent.max(sent));
+    }
 }
 
 pub(super) enum Stage {
@@ -265,6 +274,7 @@ impl Sender {
         }
         let mut next = self.ask_the_time(key);
         let cx = &mut self.cx;
+        next = next.min(self.peers[cx.sessions[key].peer].review_knock(key, cx));
         let session = &mut cx.sessions[key];
         let is_over = session.is_retired || session.channel().is_some_and(|it| it.is_old(now));
         if is_over && session.messages.is_empty() && session.predecessors.is_empty() {

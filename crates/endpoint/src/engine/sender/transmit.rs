@@ -88,6 +88,9 @@ impl Peer {
 
     /// Sends the probes that the intake asks for. Returns when it will ask for more.
     fn scout(&mut self, path: PathKey, cx: &mut Context) -> Mono {
+        if cx.rtt.is_swamped(cx.now.mono) {
+            return cx.now.mono + RETRY;
+        }
         loop {
             let due = self.rate.intake.scout_at(self.flight.len());
             if due > cx.now.mono {

@@ -214,6 +214,10 @@ impl Peer {
     pub fn go_on_trial(&mut self, cx: &mut Context) {
         let now = cx.now.mono;
         self.trials.next_at = Mono::NEVER;
+        if cx.rtt.is_swamped(now) {
+            // What it saved meanwhile would fill the queue again as soon as that has drained.
+            cx.trials.spend(cx.trials.available(now), now);
+        }
         for (path, goal) in self.trials.paths.clone() {
             let state = &cx.paths[path];
             let run = if now - state.record.heard > PROMISE { 0 } else { state.record.run };
@@ -235,7 +239,6 @@ impl Peer {
                     .unwrap_or(0),
             };
             let is_paid = match self.trials.is_leisurely || cx.is_overloaded(&self.rate) {
-                _ if cx.rtt.is_swamped(now) => false,
                 true => cx.trials.take_spare(now),
                 false => cx.trials.take(now),
             };

@@ -1,0 +1,156 @@
+//! A quiet flow knocks before it sends, as far as its second allows.
+
+use tessa_endpoint::sim::Fault;
+
+use super::*;
+
+#[test]
+fn a_quiet_flow_leaves_a_cut_link_as_fast_as_a_busy_one() {
+    let delay = |quiet| {
+        let mut world =
+            warmed(&[(ALICE, NEAR, 80), (NEAR, BOB, 80), (ALICE, FAR, 90), (FAR, BOB, 90)]);
+        stream(&mut world, 256, ms(100), 2 * SECOND);
+        world.run(ms(quiet));
+        world.link(2).faults = [Fault::CUT; 2];
+        let message = world.send(ALICE, BOB, 256);
+        world.run(2 * SECOND);
+        world.messages[message].delay().unwrap()
+    };
+    assert!(delay(10_000) <= delay(500) + ms(20), "{:?}", [delay(10_000), delay(500)]);
+}
+
+/// A session that has been quiet for 10 s, on two ways whose links take about `each` ms.
+fn quiet_on_long_ways(each: u64) -> World {
+    let mut world = warmed(&[
+        (ALICE, NEAR, each),
+        (NEAR, BOB, each),
+        (ALICE, FAR, each + 5),
+        (FAR, BOB, each + 5),
+    ]);
+    stream(&mut world, 256, ms(100), 2 * SECOND);
+    world.run(10 * SECOND);
+    world
+}
+
+#[test]
+fn a_quiet_flow_on_a_long_path_has_its_second_whenever_the_cut_comes() {
+    for after in [0, 200, 400, 500] {
+        let mut world = quiet_on_long_ways(120);
+        let (message, before) = (world.send(ALICE, BOB, 256), world.host(ALICE).stats().probes);
+        world.run(ms(after));
+        let probes = world.host(ALICE).stats().probes - before;
+        world.link(2).faults = [Fault::CUT; 2];
+        world.run(2 * SECOND);
+        let delay = world.messages[message].delay().unwrap();
+        assert!(delay < SECOND, "{delay:?} with a cut after {after} ms, and {probes} probes");
+    }
+}
+
+/// Sends a message on long ways, after a planned stop whose goodbyes were lost.
+fn outcome_after_lost_goodbyes(each: u64, is_reported: bool) -> Outcome {
+    let mut world = quiet_on_long_ways(each);
+    world.link(2).faults = [Fault::CUT; 2];
+    let now = world.now;
+    world.host(ALICE).set_link(BOB, 2, is_reported, now);
+    world.host(BOB).close_endpoint(0, now);
+    world.run(5 * SECOND);
+    world.stop(BOB);
+    let message = world.send(ALICE, BOB, 256);
+    world.run(6 * SECOND);
+    outcome(&world, message)
+}
+
+#[test]
+fn a_quiet_flow_on_a_long_path_knocks_once_that_has_been_reported_down() {
+    assert!(matches!(outcome_after_lost_goodbyes(70, true), Outcome::NotSent(_)));
+}
+
+/// A known fault. With a round trip of 480 ms the outcome is unknown, though the link was reported.
+#[test]
+#[should_panic(expected = "it is in doubt")]
+fn a_quiet_flow_on_a_very_long_path_knocks_once_that_has_been_reported_down() {
+    let outcome = outcome_after_lost_goodbyes(120, true);
+    assert!(matches!(outcome, Outcome::NotSent(_)), "it is in doubt: {outcome:?}");
+}
+
+/// A known fault. Only a knock could tell, and that would take the failover's time.
+#[test]
+#[should_panic(expected = "it is in doubt")]
+fn a_planned_stop_behind_a_long_and_hostile_path_leaves_nothing_unknown() {
+    assert!(
+        matches!(outcome_after_lost_goodbyes(70, false), Outcome::NotSent(_)),
+        "it is in doubt"
+    );
+}
+
+#[test]
+fn many_quiet_flows_cost_one_small_knock_a_host() {
+    let peers: Vec<_> = (10..210).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 10), (ALICE, NEAR, 15), (NEAR, BOB, 10)];
+    links.extend(peers.iter().map(|&peer| (NEAR, peer, 5)));
+    let mut world = warmed(&links);
+    peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+    let now = world.now;
+    world.host(ALICE).add_endpoint(Default::default(), now).unwrap();
+    let [_, (packets, bytes)] = [(); 2].map(|()| {
+        world.run(10 * SECOND);
+        let before = world.host(ALICE).stats();
+        for from in 0..2 {
+            peers.iter().for_each(|&to| _ = world.send_as(ALICE, to, 1000, |it| it.from = from));
+            world.run(ms(200));
+        }
+        let after = world.host(ALICE).stats();
+        (after.packets_sent - before.packets_sent, after.bytes_sent - before.bytes_sent)
+    });
+    assert!(packets <= 400 + 200 + 20 && bytes < 400 * 1400, "{packets} packets, {bytes} bytes");
+    assert_all_delivered(&world, ms(100));
+}
+
+/// Within a second, round trips grow from 100 to 700 ms. A busy flow shows that to the host, while one
+/// quiet flow after another begins.
+#[test]
+fn a_message_stops_waiting_for_its_knock_when_the_network_slows_down() {
+    let peers: Vec<_> = (10..60).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 40), (NEAR, BOB, 10)];
+    links.extend(peers.iter().map(|&peer| (NEAR, peer, 10)));
+    let mut world = warmed(&links);
+    for &peer in &peers {
+        world.start(peer, Default::default());
+        world.send(ALICE, peer, 256);
+    }
+    stream(&mut world, 256, ms(4), 5 * SECOND);
+    for (step, &peer) in (0..).zip(&peers) {
+        world.link(1).faults = [Fault { delay: ms(12 * step.min(30)), ..Fault::default() }; 2];
+        world.send(ALICE, peer, 256);
+        stream(&mut world, 256, ms(4), ms(32));
+    }
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn a_protected_message_does_not_wait_for_the_knock_of_one_that_is_not() {
+    let mut world = diamond();
+    world.run(10 * SECOND);
+    world.link(2).faults = [Fault::CUT; 2];
+    world.send(ALICE, BOB, 256);
+    world.run(ms(1));
+    let protected = world.send_as(ALICE, BOB, 256, |it| it.protected = true);
+    world.run(SECOND);
+    // A knock's round trip on the spare, and its own way there.
+    assert_eq!(world.messages[protected].delay(), Some(ms(120 + 60)));
+}
+
+#[test]
+fn an_answer_that_has_waited_for_a_paused_sender_does_not_stand_in_for_a_knock() {
+    let mut world = diamond();
+    world.send(ALICE, BOB, 256);
+    world.run(ms(30));
+    world.stall(ALICE, 10 * SECOND);
+    world.run(SECOND);
+    world.stop(BOB);
+    world.run(9 * SECOND + ms(10));
+    let message = world.send(ALICE, BOB, 256);
+    world.run(6 * SECOND);
+    assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
+}
