@@ -198,3 +198,30 @@ fn a_link_that_delays_many_flows_does_not_make_the_host_slow_to_notice_a_cut() {
     let delay = world.messages[message].delay().unwrap();
     assert!(delay < ms(70), "{delay:?}");
 }
+
+/// The only way to 60 peers grows by 400 ms each way. Bob's begins with another link, or he is paid often.
+#[test]
+fn a_longer_line_to_others_does_not_delay_a_failover() {
+    for (via, every) in [(ALICE, 400), (NEAR, 20)] {
+        let peers = Vec::from_iter((10..70).map(|asn| IsdAs::new(1, asn)));
+        let mut links = vec![(via, BOB, 5), (via, BOB, 10), (NEAR, FAR, 5), (ALICE, NEAR, 5)];
+        links.extend(peers.iter().map(|&peer| (FAR, peer, 5)));
+        let (mut world, mut last) = (warmed(&links), 0);
+        peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+        for tick in 0..=2000 {
+            if tick == 1200 {
+                world.link(3).faults = [Fault { delay: ms(400), ..Fault::default() }; 2];
+            } else if tick == 2000 {
+                world.link(1).faults = [Fault::CUT; 2];
+            }
+            world.send(ALICE, peers[tick % peers.len()], 100);
+            if tick % every == 0 {
+                last = world.send(ALICE, BOB, 100);
+            }
+            world.run(ms(2));
+        }
+        world.run(4 * SECOND);
+        let delay = world.messages[last].delay().unwrap();
+        assert!(delay < ms(500), "{delay:?} by way of {via}");
+    }
+}

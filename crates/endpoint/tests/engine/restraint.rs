@@ -65,6 +65,38 @@ fn many_flows_on_one_full_line_are_told_not_sent_and_recover() {
     }
 }
 
+/// Each sender offers 10 payments a second, of which the line carries about 4.
+#[test]
+fn every_sender_has_a_share_of_a_full_line() {
+    for (count, queue) in [(25, 500), (25, 50), (30, 1000)] {
+        let senders: Vec<_> = (10..10 + count).map(|asn| IsdAs::new(4, asn)).collect();
+        let mut links = vec![(ALICE, BOB, 5)];
+        links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
+        let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+        for &from in &senders {
+            world.start(from, Default::default());
+            world.send(from, BOB, 16);
+        }
+        world.run(SECOND);
+        world.link(1).line = Some(Line { mbit: 1, queue: ms(queue) });
+        for _ in 0..400 * count {
+            world.send(senders[random.usize(..senders.len())], BOB, 1000);
+            world.run(SECOND / 10 / count as u32);
+        }
+        world.run(6 * SECOND);
+        let later = world.messages.len() - 200 * count as usize..world.messages.len();
+        let is_paid = |&it: &usize| outcome(&world, it) == Outcome::Acknowledged;
+        let share = |from: &IsdAs| {
+            later.clone().filter(is_paid).filter(|&it| world.messages[it].ends[0] == *from).count()
+        };
+        let mut shares: Vec<_> = senders.iter().map(share).collect();
+        shares.sort_unstable();
+        let [paid, _, unknown] = tally(&world, later);
+        println!("{queue} ms: {shares:?}, {paid} in all, {unknown} unknown");
+        assert!(8 * shares[0] * senders.len() > paid && 8 * unknown < paid, "{queue} ms");
+    }
+}
+
 /// Alice pays Bob on a sound link, and 24 others behind one that loses or delays.
 #[test]
 fn trouble_on_one_link_holds_back_no_flow_that_avoids_it() {

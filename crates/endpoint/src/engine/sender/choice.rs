@@ -8,6 +8,7 @@ use tessa_clock::Mono;
 use super::Context;
 use super::ladder::Ladder;
 use super::losses::{FORGOTTEN, GRACE, Losses};
+use super::patience::Patience;
 use super::rank::{PENALTY, Ranked, Ranking};
 use super::record::HEAVY;
 use super::route::{PathKey, RouteKey};
@@ -98,7 +99,7 @@ impl Choice {
         is_unsteady: bool,
         cx: &Context,
     ) -> Option<Ranked> {
-        if ladder.is_waiting_out(cx)
+        if ladder.is_waiting_out(self, cx)
             && let Some(current) = ranking.iter().find(|it| self.is_current(it) && !it.is_noticed)
             && self.current.is_some_and(|key| !cx.paths[key].is_plainly_lossy())
         {
@@ -131,6 +132,15 @@ impl Choice {
             && is_risky(&other)
             && order(&noticed) < order(&other);
         Some(if stays { noticed } else { other })
+    }
+
+    /// That of its current path.
+    #[inline]
+    pub fn patience(&self, cx: &Context) -> Patience {
+        match self.current {
+            Some(key) => cx.paths[key].rtt.patience(&cx.rtt, cx.now.mono),
+            None => cx.rtt.timeouts.patience(cx.now.mono),
+        }
     }
 
     fn is_current(&self, path: &Ranked) -> bool {

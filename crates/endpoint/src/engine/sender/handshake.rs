@@ -71,7 +71,7 @@ impl Peer {
             in_turn(&mut ranked, cx);
             ranked.truncate(if rung > 2 || due.is_none() { FEW } else { usize::MAX });
         }
-        let is_urgent = due.is_some() && !cx.is_overloaded(&self.rate);
+        let is_urgent = due.is_some() && !self.is_overloaded(cx);
         for (place, ranked) in ranked.iter().enumerate() {
             let is_paid = match is_urgent {
                 true => place == 0 || cx.may_search(&self.rate, rung < 3),

@@ -26,6 +26,9 @@ const RARE: (Duration, u32) = (Duration::from_secs(2), 3);
 const HEAVY: (f32, f32) = (0.2, 0.55);
 /// In bytes a second: a payment in ten seconds, and the rate at which there is no more need for a limit.
 const RATES: (f32, f32) = (250.0, 12.5e6);
+/// What each fall leaves a peer besides, in bytes a second, so that shares converge. It shrinks as
+/// the loss grows, since enough peers would overfill a line with that alone.
+const EQUAL_SHARE: f32 = 1000.0;
 /// After so many answers in a row with no queue, the rate doubles in a round. If the loss came with no
 /// queue either, it may have been a fault that has ended, and the rate doubles with each answer: up to what
 /// got through before, or to a modest rate.
@@ -202,7 +205,8 @@ impl Intake {
         match (self.rate(now), &mut self.limit) {
             (Some(_), Some(limit)) if !is_heavy => limit.rate *= 1.0 + (1.0 - loss) / 4.0,
             (rate, _) if is_heavy && (begins || rate.is_some()) => {
-                let rate = (0.8 * delivered.min(rate.unwrap_or(delivered))).max(RATES.0);
+                let kept = 0.8 * delivered.min(rate.unwrap_or(delivered));
+                let rate = (kept + EQUAL_SHARE * (1.0 - loss).powi(2)).max(RATES.0);
                 tracing::trace!(
                     at_ms = now.0 / 1_000_000,
                     loss,

@@ -65,8 +65,7 @@ impl Peer {
         session.knock = Some(piece.message);
         // On a long path, a failover has no time for a round trip more.
         let is_pressed = !leaves_a_failover([rtt, rto]) && message.has_reserve();
-        let is_full =
-            !cx.is_unsteady(&self.rate) && (is_pressed || cx.full_knocks.take(cx.now.mono));
+        let is_full = !self.is_unsteady(cx) && (is_pressed || cx.full_knocks.take(cx.now.mono));
         cx.wake_by(cx.messages[piece.message].session, cx.now.mono + rtt.max(GRAIN));
         Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::backlog::Piece;
+use super::choice::Choice;
 use super::flight::{Cargo, Sent};
 use super::links::Name;
 use super::losses::GRACE;
@@ -56,8 +57,8 @@ pub(super) struct Ladder {
 
 impl Ladder {
     /// Whether the peer keeps to its path, with no copy or probe on another, because the host is swamped.
-    pub fn is_waiting_out(&self, cx: &Context) -> bool {
-        self.rung < 3 && cx.rtt.is_swamped(cx.now.mono)
+    pub fn is_waiting_out(&self, choice: &Choice, cx: &Context) -> bool {
+        self.rung < 3 && choice.patience(cx).is_swamped()
     }
 
     /// The least copies of a packet. Two nearly always avoid one fault; a last try gets many.
@@ -80,6 +81,20 @@ impl Peer {
     /// messages, which can end as "not sent".
     pub fn is_silent(&self, now: Mono) -> bool {
         self.ladder.rung > 2 && now - self.choice.troubled_at >= PROMISE
+    }
+
+    /// Whether its timeouts are more likely a sign of overload than of a failure. Detours would spread it.
+    pub fn is_unsteady(&self, cx: &Context) -> bool {
+        self.choice.patience(cx).is_unsteady() || self.rate.is_held_back(&cx.rate, cx.now.mono)
+    }
+
+    /// Whether they have been false by the dozen, so that the network is slow and not broken.
+    pub fn is_overloaded(&self, cx: &Context) -> bool {
+        self.choice.patience(cx).is_very_unsteady() || self.rate.is_held_back(&cx.rate, cx.now.mono)
+    }
+
+    pub fn is_swamped(&self, cx: &Context) -> bool {
+        self.choice.patience(cx).is_swamped()
     }
 
     fn is_queued(&self, cx: &Context) -> bool {
@@ -149,7 +164,7 @@ impl Peer {
             self.begin(sent, COPIED.0, cx);
         }
         // On long paths there is no time for one rung after the other.
-        let is_late = !cx.is_unsteady(&self.rate) && now + 2 * self.rto(cx) > oldest + PROMISE;
+        let is_late = !self.is_unsteady(cx) && now + 2 * self.rto(cx) > oldest + PROMISE;
         if is_late && !self.ladder.is_late {
             (self.ladder.is_late, self.ladder.copies, self.has_news) = (true, COPIED.1, true);
         }
@@ -201,7 +216,7 @@ impl Peer {
             self.plan_at = self.plan_at.min(sent.at + GRACE);
             self.has_news |= self.choice.current != Some(sent.path);
         }
-        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !cx.is_overloaded(&self.rate) {
+        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !self.is_overloaded(cx) {
             self.has_news = true;
         }
     }
@@ -228,7 +243,7 @@ impl Peer {
             // Messages may not take a barred path, so a probe stands in for their copy.
             let base = self.choice.current.and_then(|key| cx.paths[key].place);
             if let Some(base) = base.filter(|_| ranking.iter().any(|it| it.is_barred))
-                && !self.ladder.is_waiting_out(cx)
+                && !self.ladder.is_waiting_out(&self.choice, cx)
             {
                 let mut cover = self.choice.cover(base, 0, &ranking, cx);
                 cover.insert_many(0, ranking.iter().copied().filter(|it| it.place == base));
@@ -256,7 +271,7 @@ impl Peer {
             }
             return;
         }
-        if cx.is_overloaded(&self.rate) && !cx.searches.take(now) {
+        if self.is_overloaded(cx) && !cx.searches.take(now) {
             // Comparing paths and probing them would add to the overload.
             self.ladder.next_at = now + self.rto(cx).max(RETRY);
             if let Some(current) = self.choice.current.filter(|_| self.ladder.rung > 1) {
@@ -290,9 +305,9 @@ impl Peer {
         ranking.retain(|it| it.key != self.choice.current);
         in_turn(&mut ranking, cx);
         ranking.truncate(match rung {
-            _ if self.ladder.is_waiting_out(cx) => 0,
-            2 if !cx.is_overloaded(&self.rate) => usize::MAX,
-            3 if !cx.rtt.is_swamped(now) => usize::MAX,
+            _ if self.ladder.is_waiting_out(&self.choice, cx) => 0,
+            2 if !self.is_overloaded(cx) => usize::MAX,
+            3 if !self.is_swamped(cx) => usize::MAX,
             _ => FEW,
         });
         if let Some(current) = self.choice.current {
@@ -406,7 +421,7 @@ impl Peer {
     pub fn ask_for_more(&mut self, cx: &mut Context) {
         let (key, now) = (self.choice.route, cx.now.mono);
         // Lookups would make a slow network slower.
-        let is_slow = self.choice.current.is_some() && cx.is_overloaded(&self.rate);
+        let is_slow = self.choice.current.is_some() && self.is_overloaded(cx);
         let route = &mut cx.routes.all[key];
         if route.paths.is_empty() || now < route.ask_at || is_slow {
             return;

@@ -2,7 +2,7 @@
 //!
 //! | Job | Modules |
 //! | --- | --- |
-//! | When to resend | [`ladder`], timed by [`rtt`] over the packets in [`flight`] |
+//! | When to resend | [`ladder`], timed by [`rtt`] and [`patience`] over the packets in [`flight`] |
 //! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the [`evidence`] on the host's [`links`] |
 //! | How much to send | [`rate`], [`window`] and [`intake`], from the [`backlog`] |
 //!
@@ -22,6 +22,7 @@ mod links;
 mod losses;
 mod message;
 mod numbered;
+mod patience;
 mod peer;
 mod rank;
 mod rate;
@@ -132,20 +133,10 @@ pub(super) struct Context {
 }
 
 impl Context {
-    /// Whether the timeouts of a peer with this `rate` are more likely a sign of overload than of a
-    /// failure. Detours would spread it.
-    fn is_unsteady(&self, rate: &Rate) -> bool {
-        self.rtt.is_unsteady(self.now.mono) || rate.is_held_back(&self.rate, self.now.mono)
-    }
-
-    /// Whether they have been false by the dozen, so that the network is slow and not broken.
-    fn is_overloaded(&self, rate: &Rate) -> bool {
-        self.rtt.is_very_unsteady(self.now.mono) || rate.is_held_back(&self.rate, self.now.mono)
-    }
-
-    /// Whether that holds for any peer.
+    /// Whether any peer's network is slow and not broken.
     fn is_crowded(&self) -> bool {
-        self.rtt.is_very_unsteady(self.now.mono) || self.rate.window.is_congested(self.now.mono)
+        let now = self.now.mono;
+        self.rtt.timeouts.patience(now).is_very_unsteady() || self.rate.window.is_congested(now)
     }
 
     /// Pays for a copy or a probe, if that leaves enough for peers to move, and for what is more urgent.

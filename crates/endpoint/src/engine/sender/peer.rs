@@ -109,8 +109,7 @@ impl Peer {
         let (now, ranking) = (cx.now.mono, self.choice.rank(cx));
         (self.has_news, self.planned) = (false, now);
         self.choice.spares.clear();
-        let Some(best) = self.choice.best(&ranking, &self.ladder, cx.is_unsteady(&self.rate), cx)
-        else {
+        let Some(best) = self.choice.best(&ranking, &self.ladder, self.is_unsteady(cx), cx) else {
             self.choice.current = None;
             return ranking;
         };
@@ -139,7 +138,9 @@ impl Peer {
         {
             self.ladder.copies = 0;
         }
-        if self.ladder.copies > 0 && !self.ladder.is_waiting_out(cx) || self.is_protected {
+        if self.ladder.copies > 0 && !self.ladder.is_waiting_out(&self.choice, cx)
+            || self.is_protected
+        {
             let mut open = ranking.clone();
             open.retain(|it| {
                 !it.is_barred || self.ladder.is_late && it.has_answered && it.loss < HEAVY / 2.0
@@ -148,15 +149,15 @@ impl Peer {
                 let spare = self.choice.state(&spare, cx);
                 self.choice.spares.push(spare);
             }
-            self.choice.spares.truncate(if cx.is_unsteady(&self.rate) { 1 } else { usize::MAX });
+            self.choice.spares.truncate(if self.is_unsteady(cx) { 1 } else { usize::MAX });
         }
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
         self.rate.start(rtt - cx.paths[path].rtt.queued(rtt).min(rtt), now);
         let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
         // The host's evidence changes all the time, and tells no peer. Nor does the end of an overload.
-        let review_at = if best.is_barred && !cx.is_overloaded(&self.rate) {
+        let review_at = if best.is_barred && !self.is_overloaded(cx) {
             review_at.min(now + LEAST_MARGIN)
-        } else if !best.is_sound() && self.ladder.is_waiting_out(cx) {
+        } else if !best.is_sound() && self.ladder.is_waiting_out(&self.choice, cx) {
             review_at.min(now + RETRY)
         } else {
             review_at
@@ -249,7 +250,7 @@ impl Peer {
         if is_sudden && rtt > state.rtt.smoothed(&cx.rtt) + RETRY / 2 {
             state.rtt.suspect_step(rtt, now);
         }
-        if !cx.rtt.is_swamped(now) {
+        if !cx.rtt.timeouts.patience(now).is_swamped() && !self.rate.intake.is_limited(now) {
             state.rtt.confirm_step(rtt, state.record.missed, now);
         }
         if self.flight.bytes < SMALL && state.record.heard < now && !is_the_paths {
@@ -276,8 +277,10 @@ impl Peer {
             self.rate.window.reopen(2 * self.flight.bytes, now);
         }
         if sent.charge() > 0 || elsewhere.is_none() {
-            let is_queued =
-                state.rtt.queued(rtt) > LEAST_MARGIN.max(cx.rtt.batching(state.rtt.nodes));
+            // Only heavy loss makes the intake ask, and that speaks for a queue. A late answer may be a stall's.
+            let doubted = if is_late { Duration::ZERO } else { state.rtt.lengthened() };
+            let is_queued = state.rtt.queued(rtt) + doubted
+                > LEAST_MARGIN.max(cx.rtt.batching(state.rtt.nodes));
             let paths = cx.routes.all[self.choice.route].candidates.len();
             self.rate.intake.on_answer(sent, (is_late, is_queued), paths, now);
         }
@@ -300,7 +303,7 @@ impl Peer {
     fn is_outrun(&self, sent: &Sent, cx: &Context) -> bool {
         let others = self.choice.known.iter().filter(|&&key| key != sent.path);
         // In an overload some path is always faster, until it is taken.
-        !cx.rtt.is_very_unsteady(cx.now.mono)
+        !cx.rtt.timeouts.patience(cx.now.mono).is_very_unsteady()
             && others.map(|&key| &cx.paths[key]).any(|it| {
                 it.answered >= sent.at && cx.now.mono - sent.at > it.rtt.smoothed(&cx.rtt) + RETRY
             })
@@ -313,7 +316,7 @@ impl Peer {
         cx.out.stats.false_alarms += 1;
         if state.record.heard < now {
             if !is_the_paths {
-                cx.rtt.on_false_timeout(now);
+                cx.rtt.timeouts.add(state.rtt.exit, now);
             }
             state.record.pardon();
         }

@@ -236,9 +236,20 @@ impl Rate {
 
     /// How long congestion will keep `bytes` from having left. Without any, that is no time at all.
     pub fn time_for(&self, bytes: usize, rtt: Duration, host: &HostRate, now: Mono) -> Duration {
+        self.time_in_windows(bytes, rtt, host, now).max(self.intake.wait_for(bytes, now))
+    }
+
+    /// The same, if the intake lets them pass.
+    pub fn time_in_windows(
+        &self,
+        bytes: usize,
+        rtt: Duration,
+        host: &HostRate,
+        now: Mono,
+    ) -> Duration {
         let turns = if self.shares(host) { host.waiting.len() } else { 0 };
         let at_host = host.window.wait_for(bytes * turns, rtt, now);
-        self.window.wait_for(bytes, rtt, now).max(at_host).max(self.intake.wait_for(bytes, now))
+        self.window.wait_for(bytes, rtt, now).max(at_host)
     }
 
     /// Whether the peer has refused a session as busy of late.

@@ -216,7 +216,7 @@ impl Routes {
             mtu: path.mtu(),
             place: Some(place),
             links: route.links(place).into(),
-            rtt: PathRtt::new(candidate.announced, candidate.nodes),
+            rtt: PathRtt::new(candidate.announced, candidate.nodes, path.hops()[0].egress),
             awaited: 0,
             numbers: 0..0,
             used_at: now,

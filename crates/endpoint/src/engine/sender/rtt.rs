@@ -7,23 +7,21 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
+use tessa_wire::IfId;
 
 use super::PROMISE;
+use super::patience::{FalseTimeouts, Patience};
+use super::record::CHECK;
 
 /// The RTO exceeds the smoothed round trip by four mean deviations (RFC 9002, 6.2.1), within these
 /// limits. The least is what a busy scheduler may cost; the most leaves time for two more rungs.
 pub(super) const LEAST_MARGIN: Duration = Duration::from_millis(30);
-const MARGIN_MS: (f32, f32) = (LEAST_MARGIN.as_millis() as f32, 200.0);
+pub(super) const MARGIN_MS: (f32, f32) = (LEAST_MARGIN.as_millis() as f32, 200.0);
 /// What a node is taken to add to a round trip before anything is measured, and at most.
 const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
 /// A path's samples are believed for this long, or for two round trips. After that only a delay that
 /// has lasted counts, so that one stall does not slow down the next failover of a quiet flow.
 const FRESH: Duration = Duration::from_millis(500);
-/// Each false timeout adds this to every RTO of the host, as each DSACK widens RACK's reordering
-/// window (RFC 8985, 6.2).
-const PATIENCE_MS: f32 = 4.0;
-/// That fades to nothing in this time without another.
-const FADES_IN: Duration = Duration::from_secs(2);
 /// A delay is steady while it changes by less than this share.
 const STEADY: f32 = 0.125;
 
@@ -46,10 +44,7 @@ pub(super) struct HostRtt {
     /// How much of that the samples have seen.
     extra_seen: f32,
     samples: u8,
-    /// The share of recent answers that came after their RTO.
-    late: f32,
-    /// What recent false timeouts add to every RTO, and when the last one was.
-    patience: (f32, Mono),
+    pub timeouts: FalseTimeouts,
 }
 
 impl HostRtt {
@@ -61,43 +56,12 @@ impl HostRtt {
             extra_wait: 0.0,
             extra_seen: 0.0,
             samples: 0,
-            late: 0.0,
-            patience: (0.0, Mono(0)),
+            timeouts: FalseTimeouts::default(),
         }
     }
 
     pub fn set_extra_wait(&mut self, extra: Duration) {
         self.extra_wait = ms(extra);
-    }
-
-    /// A packet was answered after its RTO.
-    pub fn on_false_timeout(&mut self, now: Mono) {
-        self.late += (1.0 - self.late) / 32.0;
-        // One stalled peer must not make the host slow to notice a failure.
-        let (patience, most) =
-            (self.patience(now), if self.late > 0.2 { ms(FADES_IN) } else { MARGIN_MS.1 });
-        self.patience = ((patience + PATIENCE_MS).min(most).max(patience), now);
-    }
-
-    fn patience(&self, now: Mono) -> f32 {
-        let (patience, since) = self.patience;
-        patience * (1.0 - ms(now - since) / ms(FADES_IN)).max(0.0)
-    }
-
-    /// Whether so many timeouts have been false of late that the next one probably is too.
-    pub fn is_unsteady(&self, now: Mono) -> bool {
-        self.patience(now) > 3.0 * PATIENCE_MS
-    }
-
-    /// Whether dozens have been.
-    pub fn is_very_unsteady(&self, now: Mono) -> bool {
-        self.patience(now) > MARGIN_MS.1 / 2.0
-    }
-
-    /// Whether they keep coming although the RTO has its widest margin. The network is then past its
-    /// capacity, and every detour takes more of that.
-    pub fn is_swamped(&self, now: Mono) -> bool {
-        self.patience(now) > MARGIN_MS.1
     }
 
     /// What so many nodes add to a round trip when nothing is congested.
@@ -114,7 +78,7 @@ impl HostRtt {
     /// Takes a sample that its own sender cannot have queued. No single one moves the estimate far,
     /// so that one slow link does not slow down the timers of all paths.
     pub fn observe(&mut self, path: &PathRtt, rtt: Duration) {
-        self.late -= self.late / 64.0;
+        self.timeouts.on_answer();
         self.samples = (self.samples + 1).min(32);
         let gain = 1.0 / f32::from(self.samples + 1);
         let each = (ms(rtt) - path.announced).max(0.0) / f32::from(path.nodes);
@@ -132,6 +96,10 @@ impl HostRtt {
 pub(super) struct PathRtt {
     announced: f32,
     pub nodes: u8,
+    /// Where it leaves this network.
+    pub exit: IfId,
+    /// Its answers in a row that had no need of the host's patience, while that had some.
+    punctual: u8,
     /// The smoothed round trip, less the host's estimate.
     offset: f32,
     /// How much too high the host's estimate is, by another path to the same peer. Most of the host's
@@ -142,6 +110,8 @@ pub(super) struct PathRtt {
     deviation: f32,
     least: f32,
     likely_least: f32,
+    /// How much of `least` is steps that were taken for a longer way.
+    lengthened: f32,
     sampled_at: Mono,
     /// The least sample of the last period that had any, and of the present one, which began then.
     lasting: ([f32; 2], Mono),
@@ -159,17 +129,20 @@ struct Step {
 }
 
 impl PathRtt {
-    pub fn new(announced: Duration, nodes: u8) -> PathRtt {
+    pub fn new(announced: Duration, nodes: u8, exit: IfId) -> PathRtt {
         let (announced, sampled_at) = (ms(announced), Mono(0));
         PathRtt {
             announced,
             nodes,
+            exit,
+            punctual: 0,
             offset: 0.0,
             overrated: 0.0,
             compared_at: f32::MAX,
             deviation: 0.0,
             least: f32::MAX,
             likely_least: f32::MAX,
+            lengthened: 0.0,
             sampled_at,
             lasting: ([f32::MAX; 2], sampled_at),
             step: None,
@@ -182,8 +155,13 @@ impl PathRtt {
         // An estimate that is far off says nothing of the noise, and should not linger.
         let is_far = error.abs() > self.margin(0.0, host) / 2.0 + MARGIN_MS.0 / 2.0;
         let is_step = is_far && (is_late || self.least == f32::MAX || error < 0.0);
+        let is_punctual =
+            error < self.margin(0.0, host) && host.timeouts.patience(now).is_unsteady();
+        let answers = u8::from(self.sampled_at < now);
+        self.punctual = if is_punctual { self.punctual.saturating_add(answers) } else { 0 };
         self.offset += if is_step { error } else { error / 8.0 };
         self.deviation += (error.abs().min(MARGIN_MS.1 / 4.0) - self.deviation) / 8.0;
+        self.lengthened = (self.lengthened - (self.least - ms(rtt)).max(0.0)).max(0.0);
         self.least = self.least.min(ms(rtt));
         self.compared_at = self.compared_at.min(self.smoothed_ms(host));
         self.sampled_at = now;
@@ -210,6 +188,11 @@ impl PathRtt {
     /// How much of a sample was spent waiting somewhere.
     pub fn queued(&self, rtt: Duration) -> Duration {
         from_ms(ms(rtt) - self.least.min(self.likely_least))
+    }
+
+    /// The delay that it takes for the way's own, but which may be a queue that never drains.
+    pub fn lengthened(&self) -> Duration {
+        from_ms(self.lengthened)
     }
 
     /// Whether a queue stands on it, beyond the usual noise.
@@ -241,7 +224,7 @@ impl PathRtt {
     /// Adds `step` to its round trip with no queue.
     pub fn lengthen(&mut self, step: Duration) {
         (self.least, self.likely_least) = (self.least.min(self.likely_least) + ms(step), f32::MAX);
-        self.step = None;
+        (self.step, self.lengthened) = (None, self.lengthened + ms(step));
     }
 
     /// Takes what `other`, to the same peer, says of the round trip with no queue. A path that is first
@@ -282,6 +265,14 @@ impl PathRtt {
         4.0 * (slower_by - MARGIN_MS.0) > self.smoothed_ms(host)
     }
 
+    /// The host's patience, unless the late answers came by other ways, or its own show that it is spared.
+    pub fn patience(&self, host: &HostRtt, now: Mono) -> Patience {
+        match self.punctual < CHECK {
+            true => host.timeouts.patience_at(self.exit, now),
+            false => Patience::default(),
+        }
+    }
+
     pub fn rto(&self, host: &HostRtt, now: Mono) -> Duration {
         let (mut smoothed, mut own) = (self.smoothed_ms(host), self.deviation);
 
@@ -291,13 +282,13 @@ impl PathRtt {
 
         let unseen = 1.5 * (host.extra_wait - host.extra_seen) * f32::from(self.nodes);
         let margin = self.margin(own, host).max(MARGIN_MS.0 + unseen);
-        from_ms(smoothed + margin.min(MARGIN_MS.1).max(host.patience(now)))
+        from_ms(smoothed + margin.min(MARGIN_MS.1).max(self.patience(host, now).ms))
     }
 
     /// When a packet that left at `sent` is overdue. The whole RTO is for a path whose answers keep
     /// coming, as behind a queue. A silent one is not given far more than the delay that lasts.
     pub fn due(&self, sent: Mono, rto: Duration, host: &HostRtt) -> Mono {
-        let margin = host.patience(sent).max(MARGIN_MS.1);
+        let margin = self.patience(host, sent).ms.max(MARGIN_MS.1);
         let silent_at = self.sampled_at + from_ms(margin);
         (sent + rto).min(silent_at.max(sent + from_ms(self.lasting_ms(host) + margin)))
     }

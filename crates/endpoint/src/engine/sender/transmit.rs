@@ -80,7 +80,7 @@ impl Peer {
             self.ladder.rung > 0
                 || self.flight.bytes > 0 && self.choice.current.is_some_and(is_slow)
         };
-        match cx.rtt.is_swamped(now) && is_behind() {
+        match self.is_swamped(cx) && is_behind() {
             true => now + RETRY,
             false => self.rate.intake.next_at(now),
         }
@@ -88,7 +88,7 @@ impl Peer {
 
     /// Sends the probes that the intake asks for. Returns when it will ask for more.
     fn scout(&mut self, path: PathKey, cx: &mut Context) -> Mono {
-        if cx.rtt.is_swamped(cx.now.mono) {
+        if self.is_swamped(cx) {
             return cx.now.mono + RETRY;
         }
         loop {
@@ -176,8 +176,12 @@ impl Peer {
             let least = (rto + RETRY).min((message.deadline - message.submitted) / 2);
             let is_late =
                 now - message.submitted > rtt / 2 && now + least.max(rtt) > message.deadline;
-            let needed = self.rate.time_for(piece.len as usize, rtt, &cx.rate, now);
-            let is_crowded = self.rate.is_refusing(now) || cx.rtt.is_swamped(now);
+            // However low its rate, a peer gets a payment through now and then. Nothing else would raise that.
+            let needed = match piece.is_large || now - self.sent_at <= 3 * PROMISE {
+                true => self.rate.time_for(piece.len as usize, rtt, &cx.rate, now),
+                false => self.rate.time_in_windows(piece.len as usize, rtt, &cx.rate, now),
+            };
+            let is_crowded = self.rate.is_refusing(now) || self.is_swamped(cx);
             let is_stale = !piece.is_large && is_crowded && now - message.submitted > PROMISE;
             // A window that has only just shrunk will have grown again long before a large message ends.
             let is_lasting = !piece.is_large || self.rate.window.is_overloaded(now);

@@ -102,7 +102,7 @@ impl Peer {
             picked.extend(Some(own).filter(is_open));
             let is_contested =
                 !own.is_sound() || own.is_suspect && self.choice.losses.all.len() > 1;
-            if is_contested && !cx.is_unsteady(&self.rate) {
+            if is_contested && !self.is_unsteady(cx) {
                 let mut rivals: Vec<_> =
                     others().filter(|it| !it.is_noticed).filter(is_open).collect();
                 rivals.retain(|it| !it.has_answered || record(it).run < CHECK);
@@ -214,7 +214,7 @@ impl Peer {
     pub fn go_on_trial(&mut self, cx: &mut Context) {
         let now = cx.now.mono;
         self.trials.next_at = Mono::NEVER;
-        if cx.rtt.is_swamped(now) {
+        if self.is_swamped(cx) {
             // What it saved meanwhile would fill the queue again as soon as that has drained.
             cx.trials.spend(cx.trials.available(now), now);
         }
@@ -238,7 +238,7 @@ impl Peer {
                     .max()
                     .unwrap_or(0),
             };
-            let is_paid = match self.trials.is_leisurely || cx.is_overloaded(&self.rate) {
+            let is_paid = match self.trials.is_leisurely || self.is_overloaded(cx) {
                 true => cx.trials.take_spare(now),
                 false => cx.trials.take(now),
             };
