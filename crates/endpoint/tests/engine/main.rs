@@ -9,16 +9,22 @@ mod forbidden;
 mod forgery;
 mod knocks;
 mod lines;
+mod notices;
 mod outcomes;
 mod overload;
 mod policy;
+mod protected;
 mod restraint;
+mod search;
+mod seeded;
 mod silence;
 
 use std::time::Duration;
 
-use tessa_endpoint::sim::World;
+use tessa_endpoint::sim::{Fault, World};
 use tessa_endpoint::{IsdAs, Outcome};
+use tessa_wire::scmp::ScmpError;
+use tessa_wire::{Header, Packet, RawPath, Scmp};
 
 const ALICE: IsdAs = IsdAs::new(1, 1);
 const BOB: IsdAs = IsdAs::new(1, 2);
@@ -53,6 +59,40 @@ fn warmed(links: &[(IsdAs, IsdAs, u64)]) -> World {
     world.run(SECOND);
     assert_all_delivered(&world, SECOND);
     world
+}
+
+/// Fifty paths of about 100 ms. All but the slowest cross link 1, and the slowest shares links
+/// with the others while they share no more with each other.
+fn one_way_out_of_fifty() -> World {
+    let mut links = vec![(ALICE, NEAR, 30), (ALICE, FAR, 40), (FAR, BOB, 60)];
+    for asn in 2..=50 {
+        links.extend([(NEAR, IsdAs::new(2, asn), 30), (IsdAs::new(2, asn), BOB, 35)]);
+    }
+    let world = warmed(&links);
+    assert_eq!(world.paths(ALICE, BOB, &Default::default()).len(), 50);
+    world
+}
+
+/// Forty paths that share no link, each slower than the one before. The first `cut` of them are cut.
+fn forty_ways(cut: u16) -> World {
+    let way = |asn| [(ALICE, IsdAs::new(2, asn), 20), (IsdAs::new(2, asn), BOB, asn)];
+    let mut world = warmed(&(1..=40).flat_map(way).collect::<Vec<_>>());
+    (1..=cut).for_each(|way| world.link(2 * way).faults = [Fault::CUT; 2]);
+    world
+}
+
+/// A router's notice that link 1 is down, quoting `packet`.
+fn link_down_notice(packet: &[u8]) -> Vec<u8> {
+    notice_of(1, packet)
+}
+
+fn notice_of(interface: u16, packet: &[u8]) -> Vec<u8> {
+    let (src, dst) = Packet::parse(packet).unwrap().addresses().unwrap();
+    let error = ScmpError::InterfaceDown { isd_as: ALICE, interface };
+    let mut notice = Vec::new();
+    Header::new(dst, src, &RawPath::empty())
+        .write_scmp(&mut notice, &Scmp::Error { error, quote: packet });
+    notice
 }
 
 /// Sends a message of `len` bytes from Alice to Bob every `gap`, for `duration`.

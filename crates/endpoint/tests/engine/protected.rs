@@ -1,0 +1,39 @@
+//! A protected flow keeps two paths that work.
+
+use tessa_endpoint::sim::Fault;
+
+use super::*;
+
+#[test]
+fn a_stall_of_the_receiver_leaves_a_protected_flow_both_its_paths() {
+    let mut world = diamond();
+    let send = |world: &mut World, duration: Duration| {
+        for _ in 0..duration.as_millis() / 20 {
+            world.send_as(ALICE, BOB, 100, |it| it.protected = true);
+            world.run(ms(20));
+        }
+    };
+    send(&mut world, SECOND);
+    world.stall(BOB, ms(400));
+    send(&mut world, SECOND);
+    let first = world.messages.len();
+    send(&mut world, 2 * SECOND);
+    assert!(world.messages[first..].iter().all(|it| it.packets.len() == 2));
+}
+
+#[test]
+fn protected_copies_leave_a_cut_link_too() {
+    let third = IsdAs::new(4, 1);
+    let ways = [(NEAR, 10), (FAR, 12), (third, 14)];
+    let mut world =
+        warmed(&ways.map(|(via, delay)| [(ALICE, via, delay), (via, BOB, delay)]).concat());
+    let cut = world.now.mono + SECOND;
+    for tick in 0..200 {
+        world.link(4).faults = [if tick < 50 { Fault::default() } else { Fault::CUT }; 2];
+        world.send_as(ALICE, BOB, 100, |it| it.protected = true);
+        world.run(ms(20));
+    }
+    let last_use = world.messages.iter().filter_map(|it| it.last_use(4)).max().unwrap();
+    assert!(last_use > cut && last_use - cut < SECOND);
+    assert_eq!(world.messages.last().unwrap().packets.len(), 2);
+}

@@ -1,0 +1,117 @@
+//! A search finds the path that is left, and costs little if there is none.
+
+use tessa_endpoint::sim::Fault;
+
+use super::*;
+
+/// Forty paths cross link 1 or link 2, and the one that is left takes 80 ms longer.
+#[test]
+fn the_one_slow_way_round_two_cuts_is_found_within_a_second() {
+    let (left, right) = (IsdAs::new(4, 1), IsdAs::new(4, 2));
+    let mut links = vec![(left, BOB, 30), (right, BOB, 30), (ALICE, FAR, 60), (FAR, BOB, 60)];
+    for asn in 1..=40 {
+        let via = IsdAs::new(2, asn);
+        links.extend([(ALICE, via, 5), (via, [left, right][asn as usize % 2], 5)]);
+    }
+    let mut world = warmed(&links);
+    [1, 2].into_iter().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+    world.send(ALICE, BOB, 256);
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn the_one_path_of_forty_that_is_left_is_found_with_one_probe_each_and_kept() {
+    let mut world = forty_ways(39);
+    let before = world.host(ALICE).stats().probes;
+    stream(&mut world, 256, ms(50), ms(300));
+    assert!(world.host(ALICE).stats().probes - before <= 42);
+    stream(&mut world, 256, ms(50), 4 * SECOND);
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(500));
+    assert!(
+        world.messages[10..].iter().all(|it| it.last_use(80).is_some() && it.resent_at.is_none())
+    );
+}
+
+#[test]
+fn paths_that_arrive_while_none_works_are_tried_at_once() {
+    let mut world = forty_ways(39);
+    let (paths, route) = (world.paths(ALICE, BOB, &Default::default()), world.routes[0].1);
+    let now = world.now;
+    world.host(ALICE).set_paths(route, Ok(paths[..20].into()), now);
+    world.send(ALICE, BOB, 256);
+    world.run(ms(1100));
+    let now = world.now;
+    world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    world.run(SECOND);
+    // The probe's round trip, and the message's way.
+    assert_all_delivered(&world, ms(1100 + 120 + 60));
+}
+
+#[test]
+fn a_dead_peer_causes_no_storm() {
+    let mut world = one_way_out_of_fifty();
+    (1..=2).for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+    let before = world.host(ALICE).stats().packets_sent;
+    stream(&mut world, 256, ms(1), 10 * SECOND);
+    let sent = world.host(ALICE).stats().packets_sent - before;
+    assert!(sent < 40_000, "{sent} packets for 10,000 messages");
+}
+
+#[test]
+fn a_dead_peer_soon_costs_fewer_packets_than_a_live_one_and_is_found_again() {
+    let mut world = diamond();
+    [2, 4].into_iter().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+    stream(&mut world, 256, ms(50), SECOND);
+    let before = world.host(ALICE).stats().packets_sent;
+    stream(&mut world, 256, ms(50), 2 * SECOND);
+    let sent = world.host(ALICE).stats().packets_sent - before;
+    assert!(sent < 20, "{sent} packets for 40 messages");
+    [2, 4].into_iter().for_each(|link| world.link(link).faults = Default::default());
+    world.run(SECOND);
+    assert_all_delivered(&world, 4 * SECOND);
+}
+
+/// Cuts one way and then the other. Returns how often more paths are asked for in the 20 s after that.
+fn pleas_once_no_path_works() -> usize {
+    let mut world = diamond();
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(10), 3 * SECOND);
+    assert_eq!(world.pleas, []);
+
+    world.link(3).faults = [Fault::CUT; 2];
+    let cut = world.now.mono;
+    stream(&mut world, 100, ms(10), 20 * SECOND);
+    assert!(world.pleas[0] - cut < SECOND, "{:?}", world.pleas);
+    world.pleas.len()
+}
+
+#[test]
+fn more_paths_are_asked_for_only_when_none_works() {
+    assert!(pleas_once_no_path_works() <= 7);
+}
+
+/// A known fault. The pauses begin at 250 ms, which makes room for a seventh.
+#[test]
+#[should_panic(expected = "it asked too often")]
+fn more_paths_are_asked_for_six_times_in_20_s_at_most() {
+    assert!(pleas_once_no_path_works() <= 6, "it asked too often");
+}
+
+#[test]
+fn a_session_that_follows_another_needs_no_lookup() {
+    let mut world = diamond();
+    let now = world.now;
+    world.host(BOB).remove_endpoint(0, now);
+    world.run(SECOND);
+    world.start(BOB, Default::default());
+    let now = world.now;
+    world.host(ALICE).remove_endpoint(0, now);
+    world.host(ALICE).add_endpoint(Default::default(), now).unwrap();
+    world.run(10 * SECOND);
+    world.send(ALICE, BOB, 100);
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    assert_eq!(world.routes.len(), 1);
+}

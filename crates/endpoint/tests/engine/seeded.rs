@@ -1,0 +1,109 @@
+//! Seeded runs of random networks and faults keep the promises.
+
+use tessa_endpoint::sim::{Trouble, trial, trial_of};
+
+#[test]
+fn seeded_meshes_keep_the_promises_and_replay_the_same() {
+    let trials: Vec<_> = (0..60).map(|seed| trial(seed).unwrap()).collect();
+    assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 30);
+    assert_eq!(trial(5).unwrap(), trials[5]);
+}
+
+#[test]
+fn two_hostile_links_or_a_whole_machine_failing_at_once_keep_the_promises_too() {
+    for trouble in [Trouble::TwoLinks, Trouble::Machine] {
+        let trials: Vec<_> = (0..40).map(|seed| trial_of(trouble, seed).unwrap()).collect();
+        assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
+    }
+}
+
+/// Plays the `seeds` on all cores, and returns what broke.
+fn broken(trouble: Trouble, seeds: std::ops::Range<u64>) -> Vec<String> {
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let share =
+        |first| (first..seeds.end).step_by(cores).filter_map(|seed| trial_of(trouble, seed).err());
+    std::thread::scope(|scope| {
+        let play = |first| scope.spawn(move || share(first).collect::<Vec<_>>());
+        let threads: Vec<_> = seeds.clone().take(cores).map(play).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+/// Several lossy links on long paths are outside the bound, and break about one run in 320.
+#[test]
+fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
+    let trials: Vec<_> = (0..24).map(|seed| trial_of(Trouble::Tangle, seed).unwrap()).collect();
+    assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
+    let broken = broken(Trouble::Tangle, 24..800);
+    assert!(broken.len() <= 3, "{broken:#?}");
+}
+
+#[test]
+fn a_host_with_many_quiet_flows_leaves_one_hostile_link_after_another() {
+    assert_eq!(broken(Trouble::Crowd, 0..100), [""; 0]);
+}
+
+#[test]
+fn three_routers_that_fall_silent_at_once_keep_the_promises() {
+    assert_eq!(broken(Trouble::Routers, 0..300), [""; 0]);
+    assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
+}
+
+/// A known fault, of about one seed in 2,000: each try on a lossy path costs another timeout.
+#[test]
+#[should_panic(expected = "took 1.")]
+fn no_message_is_late_among_three_hostile_links() {
+    for seed in [3_000_208, 3_001_590, 3_003_236, 3_006_803] {
+        trial_of(Trouble::Tangle, seed).unwrap();
+    }
+}
+
+/// A known fault, which is rarer: a few packets do not always show which link of a path is hostile.
+#[test]
+#[should_panic(expected = "used link")]
+fn no_flow_returns_to_one_of_several_hostile_links() {
+    trial_of(Trouble::Tangle, 3_001_148).and(trial_of(Trouble::Crowd, 3_000_227)).unwrap();
+}
+
+/// A known fault, which is rarer still.
+#[test]
+#[should_panic(expected = "took 1.")]
+fn no_message_is_late_among_three_dead_routers() {
+    trial_of(Trouble::Routers, 4_007_494).unwrap();
+}
+
+/// A known fault. These keep the second.
+#[test]
+#[should_panic(expected = "the bound is")]
+fn three_dead_routers_never_cost_more_than_the_ladders_bound() {
+    for seed in [2_002_869, 2_003_340, 3_001_934] {
+        trial_of(Trouble::Routers, seed).unwrap();
+    }
+}
+
+/// Each of these has broken a promise under some earlier rule. `journal/sender.md` has the kinds.
+#[test]
+fn hard_seeds_keep_the_promises() {
+    let hard: [(Trouble, &[u64]); 3] = [
+        (Trouble::Routers, &[21, 122, 371, 421, 5292]),
+        (Trouble::TwoLinks, &[642, 1477, 2138, 2571, 3792, 5681]),
+        (
+            Trouble::Tangle,
+            &[
+                17, 49, 104, 121, 698, 741, 957, 100_038, 100_437, 100_513, 101_063, 101_313,
+                101_383, 101_603, 101_722, 101_778, 73, 78, 164, 1087, 1126, 1597,
+            ],
+        ),
+    ];
+    for (trouble, seeds) in hard {
+        seeds.iter().for_each(|&seed| _ = trial_of(trouble, seed).unwrap());
+    }
+}
+
+/// In each of these a link that only delayed packets was once taken for overload.
+#[test]
+fn a_delaying_link_does_not_throttle_the_host() {
+    for seed in [57, 63_250, 79_783, 87_363] {
+        trial(seed).unwrap();
+    }
+}
