@@ -149,6 +149,14 @@ impl LinkStates {
         self.records.values()
     }
 
+    /// FNV-1a over the members and their numbers. A collision only delays what a report brings anyway.
+    pub fn digest(&self) -> u64 {
+        let words = self.iter().flat_map(|state| [state.isd_as().0, state.number()]);
+        words.fold(0xcbf2_9ce4_8422_2325, |hash, word| {
+            (hash ^ word).wrapping_mul(0x100_0000_01b3).rotate_left(29)
+        })
+    }
+
     /// Whether this end says that its link is down. The other end may say so instead.
     pub fn is_down(&self, isd_as: IsdAs, interface: IfId) -> bool {
         self.down.contains(&(isd_as, interface))

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
-use tessa_path::{LinkState, LinkStates};
+use tessa_path::LinkState;
 use tessa_proto::tessa::links::{Digest, Have, States, Want, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::Record;
 use tessa_wire::{IsdAs, LinkTo};
 
 use super::damping::is_cut_off;
-use super::send;
+use super::{send, siblings};
 use crate::context::{Cx, Event, Sender};
 
 /// The time between two floods doubles while changes keep coming, so that one cut spreads at once
@@ -35,6 +35,8 @@ pub(super) struct Flood {
     changed: BTreeSet<IsdAs>,
     /// The neighbours that are known to hold a changed link state, by its signer.
     known_to: BTreeSet<(IsdAs, IsdAs)>,
+    /// The signers of link states that came from hosts. The cores may have forgotten those too.
+    pub handed_in: BTreeSet<IsdAs>,
     parked: VecDeque<(Sender, LinkState)>,
     budget: Budget,
     gap: Duration,
@@ -104,14 +106,28 @@ impl Flood {
             return;
         }
         let verdict = cx.verifier.verify(&cx.trust, state.clone(), cx.now.wall);
-        cx.links.has_stray_state |= signer == cx.me && verdict.is_err();
+        let is_from_host = matches!(sender.peer, Peer::Host(_));
+        if signer == cx.me && verdict.is_err() {
+            cx.links.has_stray_state = true;
+            // A host may be connected to standbys alone.
+            for sibling in siblings(cx).filter(|_| is_from_host) {
+                send(cx, sibling, Kind::States(States { states: vec![state.bytes().clone()] }));
+            }
+        }
         match verdict {
             Ok(state) => {
                 *self.budget.signed.entry(signer).or_default() += 1;
                 self.known_to.insert((signer, from));
                 let link = sender.interface.and_then(|id| cx.member.topology.interface(id));
                 let is_from_parent = link.is_some_and(|link| link.link_to == LinkTo::Parent);
-                if cx.watches_links || cx.member.topology.core || signer == cx.me || is_from_parent
+                if is_from_host && !cx.member.topology.core {
+                    self.handed_in.insert(signer);
+                }
+                if cx.watches_links
+                    || cx.member.topology.core
+                    || signer == cx.me
+                    || is_from_parent
+                    || is_from_host
                 {
                     cx.store.share([Record::LinkState(state)], cx.now);
                 } else {
@@ -207,11 +223,11 @@ pub(super) fn on_connected(cx: &mut Cx, peer: Peer) {
 
 /// Finds out what `peer` lacks, and sends it that.
 pub(super) fn compare(cx: &mut Cx, peer: Peer) {
-    send(cx, peer, Kind::Digest(Digest { hash: digest(cx.store.link_states()) }));
+    send(cx, peer, Kind::Digest(Digest { hash: cx.store.link_states().digest() }));
 }
 
 pub(super) fn on_digest(cx: &mut Cx, from: Sender, theirs: Digest) {
-    if theirs.hash != digest(cx.store.link_states()) {
+    if theirs.hash != cx.store.link_states().digest() {
         ask_for_news(cx, from.peer);
     }
 }
@@ -237,14 +253,6 @@ pub(super) fn on_have(cx: &mut Cx, from: Sender, have: &Have) {
 
 pub(super) fn on_want(cx: &mut Cx, from: Sender, want: Want) {
     send_those(cx, from.peer, want.members.into_iter().map(IsdAs).collect::<BTreeSet<_>>());
-}
-
-/// FNV-1a over words. A collision only delays what a report brings anyway.
-pub(super) fn digest(states: &LinkStates) -> u64 {
-    let words = states.iter().flat_map(|state| [state.isd_as().0, state.number()]);
-    words.fold(0xcbf2_9ce4_8422_2325, |hash, word| {
-        (hash ^ word).wrapping_mul(0x100_0000_01b3).rotate_left(29)
-    })
 }
 
 fn send_states(cx: &mut Cx, peer: Peer, wanted: impl Fn(&LinkState) -> bool) {

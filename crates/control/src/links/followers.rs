@@ -46,7 +46,7 @@ impl Followers {
     pub fn on_report(&mut self, cx: &mut Cx, peer: Peer, report: &Report) {
         let now = cx.now.mono;
         let earlier = self.each.remove(&peer).filter(|it| now < it.reported_at + LEFT_AFTER);
-        let is_behind = || report.digest != Some(flood::digest(cx.store.link_states()));
+        let is_behind = || report.digest != Some(cx.store.link_states().digest());
         let (told, turn) = match earlier {
             Some(it) if it.told < self.last_change && is_behind() => (it.told, it.turn),
             None if is_behind() => {

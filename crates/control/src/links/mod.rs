@@ -95,9 +95,9 @@ impl Links {
         let Some(kind) = message.kind else { return };
         match (kind, from.peer) {
             (Kind::Subscribe(_), Peer::Host(_)) => self.flood.subscribe(cx, from.peer),
-            (Kind::Subscribe(_), _) | (_, Peer::Host(_)) => {}
             (Kind::States(states), _) => self.flood.on_states(cx, from, states),
             (Kind::Digest(digest), _) => flood::on_digest(cx, from, digest),
+            (Kind::Subscribe(_), _) | (_, Peer::Host(_)) => {}
             (Kind::Have(have), _) => flood::on_have(cx, from, &have),
             (Kind::Want(want), _) => flood::on_want(cx, from, want),
             (Kind::Report(report), _) => {
@@ -180,6 +180,7 @@ impl Module for Links {
     fn poll(&mut self, cx: &mut Cx) -> Mono {
         let own = self.own.poll(cx);
         let flood = self.flood.poll(cx).min(self.followers.poll(cx)).min(self.apart.poll(cx));
+        self.reports.hand_up(cx, &mut self.flood.handed_in);
         self.reports.poll(cx, self.own.confirmed());
         own.min(flood).min(self.gather.poll(cx)).min(self.clock.poll(cx))
     }

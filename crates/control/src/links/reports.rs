@@ -4,7 +4,7 @@
 //! before the member received it, so the core never takes a report for newer than it is, however
 //! long either message was held up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -71,6 +71,15 @@ impl Reports {
         self.has_news |= cx.watches_links && !cx.member.topology.core;
     }
 
+    /// Sends these members' link states to the cores, and takes them out once one is reached.
+    pub fn hand_up(&self, cx: &mut Cx, members: &mut BTreeSet<IsdAs>) {
+        if !members.is_empty() {
+            let cores = self.reach_cores(cx).0;
+            cores.iter().for_each(|&core| flood::send_those(cx, core, members.iter().copied()));
+            members.retain(|_| cores.is_empty());
+        }
+    }
+
     pub fn poll(&mut self, cx: &mut Cx, confirmed: Option<(u64, Mono)>) {
         if mem::take(&mut self.has_news) {
             for core in self.reach_cores(cx).0 {
@@ -94,7 +103,7 @@ impl Reports {
         }
         self.rounds += usize::from(is_new);
         let (cores, enough) = self.reach_cores(cx);
-        let digest = Some(flood::digest(cx.store.link_states()));
+        let digest = Some(cx.store.link_states().digest());
         // The parents vouch for the links of a member without children too, so its cores take turns.
         let has_children = cx.member.topology.interfaces().any(|it| it.link_to == LinkTo::Child);
         for (place, &core) in cores.iter().enumerate() {

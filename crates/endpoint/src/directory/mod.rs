@@ -15,6 +15,7 @@ mod host;
 mod lookups;
 mod news;
 mod refresh;
+mod reminders;
 mod replicas;
 mod route;
 mod routes;
@@ -44,6 +45,7 @@ use self::doubts::Doubts;
 use self::fetch::{Fetcher, Owner};
 use self::host::Host;
 pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
+use self::reminders::Reminders;
 use self::replicas::Replicas;
 use self::route::{RECENT, RouteState, Step};
 use self::routes::Routes;
@@ -104,6 +106,7 @@ pub struct Directory {
     refused_base: Option<TrcId>,
     replicas: Vec<SocketAddr>,
     doubts: Doubts,
+    reminders: Reminders,
     /// When a ban was last lifted, as far as routes have been told.
     lifting: Option<Wall>,
     /// When routes hear of link states, and whether links went down and came up.
@@ -155,6 +158,7 @@ impl Directory {
             next_sweep: now.mono,
             generation,
             doubts,
+            reminders: Reminders::default(),
             lifting: None,
             links_news: None,
             concerned: BTreeSet::new(),
@@ -341,6 +345,11 @@ impl Directory {
                 let states = states.states.iter().take(LinkState::PER_MESSAGE);
                 states.for_each(|state| self.on_link_state(state, now));
             }
+            Body::Links(LinksMessage { kind: Some(links_message::Kind::Have(have)) }) => {
+                for body in reminders::lacking(&self.host, &have, now) {
+                    self.fetcher.replicas.send(replica, body, &self.host.trust);
+                }
+            }
             _ => {}
         }
     }
@@ -390,6 +399,8 @@ impl Directory {
         self.fetcher.flush(&self.host.trust, now.mono);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));
         deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));
+        let replicas = &mut self.fetcher.replicas;
+        deadline = deadline.min(self.reminders.poll(&self.host, replicas, now.mono));
         if !self.fetcher.ended.is_empty() || deadline <= now.mono {
             // Time spent on its own work is no sign of a starved machine.
             self.deadline = Mono::NEVER;
@@ -437,6 +448,7 @@ impl Directory {
             (news.1, news.2) = (news.1 || down, news.2 || !down);
         }
         self.host.link_states.insert(state);
+        self.reminders.on_news(now.mono);
     }
 
     fn follow_links(&mut self, now: Now) -> Mono {

@@ -1,6 +1,6 @@
 //! Which replicas a host is connected to, and which of them it asks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -50,6 +50,8 @@ pub(super) struct Replicas {
     standby_from: Mono,
     /// When the primary was last called because it was quiet.
     idle_call: Mono,
+    /// Those with which no link states have been compared on their present connection.
+    uncompared: BTreeSet<usize>,
     pub currency: Currency,
     pub outputs: VecDeque<Output>,
 }
@@ -83,6 +85,7 @@ impl Replicas {
             home: None,
             standby_from: now + STANDBY_AFTER,
             idle_call: now,
+            uncompared: BTreeSet::new(),
             currency: Currency::new(count.max(1), now),
             outputs: VecDeque::new(),
         }
@@ -196,6 +199,13 @@ impl Replicas {
         self.outputs.push_back(Output::Send(replica, body));
     }
 
+    /// The replicas that have been connected to since the last call, or else `all` that are now.
+    pub fn take_uncompared(&mut self, all: bool) -> Vec<usize> {
+        let new = std::mem::take(&mut self.uncompared);
+        let open = (0..self.count()).filter(|&replica| self.closed_until[replica].is_none());
+        open.filter(|replica| all || new.contains(replica)).collect()
+    }
+
     pub fn on_closed(&mut self, replica: usize, now: Mono) {
         self.currency.on_closed(replica);
         if let Some(state) = self.closed_until.get_mut(replica) {
@@ -254,6 +264,7 @@ impl Replicas {
     /// Subscribes first, so that keys and link states arrive ahead of the answers that need them.
     fn connect(&mut self, replica: usize, trust: &TrustStore) {
         if self.closed_until.get_mut(replica).and_then(Option::take).is_some() {
+            self.uncompared.insert(replica);
             let links = LinksMessage { kind: Some(links_message::Kind::Subscribe(Subscribe {})) };
             self.outputs.extend([
                 Output::Connect(replica),

@@ -103,3 +103,74 @@ fn a_restarted_member_dials_its_many_peers_one_by_one() {
     });
     assert!(dialled[0] <= 5 && dialled[1] == 10, "{dialled:?}");
 }
+
+/// Cuts a link, and restarts these members' replicas before they have written that down.
+fn forget_a_cut(script: &mut Script, (signer, link): (&str, IfId), members: &[&str], host: &str) {
+    script.run_ms(15_000);
+    let cut = Fault::Cut(script.slot(signer, link));
+    script.world.begin(cut);
+    script.run_ms(3_000);
+    assert!(script.world.directory(script.host(host)).0.is_down(ia(signer), link));
+    let replicas = members.iter().flat_map(|it| script.world.replicas_of(ia(it)));
+    let kills = Vec::from_iter(replicas.map(|it| Fault::Kill(it, DiskAfter::Kept)));
+    kills.iter().for_each(|&kill| script.world.begin(kill));
+    script.world.end(cut);
+    script.run_ms(2_000);
+    kills.iter().for_each(|&kill| script.world.end(kill));
+}
+
+#[test]
+fn a_down_that_only_its_signers_hosts_remember_is_taken_back() {
+    let mut script = Script::new();
+    forget_a_cut(&mut script, (D, 1), &[D], D);
+    script.run_ms(2_000);
+    assert!(!script.world.directory(script.host(D)).0.is_down(ia(D), 1));
+}
+
+#[test]
+fn a_down_that_only_another_members_host_remembers_is_taken_back() {
+    let mut script = Script::new();
+    let others = [A, B, C, E, X, Y].map(|it| Fault::Pause(script.host(it)));
+    others.into_iter().for_each(|pause| script.world.begin(pause));
+    forget_a_cut(&mut script, (Y, 2), &[A, B, C, D, E, X, Y], D);
+    script.run_ms(5_000);
+    let (directory, _) = script.world.directory(script.host(D));
+    assert!(!directory.is_down(ia(Y), 2) && !directory.is_down(ia(E), 3));
+}
+
+/// No connection of the host opens or ends, since the signer's machine stops without a word.
+#[test]
+fn a_down_that_its_signer_told_no_sibling_is_taken_back() {
+    let mut script = Script::new();
+    script.run_ms(15_000);
+    let [speaker, second, third] = [0, 1, 2].map(|at| script.replica(D, at));
+    (0..3).for_each(|replica| script.ask(D, Some(replica), A));
+    script.run_ms(1_000);
+    let cut = Fault::Cut(script.slot(D, 1));
+    script.world.begin(cut);
+    let siblings = [second, third].map(Fault::Pause);
+    siblings.into_iter().for_each(|pause| script.world.begin(pause));
+    [second, third].into_iter().for_each(|it| script.world.begin(Fault::Block(speaker, it)));
+    script.run_ms(3_000);
+    assert!(script.world.directory(script.host(D)).0.is_down(ia(D), 1));
+    script.world.begin(Fault::Pause(speaker));
+    script.world.end(cut);
+    script.run_ms(2_000);
+    siblings.into_iter().for_each(|pause| script.world.end(pause));
+    script.run_ms(5_000);
+    assert!(!script.world.directory(script.host(D)).0.is_down(ia(D), 1));
+}
+
+#[test]
+fn a_forgotten_down_under_a_replaced_key_is_taken_back() {
+    let mut script = Script::new();
+    script.checker.rolled_over = true;
+    let host = Fault::Pause(script.host(D));
+    forget_a_cut(&mut script, (D, 1), &[D], D);
+    script.world.begin(host);
+    script.world.roll_over(1, true);
+    script.run_ms(20_000);
+    script.world.end(host);
+    script.run_ms(3_000);
+    assert!(!script.world.directory(script.host(D)).0.is_down(ia(D), 1));
+}
