@@ -8,4 +8,5 @@
 - **`lab up`** returned with every segment stored in each of some 50 starts, with replicas paused in bursts, or ten labs on one core. We changed nothing.
 - **The script as03b,** an expected failure, held once in 20 runs on a full machine. A wait of 1.1 s before the stop repeats that: the flow falls quiet, the sender
   knocks, and the payment never leaves. as03 could pass for nothing in the same way. Both now make sure that it has left.
+  Once the payment was acknowledged after SIGSTOP had been sent, which would have failed as03. The rig now waits until every thread has stopped.
 - **Left.** The tests with stock SCION are skipped unless `TESSA_SCION_BIN` names its programs.

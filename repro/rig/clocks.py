@@ -3,7 +3,6 @@
 import os
 import struct
 from collections.abc import Mapping
-from pathlib import Path
 
 from .commands import run
 from .gateways import Gateway
@@ -65,6 +64,6 @@ class Stoppable(Gateway):
     def resume(self) -> bool:
         """Returns whether it was paused."""
         self.stop_after(0)
-        state = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()[0]
+        was_paused = self.is_paused()
         self.signal("CONT")
-        return state == "T"
+        return was_paused

@@ -6,7 +6,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from itertools import count
 from pathlib import Path
 from typing import IO, Any, TypedDict
@@ -38,8 +38,18 @@ class Process:
             self.process = subprocess.Popen(words, stdin=stdin, stdout=out, stderr=err, env=env, text=True, bufsize=1)
 
     def signal(self, which: int | str) -> None:
-        """By its number, or a name such as STOP."""
-        self.process.send_signal(signal.Signals[f"SIG{which}"] if isinstance(which, str) else which)
+        """By its number, or a name such as STOP. That one returns once no thread runs on."""
+        number = signal.Signals[f"SIG{which}"] if isinstance(which, str) else which
+        self.process.send_signal(number)
+        if number == signal.SIGSTOP:
+            wait_for(lambda: not self.is_running() or self.is_paused(), 2, gap=0.001)
+
+    def is_paused(self) -> bool:
+        # A thread may end meanwhile.
+        with suppress(OSError):
+            stats = Path(f"/proc/{self.process.pid}/task").glob("*/stat")
+            return {it.read_text().rpartition(")")[2].split()[0] for it in stats} == {"T"}
+        return False
 
     def is_running(self) -> bool:
         return self.process.poll() is None
