@@ -5,5 +5,6 @@
 - **Cause.** Every late answer added to all of the host's RTOs, and enough of them kept all its peers on their paths.
   The fix of [KN-10](kn-10-false-timeouts.md) spared only answers that a faster path had beaten.
 - **Fix.** That holds only for paths that leave by the same link as a late packet, and not for one whose own answers keep coming in time.
+  A search goes by the path on which it began, or it would be held up as soon as it tried the longer line.
 - **Not covered.** A quiet flow that shares its first link with the late packets. It cannot tell that from a queue on this link.
-- **Test.** `a_longer_line_to_others_does_not_delay_a_failover`.
+- **Tests.** `a_longer_line_to_others_does_not_delay_a_failover`, `a_longer_line_to_others_does_not_hold_up_a_search_that_tries_it`.

@@ -225,3 +225,34 @@ fn a_longer_line_to_others_does_not_delay_a_failover() {
         assert!(delay < ms(500), "{delay:?} by way of {via}");
     }
 }
+
+/// The spare that shares nothing with Bob's path begins with the line that has grown. Another is sound.
+#[test]
+fn a_longer_line_to_others_does_not_hold_up_a_search_that_tries_it() {
+    for cut in [1800, 1900, 2000, 2200] {
+        let peers = Vec::from_iter((10..70).map(|asn| IsdAs::new(1, asn)));
+        let mut links =
+            vec![(ALICE, NEAR, 1), (NEAR, BOB, 1), (ALICE, FAR, 5), (FAR, BOB, 5), (NEAR, FAR, 5)];
+        links.extend(peers.iter().map(|&peer| (FAR, peer, 1)));
+        let mut world = warmed(&links);
+        peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+        let policy = tessa_endpoint::Policy::new(&[format!("- {NEAR}"), "+".into()], None).unwrap();
+        let (options, now) =
+            (tessa_endpoint::EndpointOptions { policy, ..Default::default() }, world.now);
+        world.host(ALICE).add_endpoint(options, now).unwrap();
+        for tick in 0..3000 {
+            if tick == 1200 {
+                world.link(3).faults = [Fault { delay: ms(400), ..Fault::default() }; 2];
+            } else if tick == cut {
+                world.link(2).faults = [Fault::CUT; 2];
+            }
+            world.send_as(ALICE, peers[tick % peers.len()], 100, |it| it.from = 1);
+            (0..usize::from(tick % 20 == 0)).for_each(|_| _ = world.send(ALICE, BOB, 100));
+            world.run(ms(2));
+        }
+        world.run(4 * SECOND);
+        let to_bob = world.messages.iter().filter(|it| it.ends[1] == BOB);
+        let worst = to_bob.map(|it| it.delay().unwrap_or(Duration::MAX)).max().unwrap();
+        assert!(worst < ms(700), "{worst:?} with a cut at {cut}");
+    }
+}

@@ -27,6 +27,8 @@ pub(super) struct Choice {
     pub troubled_at: Mono,
     /// Nor do answers to packets under this size.
     pub size: u16,
+    /// The path that it was on then, while that search lasts.
+    pub troubled_on: Option<PathKey>,
     pub known: Vec<PathKey>,
     /// Gives each peer its own favourite among paths that are equally fast.
     pub salt: u32,
@@ -67,6 +69,7 @@ impl Choice {
             size,
             known,
             is_sound,
+            troubled_on: None,
             is_cut: false,
             salt,
         }
@@ -134,11 +137,11 @@ impl Choice {
         Some(if stays { noticed } else { other })
     }
 
-    /// That of its current path.
+    /// That of the path whose timeout is in question.
     #[inline]
     pub fn patience(&self, cx: &Context) -> Patience {
-        match self.current {
-            Some(key) => cx.paths[key].rtt.patience(&cx.rtt, cx.now.mono),
+        match self.troubled_on.or(self.current).and_then(|key| cx.paths.get(key)) {
+            Some(state) => state.rtt.patience(&cx.rtt, cx.now.mono),
             None => cx.rtt.timeouts.patience(cx.now.mono),
         }
     }

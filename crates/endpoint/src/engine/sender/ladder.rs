@@ -234,7 +234,7 @@ impl Peer {
     fn begin(&mut self, since: Mono, copies: u8, cx: &mut Context) {
         let now = cx.now.mono;
         (self.ladder.rung, self.ladder.is_late) = (1, false);
-        self.choice.troubled_at = since;
+        (self.choice.troubled_at, self.choice.troubled_on) = (since, self.choice.current);
         self.choice.resize(cx);
         self.log("a search begins", self.choice.current, cx);
         if cx.searches.take(now) || self.choice.current.is_none() {
@@ -374,7 +374,7 @@ impl Peer {
     /// The current path has answered. What has waited for that goes again.
     pub fn end_search(&mut self, cx: &mut Context) {
         let (rung, current) = (std::mem::take(&mut self.ladder.rung), self.choice.current);
-        self.ladder.wait_until = Mono(0);
+        (self.ladder.wait_until, self.choice.troubled_on) = (Mono(0), None);
         self.log("a path is chosen", current, cx);
         if rung > 2 && self.choice.losses.all.iter().any(|it| Some(it.path) == current) {
             // The peer was away, which says nothing against any path.
