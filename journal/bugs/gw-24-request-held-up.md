@@ -8,7 +8,7 @@
   connection was quiet for half a second before it was whole, or its handshake was repeated. The gateway then waits two round
   trips for the client's FIN. If that comes, it writes the reply's first byte: a client that has closed answers with a reset,
   and its request is not sent, while one that has only half-closed acknowledges it.
-- **Cost.** A request in doubt waits two round trips, and at least the timer's 1 to 2 ms. It is not sent if its client
+- **Cost.** A request in doubt waits two round trips, and [10 ms](gw-31-late-end.md). It is not sent if its client
   closes without waiting for the reply.
 - **Not taken.** Writing that byte without waiting for a FIN would split the reply for clients that read only once.
 - **What is left, and cannot be fixed.** With no `deadline` and a connection that stays open, a request that was held up has the

@@ -25,8 +25,16 @@ pub(crate) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
 
 /// Whether the other side's end has arrived, even behind data that is not yet read.
 pub(crate) fn has_ended(socket: &impl AsFd) -> io::Result<bool> {
-    let hang_up = PollFlags::from_bits_retain(libc::POLLRDHUP);
-    Ok(poll(&mut [PollFd::new(socket.as_fd(), hang_up)], PollTimeout::ZERO)? > 0)
+    has(socket, PollFlags::from_bits_retain(libc::POLLRDHUP))
+}
+
+/// Whether data, the other side's end or an error waits to be read.
+pub(crate) fn is_readable(socket: &impl AsFd) -> io::Result<bool> {
+    has(socket, PollFlags::POLLIN)
+}
+
+fn has(socket: &impl AsFd, event: PollFlags) -> io::Result<bool> {
+    Ok(poll(&mut [PollFd::new(socket.as_fd(), event)], PollTimeout::ZERO)? > 0)
 }
 
 /// The connection's counters and ages (tcp(7)).

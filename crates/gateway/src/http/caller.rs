@@ -21,6 +21,8 @@ use crate::tcp;
 /// A request that is whole within so long of the last reply, or of the handshake, was not held up
 /// for long enough to matter: it is within what the library leaves of `MAX_LATENESS`.
 const FRESH: Duration = Duration::from_millis(500);
+/// What a busy machine may take to answer a packet, which the least round trip leaves out.
+const TURNAROUND: Duration = Duration::from_millis(10);
 /// How often the kernel is asked what became of the early byte. It has no event for that.
 const RECHECK: Duration = Duration::from_millis(2);
 /// How every reply starts.
@@ -51,8 +53,8 @@ impl Caller {
     /// Whether the client had given up the request that has just been read. Waits until `deadline` at most.
     pub async fn has_left(&self, deadline: Deadline) -> io::Result<bool> {
         let Some(round_trip) = self.line().doubt()? else { return Ok(false) };
-        sleep((2 * round_trip).min(deadline.left() / 4)).await;
-        if !self.line().ask_if_ended()? {
+        sleep((2 * round_trip + TURNAROUND).min(deadline.left() / 4)).await;
+        if !self.line().ask_if_it_may_have_ended()? {
             return Ok(false);
         }
         loop {
@@ -91,13 +93,14 @@ impl Line {
         Ok(Some(Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into())))
     }
 
-    /// Returns whether the client's end has come. If so, it has data to acknowledge or refuse.
-    fn ask_if_ended(&mut self) -> io::Result<bool> {
-        let has_ended = tcp::has_ended(&self.socket)?;
-        if has_ended && !self.is_replying {
+    /// Returns whether the client's end has come, or more input, behind which it would wait. If so,
+    /// the client has data to acknowledge or refuse.
+    fn ask_if_it_may_have_ended(&mut self) -> io::Result<bool> {
+        let may_have_ended = tcp::is_readable(&self.socket)?;
+        if may_have_ended && !self.is_replying {
             self.is_ahead = SockRef::from(&self.socket).send(EARLY).is_ok();
         }
-        Ok(has_ended)
+        Ok(may_have_ended)
     }
 }
 
@@ -140,22 +143,33 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::Shutdown;
 
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
     use super::super::arrival::{Arrival, Moment};
     use super::*;
+
+    /// A connection that was quiet for seconds before its request came.
+    async fn held_up() -> (std::net::TcpStream, Caller) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (_, socket) = Arrival::of(listener.accept().await.unwrap().0, Moment::now());
+        let mut caller = Caller::new(socket, Deadline::now() - 10 * FRESH);
+        client.write_all(b"POST").unwrap();
+        caller.read_exact(&mut [0; 4]).await.unwrap();
+        (client, caller)
+    }
+
+    async fn has_left(caller: &Caller) -> bool {
+        caller.has_left(Deadline::after(Duration::from_secs(20))).await.unwrap()
+    }
 
     /// A request has waited for seconds when the gateway writes `reply`.
     async fn has_left_after(
         reply: &[u8],
         client_does: impl FnOnce(std::net::TcpStream) -> Option<std::net::TcpStream>,
     ) -> bool {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (_, socket) = Arrival::of(listener.accept().await.unwrap().0, Moment::now());
-        let mut caller = Caller::new(socket, Deadline::now() - 10 * FRESH);
-        client.write_all(b"POST").unwrap();
+        let (client, mut caller) = held_up().await;
         let client = client_does(client);
         while !tcp::has_ended(&caller.line().socket).unwrap() {
             sleep(RECHECK).await;
@@ -165,7 +179,28 @@ mod tests {
         if let Some(mut client) = client.as_ref() {
             client.read_exact(&mut vec![0; reply.len()]).unwrap();
         }
-        caller.has_left(Deadline::after(Duration::from_secs(20))).await.unwrap()
+        has_left(&caller).await
+    }
+
+    #[tokio::test]
+    async fn a_close_counts_that_takes_far_longer_than_the_round_trip() {
+        let (client, caller) = held_up().await;
+        let closing = async {
+            sleep(Duration::from_millis(5)).await;
+            drop(client);
+        };
+        assert!(tokio::join!(biased; closing, has_left(&caller)).1);
+    }
+
+    #[tokio::test]
+    async fn a_close_counts_that_waits_behind_the_next_request() {
+        for closes in [true, false] {
+            let (mut client, caller) = held_up().await;
+            client.set_nonblocking(true).unwrap();
+            while client.write(&[0; 1 << 16]).is_ok() {}
+            let _open = (!closes).then_some(client);
+            assert_eq!(has_left(&caller).await, closes);
+        }
     }
 
     #[tokio::test]

@@ -3,6 +3,7 @@
 //! Every frame but the open is numbered or says the same each time, so sending it again after an
 //! unknown outcome is harmless.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -149,6 +150,28 @@ impl Stream {
     /// Returns once the other side has said that its socket has failed.
     pub async fn failing(&self) {
         _ = self.is_failing.subscribe().wait_for(|&is_failing| is_failing).await;
+    }
+
+    /// Waits for the connection to the server. A client's reset ends that only if it has no data before it.
+    pub async fn connected<T>(
+        &self,
+        connecting: impl Future<Output = std::io::Result<T>>,
+    ) -> Result<T, Broken> {
+        let mut connecting = pin!(connecting);
+        let why = tokio::select! {
+            socket = &mut connecting => return Ok(socket?),
+            why = self.broken() => why,
+        };
+        if !(matches!(why, Broken::Reset) && *self.is_failing.borrow() && self.window().has_more())
+        {
+            return Err(why);
+        }
+        let socket = tokio::select! {
+            socket = connecting => socket?,
+            () = self.given_up() => return Err(why),
+        };
+        self.cut(why);
+        Ok(socket)
     }
 
     /// Asks the serving side to connect, again and again while it is full or out of reach.

@@ -113,10 +113,7 @@ impl Switch {
         {
             let stream = Stream::new(self.peer(name.0), name.1, Instant::now());
             self.spawn(name, Arc::clone(&stream), async move {
-                let socket = tokio::select! {
-                    socket = reach(&target, CONNECT_TIMEOUT) => socket?,
-                    why = stream.broken() => return Err(why),
-                };
+                let socket = stream.connected(reach(&target, CONNECT_TIMEOUT)).await?;
                 carry(&stream, socket).await.map(|()| End::Completed)
             });
         } else {
