@@ -5,7 +5,9 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{fmt, panic, thread};
@@ -50,7 +52,7 @@ pub fn write_note(text: fmt::Arguments<'_>) {
 ///
 /// `TESSA_LOG` names the least level shown; the default is `info`.
 pub fn init_logs() {
-    let log = LOG.get_or_init(|| Log::start(io::stderr(), Queue::drop_line));
+    let log = LOG.get_or_init(|| Log::start(io::stderr(), Overflow::Drop));
     // The usual hook would wait for the log's reader, and the process would never end.
     panic::set_hook(Box::new(|panic| {
         note!("thread '{}' {panic}", thread::current().name().unwrap_or_default());
@@ -82,10 +84,10 @@ pub struct Output(Arc<Log>);
 
 impl Output {
     /// Starts its thread.
-    pub fn start() -> Output {
-        Output(Log::start(io::stdout(), |_, line, why| {
-            write_note(format_args!("{}", diverted(line, why)))
-        }))
+    pub fn start() -> io::Result<Output> {
+        // `Stdout` would keep the rest of a short write, and call it written.
+        let unbuffered = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        Ok(Output(Log::start(unbuffered, Overflow::Divert)))
     }
 
     /// Adds a line.
@@ -96,13 +98,18 @@ impl Output {
     /// Copies the lines that wait to standard error, and waits for that. For a process that must end.
     pub fn give_up(&self) {
         let lines = self.0.queue().lines.clone();
-        lines.iter().for_each(|line| _ = io::stderr().write_all(diverted(line, UNREAD).as_bytes()));
+        lines.iter().for_each(|line| _ = divert(line, UNREAD));
     }
 
     /// Waits until the reader has every line, or has gone.
     pub fn finish(self) {
         self.0.flush(Duration::MAX);
     }
+}
+
+/// Waits for the reader of standard error, so no queue's limit applies.
+fn divert(line: &[u8], why: &str) -> io::Result<()> {
+    io::stderr().write_all(diverted(line, why).as_bytes())
 }
 
 fn diverted(line: &[u8], why: &str) -> String {
@@ -128,8 +135,13 @@ fn subscribe(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
     tracing::info!(version, commit, "starting");
 }
 
-/// Takes a line that finds no room or cannot be written, and the cause.
-type Overflow = fn(&mut Queue, &[u8], &str);
+/// What becomes of a line that finds no room or cannot be written.
+#[derive(Clone, Copy)]
+enum Overflow {
+    Drop,
+    /// It goes to standard error.
+    Divert,
+}
 
 struct Log {
     overflow: Overflow,
@@ -150,7 +162,7 @@ struct Queue {
 }
 
 impl Queue {
-    fn drop_line(&mut self, _line: &[u8], why: &str) {
+    fn drop_line(&mut self, why: impl ToString) {
         self.dropped += 1;
         self.why = why.to_string();
     }
@@ -173,7 +185,10 @@ impl Log {
     fn push(&self, line: Vec<u8>) {
         let mut queue = self.queue();
         if queue.bytes >= MAX_WAITING_BYTES {
-            return (self.overflow)(&mut queue, &line, UNREAD);
+            return match self.overflow {
+                Overflow::Drop => queue.drop_line(UNREAD),
+                Overflow::Divert => write_note(format_args!("{}", diverted(&line, UNREAD))),
+            };
         }
         queue.bytes += line.len();
         queue.lines.push_back(line);
@@ -199,11 +214,14 @@ impl Log {
         loop {
             while let Some(line) = queue.lines.front().cloned() {
                 drop(queue);
-                let written = sink.write(&line);
+                let written = sink.write(&line).or_else(|why| match self.overflow {
+                    Overflow::Drop => Err(why),
+                    Overflow::Divert => divert(&line, &why.to_string()),
+                });
                 queue = self.queue();
                 queue.lines.pop_front();
                 queue.bytes -= line.len();
-                written.unwrap_or_else(|why| (self.overflow)(&mut queue, &line, &why.to_string()));
+                written.unwrap_or_else(|why| queue.drop_line(why));
             }
             self.emptied.notify_all();
             let (dropped, told) = (queue.dropped, queue.told);
@@ -289,7 +307,7 @@ mod tests {
     #[test]
     fn every_line_for_a_stalled_reader_is_kept_in_order_or_counted() {
         let (reader, writer) = io::pipe().unwrap();
-        let log = Log::start(writer, Queue::drop_line);
+        let log = Log::start(writer, Overflow::Drop);
         (0..5_000).for_each(|n| log.push(format!("{n:1000}\n").into_bytes()));
         log.flush(Duration::from_millis(10));
         let (dropped, alarms) = dropped_and_alarms(&log);
@@ -328,7 +346,7 @@ mod tests {
     fn a_disk_that_has_room_again_is_told_what_it_missed_and_the_alarm_ends() {
         let disk = Disk::default();
         disk.0.lock().unwrap().0 = 6;
-        let log = Log::start(disk.clone(), Queue::drop_line);
+        let log = Log::start(disk.clone(), Overflow::Drop);
         ["one\n", "two\n", "three\n"].into_iter().for_each(|line| log.push(line.into()));
         log.flush(LONG);
         let (dropped, alarms) = dropped_and_alarms(&log);

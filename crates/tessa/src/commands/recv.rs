@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let inbox = args.out.map(open).transpose()?;
     tessa_ops::init_logs();
-    let output = Output::start();
+    let output = Output::start()?;
     let waiting = output.clone();
     let interrupt = Interrupt::catch(2, move || waiting.give_up())?;
     let result = block_on(async {
