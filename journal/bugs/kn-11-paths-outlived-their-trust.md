@@ -7,5 +7,16 @@
 - **Fix.** A decision that takes trust away has every route judged in the same poll. The manual gives one figure.
 - **Kept.** The 6 s after a root's replacement. Nothing tells an urgent rollover from a planned one with `--grace 0s`, and
   without them every route of the domain would stall until it had new segments. A stolen key is revoked as well.
+- **Tried, and undone.** No such period for paths or sessions if the new TRC has no grace. That makes the expected failure pass, and breaks the brief's promise that a
+  rollover stalls no payment, wherever first paths take over 3 s, as they do at full size. With 66 real members on a busy machine, one run each:
+
+  | New keys with no grace | Longest delay | Without the 6 s |
+  | --- | --- | --- |
+  | No other fault; first paths in 1.8 s | 435 ms | 502 ms |
+  | Another domain's replicas pause for 5 s | 451 ms | **3,083 ms** |
+
+  Four tests failed too. In `a_sender_whose_nearest_cores_hang_gets_new_paths_from_another`, 20 routes had no path.
+- **Not tried.** The new CA's roster could name the keys that it has retired, so that only those get the 6 s, and none that a root's thief has certified. But the period
+  is needed most when that roster is late.
 - **Test.** `a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll`.
   `no_path_outlives_a_root_that_was_replaced_without_grace` shows what is kept.

@@ -6,7 +6,13 @@
 - **Fix.** Once a minute, a replica drops the sets that nobody has used in that minute and whose segments have all expired. Gateways, tunnels, `send` and `recv`
   map blocks of a MiB or more on their own.
 - **Cost.** A gateway spends about a fifth more processor time on a message of 2 MB. We measured no change at 256 bytes and 100 KB.
-- **Open.** The audit still exits with 1 on the rich topology. Replicas end at 20.8 MiB in place of 24.3, but grow by 22% where 15% is allowed. Gateways end at 5.1 MiB
-  in place of 9.0, and grow by 10%. Four of the six watched replicas are level from minute 5. The other two each step from 3 to 10 MiB, by all signs when they are first asked
-  for whole core sets. With segments that last for hours, a cache still fills for as long, within its bounds. Only the audit shows this; no shorter test does.
-- **Test.** `a_cached_set_that_nobody_uses_goes_once_its_segments_have_expired`, `large_messages_leave_no_memory_in_the_threads_heaps`.
+- **What remained.** Replicas still grew by 22% on the rich topology. Sampled again, their live heap was level from minute 6, at 9 to 11 MiB, while resident
+  memory rose by a third. Once glibc has freed one large block, it puts all later ones into the heap: frames, answers, the receive buffer. Cached segments
+  split the holes, and a replica touched all of that heap again within the minute between two trims.
+- **Second fix.** A replica maps blocks of 128 KiB on their own, has one heap for all threads, and trims every 5 s while it is awake. In one audit, with a quarter of the
+  replicas on each setting, those aged 3 to 6 minutes held 4.1 MiB beyond their live heap as before, 2.5 with the first two changes, 2.7 with the third, and 2.2 with all.
+  It costs under half a percent of a replica's processor time, by profile.
+- **Left.** A whole core set is 4 MiB on the rich topology, and stays until its segments expire. So the mean of six replicas moves by 5% for each that one of them is asked for.
+  With segments that last for hours, a cache fills for as long, within its bounds.
+- **Test.** `a_cached_set_that_nobody_uses_goes_once_its_segments_have_expired`, `large_messages_leave_no_memory_in_the_threads_heaps`,
+  `a_tight_heap_keeps_no_large_block_and_no_hole_for_long`.

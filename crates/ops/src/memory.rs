@@ -5,17 +5,39 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 const GAP: Duration = Duration::from_secs(60);
+/// For a heap that is [kept tight](Trimmer::tight).
+const TIGHT_GAP: Duration = Duration::from_secs(5);
 
 /// Keeps a process that runs for months from staying as large as it was at its busiest moment.
 /// The C library returns only the end of its heap unasked.
 pub struct Trimmer {
     due: Mono,
+    /// When free pages are next returned between those turns.
+    tight_due: Mono,
 }
 
 impl Trimmer {
     /// Processes that start together take their turns at different times.
     pub fn new(now: Mono) -> Trimmer {
-        Trimmer { due: now + GAP + GAP * (std::process::id() % 1_000) / 1_000 }
+        Trimmer {
+            due: now + GAP + GAP * (std::process::id() % 1_000) / 1_000,
+            tight_due: Mono::NEVER,
+        }
+    }
+
+    /// For a process that keeps many small things, and has large ones pass through. Left to itself,
+    /// the C library puts those into the heap once one has been freed. Each then leaves a hole that
+    /// the next few small ones split, and ever more of a growing heap is touched between two turns.
+    ///
+    /// So large blocks are mapped on their own, all threads share one heap, and its free pages go
+    /// back every few seconds. Threads that run already keep their heaps.
+    pub fn tight(now: Mono) -> Trimmer {
+        #[cfg(target_env = "gnu")]
+        {
+            set(libc::M_MMAP_THRESHOLD, 128 << 10);
+            set(libc::M_ARENA_MAX, 1);
+        }
+        Trimmer { tight_due: now + TIGHT_GAP, ..Trimmer::new(now) }
     }
 
     /// When it next has work.
@@ -30,14 +52,21 @@ impl Trimmer {
         if now >= self.due {
             self.due = now + GAP;
             shed();
-            #[cfg(target_env = "gnu")]
-            #[allow(unsafe_code)]
-            // SAFETY: it takes the allocator's own locks, and touches only memory that is free.
-            unsafe {
-                libc::malloc_trim(0)
-            };
+            trim();
+        } else if now >= self.tight_due {
+            self.tight_due = now + TIGHT_GAP;
+            trim();
         }
     }
+}
+
+fn trim() {
+    #[cfg(target_env = "gnu")]
+    #[allow(unsafe_code)]
+    // SAFETY: it takes the allocator's own locks, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0)
+    };
 }
 
 /// Has blocks of a MiB or more mapped on their own. For a process with several threads:
@@ -45,10 +74,15 @@ impl Trimmer {
 /// and keep that much in each of those heaps for good.
 pub fn map_large_blocks() {
     #[cfg(target_env = "gnu")]
+    set(libc::M_MMAP_THRESHOLD, 1 << 20);
+}
+
+#[cfg(target_env = "gnu")]
+fn set(parameter: libc::c_int, value: libc::c_int) {
     #[allow(unsafe_code)]
     // SAFETY: it only sets a parameter, under the allocator's own lock.
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20)
+        libc::mallopt(parameter, value)
     };
 }
 

@@ -56,13 +56,13 @@ pub(super) async fn run<L: Logic>(
     wrap: impl FnOnce(Replica) -> L,
     is_isolated: IsIsolated,
 ) -> Result<(), Error> {
+    let mut trimmer = Trimmer::tight(clock.mono());
     let (handle, mut inputs) = Handle::new();
     handle.pass_on(signal(SignalKind::hangup())?, || Input::Reload);
     handle.pass_on(signal(SignalKind::terminate())?, || Input::Stop);
     handle.pass_on(signal(SignalKind::interrupt())?, || Input::Stop);
     let mut driver = Driver::start(netdir, name, clock, handle, wrap, is_isolated)?;
     let (mut alarm, mut batch) = (Alarm::new()?, Vec::new());
-    let mut trimmer = Trimmer::new(driver.clock.mono());
     loop {
         // Whatever woke us, everything that has arrived is taken in before any timeout is judged.
         let more = driver.receive()?;
