@@ -39,6 +39,12 @@ impl Now {
         let past = self.wall.0.saturating_add(margin) % period;
         self.mono + Duration::from_nanos(period - past + margin)
     }
+
+    /// How far the wall clock has been set forward since `earlier`. It is also set after a machine
+    /// was stopped in a way that the monotonic clock does not count.
+    pub fn set_forward_since(self, earlier: Now) -> Duration {
+        self.wall - (earlier.wall + (self.mono - earlier.mono))
+    }
 }
 
 impl Add<Duration> for Now {

@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::{Mono, Now, Wall};
+use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_config::Topology;
 use tessa_path::set::{Breadth, Need, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
@@ -98,6 +98,8 @@ pub struct Directory {
     /// When it last asked to be polled.
     deadline: Mono,
     next_sweep: Mono,
+    /// The two clocks as they stood when the routes' timers were set.
+    clocks: Now,
     /// The trust store's generation, when it was last acted on.
     generation: u64,
     /// Each domain's first TRC, when it was last looked at.
@@ -156,6 +158,7 @@ impl Directory {
             windows: Queue::ALL.map(Window::new),
             deadline: Mono::NEVER,
             next_sweep: now.mono,
+            clocks: now,
             generation,
             doubts,
             reminders: Reminders::default(),
@@ -368,6 +371,7 @@ impl Directory {
     /// Does a few milliseconds of what is due, and returns when to be polled again at the latest.
     pub fn poll(&mut self, now: Now) -> Mono {
         self.host.work.on_late(now.mono - self.deadline, now.mono);
+        self.follow_clock(now);
         let mut deadline = self.follow_trust(now).min(self.follow_links(now));
         let Host { trust, work, refreshes, .. } = &mut self.host;
         let before = self.verifier.signatures_checked();
@@ -449,6 +453,23 @@ impl Directory {
         }
         self.host.link_states.insert(state);
         self.reminders.on_news(now.mono);
+    }
+
+    /// Whether the wall clock has been set forward, so that it must be polled before its deadline.
+    pub fn is_behind_the_clock(&self, now: Now) -> bool {
+        now.set_forward_since(self.clocks) > MAX_SKEW / 2
+    }
+
+    /// Paths end by the wall clock, so their renewals move with it.
+    fn follow_clock(&mut self, now: Now) {
+        if self.is_behind_the_clock(now) {
+            let step = now.set_forward_since(self.clocks);
+            for id in Vec::from_iter(self.routes.by_destination()) {
+                self.routes
+                    .update(id, &mut self.events, now, |route| route.on_clock_set(step, now));
+            }
+        }
+        self.clocks = now;
     }
 
     fn follow_links(&mut self, now: Now) -> Mono {

@@ -177,6 +177,15 @@ impl RouteState {
         }
     }
 
+    /// The wall clock has been set forward by `step`.
+    pub fn on_clock_set(&mut self, step: Duration, now: Now) {
+        if (now.mono..Mono::NEVER).contains(&self.plan.due) {
+            self.plan.due = now.mono.max(self.plan.due - step);
+            // What caches hold has aged as much.
+            self.plan.max_age = self.plan.max_age.saturating_sub(step);
+        }
+    }
+
     /// Tries the next replica at once, and slows down when all have failed.
     pub fn on_failure(&mut self, outcome: Outcome, replicas: u32, host: &mut Host, now: Now) {
         self.failures = self.failures.saturating_add(1);
@@ -215,7 +224,7 @@ impl RouteState {
         if ends.len() < self.paths.len() {
             self.paths = ends.into_iter().map(|(path, _)| path.clone()).collect();
             if self.paths.is_empty() {
-                self.why = Some(match (self.failures, self.is_rekeyed) {
+                self.why = Some(match (self.failures, self.is_rekeyed || has_expired) {
                     (1.., _) => NoPaths::NoReply,
                     (0, true) => NoPaths::Partial(self.dst),
                     (0, false) => NoPaths::Unverified(self.dst),

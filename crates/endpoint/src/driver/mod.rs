@@ -324,7 +324,8 @@ impl Driver {
         if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
-        if directory_is_ready || now.mono >= self.directory_due {
+        let is_due = now.mono >= self.directory_due || self.directory.is_behind_the_clock(now);
+        if directory_is_ready || is_due {
             self.drive_directory(now);
         }
         self.admit_handshakes(now);

@@ -62,7 +62,8 @@ pub struct Engine {
     signer: Signer,
     key: Arc<HostKey>,
     machine: Option<u32>,
-    certify_at: Mono,
+    /// When the credential was signed. Peers judge its age by their wall clocks.
+    certified: Option<Now>,
     sender: Sender,
     receiver: Receiver,
     authorities: Authorities,
@@ -104,7 +105,7 @@ impl Engine {
             signer,
             key: Arc::new(HostKey::new(isd_as, host)),
             machine: None,
-            certify_at: Mono::NEVER,
+            certified: None,
             sender,
             receiver: Receiver::new(),
             authorities: Authorities::new(),
@@ -137,7 +138,7 @@ impl Engine {
         options: EndpointOptions,
         now: Now,
     ) -> Result<Address, NumberTaken> {
-        if self.certify_at == Mono::NEVER {
+        if self.certified.is_none() {
             self.certify(now);
         }
         let endpoints = &mut self.sender.cx.endpoints;
@@ -180,6 +181,7 @@ impl Engine {
     /// Stops the sessions whose peers `trust` no longer vouches for. It costs nothing unless trust
     /// has changed or a validity has run out, so call it before each round of sending.
     pub fn follow_trust(&mut self, trust: &TrustStore, now: Now) {
+        self.keep_certified(now);
         if self.authorities.review(trust, now.wall) {
             self.sender.cx.now = now;
             self.receiver.recall_untrusted();
@@ -323,9 +325,7 @@ impl Engine {
         self.sender(now).advance();
         self.receiver.advance(&mut context(&mut self.sender, &mut self.authorities));
         self.advance_closing(now);
-        if now.mono >= self.certify_at {
-            self.certify(now);
-        }
+        self.keep_certified(now);
     }
 
     /// Hands `send` each packet to send, with its next hop. Handle events first: a receipt and a
@@ -347,7 +347,7 @@ impl Engine {
         closing
             .fold(self.sender.deadline(), Mono::min)
             .min(self.receiver.deadline())
-            .min(self.certify_at)
+            .min(self.certified.map_or(Mono::NEVER, |it| it.mono + CERTIFY_EVERY))
     }
 
     /// The next thing for the application to know. A delivery whose limit has passed by `now`, or
@@ -401,13 +401,21 @@ impl Engine {
         &mut self.sender
     }
 
+    /// Renews the credential once either clock says that it is old.
+    fn keep_certified(&mut self, now: Now) {
+        let due = self.certified.map(|it| it + CERTIFY_EVERY);
+        if due.is_some_and(|due| now.mono >= due.mono || now.wall >= due.wall) {
+            self.certify(now);
+        }
+    }
+
     fn certify(&mut self, now: Now) {
         self.key = Arc::new(self.key.certified(&self.signer, now.wall));
         self.sender.cx.out.renewal = self.key.renewal();
         for endpoint in self.sender.cx.endpoints.values_mut() {
             endpoint.identity.host = Arc::clone(&self.key);
         }
-        self.certify_at = now.mono + CERTIFY_EVERY;
+        self.certified = Some(now);
     }
 
     /// `None` means that the packet is malformed, damaged or forged.

@@ -257,3 +257,14 @@ fn a_flow_carries_on_without_a_loss_under_a_renewed_grant() {
         assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 1);
     }
 }
+
+#[test]
+fn a_host_that_started_with_its_clock_far_behind_is_trusted_once_that_is_set() {
+    for member in [ALICE, BOB] {
+        let mut net = Net::new(&[ALICE, BOB]);
+        net.now.wall = START.wall - 25 * 3_600 * SECOND;
+        net.start(member);
+        net.now.wall = START.wall;
+        net.pay(ALICE, BOB);
+    }
+}

@@ -550,3 +550,21 @@ fn a_cold_host_has_all_its_paths_soon_after_its_replicas_answer_again() {
     bench.run(SECOND * 4);
     assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
 }
+
+#[test]
+fn paths_are_renewed_by_the_wall_clock_when_that_is_set_forward() {
+    // To a minute before their end, and past it.
+    for (left, past) in [(60 * SECOND, Duration::ZERO), (Duration::ZERO, 60 * SECOND)] {
+        let mut bench = Bench::new(4);
+        let route = bench.want();
+        bench.run(SECOND * 5);
+        let end = bench.directory.paths(route)[0].expiry();
+        bench.now.wall = end - left + past;
+        bench.net.now = bench.now.wall - SECOND * 5;
+        bench.beacon();
+        bench.run(SECOND);
+        let paths = bench.directory.paths(route);
+        assert!(!paths.is_empty() && paths.iter().all(|path| path.expiry() > end + SECOND * 120));
+        assert!(!matches!(bench.last_refusal(), Some(NoPaths::Unverified(_))));
+    }
+}
