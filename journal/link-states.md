@@ -64,9 +64,7 @@ Two more holes came with it. Keepalives that waited in a socket through a stall 
 they were read; they now date from the stall's start. And after a cut in one direction, the end that
 still hears depends on the other's patience, so that one tells it by a BFD diagnostic.
 
-What remains: if that router freezes before it has said so, the other starts counting only then.
-Closing this needs about 0.6 s more of the budget, for a case of three faults at once (the third being
-a server that misses the revocation), so [the promise](../docs/promises.md) states it.
+If that router froze before it had said so, the other started counting only then; see [E8](bugs/e8-second-failure.md).
 
 ## Why reports are not signed
 

@@ -11,6 +11,7 @@
 //! ```
 
 use std::fmt;
+use std::time::Duration;
 
 use aws_lc_rs::{constant_time, hmac};
 
@@ -19,6 +20,11 @@ use crate::{IfId, Malformed, array};
 /// No SCION packet starts so. The low four bits are the version.
 const MARK: u8 = 0xa1;
 const TAG_LEN: usize = 16;
+
+/// A report with this entry, which names no interface, vouches only for the time [`LAG`] before the ask.
+pub const LAGGING: (IfId, InterfaceState) = (0, InterfaceState::Unknown);
+/// See [`LAGGING`].
+pub const LAG: Duration = Duration::from_millis(450);
 
 /// Whether `datagram` is meant as a [`Status`].
 #[inline]

@@ -374,7 +374,8 @@ impl OwnLinks {
                         survey.up.insert(id);
                         survey.unsure.extend(is_old.then_some(id));
                         // A sibling's word has no date, so it vouches for nothing.
-                        survey.as_of = survey.as_of.min(hearsay.is_none().then_some(at));
+                        survey.as_of =
+                            survey.as_of.min(hearsay.is_none().then_some(at - router.lag()));
                     }
                 }
                 Finding::Down if in_contact => {

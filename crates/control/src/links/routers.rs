@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, TICK};
 use tessa_wire::IfId;
-use tessa_wire::status::{InterfaceState, Status, StatusKey};
+use tessa_wire::status::{InterfaceState, LAG, LAGGING, Status, StatusKey};
 
 use crate::context::{Action, Cx};
 
@@ -69,6 +69,11 @@ impl Router {
     pub fn state(&self, interface: IfId) -> Option<(InterfaceState, Mono)> {
         let listed = self.interfaces.iter().find(|&&(id, _)| id == interface);
         Some((listed.map_or(InterfaceState::Unknown, |&(_, state)| state), self.heard?.0))
+    }
+
+    /// How much earlier than that its links are proven to have worked.
+    pub fn lag(&self) -> Duration {
+        LAG * u32::from(self.interfaces.contains(&LAGGING))
     }
 
     fn ask_again_at(&self) -> Mono {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tessa_clock::{Mono, Now};
 use tessa_underlay::{Losses, Outbox, SocketPair};
-use tessa_wire::status::{InterfaceState, Status};
+use tessa_wire::status::{InterfaceState, LAGGING, Status};
 use tessa_wire::{Header, IfId, IsdAs, RawPath, ScionAddr, bfd, protocol};
 
 use self::session::Session;
@@ -225,6 +225,13 @@ impl Watch {
         })
     }
 
+    /// Whether what it says of an interface that is up may be [`LAG`](tessa_wire::status::LAG) behind.
+    fn is_lagging(&self) -> bool {
+        self.links().any(|(link, watched)| {
+            link.interface().is_some() && !link.bfd().disable && watched.session.is_lagging()
+        })
+    }
+
     pub(crate) fn warm(&self) {
         tessa_underlay::prefetch_each(self.links.iter());
     }
@@ -340,7 +347,7 @@ impl Watch {
         let report = Status::Report {
             nonce,
             sequence: self.reports,
-            interfaces: self.interfaces().collect(),
+            interfaces: self.interfaces().chain(self.is_lagging().then_some(LAGGING)).collect(),
         };
         if let Some(key) = &self.table.keys.status {
             out.queue_urgent(SocketPair { socket: INTERNAL, remote: replica }, |out| {

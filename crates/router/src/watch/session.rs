@@ -9,6 +9,9 @@
 //! A stalled router waits longer before it calls a link down. From the plain detection time on,
 //! such a link is *overdue*: it still forwards, but nobody may vouch for it.
 //!
+//! Hearing the far end proves only its direction. Ours is proven for as long as it does not say that
+//! it has missed a keepalive, so that a cut one way is noticed in time even if it falls silent next.
+//!
 //! Our own detection time bounds all this, whatever the far end's: see [`Polling`].
 
 use std::ops::RangeInclusive;
@@ -17,6 +20,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tessa_config::Bfd;
 use tessa_wire::bfd::{Control, State};
+use tessa_wire::status::LAG;
 
 use super::polling::Polling;
 
@@ -51,11 +55,15 @@ const BUSY_WINDOW: Duration = Duration::from_millis(500);
 const BACKLOG_LASTS: Duration = Duration::from_millis(100);
 
 /// The RFC's diagnostic codes. While up, `PATH_DOWN` tells the far end of our doubt, `STALLED` that
-/// it is overdue, and `EXPIRED` both.
+/// it is overdue, and `EXPIRED` both. `MISSED` only says that its next keepalive has not come.
 const EXPIRED: u8 = 1;
 const FAR_END_SAID_DOWN: u8 = 3;
 const STALLED: u8 = 4;
 const PATH_DOWN: u8 = 5;
+const MISSED: u8 = 6;
+
+/// A keepalive that is this much later than the longest silence counts as missed.
+const MISSED_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct Session {
@@ -77,6 +85,9 @@ pub struct Session {
     /// The far end was heard at this time or later. Unlike `last_heard`, no excuse moves it.
     proven_at: Mono,
     overdue: bool,
+    missed: bool,
+    /// The same while it had not missed us, and how long ago that is.
+    mutual: (Mono, Duration),
     /// Silence up to this time has been judged or excused.
     accounted_until: Mono,
     /// When the last stall began, and until when packets may date from then.
@@ -114,6 +125,8 @@ impl Session {
             silent: false,
             proven_at: now,
             overdue: false,
+            missed: false,
+            mutual: (now, Duration::ZERO),
             accounted_until: now,
             backlog: Default::default(),
             silences: ([SLOW; 2], now),
@@ -159,10 +172,17 @@ impl Session {
 
     /// Whether it is up only by the patience of one end or the other.
     pub fn is_overdue(&self) -> bool {
-        self.is_up() && (self.overdue || self.far_end_says([STALLED, EXPIRED]))
+        let is_one_way = self.mutual.1 >= self.own_detection();
+        self.is_up() && (self.overdue || is_one_way || self.far_end_says([STALLED, EXPIRED]))
     }
 
-    fn far_end_says(&self, codes: [u8; 2]) -> bool {
+    /// Whether our direction may have been cut for up to [`LAG`] longer than replicas allow for. The
+    /// far end's last word may have left just before it would have missed us.
+    pub fn is_lagging(&self) -> bool {
+        self.is_up() && !self.is_overdue() && self.mutual.1 + LAG >= self.own_detection()
+    }
+
+    fn far_end_says<const N: usize>(&self, codes: [u8; N]) -> bool {
         self.far.is_some_and(|far| far.state == State::Up && codes.contains(&far.diagnostic))
     }
 
@@ -180,6 +200,9 @@ impl Session {
         (self.last_heard, self.silent) = (self.last_heard.max(now), false);
         let (stalled_at, backlog_ends) = self.backlog;
         self.proven_at = self.proven_at.max(if now < backlog_ends { stalled_at } else { now });
+        if !self.far_end_says([MISSED, PATH_DOWN, STALLED, EXPIRED]) {
+            self.mutual.0 = self.proven_at;
+        }
     }
 
     /// Packets went over the link, `for_endpoints` of them not control traffic. The router
@@ -221,8 +244,8 @@ impl Session {
             }
             self.alias = far.your_discriminator;
         }
-        self.heard(now);
         self.far = Some(far);
+        self.heard(now);
         self.owes_final |= far.poll;
         (self.state, self.diagnostic) = match (self.state, far.state) {
             (State::Init | State::Up, State::AdminDown) | (State::Up, State::Down) => {
@@ -265,6 +288,8 @@ impl Session {
     /// Lets the proof of the link grow old. Unlike judging, this is right whatever waits unread.
     pub fn age(&mut self, now: Mono) {
         self.overdue = now >= self.overdue_at();
+        self.missed = now >= self.missed_at();
+        self.mutual.1 = now - self.mutual.0;
     }
 
     /// The keepalive to send now, if one is due.
@@ -285,6 +310,7 @@ impl Session {
         let verdict =
             self.verdicts_at().map(|(doubt, down)| if self.silent { down } else { doubt });
         let overdue_at = if self.overdue { Mono::NEVER } else { self.overdue_at() };
+        let overdue_at = if self.missed { overdue_at } else { overdue_at.min(self.missed_at()) };
         let polling = self.polling.map_or(Mono::NEVER, |polling| match polling.has_lapsed {
             true => polling.due,
             false => polling.due.min(self.lapses_at()),
@@ -320,6 +346,11 @@ impl Session {
         }
         let patience = patience.max(self.false_alarm.0 * 3 / 2);
         Some(((self.last_heard + patience).min(down_at), down_at))
+    }
+
+    fn missed_at(&self) -> Mono {
+        let longest_silence = |far| self.far_interval(far).max(SLOW);
+        self.far.map_or(Mono::NEVER, |far| self.proven_at + longest_silence(far) + MISSED_AFTER)
     }
 
     fn overdue_at(&self) -> Mono {
@@ -365,6 +396,7 @@ impl Session {
                 State::Up if self.overdue && self.silent => EXPIRED,
                 State::Up if self.overdue => STALLED,
                 State::Up if self.silent => PATH_DOWN,
+                State::Up if self.missed => MISSED,
                 _ => self.diagnostic,
             },
             state: self.state,

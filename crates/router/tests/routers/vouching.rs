@@ -1,11 +1,12 @@
 //! What a router says of a link when it, or its neighbour, is slow.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_underlay::{Outbox, SocketPair};
 use tessa_wire::bfd;
 use tessa_wire::status::InterfaceState::{Down, Unknown, Up};
-use tessa_wire::status::Status;
+use tessa_wire::status::{InterfaceState, LAG, LAGGING, Status};
 
 use crate::*;
 
@@ -113,5 +114,51 @@ fn the_sender_on_a_link_that_is_busy_one_way_is_warned_within_80_ms() {
         assert!(!is_warned_within(&mut net, 1000));
         net.cut.extend(&cut);
         assert!(is_warned_within(&mut net, 80), "{cut:?}");
+    }
+}
+
+/// What the router of this interface tells a replica that asks now.
+fn report_of(net: &mut Net, network: u16, interface: u16) -> Vec<(u16, InterfaceState)> {
+    let ask = status_key().seal(&Status::Ask { nonce: 5 });
+    net.send_from(addr(network, 50, 1), network, interface, &ask);
+    let report = net.received.drain(..).next_back().map(|(_, it)| status_key().open(&it));
+    let Some(Ok(Status::Report { interfaces, .. })) = report else { panic!("{report:?}") };
+    interfaces
+}
+
+#[test]
+fn a_second_failure_does_not_prolong_the_vouching_for_a_link_that_is_cut_one_way() {
+    let times =
+        (0..430).step_by(85).flat_map(|phase| (0..1500).step_by(70).map(move |it| (phase, it)));
+    for ((phase, second_at), freezes) in times.flat_map(|it| [(it, false), (it, true)]) {
+        let mut net = Net::new(Routers::One);
+        net.wait(2000 + phase);
+        net.cut.insert((4, 7));
+        for at in (0..3000).step_by(10) {
+            if at == second_at && freezes {
+                net.node(7, 4).paused = true;
+            } else if at == second_at {
+                net.cut.insert((7, 4));
+            }
+            let report = report_of(&mut net, 4, 7);
+            let lag = LAG * u32::from(report.contains(&LAGGING));
+            let is_late = report.contains(&(7, Up)) && ms(at) > ms(1500) + lag;
+            assert!(!is_late, "{at} ms after the cut, with the second failure at {second_at} ms");
+            net.wait(10);
+        }
+    }
+}
+
+#[test]
+fn one_lost_keepalive_makes_no_router_lag() {
+    for lost in [(4, 7), (7, 4)] {
+        let mut net = Net::new(Routers::One);
+        net.wait(2000);
+        for at in 0..3000 {
+            net.cut = BTreeSet::from_iter((at < 420).then_some(lost));
+            net.wait(1);
+            let reports = [report_of(&mut net, 4, 7), report_of(&mut net, 7, 4)];
+            assert!(!reports.concat().contains(&LAGGING), "{at} ms");
+        }
     }
 }
