@@ -88,7 +88,15 @@ impl RouteState {
         let mut need = RouteState::need_with(found.iter(), &excused, host);
 
         let is_renewing = self.is_rekeyed && (gaps.detouring || gaps.refilling);
-        let next = self.next_step(need, &reading, forbidden.is_some());
+        // Servers pick spares without knowing the policy, which may leave many paths over few links.
+        let is_thin = need == Need::Refresh
+            && self.policy != Policy::default()
+            && fall_to_two_core_links(&found, host, now.wall);
+        let next = self.next_step(
+            if is_thin { Need::TooFew } else { need },
+            &reading,
+            forbidden.is_some(),
+        );
         // A parked lookup that ends with no news has waited long enough to try the next step.
         let is_patient = has_news || !was_parked;
         let is_owed = match need {
@@ -333,6 +341,20 @@ impl RouteState {
         let fastest = host.combine(&reading.stock, (self.dst, &Policy::default()), &[], 1, now);
         self.policy.check(fastest.first()?.hops()).err()
     }
+}
+
+/// Whether it takes two links between cores, and no more, to end all of these paths.
+fn fall_to_two_core_links(paths: &[Path], host: &Host, now: Wall) -> bool {
+    let core_links = |path: &Path| {
+        let links = path.links().filter(|link| link.0.iter().all(|end| host.is_core(end.0, now)));
+        Vec::from_iter(links)
+    };
+    let links = Vec::from_iter(paths.iter().map(core_links));
+    links.first().into_iter().flatten().any(|cut| {
+        let left = links.iter().filter(|path| !path.contains(cut));
+        let mut seconds = left.clone().next().into_iter().flatten();
+        seconds.any(|second| left.clone().all(|path| path.contains(second)))
+    })
 }
 
 /// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%

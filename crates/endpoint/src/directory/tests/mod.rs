@@ -307,9 +307,7 @@ fn an_answer_is_widened_if_the_policy_leaves_it_no_spare() {
     assert_eq!(paths_over_held_links_and_one_other(&[["1-1", "2-1"]]), 2);
 }
 
-/// A known fault. One spare counts as enough, so two cuts cost a lookup.
 #[test]
-#[should_panic(expected = "it was not widened")]
 fn an_answer_is_widened_if_two_core_links_carry_all_that_the_policy_leaves() {
     let paths = paths_over_held_links_and_one_other(&[["1-1", "2-1"], ["1-2", "2-2"]]);
     assert!(paths >= 2);
