@@ -12,3 +12,6 @@
   a refusal at once.
 - **Test.** That of STO-1, `every_replica_of_a_core_asks_both_sides_of_a_parted_domain` and
   `a_core_that_has_lost_another_takes_no_member_for_unknown`.
+- **Again under stalls,** as a tester noticed. A server that was run late looked for no sides, since reports lapse there for no
+  reason. A core's answer now names the cores that it has no way to, and those are asked however late the server runs.
+  `a_starved_server_asks_both_sides_of_a_parted_domain` failed for a core; for a member it passed before, too.

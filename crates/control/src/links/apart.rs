@@ -27,6 +27,11 @@ impl Apart {
         Apart { lost: Message::default(), look_at: now + BATCH }
     }
 
+    /// The cores of the own domain that this one has no way to.
+    pub fn lost(&self) -> &[u64] {
+        &self.lost.cores
+    }
+
     /// The ways to other cores may have changed.
     pub fn look_soon(&mut self, cx: &Cx) {
         if cx.member.topology.core {

@@ -14,6 +14,7 @@ use tessa_store::Shelf;
 use tessa_wire::{Isd, IsdAs};
 
 use super::round::{Pace, Round, ms};
+use super::sides::Sides;
 use crate::context::Cx;
 
 /// An answer is good until patience with the next runs out, so one dead core holds up no lookup.
@@ -73,9 +74,9 @@ impl Exchange {
     }
 
     /// Asks the own domain's cores. Returns until when nobody need wait, and when to look again.
-    pub fn ask_own(&mut self, cx: &mut Cx) -> (Mono, Mono) {
+    pub fn ask_own(&mut self, cx: &mut Cx, sides: &Sides) -> (Mono, Mono) {
         if cx.now.mono >= self.choose_at {
-            self.choose(cx);
+            self.choose(cx, sides);
         }
         let (mut until, mut next) = (Mono::NEVER, self.choose_at);
         for &core in &self.own {
@@ -107,7 +108,7 @@ impl Exchange {
         (until, next)
     }
 
-    fn choose(&mut self, cx: &Cx) {
+    fn choose(&mut self, cx: &Cx, sides: &Sides) {
         let now = cx.now.mono;
         self.choose_at = super::next_tick(cx.now, PHASE);
         // Members report on even ticks, and this is one if the next is odd.
@@ -135,8 +136,8 @@ impl Exchange {
                 now < domain.settled_until && now - cx.links.as_of(core) > LAGGING + TICK
             };
             // On a starved machine all reports are old, and asking everybody would age them more.
-            let most = if cx.work.is_starved(now) { 0 } else { usize::MAX };
-            domain.unheard = cores.iter().copied().filter(is_unheard).take(most).collect();
+            let worth_asking = if cx.work.is_starved(now) { sides.others(isd) } else { &cores };
+            domain.unheard = worth_asking.iter().copied().filter(is_unheard).collect();
             cores.sort_by_cached_key(|&core| cx.preference_for(core));
             domain.delegates.retain(|peer| matches!(peer, Peer::Member(it) if cores.contains(&it)));
             domain.cores = cores;

@@ -138,7 +138,7 @@ impl Gather {
             (Peer::Sibling(_), _) => {}
             (_, scope) => {
                 if matches!(scope, Scope::All | Scope::Domain) {
-                    self.sides.on_answer(cx, from.isd_as, &members);
+                    self.sides.on_answer(cx, from.isd_as, &members, &answer.apart);
                 }
                 if cx.watches_links || !cx.member.topology.core {
                     cx.links.apart = self.sides.apart(cx);
@@ -147,7 +147,8 @@ impl Gather {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+    /// Our answers name the cores that we have `lost`.
+    pub fn poll(&mut self, cx: &mut Cx, lost: &[u64]) -> Mono {
         let now = cx.now.mono;
         self.lookups_wait |= mem::take(&mut cx.links.wanted);
         let is_asked = |scope| self.open.keys().any(|&(_, asked)| asked == scope);
@@ -171,7 +172,7 @@ impl Gather {
         }
         let mut domain_until = Mono(0);
         if self.own_domain.lasts(domain_wanted, &CORES, now) {
-            let (until, due) = self.cores.ask_own(cx);
+            let (until, due) = self.cores.ask_own(cx, &self.sides);
             (domain_until, next) = (until.min(member_until), next.min(due));
         }
         let asked = if gathers && self.other_domains.lasts(all_wanted, &CORES, now) {
@@ -192,7 +193,7 @@ impl Gather {
                 until = until.min(checked_until);
             }
             // They may be dead, so lookups do not wait for them.
-            let others = self.sides.others(cx).into_iter().map(Peer::Member);
+            let others = self.sides.others(cx.me.isd()).iter().copied().map(Peer::Member);
             Some((until, due.min(self.upstream.ask_all(cx, others, &UPSTREAM).1)))
         };
         if let Some((until, due)) = asked {
@@ -219,12 +220,15 @@ impl Gather {
             if is_siblings_source && !has_source {
                 continue;
             }
-            let apart = cx.links.apart.values().flatten().filter(|_| is_siblings_source);
+            let apart = match is_siblings_source {
+                true => cx.links.apart.values().flatten().map(|core| core.0).collect(),
+                false => lost.to_vec(),
+            };
             let answer = Answer {
                 token,
                 held_ms: (now - asked_at).as_millis() as u32,
                 missed: missed::since(cx, &trcs),
-                apart: apart.map(|core| core.0).collect(),
+                apart,
                 ..known_reports(cx, scope)
             };
             send(cx, peer, Kind::Answer(answer));

@@ -182,7 +182,7 @@ impl Module for Links {
         let flood = self.flood.poll(cx).min(self.followers.poll(cx)).min(self.apart.poll(cx));
         self.reports.hand_up(cx, &mut self.flood.handed_in);
         self.reports.poll(cx, self.own.confirmed());
-        own.min(flood).min(self.gather.poll(cx)).min(self.clock.poll(cx))
+        own.min(flood).min(self.gather.poll(cx, self.apart.lost())).min(self.clock.poll(cx))
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {

@@ -29,8 +29,8 @@ struct Side {
 }
 
 impl Sides {
-    /// `core` has said which `members` it has reports of, in ascending order.
-    pub fn on_answer(&mut self, cx: &Cx, core: IsdAs, members: &[IsdAs]) {
+    /// `core` has said which `members` it has reports of, in ascending order, and which cores it has `lost`.
+    pub fn on_answer(&mut self, cx: &Cx, core: IsdAs, members: &[IsdAs], lost: &[u64]) {
         let (isd, now) = (core.isd(), cx.now.mono);
         if let Some(side) = self.0.get_mut(&isd).filter(|it| it.core != core && now < it.until) {
             let cores = cx.trust.cores(isd, cx.now.wall).iter().copied();
@@ -39,10 +39,12 @@ impl Sides {
             return;
         }
         // Reports lapse on a starved machine too, where more questions would only add to the wait.
-        if cx.work.is_starved(now) && !self.0.contains_key(&isd) {
-            return;
-        }
-        let is_lacking = |other: &IsdAs| *other != core && members.binary_search(other).is_err();
+        let may_be_late = cx.work.is_starved(now) && !self.0.contains_key(&isd);
+        let is_lacking = |other: &IsdAs| {
+            *other != core
+                && members.binary_search(other).is_err()
+                && (!may_be_late || lost.contains(&other.0))
+        };
         if cx.trust.cores(isd, cx.now.wall).iter().any(is_lacking) {
             let mut seen_by = self.0.remove(&isd).map(|side| side.seen_by).unwrap_or_default();
             seen_by.retain(|&other, _| cx.links.is_fresh(other, now));
@@ -59,9 +61,9 @@ impl Sides {
         }
     }
 
-    /// The cores of the own domain whose side the usual one cannot tell of.
-    pub fn others(&self, cx: &Cx) -> Vec<IsdAs> {
-        self.0.get(&cx.me.isd()).map(|side| side.lacks.clone()).unwrap_or_default()
+    /// The cores of a domain whose side the usual one cannot tell of.
+    pub fn others(&self, isd: Isd) -> &[IsdAs] {
+        self.0.get(&isd).map_or(&[], |side| &side.lacks)
     }
 
     /// Both sides of each parted domain. A core that nobody has a report of is dead, not apart.

@@ -141,3 +141,34 @@ fn a_silent_core_that_has_lost_the_other_stops_no_path_that_needs_no_core_segmen
         assert!(script.paths(C, route) > 0, "{silent}");
     }
 }
+
+#[test]
+fn a_starved_server_asks_both_sides_of_a_parted_domain() {
+    let links = [
+        (A, 1, C, 1, "CHILD"),
+        (A, 2, B, 1, "CORE"),
+        (B, 2, C, 2, "CHILD"),
+        (B, 3, D, 1, "CHILD"),
+        (A, 3, D, 2, "CHILD"),
+        (A, 4, X, 1, "CORE"),
+        (B, 4, X, 2, "CORE"),
+    ];
+    for asker in [C, X] {
+        let mut script = Script::small(&[A, B, X], &links);
+        let stall = |script: &mut Script, to| {
+            let pauses = script.each_replica(asker, Fault::Pause);
+            script.run_ms(200);
+            pauses.into_iter().for_each(|pause| script.world.end(pause));
+            script.ask(asker, None, to);
+            script.run_ms(100);
+        };
+        // No core is to have the other's part in its cache.
+        (0..20).for_each(|_| stall(&mut script, A));
+        script.world.begin(Fault::Cut(script.slot(A, 2)));
+        (0..25).for_each(|_| stall(&mut script, A));
+        script.answers();
+        (0..12).for_each(|_| stall(&mut script, D));
+        let has_both = |answer: &Attempt| crosses(answer, A, 3) && crosses(answer, B, 3);
+        assert!(script.answers().iter().any(has_both), "{asker}");
+    }
+}
