@@ -13,12 +13,12 @@ use std::time::Duration;
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_trust::{Signed, TrustError, TrustStore};
-use tessa_wire::IsdAs;
+use tessa_wire::{Isd, IsdAs};
 
 use super::{HandshakeError, identity};
 
-/// A host has this long to renew once its domain's new certificates have reached this one: the bound on
-/// a failover for them to reach it too, and again for its renewal.
+/// A host has this long to renew after the last sign that its domain's new certificates are still
+/// spreading: the bound on a failover for them to reach it too, and again for its renewal.
 const RENEWAL_TIME: Duration = Duration::from_secs(2);
 /// If they are late, a key whose root was replaced is relied on as long as its paths at most.
 const LONGEST_WAIT: Duration = Duration::from_secs(6);
@@ -63,7 +63,7 @@ struct Entry {
     credential: Signed,
     /// A renewal that came ahead of its signer's certificate, and so is yet to be checked.
     early: Option<SignedMessage>,
-    /// When the credential was found to rest on a replaced root.
+    /// Since when the credential has rested on a replaced root.
     rootless_since: Option<Wall>,
 }
 
@@ -72,9 +72,11 @@ impl Entry {
     ///
     /// While no new certificate has come, no handshake can succeed, and trying would only slow the
     /// certificates further. So that one loss of trust waits until the peer has had its chance to renew.
+    /// Hosts of its domain were last seen to do so at `renewed`.
     fn judge(
         &mut self,
         peer: &Peer,
+        renewed: Wall,
         trust: &TrustStore,
         now: Wall,
     ) -> Result<Wall, HandshakeError> {
@@ -85,8 +87,11 @@ impl Entry {
         }
         let has_new = trust.chains(peer.isd_as).iter().any(|chain| trust.vouches_for(chain, now));
         let last_came = trust.last_superseded(peer.isd_as.isd()).unwrap_or_default();
-        let chance = if has_new { last_came + RENEWAL_TIME } else { Wall::NEVER };
-        let end = chance.min(*self.rootless_since.get_or_insert(now) + LONGEST_WAIT);
+        let chance = if has_new { last_came.max(renewed) + RENEWAL_TIME } else { Wall::NEVER };
+        // A host that hears of new roots late has so much less time left.
+        let latest = trust.latest(peer.isd_as.isd(), now);
+        let replaced_at = latest.map_or(now, |trc| trc.payload().replaces_at().min(now));
+        let end = chance.min(*self.rootless_since.get_or_insert(replaced_at) + LONGEST_WAIT);
         if now < end && !self.authority.has_lapsed() {
             Ok(end.min(now + REVIEW_GAP))
         } else {
@@ -98,6 +103,8 @@ impl Entry {
 /// The authorities behind a host's sessions, in both directions.
 pub(crate) struct Authorities {
     known: BTreeMap<Peer, Entry>,
+    /// By domain, when a host last moved on to its member's new key.
+    renewed: BTreeMap<Isd, Wall>,
     /// All are judged again after this time, or once the trust store counts another loss.
     good_until: Wall,
     losses: u64,
@@ -109,8 +116,15 @@ pub(crate) struct Authorities {
 
 impl Authorities {
     pub fn new() -> Authorities {
-        let known = BTreeMap::new();
-        Authorities { known, good_until: Wall::NEVER, losses: 0, waiting_since: None, prune_at: 0 }
+        let (known, renewed) = Default::default();
+        Authorities {
+            known,
+            renewed,
+            good_until: Wall::NEVER,
+            losses: 0,
+            waiting_since: None,
+            prune_at: 0,
+        }
     }
 
     /// Whether no authority has lapsed, which spares a look at each.
@@ -173,7 +187,8 @@ impl Authorities {
         (self.good_until, self.losses, self.waiting_since) = (Wall::NEVER, trust.losses(), None);
         let mut any_lapsed = false;
         for (peer, entry) in &mut self.known {
-            let until = entry.judge(peer, trust, now);
+            let renewed = self.renewed.get(&peer.isd_as.isd()).copied().unwrap_or_default();
+            let until = entry.judge(peer, renewed, trust, now);
             let had_lapsed = entry.authority.has_lapsed.swap(until.is_err(), Relaxed);
             if until.is_err() || entry.early.is_some() {
                 self.waiting_since = Some(trust.generation());
@@ -213,6 +228,10 @@ impl Authorities {
         let entry = self.known.entry(peer).or_insert_with(new);
         let had_lapsed = entry.authority.has_lapsed.swap(false, Relaxed);
         if had_lapsed || entry.credential.timestamp <= credential.timestamp {
+            if entry.credential.key_id != credential.key_id {
+                let last = self.renewed.entry(peer.isd_as.isd()).or_default();
+                *last = credential.timestamp.min(now).max(*last);
+            }
             (entry.credential, entry.rootless_since) = (credential, None);
         }
         Ok(Arc::clone(&entry.authority))

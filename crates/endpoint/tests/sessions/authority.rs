@@ -204,6 +204,41 @@ fn a_replaced_key_waits_for_late_certificates_but_no_longer_than_its_paths() {
     }
 }
 
+/// Bob has his certificate at once, Mallory 1.5 s later, and Alice as long after her.
+#[test]
+fn a_replaced_key_waits_while_other_hosts_of_its_domain_still_get_theirs() {
+    let mut net = Net::new(&[ALICE, BOB, MALLORY]);
+    [ALICE, MALLORY].into_iter().for_each(|member| net.pay(member, BOB));
+    net.trust = roll_over(&mut net);
+    take_new_key(&mut net, BOB);
+    let mut tags = stream(&mut net, ms(1_500));
+    take_new_key(&mut net, MALLORY);
+    net.send(MALLORY, BOB, 256, SECOND);
+    tags.extend(stream(&mut net, ms(1_500)));
+    take_new_key(&mut net, ALICE);
+    tags.extend(stream(&mut net, SECOND));
+    net.run(2 * SECOND);
+    assert!(tags.iter().all(|&tag| net.outcome(tag) == Outcome::Acknowledged));
+    assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 1);
+}
+
+#[test]
+fn a_host_that_hears_of_new_roots_late_relies_on_a_replaced_key_no_longer() {
+    for has_certificates in [false, true] {
+        let mut net = Net::pair();
+        net.domain.roll_over(Duration::ZERO, true, net.now.wall).unwrap();
+        net.run(CHANGEOVER + 6 * SECOND);
+        let mut tags = stream(&mut net, SECOND);
+        let now = net.now;
+        match has_certificates {
+            true => net.domain.add_to(&mut net.trust, now.wall).unwrap(),
+            false => _ = net.trust.add_trc(net.domain.trc().clone(), now.wall).unwrap(),
+        }
+        tags.extend(stream(&mut net, 3 * SECOND));
+        assert_ended_at(&mut net, &tags, now.mono);
+    }
+}
+
 #[test]
 fn a_host_that_is_revoked_while_certificates_are_late_does_not_wait_for_them() {
     let mut net = Net::new(&[ALICE, BOB]);
