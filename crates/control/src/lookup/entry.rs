@@ -36,8 +36,9 @@ const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 /// majority, from its start, for sets that do not claim to be whole.
 pub(super) const JUST_READ: Duration = Duration::from_millis(300);
 
-/// After this long, a request is answered with the parts that there are, marked partial.
-const PARTIAL_AFTER: Duration = Duration::from_millis(800);
+/// After this long, which is when "busy" is due, a request is answered with the parts that there
+/// are, marked partial.
+pub(super) const PARTIAL_AFTER: Duration = Duration::from_millis(700);
 
 /// How long a set is held back when one of its links has just lost its fresh report.
 const REPORT_WAIT: Duration = Duration::from_millis(400);

@@ -43,14 +43,18 @@ use crate::context::links::Freshness;
 use crate::context::{Cx, Event, Module, Sender};
 use crate::links::is_cut_off;
 
-/// A question that has waited this long is told "busy". What was asked for it is still cached. With
-/// the tick that is half of the 2 s in which a reply is promised. The other half is for a starved
-/// machine, where the question is read late, the reply sent late, and that read late.
-const DEADLINE: Duration = Duration::from_millis(900);
+/// A question's reply has left this long after it was read. What was asked for one that is told "busy"
+/// is still cached.
+const DEADLINE: Duration = Duration::from_millis(1_000);
 
 /// The same for a whole set that is gathered from other members, which allows one more hop past a
 /// silent core. It may have to be read anew for each try.
-const DEADLINE_FOR_ALL: Duration = Duration::from_millis(1_200);
+const DEADLINE_FOR_ALL: Duration = Duration::from_millis(1_300);
+
+/// "Busy" is said at the last tick that leaves this much of each deadline for a late turn, or three
+/// times as much as turns have lately been late.
+const MARGIN: Duration = Duration::from_millis(200);
+const MARGIN_FOR_ALL: Duration = Duration::from_millis(100);
 
 /// How often deadlines and parked questions are looked at. A set that changes many times in this
 /// time is passed on once.
@@ -288,29 +292,31 @@ impl Lookup {
     /// Tells "busy" to those who have waited too long, and gives the others another try.
     fn tick(&mut self, cx: &mut Cx, readiness: Freshness) {
         let now = cx.now.mono;
-        // If this tick is late, so will the next be, and so was reading a question, and so will
-        // reading its reply be.
         let late = now - self.next_tick.replace(now + TICK).unwrap_or(now);
+        let late = late.max(cx.work.strain(now));
         self.upstreams.check_patience(now);
         self.upstreams.client.review_queues(|&(name, _)| self.cache.get(name)?.ahead());
         self.take_replies(cx);
-        let wait_for = |deadline: Duration, late: Duration| match readiness {
+        let wait_for = |deadline: Duration, margin: Duration| match readiness {
             Freshness::Stale => Duration::ZERO,
-            _ => deadline.saturating_sub(3 * late).max(TICK),
+            _ => deadline.saturating_sub(TICK + margin.max(3 * late)).max(TICK),
         };
-        let wait = wait_for(DEADLINE, late.max(self.conditions.expected_lateness(now)));
+        let wait = wait_for(DEADLINE, MARGIN.max(3 * self.conditions.expected_lateness(now)));
         let queued = self.admission.take_overdue(wait, now);
         let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
         // A replica that has no round with a majority to show is cut off from its siblings.
         let unsynced = self.syncs.front().is_some_and(|(_, began)| now - *began >= DEADLINE / 2);
         let is_round = self.next_round <= now;
+        if readiness == Freshness::Fresh {
+            self.answer_in_part(cx);
+        }
         self.awaited.retain(|&name| {
             let Some(entry) = self.cache.get(name) else { return false };
             let stale = unsynced && sources::uses_shelf(cx, name);
             let cause = if stale { Cause::Stale } else { Cause::Fetching };
             let owed_from = |it: &Request| it.arrived + PARK_FOR * u32::from(it.is_parked);
             let is_gathered = name.breadth == Breadth::All && !name.local;
-            let wait = if is_gathered { wait_for(DEADLINE_FOR_ALL, late) } else { wait };
+            let wait = if is_gathered { wait_for(DEADLINE_FOR_ALL, MARGIN_FOR_ALL) } else { wait };
             let is_late = |it: &mut Request| wait.is_zero() || owed_from(it) + wait <= now;
             let late = entry.waiting.extract_if(.., is_late);
             overdue.extend(late.map(|request| (request, cause)));
@@ -335,6 +341,17 @@ impl Lookup {
         }
         if self.admission.open() > 0 {
             cx.links.want();
+        }
+    }
+
+    /// A partial answer is better than "busy".
+    fn answer_in_part(&mut self, cx: &mut Cx) {
+        let now = cx.now.mono;
+        let is_due = |it: &Request| !it.is_parked && it.arrived + entry::PARTIAL_AFTER <= now;
+        for name in self.awaited.clone() {
+            if self.cache.get(name).is_some_and(|entry| entry.waiting.iter().any(is_due)) {
+                self.advance(cx, name);
+            }
         }
     }
 

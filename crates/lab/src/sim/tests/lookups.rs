@@ -90,6 +90,27 @@ fn a_slow_source_makes_the_answer_busy_and_never_empty() {
 }
 
 #[test]
+fn busy_leaves_a_fifth_of_its_second_for_a_late_turn() {
+    // Questions that come later fall between the ticks of the first.
+    for later_ms in [0, 10, 50, 90] {
+        let mut script = Script::cold(21_600);
+        script.run_ms(15_000);
+        script.world.replicas_of(ia(X)).for_each(|node| script.world.begin(Fault::Pause(node)));
+        script.ask(D, Some(0), Y);
+        script.run_ms(later_ms);
+        let (directory, now) = script.world.directory(script.host(D));
+        let id =
+            directory.lookup(Lookup { dst: ia(Y), replica: Some(0), ..Lookup::default() }, now);
+        let until = script.world.elapsed() + Duration::from_millis(805);
+        let is_told = std::iter::from_fn(|| script.world.next_observation(until)).any(|seen| {
+            matches!(seen, Observation::Directory(_, Event::Lookup(attempt))
+                if attempt.id == id && matches!(attempt.outcome, Outcome::Busy { .. }))
+        });
+        assert!(is_told, "{later_ms} ms later");
+    }
+}
+
+#[test]
 fn a_wide_lookup_does_not_wait_for_a_core_that_was_just_cut_off() {
     let mut script = Script::new();
     // X asks A, which is nearer than B.
