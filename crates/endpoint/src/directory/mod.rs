@@ -37,7 +37,7 @@ use tessa_path::set::{Breadth, Need, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
-use tessa_trust::{Credentials, MaterialId, TrcId, TrustError, TrustStore, feed};
+use tessa_trust::{Credentials, MaterialId, Trc, TrcId, TrustError, TrustStore, feed};
 use tessa_wire::{IfId, Isd, IsdAs};
 
 pub use self::client::Client;
@@ -205,6 +205,15 @@ impl Directory {
             self.subscribe_afresh(now);
         }
         Ok(())
+    }
+
+    /// Takes a TRC that continues a trusted line. Returns whether the host now holds it.
+    pub(crate) fn follow_update(&mut self, trc: &Trc, now: Now) -> bool {
+        let trust = &mut self.host.trust;
+        if trc.id().predecessor().is_some_and(|id| trust.trc(id).is_some()) {
+            trust.add_trc(trc.clone(), now.wall).ok();
+        }
+        trust.trc(trc.id()) == Some(trc)
     }
 
     /// Whether a replica has lately confirmed what the host trusts, or all have been tried in vain.

@@ -95,12 +95,13 @@ impl Membership {
         let stamp = Folder::new(self.member.dir.root()).stamp();
         // A TRC is saved just after it has come, when the host has the least time to read everything.
         if self.refusal.is_none()
-            && let Some(added) = stamp.added_trcs(&self.stamp)
-            && added.iter().all(|trc| directory.trust().trcs(trc.id().isd).contains(trc))
+            && let Some(added) = stamp.added_trcs(&self.stamp, &self.credentials.trcs)
+            && added.iter().all(|trc| directory.follow_update(trc, now))
         {
+            let has_news = !added.is_empty();
             self.stamp = stamp;
             self.credentials.trcs.extend(added);
-            return false;
+            return has_news;
         }
         match self.take_up(directory, ip, now) {
             Ok(()) => {

@@ -31,7 +31,7 @@ use tessa_clock::Wall;
 pub use tessa_config::Error as FolderError;
 use tessa_config::{Member, read_json};
 use tessa_disk::{PRIVATE, PUBLIC};
-use tessa_wire::IsdAs;
+use tessa_wire::{Isd, IsdAs};
 
 pub use self::export::Roles;
 use self::files::read_key;
@@ -280,7 +280,15 @@ impl Folder {
     /// `*.replaced`.
     pub fn keep_trcs(&self, line: &[Trc], admitted: bool) -> Result<(), FolderError> {
         let Some(oldest) = line.first().map(Trc::id) else { return Ok(()) };
-        let mut saved = self.each(CERTS, "trc", |path| Ok((path.to_owned(), read_trc(path)?)))?;
+        // Every replica does this at once in a rollover, so other domains' files are left unread.
+        let is_foreign = |path: &Path| {
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix("ISD"));
+            name.and_then(|name| name.split_once("-B")?.0.parse().ok())
+                .is_some_and(|isd: Isd| isd != oldest.isd)
+        };
+        let paths = self.list(CERTS, "trc")?.into_iter().filter(|path| !is_foreign(path));
+        let read = |path: PathBuf| read_trc(&path).map(|trc| (path, trc));
+        let mut saved = paths.map(read).collect::<Result<Vec<_>, _>>()?;
         saved.retain(|(_, trc)| trc.id().isd == oldest.isd && trc.id().base >= oldest.base);
         saved.sort_by_key(|(_, trc)| Reverse(trc.id()));
         let mut joined: Vec<Trc> = line.to_vec();

@@ -1,11 +1,11 @@
 //! Tells whether a folder has changed, without reading its files.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tessa_config::NetDir;
 
-use super::{CERTS, Folder, GRANTS, HOST_KEY, MEMBER, read_trc};
+use super::{CERTS, Folder, GRANTS, HOST_KEY, MEMBER, read_trc, trc_name};
 use crate::Trc;
 
 /// Differs after any change to a file that a host reads.
@@ -16,16 +16,30 @@ pub struct Stamp(Vec<(PathBuf, Option<Version>)>);
 type Version = (u64, u64, i64, i64);
 
 impl Stamp {
-    /// The TRCs that have been added since `before`, unverified, if nothing else has changed.
-    pub fn added_trcs(&self, before: &Stamp) -> Option<Vec<Trc>> {
+    /// The TRCs that have been added since `before`, unverified, if nothing else has changed. One of
+    /// those that were `read` by then may have been saved again.
+    pub fn added_trcs(&self, before: &Stamp, read: &[Trc]) -> Option<Vec<Trc>> {
+        let has = |stamp: &Stamp, path: &PathBuf| stamp.0.iter().any(|file| file.0 == *path);
         if self == before {
             return Some(Vec::new());
         }
-        before.0.iter().all(|file| self.0.contains(file)).then_some(())?;
-        let added = self.0.iter().filter(|file| !before.0.contains(file));
-        let is_trc = |path: &PathBuf| path.extension().is_some_and(|it| it == "trc");
-        added.map(|(path, _)| is_trc(path).then(|| read_trc(path).ok())?).collect()
+        before.0.iter().all(|(path, _)| has(self, path)).then_some(())?;
+        let mut added = Vec::new();
+        for (path, _) in self.0.iter().filter(|file| !before.0.contains(file)) {
+            let trc = has_extension(path, "trc").then(|| read_trc(path).ok())??;
+            if !has(before, path) {
+                added.push(trc);
+            } else if !path.ends_with(trc_name(&trc)) || read.iter().all(|it| it.raw() != trc.raw())
+            {
+                return None;
+            }
+        }
+        Some(added)
     }
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|it| it == extension)
 }
 
 impl Folder {
@@ -35,6 +49,7 @@ impl Folder {
         let single =
             [dir.topology(), dir.settings(), self.root.join(HOST_KEY), self.root.join(GRANTS)];
         let listed = [CERTS, MEMBER].map(|place| self.entries(place).unwrap_or_default()).concat();
+        let listed = listed.into_iter().filter(|path| !has_extension(path, "tmp"));
         let stamp = |path: PathBuf| {
             let file = path.metadata().ok();
             (path, file.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())))

@@ -68,12 +68,43 @@ fn a_stamp_names_the_added_trcs_only_if_nothing_else_has_changed() {
     domain.roll_over(std::time::Duration::ZERO, false, crate::NOW).unwrap();
     let path = folder.save_trc(domain.trc()).unwrap();
     let after = folder.stamp();
-    assert_eq!(after.added_trcs(&before), Some(vec![domain.trc().clone()]));
+    assert_eq!(after.added_trcs(&before, &[]), Some(vec![domain.trc().clone()]));
 
     let other = path.with_extension("ban");
     std::fs::copy(&path, &other).unwrap();
-    assert_eq!(folder.stamp().added_trcs(&before), None);
+    assert_eq!(folder.stamp().added_trcs(&before, &[]), None);
     std::fs::remove_file(other).unwrap();
     std::fs::remove_file(folder.save_trc(&first).unwrap()).unwrap();
-    assert_eq!(folder.stamp().added_trcs(&after), None);
+    assert_eq!(folder.stamp().added_trcs(&after, &[]), None);
+}
+
+/// Each of a member's replicas saves a new TRC, and a host may look at any moment.
+#[test]
+fn a_trc_that_is_being_saved_again_is_no_change() {
+    let ((mut domain, _), dir) = (crate::founded(), tempfile::tempdir().unwrap());
+    domain.write(crate::CORES[0], dir.path()).unwrap();
+    let (folder, first) = (tessa_trust::folder::Folder::scratch(dir.path()), domain.trc().clone());
+    domain.roll_over(std::time::Duration::ZERO, false, crate::NOW).unwrap();
+    let path = folder.save_trc(domain.trc()).unwrap();
+    let (before, read) = (folder.stamp(), folder.trcs().unwrap());
+    std::fs::write(path.with_added_extension("draft.tmp"), "").unwrap();
+    folder.save_trc(domain.trc()).unwrap();
+    assert_eq!(folder.stamp().added_trcs(&before, &read), Some(Vec::new()));
+
+    std::fs::rename(folder.save_trc(&first).unwrap(), &path).unwrap();
+    folder.save_trc(&first).unwrap();
+    assert_eq!(folder.stamp().added_trcs(&before, &read), None);
+}
+
+#[test]
+fn a_new_trc_is_kept_without_reading_those_of_other_domains() {
+    let ((mut domain, _), dir) = (crate::founded(), tempfile::tempdir().unwrap());
+    domain.write(crate::CORES[0], dir.path()).unwrap();
+    let (folder, first) = (tessa_trust::folder::Folder::scratch(dir.path()), domain.trc().clone());
+    domain.roll_over(std::time::Duration::ZERO, false, crate::NOW).unwrap();
+    let (line, other) = ([first, domain.trc().clone()], dir.path().join("certs/ISD99-B1-S1.trc"));
+    std::fs::write(&other, "unreadable").unwrap();
+    folder.keep_trcs(&line, false).unwrap();
+    std::fs::remove_file(other).unwrap();
+    assert_eq!(folder.trcs().unwrap(), line);
 }
