@@ -435,8 +435,9 @@ impl Replica {
             }
             let event = match self.cx.events.pop_front() {
                 Some(event) => event,
-                None if self.trust_generation != self.cx.trust.generation() => Event::TrustChanged,
-                None => return eventful,
+                None if self.trust_generation == self.cx.trust.generation() => return eventful,
+                None if self.modules.trust.is_gathering(&self.cx) => return eventful,
+                None => Event::TrustChanged,
             };
             eventful = true;
             self.handle(&event);

@@ -19,7 +19,7 @@ use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
 use tessa_store::State;
 use tessa_trust::{Material, MaterialId};
-use tessa_wire::{IfId, IsdAs, LinkTo};
+use tessa_wire::{IfId, Isd, IsdAs, LinkTo};
 
 use super::{live, send, send_batches};
 use crate::context::{Cx, Sender};
@@ -53,6 +53,8 @@ pub struct Flood {
     next_timeout: Mono,
     /// The generation up to which offers have gone out.
     offered_up_to: u64,
+    /// The same for the cores of a domain that is [gathering](super::gathering).
+    gathered_up_to: u64,
     next_offer: Mono,
     /// The news that children are yet to be offered, and when.
     kept_back: (Vec<MaterialId>, Mono),
@@ -96,6 +98,10 @@ impl Neighbour {
         Neighbour { isd_as, link_to, holds, declined, compare_at, owed, follow_ups: 0 }
     }
 
+    fn is_core_of(&self, cx: &Cx, isd: Isd) -> bool {
+        cx.trust.cores(isd, cx.now.wall).contains(&self.isd_as)
+    }
+
     fn is_spare(&self) -> bool {
         matches!(self.link_to, None | Some(LinkTo::Peer))
     }
@@ -109,6 +115,7 @@ impl Flood {
             next_timeout: Mono::NEVER,
             offered_up_to: cx.trust.generation(),
             next_offer: cx.now.mono,
+            gathered_up_to: 0,
             kept_back: (Vec::new(), Mono::NEVER),
             next_compare: Mono::NEVER,
             digest: (0, [0; 16]),
@@ -242,16 +249,17 @@ impl Flood {
 
     /// Sends what was added after `generation` without offering it first. For what starts here,
     /// which no neighbour can have.
-    pub fn push(&mut self, cx: &mut Cx, generation: u64) {
+    pub fn push(&mut self, cx: &mut Cx, generation: u64, gathering: Option<Isd>) {
         if generation == cx.trust.generation() {
             return;
         }
         let batches = Material::pack(live(cx, generation).map(|(_, piece)| piece));
         let ids: Vec<MaterialId> = live(cx, generation).map(|(id, _)| id).collect();
-        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(peer, _)| is_dialled(**peer))
-        {
-            send_batches(cx, peer, &batches);
-            neighbour.holds.extend(&ids);
+        for (&peer, neighbour) in &mut self.neighbours {
+            if is_dialled(peer) && gathering.is_none_or(|isd| neighbour.is_core_of(cx, isd)) {
+                send_batches(cx, peer, &batches);
+                neighbour.holds.extend(&ids);
+            }
         }
     }
 
@@ -316,10 +324,14 @@ impl Flood {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+    pub fn poll(&mut self, cx: &mut Cx, gathering: Option<Isd>) -> Mono {
         let now = cx.now.mono;
-        if self.offered_up_to != cx.trust.generation() && self.next_offer <= now {
-            self.offer_news(cx);
+        if self.offers_due(cx, gathering) <= now {
+            self.next_offer = now + OFFER_GAP;
+            match gathering {
+                Some(isd) => self.gather(cx, isd),
+                None => self.offer_news(cx),
+            }
         }
         if self.kept_back.1 <= now {
             let (ids, _) = std::mem::replace(&mut self.kept_back, (Vec::new(), Mono::NEVER));
@@ -336,14 +348,53 @@ impl Flood {
         if self.next_compare <= now {
             self.compare(cx);
         }
-        let unoffered = self.offered_up_to != cx.trust.generation();
-        let next_offer = if unoffered { self.next_offer } else { Mono::NEVER };
-        next_offer.min(self.kept_back.1).min(self.next_timeout).min(self.next_compare)
+        self.offers_due(cx, gathering)
+            .min(self.kept_back.1)
+            .min(self.next_timeout)
+            .min(self.next_compare)
+    }
+
+    fn offers_due(&self, cx: &Cx, gathering: Option<Isd>) -> Mono {
+        let offered = if gathering.is_some() { self.gathered_up_to } else { self.offered_up_to };
+        match offered {
+            _ if offered == cx.trust.generation() => Mono::NEVER,
+            // It has waited already.
+            _ if offered < self.gathered_up_to => cx.now.mono,
+            _ => self.next_offer,
+        }
+    }
+
+    /// Offers the news to the domain's cores alone.
+    fn gather(&mut self, cx: &mut Cx, isd: Isd) {
+        self.gathered_up_to = cx.trust.generation();
+        let news = Vec::from_iter(live(cx, self.offered_up_to).map(|(id, _)| id));
+        let takes_part = |to: &Neighbour| !to.is_spare() && to.is_core_of(cx, isd);
+        let peers =
+            self.neighbours.iter().filter(|(peer, to)| is_dialled(**peer) && takes_part(to));
+        for peer in Vec::from_iter(peers.map(|(&peer, _)| peer)) {
+            let offered = self.offer(cx, peer, &news);
+            self.neighbours.entry(peer).and_modify(|to| to.holds.extend(offered));
+        }
+    }
+
+    /// Offers a neighbour what it may lack of the `news`, and returns that.
+    fn offer(&self, cx: &mut Cx, peer: Peer, news: &[MaterialId]) -> Vec<MaterialId> {
+        let to = &self.neighbours[&peer];
+        // What one parent has, the others get from the cores as well.
+        let alike = |other: &&Neighbour| {
+            other.isd_as == to.isd_as || [other.link_to, to.link_to] == [Some(LinkTo::Parent); 2]
+        };
+        let alike: Vec<&Neighbour> = self.neighbours.values().filter(alike).collect();
+        let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
+        let ids = Vec::from_iter(news.iter().copied().filter(unknown));
+        if !ids.is_empty() {
+            send(cx, peer, Kind::Have(MaterialId::join(ids.iter().copied())));
+        }
+        ids
     }
 
     fn offer_news(&mut self, cx: &mut Cx) {
         let since = std::mem::replace(&mut self.offered_up_to, cx.trust.generation());
-        self.next_offer = cx.now.mono + OFFER_GAP;
         let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
         let waits = !self.push_overdue(cx, since)
             && cx.member.topology.core
@@ -355,19 +406,8 @@ impl Flood {
             self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);
         }
         for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
-            if to.is_spare() || waits && to.link_to == Some(LinkTo::Child) {
-                continue;
-            }
-            // What one parent has, the others get from the cores as well.
-            let alike = |other: &&Neighbour| {
-                other.isd_as == to.isd_as
-                    || [other.link_to, to.link_to] == [Some(LinkTo::Parent); 2]
-            };
-            let alike: Vec<&Neighbour> = self.neighbours.values().filter(alike).collect();
-            let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
-            let ids = MaterialId::join(news.iter().copied().filter(unknown));
-            if !ids.is_empty() {
-                send(cx, peer, Kind::Have(ids));
+            if !(to.is_spare() || waits && to.link_to == Some(LinkTo::Child)) {
+                self.offer(cx, peer, &news);
             }
         }
         let is_urgent = |it: &Material| matches!(it, Material::Trc(_) | Material::Decision(_));

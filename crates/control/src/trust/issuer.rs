@@ -39,6 +39,9 @@ pub struct Issuer {
     failure: Option<String>,
     /// A sibling speaks, and may have the CA's key too. So this replica is the next in line.
     is_standby: bool,
+    /// What each CA's turn is longer by. On a starved machine its chains are only late, and a second
+    /// set would cost every process as much again.
+    pub allowance: Duration,
 }
 
 impl Issuer {
@@ -55,6 +58,7 @@ impl Issuer {
             issued: 0,
             failure: None,
             is_standby: false,
+            allowance: Duration::ZERO,
         }
     }
 
@@ -131,7 +135,7 @@ impl Issuer {
                 renewal_time(chain, entry, place)
             }
             None => {
-                let turn = if chains.is_empty() { TURN_UNSEEN } else { TURN };
+                let turn = if chains.is_empty() { TURN_UNSEEN } else { TURN + self.allowance };
                 *self.lacking_since.entry(member).or_insert(now) + turn * place.into()
             }
         };
@@ -196,7 +200,7 @@ impl Issuer {
     /// Signs the domain's decisions again under a new TRC: this member's at once, and after a
     /// turn those that their own signers have left behind. Returns when to look again.
     fn carry_over(&mut self, trust: &mut TrustStore, trc: &Trc, now: Wall) -> Wall {
-        let (me, turn) = (self.authority.isd_as, self.trc_since + TURN);
+        let (me, turn) = (self.authority.isd_as, self.trc_since + TURN + self.allowance);
         let is_due = |it: &&Decision| it.trc() < trc.id() && (it.signed_by() == me || turn <= now);
         for again in self.authority.carry_over(trust.decisions(me.isd()).filter(is_due), trc) {
             if let Err(error) = trust.add_decision(again, now) {

@@ -8,6 +8,7 @@
 mod disputes;
 mod far;
 mod flood;
+mod gathering;
 mod health;
 mod issuer;
 pub(crate) mod missed;
@@ -39,6 +40,7 @@ use tessa_wire::Isd;
 use self::disputes::Disputes;
 use self::far::FarCores;
 use self::flood::Flood;
+use self::gathering::Gathering;
 use self::issuer::Issuer;
 use self::saving::Saving;
 use self::ways::Ways;
@@ -89,6 +91,7 @@ pub(crate) struct Trust {
     own: tessa_trust::Credentials,
     issuer: Option<Issuer>,
     flood: Flood,
+    gathering: Gathering,
     far_cores: FarCores,
     pub ways: Ways,
     saving: Saving,
@@ -120,6 +123,7 @@ impl Trust {
             issuer: authority.map(Issuer::new),
             own,
             flood: Flood::new(cx),
+            gathering: Gathering::new(cx),
             far_cores: FarCores::new(),
             ways: Ways::default(),
             saving: Saving::new(cx),
@@ -144,9 +148,14 @@ impl Trust {
         self.issuer = credentials.authority.map(Issuer::new);
         // A new TRC leaves together with the chains under it.
         self.issue(cx);
-        self.flood.push(cx, before);
+        self.flood.push(cx, before, self.gathering.domain(cx));
         self.choose_signer(cx);
         cx.trust.revoke_hosts_again(&cx.signer, cx.now.wall);
+    }
+
+    /// Whether the news waits for the rest of a rollover's chains.
+    pub fn is_gathering(&mut self, cx: &Cx) -> bool {
+        self.gathering.domain(cx).is_some()
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: TrustMessage) {
@@ -285,6 +294,7 @@ impl Trust {
                 if cx.speaker || cx.store.state() == State::Ready && cx.links.clock_ok() =>
             {
                 issuer.set_standby(!cx.speaker);
+                issuer.allowance = cx.work.allowance(cx.now.mono);
                 issuer.poll(&mut cx.trust, cx.now)
             }
             _ => Wall::NEVER,
@@ -354,6 +364,9 @@ impl Trust {
     }
 
     fn choose_signer(&mut self, cx: &mut Cx) {
+        if self.is_gathering(cx) {
+            return;
+        }
         let signer = self.own.signer(&cx.trust, cx.now.wall);
         if signer != cx.signer {
             let (new_key, until) = (signer.key_id() != cx.signer.key_id(), signer.validity().until);
@@ -380,6 +393,7 @@ impl Module for Trust {
                 self.flood.on_proven(cx, sender);
                 self.ways.look_again();
             }
+            Event::TrustChanged => self.choose_signer(cx),
             Event::Reloaded => self.ways.look_again(),
             Event::SpeakerChanged => {
                 self.ways.look_again();
@@ -400,7 +414,7 @@ impl Module for Trust {
     fn poll(&mut self, cx: &mut Cx) -> Mono {
         let before = cx.trust.generation();
         let mut next = self.issue(cx);
-        self.flood.push(cx, before);
+        self.flood.push(cx, before, self.gathering.domain(cx));
         // A new key of ours signs the revocations of hosts before the old key's are dropped.
         self.pass_on(cx);
         // What was judged and planned meanwhile, our own key above all, went by the wrong time.
@@ -424,7 +438,8 @@ impl Module for Trust {
         self.pass_on(cx);
         self.confirm(cx);
         let waits = self.waiting.values().map(|waiting| waiting.until);
-        let due = self.flood.poll(cx).min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
+        let due = self.flood.poll(cx, self.gathering.domain(cx)).min(self.gathering.ends_by());
+        let due = due.min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
         let due = due.min(self.disputes.poll(cx));
         waits.fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }

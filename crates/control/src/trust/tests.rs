@@ -1,6 +1,7 @@
 //! One replica against scripted neighbours, and CAs against a fast clock.
 
 mod alarms;
+mod rollover;
 
 use std::path::Path;
 use std::time::Duration;
