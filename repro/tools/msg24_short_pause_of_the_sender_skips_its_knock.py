@@ -1,0 +1,57 @@
+"""MSG-24: after a pause of 1.5 s, a sender takes that for its round trip, and no longer knocks.
+
+The answers to a few payments wait for a paused sender, and their receiver then crashes. Six seconds later, a payment on a
+path of 45 ms must be knocked for, and end as not sent (endpoint.md). In the control no sender is paused.
+"""
+
+import signal
+import subprocess
+import time
+from collections import Counter
+
+from harness import ALICE, BIN, BOB, CONTROL, TESSA, Network, background, fault, held, run, wait_for
+
+network = Network()
+for link in 1, 2:
+    run(TESSA, "lab", "fault", "--dir", network.dir, f'{{do: degrade, link: "{ALICE}#{link}", delay_ms: 20}}')
+
+
+def host(member, port):
+    command = [BIN / "line_client", "host", network.net(member), f"{network.ip(member)}:{port}"]
+    process, lines = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True), []
+    print("open 0", file=process.stdin, flush=True)
+    process.stdout.readline()
+    background(lambda: [lines.append(it.split()) for it in process.stdout])
+    return process, lines
+
+
+def last_outcome(port):
+    (sender, said), (receiver, _) = host(ALICE, port), host(BOB, port)
+
+    def pay(number):
+        print(f"send 0 {BOB},{network.ip(BOB)}:{port}/0 {number} 200 5000", file=sender.stdin, flush=True)
+
+    def outcome(number):
+        return wait_for(lambda: [it[4] for it in said if it[1:3] == ["end", str(number)]], 10, "an outcome")[0]
+
+    pay(0)
+    outcome(0)
+    for number in range(1, 200):
+        pay(number)
+        time.sleep(0.01)
+    if not CONTROL:
+        sender.send_signal(signal.SIGSTOP)
+    time.sleep(0.3)
+    receiver.kill()
+    time.sleep(1.2)
+    sender.send_signal(signal.SIGCONT)
+    time.sleep(5)
+    pay(1000)
+    return outcome(1000)
+
+
+outcomes = Counter(it.result() for it in [background(last_outcome, 31000 + it) for it in range(4)])
+summary = f"payments to receivers that had crashed 6 s before ended {dict(outcomes)}"
+if set(outcomes) != {"not_sent"}:
+    fault(summary)
+held(summary)
