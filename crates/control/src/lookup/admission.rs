@@ -102,13 +102,14 @@ impl Admission {
         queue.pop_front()
     }
 
-    /// Takes, out of turn, every request that has waited for `wait`.
-    pub fn take_overdue(&mut self, wait: Duration, now: Mono) -> Vec<Request> {
+    /// Takes, out of turn, every request that `is_overdue`.
+    pub fn take_overdue(&mut self, is_overdue: impl Fn(&Request) -> bool) -> Vec<Request> {
         let mut overdue = Vec::new();
         self.turns.retain(|peer| {
             let Some(Client { queue, .. }) = self.clients.get_mut(peer) else { return false };
-            let count = queue.partition_point(|request| now - request.arrived >= wait);
-            overdue.extend(queue.drain(..count));
+            let late: VecDeque<_>;
+            (late, *queue) = queue.drain(..).partition(&is_overdue);
+            overdue.extend(late);
             !queue.is_empty()
         });
         overdue
@@ -177,7 +178,7 @@ mod tests {
     fn a_request_counts_until_it_is_closed() {
         let mut admission = Admission::default();
         while admission.offer(request(1)) {}
-        assert_eq!(admission.take_overdue(Duration::ZERO, Mono(0)).len(), PER_CLIENT);
+        assert_eq!(admission.take_overdue(|_| true).len(), PER_CLIENT);
         assert!(!admission.has_queued() && !admission.offer(request(1)));
         admission.close(Peer::Host(1));
         assert!(admission.offer(request(1)));

@@ -297,12 +297,18 @@ impl Lookup {
         self.upstreams.check_patience(now);
         self.upstreams.client.review_queues(|&(name, _)| self.cache.get(name)?.ahead());
         self.take_replies(cx);
-        let wait_for = |deadline: Duration, margin: Duration| match readiness {
-            Freshness::Stale => Duration::ZERO,
-            _ => deadline.saturating_sub(TICK + margin.max(3 * late)).max(TICK),
+        let expected = self.conditions.expected_lateness(now);
+        let wait_for = |name: SetName| {
+            let (deadline, margin) = match name.breadth {
+                Breadth::All if !name.local => (DEADLINE_FOR_ALL, MARGIN_FOR_ALL),
+                _ => (DEADLINE, MARGIN.max(3 * expected)),
+            };
+            match readiness {
+                Freshness::Stale => Duration::ZERO,
+                _ => deadline.saturating_sub(TICK + margin.max(3 * late)).max(TICK),
+            }
         };
-        let wait = wait_for(DEADLINE, MARGIN.max(3 * self.conditions.expected_lateness(now)));
-        let queued = self.admission.take_overdue(wait, now);
+        let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it.name) <= now);
         let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
         // A replica that has no round with a majority to show is cut off from its siblings.
         let unsynced = self.syncs.front().is_some_and(|(_, began)| now - *began >= DEADLINE / 2);
@@ -315,8 +321,7 @@ impl Lookup {
             let stale = unsynced && sources::uses_shelf(cx, name);
             let cause = if stale { Cause::Stale } else { Cause::Fetching };
             let owed_from = |it: &Request| it.arrived + PARK_FOR * u32::from(it.is_parked);
-            let is_gathered = name.breadth == Breadth::All && !name.local;
-            let wait = if is_gathered { wait_for(DEADLINE_FOR_ALL, MARGIN_FOR_ALL) } else { wait };
+            let wait = wait_for(name);
             let is_late = |it: &mut Request| wait.is_zero() || owed_from(it) + wait <= now;
             let late = entry.waiting.extract_if(.., is_late);
             overdue.extend(late.map(|request| (request, cause)));
