@@ -39,14 +39,12 @@ pub(super) struct Choice {
 enum Standing {
     /// It is sound, and has answered.
     Working,
-    /// It is sound, and may answer.
-    Untried,
+    /// It is sound and may answer, or it is not barred and has answered this search without a loss.
+    Promising,
     /// Nothing speaks against it but that it has not been heard since another fell silent.
     Clear,
     /// It is not sound, but has answered, or a search waits for it.
     Doubtful,
-    /// It is not sound, and has not been heard since a cut.
-    Unheard,
     /// It is convicted, but a wide search has nothing better.
     Poor,
     /// It has not answered, and is not expected to.
@@ -118,6 +116,13 @@ impl Choice {
                 true => (Standing::Working, it.delay + it.surplus),
                 false => (self.standing(it, ladder, cx), it.cost),
             };
+            // A path that has not been heard since a cut may share it, which would cost a whole search.
+            let is_unheard = ladder.rung == 0
+                && self.is_cut
+                && !it.has_answered
+                && standing == Standing::Doubtful;
+            let cost =
+                if is_unheard && self.current.is_some() { cost + 2.0 * PENALTY } else { cost };
             // Floats that are not negative order as their bits do.
             (standing, cost.to_bits())
         };
@@ -171,8 +176,12 @@ impl Choice {
             (false, _) if !may_answer => Standing::Failed,
             _ if path.is_convicted => Standing::Poor,
             (true, true) => Standing::Working,
-            (false, true) => Standing::Untried,
-            (false, false) if ladder.rung == 0 && self.is_cut => Standing::Unheard,
+            (false, true) => Standing::Promising,
+            (true, false)
+                if ladder.rung > 0 && !path.is_barred && record.missed < self.troubled_at =>
+            {
+                Standing::Promising
+            }
             (_, false) => Standing::Doubtful,
         }
     }

@@ -16,7 +16,7 @@ use super::backlog::Piece;
 use super::choice::Choice;
 use super::flight::{Cargo, Sent};
 use super::links::Name;
-use super::losses::GRACE;
+use super::losses::{GRACE, Loss};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::rank::Ranking;
 use super::route::{PathKey, Request, SAFE_MTU};
@@ -51,6 +51,8 @@ pub(super) struct Ladder {
     pub greeted: (u8, Mono),
     /// The current path is barred, so messages wait for its answer until then.
     pub wait_until: Mono,
+    /// When the last search ended.
+    ended: Mono,
     /// It is among the silent peers that wait for a probe.
     is_in_line: bool,
 }
@@ -137,8 +139,10 @@ impl Peer {
                 dropped = Some((used, sent.at));
             }
             if self.send_again(piece, cx) && !cx.is_disowned(sent.session) {
-                // What is lost on a path that has been left is old news, once a sound one works.
-                let is_settled = self.ladder.rung == 0 && self.choice.is_sound;
+                // What is lost on a path that has been left is old news, once a sound one works or a
+                // search has ended since.
+                let is_settled =
+                    self.ladder.rung == 0 && (self.choice.is_sound || sent.at < self.ladder.ended);
                 let is_news = current == Some(sent.path) || piece.losses > 0 && !is_settled;
                 first = first.or(is_news.then_some(sent));
                 is_repeat |= piece.losses > 0;
@@ -371,20 +375,29 @@ impl Peer {
         }
     }
 
-    /// The current path has answered. What has waited for that goes again.
+    /// The current path has answered. What has waited for that goes again, and what is under way on
+    /// a path that has fallen silent.
     pub fn end_search(&mut self, cx: &mut Context) {
         let (rung, current) = (std::mem::take(&mut self.ladder.rung), self.choice.current);
         (self.ladder.wait_until, self.choice.troubled_on) = (Mono(0), None);
+        self.ladder.ended = cx.now.mono;
         self.log("a path is chosen", current, cx);
-        if rung > 2 && self.choice.losses.all.iter().any(|it| Some(it.path) == current) {
+        let since = self.choice.troubled_at;
+        let has_lost =
+            |it: &Loss| Some(it.path) == current && cx.paths[it.path].record.missed >= since;
+        if rung > 2 && self.choice.losses.all.iter().any(has_lost) {
             // The peer was away, which says nothing against any path.
-            self.choice.losses.all.retain(|it| it.first < self.choice.troubled_at);
+            self.choice.losses.all.retain(|it| it.first < since);
             self.has_news = true;
         }
+        let is_steady = !self.is_unsteady(cx);
+        let is_at_risk = |sent: &Sent| {
+            let record = &cx.paths[sent.path].record;
+            is_steady && record.streak > 0 && record.missed >= since
+                || rung > 1 && matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 1)
+        };
+        self.recall(|sent| Some(sent.path) != current && is_at_risk(sent), cx);
         if rung > 1 {
-            let is_at_risk =
-                |sent: &Sent| matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 1);
-            self.recall(|sent| Some(sent.path) != current && is_at_risk(sent), cx);
             self.flight.due = self.flight.due.min(cx.now.mono);
         }
     }

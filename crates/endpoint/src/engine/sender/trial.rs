@@ -221,8 +221,13 @@ impl Peer {
         for (path, goal) in self.trials.paths.clone() {
             let state = &cx.paths[path];
             let run = if now - state.record.heard > PROMISE { 0 } else { state.record.run };
-            let most = (if self.trials.is_leisurely { 1 } else { CHECK / 2 } + 2 * run)
-                .min(goal.saturating_sub(run).max(1));
+            let at_first = match self.trials.is_leisurely {
+                true => 1,
+                // It may be dead, which a few probes show as well as many.
+                false if state.passed < self.choice.troubled_at => 2,
+                false => CHECK / 2,
+            };
+            let most = (at_first + 2 * run).min(goal.saturating_sub(run).max(1));
             if state.awaited >= most.into() {
                 continue;
             }
