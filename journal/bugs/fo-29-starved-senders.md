@@ -6,9 +6,10 @@
   - An intake rose and fell only by factors, so shares never converged.
   - At the lowest rates every payment was refused as too slow, so nothing got through that could have raised them.
   - Some senders took the full queue for a longer way, and then held back only at 55% loss.
+  - A round left out the losses of packets from before it. A busy sender's rounds were shorter than the queue, so it saw none.
 - **Fix.** Each fall leaves every peer the same amount besides. A peer that has sent nothing for 3 s may send a payment.
-  Heavy loss counts as an overflow also behind a delay that passed for the way's.
+  Heavy loss counts as an overflow also behind a delay that passed for the way's. Answers and losses count alike, from the last fall on.
 - **Tried and failed.** A fixed amount, or a payment whenever its turn comes: 96 flows with three paths then left 6 to 9% unknown for good.
-- **Left.** Shares are far from equal. In the simulator the worst has a fifth to a quarter of the mean, and the best two to three times.
-  With a queue of 1 s, 3% of what is offered ends unknown.
+- **Left.** Shares are far from equal. In the simulator the worst has a third of the mean, and the best twice.
+  With a queue of 1 s the worst has a seventh, and 3% of what is offered ends unknown.
 - **Test.** `every_sender_has_a_share_of_a_full_line`.

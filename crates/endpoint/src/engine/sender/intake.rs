@@ -28,7 +28,7 @@ const HEAVY: (f32, f32) = (0.2, 0.55);
 const RATES: (f32, f32) = (250.0, 12.5e6);
 /// What each fall leaves a peer besides, in bytes a second, so that shares converge. It shrinks as
 /// the loss grows, since enough peers would overfill a line with that alone.
-const EQUAL_SHARE: f32 = 1000.0;
+const EQUAL_SHARE: f32 = 700.0;
 /// After so many answers in a row with no queue, the rate doubles in a round. If the loss came with no
 /// queue either, it may have been a fault that has ended, and the rate doubles with each answer: up to what
 /// got through before, or to a modest rate.
@@ -57,7 +57,7 @@ struct Limit {
     fell: (Mono, bool),
 }
 
-/// The packets that have left since it `began`, and whose fate is known.
+/// The packets whose fate has become known since it `began`.
 #[derive(Default)]
 struct Round {
     began: Mono,
@@ -130,9 +130,14 @@ impl Intake {
         }
     }
 
+    /// Whether a packet says anything of the present rate.
+    fn counts(&self, sent: &Sent) -> bool {
+        self.limit.as_ref().is_none_or(|it| sent.at >= it.fell.0)
+    }
+
     /// A packet is overdue.
     pub fn on_lost(&mut self, sent: &Sent, now: Mono) {
-        if sent.at >= self.round.began {
+        if self.counts(sent) {
             self.round.on(sent.path).lost += 1;
         }
         self.run = 0;
@@ -165,11 +170,13 @@ impl Intake {
             let restored = if was_a_fault { worked.max(MODEST).min(2.0 * limit.rate) } else { 0.0 };
             limit.rate = restored.max(limit.rate * gap.div_duration_f32(ROUND.0).min(0.5).exp2());
         }
-        let is_pardoned = is_late && sent.at >= self.round.began;
+        if !self.counts(sent) {
+            return;
+        }
         let (lasted, counts) = (now - self.round.began, self.round.on(sent.path));
         (counts.answered, counts.queued) =
             (counts.answered + 1, counts.queued + u32::from(is_queued));
-        counts.lost = counts.lost.saturating_sub(is_pardoned.into());
+        counts.lost = counts.lost.saturating_sub(is_late.into());
         let counts = *counts;
         // Behind a late answer there may be more, of packets that count as lost until then.
         if !is_late
