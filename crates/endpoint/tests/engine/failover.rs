@@ -137,9 +137,7 @@ fn one_flows_loss_keeps_the_hosts_new_flows_off_its_links() {
     assert_all_delivered(&world, ms(300));
 }
 
-/// A known fault. A peer with no trouble of its own compares its paths again only after 8 s.
 #[test]
-#[should_panic(expected = "it took the cut link")]
 fn one_flows_loss_moves_the_hosts_other_flows_before_they_lose_anything() {
     let (mut world, carol) = bob_and_carol();
     world.send(ALICE, carol, 100);

@@ -124,9 +124,7 @@ fn alarm(world: &mut World) -> u64 {
     world.host(ALICE).stats().rescued - before
 }
 
-/// A known fault. Each false notice is believed, whatever became of those before it.
 #[test]
-#[should_panic(expected = "they were sent again")]
 fn false_alarms_in_a_row_resend_once() {
     let mut world = diamond();
     assert!(alarm(&mut world) > 0);
@@ -136,7 +134,7 @@ fn false_alarms_in_a_row_resend_once() {
 #[test]
 fn after_false_alarms_and_a_silence_a_cut_costs_only_the_knocks_round_trip_more() {
     let mut world = diamond();
-    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5; 3]);
+    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5, 0, 0]);
     world.run(3 * SECOND);
     world.link(1).faults = [Fault::CUT; 2];
     alarm(&mut world);
@@ -147,7 +145,7 @@ fn after_false_alarms_and_a_silence_a_cut_costs_only_the_knocks_round_trip_more(
 #[test]
 fn a_false_alarm_resends_only_what_is_in_flight_and_a_later_cut_is_still_met_at_once() {
     let mut world = diamond();
-    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5; 3]);
+    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5, 0, 0]);
     // A flow that had fallen quiet would have a knock in flight, and no message.
     stream(&mut world, 100, ms(1500), 3 * SECOND);
     world.link(1).faults = [Fault::CUT; 2];
@@ -157,7 +155,7 @@ fn a_false_alarm_resends_only_what_is_in_flight_and_a_later_cut_is_still_met_at_
 
     // The same after a silence, which a message and its knock end just before the cut.
     let mut world = diamond();
-    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5; 3]);
+    assert_eq!([(); 3].map(|()| alarm(&mut world)), [5, 0, 0]);
     world.run(3 * SECOND);
     stream(&mut world, 100, ms(80), ms(80));
     world.link(1).faults = [Fault::CUT; 2];

@@ -73,8 +73,8 @@ fn a_dead_peer_soon_costs_fewer_packets_than_a_live_one_and_is_found_again() {
     assert_all_delivered(&world, 4 * SECOND);
 }
 
-/// Cuts one way and then the other. Returns how often more paths are asked for in the 20 s after that.
-fn pleas_once_no_path_works() -> usize {
+#[test]
+fn more_paths_are_asked_for_only_when_none_works() {
     let mut world = diamond();
     world.link(1).faults = [Fault::CUT; 2];
     stream(&mut world, 100, ms(10), 3 * SECOND);
@@ -84,19 +84,7 @@ fn pleas_once_no_path_works() -> usize {
     let cut = world.now.mono;
     stream(&mut world, 100, ms(10), 20 * SECOND);
     assert!(world.pleas[0] - cut < SECOND, "{:?}", world.pleas);
-    world.pleas.len()
-}
-
-#[test]
-fn more_paths_are_asked_for_only_when_none_works() {
-    assert!(pleas_once_no_path_works() <= 7);
-}
-
-/// A known fault. The pauses begin at 250 ms, which makes room for a seventh.
-#[test]
-#[should_panic(expected = "it asked too often")]
-fn more_paths_are_asked_for_six_times_in_20_s_at_most() {
-    assert!(pleas_once_no_path_works() <= 6, "it asked too often");
+    assert!(world.pleas.len() <= 6, "{:?}", world.pleas);
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub(super) struct Evidence {
     least_lost: u16,
     pub lost_size: u16,
     lost_at: Mono,
+    /// The losses since its last answer.
+    unanswered: u8,
     run: Run,
     /// Losses before this time no longer count against it.
     pub cleared_at: Mono,
@@ -77,6 +79,11 @@ impl Evidence {
         if self.odds[2] > 10.0 * ONSET * (1.0 + self.odds()) { self.least_lost } else { 0 }
     }
 
+    /// Whether nothing has passed it for so many packets that chance is no explanation.
+    pub fn looks_dead(&self) -> bool {
+        self.unanswered >= CHECK / 2
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.lost_at > self.cleared_at
     }
@@ -98,6 +105,7 @@ impl Evidence {
 
     /// Bayes's rule for that loss, if the packet had this chance of `passing` all else.
     pub fn weigh_loss(&mut self, passing: f32) {
+        self.unanswered = self.unanswered.saturating_add(1);
         self.scale(KINDS.map(|loss| (1.0 - (1.0 - loss) * passing) / (1.0 - passing)));
     }
 
@@ -106,6 +114,7 @@ impl Evidence {
         let mut passes = KINDS.map(|loss| 1.0 - loss);
         passes[2] = if size < self.least_lost { 1.0 } else { passes[2] };
         self.scale(passes);
+        self.unanswered = 0;
         let run = &mut self.run;
         if run.count < PROOF || run.largest < self.lost_size {
             if sent >= run.last + gap && (run.count > 0 || sent > self.lost_at) {

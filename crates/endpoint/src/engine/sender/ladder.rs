@@ -303,7 +303,7 @@ impl Peer {
         self.ladder.next_at = now + self.rto(cx).max(RETRY);
         let unreported = ranking.iter().filter(|it| !it.is_noticed).count();
         let is_mostly_cut = 2 * unreported <= cx.routes.all[self.choice.route].candidates.len();
-        if rung > 2 && (rung - 2).is_power_of_two() || rung == 2 && is_mostly_cut {
+        if rung > 2 && (rung - 1).is_power_of_two() || rung == 2 && is_mostly_cut {
             self.ask_for_more(cx);
         }
         ranking.retain(|it| it.key != self.choice.current);
@@ -405,13 +405,13 @@ impl Peer {
     /// Some link has been reported down. What is in flight over it goes again at once, if there is a
     /// better path.
     pub fn on_report(&mut self, cx: &mut Context) {
-        let has_failed = |&key: &PathKey| {
+        let is_reported = |&key: &PathKey| {
             let is_used = cx.paths[key].awaited > 0
                 || self.choice.current == Some(key)
                 || self.choice.spares.contains(&key);
             is_used && cx.paths[key].links.iter().any(|&id| cx.links[id].is_reported())
         };
-        let failed: Vec<_> = self.choice.known.iter().copied().filter(has_failed).collect();
+        let mut failed: Vec<_> = self.choice.known.iter().copied().filter(is_reported).collect();
         if failed.is_empty() {
             return;
         }
@@ -423,6 +423,7 @@ impl Peer {
         if self.choice.rank(cx).iter().all(|it| it.is_noticed) {
             return self.ask_for_more(cx);
         }
+        failed.retain(|&key| cx.paths[key].links.iter().any(|&id| cx.links[id].has_failed()));
         cx.out.stats.rescued += self.recall(|sent| failed.contains(&sent.path), cx);
         if self.ladder.rung == 0 && self.choice.current.is_some_and(|it| failed.contains(&it)) {
             // The culprit is known, and many peers hear of it at once. Their copies would swamp the spares.

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
+use super::PROMISE;
 use super::evidence::{Answer, Evidence};
 
 /// The chance that a part is hostile halves in this time, and a notice ends that a link state would
@@ -44,6 +45,8 @@ pub(super) struct Part {
     pub noticed_at: Option<Mono>,
     /// Since when it has been down or noticed without a break.
     pub reported_since: Mono,
+    /// When a notice last proved false.
+    refuted_at: Option<Mono>,
     pub evidence: Evidence,
 }
 
@@ -51,6 +54,14 @@ impl Part {
     /// Whether a notice or a link state says that it has failed.
     pub fn is_reported(&self) -> bool {
         self.down || self.noticed_at.is_some()
+    }
+
+    /// Whether what is in flight over it is likely lost. A router that has just been wrong has to wait for a timeout.
+    pub fn has_failed(&self) -> bool {
+        self.down
+            || self
+                .noticed_at
+                .is_some_and(|at| self.refuted_at.is_none_or(|it| at - it > 2 * PROMISE))
     }
 
     /// Whether packets that cross it can clear it. A network stands for all its routers.
@@ -78,6 +89,8 @@ pub(super) struct Links {
     halved_at: Mono,
     /// The losses that no part explains, among the latest packets.
     strays: f32,
+    /// How often a part has come to look dead. A peer that has not seen the latest looks at its path.
+    pub alarms: u32,
 }
 
 impl Links {
@@ -93,6 +106,7 @@ impl Links {
                 down,
                 noticed_at: None,
                 reported_since: now,
+                refuted_at: None,
                 evidence: Evidence::default(),
             });
             id
@@ -169,7 +183,12 @@ impl Links {
             return;
         }
         for &id in ids {
-            self.parts[id as usize].noticed_at.take_if(|at| *at <= sent);
+            let part = &mut self.parts[id as usize];
+            if part.noticed_at.take_if(|at| *at <= sent).is_some()
+                && sent - part.reported_since < PROMISE
+            {
+                part.refuted_at = Some(sent);
+            }
         }
     }
 
@@ -185,7 +204,9 @@ impl Links {
         let passed = ids.iter().map(|&id| passes(id)).product::<f32>() * (1.0 - self.stray());
         for &id in ids {
             let evidence = &mut self.parts[id as usize].evidence;
+            let looked_dead = evidence.looks_dead();
             evidence.weigh_loss(passed / (1.0 - evidence.loss()));
+            self.alarms = self.alarms.wrapping_add((evidence.looks_dead() && !looked_dead).into());
         }
     }
 

@@ -53,7 +53,9 @@ pub(super) struct Peer {
     /// Its paths are compared again by the next flush, or else for the first message from this time on.
     pub has_news: bool,
     pub plan_at: Mono,
-    /// When they last were.
+    /// The host's alarms on links that it has looked into.
+    alarms: u32,
+    /// When its paths were last compared.
     planned: Mono,
     /// It has been sent protected messages, so it always needs a spare.
     pub is_protected: bool,
@@ -84,6 +86,7 @@ impl Peer {
             rate: Rate::new(),
             has_news: false,
             plan_at: Mono(0),
+            alarms: 0,
             planned: Mono(0),
             is_protected: false,
             resume_at: Mono::NEVER,
@@ -97,6 +100,10 @@ impl Peer {
     pub fn path(&mut self, cx: &mut Context) -> Option<PathKey> {
         let now = cx.now.mono;
         self.choice.current.take_if(|&mut key| cx.now.wall >= cx.paths[key].expiry);
+        if std::mem::replace(&mut self.alarms, cx.links.alarms) != cx.links.alarms {
+            let mut links = self.choice.current.iter().flat_map(|&key| &cx.paths[key].links);
+            self.has_news |= links.any(|&id| cx.links[id].evidence.looks_dead());
+        }
         if self.choice.current.is_none() || self.has_news || self.plan_at <= now {
             self.plan(cx);
         }
