@@ -30,7 +30,7 @@ pub(super) fn hostile_in_turn(random: &mut Rng) -> Result<Trial, String> {
         links.extend(receivers.iter().map(|&host| (sites[random.usize(..3)], host, 0)));
     }
     let mut world = World::new(&links, random.u64(..));
-    world.network.stubs.extend(&receivers);
+    receivers.iter().for_each(|&it| world.no_transit(it));
     receivers.iter().chain([&sender]).for_each(|&it| world.start(it, Default::default()));
 
     let mut rate = || [0.5, 0.5, 1.0, 2.0, 2.0, 10.0][random.usize(..6)] * TICK.as_secs_f64();

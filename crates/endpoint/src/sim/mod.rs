@@ -185,6 +185,11 @@ impl World {
         &mut self.network.links[usize::from(id) - 1]
     }
 
+    /// Lets no path pass through `network`.
+    pub fn no_transit(&mut self, network: IsdAs) {
+        self.network.stubs.insert(network);
+    }
+
     /// The fastest paths between two networks that `policy` allows.
     pub fn paths(&self, src: IsdAs, dst: IsdAs, policy: &Policy) -> Vec<crate::Path> {
         self.network.paths(src, dst, |hops| policy.check(hops).is_ok())

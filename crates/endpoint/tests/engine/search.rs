@@ -103,3 +103,28 @@ fn a_session_that_follows_another_needs_no_lookup() {
     assert_all_delivered(&world, SECOND);
     assert_eq!(world.routes.len(), 1);
 }
+
+/// A hub's router dies with seven of its eight links to each of half of the peers. The eighth is the slowest.
+#[test]
+fn many_peers_find_the_way_round_a_dead_router_that_takes_nearly_all_their_paths() {
+    for (count, gap) in [(60, 2), (200, 1), (200, 4)] {
+        let peers = Vec::from_iter((10..10 + count).map(|asn| IsdAs::new(1, asn)));
+        let mut links =
+            Vec::from_iter(peers.iter().flat_map(|&peer| (20..28).map(move |ms| (NEAR, peer, ms))));
+        let dead = (1..=links.len() as u16 / 2).filter(|it| it % 8 > 0);
+        links.extend([(ALICE, NEAR, 5); 4]);
+        let mut world = World::new(&links, 7);
+        peers.iter().for_each(|&peer| world.no_transit(peer));
+        peers.iter().chain([&ALICE]).for_each(|&it| world.start(it, Default::default()));
+        let mut random = fastrand::Rng::with_seed(1);
+        for tick in 0..5000 / gap {
+            if tick == 3000 / gap {
+                dead.clone().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+            }
+            world.send(ALICE, peers[random.usize(..peers.len())], 2425);
+            world.run(ms(gap));
+        }
+        world.run(6 * SECOND);
+        assert_all_delivered(&world, SECOND);
+    }
+}

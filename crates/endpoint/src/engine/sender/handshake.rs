@@ -71,16 +71,14 @@ impl Peer {
             in_turn(&mut ranked, cx);
             ranked.truncate(if rung > 2 || due.is_none() { FEW } else { usize::MAX });
         }
-        let is_urgent = due.is_some() && !self.is_overloaded(cx);
-        for (place, ranked) in ranked.iter().enumerate() {
-            let is_paid = match is_urgent {
-                true => place == 0 || cx.may_search(&self.rate, rung < 3),
-                false => cx.searches.take_spare(now),
-            };
-            if is_paid {
-                let path = self.choice.state(ranked, cx);
-                self.transmit(key, path, Cargo::Hello, 0, cx);
-            }
+        if due.is_some() && !self.is_overloaded(cx) {
+            ranked = self.afford(&ranked, rung < 3, rung == 2, cx);
+        } else {
+            ranked.retain(|_| cx.searches.take_spare(now));
+        }
+        for ranked in &ranked {
+            let path = self.choice.state(ranked, cx);
+            self.transmit(key, path, Cargo::Hello, 0, cx);
         }
     }
 }

@@ -18,7 +18,7 @@ use super::flight::{Cargo, Sent};
 use super::links::Name;
 use super::losses::{GRACE, Loss};
 use super::peer::{Peer, TIMER_GRAIN};
-use super::rank::Ranking;
+use super::rank::{Ranked, Ranking};
 use super::route::{PathKey, Request, SAFE_MTU};
 use super::{Context, PROMISE};
 
@@ -356,14 +356,36 @@ impl Peer {
         cx.now.mono + NARROW_FOR
     }
 
-    /// Probes `paths`: the first of them always, the rest as the budget allows.
+    /// Probes those of `paths` that it can afford.
     fn search(&mut self, paths: &Ranking, is_urgent: bool, cx: &mut Context) {
-        for (place, ranked) in paths.iter().enumerate() {
-            if place == 0 || cx.may_search(&self.rate, is_urgent) {
-                let path = self.choice.state(ranked, cx);
-                self.look_at(path, cx);
+        let is_wide =
+            (2..=3).contains(&self.ladder.rung) && self.answered.sent < self.choice.troubled_at;
+        for ranked in self.afford(paths, is_urgent, is_wide, cx) {
+            let path = self.choice.state(&ranked, cx);
+            self.look_at(path, cx);
+        }
+    }
+
+    /// The first of `paths`, and the rest as the budget allows. A search that `is_wide`, and has had no
+    /// answer, always tries each link. Else the peers that a failure hits first would leave others nothing.
+    pub fn afford(
+        &self,
+        paths: &[Ranked],
+        is_urgent: bool,
+        is_wide: bool,
+        cx: &mut Context,
+    ) -> Ranking {
+        let is_wide = is_wide && !self.is_overloaded(cx) && !cx.is_crowded();
+        let (mut paid, mut tried) = (Ranking::new(), Vec::new());
+        for ranked in paths {
+            let is_paid = paid.is_empty() || cx.may_search(&self.rate, is_urgent);
+            let links = cx.routes.all[self.choice.route].links(ranked.place);
+            if is_paid || is_wide && links.iter().any(|id| !tried.contains(id)) {
+                tried.extend_from_slice(links);
+                paid.push(*ranked);
             }
         }
+        paid
     }
 
     /// Probes the paths that the directory has just added, if the search is past its cover.
