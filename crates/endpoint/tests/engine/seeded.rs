@@ -49,34 +49,37 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
 }
 
-/// A known fault, of about one seed in 2,000: each try on a lossy path costs another timeout.
+/// A known fault, of about one seed in 5,000: each try on a lossy path costs another timeout.
 #[test]
 #[should_panic(expected = "took 1.")]
 fn no_message_is_late_among_three_hostile_links() {
-    for seed in [3_000_208, 3_001_590, 3_003_236, 3_006_803] {
+    for seed in [4_003_823, 4_013_934, 4_015_021, 4_015_354] {
         trial_of(Trouble::Tangle, seed).unwrap();
     }
 }
 
-/// A known fault, which is rarer: a few packets do not always show which link of a path is hostile.
+/// A known fault, about as rare: a few packets do not always show which link of a path is hostile.
 #[test]
 #[should_panic(expected = "used link")]
 fn no_flow_returns_to_one_of_several_hostile_links() {
-    trial_of(Trouble::Tangle, 3_001_148).and(trial_of(Trouble::Crowd, 3_000_227)).unwrap();
+    for seed in [4_005_573, 4_010_883, 4_013_471, 4_017_714] {
+        trial_of(Trouble::Tangle, seed).unwrap();
+    }
 }
 
-/// A known fault, which is rarer still.
+/// In each of these a search had found a path that works, and then left it for a dead one.
 #[test]
-#[should_panic(expected = "took 1.")]
 fn no_message_is_late_among_three_dead_routers() {
-    trial_of(Trouble::Routers, 4_007_494).unwrap();
+    for seed in [4_007_494, 4_007_370, 4_014_434, 4_015_780, 4_018_732, 3_001_934] {
+        trial_of(Trouble::Routers, seed).unwrap();
+    }
 }
 
-/// A known fault. These keep the second.
+/// A known fault. These keep the second, but a host's first RTOs have a wider margin than the check allows.
 #[test]
 #[should_panic(expected = "the bound is")]
 fn three_dead_routers_never_cost_more_than_the_ladders_bound() {
-    for seed in [2_002_869, 2_003_340, 3_001_934] {
+    for seed in [2_002_869, 2_003_340, 4_012_820] {
         trial_of(Trouble::Routers, seed).unwrap();
     }
 }
@@ -84,14 +87,16 @@ fn three_dead_routers_never_cost_more_than_the_ladders_bound() {
 /// Each of these has broken a promise under some earlier rule. `journal/sender.md` has the kinds.
 #[test]
 fn hard_seeds_keep_the_promises() {
-    let hard: [(Trouble, &[u64]); 3] = [
+    let hard: [(Trouble, &[u64]); 4] = [
+        (Trouble::Crowd, &[3_000_227]),
         (Trouble::Routers, &[21, 122, 371, 421, 5292]),
         (Trouble::TwoLinks, &[642, 1477, 2138, 2571, 3792, 5681]),
         (
             Trouble::Tangle,
             &[
                 17, 49, 104, 121, 698, 741, 957, 100_038, 100_437, 100_513, 101_063, 101_313,
-                101_383, 101_603, 101_722, 101_778, 73, 78, 164, 1087, 1126, 1597,
+                101_383, 101_603, 101_722, 101_778, 73, 78, 164, 1087, 1126, 1597, 3_000_208,
+                3_001_148, 3_001_590, 3_003_236, 3_006_803,
             ],
         ),
     ];
