@@ -76,7 +76,8 @@ impl Decoder {
 
     /// Whether much more of an unfinished message has arrived since this last said so.
     pub fn take_progress(&mut self) -> bool {
-        let has_progressed = self.buffer.len() >= self.reported + PROGRESS_BYTES;
+        let has_progressed =
+            self.next_bytes().is_none() && self.buffer.len() >= self.reported + PROGRESS_BYTES;
         if has_progressed {
             self.reported = self.buffer.len();
         }
@@ -128,6 +129,15 @@ mod tests {
     use tessa_proto::tessa::lookup::{Answer, Interface, LookupMessage, Question, Segments};
 
     use super::*;
+
+    /// STO-47.
+    #[test]
+    fn whole_messages_that_wait_are_no_progress_of_a_long_one() {
+        let mut decoder = Decoder::default();
+        decoder.push(&encode(Body::Lookup(Default::default())).repeat(1_000));
+        decoder.pop().unwrap().unwrap();
+        assert!(!decoder.take_progress());
+    }
 
     #[test]
     fn an_oversize_frame_is_refused_from_its_header() {

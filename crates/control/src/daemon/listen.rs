@@ -27,6 +27,9 @@ const MAX_HOST_FRAME_BYTES: usize = 512 << 10;
 const TLS_HANDSHAKE: u8 = 0x16;
 /// Linux's usual `somaxconn`. A connection that finds the backlog full waits a second.
 const BACKLOG: u32 = 4096;
+/// So many are taken in one round of all connections, since nobody is told apart in that backlog.
+/// The files that are kept spare allow for them.
+const ACCEPTS_PER_ROUND: usize = 32;
 
 /// Takes the address, but refuses callers until [`Front::open`]: they would wait in vain while the
 /// log is read, and a sibling may be running.
@@ -80,12 +83,14 @@ impl Front {
     }
 
     async fn accept(self: Rc<Front>, listener: TcpListener) {
-        loop {
+        for turn in (0..ACCEPTS_PER_ROUND).cycle() {
             match listener.accept().await {
                 Ok((stream, from)) => {
                     spawn_local(self.clone().seat(stream, from.ip()));
-                    // It takes its seat, and whoever loses one closes, before more are let in.
-                    yield_now().await;
+                    // They take their seats, and whoever loses one closes, before more are let in.
+                    if turn == 0 {
+                        yield_now().await;
+                    }
                 }
                 Err(error) => {
                     self.complaints.raise(format!("cannot accept a connection: {error}"));

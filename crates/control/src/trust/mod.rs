@@ -400,7 +400,11 @@ impl Module for Trust {
                 self.flood.compare_far_soon(cx);
                 self.far_cores.choose_soon(cx);
             }
-            Event::LinksChanged | Event::Store(Changed(Record::Segment(Shelf::Core, _))) => {
+            Event::LinksChanged => {
+                self.ways.on_links_changed(cx);
+                self.far_cores.choose_soon(cx)
+            }
+            Event::Store(Changed(Record::Segment(Shelf::Core, _))) => {
                 self.far_cores.choose_soon(cx)
             }
             Event::Store(Removed(Record::Segment(Shelf::Beacon, _))) => {

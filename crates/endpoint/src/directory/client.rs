@@ -195,7 +195,8 @@ impl Client {
             }
             self.directory.on_message(replica, body, now);
         }
-        if link.as_mut().is_some_and(HostLink::take_progress) {
+        // Only a line that the host has to wait for excuses a late answer.
+        if !*readable && link.as_mut().is_some_and(HostLink::take_progress) {
             self.directory.on_progress(replica, now);
         }
         Ok(())

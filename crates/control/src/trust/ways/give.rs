@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tessa_path::{Segment, Verified};
+use tessa_path::{Hop, Segment, Verified};
 use tessa_proto::tessa::trust::Ways as Message;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_store::Shelf;
@@ -46,8 +46,26 @@ fn for_member(cx: &Cx, asker: IsdAs) -> Vec<Way<'_>> {
             ways.extend(below.filter(|way| ends.insert(way.last())).take(HUBS));
         }
     }
+    ways.extend(Vec::from_iter(ways.iter().filter_map(|way| spare_for(cx, way))));
     ways.truncate(MAX_WAYS);
     ways
+}
+
+/// Of this core's own segments with the same ends, the one that shares least with `way`.
+fn spare_for<'a>(cx: &'a Cx, way: Way) -> Option<Way<'a>> {
+    let mut others = match way.last() == cx.me {
+        true => Vec::from_iter(cx.store.starting_at(Shelf::Core, way.first())),
+        false => Vec::from_iter(cx.store.ending_at(Shelf::Down, way.last())),
+    };
+    let shared = |other: Way| {
+        let is_shared = |it: &&Hop| {
+            way.hops().iter().any(|own| (own.isd_as, own.egress) == (it.isd_as, it.egress))
+        };
+        other.hops().iter().filter(is_shared).count()
+    };
+    others.retain(|other| other.id() != way.id() && other.first() == way.first());
+    others.sort_by_cached_key(|other| (shared(other), other.hops().len()));
+    others.into_iter().find(|other| is_usable(cx, other))
 }
 
 fn to_hubs(cx: &Cx, asker: IsdAs) -> Vec<Way<'_>> {

@@ -43,6 +43,8 @@ pub struct Ways {
     /// Since when no core has answered.
     lost_since: Option<Mono>,
     look_at: Mono,
+    /// How many of them crossed a link that is down, at the last look.
+    blocked: usize,
 }
 
 impl Ways {
@@ -61,6 +63,15 @@ impl Ways {
         // The core may be about to renew its own.
         (self.ask_at, self.ask_gap) = (self.ask_at.min(now + ASK_GAPS[0]), 4 * ASK_GAPS[0]);
         self.look_again();
+    }
+
+    /// One that has been cut is replaced while the core still runs.
+    pub fn on_links_changed(&mut self, cx: &Cx) {
+        let blocked = held(cx).filter(|way| cx.store.link_states().blocks(way)).count();
+        if blocked > std::mem::replace(&mut self.blocked, blocked) {
+            self.ask_at = self.ask_at.min(cx.now.mono + ASK_GAPS[0]);
+            self.look_again();
+        }
     }
 
     /// A core has answered.

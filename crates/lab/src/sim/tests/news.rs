@@ -149,3 +149,21 @@ fn a_revocation_reaches_every_member_in_time_if_the_cores_die_at_that_moment() {
     let cores = ["1-1", "1-2"];
     assert_eq!(left_out(families(&cores, 6), &cores, 0, "1-16"), [].into());
 }
+
+/// TR-36. The cores have three links, and the slowest stays.
+#[test]
+fn a_revocation_passes_a_dead_core_whatever_became_of_its_fastest_links() {
+    for (cut_before, cut_after) in [(&[1, 2][..], None), (&[], Some(1)), (&[1], Some(2))] {
+        let cores = [1, 2, 3].map(|id| (A, id, B, id, "CORE"));
+        let links = [&cores[..], &[(A, 4, C, 1, "CHILD"), (B, 4, D, 1, "CHILD")]].concat();
+        let mut script = Script::small(&[A, B], &links);
+        script.run_ms(130_000);
+        for &id in cut_before {
+            script.world.begin(Fault::Cut(script.slot(A, id)));
+            script.run_ms(6_000);
+        }
+        script.each_replica(A, |replica| Fault::Kill(replica, DiskAfter::Kept));
+        cut_after.inspect(|&id| script.world.begin(Fault::Cut(script.slot(A, id))));
+        assert_eq!(left_out(script, &[], 5_000, C), [].into(), "{cut_before:?} {cut_after:?}");
+    }
+}
