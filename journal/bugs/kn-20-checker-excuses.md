@@ -20,7 +20,7 @@ A model that did not write that change read it. It eases nothing, and the simula
 | Only reported flows with too few paths, at time 0 | A ninth tally, `enough_paths` (B13), at time 0 and at the end | `enough_paths_is_broken_by…`, `a_flow_has_its_paths_again…` |
 | Kept delays only around planned events | Late and failed messages are kept until any fault near them is known | `failover_1s_is_broken_by_a_late_or_failed_message_around_a_fault_from_outside` |
 | Excused a late hand-over if the sender had been paused | M3 has no such exception, so it is gone | `delivered_once_is_broken_by_a_message_handed_over…` |
-| Counted as lost what a lagging host had not come to at the end | What it never handed over is refused. The rest is unknown, and breaks `busy_when_overloaded`. A host that has caught up and says nothing still breaks `delivered_once` | `a_sender_that_is_behind_at_the_end…` |
+| Counted as lost what a lagging host had not come to at the end | What it never handed over is refused. The rest is unknown. Both break `busy_when_overloaded`. A host that has caught up and says nothing still breaks `delivered_once` | `a_sender_that_is_behind_at_the_end…` |
 | Could read a last acknowledgement without its delivery | All queues are read up to one instant | `no_line_is_read_ahead…` |
 | Took a scenario's `acl: []` for "allow all" | A policy with no rule is refused (M14) | `refusals_give_the_line_and_a_fix` |
 
@@ -39,3 +39,10 @@ A model that did not write that change read it. It eases nothing, and the simula
 | A segment missing with under 4 s to live, or within 10 s of its link's repair | Clocks may differ by 2 s (S7), and the lab cannot tell when each replica heard of the repair. The 10 s are no promise's |
 
 Lookups are not probed after a cut from outside, so B7 is judged only for a scenario's own cuts.
+
+## What a second reader found weaker
+
+An independent model tester found two cases that these changes let through. Both are caught again.
+
+- A sender that hung for good with nothing in flight kept every promise, since what it never handed over counted as refused, and no more.
+- `record/check.py` judged no delay where it saw no fault, so a slow message just after one was no longer timed.

@@ -135,8 +135,11 @@ def timing(record, sent, ended, handed, hosts):
     kinds = {it["kind"] for it in faults}
     wanted = {"fail": "unknown", "mute": "unknown", "drop": "unknown", "decline": "not_sent"}
     wanted = wanted.get(sent["manner"], "acknowledged")
+    is_slow = handed and handed[0]["at"] > began + 1 + SLACK_S
     if not faults and outcome != wanted:
         yield f"M7 G3 {outcome} with no fault"
+    elif not faults and is_dated and is_slow:
+        yield "F1 F2 a message took more than a second with no fault"
     elif kinds == {"restart"} and outcome == "unknown" != wanted:
         # One that reached the successor just before its deadline left the application no time.
         if not handed or handed[0]["at"] < deadline - 0.3 - SLACK_S:
@@ -145,7 +148,7 @@ def timing(record, sent, ended, handed, hosts):
         # A policy that is in force may forbid the only way round.
         if any(it["kind"] in POLICIES for it in record.faults(began, ended["at"], hosts[:1])):
             return
-        if outcome != wanted or handed and handed[0]["at"] > began + 1 + SLACK_S:
+        if outcome != wanted or is_slow:
             yield "F1 F2 one fault cost more than a second"
 
 

@@ -110,8 +110,8 @@ impl Ledger {
         }
     }
 
-    /// The run has ended before the sender came to those numbered `below` this. Returns how many it
-    /// had handed over, whose outcome is thus unknown.
+    /// The run has ended before the sender came to those numbered `below` this. Returns how many of
+    /// them have no outcome, whether or not it had handed them over.
     pub fn cut_short(&mut self, below: u32) -> u64 {
         let (handed, count) = (self.offered, self.unsettled().count());
         self.abandon(handed, true);
@@ -119,7 +119,7 @@ impl Ledger {
         if handed < below {
             self.failed().refused.insert_run(handed..below);
         }
-        count
+        count + u64::from(self.offered - handed)
     }
 
     /// Adds this flow to the counts. With `remote`, only one of its sides is known here.

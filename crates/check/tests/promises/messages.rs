@@ -129,6 +129,9 @@ fn a_sender_that_is_behind_at_the_end_has_lost_nothing_but_owes_its_outcomes() {
     let counts = behind.breaks("busy_when_overloaded").messages;
     assert_eq!([counts.offered, counts.refused, counts.unknown, counts.lost], [5, 3, 1, 0]);
 
+    let hung = json!({"type": "behind", "flow": 0, "below": 5});
+    History::new().delivered(0, 5, 0, 9).with(39_000, hung).breaks("busy_when_overloaded");
+
     let silent = json!({"type": "abandon", "flow": 0, "below": 2, "killed": false});
     assert_eq!(history.with(39_000, silent).breaks("delivered_once").messages.lost, 1);
 }
