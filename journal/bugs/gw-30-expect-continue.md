@@ -7,5 +7,5 @@
   to its last request.
 - **Fix.** A reply counts only once the client's kernel has acknowledged it, which that of a closed client never does.
 - **Not taken.** Counting only final replies, the first idea, would have left pipelined requests out.
-- **Cost.** One more system call a request. A pipelined request may wait two round trips.
+- **Cost.** One more system call a request.
 - **Test.** `a_reply_that_the_client_did_not_take_makes_no_request_fresh`.

@@ -4,6 +4,7 @@
 //! follows the request, but so does that of a client that only half-closes and waits. They differ in
 //! that the first answers data with a reset, so such a client gets its reply's first byte early.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,7 +19,7 @@ use tokio::time::sleep;
 use super::arrival::Dated;
 use crate::tcp;
 
-/// A request that is whole within so long of the last reply, or of the handshake, was not held up
+/// A request that is whole within so long of a reply that its client took, or of the handshake, was not held up
 /// for long enough to matter: it is within what the library leaves of `MAX_LATENESS`.
 const FRESH: Duration = Duration::from_millis(500);
 /// What a busy machine may take to answer a packet, which the least round trip leaves out.
@@ -34,9 +35,11 @@ pub(super) struct Caller(Arc<Mutex<Line>>);
 
 struct Line {
     socket: Dated,
-    /// When the handshake ended, or the last reply was written.
-    quiet_since: Deadline,
-    has_replied: bool,
+    /// When the handshake ended.
+    opened: Deadline,
+    written: u64,
+    /// When each write of the last [`FRESH`] began, and how many bytes came before it.
+    writes: VecDeque<(Deadline, u64)>,
     /// Whether the last reply is partly written.
     is_replying: bool,
     /// Whether the next reply's first byte has been written.
@@ -44,9 +47,9 @@ struct Line {
 }
 
 impl Caller {
-    pub fn new(socket: Dated, quiet_since: Deadline) -> Caller {
-        let line =
-            Line { socket, quiet_since, has_replied: false, is_replying: false, is_ahead: false };
+    pub fn new(socket: Dated, opened: Deadline) -> Caller {
+        let (written, writes, is_replying, is_ahead) = Default::default();
+        let line = Line { socket, opened, written, writes, is_replying, is_ahead };
         Caller(Arc::new(Mutex::new(line)))
     }
 
@@ -78,15 +81,17 @@ impl Line {
     /// If the request may be old, how long its client's end takes to follow. A kernel that is resending
     /// holds that back until the request is acknowledged.
     fn doubt(&self) -> io::Result<Option<Duration>> {
-        let is_fresh = Deadline::now() - self.quiet_since < FRESH;
+        let now = Deadline::now();
         // A client need not wait for `100 Continue`, nor for its last request's reply. So a reply
         // shows that it is there only once it is acknowledged.
-        if is_fresh && self.has_replied && tcp::unacknowledged(&self.socket)? == 0 {
+        if let Some((_, before)) = self.writes.iter().find(|(at, _)| now - *at < FRESH)
+            && (tcp::unacknowledged(&self.socket)? as u64) < self.written - before
+        {
             return Ok(None);
         }
         let info = tcp::info(&self.socket)?;
         // Before the first reply, only the handshake can have been sent again.
-        if is_fresh && !self.has_replied && info.tcpi_total_retrans == 0 {
+        if now - self.opened < FRESH && self.written == 0 && info.tcpi_total_retrans == 0 {
             return Ok(None);
         }
         SockRef::from(&self.socket).set_tcp_quickack(true)?;
@@ -98,9 +103,17 @@ impl Line {
     fn ask_if_it_may_have_ended(&mut self) -> io::Result<bool> {
         let may_have_ended = tcp::is_readable(&self.socket)?;
         if may_have_ended && !self.is_replying {
-            self.is_ahead = SockRef::from(&self.socket).send(EARLY).is_ok();
+            let at = Deadline::now();
+            self.is_ahead =
+                SockRef::from(&self.socket).send(EARLY).map(|len| self.wrote(at, len)).is_ok();
         }
         Ok(may_have_ended)
+    }
+
+    fn wrote(&mut self, at: Deadline, len: usize) {
+        while self.writes.pop_front_if(|(then, _)| at - *then >= FRESH).is_some() {}
+        self.writes.push_back((at, self.written));
+        self.written += len as u64;
     }
 }
 
@@ -117,12 +130,15 @@ impl AsyncRead for Caller {
 impl AsyncWrite for Caller {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let mut line = self.line();
-        (line.quiet_since, line.has_replied, line.is_replying) = (Deadline::now(), true, true);
+        line.is_replying = true;
         if !bytes.is_empty() && std::mem::take(&mut line.is_ahead) {
             debug_assert!(bytes.starts_with(EARLY));
             return Poll::Ready(Ok(EARLY.len()));
         }
-        Pin::new(&mut line.socket).poll_write(cx, bytes)
+        let at = Deadline::now();
+        let len = ready!(Pin::new(&mut line.socket).poll_write(cx, bytes))?;
+        line.wrote(at, len);
+        Poll::Ready(Ok(len))
     }
 
     /// The library flushes once it has written all that it holds.
@@ -145,6 +161,7 @@ mod tests {
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
+    use tokio::time::timeout;
 
     use super::super::arrival::{Arrival, Moment};
     use super::*;
@@ -180,6 +197,18 @@ mod tests {
             client.read_exact(&mut vec![0; reply.len()]).unwrap();
         }
         has_left(&caller).await
+    }
+
+    #[tokio::test]
+    async fn a_client_that_has_just_taken_a_reply_is_not_doubted_for_the_next_being_under_way() {
+        let (_client, mut caller) = held_up().await;
+        caller.write_all(b"HTTP/1.1 200 OK").await.unwrap();
+        while tcp::unacknowledged(&caller.line().socket).unwrap() > 0 {
+            sleep(RECHECK).await;
+        }
+        // The client's buffer fills, so the rest stays unacknowledged.
+        while timeout(Duration::ZERO, caller.write(&[0; 1 << 20])).await.is_ok() {}
+        assert_eq!(caller.line().doubt().unwrap(), None);
     }
 
     #[tokio::test]
