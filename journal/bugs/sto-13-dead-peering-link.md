@@ -1,4 +1,4 @@
-# STO-13: A dead peering link stayed in answers (partly fixed)
+# STO-13: A dead peering link stayed in answers
 
 - **Found by** an independent model tester.
 - **Showed as** (a) gRPC answers that list it long after it was signed down; (b) paths over it while the replicas of
@@ -6,7 +6,13 @@
 - **Cause.** (a) Entries list every peering link, up or not, and stock clients get no link states. (b) Servers judge the
   links between hops, and a peering link joins two answers.
 - **Fix.** (b) An answer to a host names the members on it that have no fresh report, and the host makes no new path
-  over a link between two of them. (a) is open. Leaving such links out of entries did mend it, but caused [STO-25 and
-  STO-26](sto-25-returned-peering-link.md), which were worse, and was undone. Withholding the segments would take their
-  other paths too. Untried: keeping a second signed version of each segment for stock clients.
-- **Test.** `a_peering_link_whose_ends_both_fell_silent_makes_no_new_path`. `repro/store/sto13a` shows what is open.
+  over a link between two of them. (a) A path needs the link in an up and a down segment, so a stock client's up
+  segments are signed again without it, on demand, by each member from the one that lists it down to the client's own (`beacon/trim.rs`). Stored
+  segments and hosts are untouched. After the link's return the client gets a newer signature, since its database keeps the newest.
+- **Failed attempt.** Leaving such links out of all entries caused [STO-25 and STO-26](sto-25-returned-peering-link.md), and was undone.
+- **Test.** `a_peering_link_whose_ends_both_fell_silent_makes_no_new_path`; the simulator's `peering.rs`; `repro/store/sto13a`, which failed without the fix.
+- **Cost.** While such a link is down, one gRPC lookup in 10 s waits some 50 ms for each member above, and each signs its entries again. A member
+  with peering links on its up segments makes one more call to its replica for each batch of such lookups.
+- **Left.** Only its signer can change an entry. While a member between has no running replica, or runs an earlier release, the segment is left out
+  and the answer is partial. If it is the client's last, it is served with the dead link, since the client would otherwise have no path at all.
+  A peering link that neither end has signed down, since the replicas of both are silent, is still listed.

@@ -21,7 +21,7 @@ mod register;
 mod replica;
 mod trust;
 
-pub use beacon::port;
+pub use beacon::{Trimmed, port};
 pub use context::{Action, Sender};
 pub use daemon::{Error, Logic, run, run_wrapped};
 pub use replica::{Replica, Setup, routes};

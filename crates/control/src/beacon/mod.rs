@@ -27,12 +27,14 @@ mod select;
 mod share;
 mod shelve;
 mod supply;
+mod trim;
 mod upstream;
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
+use tessa_path::Segment;
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::beacon::{BeaconMessage, Wish};
 use tessa_proto::tessa::envelope::Body;
@@ -49,6 +51,9 @@ pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
 use self::share::Shares;
 use self::supply::Supply;
+pub(crate) use self::trim::ASK_AGAIN_AFTER;
+pub use self::trim::Trimmed;
+use self::trim::Trimmer;
 use crate::context::{Cx, Event, Module, Sender};
 
 /// More segments take a round trip to the neighbours, and one to the speaker and its disk.
@@ -59,6 +64,7 @@ pub(crate) struct Beaconing {
     local: Local,
     greetings: Greetings,
     supply: Supply,
+    trimmer: Trimmer,
     shares: Shares,
     shares_at: Mono,
     /// Present while this replica is the speaker.
@@ -112,6 +118,7 @@ impl Beaconing {
             local: Local::new(cx, 0),
             greetings: Greetings::default(),
             supply: Supply::new(),
+            trimmer: Trimmer::default(),
             shares: Shares::default(),
             shares_at: cx.now.mono,
             collector: None,
@@ -122,8 +129,13 @@ impl Beaconing {
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: BeaconMessage) {
-        if let (Peer::Sibling(_), Some(Kind::Wish(wish))) = (from.peer, &message.kind) {
-            self.on_wish(cx, *wish);
+        match (from.peer, &message.kind) {
+            (Peer::Sibling(_), Some(Kind::Wish(wish))) => drop(self.on_wish(cx, *wish)),
+            (_, Some(Kind::Trim(it))) => self.trimmer.on_wanted(cx, &self.local, from, it),
+            (Peer::Sibling(_) | Peer::Neighbour(_), Some(Kind::Trimmed(it))) => {
+                self.trimmer.on_copy(cx, it)
+            }
+            _ => {}
         }
         let (Some(link), Some(kind)) = (from.interface, message.kind) else { return };
         if let (Kind::Want(want), Some(collector)) = (&kind, &mut self.collector) {
@@ -143,7 +155,7 @@ impl Beaconing {
                 collector.on_beacons(cx, link, beacons, &mut self.counters);
             }
             (Kind::Void(void), Some(collector)) => collector.on_void(cx, link, &void),
-            (Kind::Wish(_) | Kind::Void(_), _) => {}
+            (Kind::Wish(_) | Kind::Void(_) | Kind::Trim(_) | Kind::Trimmed(_), _) => {}
             (Kind::Offers(offers), None) => {
                 offers.added.iter().for_each(|_| self.counters.refuse(Refusal::NotWanted));
             }
@@ -151,6 +163,11 @@ impl Beaconing {
                 answer.beacons.iter().for_each(|_| self.counters.refuse(Refusal::NotWanted));
             }
         }
+    }
+
+    /// These up segments without their dead peering links, once the members above have signed.
+    pub fn trim(&mut self, cx: &mut Cx, ups: &[Segment]) -> Option<Trimmed> {
+        self.trimmer.trim(cx, &self.local, ups)
     }
 
     /// Every replica keeps the wishes, so that a new speaker knows them. Returns whether it was news.
@@ -277,10 +294,12 @@ impl Module for Beaconing {
         | Event::Reloaded = event
         {
             (self.originate_at, self.shares_at) = (now, now);
+            self.trimmer.forget();
         }
     }
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
+        self.trimmer.sweep(cx.now.mono);
         if self.shares_at <= cx.now.mono {
             self.shares_at = self.shares.renew_at();
             if self.shares.renew(cx) {

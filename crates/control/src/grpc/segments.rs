@@ -17,10 +17,12 @@ use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{self, Answer, LookupMessage, Segments};
 use tessa_wire::IsdAs;
 use tokio::sync::mpsc;
+use tokio::time::{sleep, sleep_until};
 
 use super::MAX_CALLS;
 use super::call::{Call, Code, Status, frame};
 use crate::backlog::Backlog;
+use crate::beacon::ASK_AGAIN_AFTER;
 use crate::handle::Handle;
 
 /// A connection forgets the sets and responses that it keeps once all keep this much together, or
@@ -64,16 +66,20 @@ pub(super) async fn serve(
             }
             body = outlet.recv() => match body {
                 Some((Body::Lookup(message), _)) => {
-                    let again = each_answer(message.answers).filter_map(|it| lookups.on_answer(it));
-                    let message = LookupMessage { questions: again.collect(), answers: Vec::new() };
-                    if !message.questions.is_empty() {
-                        inlet.send(Body::Lookup(message)).await;
+                    let mut again = LookupMessage::default();
+                    for answer in each_answer(message.answers) {
+                        again.questions.extend(lookups.on_answer(answer, handle).await);
+                    }
+                    if !again.questions.is_empty() {
+                        inlet.send(Body::Lookup(again)).await;
                     }
                 }
                 Some(_) => {}
                 None => return,
             },
-            () = tokio::time::sleep(KEPT_FOR), if !lookups.kept.is_empty() => lookups.forget(),
+            () = sleep_until(lookups.resume_at.unwrap_or(place_until).into()),
+                if lookups.resume_at.is_some() => inlet.send(Body::Lookup(lookups.resume())).await,
+            () = sleep(KEPT_FOR), if !lookups.kept.is_empty() => lookups.forget(),
         }
     }
 }
@@ -135,6 +141,9 @@ struct Lookups {
     kept: BTreeMap<SetName, Kept>,
     kept_bytes: usize,
     open: BTreeMap<u64, Question>,
+    /// Those whose segments are being signed again, and when they are put anew.
+    paused: Vec<Question>,
+    resume_at: Option<Instant>,
     next_id: u64,
 }
 
@@ -191,20 +200,38 @@ impl Lookups {
         asked
     }
 
+    fn resume(&mut self) -> LookupMessage {
+        self.resume_at = None;
+        let questions = std::mem::take(&mut self.paused).into_iter().map(|it| self.open(it, false));
+        LookupMessage { questions: questions.collect(), answers: Vec::new() }
+    }
+
     /// Ends the question's calls. Those that would be told that no segment exists are asked for once
     /// more, in the question that is returned.
-    fn on_answer(&mut self, answer: Answer) -> Option<lookup::Question> {
+    async fn on_answer(&mut self, answer: Answer, handle: &Handle) -> Option<lookup::Question> {
         let mut question = self.open.remove(&answer.id)?;
         let status = match answer.outcome {
             Some(Outcome::Segments(answer)) => {
                 if !answer.unchanged {
                     question.held = Set::decode(&answer.segments);
                 }
+                let mut is_short = false;
+                if question.name == SetName::UP && question.held.lists_peers() {
+                    let ups = Arc::clone(&question.held.segments);
+                    let trimmed = handle.call(move |replica, now| replica.trim(&ups, now)).await;
+                    let Some(trimmed) = trimmed.flatten() else {
+                        self.paused.push(question);
+                        self.resume_at.get_or_insert(Instant::now() + ASK_AGAIN_AFTER);
+                        return None;
+                    };
+                    (question.held, is_short) = (Set::of(trimmed.segments), trimmed.is_partial);
+                }
                 let (calls, mut doubted) = (std::mem::take(&mut question.calls), Vec::new());
                 let Question { name, held: set, is_confirming, is_starting, .. } = &question;
                 for (ends, call) in calls {
                     let is_empty = set.between(ends).next().is_none();
-                    let is_partial = set.may_lack(&answer, ends) || is_empty && *is_starting;
+                    let is_partial =
+                        is_short || set.may_lack(&answer, ends) || is_empty && *is_starting;
                     if is_empty && !(is_partial || *is_confirming || name.local) {
                         doubted.push((ends, call));
                     } else {
@@ -260,9 +287,16 @@ fn busy(retry_ms: u32) -> Status {
 
 impl Set {
     fn decode(encoded: &[Bytes]) -> Set {
-        let segments = encoded.iter().filter_map(|bytes| Segment::decode(bytes).ok());
-        let segments: Arc<[Segment]> = segments.collect();
-        Set { digest: digest_of(segments.iter()), segments }
+        Set::of(encoded.iter().filter_map(|bytes| Segment::decode(bytes).ok()).collect())
+    }
+
+    fn of(segments: Vec<Segment>) -> Set {
+        Set { digest: digest_of(segments.iter()), segments: segments.into() }
+    }
+
+    fn lists_peers(&self) -> bool {
+        let lists = |it: &Segment| (0..it.hops().len()).any(|at| it.peers(at).next().is_some());
+        self.segments.iter().any(lists)
     }
 
     /// A segment of one entry only lists a core's peers, and stock SCION does not know of such.

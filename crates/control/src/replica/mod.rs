@@ -13,8 +13,8 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
-use tessa_path::Verifier;
 use tessa_path::set::Work;
+use tessa_path::{Segment, Verifier};
 use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
@@ -25,7 +25,7 @@ use tessa_wire::{HopKey, IfId, IsdAs};
 
 use self::neighbours::Neighbours;
 use self::speaker::{Beat, Speaker};
-use crate::beacon::Beaconing;
+use crate::beacon::{Beaconing, Trimmed};
 use crate::context::links::LinkView;
 use crate::context::rounds::Rounds;
 use crate::context::sessions::{Admission, Proven, Sessions};
@@ -328,6 +328,12 @@ impl Replica {
             module.report(&self.cx, &mut snapshot);
         }
         snapshot
+    }
+
+    /// These up segments as a stock client gets them. After `None`, ask again in a moment.
+    pub fn trim(&mut self, ups: &[Segment], now: Now) -> Option<Trimmed> {
+        self.cx.now = now;
+        self.modules.beaconing.trim(&mut self.cx, ups)
     }
 
     /// Whether it may not have heard of everybody yet.

@@ -88,9 +88,19 @@ impl Extender<'_> {
         ingress: &Port,
         egress: Option<&Port>,
     ) -> Result<Segment, ExtendError> {
+        self.sign_onto(beacon, Some(ingress), egress)
+    }
+
+    /// The same, but without `ingress` it replaces the entry with which the member originated it.
+    pub fn sign_onto(
+        &self,
+        beacon: &Segment,
+        ingress: Option<&Port>,
+        egress: Option<&Port>,
+    ) -> Result<Segment, ExtendError> {
         let (index, beta) = self.place(beacon);
         let exp_time = beacon.hops()[0].exp_time;
-        let body = self.body(beacon.timestamp(), beta, exp_time, Some(ingress), egress)?;
+        let body = self.body(beacon.timestamp(), beta, exp_time, ingress, egress)?;
         self.append(beacon.prefix(index), &beacon.associated_data(index), &body)
     }
 

@@ -212,6 +212,12 @@ impl Segment {
         self.hops().get(index).map_or(&[], |hop| self.slice(hop.key_id))
     }
 
+    /// The beacon that its first `count` entries make, if it has so many and they are any.
+    pub fn head(&self, count: usize) -> Option<Segment> {
+        let is_within = (1..self.hops().len()).contains(&count);
+        Segment::decode(is_within.then(|| self.prefix(count))?).ok()
+    }
+
     pub(crate) fn signed(&self, hop: &Hop) -> SignedParts<'_> {
         SignedParts {
             key_id: self.slice(hop.key_id),

@@ -9,6 +9,7 @@ mod lookups;
 mod news;
 mod no_path;
 mod partitions;
+mod peering;
 mod replicas;
 mod restarts;
 mod revocation;

@@ -1,0 +1,94 @@
+//! A stock client's up segments list no dead peering link.
+
+use tessa_control::Trimmed;
+use tessa_path::{Segment, Verifier};
+use tessa_store::Shelf;
+
+use super::*;
+use crate::sim::Fault;
+
+/// The core, its child and its grandchild each peer with 1-9, at their interface 5. 1-4 is below
+/// all three, and has a second way through 1-8, which is below another core.
+fn peered() -> Script {
+    let mut links = vec![("1-1", 2, "1-2", 1, "CHILD"), ("1-2", 2, "1-3", 1, "CHILD")];
+    links.extend([("1-3", 2, "1-4", 1, "CHILD"), ("1-1", 1, "1-7", 1, "CORE")]);
+    links.extend([("1-7", 2, "1-8", 1, "CHILD"), ("1-8", 2, "1-4", 2, "CHILD")]);
+    links.push(("1-7", 3, "1-9", 1, "CHILD"));
+    links.extend([("1-1", 2), ("1-2", 3), ("1-3", 4)].map(|(it, id)| (it, 5, "1-9", id, "PEER")));
+    Script::small(&["1-1", "1-7"], &links)
+}
+
+fn stored(script: &Script, node: NodeId) -> Vec<Segment> {
+    let ups = script.world.replica(node).unwrap().store().segments(Shelf::Up);
+    ups.map(|it| Segment::clone(it)).collect()
+}
+
+/// Asks as the gRPC service does, for a second at most.
+fn trimmed(script: &mut Script, node: NodeId) -> Trimmed {
+    let answer = (0..20).find_map(|_| {
+        let (ups, now) = (stored(script, node), script.world.now(node));
+        let answer = script.world.replica_mut(node).unwrap().trim(&ups, now);
+        script.world.wake(node, now.mono);
+        script.run_ms(50);
+        answer
+    });
+    let (answer, now) = (answer.expect("an answer within 1 s"), script.world.now(node).wall);
+    let trust = script.world.replica(node).unwrap().trust();
+    for segment in &answer.segments {
+        Verifier::new().verify(trust, segment.clone(), now).unwrap();
+    }
+    answer
+}
+
+/// The members whose entries list a peering link.
+fn listing(segments: &[Segment]) -> Vec<String> {
+    let hops = segments.iter().flat_map(|it| (0..it.hops().len()).map(move |at| (it, at)));
+    let hops = hops.filter(|(it, at)| it.peers(*at).next().is_some());
+    hops.map(|(it, at)| it.hops()[at].isd_as.to_string()).collect()
+}
+
+#[test]
+fn a_dead_peering_link_leaves_the_up_segments_below_it_and_returns_under_a_newer_signature() {
+    let all = ["1-1", "1-2", "1-3"];
+    for (peer, asker) in [("1-1", "1-4"), ("1-2", "1-4"), ("1-3", "1-4"), ("1-3", "1-3")] {
+        let mut script = peered();
+        let cut = Fault::Cut(script.slot(peer, 5));
+        script.world.begin(cut);
+        script.run_ms(4_000);
+        let nodes = [0, 1, 2].map(|at| script.replica(asker, at));
+        let macs = |segments: &[Segment]| {
+            Vec::from_iter(segments.iter().flat_map(Segment::hops).map(|hop| hop.mac))
+        };
+        let mut newest = Default::default();
+        for node in nodes.into_iter().rev() {
+            let Trimmed { segments, is_partial } = trimmed(&mut script, node);
+            assert_eq!(
+                listing(&segments),
+                Vec::from_iter(all.into_iter().filter(|it| *it != peer))
+            );
+            assert!(!is_partial && macs(&segments) == macs(&stored(&script, node)));
+            newest = segments.iter().map(|it| it.version().signed_at).max().unwrap();
+        }
+        script.world.end(cut);
+        script.run_ms(4_000);
+        let segments = trimmed(&mut script, nodes[1]).segments;
+        assert_eq!(listing(&segments), all);
+        assert!(segments.iter().any(|it| it.version().signed_at > newest));
+    }
+}
+
+#[test]
+fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
+    let mut script = peered();
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(4_000);
+    script.world.replicas_of(ia("1-2")).for_each(|node| script.world.begin(Fault::Pause(node)));
+    let [spared, last] = ["1-4", "1-3"].map(|member| {
+        let node = script.replica(member, 1);
+        trimmed(&mut script, node)
+    });
+    assert!(
+        spared.is_partial && spared.segments.len() == 1 && listing(&spared.segments).is_empty()
+    );
+    assert!(!last.is_partial && last.segments.len() == 1);
+}
