@@ -66,6 +66,8 @@ pub(super) struct RouteState {
     pub policy: Policy,
     pub users: u32,
     pub paths: Arc<[Path]>,
+    /// [`Options::enough`](super::Options::enough).
+    enough: usize,
     /// They were made of other routes' segments, or for another kind of member, and stand in until an answer gives some.
     pub is_inherited: bool,
     /// Why `paths` is empty, once that is known.
@@ -110,6 +112,7 @@ impl RouteState {
             policy,
             users: 0,
             paths: Arc::default(),
+            enough: host.options.enough,
             is_inherited: false,
             why: None,
             refusal: Refusal::None,
@@ -162,8 +165,12 @@ impl RouteState {
     }
 
     pub fn queue(&self) -> Queue {
-        let is_renewal = self.awaits_new_keys() && !self.plan.park;
-        if is_renewal { Queue::Renewal } else { Queue::Of(self.plan.need) }
+        let is_short = self.is_rekeyed && self.paths.len() < self.doubted.0 + self.enough;
+        match self.plan.need {
+            _ if self.awaits_new_keys() && !self.plan.park => Queue::Renewal,
+            Need::Refresh if is_short => Queue::Refill,
+            need => Queue::Of(need),
+        }
     }
 
     /// Has it looked up now, unless a lookup that is as urgent is under way. It has none to make if

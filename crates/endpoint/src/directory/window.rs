@@ -29,13 +29,17 @@ pub(super) enum Queue {
     Of(Need),
     /// For first paths under new keys. Their senders still have the old ones.
     Renewal,
+    /// For the usual sets of routes that new keys have left short of paths. They take the turns of
+    /// refreshes, ahead of routes that have only lost some to spare.
+    Refill,
 }
 
 impl Queue {
-    pub const ALL: [Queue; 5] = [
+    pub const ALL: [Queue; 6] = [
         Queue::Of(Need::NoPath),
         Queue::Of(Need::NoSpare),
         Queue::Of(Need::TooFew),
+        Queue::Refill,
         Queue::Of(Need::Refresh),
         Queue::Renewal,
     ];
@@ -44,11 +48,16 @@ impl Queue {
         match self {
             Queue::Of(need) => need as usize,
             Queue::Renewal => Need::ALL.len(),
+            Queue::Refill => Need::ALL.len() + 1,
         }
     }
 
     pub fn need(self) -> Need {
-        if let Queue::Of(need) = self { need } else { Need::NoPath }
+        match self {
+            Queue::Of(need) => need,
+            Queue::Renewal => Need::NoPath,
+            Queue::Refill => Need::Refresh,
+        }
     }
 }
 

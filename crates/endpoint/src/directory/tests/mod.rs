@@ -66,7 +66,11 @@ impl Bench {
                 links.extend(vec![Link::core(ia(near), ia(far)); width]);
             }
         }
-        let net = Net::new(&links);
+        Bench::of(&links)
+    }
+
+    fn of(links: &[Link]) -> Bench {
+        let net = Net::new(links);
         let now = Now { mono: Mono(0), wall: net.now + SECOND * 5 };
         let directory = Directory::new(&topology(&net), trust(&net), Options::default(), 1, now);
         let (manners, first) = ([Manner::Honest; 3], directory.fetcher.replicas.primary());

@@ -38,6 +38,38 @@ fn after_new_keys_a_tenth_of_the_routes_is_looked_up_at_a_time() {
 }
 
 #[test]
+fn after_new_keys_routes_that_are_short_of_paths_are_refilled_before_those_that_lack_none() {
+    // Domain 3 is reached by 24 ways of its own, one through domain 4, and 4 through domain 2.
+    let far = Vec::from_iter((100..110).map(|n| ia(&format!("3-{n}"))));
+    let mut links = vec![Link::child(ia("1-1"), ia(ALICE)), Link::child(ia("2-1"), ia(BOB))];
+    for (from, to, width) in [("1-1", "3-1", 24), ("1-1", "2-1", 4), ("2-1", "3-1", 1)] {
+        links.extend(vec![Link::core(ia(from), ia(to)); width]);
+    }
+    links.extend(["1-2", "4-1"].map(|core| Link::core(ia("1-1"), ia(core))));
+    links.push(Link::core(ia("4-1"), ia("3-1")));
+    links.extend(far.iter().map(|&member| Link::child(ia("3-1"), member)));
+    let mut bench = Bench::of(&links);
+    let beacon = |bench: &mut Bench| {
+        bench.beacon();
+        bench.shelf.extend(far.iter().flat_map(|&member| bench.net.segments(member)));
+    };
+    beacon(&mut bench);
+    far.iter().for_each(|&dst| _ = bench.directory.want(dst, &Policy::default(), bench.now));
+    bench.want();
+    bench.run(SECOND * 20);
+    bench.roll_over(true);
+    bench.net.renew_signers();
+    beacon(&mut bench);
+    bench.asked.clear();
+    bench.run(SECOND * 10);
+    let refreshes = bench.asked.iter().filter(|it| it.need == Need::Refresh as u32);
+    let mut domains = Vec::from_iter(refreshes.map(|it| IsdAs(it.network).isd()));
+    domains.retain(|&isd| isd != 0);
+    domains.dedup();
+    assert_eq!(domains, [2, 3]);
+}
+
+#[test]
 fn while_first_new_paths_are_awaited_senders_cause_no_lookup() {
     let (mut bench, routes) = Bench::rekeyed_among_many();
     bench.manners = [Manner::Busy; 3];
