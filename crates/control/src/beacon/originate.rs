@@ -44,9 +44,10 @@ pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> 
         // An odd SegID tells the networks downstream that nothing has changed but the time.
         let seg_id = cx.rng.u16(..) & !1 | u16::from(due.is_some());
         let lifetime = cx.member.settings.segment_lifetime();
-        let Ok(beacon) = local.extender(cx, to).originate(egress, lifetime, seg_id) else {
-            continue;
-        };
+        let replaced = originated(cx, egress.map_or(0, |port| port.id)).map(|it| &**it);
+        let beacon =
+            local.extender(cx, to).originate_in_place_of(replaced, egress, lifetime, seg_id);
+        let Ok(beacon) = beacon else { continue };
         counters.signatures_made += 1;
         let Ok(beacon) = cx.verifier.verify(&cx.trust, beacon, cx.now.wall) else { continue };
         let shelves: &[_] =

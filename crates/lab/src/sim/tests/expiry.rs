@@ -35,6 +35,22 @@ fn after_a_restart_past_expiry_no_path_is_given_and_the_reason_is_named() {
     assert!(script.paths(D, route) > 0);
 }
 
+/// A beacon of 2 hours is backdated by 225 s, and one of 6 hours not at all.
+#[test]
+fn a_core_replaces_its_young_beacons_after_a_change_of_their_lifetime() {
+    let mut script = Script::new();
+    let mtus = |script: &Script| {
+        let store = script.world.replica(script.replica(Y, 0)).unwrap().store();
+        Vec::from_iter(store.segments(Shelf::Up).map(|up| up.hops()[0].mtu))
+    };
+    script.world.reload(ia(X), |member| {
+        member.settings.segment_lifetime_s = 7_200.0;
+        member.topology.mtu = 1_400;
+    });
+    script.run_ms(3_000);
+    assert_eq!(mtus(&script), [1_400]);
+}
+
 #[test]
 fn a_host_keeps_its_paths_through_four_lifetimes_with_few_lookups() {
     // The first is the least that is allowed, where the margin for clocks takes most.
