@@ -46,3 +46,6 @@ An independent model tester found two cases that these changes let through. Both
 
 - A sender that hung for good with nothing in flight kept every promise, since what it never handed over counted as refused, and no more.
 - `record/check.py` judged no delay where it saw no fault, so a slow message just after one was no longer timed.
+
+The reader also found two new excuses wider than their promises. Any pause of a replica excused a reply however late; its time now runs from the pause's end.
+`enough_paths` leaves out a link for 37 s after any fault, though L4 holds down only one that fails twice in a minute. That is still so.

@@ -17,7 +17,7 @@ const EXCLUDED: Nanos = 5 * SECOND;
 /// A replica that is started again counts as running this much later.
 const STARTING: Nanos = 2 * SECOND;
 
-/// Judges a reply that left at `t`. A replica that is paused meanwhile cannot make it in time.
+/// Judges a reply that left at `t`. A replica that is paused meanwhile has its time from the pause's end.
 pub(crate) fn check_reply(
     world: &World,
     t: Nanos,
@@ -27,7 +27,7 @@ pub(crate) fn check_reply(
 ) {
     let limit = REPLY[usize::from(question.all)] + if question.parked { PARKING } else { 0 };
     let took = t.saturating_sub(question.read);
-    let was_paused = || world.faults_in(question.read..t).any(|it| it.stopped.contains(replica));
+    let was_paused = || world.faults_in(t - limit..t).any(|it| it.stopped.contains(replica));
     tally.check(took <= limit || was_paused(), || {
         let [took, limit] = [took, limit].map(|time| time.div_ceil(1_000_000));
         format!("{replica} replied {took} ms after it had read a question, and had {limit} ms")

@@ -120,6 +120,9 @@ fn busy_when_overloaded_is_broken_by_a_reply_that_leaves_after_its_second() {
     let paused = |node| History::new().with(11_500, json!({"type": "outside", "stopped": [node]}));
     reply(paused("1-1/control-1"), 1800, false, false).keeps("busy_when_overloaded");
     reply(paused("1-1/control-2"), 1800, false, false).breaks("busy_when_overloaded");
+    let resumed = paused("1-1/control-1").with(11_600, json!({"type": "outside_end", "index": 0}));
+    reply(resumed.clone(), 1600, false, false).keeps("busy_when_overloaded");
+    reply(resumed, 1601, false, false).breaks("busy_when_overloaded");
 }
 
 #[test]
