@@ -30,6 +30,8 @@ pub(crate) struct LinkView {
     pub is_outdone: bool,
     /// That has lasted, so hosts had better ask the sibling: calls to other members may not get out.
     pub is_deaf: bool,
+    /// None of the cores above has answered for a while.
+    pub has_lost_cores: bool,
     pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub clock_was_off: bool,

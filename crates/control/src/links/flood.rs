@@ -191,9 +191,10 @@ impl Flood {
 }
 
 /// The speaker's connections over core links: one to each neighbour, whoever dialled it. A member
-/// that is cut off from the cores floods its children, whom no core may be able to tell.
+/// that is cut off from the cores, or hears none, floods its children, whom no core may be able to tell.
 fn to_flood(cx: &Cx) -> BTreeMap<IsdAs, Peer> {
-    let is_cut_off = cx.watches_links && !cx.member.topology.core && is_cut_off(cx);
+    let is_cut_off =
+        cx.watches_links && !cx.member.topology.core && (cx.links.has_lost_cores || is_cut_off(cx));
     let onward = if is_cut_off { LinkTo::Child } else { LinkTo::Core };
     let mut neighbours = BTreeMap::new();
     for sender in cx.connected().filter(|_| cx.watches_links) {

@@ -396,7 +396,7 @@ impl Entry {
             parked_ms: millis(then - request.arrived),
             age_ms: millis(self.age_at(then)),
             silent: self.view.silent.iter().filter(|_| is_host).map(|it| it.0).collect(),
-            held_up: self.view.held_up && is_host,
+            held_up: self.view.held_up || self.parts.values().any(|it| it.is_held_up(cx.now.mono)),
         }
     }
 }

@@ -153,6 +153,9 @@ impl Lookup {
         }
         let wants_sync =
             sources::uses_shelf(cx, request.name) && self.conditions.synced_for(&request).is_none();
+        if wants_sync && !cx.has_majority() {
+            return Err(busy(Cause::Stale));
+        }
         if !self.admission.offer(request) {
             return Err(busy(Cause::Overloaded));
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Fetched, Need, Standing};
+use tessa_path::set::{Fetched, Need, PARK_FOR, Standing};
 use tessa_wire::IsdAs;
 
 use crate::context::Cx;
@@ -59,6 +59,12 @@ impl Part {
         self.settling
             || self.distrusted.1
             || self.fetched.as_ref().is_some_and(|fetched| fetched.gaps.partial)
+    }
+
+    /// Whether its source has lately said that a beacon may be stuck. Older word is dropped, since
+    /// a refusal has the part read anew before it is final.
+    pub fn is_held_up(&self, now: Mono) -> bool {
+        self.fetched.as_ref().is_some_and(|it| it.held_up) && now < self.received + PARK_FOR * 4 / 3
     }
 
     /// Whether a parked question will bring any change at once.

@@ -8,7 +8,7 @@
 //! member's bounded down sets are gathered once for the whole domain, by their [`gatherer`].
 //! Everybody else asks one server that is a step closer, or for core segments its [`Near`] cores.
 
-use tessa_path::set::{Breadth, SetKind, SetName};
+use tessa_path::set::{Breadth, SetKind, SetName, Standing};
 use tessa_path::{Segment, Verified};
 use tessa_store::Shelf;
 use tessa_wire::{Isd, IsdAs};
@@ -158,11 +158,22 @@ pub(crate) fn live_cores(cx: &Cx, isd: Isd) -> impl Iterator<Item = IsdAs> {
     nearest_cores(cx, isd).into_iter().filter(|&core| core != cx.me && has_way(cx, core))
 }
 
+/// Whether `core` is a trusted one that this core has a way to.
+pub(super) fn relays_beacons(cx: &Cx, core: IsdAs) -> bool {
+    cx.member.topology.core
+        && cx.trust.cores(core.isd(), cx.now.wall).contains(&core)
+        && cx.store.starting_at(Shelf::Core, core).any(|way| {
+            is_way(cx, way) && Standing::of(way, &cx.trust, cx.now.wall) != Standing::Banned
+        })
+}
+
+fn is_way(cx: &Cx, segment: &Segment) -> bool {
+    segment.servable(cx.now.wall) && !cx.store.link_states().blocks(segment)
+}
+
 /// Whether this member holds a segment from `core` whose links are up.
 pub(crate) fn has_way(cx: &Cx, core: IsdAs) -> bool {
-    let is_way =
-        |s: &Verified<Segment>| s.servable(cx.now.wall) && !cx.store.link_states().blocks(s);
-    cx.store.starting_at(own_shelf(cx), core).any(is_way)
+    cx.store.starting_at(own_shelf(cx), core).any(|segment| is_way(cx, segment))
 }
 
 /// Where the segments are that lead from cores to this member.

@@ -112,6 +112,7 @@ impl Ways {
             self.lost_since = Some(lost_since);
             dial(cx, now - lost_since).min(now + PATIENCE)
         };
+        cx.links.has_lost_cores = self.lost_since.is_some_and(|since| now - since >= patience(cx));
         self.look_at
     }
 
@@ -148,9 +149,13 @@ fn other_cores(cx: &Cx) -> Vec<Peer> {
     far::choose(cx).into_iter().filter_map(dialled).collect()
 }
 
+fn patience(cx: &Cx) -> Duration {
+    if cx.work.is_starved(cx.now.mono) { STARVED_PATIENCE } else { PATIENCE }
+}
+
 /// Returns when the budget allows those that it had to leave.
 fn dial(cx: &mut Cx, waited: Duration) -> Mono {
-    let patience = if cx.work.is_starved(cx.now.mono) { STARVED_PATIENCE } else { PATIENCE };
+    let patience = patience(cx);
     let ends = held(cx).map(|way| far_end(cx, way));
     let ends = ends.map(|end| (if is_core(cx, end) { patience } else { 2 * patience }, end));
     let dialled = cx.sessions.wanted();

@@ -167,3 +167,35 @@ fn a_revocation_passes_a_dead_core_whatever_became_of_its_fastest_links() {
         assert_eq!(left_out(script, &[], 5_000, C), [].into(), "{cut_before:?} {cut_after:?}");
     }
 }
+
+#[test]
+fn a_links_return_spreads_from_its_ends_while_the_core_has_no_replica() {
+    let [core, sender, upper, lower, next, last] = ["1-1", "1-6", "1-7", "1-8", "1-9", "1-10"];
+    // The core's ways lead to its first members, and to none of the others.
+    let children = (1..).zip(["1-2", "1-3", "1-4", "1-5", sender, upper]);
+    let chain = [(upper, 2, lower, 1), (lower, 2, next, 1), (next, 2, last, 1)];
+    let links = children.map(|(id, child)| (core, id, child, 1)).chain(chain);
+    let links = Vec::from_iter(links.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CHILD")));
+    let mut script = Script::small(&[core], &links);
+    let listed = |script: &Script| {
+        [sender, last].map(|member| {
+            let states =
+                script.world.replica(script.replica(member, 0)).unwrap().store().link_states();
+            states.is_down(ia(upper), 2) || states.is_down(ia(lower), 1)
+        })
+    };
+    script.run_ms(10_000);
+    for _ in 0..2 {
+        let cut = Fault::Cut(script.slot(upper, 2));
+        script.world.begin(cut);
+        script.run_ms(70_000);
+        assert_eq!(listed(&script), [true; 2]);
+        let kills = script.each_replica(core, |replica| Fault::Kill(replica, DiskAfter::Kept));
+        script.run_ms(5_000);
+        script.world.end(cut);
+        script.run_ms(6_000);
+        assert_eq!(listed(&script), [false; 2]);
+        kills.into_iter().for_each(|kill| script.world.end(kill));
+        script.run_ms(60_000);
+    }
+}

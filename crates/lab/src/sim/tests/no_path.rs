@@ -236,3 +236,23 @@ fn a_member_without_replicas_delays_no_refusal_that_it_has_no_part_in() {
     let route = script.want_without(A, D, B);
     assert!(matches!(script.refusals_in(Duration::from_secs(3))[&route], NoPaths::Policy(_)));
 }
+
+#[test]
+fn no_refusal_is_final_while_a_beacon_is_stuck_at_a_core_of_a_transit_domain() {
+    let [near, far] = ["3-ff00:0:1", "3-ff00:0:2"];
+    let ring = [(A, 1, B, 1), (B, 2, X, 1), (A, 2, near, 1), (near, 2, far, 1), (far, 2, X, 2)];
+    let links = ring.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CORE"));
+    let links = [&links[..], &[(A, 3, C, 1, "CHILD")]].concat();
+    let mut script = Script::small_and_cold(&[A, B, near, far, X], &links);
+    let cut = Fault::Cut(script.slot(far, 2));
+    script.world.begin(cut);
+    script.run_ms(70_000);
+    let pauses = script.each_replica(near, Fault::Pause);
+    script.world.end(cut);
+    script.run_ms(20_000);
+    let route = script.want_without(C, X, B);
+    script.assert_nothing_is_final(route, 100);
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    script.assert_nothing_is_final(route, 300);
+    assert!(script.paths(C, route) > 0);
+}

@@ -172,3 +172,20 @@ fn a_starved_server_asks_both_sides_of_a_parted_domain() {
         assert!(script.answers().iter().any(has_both), "{asker}");
     }
 }
+
+#[test]
+fn a_new_host_leaves_a_replica_that_has_long_lost_its_siblings_at_once() {
+    for lone in [1, 2] {
+        let mut script = Script::new();
+        script.part(D, lone);
+        script.run_ms(15_000);
+        let member = script.world.blueprint.member_index(ia(D));
+        // Each starts at either standby.
+        for _ in 0..8 {
+            script.hosts[member] = script.world.add_host(ia(D));
+            let route = script.want(D, E);
+            script.run_ms(1_000);
+            assert!(script.paths(D, route) > 0, "{lone}");
+        }
+    }
+}
