@@ -55,6 +55,17 @@ impl Near {
             cores.extend(Vec::from_iter(needed));
             self.for_few = cores.len();
         }
+        // Nor may a side of a parted domain go unasked: other domains may be reached only from there.
+        let sides = cx.links.apart.get(&cx.me.isd()).into_iter().flatten().copied();
+        let unasked = Vec::from_iter(
+            sides.filter(|core| !cores.iter().take(self.for_few).any(|it| it == core)),
+        );
+        if !unasked.is_empty() {
+            approaches = Approaches::of(&ups);
+            cores.retain(|core| !unasked.contains(core));
+            cores.extend(unasked);
+            self.for_few = cores.len();
+        }
         self.generation += u64::from((&approaches, &cores) != (&self.approaches, &self.cores));
         (self.approaches, self.cores, self.cores_above) = (approaches, cores, all);
     }

@@ -189,3 +189,23 @@ fn a_new_host_leaves_a_replica_that_has_long_lost_its_siblings_at_once() {
         }
     }
 }
+
+#[test]
+fn a_core_that_was_down_a_moment_ago_is_asked_once_the_nearer_ones_are_cut_from_the_destination() {
+    let cores = [(K, 1, B, 1), (B, 2, A, 1), (A, 2, X, 1)];
+    let members = [(B, 3, C, 1), (K, 2, C, 2), (X, 2, Y, 1), (A, 3, E, 1), (E, 2, C, 3)];
+    let links = [cores.map(|it| (it, "CORE")).to_vec(), members.map(|it| (it, "CHILD")).to_vec()];
+    let links =
+        Vec::from_iter(links.concat().into_iter().map(|((a, i, b, j), to)| (a, i, b, j, to)));
+    let mut script = Script::small(&[A, B, K, X], &links);
+    let kills = script.each_replica(A, |it| Fault::Kill(it, DiskAfter::Kept));
+    (0..3).for_each(|replica| script.ask(C, Some(replica), Y));
+    script.run_ms(6_000);
+    kills.into_iter().for_each(|kill| script.world.end(kill));
+    script.run_ms(4_000);
+    script.world.begin(Fault::Cut(script.slot(A, 1)));
+    script.run_ms(8_000);
+    let route = script.want(C, Y);
+    script.run_ms(4_000);
+    assert!(script.paths(C, route) > 0);
+}
