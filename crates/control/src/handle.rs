@@ -1,6 +1,7 @@
 //! How tasks and threads reach the replica.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -88,8 +89,12 @@ impl Handle {
     }
 
     /// Joins as a host.
-    pub async fn open_host(&self, backlog: Arc<Backlog>) -> (Inlet, Outlet) {
-        self.open(Peer::Host, backlog).await
+    pub async fn open_host(&self, from: IpAddr, backlog: Arc<Backlog>) -> (Inlet, Outlet) {
+        let ends = self.open(Peer::Host, backlog).await;
+        let host = ends.0.peer;
+        let locate: Call = Box::new(move |replica, _| replica.on_located(host, from));
+        let _ = self.inputs.send(Input::Call(locate)).await;
+        ends
     }
 
     /// Joins as the peer that `name` makes of the connection's number.
@@ -199,7 +204,7 @@ mod tests {
     #[tokio::test]
     async fn large_frames_wait_until_the_replica_has_taken_others_and_small_ones_pass() {
         let (handle, mut inputs) = Handle::new();
-        let (inlet, _outlet) = handle.open_host(Arc::default()).await;
+        let (inlet, _outlet) = handle.open(Peer::Host, Arc::default()).await;
         inlet
             .send_in(inlet.room_for(LARGE_FRAMES_BYTES).await, Body::Lookup(Default::default()))
             .await;

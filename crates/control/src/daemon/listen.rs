@@ -128,7 +128,7 @@ impl Front {
         }
         let heard = &|| seat.heard();
         if first != HOST_PREFACE[..1] {
-            crate::grpc::serve(stream, self.handle.clone(), seat.backlog(), heard).await;
+            crate::grpc::serve(stream, from, self.handle.clone(), seat.backlog(), heard).await;
             return Ok(());
         }
         let mut preface = [0; HOST_PREFACE.len()];
@@ -143,6 +143,6 @@ impl Front {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let terms = Terms { max_frame_bytes: MAX_HOST_FRAME_BYTES, held: &|| false, heard };
-        pump(stream, self.handle.open_host(seat.backlog()).await, terms).await
+        pump(stream, self.handle.open_host(from, seat.backlog()).await, terms).await
     }
 }

@@ -8,6 +8,7 @@ mod material;
 mod segments;
 mod unsent;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Serves one HTTP/2 connection until it ends, and calls `heard` for each request.
 pub(crate) async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    from: IpAddr,
     handle: Handle,
     backlog: Arc<Backlog>,
     heard: impl Fn(),
@@ -50,7 +52,7 @@ pub(crate) async fn serve(
     };
     tokio::select! {
         () = accept => {}
-        () = segments::serve(queue, &handle, backlog) => {}
+        () = segments::serve(queue, from, &handle, backlog) => {}
     }
 }
 

@@ -4,6 +4,7 @@
 //! it finds the set unchanged, the response that was encoded before is sent again.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -46,10 +47,11 @@ type Ends = (IsdAs, IsdAs);
 /// Answers one connection's calls until it ends, or the replica hangs up.
 pub(super) async fn serve(
     mut queue: mpsc::Receiver<Asked>,
+    from: IpAddr,
     handle: &Handle,
     backlog: Arc<Backlog>,
 ) {
-    let (inlet, mut outlet) = handle.open_host(backlog).await;
+    let (inlet, mut outlet) = handle.open_host(from, backlog).await;
     let (mut lookups, mut batch) = (Lookups::default(), Vec::new());
     let (mut place, mut place_until) = (Place::default(), Instant::now());
     loop {

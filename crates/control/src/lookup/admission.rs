@@ -1,6 +1,7 @@
-//! The door: a bounded queue for each client, served in turn.
+//! The door: a bounded queue for each client. Machines are served in turn, and so are the clients of each.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -12,7 +13,7 @@ use tessa_wire::{IfId, IsdAs};
 /// Questions that one client may have open. Past it, the client is told "busy".
 const PER_CLIENT: usize = 2_048;
 
-/// Past this many open questions, a client may only have its equal share of them open. So at
+/// Past this many open questions, a client may only have its part of its machine's equal share. So at
 /// most a few times as many are ever open, at about 100 bytes each, and 1 KiB for what they avoid.
 const CROWDED: usize = 8_192;
 
@@ -23,7 +24,7 @@ pub(super) struct Request {
     pub id: u64,
     pub name: SetName,
     pub need: Need,
-    /// How many others its client had open when it came.
+    /// How many others its client had open when it came, and one for each other client on its machine that had any.
     pub ahead: usize,
     /// The digest of the set that the client holds.
     pub held: u64,
@@ -61,32 +62,64 @@ impl Request {
 
 #[derive(Default)]
 pub(super) struct Admission {
+    addresses: BTreeMap<Peer, IpAddr>,
     clients: BTreeMap<Peer, Client>,
-    /// The clients with queued requests, next to be served first.
-    turns: VecDeque<Peer>,
+    machines: BTreeMap<Origin, Machine>,
+    /// The machines with queued requests, next to be served first.
+    turns: VecDeque<Origin>,
     open: usize,
 }
 
+/// A host gains nothing by opening more connections.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    Address(IpAddr),
+    Alone(Peer),
+}
+
 #[derive(Default)]
+struct Machine {
+    /// How many of its clients have requests open.
+    clients: usize,
+    /// Those with queued requests, next to be served first.
+    turns: VecDeque<Peer>,
+}
+
 struct Client {
+    origin: Origin,
     queue: VecDeque<Request>,
     /// Queued, or taken and not yet closed.
     open: usize,
 }
 
 impl Admission {
+    /// A host's connection comes from this address.
+    pub fn locate(&mut self, peer: Peer, ip: IpAddr) {
+        self.addresses.insert(peer, ip);
+    }
+
     /// Queues a request, and says whether there was room.
     pub fn offer(&mut self, request: Request) -> bool {
-        let crowded_share = (CROWDED / (self.clients.len() + 1)).max(1);
+        let peer = request.client;
+        let origin =
+            self.addresses.get(&peer).map_or(Origin::Alone(peer), |&it| Origin::Address(it));
+        let machine = self.machines.entry(origin).or_default();
+        let client = self.clients.entry(peer).or_insert_with(|| {
+            machine.clients += 1;
+            Client { origin, queue: VecDeque::new(), open: 0 }
+        });
+        let beside = machine.clients;
+        let crowded_share = (CROWDED / self.machines.len() / beside).max(1);
         let share = if self.open < CROWDED { PER_CLIENT } else { crowded_share.min(PER_CLIENT) };
-        let client = self.clients.entry(request.client).or_default();
         if client.open >= share {
             return false;
         }
         if client.queue.is_empty() {
-            self.turns.push_back(request.client);
+            let turns = &mut self.machines.entry(origin).or_default().turns;
+            self.turns.extend(turns.is_empty().then_some(origin));
+            turns.push_back(peer);
         }
-        client.queue.push_back(Request { ahead: client.open, ..request });
+        client.queue.push_back(Request { ahead: client.open + beside - 1, ..request });
         client.open += 1;
         self.open += 1;
         true
@@ -94,32 +127,42 @@ impl Admission {
 
     /// The oldest request of the client whose turn it is. It stays open until it is closed.
     pub fn take(&mut self) -> Option<Request> {
-        let peer = self.turns.pop_front()?;
+        let origin = self.turns.pop_front()?;
+        let turns = &mut self.machines.get_mut(&origin)?.turns;
+        let peer = turns.pop_front()?;
         let queue = &mut self.clients.get_mut(&peer)?.queue;
-        if queue.len() > 1 {
-            self.turns.push_back(peer);
-        }
+        turns.extend((queue.len() > 1).then_some(peer));
+        self.turns.extend((!turns.is_empty()).then_some(origin));
         queue.pop_front()
     }
 
     /// Takes, out of turn, every request that `is_overdue`.
     pub fn take_overdue(&mut self, is_overdue: impl Fn(&Request) -> bool) -> Vec<Request> {
         let mut overdue = Vec::new();
-        self.turns.retain(|peer| {
-            let Some(Client { queue, .. }) = self.clients.get_mut(peer) else { return false };
-            let late: VecDeque<_>;
-            (late, *queue) = queue.drain(..).partition(&is_overdue);
-            overdue.extend(late);
-            !queue.is_empty()
+        self.turns.retain(|origin| {
+            let Some(Machine { turns, .. }) = self.machines.get_mut(origin) else { return false };
+            turns.retain(|peer| {
+                let Some(Client { queue, .. }) = self.clients.get_mut(peer) else { return false };
+                let late: VecDeque<_>;
+                (late, *queue) = queue.drain(..).partition(&is_overdue);
+                overdue.extend(late);
+                !queue.is_empty()
+            });
+            !turns.is_empty()
         });
         overdue
     }
 
     /// Drops what a client that has gone still has queued, so that nothing is fetched for it.
     pub fn forget(&mut self, peer: Peer) {
-        let Some(client) = self.clients.get_mut(&peer) else { return };
-        let queued = std::mem::take(&mut client.queue);
-        self.turns.retain(|&turn| turn != peer);
+        self.addresses.remove(&peer);
+        let Some(Client { origin, queue, .. }) = self.clients.get_mut(&peer) else { return };
+        let queued = std::mem::take(queue);
+        let turns = &mut self.machines.entry(*origin).or_default().turns;
+        turns.retain(|&turn| turn != peer);
+        if turns.is_empty() {
+            self.turns.retain(|turn| turn != origin);
+        }
         queued.iter().for_each(|_| self.close(peer));
     }
 
@@ -129,6 +172,11 @@ impl Admission {
         client.open -= 1;
         self.open -= 1;
         if client.open == 0 {
+            let machine = self.machines.entry(client.origin).or_default();
+            machine.clients -= 1;
+            if machine.clients == 0 {
+                self.machines.remove(&client.origin);
+            }
             self.clients.remove(&peer);
         }
     }
@@ -161,6 +209,26 @@ mod tests {
         assert!(admission.offer(request(99)));
         let turn = std::iter::from_fn(|| admission.take()).position(|r| r.client == Peer::Host(99));
         assert_eq!(turn, Some(10));
+    }
+
+    #[test]
+    fn a_host_gains_nothing_by_many_connections() {
+        let (mut admission, modest) = (Admission::default(), 400);
+        for host in 0..=modest {
+            admission.locate(Peer::Host(host), [10, 0, 0, u8::from(host == modest)].into());
+        }
+        assert!(
+            (0..40_000).filter(|count| admission.offer(request(count % modest))).count()
+                < 2 * CROWDED
+        );
+        assert!((0..100).all(|_| admission.offer(request(modest))));
+        let taken = Vec::from_iter(std::iter::from_fn(|| admission.take()));
+        let (own, greedy): (Vec<_>, Vec<_>) =
+            taken[..200].iter().partition(|it| it.client == Peer::Host(modest));
+        assert_eq!(own.len(), 100);
+        assert!(greedy[3..].iter().all(|it| it.ahead > own[2].ahead));
+        taken.iter().for_each(|it| admission.close(it.client));
+        assert!(admission.machines.is_empty() && admission.open() == 0);
     }
 
     #[test]

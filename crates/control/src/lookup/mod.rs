@@ -19,6 +19,7 @@ mod upstream;
 mod view;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -113,6 +114,10 @@ impl Lookup {
     /// Whether the replica may not have heard of everybody yet.
     pub fn is_starting(&self, now: Mono) -> bool {
         self.conditions.is_starting(now)
+    }
+
+    pub fn on_located(&mut self, host: Peer, ip: IpAddr) {
+        self.admission.locate(host, ip);
     }
 
     /// More of a long message has arrived, which may be an answer or have one behind it.

@@ -8,6 +8,7 @@ pub mod routes;
 mod speaker;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
@@ -328,6 +329,13 @@ impl Replica {
             module.report(&self.cx, &mut snapshot);
         }
         snapshot
+    }
+
+    /// A host's open connection comes from this address.
+    pub(crate) fn on_located(&mut self, host: Peer, ip: IpAddr) {
+        if self.cx.sessions.is_open(host) {
+            self.modules.lookup.on_located(host, ip);
+        }
     }
 
     /// These up segments as a stock client gets them. After `None`, ask again in a moment.

@@ -238,3 +238,42 @@ fn hosts_and_members_leave_a_standby_that_cannot_reach_a_router() {
         assert!(script.alarms(deaf).contains("answers only this replica's siblings"));
     }
 }
+
+/// The share of lookups below core A that get no whole answer, in the second half of a minute in
+/// which its speaker has these faults whenever `is_on` says so. That is asked every 10 ms.
+fn share_lost(faults: fn(NodeId) -> Vec<Fault>, mut is_on: impl FnMut(u64) -> bool) -> f64 {
+    let mut script = Script::new();
+    let (faults, mut was_on) = (faults(script.replica(A, 0)), false);
+    for millis in (0..60_000).step_by(10) {
+        let on = is_on(millis);
+        if std::mem::replace(&mut was_on, on) != on {
+            let set = if on { World::begin } else { World::end };
+            faults.iter().for_each(|&fault| set(&mut script.world, fault));
+        }
+        if millis == 30_000 {
+            script.answers();
+        }
+        if millis % 200 == 0 {
+            script.ask(D, Some(1), Y);
+        }
+        script.run_ms(10);
+    }
+    let answers = script.answers();
+    answers.iter().filter(|it| !is_complete(it)).count() as f64 / answers.len() as f64
+}
+
+#[test]
+#[should_panic(expected = "its siblings are sound")]
+fn a_cores_speaker_that_stutters_leaves_its_members_to_a_sibling() {
+    let lost = share_lost(|node| vec![Fault::Pause(node)], |millis| millis % 2_500 >= 50);
+    assert!(lost == 0.0, "{lost} are lost, though its siblings are sound");
+}
+
+#[test]
+#[should_panic(expected = "its siblings are sound")]
+fn a_cores_speaker_that_loses_packets_leaves_its_members_to_a_sibling() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let parted = |node| [0, 1].map(|router| Fault::PartFromRouter(node, router)).into();
+    let lost = share_lost(parted, |_| rng.u8(..3) == 0);
+    assert!(lost == 0.0, "{lost} are lost, though its siblings are sound");
+}
