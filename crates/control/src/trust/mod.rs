@@ -418,6 +418,10 @@ impl Module for Trust {
     fn poll(&mut self, cx: &mut Cx) -> Mono {
         let before = cx.trust.generation();
         let mut next = self.issue(cx);
+        if cx.trust.generation() != before {
+            // A host's revocation may have waited for one of those chains.
+            self.retry_waiting(cx);
+        }
         self.flood.push(cx, before, self.gathering.domain(cx));
         // A new key of ours signs the revocations of hosts before the old key's are dropped.
         self.pass_on(cx);

@@ -338,7 +338,8 @@ impl TrustStore {
         let trcs = self.domains.values().flat_map(Roots::periods).map(|(_, active)| active);
         let chains = self.members.values().flat_map(|member| &member.chains);
         let chains = chains.map(|c| Validity { until: self.trusted_until(c), ..c.validity() });
-        self.next_change = trcs.chain(chains).filter_map(|span| next_edge(span, now)).min();
+        let edges = trcs.chain(chains).filter_map(|span| next_edge(span, now));
+        self.next_change = edges.chain(self.returns().filter(|&end| now < end)).min();
     }
 
     fn wake_for(&mut self, span: Validity, now: Wall) {

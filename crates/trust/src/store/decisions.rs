@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::Wall;
+use tessa_clock::{MAX_SKEW, Wall};
 use tessa_wire::{Isd, IsdAs};
 
 use super::TrustStore;
 use crate::{
-    Certificate, Chain, Decision, FormatError, Kind, Material, PublicKey, Signer, Subject, Trc,
-    TrustError,
+    BACKDATE, Certificate, Chain, Decision, FormatError, Kind, Material, PublicKey, Signer,
+    Subject, Trc, TrustError,
 };
 
 /// Past one of these, the new decision is refused. Only its signer's own room is used up.
@@ -19,6 +19,9 @@ const MAX_REVOKED_HOSTS_PER_KEY: usize = 1024;
 
 /// No decision is dated further ahead, so there is always room for a later one.
 const FURTHEST_AHEAD: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+/// After a lift, a member has this long to get a chain and to spread what it has revoked without one.
+const RETURN_TIME: Duration = Duration::from_secs(3);
 
 impl TrustStore {
     /// Adds a decision that an active root signed, or that a trusted CA attests. It then stays until
@@ -82,6 +85,9 @@ impl TrustStore {
             Subject::Member(_) => {
                 self.count_loss(isd);
                 self.lifted_at = decision.lifted.then_some(now).or(self.lifted_at);
+                let end = Some(decision.decided_at + RETURN_TIME)
+                    .filter(|&end| decision.lifted && now < end);
+                self.next_change = self.next_change.into_iter().chain(end).min();
             }
             Subject::Key(..) => {
                 self.count_loss(isd);
@@ -195,6 +201,28 @@ impl TrustStore {
     /// Whether the member has a chain that is trusted, bans aside.
     pub(crate) fn is_certified(&self, member: IsdAs, now: Wall) -> bool {
         self.chains(member).iter().any(|chain| self.standing(chain, now).is_ok())
+    }
+
+    /// Whether the member's ban has just been lifted, and it had no chain until then. Nobody else can
+    /// know yet which hosts it has revoked meanwhile, so none of its grants counts.
+    pub(crate) fn awaits_revocations(&self, member: IsdAs, now: Wall) -> bool {
+        let Some(lifted_at) = self.lifted_at_of(member) else { return false };
+        let is_older = |chain: &Chain| {
+            chain.validity().from + BACKDATE + MAX_SKEW < lifted_at
+                && self.standing(chain, now).is_ok()
+        };
+        (lifted_at - MAX_SKEW..lifted_at + RETURN_TIME).contains(&now)
+            && !self.chains(member).iter().any(is_older)
+    }
+
+    /// When each such wait would end.
+    pub(super) fn returns(&self) -> impl Iterator<Item = Wall> {
+        self.members.keys().filter_map(|&member| Some(self.lifted_at_of(member)? + RETURN_TIME))
+    }
+
+    fn lifted_at_of(&self, member: IsdAs) -> Option<Wall> {
+        let ban = self.members.get(&member)?.ban.as_ref();
+        ban.filter(|it| it.lifted).map(|lift| lift.decided_at)
     }
 
     /// Makes news again of what a key has revoked. Nobody could take that while the key had no chain.
