@@ -154,3 +154,16 @@ fn an_answer_that_has_waited_for_a_paused_sender_does_not_stand_in_for_a_knock()
     world.run(6 * SECOND);
     assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
 }
+
+#[test]
+fn a_short_pause_of_the_sender_does_not_pass_for_a_path_too_long_to_knock_on() {
+    let mut world = diamond();
+    stream(&mut world, 256, ms(5), 2 * SECOND);
+    world.stall(ALICE, ms(1500));
+    world.run(2 * SECOND);
+    world.stop(BOB);
+    world.run(6 * SECOND);
+    let message = world.send(ALICE, BOB, 256);
+    world.run(6 * SECOND);
+    assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
+}

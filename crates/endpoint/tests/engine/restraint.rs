@@ -206,6 +206,21 @@ fn a_line_that_comes_back_longer_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn a_stall_does_not_hide_that_a_line_has_come_back_longer() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    stream(&mut world, 2000, ms(10), 2 * SECOND);
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 2000, ms(10), ms(500));
+    world.link(1).faults = [Fault { delay: ms(300), ..Fault::default() }; 2];
+    world.stall(BOB, 3 * SECOND);
+    stream(&mut world, 2000, ms(10), 15 * SECOND);
+    let first = world.messages.len();
+    stream(&mut world, 2000, ms(10), 5 * SECOND);
+    world.run(6 * SECOND);
+    assert_eq!(tally(&world, first..first + 500), [500, 0, 0]);
+}
+
+#[test]
 fn a_flow_whose_messages_are_all_refused_still_finds_out_that_the_loss_has_ended() {
     let mut world = warmed(&[(ALICE, BOB, 10)]);
     let offer = |world: &mut World, seconds| {

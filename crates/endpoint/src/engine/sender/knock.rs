@@ -25,6 +25,8 @@ pub(super) const FULL_KNOCKS: Budget = Budget::new(5, 20);
 
 /// Whether the ladder's last rung ends within the second, after a knock's round trip.
 fn leaves_a_failover([rtt, rto]: [Duration; 2]) -> bool {
+    // The RTO forgets a stall, which the smoothed round trip does only with new samples.
+    let rtt = rtt.min(rto);
     rtt + 3 * rto + rtt / 2 <= PROMISE
 }
 

@@ -15,7 +15,7 @@ use super::rank::Ranking;
 use super::rate::Rate;
 use super::record::{HEAVY, PROOF};
 use super::route::{PathKey, RouteKey};
-use super::rtt::LEAST_MARGIN;
+use super::rtt::{LEAST_MARGIN, LEAST_STEP};
 use super::session::Answered;
 use super::timers::TimerKey;
 use super::trial::{Trials, gap};
@@ -251,10 +251,9 @@ impl Peer {
         let is_the_paths = is_late && self.is_outrun(sent, cx);
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
         let rtt = now - sent.at;
-        // A queue of our making grows while answers keep coming, and only where our messages go. A small
-        // step is left to the window's tolerance.
+        // A queue of our making grows while answers keep coming, and only where our messages go.
         let is_sudden = 2 * (now - state.record.heard) > state.rtt.queued(rtt);
-        if is_sudden && rtt > state.rtt.smoothed(&cx.rtt) + RETRY / 2 {
+        if is_sudden && rtt > state.rtt.smoothed(&cx.rtt) + LEAST_STEP {
             state.rtt.suspect_step(rtt, now);
         }
         if !cx.rtt.timeouts.patience(now).is_swamped() && !self.rate.intake.is_limited(now) {
@@ -273,7 +272,7 @@ impl Peer {
         let is_jump = is_late && is_sudden;
         let step = state.rtt.queued(rtt).saturating_sub(elsewhere.unwrap_or_default());
         let is_calm = !self.rate.is_congested(&cx.rate, now);
-        if step > RETRY / 2
+        if step > LEAST_STEP
             && is_calm
             && (is_jump && !self.flight.misses_before(sent)
                 || state.record.heard == Mono(0)

@@ -22,6 +22,8 @@ const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
 /// A path's samples are believed for this long, or for two round trips. After that only a delay that
 /// has lasted counts, so that one stall does not slow down the next failover of a quiet flow.
 const FRESH: Duration = Duration::from_millis(500);
+/// A smaller step in a round trip is left to the window's tolerance.
+pub(super) const LEAST_STEP: Duration = Duration::from_millis(125);
 /// A delay is steady while it changes by less than this share.
 const STEADY: f32 = 0.125;
 
@@ -124,8 +126,6 @@ struct Step {
     /// It has held steady at this size since then, with no loss.
     size: f32,
     since: Mono,
-    /// Below this size it was a queue.
-    least: f32,
 }
 
 impl PathRtt {
@@ -204,14 +204,14 @@ impl PathRtt {
     pub fn suspect_step(&mut self, rtt: Duration, now: Mono) {
         let size = ms(self.queued(rtt));
         if self.step.is_none_or(|it| size > it.size * (1.0 + STEADY)) {
-            self.step = Some(Step { size, least: (size / 2.0).min(ms(PROMISE)), since: now });
+            self.step = Some(Step { size, since: now });
         }
     }
 
     /// Takes a later sample. A queue would drain, or stay full and lose packets: the latest `missed` then.
     pub fn confirm_step(&mut self, rtt: Duration, missed: Mono, now: Mono) {
         let size = ms(self.queued(rtt));
-        self.step.take_if(|it| size < it.least);
+        self.step.take_if(|_| size < ms(LEAST_STEP));
         let Some(step) = &mut self.step else { return };
         if size < step.size * (1.0 - STEADY) || missed > step.since {
             (step.size, step.since) = (step.size.min(size), now);
