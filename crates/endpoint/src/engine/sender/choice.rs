@@ -45,6 +45,8 @@ enum Standing {
     Clear,
     /// It is not sound, but has answered, or a search waits for it.
     Doubtful,
+    /// It is not sound, and has not been heard since a cut.
+    Unheard,
     /// It is convicted, but a wide search has nothing better.
     Poor,
     /// It has not answered, and is not expected to.
@@ -116,13 +118,6 @@ impl Choice {
                 true => (Standing::Working, it.delay + it.surplus),
                 false => (self.standing(it, ladder, cx), it.cost),
             };
-            // A path that has not been heard since a cut may share it, which would cost a whole search.
-            let is_unheard = ladder.rung == 0
-                && self.is_cut
-                && !it.has_answered
-                && standing == Standing::Doubtful;
-            let cost =
-                if is_unheard && self.current.is_some() { cost + 2.0 * PENALTY } else { cost };
             // Floats that are not negative order as their bits do.
             (standing, cost.to_bits())
         };
@@ -182,6 +177,7 @@ impl Choice {
             {
                 Standing::Promising
             }
+            (false, false) if ladder.rung == 0 && self.is_cut => Standing::Unheard,
             (_, false) => Standing::Doubtful,
         }
     }
