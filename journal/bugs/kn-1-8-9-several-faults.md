@@ -2,30 +2,61 @@
 
 - **Found by** the project's own records.
 - **Showed as** a flow on a hostile link for up to 1.9 s in `bad-day.yaml` (KN-1), and as breaks among three hostile links (KN-8) or dead routers (KN-9).
-- **Fixed in part** by [shared evidence](../shared-evidence.md), [KN-10](kn-10-false-timeouts.md), [FO-22](fo-22-knocks-took-the-second.md)
-  and [FO-23](fo-23-a-dead-routers-other-links.md). In the runs below no flow used a failed link for over 0.7 s.
+- **Fixed in part** by [shared evidence](../shared-evidence.md), [KN-10](kn-10-false-timeouts.md), [FO-22](fo-22-knocks-took-the-second.md),
+  [FO-23](fo-23-a-dead-routers-other-links.md), [FO-30](fo-30-knocks-on-a-slowing-network.md), [FO-33](fo-33-a-spent-budget-stopped-searches.md) and the rules below.
 
-At 490dd77 with counters added, one run each on 32 cores. Nothing was refused or unknown.
+## Dead routers
 
-| Run | Longest delay, ms | Broken |
+Of 20,000 seeds from 4,000,000, 12 broke. With the rules below and the last of those that failed, 5 did, and none was late. Mostly a search had found a path that works, and then lost it:
+
+| Wrong rule | Now |
+| --- | --- |
+| A resend that was lost on a path already left began a new search, which forgot the answer | It is old news if it left before the search ended |
+| What was under way on a silent path waited for its own timeout | It goes again when the search ends |
+| A path that had answered came after those that still might | Unless it is barred, their costs decide |
+| An answer on a path with any old loss meant that the peer had been away, and cleared the dead links | That path must have missed a packet in this search |
+| Rival paths were sent eight probes each before any answer, which spent the budget for trials | Two |
+
+- **Left.** Seeds 4012820, 2002869 and 2003340 keep the second, but miss the simulator's bound by up to 63 ms: a host's first sample counts its distance from
+  a guess as noise, which widens its first RTOs. Leaving that out mended all three, but broke two tests of full lines, so it was dropped.
+  In seed 4016197 the estimate convicts every path, and a flow tries a dead one again.
+
+## Hostile links
+
+10 of 20,000 broke. Nine had routers that batch for 30 ms, with round trips of 150 to 400 ms. Of the runs with such routers 12 break now, mostly in other seeds, so nothing was gained.
+
+| Seeds | What happened | Could a sender have known? |
 | --- | --- | --- |
-| `peak-cut.yaml --rate 500000`, seeds 1 to 3 | 621, 631, 555 | Nothing |
-| `bad-day.yaml`, seeds 2, 4 and 5 | 898, 775, 912 | Nothing |
-| Seed 1 | 1,979 | `failover_1s` once, at the paused router |
-| Seed 3 | 1,119 | `failover_1s` once, as all replicas restart |
-| Seed 6 | 819 | `busy_when_overloaded` twice: a replica said busy after 2.1 s |
+| 4000306, 4003125, 4008322, 4013330, 4019211 | The one good path had a burst of timeouts, and the flow fled to a barred one. They were false: no link of that path was hostile | Only by waiting, which a real loss cannot afford |
+| 4000308, 4015564 | Its path was losing packets, every other was barred, and the estimate picked a hostile one | Not in time, from two or three packets a path |
+| 4009781 | A lossy path that had answered was preferred to sound ones that had not been heard since a silence | Yes, but see below |
+| 4008680 | The flow had no loss on the link that stood, and tried it 3 s later | No. The check counts any resend |
+| 4003823 | A message was late. In it and its like, each try on a lossy path cost a timeout, and after 0.7 s its copies were barred | Not without breaking the other half of the promise |
 
-Release 0.2 held on seeds 1 to 3, with up to 980 ms. Neither late message is traced. The first was tried after 4, 155 and 322 ms, and then not until 1,929 ms.
-The second first left after 902 ms, probably behind a knock that met the restart's surge.
+That is not a proof that no sender could do better. These were **tried and failed,** on 3,000 or 6,000 runs with up to four hostile links and such routers, of which 18 and 27 broke without them:
 
-Of 20,000 new seeds each, from 4,000,000:
+| Rule | Broke, of 3,000; of 6,000 |
+| --- | --- |
+| Wait one more margin before moving to a barred path | 15; 32 to 35 with other rules. Fewer flows return, and more messages are late |
+| Give a trial's probes a wider margin | 20; 41 with other rules |
+| Copy every resend that is short of time | Not run; 30 with other rules |
+| After a cut, weigh an answer against the estimate | 17. It mended `Crowd` seed 3000227, but three flows in 20,000 `Routers` runs went back to a dead link |
 
-| Trial | Broke | How, of the eight that are shown |
+Of 1,000 `Noise` runs 13 break, and of 1,000 `Crowd` runs 2. In those two a link delayed so many flows that their host kept a knock and then its message on it.
+
+## At full size
+
+One run each on 32 cores, with tracing added to 5bf11d5. Its rule after a cut was the last one above. No outcome was unknown.
+
+| `bad-day.yaml` | Longest delay, ms | `failover_1s` |
 | --- | --- | --- |
-| `Tangle` | 10 | Seven flows used a hostile link 1.1 to 3.4 s after a loss on it, and one message was late |
-| `Routers` | 12 | One message took 1,080 ms, and seven missed only the ladder's bound, by up to 66 ms |
+| Seeds 3, 4 and 6 | 864, 708, 720 | Held |
+| Seeds 1 and 2 | 2,361 and 1,780 | Broken once each, at the paused router |
+| Seed 5 | 726 | Broken once: a flow used the killed router's link 2.8 s after a loss. Not traced, but it is what that rule did in the simulator |
 
-These are not traced, so it is not shown that no sender could have known.
+The two late flows are one member's. Neither had a cached path that worked: none answered the search. The directory twice added paths that
+failed too, and gave one that worked after 2.2 and 1.5 s. By reading, a sender names only the links of lost messages, so the directory takes another link of the same router for a way round.
+Naming those of lost probes too is left to try.
 
-- **Tests,** expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
-  `no_message_is_late_among_three_dead_routers`, `three_dead_routers_never_cost_more_than_the_ladders_bound`. The breaks at full size have no small form.
+- **Tests:** `no_message_is_late_among_three_dead_routers`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
+  `no_quiet_flow_stays_on_a_second_hostile_link`, `no_flow_returns_to_one_of_three_dead_routers`, `three_dead_routers_never_cost_more_than_the_ladders_bound`. The late flows at full size have no small form.

@@ -74,6 +74,13 @@ fn no_quiet_flow_stays_on_a_second_hostile_link() {
     trial_of(Trouble::Crowd, 3_000_227).unwrap();
 }
 
+/// A known fault, of one seed in 20,000. Every path is convicted, the sound ones too, and a dead one seems the best.
+#[test]
+#[should_panic(expected = "used link")]
+fn no_flow_returns_to_one_of_three_dead_routers() {
+    trial_of(Trouble::Routers, 4_016_197).unwrap();
+}
+
 /// In each of these a search had found a path that works, and then left it for a dead one.
 #[test]
 fn no_message_is_late_among_three_dead_routers() {

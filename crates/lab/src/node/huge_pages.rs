@@ -8,9 +8,10 @@ use std::process::Command;
 use crate::layout::Role;
 
 const ALLOCATOR: &str = "GLIBC_TUNABLES";
-/// Has glibc keep the heap in huge pages, and keep what is freed.
+/// Has glibc keep the heap in huge pages, and keep what is freed. There is one heap, or each
+/// thread that only logs or saves would take a huge page of its own.
 const TUNABLES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x200000:\
-    glibc.malloc.mmap_threshold=0x100000:glibc.malloc.trim_threshold=0x4000000";
+    glibc.malloc.mmap_threshold=0x100000:glibc.malloc.trim_threshold=0x4000000:glibc.malloc.arena_max=1";
 
 /// Prepares the command that starts a node. Only a host's heap is large enough to gain.
 pub(crate) fn ask_for(command: &mut Command, role: Role) {
