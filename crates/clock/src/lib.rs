@@ -40,10 +40,11 @@ impl Now {
         self.mono + Duration::from_nanos(period - past + margin)
     }
 
-    /// How far the wall clock has been set forward since `earlier`. It is also set after a machine
+    /// How far the wall clock has been set since `earlier`: forward, and back. It is also set after a machine
     /// was stopped in a way that the monotonic clock does not count.
-    pub fn set_forward_since(self, earlier: Now) -> Duration {
-        self.wall - (earlier.wall + (self.mono - earlier.mono))
+    pub fn set_since(self, earlier: Now) -> [Duration; 2] {
+        let unset = earlier.wall + (self.mono - earlier.mono) - (earlier.mono - self.mono);
+        [self.wall - unset, unset - self.wall]
     }
 }
 

@@ -66,6 +66,9 @@ const LINKS_DELAY: Duration = Duration::from_millis(400);
 /// A host that has heard no replica for this long has missed two of its own calls.
 const ALARM_AFTER: Duration = Duration::from_secs(10);
 
+/// Certificates that have ended are kept this long after the wall clock was set.
+const CLOCK_DOUBTED_FOR: Duration = Duration::from_secs(600);
+
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -100,6 +103,7 @@ pub struct Directory {
     next_sweep: Mono,
     /// The two clocks as they stood when the routes' timers were set.
     clocks: Now,
+    clock_doubted_until: Mono,
     /// The trust store's generation, when it was last acted on.
     generation: u64,
     /// Each domain's first TRC, when it was last looked at.
@@ -159,6 +163,7 @@ impl Directory {
             deadline: Mono::NEVER,
             next_sweep: now.mono,
             clocks: now,
+            clock_doubted_until: now.mono,
             generation,
             doubts,
             reminders: Reminders::default(),
@@ -464,20 +469,24 @@ impl Directory {
         self.reminders.on_news(now.mono);
     }
 
-    /// Whether the wall clock has been set forward, so that it must be polled before its deadline.
-    pub fn is_behind_the_clock(&self, now: Now) -> bool {
-        now.set_forward_since(self.clocks) > MAX_SKEW / 2
+    /// Whether the wall clock has been set, so that it must be polled before its deadline.
+    pub fn has_clock_been_set(&self, now: Now) -> bool {
+        now.set_since(self.clocks).into_iter().any(|step| step > MAX_SKEW / 2)
     }
 
-    /// Paths end by the wall clock, so their renewals move with it.
+    /// Paths end by the wall clock, so their renewals move with it. Either reading may be the wrong
+    /// one: nothing is deleted by the new one for a while, and what the old one cost is fetched again.
     fn follow_clock(&mut self, now: Now) {
-        if self.is_behind_the_clock(now) {
-            let step = now.set_forward_since(self.clocks);
+        if self.has_clock_been_set(now) {
+            let [forward, _] = now.set_since(self.clocks);
             for id in Vec::from_iter(self.routes.by_destination()) {
-                self.routes
-                    .update(id, &mut self.events, now, |route| route.on_clock_set(step, now));
+                self.routes.update(id, &mut self.events, now, |it| it.on_clock_set(forward, now));
             }
+            self.clock_doubted_until = now.mono + CLOCK_DOUBTED_FOR;
+            self.host.trust.on_clock_set();
+            self.subscribe_afresh(now);
         }
+        self.host.trust.keep_ended(now.mono < self.clock_doubted_until, now.wall);
         self.clocks = now;
     }
 

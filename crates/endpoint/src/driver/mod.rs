@@ -324,7 +324,7 @@ impl Driver {
         if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
-        let is_due = now.mono >= self.directory_due || self.directory.is_behind_the_clock(now);
+        let is_due = now.mono >= self.directory_due || self.directory.has_clock_been_set(now);
         if directory_is_ready || is_due {
             self.drive_directory(now);
         }

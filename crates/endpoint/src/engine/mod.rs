@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tessa_clock::{Mono, Now};
+use tessa_clock::{MAX_SKEW, Mono, Now};
 use tessa_path::{Path, Policy};
 use tessa_trust::{Signer, TrustStore};
 use tessa_wire::scmp::ScmpError;
@@ -401,10 +401,13 @@ impl Engine {
         &mut self.sender
     }
 
-    /// Renews the credential once either clock says that it is old.
+    /// Renews the credential once either clock says that it is old, or that it is from the future.
     fn keep_certified(&mut self, now: Now) {
-        let due = self.certified.map(|it| it + CERTIFY_EVERY);
-        if due.is_some_and(|due| now.mono >= due.mono || now.wall >= due.wall) {
+        let is_due = |signed: Now| {
+            now.mono >= signed.mono + CERTIFY_EVERY
+                || !(signed.wall - MAX_SKEW..signed.wall + CERTIFY_EVERY).contains(&now.wall)
+        };
+        if self.certified.is_some_and(is_due) {
             self.certify(now);
         }
     }

@@ -108,3 +108,24 @@ fn replicas_that_share_a_clock_too_wrong_to_call_anybody_delete_nothing() {
         }
     }
 }
+
+/// In the longer time it has dropped what seemed to have ended, and must be sent that again.
+#[test]
+fn a_host_whose_clock_was_days_ahead_recovers_when_it_is_right_again() {
+    for wrong_ms in [2_000, 700_000] {
+        let mut script = Script::new();
+        let (host, chains) = (script.host(E), |script: &mut Script| {
+            script.world.directory(script.host(E)).0.trust().chains(ia(Y)).len()
+        });
+        assert!(is_complete(&script.look_up(E, None, Y).unwrap()));
+        let (before, skew) = (chains(&mut script), Fault::Skew(host, 5 * DAY_MS));
+        script.world.begin(skew);
+        chains(&mut script);
+        script.run_ms(wrong_ms);
+        assert_eq!(chains(&mut script), if wrong_ms < 60_000 { before } else { 0 });
+        script.world.end(skew);
+        let answer = script.look_up(E, None, Y).unwrap();
+        assert!(is_complete(&answer) && answer.segments().any(|it| it.last() == ia(Y)));
+        assert_eq!(chains(&mut script), before);
+    }
+}
