@@ -7,7 +7,7 @@
 
 ## Dead routers
 
-Of 20,000 seeds from 4,000,000, 12 broke. With the rules below and the last of those that failed, 5 did, and none was late. Mostly a search had found a path that works, and then lost it:
+Of 20,000 seeds from 4,000,000, 12 broke. Now 2 do, and no message is late. Mostly a search had found a path that works, and then lost it:
 
 | Wrong rule | Now |
 | --- | --- |
