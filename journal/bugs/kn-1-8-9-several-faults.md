@@ -59,4 +59,4 @@ failed too, and gave one that worked after 2.2 and 1.5 s. By reading, a sender n
 Naming those of lost probes too is left to try.
 
 - **Tests:** `no_message_is_late_among_three_dead_routers`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
-  `no_quiet_flow_stays_on_a_second_hostile_link`, `no_flow_returns_to_one_of_three_dead_routers`, `three_dead_routers_never_cost_more_than_the_ladders_bound`. The late flows at full size have no small form.
+  `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`, `no_flow_returns_to_one_of_three_dead_routers`, `three_dead_routers_never_cost_more_than_the_ladders_bound`. The late flows at full size have no small form.

@@ -81,6 +81,13 @@ fn no_flow_returns_to_one_of_three_dead_routers() {
     trial_of(Trouble::Routers, 4_016_197).unwrap();
 }
 
+/// A known fault. The link's late answers pass for an overload, so a knock and then its message stay on it.
+#[test]
+#[should_panic(expected = "took 1.")]
+fn no_message_is_late_behind_a_link_that_delays_many_flows() {
+    trial_of(Trouble::Crowd, 4_000_878).and(trial_of(Trouble::Crowd, 4_000_694)).unwrap();
+}
+
 /// In each of these a search had found a path that works, and then left it for a dead one.
 #[test]
 fn no_message_is_late_among_three_dead_routers() {
