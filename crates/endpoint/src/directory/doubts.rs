@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
-use tessa_trust::{Material, TrustStore};
+use tessa_trust::{Material, Trc, TrustStore};
 
 use super::routes::Routes;
 use super::verdicts::DISTRUST_GRACE;
@@ -47,10 +47,16 @@ impl Doubts {
         self.routes = routes.by_destination().collect();
         // A host that hears of new roots late has no time left for the old paths, and a decision
         // leaves none.
-        let mut trcs = trust.warned_of(before).filter_map(|isd| trust.latest(isd, wall));
+        let is_late =
+            |trc: &Trc| trc.payload().replaces_at() + DISTRUST_GRACE < wall + LONGEST_DELAY;
+        let is_urgent = |piece: &Material| match piece {
+            Material::Decision(it) => it.is_by_root() && it.restricts(),
+            Material::Trc(trc) => is_late(trc),
+            Material::Chain(_) | Material::Roster(_) => false,
+        };
         self.due = if self.due <= now - OVERDUE
-            || news.any(|(_, piece)| matches!(piece, Material::Decision(it) if it.is_by_root() && it.restricts()))
-            || trcs.any(|trc| trc.payload().replaces_at() + DISTRUST_GRACE < wall + LONGEST_DELAY)
+            || news.any(|(_, piece)| is_urgent(piece))
+            || trust.warned_of(before).filter_map(|isd| trust.latest(isd, wall)).any(is_late)
         {
             now - OVERDUE
         } else {

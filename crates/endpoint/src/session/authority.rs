@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
-use tessa_trust::{Signed, TrustError, TrustStore};
+use tessa_trust::{Signed, TrustError, TrustStore, Validity};
 use tessa_wire::{Isd, IsdAs};
 
 use super::{HandshakeError, identity};
@@ -63,8 +63,6 @@ struct Entry {
     credential: Signed,
     /// A renewal that came ahead of its signer's certificate, and so is yet to be checked.
     early: Option<SignedMessage>,
-    /// Since when the credential has rested on a replaced root.
-    rootless_since: Option<Wall>,
 }
 
 impl Entry {
@@ -74,7 +72,7 @@ impl Entry {
     /// certificates further. So that one loss of trust waits until the peer has had its chance to renew.
     /// Hosts of its domain were last seen to do so at `renewed`.
     fn judge(
-        &mut self,
+        &self,
         peer: &Peer,
         renewed: Wall,
         trust: &TrustStore,
@@ -82,16 +80,14 @@ impl Entry {
     ) -> Result<Wall, HandshakeError> {
         let until = identity::good_until(&self.credential, peer, trust, now);
         if !matches!(until, Err(HandshakeError::Untrusted(TrustError::NoActiveTrc(_)))) {
-            self.rootless_since = None;
             return until;
         }
         let has_new = trust.chains(peer.isd_as).iter().any(|chain| trust.vouches_for(chain, now));
         let last_came = trust.last_superseded(peer.isd_as.isd()).unwrap_or_default();
         let chance = if has_new { last_came.max(renewed) + RENEWAL_TIME } else { Wall::NEVER };
         // A host that hears of new roots late has so much less time left.
-        let latest = trust.latest(peer.isd_as.isd(), now);
-        let replaced_at = latest.map_or(now, |trc| trc.payload().replaces_at().min(now));
-        let end = chance.min(*self.rootless_since.get_or_insert(replaced_at) + LONGEST_WAIT);
+        let ended = trust.key_ends(peer.isd_as, &self.credential.key_id, Validity::at(now), now);
+        let end = chance.min(ended.unwrap_or_default() + LONGEST_WAIT);
         if now < end && !self.authority.has_lapsed() {
             Ok(end.min(now + REVIEW_GAP))
         } else {
@@ -219,12 +215,8 @@ impl Authorities {
         };
         self.good_until =
             self.good_until.min(identity::good_until(&credential, &peer, trust, now)?);
-        let new = || Entry {
-            authority: Arc::default(),
-            credential: credential.clone(),
-            early: None,
-            rootless_since: None,
-        };
+        let new =
+            || Entry { authority: Arc::default(), credential: credential.clone(), early: None };
         let entry = self.known.entry(peer).or_insert_with(new);
         let had_lapsed = entry.authority.has_lapsed.swap(false, Relaxed);
         if had_lapsed || entry.credential.timestamp <= credential.timestamp {
@@ -232,7 +224,7 @@ impl Authorities {
                 let last = self.renewed.entry(peer.isd_as.isd()).or_default();
                 *last = credential.timestamp.min(now).max(*last);
             }
-            (entry.credential, entry.rootless_since) = (credential, None);
+            entry.credential = credential;
         }
         Ok(Arc::clone(&entry.authority))
     }

@@ -240,6 +240,22 @@ fn a_host_that_hears_of_new_roots_late_relies_on_a_replaced_key_no_longer() {
 }
 
 #[test]
+fn a_later_trc_gives_a_replaced_key_no_more_time() {
+    let mut net = Net::pair();
+    let mut trcs = Vec::new();
+    for pause in [CHANGEOVER + 6 * SECOND, CHANGEOVER] {
+        net.domain.roll_over(Duration::ZERO, trcs.is_empty(), net.now.wall).unwrap();
+        trcs.push(net.domain.trc().clone());
+        net.run(pause);
+    }
+    let mut tags = stream(&mut net, SECOND);
+    let now = net.now;
+    trcs.into_iter().for_each(|trc| _ = net.trust.add_trc(trc, now.wall).unwrap());
+    tags.extend(stream(&mut net, 3 * SECOND));
+    assert_ended_at(&mut net, &tags, now.mono);
+}
+
+#[test]
 fn a_host_that_is_revoked_while_certificates_are_late_does_not_wait_for_them() {
     let mut net = Net::new(&[ALICE, BOB]);
     let signer = granted(&net, ALICE, 60 * SECOND);
