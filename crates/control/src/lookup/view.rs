@@ -60,8 +60,8 @@ struct Trusted {
     to_replace: bool,
     /// Some have a signer that has moved on to a new key.
     superseded: bool,
-    /// Some have lost their trust, or are about to, before their time.
-    refilling: bool,
+    /// Those that have lost their trust, or are about to, before their time.
+    to_refill: Vec<Verified<Segment>>,
     lacks_pair: bool,
     unheard: bool,
 }
@@ -104,7 +104,9 @@ impl View {
         if made_of.is_none_or(|(old, _)| Versions { links: versions.links, ..old } != versions) {
             self.trusted = trusted(cx, name, starting, candidates());
         }
-        let Trusted { superseded: detouring, unheard, refilling, .. } = self.trusted;
+        let Trusted { superseded: detouring, unheard, .. } = self.trusted;
+        // Nothing replaces one that crosses a dead link, for as long as that lasts.
+        let refilling = !self.trusted.to_refill.iter().all(|it| cx.store.link_states().blocks(it));
         let (segments, truncated) = (self.trusted.set.segments(), self.gaps.truncated);
         self.gaps = Gaps { truncated, unheard, detouring, refilling, ..Gaps::default() };
         let lives = |segment: &&Verified<Segment>| segment.servable(cx.now.wall + LIFE);
@@ -175,7 +177,9 @@ fn trusted<'a>(
         if standing != Standing::Banned {
             found.worst = found.worst.max(Some(standing));
             found.superseded |= standing == Standing::Superseded;
-            found.refilling |= standing > Standing::Good && segment.servable(cx.now.wall);
+            if standing > Standing::Good && segment.servable(cx.now.wall) {
+                found.to_refill.push(Verified::clone(segment));
+            }
             left_out.extend((least < standing).then(|| (segment.first(), segment.last())));
         }
         standing <= least

@@ -265,6 +265,8 @@ impl RouteState {
         let is_early = self.is_rekeyed
             && !is_forbidden
             && (detouring || refilling && self.policy == Policy::default());
+        // New keys have taken what it had found by wider lookups before a cut.
+        let makes_do = self.is_cut && !self.is_rekeyed;
         let helps = match need {
             Need::NoPath if is_early && detouring => false,
             Need::NoSpare if is_early => false,
@@ -273,8 +275,8 @@ impl RouteState {
             Need::NoPath => reading.has_both_ends || reading.has_more_downs,
             // Everybody looks up at once after a cut, so a route that it hit makes do with a spare.
             // Nor are whole sets fetched for what a partial one may merely have missed.
-            Need::NoSpare => truncated && !(next == Step::All && (self.is_cut || partial)),
-            Need::TooFew => truncated && !self.is_cut,
+            Need::NoSpare => truncated && !(next == Step::All && (makes_do || partial)),
+            Need::TooFew => truncated && !makes_do,
             Need::Refresh => false,
         };
         helps.then_some(next)

@@ -70,6 +70,24 @@ fn after_new_keys_routes_that_are_short_of_paths_are_refilled_before_those_that_
 }
 
 #[test]
+fn a_route_that_a_cut_has_hit_gets_its_wider_sets_back_after_new_keys() {
+    let mut bench = Bench::new(40);
+    let policy = Policy::new(&["- 1-2", "- 2-2", "+"], None).unwrap();
+    let route = bench.directory.want(ia(BOB), &policy, bench.now);
+    bench.run(SECOND);
+    let used = bench.directory.paths(route)[0].hops()[1].egress;
+    bench.link_state("1-1", 1, &[used]);
+    // Every answer has the up segment over this one.
+    bench.link_state(ALICE, 1, &[2]);
+    bench.run(SECOND);
+    bench.roll_over(true);
+    bench.net.renew_signers();
+    bench.beacon();
+    bench.run(SECOND * 20);
+    assert!(bench.directory.paths(route).len() >= 20, "{}", bench.directory.paths(route).len());
+}
+
+#[test]
 fn while_first_new_paths_are_awaited_senders_cause_no_lookup() {
     let (mut bench, routes) = Bench::rekeyed_among_many();
     bench.manners = [Manner::Busy; 3];

@@ -110,6 +110,39 @@ fn busy_leaves_a_fifth_of_its_second_for_a_late_turn() {
     }
 }
 
+/// Segments under the old keys that cross the dead link are never replaced.
+#[test]
+fn a_dead_link_does_not_keep_routes_waiting_for_the_refill_after_new_keys() {
+    let mut script = Script::new();
+    script.want(D, Y);
+    script.run_ms(2_000);
+    script.world.begin(Fault::Cut(script.slot(B, 2)));
+    script.run_ms(5_000);
+    script.checker.rolled_over = true;
+    script.world.roll_over(2, true);
+    let mut lookups_after = |millis| {
+        script.run_ms(millis);
+        script.world.directory(script.host(D)).0.stats().route_lookups
+    };
+    let (settled, later) = (lookups_after(25_000), lookups_after(30_000));
+    assert!(later - settled <= 2, "{settled}, then {later}");
+}
+
+#[test]
+#[should_panic = "no reply in 1 s"]
+fn kn_4_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second() {
+    let mut script = Script::cold(21_600);
+    script.run_ms(15_000);
+    script.world.replicas_of(ia(X)).for_each(|node| script.world.begin(Fault::Pause(node)));
+    let (directory, now) = script.world.directory(script.host(D));
+    directory.lookup(Lookup { dst: ia(Y), replica: Some(0), ..Lookup::default() }, now);
+    script.world.run_for(Duration::from_millis(550));
+    script.world.begin(Fault::Pause(script.replica(D, 0)));
+    script.world.run_for(Duration::from_millis(450));
+    let asked = script.world.directory(script.host(D)).0.stats().uncached_lookups;
+    assert!(asked > 1, "no reply in 1 s");
+}
+
 #[test]
 fn a_wide_lookup_does_not_wait_for_a_core_that_was_just_cut_off() {
     let mut script = Script::new();
