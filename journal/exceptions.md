@@ -14,7 +14,7 @@ An independent model reader listed 23 such places in the manual of 0.2. Each was
 | E8 | The 5 s start again at a second failure | Removed between Tessa routers ([E8](bugs/e8-second-failure.md)). Inherent beside a stock router, which answers no poll and tells of no missed keepalive |
 | E10 | Flows can be short of paths | Known issue (KN-7) |
 | E11, E13 | The lab judges less than is promised | Mended (FO-10, FO-19, KN-20, which lists the excuses that remain). A registrant's withdrawal still counts as a revocation, since otherwise no quota could hold |
-| E12 | 50,000 checks a second were measured on 0.1, on fast cores | Not measured again. performance.md says so |
+| E12 | 50,000 checks a second were measured on 0.1, on fast cores | Measured again: 31,000 to 34,000 segments a second on 6 cores of an older processor, so still missed there |
 | E14 | A restarted replica trusts its seal | By design. It takes the member's key and disk, and hosts verify for themselves |
 | E15 | Slow links are not left, and hostile ones not revoked | By design, in the README. Only a link's owners can sign it down |
 | E16 | One core can make "no path" final | Removed |

@@ -65,10 +65,45 @@ and three without them 817, 11,278 and 11,580.
 On d20b81a no message failed from 14 s after the new keys on, but `failover_1s` broke 14 and 604 times, and `busy_when_overloaded` 3,335 and 2,446.
 Three runs of `rollover.yaml`, seed 1, refused 643, 1,294 and 52, left none unknown, and had one late reply each.
 
-On bcca5cc with the hosts' folder mended, `flood.yaml` held with no flow short of paths at time 0 (KN-7 did not repeat, and was not traced). `rollover.yaml` refused 494, left none unknown, and had
+On bcca5cc with the hosts' folder mended, `flood.yaml` held with no flow short of paths at time 0 (see [KN-7](kn-7-short-of-paths.md)). `rollover.yaml` refused 494, left none unknown, and had
 two late replies. `transit-stampede.yaml` broke `failover_1s` on three flows, the first with 1,062 ms (KN-5, open, with no small test).
 
 **Still open.** `kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine` is expected to fail.
+
+## Why each message failed
+
+Every process counted its events by the second, in `transit-rollover.yaml`, seed 1, on 89070e8. The machine has about 13 cores to spare.
+
+| Seconds after the TRC | What happened | Rule at fault | Now |
+| --- | --- | --- | --- |
+| 0 to 10 | Hosts got their chains. Each of 18 CAs flooded its own few, and a member's speaker took about 300 messages | A rollover was many pieces of news, and each had everything judged again | It is [one](../../docs/protocol/trust.md) |
+| 1 to 3 | Second CAs issued about a third of the chains again, as later runs counted | A late CA was taken for dead | Its turn grows with the strain |
+| 1 to 8 | A tenth of the hosts' time, in the small form, went into reading their folders again | Three replicas saved one TRC, and a draft or a second saving counted as a change. Each replica parsed every domain's TRCs for that | Neither does |
+| 3 to 10 | 13,000 authorities lapsed. Hellos to hosts without a chain were lost, senders were swamped and refused, and what had left ended **unknown** | A peer had 2 s to renew from when *this* host had the chains | The 2 s run from the domain's last renewal, within the same 6 s |
+| From 9 | 31,000 routes had no path, since their lookups had only just begun to succeed | None: promise 3 ends old paths | Open |
+| From 15 | The refill served routes with over 20 paths first | One queue, by time | Short routes go first |
+
+One run a row, on 32 cores of one type. The last column is the seconds for which the machine's cores waited for their host, in the whole series.
+
+| Build | Refused | Unknown | `failover_1s` | `busy_when_overloaded` | Waited |
+| --- | --- | --- | --- | --- | --- |
+| 89070e8, twice, with the older checker | 327,316; 231,247 | 31,470; 17,961 | 50,505; 36,032 | 32,444; 18,975 | 84 |
+| The rules for sessions and folders | About 41,000 | About 1,800 | Not kept | Not kept | 66 |
+| Also one piece of news, which decisions that were signed again still cut short | 27,860 | 2 | 3,743 | 745 | 66 |
+| 66da2da | 48,815 | 872 | 7,821 | 1,852 | 158 |
+
+The last two rows differ in the machine too, so whether the stricter gathering gained or lost is not known.
+`rollover.yaml` refused 88 and 1,052 on those two builds, with none unknown and failover held.
+
+- **Still open.** On `transit.topo` the chains take 6 s to spread, and first paths come 8 to 16 s after the TRC. They take about 330,000 checks at
+  hosts and as many at replicas, so the cut at 12 s meets flows that have no path. In both scenarios 40,000 to 53,000 flows have under 20 paths at the end.
+- **Cost.** A rollover reaches other members about 0.2 s later, and up to 2 s if a member gets no chain. While hosts still renew, a replaced key
+  counts for more of its 6 s.
+- **Not built.** Making 20 paths of the few segments at hand would mend the count of four routes in five, in the simulator. It adds no way round
+  a failure, and its work would fall just where a cut must be survived.
+- **Tests.** `a_replaced_key_waits_while_other_hosts_of_its_domain_still_get_theirs`, `a_rollover_is_offered_in_one_piece_once_its_last_chain_has_come`,
+  `a_starved_ca_gives_the_one_before_it_longer`, `a_trc_that_is_being_saved_again_is_no_change`, `a_new_trc_is_kept_without_reading_those_of_other_domains`,
+  `after_new_keys_routes_that_are_short_of_paths_are_refilled_before_those_that_lack_none`.
 
 ## A small form
 
