@@ -5,6 +5,22 @@ The lab's checker was written beside the product, so the two could share a misun
 reading either. It makes its own topology, runs real clients against overlapping random faults, and
 verifies signatures and hop authenticators itself.
 
+## After 0.3
+
+With `--no-wait`, on a shared machine with a load of 70 to 290. None lost or doubled a message. Every missed limit on time fell in a stall.
+
+| Code | Seed | Minutes | Exit | Broken |
+| --- | --- | --- | --- | --- |
+| 89070e8 | 14001, `--rich --heavy 100` | 30 | 3 | Nothing. Replicas grew by 8% |
+| Near 86a7ed7 | 14002 | 30 | 1 | Tunnels' memory, 17% |
+| The same, with allocator settings varied | 14003, `--rich --heavy 100` | 12 | 1 | **`saved_segments_stay`,** 334 times |
+| Near 9181ccf | 12001, `--rich --heavy 100` | 30 | 1 | Memory: replicas 23%, routers 15.4%, gateways 21%, tunnels 55%. Its last 7 minutes ran beside a full CI run |
+| 3b22ad8, with one heap in tunnels | 14002 | 30 | 1 | Tunnels' memory, 15.3%. Replicas grew by 3% |
+
+**The missing segments are not explained for certain.** That run's record was deleted by mistake, and its summary shows three of the 334. All three cross the link
+`2-ff00:2:3#4`, and lie within 1.2 s, in a stall. They are at least 42 s into the check-up, while the lab's history, from which the audit learns of link states, ends 20 s
+into it. A link that was signed down then would be left out of answers rightly, and the audit could not know. A real loss is not ruled out.
+
 ## Since 0.2
 
 Three runs of 30 minutes, with `--no-wait`, on a machine that other work was filling (load 80 to 320). None lost or doubled a message, handed one over

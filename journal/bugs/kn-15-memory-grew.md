@@ -12,6 +12,9 @@
 - **Second fix.** A replica maps blocks of 128 KiB on their own, has one heap for all threads, and trims every 5 s while it is awake. In one audit, with a quarter of the
   replicas on each setting, those aged 3 to 6 minutes held 4.1 MiB beyond their live heap as before, 2.5 with the first two changes, 2.7 with the third, and 2.2 with all.
   It costs under half a percent of a replica's processor time, by profile.
+- **Still open.** Both audits after that exit with 1 on memory ([figures](../audit.md#after-03)). On the rich topology replicas end at 17.0 MiB in place of 20.8,
+  but grew by 23%, untraced. A tunnel gains 0.7 MiB at one step, most of its live part segments, and then stays level; that is 15%.
+- **Failed.** One heap for a tunnel's threads left that step as it was, and was dropped.
 - **Left.** A whole core set is 4 MiB on the rich topology, and stays until its segments expire. So the mean of six replicas moves by 5% for each that one of them is asked for.
   With segments that last for hours, a cache fills for as long, within its bounds.
 - **Test.** `a_cached_set_that_nobody_uses_goes_once_its_segments_have_expired`, `large_messages_leave_no_memory_in_the_threads_heaps`,
