@@ -65,8 +65,10 @@ impl Caller {
                 let socket = &self.line().socket;
                 (tcp::info(socket)?, tcp::unacknowledged(socket)?)
             };
-            if info.tcpi_state == tcp::CLOSED || unanswered == 0 || deadline.has_passed() {
-                return Ok(info.tcpi_state == tcp::CLOSED || unanswered > 0);
+            let is_there =
+                info.tcpi_state != tcp::CLOSED && (unanswered == 0 || is_full(&info, unanswered));
+            if is_there || info.tcpi_state == tcp::CLOSED || deadline.has_passed() {
+                return Ok(!is_there);
             }
             sleep(RECHECK).await;
         }
@@ -81,17 +83,20 @@ impl Line {
     /// If the request may be old, how long its client's end takes to follow. A kernel that is resending
     /// holds that back until the request is acknowledged.
     fn doubt(&self) -> io::Result<Option<Duration>> {
-        let now = Deadline::now();
+        let (now, unanswered) = (Deadline::now(), tcp::unacknowledged(&self.socket)?);
         // A client need not wait for `100 Continue`, nor for its last request's reply. So a reply
         // shows that it is there only once it is acknowledged.
         if let Some((_, before)) = self.writes.iter().find(|(at, _)| now - *at < FRESH)
-            && (tcp::unacknowledged(&self.socket)? as u64) < self.written - before
+            && (unanswered as u64) < self.written - before
         {
             return Ok(None);
         }
         let info = tcp::info(&self.socket)?;
         // Before the first reply, only the handshake can have been sent again.
         if now - self.opened < FRESH && self.written == 0 && info.tcpi_total_retrans == 0 {
+            return Ok(None);
+        }
+        if info.tcpi_state != tcp::CLOSED && is_full(&info, unanswered) {
             return Ok(None);
         }
         SockRef::from(&self.socket).set_tcp_quickack(true)?;
@@ -115,6 +120,12 @@ impl Line {
         self.writes.push_back((at, self.written));
         self.written += len as u64;
     }
+}
+
+/// Whether replies wait only for room at the client. It then has some unread, so its close would be a
+/// reset, which also ends its requests.
+fn is_full(info: &nix::libc::tcp_info, unanswered: usize) -> bool {
+    info.tcpi_unacked == 0 && (info.tcpi_snd_wnd as usize) < unanswered
 }
 
 impl AsyncRead for Caller {
@@ -209,6 +220,14 @@ mod tests {
         // The client's buffer fills, so the rest stays unacknowledged.
         while timeout(Duration::ZERO, caller.write(&[0; 1 << 20])).await.is_ok() {}
         assert_eq!(caller.line().doubt().unwrap(), None);
+    }
+
+    #[tokio::test]
+    async fn a_client_that_sends_more_before_it_reads_its_replies_has_not_left() {
+        let (mut client, mut caller) = held_up().await;
+        client.write_all(b"POST").unwrap();
+        while timeout(2 * FRESH, caller.write(&[0; 1 << 20])).await.is_ok() {}
+        assert!(!has_left(&caller).await);
     }
 
     #[tokio::test]
