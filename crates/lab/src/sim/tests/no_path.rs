@@ -215,6 +215,13 @@ fn no_refusal_is_final_while_a_beacon_is_stuck_far_above_the_destination() {
 
 #[test]
 fn no_refusal_is_final_while_a_beacon_is_stuck_at_a_core() {
+    let ring = [(A, 1, B, 1), (B, 2, D, 1), (A, 2, C, 1), (C, 2, D, 2)];
+    let links = ring.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CORE"));
+    assert_a_stuck_beacon_is_waited_for(Script::small_and_cold(&[A, B, C, D], &links), C, [A, D]);
+}
+
+#[test]
+fn no_refusal_is_final_while_a_beacon_is_stuck_at_a_core_between_two_other_domains() {
     let third = "3-ff00:0:1";
     let ring = [(A, 1, B, 1), (B, 2, X, 1), (A, 2, third, 1), (third, 2, X, 2)];
     let links = ring.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CORE"));
