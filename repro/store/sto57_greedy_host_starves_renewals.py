@@ -1,0 +1,80 @@
+"""A greedy host at A keeps asking for new sets. A's link to its core takes 15 ms each way. Segments live for 16 s.
+
+L6, S11: the gateway beside it must get its renewals. But questions to a core leave by need first, and the greedy host's
+say "no path", so no other need gets a turn. The route keeps its lesser need even when its last path has expired.
+A host that starts meanwhile is served at once. The control has no greedy host.
+"""
+
+import fcntl
+import os
+import select
+import socket
+import struct
+import time
+from collections import deque
+
+from harness import CONTROL, Network, fault, held, isd_as_number, sample, say, sh, tally, varint, wait_for_paths
+
+DELAY_S, QUESTIONS = 0.015, 2000
+TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
+
+
+def lengthen(link):
+    """Puts a relay that delays each packet in place of the link's veth pair."""
+    name, ends, packets = f"l{link.number}", [], deque()
+    link.ends[0].run(f"ip link del {name}")
+    for side, router in enumerate(link.ends):
+        ends.append(os.open("/dev/net/tun", os.O_RDWR))
+        fcntl.ioctl(ends[-1], TUNSETIFF, struct.pack("16sH", name.encode(), TUN_WITHOUT_HEADER))
+        sh(f"ip link set {name} netns {router.space}")
+        router.run(f"ip addr add {link.ip(side)}/30 dev {name}; ip link set {name} up txqueuelen 10000")
+    if os.fork():
+        return
+    while True:
+        for end in select.select(ends, [], [], max(0, packets[0][0] - time.monotonic()) if packets else None)[0]:
+            packets.append((time.monotonic() + DELAY_S, ends[end == ends[0]], os.read(end, 65536)))
+        while packets and packets[0][0] <= time.monotonic():
+            os.write(*packets.popleft()[1:])
+
+
+def field(number, data):
+    return varint(number << 3 | 2) + varint(len(data)) + data
+
+
+def question(number):
+    """For the down segments of a member that does not exist."""
+    target = struct.pack("<Q", isd_as_number(f"1-ff00:1:{number:x}"))
+    return field(1, b"\x08" + varint(number) + b"\x10\x03\x19" + target + b"\x20\x01")
+
+
+def flood():
+    line = socket.create_connection((a.replicas[0].ip, 30252), source_address=(greedy, 0))
+    if not os.fork():
+        while line.recv(1 << 20):
+            pass
+        os._exit(0)
+    body = field(4, b"".join(question(it + 1) for it in range(QUESTIONS)))
+    line.sendall(b"tessa\x02")
+    while True:
+        line.sendall(struct.pack(">I", len(body)) + body)
+        time.sleep(0.05)
+
+
+net = Network()
+core = net.member("K", core=True, replicas=1, segment_lifetime_s=16)
+a, b = net.member("A", replicas=1), net.member("B", replicas=1)
+lengthen(net.link(core, a))
+net.link(core, b)
+net.start()
+wait_for_paths(a, b)
+address = b.receive()
+pay = a.gateway(address, timeout=2)
+greedy = f"10.{a.number}.0.101"
+sh(f"ip addr add {greedy}/24 dev lan{a.number}")
+if not CONTROL and not os.fork():
+    flood()
+outcomes = [it["reason"] or it["outcome"] for it in sample(pay, 42)]
+say(f"a new host: {a.send(address)}; the gateway: {pay()['outcome']}; /health at A: {a.replicas[0].health()}")
+if set(outcomes) != {"acknowledged"}:
+    fault(f"the running gateway's payments in 42 s: {tally(outcomes)}")
+held(tally(outcomes))
