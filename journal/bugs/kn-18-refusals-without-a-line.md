@@ -6,12 +6,14 @@
 - **Cause.** Such refusals were only counted. The first record is written before any path is chosen.
 - **Fix.** One line for each direction later stands for those refusals, with their number and times. After a crash
   `networks` is null, which no longer says that none was crossed.
+- **A second fix.** The sender tells a witness of each new path before a packet takes it. The gateway's witness writes the message's page of a file in
+  `/dev/shm`, which outlives a kill and never waits for a disk. The next start completes the lines from it. That costs two system calls a message, and 4 KiB
+  for each under way. The hook is in `Terms` and not in `Submission`, whose fields callers of 0.2 may list in full.
 - **What is left: lines of their own.** [GW-10](gw-10-stop-on-a-full-disk.md) shows why G10 and G11 cannot both hold for ever on a full disk.
-- **What is left: networks after a crash.** A list is true only if each new path is stored before a packet takes it. A write can take as
+- **What is left: networks after a power cut.** A list is true only if each new path is stored before a packet takes it. A write can take as
   long as the disk likes, and a failover has 1 s (B6), so a failover cannot wait for it. Paths that are noted without waiting may be incomplete, and nothing
   tells when. The networks of all cached paths, noted at the start, are not those used, and a lookup may add more. So after a power cut no fix is possible.
-  After a mere kill one is: the sender would note each path in memory that outlives the process, outside the audit file's disk. That is a new
-  store and a new hook in the sender, and was not built. The receiver's line has the networks that brought the message.
+  A page is also given up once its message has been answered, so a kill while the disk hangs can leave null too. The receiver's line has the networks that brought the message.
 - **Test.** `one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for`,
-  `each_message_has_one_line_at_each_end_even_after_a_crash`.
+  `each_message_has_one_line_at_each_end_even_after_a_crash` (which asked for null before), `a_line_gets_all_of_its_paths_or_none`.
   `known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full` is expected to fail.

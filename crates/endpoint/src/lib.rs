@@ -46,7 +46,7 @@ pub use host::{
 };
 pub use message::{
     Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE, Networks, NotSent,
-    Outcome, Refusal, Settled, SharedPath, Submission, Token, Unknown,
+    Outcome, Refusal, Settled, SharedPath, Submission, Token, Unknown, Witness,
 };
 pub use packet::{Kind, Prefix};
 pub use spread::spread;

@@ -278,6 +278,12 @@ pub enum Unknown {
     Dropped,
 }
 
+/// Learns where one message goes, in time to note it before the process can be killed.
+pub trait Witness: fmt::Debug + Send + Sync {
+    /// Called on the host's thread before the message first takes `path`, so it must not block.
+    fn before(&self, path: &SharedPath);
+}
+
 /// A path, shared with the directory that found it. Cheap to clone.
 #[derive(Clone)]
 pub struct SharedPath {

@@ -25,7 +25,7 @@ use crate::directory::{self, Client, RouteId};
 use crate::engine::Recalled;
 use crate::{
     Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Request, RouteKey, Stats,
-    Status, Submission, Token,
+    Status, Submission, Token, Witness,
 };
 
 /// How long `connect` tries.
@@ -194,6 +194,11 @@ impl Driver {
     /// See [`Engine::trace`].
     pub fn trace(&mut self, on: bool) {
         self.engine.trace(on);
+    }
+
+    /// See [`Engine::set_witness`].
+    pub(crate) fn set_witness(&mut self, tag: u64, witness: Option<Arc<dyn Witness>>) {
+        self.engine.set_witness(tag, witness);
     }
 
     /// See [`Engine::connect`]. It tries for 10 s.

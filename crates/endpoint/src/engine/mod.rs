@@ -30,7 +30,7 @@ use crate::directory::NoPaths;
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
 use crate::session::{Authorities, HostKey, Identity};
 use crate::{
-    Address, EndpointId, EndpointOptions, Event, Refusal, Stats, Status, Submission, Token,
+    Address, EndpointId, EndpointOptions, Event, Refusal, Stats, Status, Submission, Token, Witness,
 };
 
 /// The most that a session's unsettled small messages count for, and its large ones. Past it, senders
@@ -213,6 +213,14 @@ impl Engine {
     /// Turns [`Event::Transmitted`] on or off.
     pub fn trace(&mut self, on: bool) {
         self.sender.cx.trace = on;
+    }
+
+    /// Gives the message of `tag` a witness, or takes it away.
+    pub(crate) fn set_witness(&mut self, tag: u64, witness: Option<Arc<dyn Witness>>) {
+        match witness {
+            Some(witness) => self.sender.cx.witnesses.insert(tag, witness),
+            None => self.sender.cx.witnesses.remove(&tag),
+        };
     }
 
     /// Says how much longer than usual the nodes of this machine let packets gather, so that the

@@ -23,7 +23,7 @@ pub use self::received::{Message, Pending, Permit};
 use self::worker::{Command, Worker};
 use crate::{
     Address, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError, Outcome, Stats,
-    Status, Submission, Unknown,
+    Status, Submission, Unknown, Witness,
 };
 
 /// How long [`Endpoint::send`] keeps trying.
@@ -78,7 +78,7 @@ impl Default for SendOptions {
 }
 
 /// How one message is sent, with its times fixed as instants.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Terms {
     /// Until when to keep trying, any wait for room included.
     pub deadline: Deadline,
@@ -88,12 +88,14 @@ pub struct Terms {
     pub protected: bool,
     /// At most [`MAX_LABEL`](crate::MAX_LABEL) bytes that travel with the body, such as its type.
     pub label: Bytes,
+    /// Is told of each path before the message takes it.
+    pub witness: Option<Arc<dyn Witness>>,
 }
 
 impl Terms {
-    /// With no reserve, no protection and no label.
+    /// With no reserve, no protection, no label and no witness.
     pub fn by(deadline: Deadline) -> Terms {
-        Terms { deadline, leave_by: deadline, protected: false, label: Bytes::new() }
+        Terms { deadline, leave_by: deadline, protected: false, label: Bytes::new(), witness: None }
     }
 }
 
@@ -189,14 +191,15 @@ impl Endpoint {
         SendOptions { timeout, reserve, protected, label }: SendOptions,
     ) -> Result<Acknowledged, SendError> {
         let deadline = Deadline::after(timeout);
-        let terms = Terms { deadline, leave_by: deadline - reserve, protected, label };
+        let terms =
+            Terms { deadline, leave_by: deadline - reserve, protected, label, witness: None };
         self.send_by(to, body, terms).await.result
     }
 
     /// Like [`send_with`](Self::send_with), but no pause can move its deadline, and every outcome
     /// comes with its paths.
     pub async fn send_by(&self, to: Address, body: impl Into<Bytes>, terms: Terms) -> Report {
-        let Terms { deadline, leave_by, protected, label } = terms;
+        let Terms { deadline, leave_by, protected, label, witness } = terms;
         let plain = Submission::new(self.address.endpoint, to, body);
         let submission = Submission { label, reserve: deadline - leave_by, protected, ..plain };
         let (mut paths, mut resent, mut pause) = (Vec::new(), false, BUSY_PAUSE.0);
@@ -207,7 +210,7 @@ impl Endpoint {
                 break Outcome::NotSent(NotSent::Closed);
             }
             let (reply, answer) = replies::channel();
-            self.worker.tell(Command::Send(submission.clone(), deadline, reply));
+            self.worker.tell(Command::Send(submission.clone(), deadline, witness.clone(), reply));
             let Ok(settled) = answer.await else { break Outcome::Unknown(Unknown::SessionEnded) };
             resent |= settled.resent || !paths.is_empty() && !settled.paths.is_empty();
             for path in settled.paths {

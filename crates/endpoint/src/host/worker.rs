@@ -21,7 +21,7 @@ use super::replies::{Replies, Reply};
 use crate::engine::Recalled;
 use crate::{
     Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Status, Submission,
-    Token,
+    Token, Witness,
 };
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
@@ -41,7 +41,7 @@ pub(super) enum Command {
     SetPolicy(EndpointId, watch::Receiver<()>, Policy, std::sync::mpsc::Sender<()>),
     Connect(EndpointId, Address, Duration, Connecting),
     /// With its deadline, which the wait in this queue must not move.
-    Send(Submission, Deadline, Reply),
+    Send(Submission, Deadline, Option<Arc<dyn Witness>>, Reply),
     Answer(Token, fn(&mut Driver, Token)),
     Status(oneshot::Sender<Status>),
     Stop,
@@ -198,6 +198,7 @@ impl State {
                 None => self.driver.give_back(delivery.token),
             },
             Event::Settled(settled) => {
+                self.driver.set_witness(settled.tag, None);
                 if let Some((_, reply)) = self.sends.remove(KeyData::from_ffi(settled.tag).into()) {
                     self.replies.push(reply, settled);
                 }
@@ -250,8 +251,9 @@ impl State {
                 calls.insert(calls.partition_point(|it| it.0 <= until), (until, reply));
                 self.driver.connect_within(from, to, timeout);
             }
-            Command::Send(submission, deadline, reply) => {
+            Command::Send(submission, deadline, witness, reply) => {
                 let tag = self.sends.insert((submission.from, reply)).data().as_ffi();
+                self.driver.set_witness(tag, witness);
                 let timeout = self.driver.clock().mono_at(deadline) - now.mono;
                 self.driver.submit_at(Submission { tag, timeout, ..submission }, now);
             }

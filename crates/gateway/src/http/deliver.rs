@@ -101,7 +101,7 @@ async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slot
                 let (from, body) = (message.from, &message.body);
                 let record =
                     Record::new(Direction::Received, from, &[to], &label, Some(body), unsettled);
-                audit.around(record, (begin_by, Some(begin_by)), attempt).await
+                audit.around(record, (begin_by, Some(begin_by)), |_| attempt).await
             }
         };
         gateway.received.record(verdict.outcome, Deadline::now() - began);

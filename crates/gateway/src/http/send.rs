@@ -1,11 +1,13 @@
 //! Sends a client's message to one instance of its receiver, and says what became of it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use tessa_endpoint::{
     Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Report, SendError, SharedPath, Terms,
+    Witness,
 };
 use tokio::time::sleep;
 
@@ -46,12 +48,15 @@ impl Verdict {
     }
 
     fn over(mut self, paths: &[SharedPath]) -> Verdict {
-        for path in paths {
-            add_new(&mut self.paths, path.to_string());
-            path.hops().iter().for_each(|hop| add_new(&mut self.networks, hop.isd_as));
-        }
+        paths.iter().for_each(|path| note(path, &mut self.paths, &mut self.networks));
         self
     }
+}
+
+/// Adds `path` and its networks to those that a message has used.
+pub(super) fn note(path: &SharedPath, paths: &mut Vec<String>, networks: &mut Vec<IsdAs>) {
+    add_new(paths, path.to_string());
+    path.hops().iter().for_each(|hop| add_new(networks, hop.isd_as));
 }
 
 fn add_new<T: PartialEq>(list: &mut Vec<T>, item: T) {
@@ -63,14 +68,19 @@ fn add_new<T: PartialEq>(list: &mut Vec<T>, item: T) {
 /// Sends the message, and records it before it leaves and when it has ended.
 pub(super) async fn send(gateway: &Gateway, order: Order) -> Verdict {
     let (endpoint, label) = (&gateway.station.endpoint, order.label.to_bytes());
-    let attempt = to_one_instance(&order.to, order.deadline, |to, leave_by| {
-        let (deadline, protected, label) = (order.deadline, order.protected, label.clone());
-        // With any reserve, an instance that has been quiet for a second is asked first if it is there.
-        let leave_by = leave_by.min(deadline - Duration::from_millis(1));
-        endpoint.send_by(to, order.body.clone(), Terms { deadline, leave_by, protected, label })
-    });
+    let (order, label) = (&order, &label);
+    let attempt = |witness: Option<Arc<dyn Witness>>| {
+        to_one_instance(&order.to, order.deadline, move |to, leave_by| {
+            let (deadline, protected) = (order.deadline, order.protected);
+            let (label, witness) = (label.clone(), witness.clone());
+            // With any reserve, an instance that has been quiet for a second is asked first if it is there.
+            let leave_by = leave_by.min(deadline - Duration::from_millis(1));
+            let terms = Terms { deadline, leave_by, protected, label, witness };
+            endpoint.send_by(to, order.body.clone(), terms)
+        })
+    };
     let verdict = match &gateway.options.audit {
-        None => attempt.await,
+        None => attempt(None).await,
         Some(audit) => {
             let mut unsettled = Verdict::new(Outcome::Unknown, None);
             unsettled.ask_after = Some((order.deadline + MAX_LATENESS).wall_at_least());

@@ -64,7 +64,7 @@ use self::timers::Timers;
 use super::channel::Content;
 use super::outbox::Outbox;
 use super::{Endpoint, FETCHED_TOGETHER, MAX_SESSION_BYTES};
-use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, Submission};
+use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, Submission, Witness};
 
 new_key_type! {
     struct SessionKey;
@@ -107,6 +107,8 @@ pub(super) struct Context {
     pub out: Outbox,
     pub endpoints: BTreeMap<EndpointId, Endpoint>,
     pub trace: bool,
+    /// By their messages' tags.
+    pub witnesses: HashMap<u64, Arc<dyn Witness>>,
     pub diagnose: bool,
     sessions: SlotMap<SessionKey, Session>,
     by_id: HashMap<u64, SessionKey>,
@@ -160,6 +162,7 @@ impl Sender {
             out,
             endpoints: BTreeMap::new(),
             trace: false,
+            witnesses: HashMap::default(),
             diagnose: false,
             sessions: SlotMap::default(),
             by_id: HashMap::default(),

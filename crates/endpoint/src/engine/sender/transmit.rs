@@ -307,7 +307,13 @@ impl Peer {
             }
             (Stage::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece)) => {
                 let message = &mut cx.messages[piece.message];
+                let taken = message.paths.len();
                 let resend = message.note_sent(&piece, &state.path, now);
+                if message.paths.len() > taken
+                    && let Some(witness) = cx.witnesses.get(&message.tag)
+                {
+                    witness.before(&state.path);
+                }
                 if cx.trace && !piece.is_ask {
                     let (tag, path) = (message.tag, state.path.clone());
                     cx.out.events.push_back(Event::Transmitted { tag, path, resend });

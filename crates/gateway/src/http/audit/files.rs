@@ -101,7 +101,12 @@ pub(super) struct Files<D: Disk> {
 
 impl<D: Disk> Files<D> {
     /// Opens or makes the file, and adds the lines that a crash kept out of it.
-    pub fn open(disk: D, path: &Path) -> io::Result<Files<D>> {
+    /// `complete` adds to those what is known of them from elsewhere.
+    pub fn open(
+        disk: D,
+        path: &Path,
+        complete: impl FnOnce(Vec<u8>) -> Vec<u8>,
+    ) -> io::Result<Files<D>> {
         check_kind(&disk, path)?;
         let lock = disk.take(&lock_of(path), Mode::Write)?;
         let mut files = Files {
@@ -125,7 +130,7 @@ impl<D: Disk> Files<D> {
         };
         // A gateway that has just stopped may have removed the file that was locked.
         files.hold_lock()?;
-        files.logged = recovery::missing_lines(&files.disk, path)?;
+        files.logged = complete(recovery::missing_lines(&files.disk, path)?);
         files.take_up_audit()?;
         files.write_audit()?;
         files.secure()?;

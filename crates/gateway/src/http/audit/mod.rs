@@ -10,11 +10,12 @@ mod record;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod watched;
 mod writer;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,12 +23,14 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use tessa_clock::{Budget, Clock, Deadline};
+use tessa_endpoint::Witness;
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::timeout;
 
 use self::disk::{Disk, Real};
 use self::files::{Batch, Files};
 pub(super) use self::record::{Direction, Record};
+use self::trail::Trails;
 use self::watched::Watched;
 pub use self::writer::Unsaved;
 use self::writer::{Job, LAST_TRIES, STALL, Shared};
@@ -51,6 +54,7 @@ pub struct Audit {
     strangers: Mutex<Budget>,
     clock: Clock,
     shared: Arc<Shared>,
+    trails: Option<Arc<Trails>>,
 }
 
 type Lane = Arc<Mutex<Option<Gathering>>>;
@@ -65,33 +69,45 @@ struct Gathering {
 impl Audit {
     /// Opens or makes the file, and adds the records that a crash kept out of it.
     pub fn open(path: &Path) -> io::Result<Audit> {
-        Audit::on(Real, path)
+        Audit::on(Real, path, Some(trail::path_of(path)?))
     }
 
-    fn on(disk: impl Disk<File: Send> + Send + 'static, path: &Path) -> io::Result<Audit> {
+    fn on(
+        disk: impl Disk<File: Send> + Send + 'static,
+        path: &Path,
+        trails: Option<PathBuf>,
+    ) -> io::Result<Audit> {
         let (shared, (jobs, queue)) = (Arc::new(Shared::new()), mpsc::channel());
-        let files = Files::open(Watched(disk, shared.watch.clone()), path)?;
+        let files =
+            Files::open(Watched(disk, shared.watch.clone()), path, |lines| match &trails {
+                Some(trails) => trail::complete(lines, trails),
+                None => lines,
+            })?;
+        let trails = trails.and_then(Trails::create);
         let state = Arc::clone(&shared);
         std::thread::Builder::new()
             .name("audit".into())
             .spawn(move || writer::run(files, &queue, &state))?;
         let (strangers, clock) = (Mutex::new(STRANGERS), Clock::system());
-        Ok(Audit { jobs, lanes: Default::default(), strangers, clock, shared })
+        Ok(Audit { jobs, lanes: Default::default(), strangers, clock, shared, trails })
     }
 
     /// Records a message, runs `attempt`, and records its verdict. If the first record is not on
     /// disk by `begin_by`, the attempt is never begun. The second is not waited for past `tell_by`.
-    pub(super) async fn around(
+    /// A message whose networks are not yet known gets a witness, which notes them.
+    pub(super) async fn around<Attempt: Future<Output = Verdict>>(
         &self,
         record: Record,
         (begin_by, tell_by): (Deadline, Option<Deadline>),
-        attempt: impl Future<Output = Verdict>,
+        attempt: impl FnOnce(Option<Arc<dyn Witness>>) -> Attempt,
     ) -> Verdict {
         let Some((number, mut record)) = self.shared.admit(record) else {
             return Verdict::not_sent(writer::BEHIND.to_owned());
         };
+        let trails = self.trails.as_ref().filter(|_| record.networks.is_none());
+        let witness = trails.map(|trails| trails.begin(&record.id));
         let verdict = match self.wait(self.write(number, &record, false), begin_by).await {
-            Ok(()) => attempt.await,
+            Ok(()) => attempt(witness.clone()).await,
             Err(why) => Verdict::not_sent(why),
         };
         record.settle(verdict.clone());
@@ -174,7 +190,7 @@ impl Audit {
         let (done, closed) = oneshot::channel();
         let _ = self.jobs.send(Job::Close(done));
         match timeout(LAST_TRIES + STALL, closed).await {
-            Ok(Ok(result)) => result,
+            Ok(Ok(result)) => result.inspect(|()| self.trails.iter().for_each(|it| it.remove())),
             _ => Err(self.shared.unsaved("its disk does not answer".to_owned(), Vec::new())),
         }
     }

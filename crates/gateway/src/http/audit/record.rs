@@ -37,7 +37,7 @@ pub(in crate::http) struct Record {
     outcome: Outcome,
     reason: Option<String>,
     /// `None` if a crash has left them unknown.
-    networks: Option<Vec<IsdAs>>,
+    pub(super) networks: Option<Vec<IsdAs>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     paths: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none", with = "humantime_serde")]

@@ -164,6 +164,6 @@ pub(super) fn run<D: Disk>(mut files: Files<D>, queue: &Receiver<Job>, shared: &
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it holds the audit file's state")
 }

@@ -60,6 +60,7 @@ fn each_message_has_one_line_at_each_end_even_after_a_crash() {
     assert_eq!(outcomes(&rotated), json!(["acknowledged", "unknown", "not_sent"]));
 
     assert_eq!(alice.post(&to, &[], b"just before").0, 200);
+    let to = format!("{to}&protected=true");
     thread::scope(|scope| {
         scope.spawn(|| alice.try_post(&to, &["Idempotency-Key: open"], b"hang").unwrap_err());
         eventually(10, "it arrives", || application.texts().contains(&"hang".to_owned()));
@@ -71,9 +72,11 @@ fn each_message_has_one_line_at_each_end_even_after_a_crash() {
     assert_eq!(outcomes(&files[0]), json!(["acknowledged", "unknown"]));
     assert_eq!(outcomes(&files[1]), json!(["acknowledged", "unknown", "acknowledged", "unknown"]));
     assert!(files.iter().all(|file| records(file).last().unwrap()["key"] == "open"));
-    // Only the receiver knew them before the crash. An empty list would say that it crossed none.
-    let networks = files.each_ref().map(|file| records(file).last().unwrap()["networks"].clone());
-    assert!(networks[0].is_null() && networks[1][0] == ALICE, "{networks:?}");
+    let [sent, received] = files.each_ref().map(|file| records(file).pop().unwrap());
+    let [used, came_by] = [&sent, &received].map(|line| line["networks"].as_array().unwrap());
+    assert!(came_by[0] == ALICE && came_by.iter().all(|it| used.contains(it)), "{sent} {received}");
+    let paths = sent["paths"].as_array().unwrap();
+    assert!(paths.len() >= 2 && paths[0].as_str().unwrap().contains(BOB), "{sent}");
 }
 
 #[test]

@@ -3,6 +3,7 @@ mod orders;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::convert::identity;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -27,7 +28,7 @@ fn entry(number: u64, is_final: bool) -> Batch {
 }
 
 fn open(path: &Path) -> Files<Real> {
-    Files::open(Real, path).unwrap()
+    Files::open(Real, path, identity).unwrap()
 }
 
 fn text(path: &Path) -> String {
@@ -63,7 +64,9 @@ fn a_file_is_written_by_one_gateway_and_keeps_what_it_held() {
     let path = folder.path().join("audit");
     fs::write(&path, "a note with no line end").unwrap();
     let mut files = open(&path);
-    assert!(Files::open(Real, &path).err().unwrap().to_string().contains("another gateway"));
+    assert!(
+        Files::open(Real, &path, identity).err().unwrap().to_string().contains("another gateway")
+    );
     files.commit(vec![entry(1, true)]).unwrap();
     assert_eq!(text(&path), format!("a note with no line end\n{}", line(1, true)));
 }
@@ -142,7 +145,9 @@ fn an_idle_gateway_of_release_0_2_keeps_its_log_though_its_file_is_renamed() {
     let mark =
         format!("{{\"version\":1,\"inode\":{},\"len\":0}}\n", held.metadata().unwrap().ino());
     fs::write(&log, &mark).unwrap();
-    assert!(Files::open(Real, &path).err().unwrap().to_string().contains("another gateway"));
+    assert!(
+        Files::open(Real, &path, identity).err().unwrap().to_string().contains("another gateway")
+    );
     assert_eq!(text(&log), mark);
 }
 
@@ -150,7 +155,7 @@ fn an_idle_gateway_of_release_0_2_keeps_its_log_though_its_file_is_renamed() {
 /// disk's `call` from then on. `None` if there are not so many.
 fn after_a_full_disk_and_a_kill(call: usize) -> Option<Vec<String>> {
     let (sim, path) = (Sim::default(), Path::new("audit"));
-    let mut files = Files::open(sim.clone(), path).unwrap();
+    let mut files = Files::open(sim.clone(), path, identity).unwrap();
     sim.state().strike(Fault::Full);
     for batch in [0..10_000, 10_000..20_000] {
         files.commit(batch.map(|it| entry(it, true)).collect()).unwrap_err();
@@ -161,7 +166,7 @@ fn after_a_full_disk_and_a_kill(call: usize) -> Option<Vec<String>> {
     _ = files.commit(Vec::new()).and_then(|()| files.close());
     drop(files);
     sim.state().end.take()?;
-    Files::open(sim.clone(), path).unwrap().close().unwrap();
+    Files::open(sim.clone(), path, identity).unwrap().close().unwrap();
     let text = String::from_utf8(sim.state().audit_files().remove(0).1).unwrap();
     Some(text.split_inclusive('\n').map(str::to_owned).collect())
 }

@@ -1,6 +1,7 @@
 //! One true line a message, through every order of what can befall the files.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::path::Path;
 
 use super::disk::{Fault, Kept, Sim};
@@ -127,7 +128,7 @@ impl World {
                 }
             }
             Start => {
-                let started = Files::open(self.sim.clone(), path).ok();
+                let started = Files::open(self.sim.clone(), path, identity).ok();
                 assert!(started.is_none() || self.files.is_none(), "two gateways run");
                 if started.is_some() {
                     (self.files, self.is_shaken, self.has_archived_since_kill) =

@@ -27,14 +27,14 @@ async fn pay(audit: &Audit, seconds: u64, meanwhile: impl FnOnce()) -> Outcome {
         Verdict::new(Outcome::Acknowledged, None)
     };
     audit
-        .around(record(), (Deadline::after(Duration::from_secs(seconds)), None), attempt)
+        .around(record(), (Deadline::after(Duration::from_secs(seconds)), None), |_| attempt)
         .await
         .outcome
 }
 
 fn open() -> (Sim, Audit) {
     let sim = Sim::default();
-    (sim.clone(), Audit::on(sim, Path::new("audit")).unwrap())
+    (sim.clone(), Audit::on(sim, Path::new("audit"), None).unwrap())
 }
 
 fn lines(text: &[u8]) -> Vec<Value> {
@@ -66,7 +66,7 @@ async fn a_stop_on_a_full_disk_fails_and_gives_up_the_lines_that_the_log_lacks()
     }
     let unsaved = audit.close().await.unwrap_err();
     sim.state().is_full = false;
-    let restarted = std::iter::repeat_with(|| Audit::on(sim.clone(), Path::new("audit")));
+    let restarted = std::iter::repeat_with(|| Audit::on(sim.clone(), Path::new("audit"), None));
     restarted.flatten().next().unwrap().close().await.unwrap();
     let saved = lines(&sim.state().audit_files()[0].1);
     assert_eq!(saved[0]["outcome"], "acknowledged");
