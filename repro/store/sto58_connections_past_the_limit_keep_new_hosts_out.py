@@ -1,0 +1,82 @@
+"""One machine holds 10,000 connections that have each asked one question, and connects again when one is closed.
+
+S12: the largest holder loses its own, and others get in. But the replica goes through all 8,192 seats to choose each
+loser, so it lets in only a few hundred a second. A new host waits behind those that were closed, and gives up.
+The control holds 8,000, and itself closes and opens again 1,000 a second.
+"""
+
+import os
+import resource
+import select
+import socket
+import struct
+import time
+from itertools import count
+from pathlib import Path
+
+from harness import CONTROL, Network, fault, held, say, sh, wait_for_paths
+
+CONNECTIONS = 8_000 if CONTROL else 10_000
+# A lookup message with one question, for the up segments.
+QUESTION = b"tessa\x02" + struct.pack(">I", 8) + b"\x22\x06\x0a\x04\x08\x01\x10\x01"
+
+
+def hold():
+    poll, lines, began = select.epoll(), {}, time.monotonic()
+
+    def connect():
+        line = socket.socket()
+        line.setblocking(False)
+        line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        line.bind((greedy, 0))
+        line.connect_ex((replica.ip, 30252))
+        lines[line.fileno()] = line
+        poll.register(line, select.EPOLLOUT)
+
+    def serve(number, event):
+        try:
+            if event == select.EPOLLOUT:
+                poll.modify(number, select.EPOLLIN)
+                return lines[number].send(QUESTION)
+            return lines[number].recv(1 << 16)
+        except OSError:
+            return False
+
+    for step in count():
+        while time.monotonic() < began + step / 1000:
+            for number, event in poll.poll(0.001):
+                if not serve(number, event):
+                    lines.pop(number).close()
+                    connect()
+        if step < CONNECTIONS:
+            connect()
+        elif CONTROL:
+            lines.pop(next(iter(lines))).close()
+            connect()
+
+
+def processor_seconds():
+    ticks = Path(f"/proc/{replica.process.pid}/stat").read_text().split()[13:15]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (20000, 20000))
+network = Network()
+core = network.member("K", core=True, replicas=1)
+a, b = network.member("A", replicas=1), network.member("B", replicas=1)
+network.link(core, a)
+network.link(core, b)
+network.start()
+wait_for_paths(a, b)
+address, replica, greedy = b.receive(), a.replicas[0], f"10.{a.number}.0.101"
+sh(f"ip addr add {greedy}/24 dev lan{a.number}")
+if not os.fork():
+    hold()
+time.sleep(15)
+began, used = time.monotonic(), processor_seconds()
+outcomes = [a.send(address) for _ in range(3)]
+share = (processor_seconds() - used) / (time.monotonic() - began)
+say(f"the replica used {share:.0%} of a core; its port: {' '.join(replica.run('ss -Hltn sport = 30252').split())}")
+if set(outcomes) != {"acknowledged"}:
+    fault(f"hosts that started beside the greedy one: {outcomes}")
+held("hosts that started beside the greedy one paid")
