@@ -4,9 +4,10 @@
 //! stalled would send what its clients had long given up, and perhaps paid by other means.
 //!
 //! The kernel knows only when a socket's newest data came. So where several segments have waited, they
-//! are dated by the last moment at which the socket is known to have been empty.
+//! are dated by the last moment at which they are known not to have come.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
@@ -83,9 +84,43 @@ pub(super) struct Dated {
     empty: Moment,
     /// How many segments had come when it was last seen empty.
     segments: u32,
+    sightings: Sightings,
     bytes_read: u64,
     /// Whether the runtime has been asked to wake the reader.
     is_waiting: bool,
+}
+
+/// Dates the bytes in a socket that is never empty, such as that of a client which pipelines.
+///
+/// While the socket is not read, its window may close, and requests then wait unseen in the client's
+/// kernel. So such time counts against every byte until the socket has been empty.
+struct Sightings {
+    /// How many bytes had come at each look, and a time before which the client wrote no more.
+    counts: VecDeque<(u64, Deadline)>,
+    looked: Deadline,
+    neglected: Duration,
+}
+
+impl Sightings {
+    /// For a socket that is empty `at` that time.
+    fn new(at: Deadline) -> Sightings {
+        Sightings { counts: VecDeque::new(), looked: at, neglected: Duration::ZERO }
+    }
+
+    fn add(&mut self, received: u64, now: Deadline) {
+        self.neglected += (now - self.looked).saturating_sub(TOLERANCE);
+        self.looked = now;
+        self.counts.pop_back_if(|(count, _)| *count == received);
+        self.counts.push_back((received, now - self.neglected));
+    }
+
+    /// The earliest time for the byte at `offset`, if one is known. Offsets never go back.
+    fn before(&mut self, offset: u64) -> Option<Deadline> {
+        while self.counts.get(1).is_some_and(|&(count, _)| count <= offset) {
+            self.counts.pop_front();
+        }
+        self.counts.front().filter(|&&(count, _)| count <= offset).map(|&(_, at)| at)
+    }
 }
 
 impl Arrival {
@@ -93,9 +128,19 @@ impl Arrival {
     pub fn of(socket: TcpStream, opened: Moment) -> (Arrival, Dated) {
         let (arrival, registered) = (Arrival(Arc::new(Mutex::new(opened.at))), Deadline::now());
         let (empty, segments, bytes_read, is_waiting) = (opened, 0, 0, false);
+        let sightings = Sightings::new(opened.at);
         (
             arrival.clone(),
-            Dated { socket, arrival, registered, empty, segments, bytes_read, is_waiting },
+            Dated {
+                socket,
+                arrival,
+                registered,
+                empty,
+                segments,
+                sightings,
+                bytes_read,
+                is_waiting,
+            },
         )
     }
 
@@ -105,18 +150,25 @@ impl Arrival {
 }
 
 impl Dated {
-    /// Returns a date for all that has come since the socket was last empty, and notes if it is so now.
-    fn look(&mut self) -> io::Result<Deadline> {
+    /// Returns a date for the bytes from `offset` on, and notes how many have come.
+    fn look(&mut self, offset: u64) -> io::Result<Deadline> {
         let now = Moment::now();
         let info = tcp::info(&self.socket)?;
         let newest = self.empty.then(now.awake, info.tcpi_last_data_recv).at.max(self.empty.at);
         let is_alone = info.tcpi_data_segs_in.wrapping_sub(self.segments) <= 1;
         let is_close = is_alone || newest - self.empty.at <= TOLERANCE;
-        let date = if is_close { newest } else { self.empty.at };
+        let earliest = self.sightings.before(offset).unwrap_or(self.empty.at);
         if info.tcpi_bytes_received == self.bytes_read {
-            (self.empty, self.segments) = (now, info.tcpi_data_segs_in);
+            self.segments = info.tcpi_data_segs_in;
+            self.was_empty(now);
+        } else {
+            self.sightings.add(info.tcpi_bytes_received, now.at);
         }
-        Ok(date)
+        Ok(if is_close { newest } else { earliest })
+    }
+
+    fn was_empty(&mut self, then: Moment) {
+        (self.empty, self.sightings) = (then, Sightings::new(then.at));
     }
 }
 
@@ -134,13 +186,16 @@ impl AsyncRead for Dated {
     ) -> Poll<io::Result<()>> {
         // What came before then would have woken the reader.
         let attended = ATTENDED.get().filter(|it| it.at > self.registered.max(self.empty.at));
-        self.empty = attended.filter(|_| self.is_waiting).unwrap_or(self.empty);
+        if let Some(attended) = attended.filter(|_| self.is_waiting) {
+            self.was_empty(attended);
+        }
         let (had, may_read) = (into.filled().len(), has_budget_remaining());
         let polled = Pin::new(&mut self.socket).poll_read(cx, into)?;
         self.is_waiting = polled.is_pending() && may_read;
         if into.filled().len() > had {
+            let offset = self.bytes_read;
             self.bytes_read += (into.filled().len() - had) as u64;
-            let date = self.look()?;
+            let date = self.look(offset)?;
             *self.arrival.0.lock().expect("nothing panics while it holds a time") = date;
         }
         polled.map(Ok)
@@ -154,7 +209,8 @@ impl AsyncWrite for Dated {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         // Nobody has read while the request was served, and the next may follow this reply at once.
-        self.look()?;
+        let offset = self.bytes_read;
+        self.look(offset)?;
         Pin::new(&mut self.socket).poll_write(cx, bytes)
     }
 
@@ -164,5 +220,30 @@ impl AsyncWrite for Dated {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TURN: Duration = Duration::from_millis(30);
+
+    #[test]
+    fn a_steady_pipeline_is_dated_by_its_depth_and_a_stall_counts_against_what_follows() {
+        let start = Deadline::now();
+        let (mut sightings, mut now) = (Sightings::new(start), start);
+        // Each turn reads one byte, and 16 wait.
+        let mut age = |offset, gap| {
+            now = now + gap;
+            let earliest = sightings.before(offset).unwrap_or(start);
+            sightings.add(offset + 17, now);
+            now - earliest
+        };
+        (0..1000)
+            .for_each(|offset| assert_eq!(age(offset, TURN), TURN * (offset as u32 + 1).min(17)));
+        let stall = Duration::from_secs(10);
+        assert!(age(1000, stall) > stall);
+        (1001..1100).for_each(|offset| assert!(age(offset, TURN) > stall));
     }
 }
