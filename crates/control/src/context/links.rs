@@ -42,8 +42,10 @@ pub(crate) struct LinkView {
     as_of: Vec<(IsdAs, Mono)>,
     /// Reports that name a link state which has yet to reach us.
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
-    /// The time of the last report in which a member said that a working link brings it no beacon.
+    /// The time of the last report in which a member said that a beacon may be stuck at it, or above.
     unfed: BTreeMap<IsdAs, Mono>,
+    /// At a core: the time of the last report that named a member as a child whose link is up.
+    expected: BTreeMap<IsdAs, Mono>,
     /// The cores above us; `None` once an up segment or a link state has changed.
     pub cores: Option<Vec<(IsdAs, Distance)>>,
     /// By domain: cores that we reach, and that do not reach each other.
@@ -206,6 +208,18 @@ impl LinkView {
     /// A later report does not end this at once, since the beacon has yet to go on from there.
     pub fn is_unfed(&self, member: IsdAs, now: Mono) -> bool {
         self.unfed_as_of(member).is_some_and(|as_of| now < as_of + FRESH_FOR)
+    }
+
+    pub fn on_expected(&mut self, member: IsdAs, as_of: Mono) {
+        let newest = self.expected.entry(member).or_default();
+        *newest = as_of.max(*newest);
+    }
+
+    /// The members that have no fresh report, though a parent's says that a link to them is up, and
+    /// the time of that one.
+    pub fn missing_members(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono)> + '_ {
+        let expected = self.expected.iter().map(|(&member, &as_of)| (member, as_of));
+        expected.filter(move |&(it, as_of)| now < as_of + FRESH_FOR && !self.is_fresh(it, now))
     }
 
     pub fn on_record(&mut self, member: IsdAs, number: u64) {

@@ -192,6 +192,8 @@ pub enum Action {
     Release(Peer),
     /// Close this connection. If it is dialled, try another of that member's replicas.
     HangUp(Peer),
+    /// Call this replica of a dialled member. If it answers, that connection replaces the open one.
+    Move(Peer, u8),
     /// The far end of this connection has become proven, or has ceased to be.
     Proven(Peer, bool),
     /// Send a status datagram to the router at this place in the topology's list.

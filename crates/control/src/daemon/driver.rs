@@ -307,6 +307,9 @@ impl<L: Logic> Driver<L> {
                 Action::Release(peer) => self.mesh.release(peer, now),
                 Action::HangUp(peer @ (Peer::Sibling(_) | Peer::Host(_))) => self.drop_stream(peer),
                 Action::HangUp(peer) => self.mesh.hang_up(peer, now),
+                Action::Move(peer, replica) => {
+                    self.mesh.move_to(peer, replica, &*self.replica, now)
+                }
                 Action::Proven(peer, proven) => self.mesh.set_proven(peer, proven, now),
                 Action::ToRouter(router, datagram) => {
                     let router = self.replica.member().topology.routers.get(router);

@@ -246,10 +246,15 @@ pub(super) fn on_have(cx: &mut Cx, from: Sender, have: &Have) {
         held(IsdAs(member)) < Some(number) && !cx.trust.chains(IsdAs(member)).is_empty()
     });
     let members = Vec::from_iter(newer.map(|(&member, _)| member));
-    if !members.is_empty() {
-        send(cx, from.peer, Kind::Want(Want { members }));
-    }
+    want(cx, from.peer, members);
     send_states(cx, from.peer, |state| have.numbers.get(&state.isd_as().0) < Some(&state.number()));
+}
+
+/// Has `peer` send these members' link states, if there are any.
+pub(super) fn want(cx: &mut Cx, peer: Peer, members: Vec<u64>) {
+    if !members.is_empty() {
+        send(cx, peer, Kind::Want(Want { members }));
+    }
 }
 
 pub(super) fn on_want(cx: &mut Cx, from: Sender, want: Want) {

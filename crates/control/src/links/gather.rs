@@ -128,6 +128,9 @@ impl Gather {
         }
         let complete = reports::take(cx, from, reports);
         round.on_answer(from.peer, answered_at, complete, cx.now.mono);
+        let is_own_domain = from.isd_as.isd() == cx.me.isd();
+        let expected = answer.expected.iter().filter(|_| is_own_domain);
+        reports::expect(cx, expected.map(|(&child, &age)| (child, answered_at - ms(age.into()))));
         match (from.peer, answer.scope()) {
             (Peer::Sibling(_), Scope::All) => {
                 cx.links.apart.clear();
@@ -239,6 +242,9 @@ impl Gather {
 
 fn known_reports(cx: &Cx, scope: Scope) -> Answer {
     let (mut answer, mut previous) = (Answer { scope: scope.into(), ..Answer::default() }, 0);
+    let age_ms = |as_of: Mono| (cx.now.mono - as_of).as_millis() as u32 + 1;
+    let missing = cx.links.missing_members(cx.now.mono);
+    answer.expected = missing.map(|(member, as_of)| (member.0, age_ms(as_of))).collect();
     for (member, as_of) in cx.links.fresh_members(cx.now.mono) {
         if scope == Scope::All || member.isd() == cx.me.isd() {
             if cx.links.unfed_as_of(member) >= Some(as_of) {
@@ -248,7 +254,7 @@ fn known_reports(cx: &Cx, scope: Scope) -> Answer {
             answer
                 .numbers
                 .push(cx.store.link_states().get(member).map_or(0, |state| state.number()));
-            answer.ages_ms.push((cx.now.mono - as_of).as_millis() as u32 + 1);
+            answer.ages_ms.push(age_ms(as_of));
         }
     }
     answer

@@ -14,17 +14,18 @@ mod apart;
 mod clock;
 mod damping;
 mod exchange;
+mod fed;
 mod flood;
 mod followers;
 mod gather;
 mod own;
+mod referrals;
 mod reports;
 mod round;
 mod routers;
 mod siblings;
 mod sides;
 mod status;
-mod unfed;
 
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ use self::followers::Followers;
 use self::gather::Gather;
 use self::own::OwnLinks;
 pub(crate) use self::own::REMOVED_FOR;
+use self::referrals::Referrals;
 use self::reports::Reports;
 use crate::context::{Cx, Event, Module, Sender};
 
@@ -56,6 +58,7 @@ pub(crate) struct Links {
     followers: Followers,
     reports: Reports,
     apart: Apart,
+    referrals: Referrals,
     gather: Gather,
     clock: ClockGuard,
 }
@@ -68,6 +71,7 @@ impl Links {
             followers: Followers::default(),
             reports: Reports::default(),
             apart: Apart::new(cx.now.mono),
+            referrals: Referrals::new(cx),
             gather: Gather::default(),
             clock: ClockGuard::new(cx.now),
         }
@@ -83,6 +87,7 @@ impl Links {
     }
 
     pub fn on_heartbeat(&mut self, cx: &Cx, sibling: u8, beat: Heartbeat) {
+        self.referrals.on_heartbeat(sibling, cx.now.mono);
         self.own.on_heartbeat(cx, sibling, beat);
     }
 
@@ -108,6 +113,7 @@ impl Links {
             }
             (Kind::Token(token), _) => self.reports.on_token(cx, from, token),
             (Kind::Apart(apart), _) => self.reports.on_apart(cx, from, &apart),
+            (Kind::Referral(referral), _) => referrals::on_referral(cx, from, referral),
             (Kind::Question(question), _) => self.gather.on_question(cx, from, question),
             (Kind::Answer(answer), _) => self.gather.on_answer(cx, from, &answer),
             (Kind::ClockQuestion(question), _) => self.clock.on_question(cx, from, question),
@@ -178,7 +184,7 @@ impl Module for Links {
     }
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
-        let own = self.own.poll(cx);
+        let own = self.own.poll(cx).min(self.referrals.poll(cx));
         let flood = self.flood.poll(cx).min(self.followers.poll(cx)).min(self.apart.poll(cx));
         self.reports.hand_up(cx, &mut self.flood.handed_in);
         self.reports.poll(cx, self.own.confirmed());

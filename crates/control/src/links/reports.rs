@@ -9,12 +9,12 @@ use std::mem;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_proto::tessa::links::{Apart, Report, Token, Want, links_message::Kind};
+use tessa_proto::tessa::links::{Apart, Report, Token, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::{Shelf, Store};
 use tessa_wire::{IsdAs, LinkTo};
 
-use super::unfed::is_unfed;
+use super::fed::{is_fed, working_neighbours};
 use super::{flood, send};
 use crate::context::links::{Distance, FRESH_FOR};
 use crate::context::{Cx, Sender};
@@ -27,6 +27,8 @@ const LEAST_PROGRESS: Duration = Duration::from_millis(400);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(20);
 /// A report that seems older than this on arrival may rest on a token that was held up.
 const SUSPECT_AGE: Duration = Duration::from_millis(400);
+/// After a break in its reports, a replica has beacons to catch up on, and says so for this long.
+const CATCHES_UP_IN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -35,6 +37,7 @@ pub(super) struct Reports {
     /// The cores that each has said it has no way to.
     apart: BTreeMap<Peer, Vec<Peer>>,
     sent: Option<(u64, Mono)>,
+    behind_until: Mono,
     send_again: bool,
     /// Rounds in a row that reached too few cores; each dials one more.
     short_rounds: usize,
@@ -92,14 +95,18 @@ impl Reports {
         if !again && !is_new {
             return;
         }
+        if self.sent.is_none_or(|(_, sent)| as_of >= sent + FRESH_FOR) {
+            self.behind_until = as_of + CATCHES_UP_IN;
+        }
         self.sent = confirmed;
         cx.links.on_report((cx.store.link_states(), &cx.trust), cx.me, number, as_of);
-        let unfed = is_unfed(cx);
+        let unfed = as_of < self.behind_until || !is_fed(cx);
         if unfed {
             cx.links.on_unfed(cx.me, as_of);
         }
+        let children = Vec::from_iter(working_neighbours(cx, LinkTo::Child).iter().map(|it| it.0));
         if cx.member.topology.core {
-            return;
+            return expect(cx, children.into_iter().map(|child| (child, as_of)));
         }
         self.rounds += usize::from(is_new);
         let (cores, enough) = self.reach_cores(cx);
@@ -116,7 +123,9 @@ impl Reports {
                 let after_token_ms = token
                     .map_or(0, |&(_, at)| (as_of.0 as i64 - at.0 as i64).div_euclid(1_000_000));
                 let (token, spare) = (token.map(|&(token, _)| token), place > 0);
-                let report = Report { number, token, after_token_ms, digest, spare, unfed };
+                let children = children.clone();
+                let report =
+                    Report { number, token, after_token_ms, digest, spare, unfed, children };
                 send(cx, core, Kind::Report(report));
             }
         }
@@ -160,6 +169,19 @@ pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
     }
     if let Some((_, as_of)) = dated.filter(|&(token, _)| now - token < 10 * TOKEN_LIFETIME) {
         take(cx, from, [(from.isd_as, report.number, as_of, report.unfed)]);
+        expect(cx, report.children.into_iter().map(|child| (child, as_of)));
+    }
+}
+
+/// A parent had a link to each of these members at that time. It matters to the cores of their domain.
+pub(super) fn expect(cx: &mut Cx, children: impl Iterator<Item = (u64, Mono)>) {
+    for (child, as_of) in children.map(|(child, as_of)| (IsdAs(child), as_of)) {
+        if cx.member.topology.core
+            && child.isd() == cx.me.isd()
+            && !cx.trust.chains(child).is_empty()
+        {
+            cx.links.on_expected(child, as_of);
+        }
     }
 }
 
@@ -183,9 +205,7 @@ pub(super) fn take(
         }
     }
     let complete = members.is_empty();
-    if !complete {
-        send(cx, from.peer, Kind::Want(Want { members }));
-    }
+    flood::want(cx, from.peer, members);
     complete
 }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use tessa_path::set::{SetKind, SetName};
 use tessa_path::{Segment, Verified};
+use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
 use super::sources;
@@ -35,6 +36,41 @@ pub(super) fn any_segment(cx: &Cx, name: SetName, starting: bool) -> bool {
         SetKind::Down(dst) if cores(dst.isd()).contains(&dst) || cx.trust.is_banned(dst) => false,
         SetKind::Down(dst) => may_have_missed || !cx.trust.chains(dst).is_empty(),
     }
+}
+
+/// Whether some member that a beacon for this set may have to pass has not lately said that it is fed.
+/// The `members` are those on the set's segments.
+pub(super) fn may_be_stuck(
+    cx: &Cx,
+    name: SetName,
+    mut members: impl Iterator<Item = IsdAs>,
+) -> bool {
+    let now = cx.now.mono;
+    // Up and down segments start at a core, whatever that is fed.
+    let is_core_set = matches!(name.kind, SetKind::Core(_) | SetKind::Origin(_));
+    let is_unfed = |it: IsdAs| {
+        cx.links.is_unfed(it, now)
+            && (is_core_set || !cx.trust.cores(it.isd(), cx.now.wall).contains(&it))
+    };
+    let may_hold_up = |it: IsdAs| !cx.links.is_fresh(it, now) || is_unfed(it);
+    let end = if let SetKind::Down(dst) = name.kind { dst } else { cx.me };
+    let is_stuck_elsewhere = match name.kind {
+        SetKind::Up => false,
+        // A silent destination is cut off, unless it is, or lies below, one that a working link leads to.
+        SetKind::Down(dst) => {
+            dst.isd() == cx.me.isd()
+                && !cx.links.is_fresh(dst, now)
+                && !cx.trust.chains(dst).is_empty()
+                && !cx.trust.is_banned(dst)
+                && cx.links.missing_members(now).next().is_some()
+        }
+        // A beacon may cross any core that this one has a way to, of whichever domain.
+        SetKind::Core(_) | SetKind::Origin(_) => cx
+            .store
+            .origins(Shelf::Core)
+            .any(|it| may_hold_up(it) && sources::relays_beacons(cx, it)),
+    };
+    is_stuck_elsewhere || is_unfed(end) || members.any(may_hold_up)
 }
 
 /// Whether a core set lacks a pair of cores: one whose segments have `lapsed` and are not replaced,

@@ -9,12 +9,11 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_path::set::{Breadth, Gaps, SegmentSet, SetKind, SetName, Standing};
 use tessa_path::{Segment, Verified};
-use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
 use super::conditions::Conditions;
 use super::near::Near;
-use super::{owed, sources};
+use super::owed;
 use crate::context::Cx;
 use crate::context::links::Verdict;
 
@@ -33,8 +32,7 @@ pub(super) struct View {
     pub gaps: Gaps,
     /// The members on up and down segments that have no fresh report.
     pub silent: BTreeSet<IsdAs>,
-    /// A member on the segments, or any core on the way of core beacons, has no fresh report or is
-    /// unfed. A beacon may be stuck there or above.
+    /// A beacon may be stuck on its way to this set.
     pub held_up: bool,
     /// Some segments have expired, so their replacements should exist.
     pub expired: bool,
@@ -127,14 +125,7 @@ impl View {
         let is_silent = |&member: &IsdAs| !cx.links.is_fresh(member, now);
         self.silent =
             if may_peer { members().filter(is_silent).collect() } else { BTreeSet::new() };
-        let end = if let SetKind::Down(dst) = name.kind { dst } else { cx.me };
-        let may_hold_up = |member: &IsdAs| is_silent(member) || cx.links.is_unfed(*member, now);
-        let is_core_set = matches!(name.kind, SetKind::Core(_) | SetKind::Origin(_));
-        // A beacon may cross any core that this one has a way to, of whichever domain.
-        let mut transit = cx.store.origins(Shelf::Core).filter(|_| is_core_set).filter(may_hold_up);
-        self.held_up = cx.links.is_unfed(end, now)
-            || members().any(|member| may_hold_up(&member))
-            || transit.any(|core| sources::relays_beacons(cx, core));
+        self.held_up = owed::may_be_stuck(cx, name, members());
         self.expired = !expired.is_empty();
         self.lapsed = self.expired || self.trusted.worst > Some(Standing::Good);
         self.unsure_since = self.gaps.partial.then(|| self.unsure_since.unwrap_or(now));

@@ -235,6 +235,14 @@ impl RouteState {
             .chain(cores)
             .filter(|it| it.last() == host.me)
             .map(|it| it.last_hop().ingress);
+        // No core segment helps an end whose every way to a core is forbidden.
+        let is_allowed =
+            |it: &Segment| it.hops().iter().all(|hop| !self.policy.forbids(hop.isd_as));
+        let cores_matter = stock.has_both_ends(are_cores, is_allowed);
+        let is_held_up = answers().any(|(kind, fetched)| {
+            let matters = cores_matter || matches!(kind, SetKind::Up | SetKind::Down(_));
+            matters && fetched.held_up || !fetched.silent.is_empty()
+        });
         Reading {
             is_outdated,
             has_unknown_exit: exits.any(|id| id != 0 && !host.routers.contains_key(&id)),
@@ -246,7 +254,7 @@ impl RouteState {
             stock,
             unvouched,
             has_closed_peering,
-            is_held_up: any(&|fetched| fetched.held_up || !fetched.silent.is_empty()),
+            is_held_up,
             gaps,
         }
     }

@@ -151,6 +151,7 @@ impl World {
                     self.close(node, peer);
                 }
                 Action::HangUp(peer) => self.close(node, peer),
+                Action::Move(peer, replica) => self.move_to(node, peer, replica),
                 Action::ToRouter(router, datagram) => self.ask_router(node, router, &datagram),
                 Action::Disk(write) => self.start_write(node, write),
                 Action::SaveTrcs(_) | Action::Proven(..) | Action::LinkState(_) => {}

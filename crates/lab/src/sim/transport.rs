@@ -95,9 +95,28 @@ impl World {
                 None => return self.redial(node, peer, RETRY),
             },
         };
+        self.nodes[node].dials.entry(peer).and_modify(|dial| dial.next_replica += 1);
+        let again_after = self.call(node, peer, (member, turn), route);
+        self.redial(node, peer, again_after);
+    }
+
+    /// Calls one of a member's replicas beside the open connection, which that one replaces.
+    pub(super) fn move_to(&mut self, node: NodeId, peer: Peer, replica: u8) {
+        if let Some((member, route)) = self.working_route(node, peer) {
+            self.call(node, peer, (member, replica.into()), route);
+        }
+    }
+
+    /// Returns when the next call may follow.
+    fn call(
+        &mut self,
+        node: NodeId,
+        peer: Peer,
+        (member, turn): (usize, usize),
+        route: Vec<usize>,
+    ) -> Duration {
         let replicas = self.replicas_of[member].clone();
         let callee = replicas.start + turn % replicas.len();
-        self.nodes[node].dials.entry(peer).and_modify(|dial| dial.next_replica += 1);
         let round_trip = 2 * self.latency(&route);
         let name: fn(u64, u8) -> Peer =
             if route.is_empty() { |_, me| Peer::Sibling(me) } else { |id, _| Peer::Caller(id) };
@@ -109,10 +128,10 @@ impl World {
             Some(replica) if route.is_empty() || replica.accepts_callers() => {
                 let index = self.index(node);
                 self.connect([node, callee], peer, |id| name(id, index), route);
-                self.redial(node, peer, 2 * round_trip + RETRY);
+                2 * round_trip + RETRY
             }
-            Some(_) => self.redial(node, peer, round_trip + RETRY / 10),
-            None => self.redial(node, peer, round_trip + RETRY),
+            Some(_) => round_trip + RETRY / 10,
+            None => round_trip + RETRY,
         }
     }
 

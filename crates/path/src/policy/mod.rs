@@ -214,6 +214,11 @@ impl Policy {
         })
     }
 
+    /// Whether the access list forbids all of a network's interfaces.
+    pub fn forbids(&self, network: IsdAs) -> bool {
+        self.acl.as_ref().is_some_and(|acl| acl.denial_of_network(network).is_some())
+    }
+
     /// The access list entry that forbids crossing this interface in this direction.
     pub(crate) fn denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
         self.acl.as_ref().filter(|_| id != 0)?.denial(isd_as, id, direction)

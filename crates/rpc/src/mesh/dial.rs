@@ -17,6 +17,8 @@ const STUCK_DOUBT: Duration = Duration::from_secs(600);
 const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
 /// However quickly routes change, a route is not chosen afresh more often than this.
 const ROUTE_SETTLING: Duration = Duration::from_millis(50);
+/// A member that asks us to call elsewhere gets no more handshakes than one in this time.
+const ASIDE_GAP: Duration = Duration::from_millis(500);
 /// Routers wrap replica numbers round, and this is a multiple of 1, 3 and 5.
 const REPLICA_CYCLE: u16 = 15;
 
@@ -30,6 +32,7 @@ pub struct Dial {
     /// The member, if it has turned us away for speaking another version of the protocol.
     pub other_version: Option<IsdAs>,
     tried: u32,
+    next_aside: Instant,
     next_replica: u16,
     chosen: Option<Chosen>,
     /// Links on routes that went silent: how often, and until when that counts.
@@ -61,6 +64,7 @@ impl Dial {
             has_answered: false,
             other_version: None,
             tried: 0,
+            next_aside: now,
             next_replica: 0,
             chosen: None,
             doubts: BTreeMap::new(),
@@ -90,6 +94,15 @@ impl Dial {
         let replica = self.next_replica + 1;
         self.next_replica = replica % REPLICA_CYCLE;
         Some((route, replica))
+    }
+
+    /// The route for a call beside a connection that works, unless there has just been one.
+    pub fn aside(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) -> Option<ControlPath> {
+        if now < self.next_aside {
+            return None;
+        }
+        self.next_aside = now + ASIDE_GAP;
+        self.choose(peer, routes, now)
     }
 
     /// Whether it has made an attempt since its last success.

@@ -172,20 +172,38 @@ impl Mesh {
         let starting = if dial.has_answered { Duration::ZERO } else { self.starting.at(now) };
         let allowance = self.strain.at(now).max(starting) * SLOWNESS_FACTOR;
         let attempt = dial.attempt(peer, routes, allowance, now);
-        let (Some((route, replica)), Some((config, _))) = (attempt, &self.identity) else { return };
-        let number = fastrand::u64(..);
-        let remote = alias(route.to, number, true);
-        match self.endpoint.connect(now, config.clone(), remote, tls::SERVER_NAME) {
-            Ok((handle, quic)) => {
-                let interface = if let Peer::Neighbour(id) = peer { Some(id) } else { None };
-                let to = ScionAddr::control(route.to, replica);
-                let carrier = carrier(route, to, number);
-                dial.attempts.push(handle);
-                self.counters.dialled += 1;
-                self.begin(handle, Connection::new(quic, peer, carrier, interface, now));
-            }
-            Err(error) => tracing::warn!(%error, to = %route.to, "cannot dial"),
+        let handle = attempt.and_then(|(route, replica)| self.call(peer, route, replica, now));
+        self.dials.entry(peer).and_modify(|dial| dial.attempts.extend(handle));
+    }
+
+    /// Calls the replica at this place in a dialled member's list. If it answers, that connection
+    /// replaces the open one, however well that works.
+    pub fn move_to(&mut self, peer: Peer, replica: u8, routes: &dyn Routes, now: Instant) {
+        if let Some(route) = self.dials.get_mut(&peer).and_then(|it| it.aside(peer, routes, now)) {
+            self.call(peer, route, u16::from(replica) + 1, now);
         }
+    }
+
+    /// Begins a handshake with a replica, counted from 1.
+    fn call(
+        &mut self,
+        peer: Peer,
+        route: ControlPath,
+        replica: u16,
+        now: Instant,
+    ) -> Option<ConnectionHandle> {
+        let (config, number) = (self.identity.as_ref()?.0.clone(), fastrand::u64(..));
+        let remote = alias(route.to, number, true);
+        let begun = self.endpoint.connect(now, config, remote, tls::SERVER_NAME);
+        let (handle, quic) = begun
+            .inspect_err(|error| tracing::warn!(%error, to = %route.to, "cannot dial"))
+            .ok()?;
+        let interface = if let Peer::Neighbour(id) = peer { Some(id) } else { None };
+        let to = ScionAddr::control(route.to, replica);
+        let carrier = carrier(route, to, number);
+        self.counters.dialled += 1;
+        self.begin(handle, Connection::new(quic, peer, carrier, interface, now));
+        Some(handle)
     }
 }
 

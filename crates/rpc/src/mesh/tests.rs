@@ -175,6 +175,21 @@ fn a_replica_that_is_not_ready_or_is_paused_is_passed_over() {
 }
 
 #[test]
+fn a_working_connection_moves_to_another_replica_only_if_that_answers() {
+    let mut world = World::connected();
+    world.paused = vec![2];
+    for (replica, seen) in [(1, ["", "m", ""]), (2, ["CO", "mC", "O"])] {
+        let dialled = world.meshes[0].counters().dialled;
+        (0..10).for_each(|_| world.meshes[0].move_to(PEER, replica, &Three, world.now));
+        world.meshes[0].send(PEER, BEAT);
+        world.run(7_000);
+        assert_eq!([0, 1, 3].map(|index| world.seen(index)), seen);
+        assert_eq!(world.meshes[0].counters().dialled, dialled + 1);
+    }
+    assert!(world.meshes[0].take_unanswered().is_empty());
+}
+
+#[test]
 fn a_member_that_is_slow_as_a_whole_keeps_its_connection() {
     let mut world = World::connected();
     world.paused = vec![1, 2, 3];

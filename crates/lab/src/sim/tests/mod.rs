@@ -16,6 +16,7 @@ mod revocation;
 mod speakers;
 mod spreading;
 mod starvation;
+mod stuck_beacons;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -14,7 +14,7 @@ impl Script {
         faults
     }
 
-    fn assert_nothing_is_final(&mut self, route: RouteId, tenths_of_a_second: u32) {
+    pub(super) fn assert_nothing_is_final(&mut self, route: RouteId, tenths_of_a_second: u32) {
         for _ in 0..tenths_of_a_second {
             let told = self.refusals_in(Duration::from_millis(100)).remove(&route);
             assert!(told.as_ref().is_none_or(NoPaths::is_transient), "{told:?}");
@@ -179,87 +179,4 @@ fn no_refusal_is_final_while_a_member_on_the_way_has_no_replica_to_take_a_beacon
     pauses.into_iter().for_each(|pause| script.world.end(pause));
     script.run_ms(10_000);
     assert!(script.paths(X, route) > 0);
-}
-
-/// New keys come while `stalled` has no running replica, so the way through it is not beaconed under them.
-fn assert_a_stuck_beacon_is_waited_for(mut script: Script, stalled: &str, ends: [&str; 2]) {
-    let pauses = script.each_replica(stalled, Fault::Pause);
-    script.checker.rolled_over = true;
-    script.world.roll_over(1, true);
-    script.run_ms(200_000);
-    let [there, back] = [0, 1].map(|at| script.want_without(ends[at], ends[1 - at], B));
-    for route in [there, back] {
-        script.assert_nothing_is_final(route, 50);
-    }
-    pauses.into_iter().for_each(|pause| script.world.end(pause));
-    script.assert_nothing_is_final(there, 300);
-    assert!(script.paths(ends[0], there) > 0 && script.paths(ends[1], back) > 0);
-}
-
-const THROUGH_B: [(&str, IfId, &str, IfId, &str); 2] =
-    [(A, 1, B, 1, "CHILD"), (B, 2, D, 1, "CHILD")];
-
-#[test]
-fn no_refusal_is_final_while_a_member_on_no_segment_has_no_replica_to_take_a_beacon() {
-    let links = [&THROUGH_B[..], &[(A, 2, C, 1, "CHILD"), (C, 2, D, 2, "CHILD")]].concat();
-    assert_a_stuck_beacon_is_waited_for(Script::small(&[A], &links), C, [A, D]);
-}
-
-#[test]
-fn no_refusal_is_final_while_a_beacon_is_stuck_far_above_the_destination() {
-    let below = "1-ff00:0:f";
-    let through_c = [(A, 2, C, 1, "CHILD"), (C, 2, E, 1, "CHILD"), (E, 2, D, 2, "CHILD")];
-    let links = [&THROUGH_B[..], &through_c, &[(D, 3, below, 1, "CHILD")]].concat();
-    assert_a_stuck_beacon_is_waited_for(Script::small(&[A], &links), C, [A, below]);
-}
-
-#[test]
-fn no_refusal_is_final_while_a_beacon_is_stuck_at_a_core() {
-    let ring = [(A, 1, B, 1), (B, 2, D, 1), (A, 2, C, 1), (C, 2, D, 2)];
-    let links = ring.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CORE"));
-    assert_a_stuck_beacon_is_waited_for(Script::small_and_cold(&[A, B, C, D], &links), C, [A, D]);
-}
-
-#[test]
-fn no_refusal_is_final_while_a_beacon_is_stuck_at_a_core_between_two_other_domains() {
-    let third = "3-ff00:0:1";
-    let ring = [(A, 1, B, 1), (B, 2, X, 1), (A, 2, third, 1), (third, 2, X, 2)];
-    let links = ring.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CORE"));
-    assert_a_stuck_beacon_is_waited_for(
-        Script::small_and_cold(&[A, B, third, X], &links),
-        third,
-        [A, X],
-    );
-}
-
-#[test]
-fn a_member_without_replicas_delays_no_refusal_that_it_has_no_part_in() {
-    let aside = [(A, 2, C, 1, "CHILD"), (C, 2, E, 1, "CHILD"), (A, 3, E, 2, "CHILD")];
-    let mut script = Script::small(&[A], &[&THROUGH_B[..], &aside].concat());
-    script.each_replica(C, Fault::Pause);
-    script.checker.rolled_over = true;
-    script.world.roll_over(1, true);
-    script.run_ms(200_000);
-    let route = script.want_without(A, D, B);
-    assert!(matches!(script.refusals_in(Duration::from_secs(3))[&route], NoPaths::Policy(_)));
-}
-
-#[test]
-fn no_refusal_is_final_while_a_beacon_is_stuck_at_a_core_of_a_transit_domain() {
-    let [near, far] = ["3-ff00:0:1", "3-ff00:0:2"];
-    let ring = [(A, 1, B, 1), (B, 2, X, 1), (A, 2, near, 1), (near, 2, far, 1), (far, 2, X, 2)];
-    let links = ring.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CORE"));
-    let links = [&links[..], &[(A, 3, C, 1, "CHILD")]].concat();
-    let mut script = Script::small_and_cold(&[A, B, near, far, X], &links);
-    let cut = Fault::Cut(script.slot(far, 2));
-    script.world.begin(cut);
-    script.run_ms(70_000);
-    let pauses = script.each_replica(near, Fault::Pause);
-    script.world.end(cut);
-    script.run_ms(20_000);
-    let route = script.want_without(C, X, B);
-    script.assert_nothing_is_final(route, 100);
-    pauses.into_iter().for_each(|pause| script.world.end(pause));
-    script.assert_nothing_is_final(route, 300);
-    assert!(script.paths(C, route) > 0);
 }

@@ -239,6 +239,33 @@ fn hosts_and_members_leave_a_standby_that_cannot_reach_a_router() {
     }
 }
 
+#[test]
+fn members_and_cores_leave_a_cores_replica_that_is_cut_off_from_its_siblings() {
+    for lone in 0..3 {
+        let links = [(A, 1, B, 1, "CHILD"), (A, 2, C, 1, "CHILD"), (A, 3, X, 1, "CORE")];
+        let mut script = Script::small(&[A, X], &[&links[..], &[(C, 2, D, 1, "CHILD")]].concat());
+        // Has every speaker call that one.
+        let others = (0..3).filter(|&it| it != lone).map(|it| script.replica(A, it));
+        let callers = [B, C, D, X].map(|member| script.replica(member, 0));
+        let blocks = Vec::from_iter(others.flat_map(|to| callers.map(|it| Fault::Block(it, to))));
+        blocks.iter().for_each(|&block| script.world.begin(block));
+        (0..20).for_each(|_| _ = script.look_up(X, Some(0), D));
+        blocks.iter().for_each(|&block| script.world.end(block));
+        script.part(A, lone);
+        script.run_ms(3_000);
+        let routes = [B, X].map(|from| (from, script.want(from, D)));
+        script.run_ms(2_000);
+        for (from, route) in routes {
+            assert!(script.paths(from, route) > 0, "{from}, without replica {lone}");
+        }
+        for from in [B, X] {
+            script.look_up(from, Some(1), D);
+            let answer = script.look_up(from, Some(1), D).unwrap();
+            assert!(is_complete(&answer), "{from}, without replica {lone}");
+        }
+    }
+}
+
 /// The share of lookups below core A that get no whole answer, in the second half of a minute in
 /// which its speaker has these faults whenever `is_on` says so. That is asked every 10 ms.
 fn share_lost(faults: fn(NodeId) -> Vec<Fault>, mut is_on: impl FnMut(u64) -> bool) -> f64 {

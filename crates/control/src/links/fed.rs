@@ -1,0 +1,67 @@
+//! What a member says of the beacons that should pass it.
+//!
+//! Whoever holds a beacon up is on no segment. So a refusal is final only on the word of each member
+//! that it is fed, and of each child that a parent has a link to.
+
+use std::collections::BTreeSet;
+
+use tessa_path::Segment;
+use tessa_path::set::Standing;
+use tessa_rpc::Peer;
+use tessa_store::Shelf;
+use tessa_wire::{IsdAs, LinkTo};
+
+use crate::context::Cx;
+
+/// Whether this replica takes beacons, and has a connection to, and a good segment from, each parent
+/// or core neighbour whose link is up.
+pub(super) fn is_fed(cx: &Cx) -> bool {
+    let (shelf, feeds) = match cx.member.topology.core {
+        true => (Shelf::Core, LinkTo::Core),
+        false => (Shelf::Up, LinkTo::Parent),
+    };
+    let mut owing = working_neighbours(cx, feeds);
+    let is_called = |&neighbour: &IsdAs| {
+        let mut links = cx.member.topology.interfaces().filter(|link| link.isd_as == neighbour);
+        links.any(|link| cx.is_connected(Peer::Neighbour(link.id)))
+    };
+    if !cx.speaker || !owing.iter().all(is_called) {
+        return false;
+    }
+    let mut segments = cx.store.segments(shelf);
+    while !owing.is_empty()
+        && let Some(segment) = segments.next()
+    {
+        if let Some(neighbour) = neighbour_on(segment).filter(|it| owing.contains(it))
+            && segment.servable(cx.now.wall)
+            && is_open_above(cx, segment)
+            && Standing::of(segment, &cx.trust, cx.now.wall) == Standing::Good
+        {
+            owing.remove(&neighbour);
+        }
+    }
+    owing.is_empty()
+}
+
+/// The neighbours of one kind to which a link is up, and that may be on a segment.
+pub(super) fn working_neighbours(cx: &Cx, kind: LinkTo) -> BTreeSet<IsdAs> {
+    let links = cx.member.topology.interfaces().filter(|link| {
+        link.link_to == kind
+            && cx.links.is_up(link.id)
+            && !cx.store.link_states().is_down(link.isd_as, link.remote_id)
+            && !cx.trust.is_banned(link.isd_as)
+            && cx.trust.is_admitted(link.isd_as.isd())
+    });
+    links.map(|link| link.isd_as).collect()
+}
+
+fn neighbour_on(segment: &Segment) -> Option<IsdAs> {
+    segment.hops().iter().nth_back(1).map(|hop| hop.isd_as)
+}
+
+/// Its last link does not count: the topology need not name the far end, which may have drained it.
+fn is_open_above(cx: &Cx, segment: &Segment) -> bool {
+    let states = cx.store.link_states();
+    let mut links = segment.hops().array_windows().rev().skip(1);
+    !links.any(|[a, b]| states.is_down(a.isd_as, a.egress) || states.is_down(b.isd_as, b.ingress))
+}
