@@ -46,6 +46,7 @@ struct Session {
 }
 
 /// What becomes of a message.
+#[allow(clippy::large_enum_variant, reason = "it is matched at once, and never stored")]
 pub(crate) enum Admission {
     Deliver(Sender, Body),
     /// Kept until its sender is proven, or dropped because its connection has ended.
