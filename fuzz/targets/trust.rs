@@ -10,7 +10,7 @@ thread_local!(static BASE: LazyCell<Trc> = LazyCell::new(|| {
     let domain = Domain::with_members(&[CORE], &[MIDDLE], NOW.wall);
     let (trc, chain) = (domain.trc().clone(), domain.chains().next().unwrap().clone());
     let grants = domain.credentials(CORE).grant(chain.key(), [10, 0, 0, 1].into(), chain.validity());
-    let roster = Roster::sign(chain.ca(), &PrivateKey::generate(), [chain.member()], &[], NOW.wall).unwrap();
+    let roster = Roster::sign(chain.ca(), &PrivateKey::generate(), [chain.member()], &[], &[(chain.isd_as(), chain.key().clone())], NOW.wall).unwrap();
     let pieces = [roster.encode(), Material::Trc(trc.clone()).encode(), Material::Chain(chain.clone()).encode(), grants.unwrap()[0].encode()];
     let parts = [trc.raw(), trc.raw_payload(), chain.member().raw(), chain.ca().raw()];
     seed("trust", pieces.iter().map(|piece| &piece[..]).chain(parts));

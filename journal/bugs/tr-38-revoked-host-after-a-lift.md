@@ -6,7 +6,8 @@
   for up to 2 s, since a chain that it issued itself had nothing tried again.
 - **Fix.** The CA tries at once. And for 3 s from a lift's time, no grant counts of a member whose chains are all that new.
 - **Not chosen.** Certifying banned members, since stock tools know no bans. Having the CA take the revocation by its register, since those in between could not relay it.
-- **Left.** If the CA or the member has no running replica in those 3 s, or the verifier is on an earlier release, the host pays until the revocation arrives.
+- **Replaced.** The wait, with its cost and its test, gave way to the fix of [TR-40](tr-40-lift-signed-off-line.md).
+- **Left** at the time: If the CA or the member has no running replica in those 3 s, or the verifier is on an earlier release, the host pays until the revocation arrives.
   The same goes for a certificate that ended with no ban.
 - **Cost.** That member's honest hosts wait those 3 s too.
 - **Test.** `no_grant_counts_just_after_a_lift_if_the_member_had_no_chain_until_then`, and `repro/run TR-38`.

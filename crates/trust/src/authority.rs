@@ -134,7 +134,7 @@ impl Authority {
     }
 
     /// A CA certificate under `trc` that spans `wanted`, or as much of it as can be had.
-    fn certificate(
+    pub fn certificate(
         &mut self,
         wanted: Validity,
         trc: &Trc,

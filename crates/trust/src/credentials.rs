@@ -7,8 +7,8 @@ use tessa_clock::Wall;
 use tessa_wire::Isd;
 
 use crate::{
-    Chain, Decision, FormatError, Grant, PrivateKey, PublicKey, Signer, Trc, TrcId, TrustError,
-    TrustStore, Validity,
+    Chain, Decision, FormatError, Grant, PrivateKey, PublicKey, Signer, Subject, Trc, TrcId,
+    TrustError, TrustStore, Validity,
 };
 
 /// What a member starts from. All later TRCs and chains come over the network.
@@ -95,13 +95,36 @@ impl Credentials {
         store: &TrustStore,
         now: Wall,
     ) -> Result<Vec<Decision>, FormatError> {
+        self.revoke_host_as_of(now, host, store, now)
+    }
+
+    /// Signs the member's lasting revocations in that way, since others keep each only as long as its key.
+    pub fn revoke_hosts_again(&self, store: &mut TrustStore, now: Wall) {
+        let lasting = store.lasting_revocations(self.installed.isd_as());
+        let again = lasting.filter_map(|it| match &it.subject {
+            Subject::Host(_, host) => self.revoke_host_as_of(it.decided_at, host, store, now).ok(),
+            _ => None,
+        });
+        for revocation in Vec::from_iter(again.flatten()) {
+            // It fails while every key is revoked, and is tried again with the next one.
+            drop(store.add_decision(revocation, now));
+        }
+    }
+
+    fn revoke_host_as_of(
+        &self,
+        at: Wall,
+        host: &PublicKey,
+        store: &TrustStore,
+        now: Wall,
+    ) -> Result<Vec<Decision>, FormatError> {
         let (signer, me) = (self.signer(store, now), self.installed.isd_as());
         let sound = self.keys().iter().filter(|key| !store.is_revoked(me.isd(), key.public()));
         match store.trcs(me.isd()).last() {
-            Some(trc) if !store.is_certified(me, now) && sound.clone().count() > 0 => sound
-                .map(|key| Decision::revoke_host_with(host, (me, key), trc.id(), now))
-                .collect(),
-            _ => Ok(vec![Decision::revoke_host(host, &signer, now)?]),
+            Some(trc) if !store.is_certified(me, now) && sound.clone().count() > 0 => {
+                sound.map(|key| Decision::revoke_host_with(host, (me, key), trc.id(), at)).collect()
+            }
+            _ => Ok(vec![Decision::revoke_host(host, &signer, at)?]),
         }
     }
 

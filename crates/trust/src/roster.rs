@@ -5,7 +5,8 @@
 //! is checked as usual.
 //!
 //! A roster also lists the decisions of replaced roots that the CA holds. That tells them from what
-//! such a root signs later.
+//! such a root signs later. And it names the keys of banned members, which get no certificates but may
+//! still revoke their hosts.
 
 use std::sync::Arc;
 
@@ -18,7 +19,8 @@ use tessa_wire::IsdAs;
 
 use crate::error::{FormatError, limit, require};
 use crate::{
-    Certificate, Decision, Hash, Kind, MaterialId, PrivateKey, Signed, TrcId, TrustError, signed,
+    Certificate, Decision, Hash, Kind, MaterialId, PrivateKey, PublicKey, Signed, TrcId,
+    TrustError, signed,
 };
 
 /// Keeps a CA's signature on a roster from meaning anything else, and carries the version.
@@ -36,27 +38,35 @@ struct Parsed {
     id: MaterialId,
     ca: Certificate,
     signed: Signed,
+    enrolled: Vec<(IsdAs, PublicKey)>,
 }
 
 impl Roster {
     /// The most certificates and decisions that one roster lists.
     pub const CAPACITY: usize = 1024;
+    /// A key that it names takes the room of so many.
+    pub const ROOM_OF_A_KEY: usize = 6;
 
-    /// Lists the first [`Roster::CAPACITY`] of `held` and `issued`. `ca` certifies `key`.
+    /// Lists `held` and `issued`, and names the `enrolled` keys. All must fit. `ca` certifies `key`.
     pub fn sign<'a>(
         ca: &Certificate,
         key: &PrivateKey,
         issued: impl IntoIterator<Item = &'a Certificate>,
         held: &[&'a Decision],
+        enrolled: &[(IsdAs, PublicKey)],
         now: Wall,
     ) -> Result<Roster, FormatError> {
         let listed = held.iter().map(|decision| decision.signed_bytes());
         let listed = listed.chain(issued.into_iter().map(|member| &member.raw()[..]));
-        let mut digests: Vec<_> = listed.take(Roster::CAPACITY).map(digest).collect();
+        let mut digests: Vec<_> = listed.map(digest).collect();
         digests.sort_unstable();
         let name = signed::name_key(ca.isd_as().unwrap_or_default(), ca.key_id(), TrcId::default());
+        let keys = enrolled
+            .iter()
+            .map(|(member, key)| pb::EnrolledKey { isd_as: member.0, key: key.spki().into() });
+        let keys = Some(pb::Enrolled { keys: keys.collect() }.encode_to_vec().into());
         let message =
-            signed::sign(key, &name, None, digests.as_flattened(), &[CONTEXT, ca.signed()], now);
+            signed::sign(key, &name, keys, digests.as_flattened(), &[CONTEXT, ca.signed()], now);
         Roster::parse(&encode(ca, &message))
     }
 
@@ -71,7 +81,10 @@ impl Roster {
         let (digests, rest) = signed.body.as_chunks::<{ size_of::<Digest>() }>();
         require(rest.is_empty() && digests.is_sorted(), "a roster lists hashes in order")?;
         let id = MaterialId::of([&signed.message.header_and_body[..], ca.signed()]);
-        Ok(Roster(Arc::new(Parsed { id, ca, signed })))
+        let keys = pb::Enrolled::decode(signed.metadata.clone())?.keys.into_iter();
+        let enrolled = keys.map(|it| Ok((IsdAs(it.isd_as), PublicKey::from_spki(&it.key)?)));
+        let enrolled = enrolled.collect::<Result<_, FormatError>>()?;
+        Ok(Roster(Arc::new(Parsed { id, ca, signed, enrolled })))
     }
 
     /// The CA's certificate and the signed list.
@@ -102,6 +115,11 @@ impl Roster {
     /// Whether its CA holds this decision.
     pub fn attests(&self, decision: &Decision) -> bool {
         self.has(decision.signed_bytes())
+    }
+
+    /// The keys of banned members in its CA's register.
+    pub fn enrolled(&self) -> &[(IsdAs, PublicKey)] {
+        &self.0.enrolled
     }
 
     fn has(&self, bytes: &[u8]) -> bool {

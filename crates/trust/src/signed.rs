@@ -9,7 +9,7 @@ use tessa_proto::proto::control_plane::v1::VerificationKeyId;
 use tessa_proto::proto::crypto::v1::{Header, HeaderAndBody, SignatureAlgorithm, SignedMessage};
 use tessa_wire::IsdAs;
 
-use crate::{FormatError, Grant, Hash, PrivateKey, PublicKey, TrcId, TrustError};
+use crate::{FormatError, Hash, PrivateKey, PublicKey, TrcId, TrustError};
 
 /// A signed message taken apart. Its fields are only claims until [`Signed::verify`] passes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub struct Signed {
     pub body: Bytes,
     /// The message as received.
     pub message: SignedMessage,
-    /// In what a host signs, its [`Grant`].
+    /// In what a host signs, its [`Grant`](crate::Grant). In a roster, the keys that it names.
     pub(crate) metadata: Bytes,
     hash: Hash,
     associated_len: usize,
@@ -88,11 +88,11 @@ pub(crate) fn name_key(isd_as: IsdAs, key_id: &[u8], trc: TrcId) -> Bytes {
 }
 
 /// Signs `body` and the joined `associated` data with `key`, which `key_name` names. With a
-/// `grant`, it names the key that signed the grant.
+/// grant as `metadata`, it names the key that signed the grant.
 pub(crate) fn sign(
     key: &PrivateKey,
     key_name: &Bytes,
-    grant: Option<&Grant>,
+    metadata: Option<Bytes>,
     body: &[u8],
     associated: &[&[u8]],
     now: Wall,
@@ -107,7 +107,7 @@ pub(crate) fn sign(
         signature_algorithm: algorithm.into(),
         verification_key_id: key_name.clone(),
         timestamp: Some(prost_types::Timestamp { seconds: now.as_secs() as i64, nanos }),
-        metadata: grant.map(Grant::encode).unwrap_or_default(),
+        metadata: metadata.unwrap_or_default(),
         associated_data_length: length(associated) as i32,
     };
     let header_and_body =

@@ -38,7 +38,14 @@ impl Signer {
 
     /// Signs `body` together with the joined `associated` data, which is not included.
     pub fn sign(&self, body: &[u8], associated: &[&[u8]], now: Wall) -> SignedMessage {
-        signed::sign(&self.key, &self.key_name, self.grant(), body, associated, now)
+        signed::sign(
+            &self.key,
+            &self.key_name,
+            self.grant().map(Grant::encode),
+            body,
+            associated,
+            now,
+        )
     }
 
     /// The member.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tessa_clock::{Now, Wall};
 use tessa_ops::Snapshot;
 use tessa_trust::{
-    Authority, Certificate, Chain, Decision, Enrolment, Kind, Roster, Trc, TrcId, TrustStore,
+    Authority, Certificate, Chain, Decision, Enrolment, Kind, PublicKey, Roster, Trc, TrcId,
+    TrustStore, Validity,
 };
 use tessa_wire::IsdAs;
 
@@ -32,6 +33,8 @@ pub struct Issuer {
     lacking_since: BTreeMap<IsdAs, Wall>,
     /// Until when a member that was just tried is left alone.
     resting: BTreeMap<IsdAs, Wall>,
+    /// The keys that its last rosters named.
+    named: Vec<(IsdAs, PublicKey)>,
     /// The store's generation at the last look, and when the next is due.
     looked_at: u64,
     next: Wall,
@@ -53,6 +56,7 @@ impl Issuer {
             trc: TrcId::default(),
             lacking_since: BTreeMap::new(),
             resting: BTreeMap::new(),
+            named: Vec::new(),
             looked_at: 0,
             next: Wall(0),
             issued: 0,
@@ -96,7 +100,7 @@ impl Issuer {
             }
         }
         // First, so that it travels ahead of the chains that it lists.
-        self.sign_rosters(&issued, trust, now);
+        self.sign_rosters(&issued, &trc, trust, now);
         for chain in issued {
             let added = trust.add_chain(chain, now);
             self.issued += u64::from(added.is_ok());
@@ -165,13 +169,17 @@ impl Issuer {
     }
 
     /// Signs a roster for each of our CA certificates whose present one lacks half of its chains
-    /// once more are `issued`, or a decision of a replaced root.
-    fn sign_rosters(&mut self, issued: &[Chain], trust: &mut TrustStore, now: Wall) {
-        let key = &self.authority.key;
+    /// once more are `issued`, a decision of a replaced root, or a banned member's key.
+    fn sign_rosters(&mut self, issued: &[Chain], trc: &Trc, trust: &mut TrustStore, now: Wall) {
+        let key = &self.authority.key.clone();
         let mut attested = Vec::from_iter(trust.by_replaced_roots(self.trc.isd, now));
         attested.sort_by_key(|decision| !decision.restricts());
         attested.truncate(Roster::CAPACITY);
-        let room = Roster::CAPACITY - attested.len();
+        let mut named = self.keys_of_banned(trust);
+        named.truncate((Roster::CAPACITY - attested.len()) / Roster::ROOM_OF_A_KEY);
+        let room = Roster::CAPACITY - attested.len() - named.len() * Roster::ROOM_OF_A_KEY;
+        // A sibling may have another register, and would sign back.
+        let has_named = std::mem::replace(&mut self.named, named.clone()) == named;
         let held = self.authority.register.keys().flat_map(|&member| trust.chains(member));
         let held = held.filter(|chain| now < trust.trusted_until(chain));
         let mut by_ca = BTreeMap::<&[u8], (&Certificate, Vec<&Certificate>)>::new();
@@ -179,22 +187,41 @@ impl Issuer {
             let (_, members) = by_ca.entry(chain.ca().raw()).or_insert((chain.ca(), Vec::new()));
             members.extend((members.len() < room).then_some(chain.member()));
         }
+        let unused = (by_ca.is_empty() && !named.is_empty())
+            .then(|| self.authority.certificate(Validity::at(now), trc, now).ok())
+            .flatten();
+        by_ca.extend(unused.iter().map(|ca| (&ca.raw()[..], (ca, Vec::new()))));
         let outdated = by_ca.into_values().filter(|(ca, members)| {
             let is_listed = |member| trust.roster(ca).is_some_and(|roster| roster.lists(member));
             let unlisted = members.iter().filter(|member| !is_listed(member)).count();
             let is_attested = |it| trust.roster(ca).is_some_and(|roster| roster.attests(it));
+            let is_named = |it| {
+                trust.roster(ca).is_some_and(|roster| has_named || roster.enrolled().contains(it))
+            };
             // A sibling may hold the same certificates with other signatures, and would sign back.
             let has_cause = !issued.is_empty() || trust.roster(ca).is_none();
             has_cause && unlisted >= WORTH_A_ROSTER.max(members.len() / 2)
                 || !attested.iter().copied().all(is_attested)
+                || !named.iter().all(is_named)
         });
-        let rosters: Vec<_> =
-            outdated.map(|(ca, members)| Roster::sign(ca, key, members, &attested, now)).collect();
+        let rosters: Vec<_> = outdated
+            .map(|(ca, members)| Roster::sign(ca, key, members, &attested, &named, now))
+            .collect();
         for roster in rosters {
             if let Err(error) = roster.map_err(Into::into).and_then(|r| trust.add_roster(r, now)) {
                 self.failure = Some(error.to_string());
             }
         }
+    }
+
+    /// The enrolled keys of the banned members, their present ones first.
+    fn keys_of_banned(&self, trust: &TrustStore) -> Vec<(IsdAs, PublicKey)> {
+        let banned = self.authority.register.iter().filter(|(member, _)| trust.is_banned(**member));
+        let mut keys = Vec::from_iter(banned.flat_map(|(&member, entry)| {
+            entry.keys.iter().map(move |key| (member, key.clone())).enumerate()
+        }));
+        keys.sort();
+        keys.into_iter().map(|(_, key)| key).collect()
     }
 
     /// Signs the domain's decisions again under a new TRC: this member's at once, and after a

@@ -89,6 +89,8 @@ impl Credentials {
 /// The module's state.
 pub(crate) struct Trust {
     own: tessa_trust::Credentials,
+    /// Whether the member had a trusted chain when the signer was last chosen.
+    is_certified: bool,
     issuer: Option<Issuer>,
     flood: Flood,
     gathering: Gathering,
@@ -122,6 +124,7 @@ impl Trust {
         let trust = Trust {
             issuer: authority.map(Issuer::new),
             own,
+            is_certified: cx.trust.is_certified(cx.me, cx.now.wall),
             flood: Flood::new(cx),
             gathering: Gathering::new(cx),
             far_cores: FarCores::new(),
@@ -136,7 +139,7 @@ impl Trust {
             refused: 0,
             deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
         };
-        cx.trust.revoke_hosts_again(&cx.signer, cx.now.wall);
+        trust.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
         trust
     }
 
@@ -150,7 +153,7 @@ impl Trust {
         self.issue(cx);
         self.flood.push(cx, before, self.gathering.domain(cx));
         self.choose_signer(cx);
-        cx.trust.revoke_hosts_again(&cx.signer, cx.now.wall);
+        self.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
     }
 
     /// Whether the news waits for the rest of a rollover's chains.
@@ -191,10 +194,7 @@ impl Trust {
         self.confirm(cx);
         if self.hosts.insert(host) {
             let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
-            // A command must see that the member holds its revocation, also while it has no chain.
-            let own = cx.trust.select(cx.trust.revoked_hosts(cx.me).iter().map(Decision::id));
-            let own = own.into_iter().filter(|it| !is_live(cx, it)).map(|it| (it.id(), it));
-            let lacking = live(cx, 0).chain(own).filter(|(id, _)| !held.contains(id));
+            let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
             let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
             let end = self.end_of_feed(cx);
@@ -368,12 +368,17 @@ impl Trust {
             return;
         }
         let signer = self.own.signer(&cx.trust, cx.now.wall);
+        let is_certified = cx.trust.is_certified(cx.me, cx.now.wall);
+        if std::mem::replace(&mut self.is_certified, is_certified) != is_certified
+            || signer != cx.signer
+        {
+            self.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
+        }
         if signer != cx.signer {
             let (new_key, until) = (signer.key_id() != cx.signer.key_id(), signer.validity().until);
             tracing::info!(new_key, %until, "signing under a new certificate or TRC");
             cx.signer = signer;
             cx.raise(Event::SignerChanged);
-            cx.trust.revoke_hosts_again(&cx.signer, cx.now.wall);
         }
     }
 }
@@ -479,6 +484,7 @@ fn is_live(cx: &Cx, piece: &Material) -> bool {
         Material::Chain(chain) => cx.now.wall <= cx.trust.trusted_until(chain),
         Material::Decision(it) if !it.is_by_root() => {
             cx.trust.chains(it.signed_by()).iter().any(|chain| chain.key_id() == it.key_id())
+                || cx.trust.revoking_key(it.signed_by(), it.key_id(), cx.now.wall).is_some()
         }
         _ => true,
     }

@@ -208,7 +208,7 @@ impl World {
         self.holders[0].certs.clone_from(&ca.certs);
         ca.root_keys.clear();
         Issuer::new(ca).poll(&mut self.replica, Now { mono: Mono::START, wall: self.now });
-        self.replica.revoke_hosts_again(&self.member.signer(&self.replica, self.now), self.now);
+        self.member.revoke_hosts_again(&mut self.replica, self.now);
         tell(&self.replica, &mut self.neighbour, self.now);
     }
 

@@ -608,3 +608,18 @@ fn two_replicas_that_issue_in_one_second_do_not_replace_each_others_roster_for_e
     assert!(replicas[0].1.since(0).any(|(_, piece)| matches!(piece, Material::Roster(_))));
     assert_eq!(generations[5], generations[9]);
 }
+
+#[test]
+fn two_replicas_whose_registers_differ_name_a_banned_members_keys_once_each() {
+    let (domain, mut trust) = founded();
+    let ca = domain.authority(NEIGHBOURS[0]).unwrap();
+    let ban = ca.decide(&Subject::Member(ME), false, START, domain.trc()).unwrap();
+    trust.add_decision(ban, START).unwrap();
+    let mut other = ca.clone();
+    other.register.get_mut(&ME).unwrap().keys[2] = PrivateKey::generate().public().clone();
+    let (mut issuers, before) = ([ca.clone(), other].map(Issuer::new), trust.generation());
+    for second in 0..10 {
+        issuers[second as usize % 2].poll(&mut trust, at(START + second * SECOND));
+    }
+    assert_eq!(trust.generation() - before, 2);
+}

@@ -71,15 +71,21 @@ impl World {
         let signer = self.blueprint.credentials(isd_as).installed_signer().clone();
         let revocation =
             tessa_trust::Decision::revoke_host(signer.chain().key(), &signer, self.wall()).unwrap();
+        self.hand_in(isd_as, &revocation);
+        revocation.id()
+    }
+
+    /// Has a member's running replicas find a decision in their folder.
+    #[cfg(test)]
+    pub(super) fn hand_in(&mut self, isd_as: IsdAs, decision: &tessa_trust::Decision) {
         for node in self.replicas_of(isd_as) {
             let (mut setup, now) = (self.setup(node), self.now(node));
-            setup.credentials.member.decisions.push(revocation.clone());
+            setup.credentials.member.decisions.push(decision.clone());
             if let Some(replica) = self.replica_mut(node) {
                 replica.on_reload(setup, now);
                 self.wake(node, Mono(0));
             }
         }
-        revocation.id()
     }
 
     fn setup(&self, node: NodeId) -> Setup {

@@ -11,8 +11,7 @@ use tessa_wire::{Isd, IsdAs};
 use super::roots::Ca;
 use super::{Member, Roots, TrustStore};
 use crate::{
-    Certificate, Chain, Decision, FormatError, Material, Roster, Subject, Trc, TrcError,
-    TrustError, Validity,
+    Certificate, Chain, FormatError, Material, Roster, Subject, Trc, TrcError, TrustError, Validity,
 };
 
 const MAX_TRCS_PER_DOMAIN: usize = 1024;
@@ -111,7 +110,8 @@ impl TrustStore {
         let isd = anchor.id().isd;
         self.domains.entry(isd).and_modify(|roots| roots.reset(anchor.clone()));
         let members = self.members.range_mut(IsdAs::new(isd, 0)..=IsdAs::new(isd, u64::MAX));
-        members.for_each(|(_, member)| member.chains.clear());
+        let ended = Vec::from_iter(members.flat_map(|(_, it)| std::mem::take(&mut it.chains)));
+        ended.iter().for_each(|chain| self.keep_last_key(chain));
         let mut pieces = self.drop_pieces(isd);
         pieces.retain(|piece| matches!(piece, Material::Decision(_)));
         [Material::Trc(anchor)].into_iter().chain(pieces).for_each(|piece| self.record(piece));
@@ -139,6 +139,7 @@ impl TrustStore {
                     }
                 }
             }
+            self.last_keys.retain(|member, _| member.isd() != isd);
             self.drop_pieces(isd);
         }
     }
@@ -208,6 +209,7 @@ impl TrustStore {
         self.domains.entry(isd_as.isd()).and_modify(|roots| roots.keep_ca(ca));
         self.wake_for(Validity { from: chain.validity().from, until }, now);
         self.record(Material::Chain(chain.clone()));
+        self.last_keys.remove(&isd_as);
         if is_back {
             self.repeat_revocations(isd_as, chain.key_id());
         }
@@ -282,20 +284,13 @@ impl TrustStore {
         let surely_now = if self.keeps_ended { Wall(0) } else { now };
         for chain in self.dead(surely_now).cloned().collect::<Vec<_>>() {
             self.log.remove(chain.id());
+            if !self.is_certified(chain.isd_as(), now) {
+                self.keep_last_key(&chain);
+            }
             let member = self.members.entry(chain.isd_as());
             member.and_modify(|member| member.chains.retain(|held| *held != chain));
         }
-        let revoking = self.members.iter().filter(|(_, it)| !it.revoked_hosts.is_empty());
-        let certified =
-            revoking.map(|(&member, _)| member).filter(|&it| self.is_certified(it, now));
-        let certified = BTreeSet::from_iter(certified);
-        for (member, Member { chains, revoked_hosts, .. }) in &mut self.members {
-            // A member that has moved on has signed them again.
-            let is_replaced = |it: &mut Decision| {
-                certified.contains(member) && chains.iter().all(|c| c.key_id() != it.key_id())
-            };
-            revoked_hosts.extract_if(.., is_replaced).for_each(|it| self.log.remove(it.id()));
-        }
+        self.drop_replaced_revocations(now);
         self.members.retain(|_, Member { chains, ban, revoked_hosts, .. }| {
             !chains.is_empty() || ban.is_some() || !revoked_hosts.is_empty()
         });
@@ -338,8 +333,7 @@ impl TrustStore {
         let trcs = self.domains.values().flat_map(Roots::periods).map(|(_, active)| active);
         let chains = self.members.values().flat_map(|member| &member.chains);
         let chains = chains.map(|c| Validity { until: self.trusted_until(c), ..c.validity() });
-        let edges = trcs.chain(chains).filter_map(|span| next_edge(span, now));
-        self.next_change = edges.chain(self.returns().filter(|&end| now < end)).min();
+        self.next_change = trcs.chain(chains).filter_map(|span| next_edge(span, now)).min();
     }
 
     fn wake_for(&mut self, span: Validity, now: Wall) {

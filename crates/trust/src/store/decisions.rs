@@ -1,27 +1,21 @@
 //! Bans, revocations and admissions: who may sign them, and what follows from them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::{MAX_SKEW, Wall};
+use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
 use super::TrustStore;
 use crate::{
-    BACKDATE, Certificate, Chain, Decision, FormatError, Kind, Material, PublicKey, Signer,
-    Subject, Trc, TrustError,
+    Certificate, Chain, Decision, FormatError, Kind, Material, PublicKey, Subject, Trc, TrustError,
 };
 
 /// Past one of these, the new decision is refused. Only its signer's own room is used up.
 const MAX_ADMISSIONS_PER_DOMAIN: usize = 1024;
 const MAX_REVOKED_KEYS_PER_DOMAIN: usize = 16_384;
-const MAX_REVOKED_HOSTS_PER_KEY: usize = 1024;
 
 /// No decision is dated further ahead, so there is always room for a later one.
 const FURTHEST_AHEAD: Duration = Duration::from_secs(100 * 365 * 86_400);
-
-/// After a lift, a member has this long to get a chain and to spread what it has revoked without one.
-const RETURN_TIME: Duration = Duration::from_secs(3);
 
 impl TrustStore {
     /// Adds a decision that an active root signed, or that a trusted CA attests. It then stays until
@@ -85,9 +79,6 @@ impl TrustStore {
             Subject::Member(_) => {
                 self.count_loss(isd);
                 self.lifted_at = decision.lifted.then_some(now).or(self.lifted_at);
-                let end = Some(decision.decided_at + RETURN_TIME)
-                    .filter(|&end| decision.lifted && now < end);
-                self.next_change = self.next_change.into_iter().chain(end).min();
             }
             Subject::Key(..) => {
                 self.count_loss(isd);
@@ -118,13 +109,7 @@ impl TrustStore {
     }
 
     fn is_attested(&self, decision: &Decision, now: Wall) -> bool {
-        let isd = decision.signed_by().isd();
-        self.domains.get(&isd).into_iter().flat_map(|roots| roots.cas()).any(|ca| {
-            ca.vouching_trc(now).is_some()
-                && ca.cert.validity().contains(now)
-                && !self.is_revoked(isd, ca.cert.key())
-                && ca.roster.as_ref().is_some_and(|roster| roster.attests(decision))
-        })
+        self.rosters(decision.signed_by().isd(), now).any(|roster| roster.attests(decision))
     }
 
     /// The domain's decisions whose roots its latest TRC lacks.
@@ -162,78 +147,6 @@ impl TrustStore {
         }
     }
 
-    fn revoke_host(
-        &mut self,
-        member: IsdAs,
-        decision: Decision,
-        now: Wall,
-    ) -> Result<bool, TrustError> {
-        if self.holds(decision.id()) {
-            return Ok(false);
-        }
-        let key = self.revoking_key(member, decision.key_id(), now);
-        decision.verify(key.ok_or_else(|| self.why_no_chain(member, decision.key_id()))?)?;
-        self.signatures_checked += 1;
-        let is_new = self.decision(member.isd(), &decision.subject).is_none();
-        let held = &mut self.member(member)?.revoked_hosts;
-        let by_same_key = held.iter().filter(|held| held.key_id() == decision.key_id());
-        if by_same_key.count() >= MAX_REVOKED_HOSTS_PER_KEY {
-            return Err(TrustError::Full("revoked hosts of one member's key"));
-        }
-        held.push(decision.clone());
-        self.record(Material::Decision(decision));
-        // No segment is affected, so there is no warning.
-        self.losses += u64::from(is_new);
-        Ok(true)
-    }
-
-    /// A banned member may still shut out its own host. While it has no trusted chain, only the member
-    /// itself can tell that it has, and keeps that for when it has one again.
-    fn revoking_key(&self, member: IsdAs, key_id: &[u8], now: Wall) -> Option<&PublicKey> {
-        if self.is_certified(member, now) {
-            let mut chains = self.chains(member).iter().filter(|chain| chain.key_id() == key_id);
-            return chains.find(|chain| self.standing(chain, now).is_ok()).map(Chain::key);
-        }
-        let mut own = self.own_keys.iter().filter(|(me, _)| *me == member).map(|(_, key)| key);
-        own.find(|key| key.id() == key_id && !self.is_revoked(member.isd(), key))
-    }
-
-    /// Whether the member has a chain that is trusted, bans aside.
-    pub(crate) fn is_certified(&self, member: IsdAs, now: Wall) -> bool {
-        self.chains(member).iter().any(|chain| self.standing(chain, now).is_ok())
-    }
-
-    /// Whether the member's ban has just been lifted, and it had no chain until then. Nobody else can
-    /// know yet which hosts it has revoked meanwhile, so none of its grants counts.
-    pub(crate) fn awaits_revocations(&self, member: IsdAs, now: Wall) -> bool {
-        let Some(lifted_at) = self.lifted_at_of(member) else { return false };
-        let is_older = |chain: &Chain| {
-            chain.validity().from + BACKDATE + MAX_SKEW < lifted_at
-                && self.standing(chain, now).is_ok()
-        };
-        (lifted_at - MAX_SKEW..lifted_at + RETURN_TIME).contains(&now)
-            && !self.chains(member).iter().any(is_older)
-    }
-
-    /// When each such wait would end.
-    pub(super) fn returns(&self) -> impl Iterator<Item = Wall> {
-        self.members.keys().filter_map(|&member| Some(self.lifted_at_of(member)? + RETURN_TIME))
-    }
-
-    fn lifted_at_of(&self, member: IsdAs) -> Option<Wall> {
-        let ban = self.members.get(&member)?.ban.as_ref();
-        ban.filter(|it| it.lifted).map(|lift| lift.decided_at)
-    }
-
-    /// Makes news again of what a key has revoked. Nobody could take that while the key had no chain.
-    pub(super) fn repeat_revocations(&mut self, member: IsdAs, key_id: &[u8]) {
-        let by_key = self.revoked_hosts(member).iter().filter(|it| it.key_id() == key_id);
-        for revocation in Vec::from_iter(by_key.cloned()) {
-            self.log.remove(revocation.id());
-            self.record(Material::Decision(revocation));
-        }
-    }
-
     /// What the domain `by`, or for a host its member, has last decided on this subject.
     pub fn decision(&self, by: Isd, subject: &Subject) -> Option<&Decision> {
         match subject {
@@ -254,45 +167,6 @@ impl TrustStore {
         let bans = self.members(isd).filter_map(|member| self.members[&member].ban.as_ref());
         let roots = self.domains.get(&isd).into_iter();
         bans.chain(roots.flat_map(|roots| roots.revoked.values().chain(roots.admitted.values())))
-    }
-
-    /// The member's revocations of its hosts. Several of its keys may have signed the same.
-    pub fn revoked_hosts(&self, member: IsdAs) -> &[Decision] {
-        self.members.get(&member).map_or(&[], |member| &member.revoked_hosts)
-    }
-
-    /// Those of them that are to last, and those in the own folder: one for each host. What a revoked
-    /// key has signed may be its thief's doing.
-    pub fn lasting_revocations(&self, member: IsdAs) -> impl Iterator<Item = &Decision> {
-        let is_sound = |it: &&Decision| !self.has_revoked(member, it.key_id());
-        let saved =
-            self.saved_hosts.values().filter(|it| it.signed_by() == member && self.counts(it));
-        // The last one wins: a saved copy is good until its key is revoked.
-        let held = self.revoked_hosts(member).iter();
-        let all = saved.clone().chain(held.chain(saved).filter(is_sound));
-        let by_host = all.filter_map(|it| match &it.subject {
-            Subject::Host(_, host) => Some((host, it)),
-            _ => None,
-        });
-        BTreeMap::from_iter(by_host).into_values()
-    }
-
-    /// Signs those with the member's present key, since others keep each only as long as its key.
-    pub fn revoke_hosts_again(&mut self, signer: &Signer, now: Wall) {
-        let again = self.lasting_revocations(signer.isd_as()).filter_map(|it| match &it.subject {
-            Subject::Host(_, host) if it.key_id() != signer.key_id() => {
-                Decision::revoke_host(host, signer, it.decided_at).ok()
-            }
-            _ => Some(it.clone()),
-        });
-        for revocation in Vec::from_iter(again) {
-            // It fails while the key has no trusted chain, and is tried again with the next chain.
-            drop(self.add_decision(revocation, now));
-        }
-    }
-
-    fn counts(&self, saved: &Decision) -> bool {
-        !(self.serves_host && self.has_revoked(saved.signed_by(), saved.key_id()))
     }
 
     /// Whether the member is banned.
@@ -357,7 +231,7 @@ impl TrustStore {
         }
     }
 
-    fn has_revoked(&self, member: IsdAs, key_id: &[u8]) -> bool {
+    pub(super) fn has_revoked(&self, member: IsdAs, key_id: &[u8]) -> bool {
         let names_it = |it: &Decision| matches!(&it.subject, Subject::Key(owner, key) if *owner == member && key.id() == key_id);
         self.domains.get(&member.isd()).is_some_and(|roots| roots.revoked.values().any(names_it))
     }

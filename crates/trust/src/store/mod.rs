@@ -2,6 +2,7 @@
 
 mod admit;
 mod decisions;
+mod hosts;
 mod log;
 mod roots;
 
@@ -38,6 +39,8 @@ pub struct TrustStore {
     pub(crate) serves_host: bool,
     /// The own member's signing keys in that folder.
     pub(crate) own_keys: Vec<(IsdAs, PublicKey)>,
+    /// The keys of the chains that were dropped while their members had no trusted one.
+    last_keys: BTreeMap<IsdAs, BTreeSet<PublicKey>>,
     /// The revocations of hosts in the own folder and those of withdrawn domains, which need no chain.
     /// In an operator's folder they count even if their key is revoked.
     saved_hosts: BTreeMap<(IsdAs, PublicKey), Decision>,
@@ -300,6 +303,17 @@ impl TrustStore {
 
     fn roots(&self, isd: Isd) -> Result<&Roots, TrustError> {
         self.domains.get(&isd).ok_or(TrustError::UnknownDomain(isd))
+    }
+
+    /// The latest rosters of the domain's trusted CAs.
+    fn rosters(&self, isd: Isd, now: Wall) -> impl Iterator<Item = &Roster> {
+        let cas = self.domains.get(&isd).into_iter().flat_map(Roots::cas);
+        let trusted = cas.filter(move |ca| {
+            ca.vouching_trc(now).is_some()
+                && ca.cert.validity().contains(now)
+                && !self.is_revoked(isd, ca.cert.key())
+        });
+        trusted.filter_map(|ca| ca.roster.as_ref())
     }
 
     fn ca(&self, cert: &Certificate) -> Option<&roots::Ca> {

@@ -6,7 +6,7 @@ use tessa_clock::Wall;
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_trust::folder::Folder;
 use tessa_trust::{
-    Chain, Credentials, Decision, Domain, Material, Subject, TrustError, TrustStore, feed,
+    Chain, Credentials, Decision, Domain, Material, Roster, Subject, TrustError, TrustStore, feed,
 };
 use tessa_wire::IsdAs;
 
@@ -268,20 +268,43 @@ fn a_hosts_revocation_is_news_again_when_its_members_chain_comes_back() {
     }
 }
 
-/// TR-30.
+/// TR-30 and TR-40.
 #[test]
-fn a_member_without_a_trusted_chain_takes_its_own_revocation_of_a_host_and_nobody_else_does() {
+fn a_member_without_a_trusted_chain_revokes_a_host_wherever_its_key_is_known() {
     for later in [NOW + 10 * SECOND, NOW + HOUR] {
-        for (holder, signed_by) in [(LEAF, LEAF), (CORES[0], LEAF), (LEAF, CORES[0])] {
+        // In its own folder, by its last chain, and not at all.
+        for (holder, is_known) in [(LEAF, true), (CORES[0], true), (CORES[1], false)] {
             let (mut domain, _) = founded();
             let store = domain.credentials(holder).trust_store(NOW).unwrap();
-            let (host, signer) =
-                (domain.signer(CORES[1]).public().clone(), domain.signer(signed_by));
+            let (host, signer) = (domain.signer(CORES[1]).public().clone(), domain.signer(LEAF));
             let revocation = Decision::revoke_host(&host, &signer, later).unwrap();
+            let stranger = Domain::with_members(&[LEAF], &[], NOW).signer(LEAF);
+            let forged = Decision::revoke_host(&host, &stranger, later).unwrap();
             let (mut store, _) = with_ended_chain(&mut domain, store, later);
+            assert!(store.learn(Material::Decision(forged), later).is_err());
             store.learn(Material::Decision(revocation.clone()), later).ok();
             store.tick(later + HOUR);
-            assert_eq!(store.holds(revocation.id()), holder == signed_by, "{holder} {signed_by}");
+            assert_eq!(store.holds(revocation.id()), is_known, "{holder}");
         }
+    }
+}
+
+/// TR-40.
+#[test]
+fn a_key_that_a_roster_names_revokes_hosts_unless_it_or_its_ca_is_revoked() {
+    for revoked in [None, Some(LEAF), Some(CORES[0])] {
+        let (domain, mut store) = (founded().0, TrustStore::new());
+        store.add_trc(domain.trc().clone(), NOW).unwrap();
+        let (ca, signer) = (domain.authority(CORES[0]).unwrap(), domain.signer(LEAF));
+        let named = [(LEAF, signer.public().clone())];
+        let roster = Roster::sign(signer.chain().ca(), &ca.key, [], &[], &named, NOW).unwrap();
+        store.add_roster(roster, NOW).unwrap();
+        if let Some(owner) = revoked {
+            let key = if owner == LEAF { signer.public() } else { ca.key.public() };
+            let key = Subject::Key(owner, key.clone());
+            store.add_decision(ca.decide(&key, false, NOW, domain.trc()).unwrap(), NOW).unwrap();
+        }
+        let revocation = Decision::revoke_host(ca.key.public(), &signer, NOW).unwrap();
+        assert_eq!(store.add_decision(revocation, NOW).is_ok(), revoked.is_none());
     }
 }

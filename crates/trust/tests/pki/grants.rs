@@ -7,9 +7,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
-use tessa_trust::{
-    Credentials, Decision, Domain, Grant, PrivateKey, Subject, TrustError, Validity,
-};
+use tessa_trust::{Credentials, Decision, Domain, Grant, PrivateKey, TrustError, Validity};
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
 
@@ -115,26 +113,4 @@ fn only_its_member_revokes_a_host_and_other_hosts_carry_on() {
     assert_eq!(store.host_trusted_until(IP, &signed, NOW), Err(TrustError::GrantRevoked(IP)));
     assert_eq!(store.verify_for_host(IP, &message, &[], NOW), Err(TrustError::GrantRevoked(IP)));
     assert!(store.verify_for_host(IP, &others, &[], NOW).is_ok());
-}
-
-/// TR-38.
-#[test]
-fn no_grant_counts_just_after_a_lift_if_the_member_had_no_chain_until_then() {
-    for has_ended in [false, true] {
-        let (mut domain, mut store) = founded();
-        let (host, lift_at) = (host(&domain), NOW + 600 * SECOND);
-        if has_ended {
-            domain.roll_over(Duration::ZERO, false, NOW + SECOND).unwrap();
-            store.add_trc(domain.trc().clone(), NOW + SECOND).unwrap();
-        }
-        let mut ca = domain.authority(CORES[0]).unwrap().clone();
-        let lift = ca.decide(&Subject::Member(LEAF), true, lift_at, domain.trc()).unwrap();
-        store.add_decision(lift, lift_at).unwrap();
-        store.add_chain(ca.issue(LEAF, domain.trc(), lift_at).unwrap(), lift_at).unwrap();
-        store.tick(lift_at);
-        let message = host.signer(&store, lift_at).sign(b"x", &[], lift_at);
-        let counts = |now| store.verify_for_host(IP, &message, &[], now).is_ok();
-        assert_eq!([0, 2, 3].map(|s| counts(lift_at + s * SECOND)), [!has_ended, !has_ended, true]);
-        assert_eq!(store.next_change(), lift_at + 3 * SECOND, "sessions are judged again then");
-    }
 }

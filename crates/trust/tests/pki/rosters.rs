@@ -10,7 +10,7 @@ use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
 pub fn roster(domain: &Domain, chains: &[&Chain], signed_at: tessa_clock::Wall) -> Roster {
     let ca = domain.signer(LEAF).chain().ca().clone();
     let key = &domain.authority(ca.isd_as().unwrap()).unwrap().key;
-    Roster::sign(&ca, key, chains.iter().map(|chain| chain.member()), &[], signed_at).unwrap()
+    Roster::sign(&ca, key, chains.iter().map(|chain| chain.member()), &[], &[], signed_at).unwrap()
 }
 
 /// A domain, and a store that holds only its TRC.
@@ -54,7 +54,7 @@ fn a_roster_needs_the_key_of_a_ca_under_the_domains_root() {
     let chain = domain.signer(LEAF).chain().clone();
     let issuer = chain.ca().isd_as().unwrap();
     let forged =
-        Roster::sign(chain.ca(), &PrivateKey::generate(), [chain.member()], &[], NOW).unwrap();
+        Roster::sign(chain.ca(), &PrivateKey::generate(), [chain.member()], &[], &[], NOW).unwrap();
     assert_eq!(store.add_roster(forged, NOW), Err(TrustError::BadSignature(issuer)));
     let foreign = roster(&impostor, &[&chain], NOW);
     assert_eq!(store.add_roster(foreign, NOW), Err(TrustError::UnknownRoot(issuer)));

@@ -228,7 +228,9 @@ fn a_ca_cannot_give_another_key_the_name_of_a_members() {
     raw[at..][..point.len()].copy_from_slice(other.public().as_bytes());
     // Its roster stands in for the CA's signature.
     let twin = Chain::parse(&raw, real.ca().raw()).unwrap();
-    store.add_roster(Roster::sign(real.ca(), ca, [twin.member()], &[], NOW).unwrap(), NOW).unwrap();
+    store
+        .add_roster(Roster::sign(real.ca(), ca, [twin.member()], &[], &[], NOW).unwrap(), NOW)
+        .unwrap();
     assert!(store.add_chain(twin, NOW).unwrap_err().to_string().contains("key identifier"));
 }
 

@@ -5,6 +5,7 @@ mod clocks;
 mod detours;
 mod expiry;
 mod known_seeds;
+mod lifts;
 mod lookups;
 mod news;
 mod no_path;

@@ -89,7 +89,7 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     args.net.folder().save_granted(&key, args.ip)?;
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
     let signer = own.signer(&trust, now);
-    trust.revoke_hosts_again(&signer, now);
+    own.revoke_hosts_again(&mut trust, now);
     folder.keep_decisions(&trust, me)?;
     folder.save_chain(signer.chain())?;
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
