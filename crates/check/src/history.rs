@@ -114,8 +114,8 @@ pub enum Fact {
     Event(Box<Event>),
     /// The event at this position of the scenario was undone.
     Undo { index: usize },
-    /// A fault that is not the scenario's. It has no figures in the report, and no lookups are made
-    /// for it. These are numbered on their own.
+    /// A fault that is not the scenario's. It has no figures in the report. These are numbered on
+    /// their own.
     Outside(Box<Event>),
     /// The fault from outside with this number has ended, at some time since it was last `seen`.
     OutsideEnd {

@@ -1,8 +1,8 @@
-//! Promise 5, and the second half of promise 4: how replicas answer, and with which links.
+//! Promise 5: how replicas answer.
 
 use super::world::{Fault, World};
-use crate::findings::{EventFindings, Tally};
-use crate::history::{Asker, Harm, Lookup, Nanos, Outcome, Question, SECOND, network_of};
+use crate::findings::Tally;
+use crate::history::{Asker, Lookup, Nanos, Outcome, Question, SECOND, network_of};
 
 /// How soon after reading a question a replica must reply: to one for a bounded set, and for a whole.
 const REPLY: [Nanos; 2] = [SECOND, 13 * SECOND / 10];
@@ -12,8 +12,6 @@ const PARKING: Nanos = 3 * SECOND;
 const SILENCE: Nanos = 2 * SECOND;
 /// How soon after an overload or a fault a lookup must have its answer.
 const ANSWER: Nanos = 5 * SECOND;
-/// How soon a cut link must be gone from answers.
-const EXCLUDED: Nanos = 5 * SECOND;
 /// A replica that is started again counts as running this much later.
 const STARTING: Nanos = 2 * SECOND;
 
@@ -61,43 +59,6 @@ pub(crate) fn check_lookup(world: &World, t: Nanos, lookup: &Lookup, tally: &mut
                 let (network, ms) =
                     (network_of(replica).unwrap_or_default(), (t - calm) / 1_000_000);
                 format!("a lookup in {network} still had no answer {ms} ms after all was calm")
-            });
-        }
-    }
-}
-
-/// Holds an answer against the links that were cut all through its lookup.
-pub(crate) fn check_exclusion(
-    world: &World,
-    t: Nanos,
-    lookup: &Lookup,
-    events: &mut [EventFindings],
-    tally: &mut Tally,
-) {
-    let cuts =
-        world.faults.iter().filter(|fault| fault.event.harm == Harm::Cut && !fault.is_outside);
-    for cut in cuts.filter(|cut| cut.during.start <= lookup.start && t < cut.during.end) {
-        if !cut
-            .event
-            .links
-            .iter()
-            .any(|link| lookup.about.contains(link) || lookup.holds.contains(link))
-        {
-            continue;
-        }
-        let held = cut.event.links.iter().find(|link| lookup.holds.contains(link));
-        let after = lookup.start - cut.during.start;
-        let excluded = &mut events[cut.event.index].excluded;
-        *excluded = (*excluded).max(Some(if held.is_some() { after } else { 0 }));
-        if after > EXCLUDED {
-            tally.check(held.is_none(), || {
-                let end =
-                    held.map(|link| world.graph.links()[*link].a.to_string()).unwrap_or_default();
-                format!(
-                    "{} still offered {end}, {} ms after the cut",
-                    lookup.replica,
-                    after / 1_000_000
-                )
             });
         }
     }

@@ -1,6 +1,7 @@
 //! Reads a history line by line, in bounded memory, and holds it against each promise.
 
 mod crossings;
+mod exclusions;
 mod excuses;
 mod failover;
 mod lookups;
@@ -27,6 +28,7 @@ use crate::history::{
 use crate::policy::BadPolicy;
 use crate::signed::Trust;
 use crossings::Crossings;
+use exclusions::Exclusions;
 use failover::{Losses, Window};
 use messages::{Book, Ledger, MAX_SPANS};
 use saved::Shelves;
@@ -59,6 +61,7 @@ pub struct Judge {
     /// By link: whether one of `losses` has ever been about it.
     harmed: Vec<bool>,
     crossings: Crossings,
+    exclusions: Exclusions,
     shelves: Shelves,
     segments: Segments,
     /// Time 0.
@@ -121,6 +124,7 @@ impl Judge {
             supply: Supply::default(),
             harmed: vec![false; setup.links.len()],
             crossings: Crossings::default(),
+            exclusions: Exclusions::default(),
             shelves: Shelves::default(),
             segments: Segments::default(),
             start: 0,
@@ -300,7 +304,8 @@ impl Judge {
         for losses in std::mem::take(&mut self.losses) {
             self.close_losses(losses);
         }
-        self.supply.close(self.start, &self.world, &self.traffic, &mut self.promises.enough_paths);
+        let (listed, tally) = (&self.shelves.revocations, &mut self.promises.enough_paths);
+        self.supply.close(self.start, &self.world, listed, &self.traffic, tally);
         for fault in self.world.faults.iter().filter(|fault| !fault.is_outside) {
             let event = &mut self.events[fault.event.index];
             event.rest_of_run = self.now - fault.during.start;
@@ -344,6 +349,7 @@ impl Judge {
             window.close(world, traffic, found, &mut promises.failover_1s, &mut 0);
         }
         self.unknowns.judge(settled, limit, world, traffic, &mut promises.busy_when_overloaded);
+        self.exclusions.judge(settled, world, &mut self.events, &mut promises.revoked_excluded_5s);
         self.shelves.advance(world, now, &mut promises.saved_segments_stay);
         self.segments.advance(now, &mut promises.only_valid_segments);
         let over = |losses: &mut Losses| {
@@ -438,13 +444,13 @@ impl Judge {
     }
 
     fn lookup(&mut self, t: Nanos, lookup: &Lookup) -> Result<(), BadRecord> {
-        let Judge { world, promises, events, shelves, .. } = self;
+        let Judge { world, promises, exclusions, shelves, .. } = self;
         if lookup.start.max(lookup.asked) > LATEST {
             return Err(BadRecord::Time);
         }
         lookups::check_lookup(world, t, lookup, &mut promises.busy_when_overloaded);
         if lookup.outcome == Outcome::Answered {
-            lookups::check_exclusion(world, t, lookup, events, &mut promises.revoked_excluded_5s);
+            exclusions.answered(world, t, lookup);
             shelves.answered(world, t, lookup, &mut promises.saved_segments_stay);
         }
         Ok(())

@@ -41,8 +41,11 @@ struct Missing {
 
 /// Servers stop serving 2 s before expiry, by a clock that may be 2 s ahead.
 const BEFORE_EXPIRY: Nanos = 4 * SECOND;
-/// How long after a link or a member is back its segments may still be hidden.
-const RESTORING: Nanos = 10 * SECOND;
+/// A complete answer goes by reports younger than this, so it may go by a link state that has been
+/// replaced for so long.
+const REPORT_AGE: Nanos = 33 * SECOND / 10;
+/// A replaced root counts for 5 s after its grace, and what it vouched for takes up to 5 s to save.
+const OLD_ROOT: Nanos = 10 * SECOND;
 /// How much later than its effect a revocation may be dated.
 const NEWS: Nanos = 3 * SECOND;
 /// How far behind the others a line may come, on a machine that is overloaded.
@@ -72,11 +75,14 @@ impl Shelves {
         let shelf = key.and_then(|key| self.saved.get(&key));
         let due =
             |(_, kept): &(&String, &Kept)| kept.since < start && t + BEFORE_EXPIRY < kept.expiry;
+        // Only for a link state from before the history is the replica's word taken.
+        let was_down_all_along =
+            |end| down.contains(&end) && self.revocations.periods_down(end).is_empty();
         for (id, kept) in shelf.into_iter().flatten().filter(due) {
             if segments.contains(id) {
                 tally.checked += 1;
                 self.served.entry(replica.clone()).or_default().insert(id.clone(), start);
-            } else if !kept.ends().any(|end| down.contains(&end)) {
+            } else if !kept.ends().any(was_down_all_along) {
                 let (replica, id, kept) = (replica.clone(), id.clone(), kept.clone());
                 let missing =
                     Missing { start, end: t, replica, answer_size: segments.len(), id, kept };
@@ -97,21 +103,18 @@ impl Shelves {
     }
 
     fn revoked(&self, world: &World, Missing { start, end, id, kept, .. }: &Missing) -> bool {
-        let since = start.saturating_sub(RESTORING);
+        let since = start.saturating_sub(REPORT_AGE);
         let mut down = kept.ends().flat_map(|end| self.revocations.periods_down(end));
         let declared_down = down.any(|down| down.start <= end + NEWS && since <= down.end);
-        let cut = |exit: &Exit| {
-            world.faults_in(since..*end).any(|fault| fault.event.links.contains(&exit.link))
-        };
         // A rollover hides a segment until its signers have new certificates, or for good if
         // their keys are replaced.
         let distrusted = world.faults.iter().any(|fault| {
             fault.event.rollover.is_some_and(|Rollover { domain, grace, new_keys }| {
-                let hidden_from =
-                    if new_keys { kept.since.saturating_sub(RESTORING) } else { since };
+                let hidden_from = if new_keys { kept.since } else { *start };
                 let signs =
                     |exit: &Exit| [exit.from, exit.to].iter().any(|end| end.0.domain() == domain);
-                (hidden_from.saturating_sub(grace)..=*end).contains(&fault.during.start)
+                (hidden_from.saturating_sub(grace.saturating_add(OLD_ROOT))..=*end)
+                    .contains(&fault.during.start)
                     && kept.path.iter().any(signs)
             })
         });
@@ -123,7 +126,7 @@ impl Shelves {
         // A ban ends a segment for good. What is saved after its lifting counts again.
         let held_for = kept.since.saturating_sub(NEWS)..*end;
         let banned = kept.ends().any(|end| self.revocations.was_banned(end.0, held_for.clone()));
-        withdrawn || banned || declared_down || distrusted || kept.path.iter().any(cut)
+        withdrawn || banned || declared_down || distrusted
     }
 
     /// All that is known of a missing segment, with times from the start of the lookup.

@@ -97,6 +97,19 @@ fn revoked_excluded_5s_is_broken_by_an_answer_that_still_holds_the_link() {
 }
 
 #[test]
+fn a_cut_from_outside_must_leave_lookups_for_as_long_as_it_was_seen() {
+    let offered_until = |seen| {
+        let cut = json!({"type": "outside", "links": [0], "harm": "cut"});
+        let probe = |holds: &[usize]| json!({"by": "checker", "about": [0], "holds": holds});
+        (History::new().with(20_000, cut).lookup(25_100, 25_110, probe(&[])))
+            .lookup(26_000, 26_010, probe(&[0]))
+            .with(26_250, json!({"type": "outside_end", "index": 0, "seen": at(seen)}))
+    };
+    offered_until(26_000).keeps("revoked_excluded_5s");
+    offered_until(26_020).breaks("revoked_excluded_5s");
+}
+
+#[test]
 fn a_pause_from_outside_excuses_only_its_own_replica_and_time() {
     let silent_at = |start, paused: &str| {
         History::new()

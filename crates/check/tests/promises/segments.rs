@@ -27,7 +27,9 @@ fn saved_segments_stay_is_broken_by_a_whole_answer_without_the_segment() {
     let missing = |history: History| history.lookup(12_000, 12_010, whole(&["cd"]));
     missing(saved(&[0, 1])).breaks("saved_segments_stay");
 
-    // Partial, expired, withdrawn, declared down, and cut.
+    missing(saved(&[0, 1]).cut()).breaks("saved_segments_stay");
+
+    // Partial, expired, withdrawn, and declared down.
     for excused in [
         saved(&[0, 1]).lookup(12_000, 12_010, json!({})),
         saved(&[0, 1]).lookup(29_000, 29_010, whole(&[])),
@@ -39,7 +41,6 @@ fn saved_segments_stay_is_broken_by_a_whole_answer_without_the_segment() {
             12_010,
             json!({"complete_for": {"core": 2}, "down": [["1-1", 2]]}),
         ),
-        missing(saved(&[0, 1]).cut()),
     ] {
         excused.keeps("saved_segments_stay");
     }
@@ -81,6 +82,19 @@ fn a_link_state_that_only_one_replica_held_excuses_for_a_moment() {
     overtaken(600).breaks("saved_segments_stay");
     overtaken(20_000).breaks("saved_segments_stay");
     left_out().with(500, state(2, &[1])).with(600, state(1, &[])).keeps("saved_segments_stay");
+}
+
+#[test]
+fn a_link_that_is_signed_up_excuses_no_longer_than_a_report_counts() {
+    let state = |down: &[u16]| json!({"type": "link_state", "network": "2-1", "down": down});
+    let up_at = |ms, answer| {
+        saved(&[0, 1]).with(2000, state(&[1])).with(ms, state(&[])).lookup(12_000, 12_010, answer)
+    };
+    let whole = json!({"complete_for": {"core": 2}});
+    up_at(8_700, whole.clone()).keeps("saved_segments_stay");
+    up_at(8_600, whole).breaks("saved_segments_stay");
+    let behind = json!({"complete_for": {"core": 2}, "down": [["2-1", 1]]});
+    up_at(8_600, behind).breaks("saved_segments_stay");
 }
 
 #[test]

@@ -237,6 +237,7 @@ impl Load {
         self.with(|collector| {
             news.into_iter().for_each(|(t, fact)| collector.record(t, fact));
             collector.outside_told(asked);
+            self.show_cuts(collector);
         });
     }
 

@@ -21,11 +21,14 @@ pub struct Watchlist {
     /// The shelves that hold a sampled segment, with those segments' ids.
     shelves: BTreeMap<(Name, Shelf), BTreeSet<String>>,
     /// The events in force.
-    events: BTreeMap<usize, Event>,
+    events: BTreeMap<EventId, Event>,
     news: Vec<Watch>,
     next_spot_check: Nanos,
     rng: Rng,
 }
+
+/// An event's number, and whether it is from outside the scenario.
+type EventId = (usize, bool);
 
 /// One question, to be put to one replica again and again.
 #[derive(Clone, Debug)]
@@ -36,7 +39,7 @@ pub struct Watch {
     /// The cut links that it is about.
     pub about: Vec<usize>,
     /// It is asked at least once, and for as long as this event lasts.
-    pub during: Option<usize>,
+    pub during: Option<EventId>,
     /// Or else from and until these times.
     pub period: (Nanos, Nanos),
 }
@@ -80,15 +83,10 @@ impl Watchlist {
                     .or_default()
                     .insert(saved.segment.clone());
             }
-            Fact::Event(event) => self.began(t, event),
-            Fact::Undo { index } => {
-                let Some(event) = self.events.remove(index) else { return };
-                self.watch_replicas(
-                    event.stopped.iter().chain(&event.impaired),
-                    None,
-                    (t, t + AFTER_RETURN),
-                );
-            }
+            Fact::Event(event) => self.began(t, (event.index, false), event),
+            Fact::Outside(event) => self.began(t, (event.index, true), event),
+            Fact::Undo { index } => self.ended(t, (*index, false)),
+            Fact::OutsideEnd { index, .. } => self.ended(t, (*index, true)),
             _ => {}
         }
     }
@@ -114,9 +112,9 @@ impl Watchlist {
         std::mem::take(&mut self.news)
     }
 
-    /// Whether the event at `index` is in force.
-    pub fn lasts(&self, index: usize) -> bool {
-        self.events.contains_key(&index)
+    /// Whether the event is in force.
+    pub fn lasts(&self, id: EventId) -> bool {
+        self.events.contains_key(&id)
     }
 
     /// The links that are cut now.
@@ -135,10 +133,16 @@ impl Watchlist {
         own.flat_map(|(_, segments)| segments.iter().cloned()).collect()
     }
 
-    fn began(&mut self, t: Nanos, event: &Event) {
-        self.events.insert(event.index, event.clone());
+    fn ended(&mut self, t: Nanos, id: EventId) {
+        let Some(event) = self.events.remove(&id) else { return };
+        let back = event.stopped.iter().chain(&event.impaired);
+        self.watch_replicas(back, None, (t, t + AFTER_RETURN));
+    }
+
+    fn began(&mut self, t: Nanos, id: EventId, event: &Event) {
+        self.events.insert(id, event.clone());
         if event.action != "lie" {
-            self.watch_replicas(event.impaired.iter(), Some(event.index), (t, t));
+            self.watch_replicas(event.impaired.iter(), Some(id), (t, t));
         }
         if event.harm == Harm::Cut {
             for &link in event.links.iter().take(MAX_LINKS) {
@@ -155,7 +159,7 @@ impl Watchlist {
                         .take(3)
                         .map(|network| (network, self.set_with(far_end, link, network))),
                 );
-                self.watch(questions, vec![link], Some(event.index), (t, t));
+                self.watch(questions, vec![link], Some(id), (t, t));
             }
         }
         if let Some(rollover) = event.rollover {
@@ -209,7 +213,7 @@ impl Watchlist {
         &mut self,
         questions: Vec<(IsdAs, SetName)>,
         about: Vec<usize>,
-        during: Option<usize>,
+        during: Option<EventId>,
         period: (Nanos, Nanos),
     ) {
         for (network, set) in questions {
@@ -232,7 +236,7 @@ impl Watchlist {
     fn watch_replicas<'a>(
         &mut self,
         names: impl Iterator<Item = &'a String>,
-        during: Option<usize>,
+        during: Option<EventId>,
         period: (Nanos, Nanos),
     ) {
         let names: BTreeSet<&String> = names.collect();

@@ -69,6 +69,14 @@ fn a_run_does_not_blame_the_network_for_faults_played_beside_it() {
     }
 }
 
+#[test]
+fn a_run_asks_for_a_link_that_was_cut_beside_it() {
+    let lab = Lab::up(SMALL);
+    let load = "duration_s: 10\nload: {messages_per_s: 100, peers_per_endpoint: 4}";
+    let report = lab.play_while(load, || lab.fault(r#"{do: cut, link: "1-ff00:0:110#1"}"#));
+    assert!(report["promises"]["revoked_excluded_5s"]["checked"].as_u64() > Some(0));
+}
+
 /// Runs `test` with a network, and so a firewall and routes, of its own. What it starts shares them.
 pub fn in_own_network(test: fn()) {
     let thread = thread::Builder::new().name(thread::current().name().unwrap_or("").into());
