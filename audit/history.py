@@ -3,6 +3,7 @@
 import json
 import math
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -24,7 +25,7 @@ _CROSSING = re.compile(r'"crossing","from":([^]]*)[^h]*header":"([^"]*)')
 
 
 def read(paths: list[Path], events: list[Event]) -> Iterator[Entry]:
-    """`events` are the scenario's, in its order, and then any surge. A machine has one history."""
+    """`events` are the scenario's, in its order, and then any surge."""
     reader = _Reader(events)
     for path in paths:
         reader.paths.clear()
@@ -53,6 +54,16 @@ def _shelf(shelf: str | dict[str, object]) -> str:
     return shelf if isinstance(shelf, str) else "".join(f"{k}:{v}" for k, v in shelf.items())
 
 
+def _times_down(network: str, states: list[tuple[float, list[int]]]) -> Iterator[Revoked]:
+    """The states are in their signer's order, which need not be that of the history's lines."""
+    down: dict[int, float] = {}
+    for at, interfaces in [*states, (math.inf, [])]:
+        for interface in down.keys() - set(interfaces):
+            yield Revoked([f"{network}#{interface}"], down.pop(interface), at)
+        for interface in interfaces:
+            down.setdefault(interface, at)
+
+
 class _Reader:
     def __init__(self, events: list[Event]) -> None:
         self.paths: dict[int, list[str]] = {}
@@ -63,8 +74,8 @@ class _Reader:
         self._messages: dict[str, Message] = {}
         self._exits: dict[str, list[str]] = {}
         self._withdrawn: list[tuple[str, float]] = []
-        self._numbers: dict[str, int] = {}
-        self._down: dict[str, dict[str, Revoked]] = {}
+        self._link_states: dict[str, dict[int, tuple[float, list[int]]]] = defaultdict(dict)
+        """By network and number: when it was first stored, and the interfaces that are down."""
 
     def take(self, line: Line, at: float) -> Iterator[Entry]:
         match line["type"]:
@@ -93,10 +104,11 @@ class _Reader:
                 yield Saved(line["network"], shelf, exits, at, expiry, line["replicas"])
             case "withdrawn":
                 self._withdrawn.append((line["segment"], at))
-            case "link_state" if self._is_news(line):
-                yield from self._link_state(line["network"], line["down"], at)
+            case "link_state":
+                states, state = self._link_states[line["network"]], (at, line["down"])
+                states[line["number"]] = min(state, states.get(line["number"], state))
             case "start":
-                self._time_0 = at
+                self._time_0 = self._time_0 or at
             case "event":
                 self._played[line["index"]] = min(at, self._played.get(line["index"], at))
 
@@ -105,6 +117,8 @@ class _Reader:
         for segment, at in self._withdrawn:
             if segment in self._exits:
                 yield Revoked(self._exits[segment], at, math.inf)
+        for network, states in self._link_states.items():
+            yield from _times_down(network, [states[number] for number in sorted(states)])
         for index, at in self._played.items():
             event = self._events[index]
             yield event.as_fault(at, at, at + event.for_s)
@@ -125,19 +139,3 @@ class _Reader:
             message.sent_at.append(at)
         else:
             message.outcome, message.end = line["type"], at
-
-    def _is_news(self, link_state: Line) -> bool:
-        """Every replica reports each link state, so an older one may follow a newer."""
-        newest = self._numbers.get(link_state["network"], 0)
-        number: int = link_state.get("number", newest + 1)
-        self._numbers[link_state["network"]] = max(newest, number)
-        return number > newest
-
-    def _link_state(self, network: str, interfaces: list[int], at: float) -> Iterator[Revoked]:
-        down = self._down.setdefault(network, {})
-        now = {f"{network}#{interface}" for interface in interfaces}
-        for end in down.keys() - now:
-            down.pop(end).end = at
-        for end in now - down.keys():
-            down[end] = Revoked([end], at, math.inf)
-            yield down[end]

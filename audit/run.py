@@ -2,7 +2,6 @@
 
 import random
 import signal
-import subprocess
 import threading
 import time
 import traceback
@@ -10,12 +9,13 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from audit import condense, machine
+from audit import machine
 from audit.clients import alarms, checkup, grants, messages, paths, revocation, severed, tunnel
 from audit.clients.base import Bench
 from audit.clients.lookups import Prober
 from audit.clients.payments import Payments
 from audit.lab import Lab
+from audit.load import Load
 from audit.record import Recorder, Trouble
 from audit.schedule import Event
 from audit.workspace import Choices, Workspace
@@ -29,17 +29,21 @@ def run(binary: Path, workspace: Workspace, choices: Choices) -> None:
     lab = Lab(binary, workspace.scenario, workspace.lab)
     canaries = machine.start_canaries(workspace.folder, [n.pid_file for n in lab.nodes.values()])
     bench = Bench(lab, topology, Recorder(workspace.record), workspace.folder)
+    load = None
     try:
         if choices.no_wait:
             lab.stop_batching()
-        load = _start_load(bench, workspace)
-        copier = condense.start(workspace.raw_history, workspace.folder / "load.history")
+        load = Load(binary, workspace)
+        bench.processes["lab/load"] = load.process
         _Play(bench, random.Random(choices.seed)).play(events, choices.duration_s)
-        if load.wait() not in (0, 1):
-            bench.recorder.add(Trouble(time.time(), "the load ended badly; see load.log"))
-        condense.finish(copier)
+        try:
+            load.finish()
+        except RuntimeError as error:
+            bench.recorder.add(Trouble(time.time(), str(error)))
     finally:
         bench.stop.set()
+        if load:
+            load.abort()
         for process in [*bench.processes.values(), *bench.visitors, *canaries]:
             process.terminate()
             process.send_signal(signal.SIGCONT)
@@ -47,21 +51,6 @@ def run(binary: Path, workspace: Workspace, choices: Choices) -> None:
     for log in [node.log for node in lab.nodes.values()] + list(workspace.folder.glob("*.log")):
         if log.exists() and "panicked" in log.read_text(errors="replace"):
             bench.recorder.add(Trouble(time.time(), f"a panic in {log}"))
-
-
-def _start_load(bench: Bench, workspace: Workspace) -> subprocess.Popen[str]:
-    """Starts the lab's own hosts, and returns at their time 0."""
-    command = [str(bench.lab.binary), "lab", "run", str(workspace.scenario)]
-    command += ["--dir", str(workspace.lab), "--history", str(workspace.raw_history)]
-    log = workspace.folder / "load.log"
-    with log.open("w") as output:
-        load = subprocess.Popen(command, stdout=output, stderr=output, text=True)
-    bench.processes["lab/load"] = load
-    while "time 0" not in log.read_text():
-        if load.poll() is not None:
-            raise RuntimeError(f"the load did not start: {log.read_text()[-500:]}")
-        time.sleep(0.1)
-    return load
 
 
 class _Play:

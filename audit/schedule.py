@@ -9,6 +9,12 @@ from audit.record import Fault
 from audit.topology import REPLICAS, Topology, domain_of, network_of
 
 SEGMENT_LIFETIME_S = 400
+EPILOGUE = f"""topology: network.topo
+duration_s: 5
+segment_lifetime_s: {SEGMENT_LIFETIME_S}
+load: {{messages_per_s: 0, peers_per_endpoint: 0}}
+"""
+"""A scenario with no load and no faults, as long as a revocation may be dated after its effect."""
 _CALM_END_S = 12
 _NEAR_S = 3
 _SURGE_S = 4

@@ -37,6 +37,10 @@ class Workspace:
         return self.folder / "scenario.yaml"
 
     @property
+    def epilogue(self) -> Path:
+        return self.folder / "epilogue.yaml"
+
+    @property
     def lab(self) -> Path:
         return self.folder / "lab"
 
@@ -67,6 +71,7 @@ class Workspace:
         (self.folder / "network.topo").write_text(network.as_topo())
         (self.folder / "events.json").write_text(json.dumps([asdict(e) for e in inside]))
         self.scenario.write_text(schedule.scenario(network, seed, duration_s, inside, flows))
+        self.epilogue.write_text(schedule.EPILOGUE)
         return network, [event for event in events if event not in inside]
 
     def case(self) -> Case:
