@@ -1,6 +1,6 @@
 //! A replica's port, crowded by clients that ask nothing or read nothing, and called by the wrong version.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -65,5 +65,31 @@ fn a_host_on_another_version_is_named() {
     TcpStream::connect(lab.node(REPLICA, "grpc")).unwrap().write_all(b"tessa\x01").unwrap();
     eventually(4, "an alarm names the version", || {
         lab.page(REPLICA, "/health").unwrap().contains("speaks version 1 of the control protocol")
+    });
+}
+
+#[test]
+fn a_sibling_on_another_version_is_named() {
+    let sized = |bytes: &[u8]| [&(bytes.len() as u16).to_be_bytes(), bytes].concat();
+    // TLS 1.3, X25519 and a share, two kinds of signature, raw public keys, and the old protocol.
+    let extensions = [
+        (43, vec![2, 3, 4]),
+        (10, sized(&[0, 29])),
+        (51, sized(&[vec![0, 29], sized(&[9; 32])].concat())),
+        (13, sized(&[8, 7, 4, 3])),
+        (19, vec![1, 2]),
+        (20, vec![1, 2]),
+        (16, sized(b"\x0ftessa-sibling/1")),
+    ];
+    let extensions = extensions.map(|(kind, data)| [vec![0, kind], sized(&data)].concat()).concat();
+    let hello = [&[3, 3][..], &[0; 33], &sized(&[0x13, 1]), &[1, 0], &sized(&extensions)].concat();
+    let record = [vec![22, 3, 1], sized(&[vec![1, 0], sized(&hello)].concat())].concat();
+
+    let lab = Lab::up(PAIR);
+    eventually(20, "an alarm", || {
+        let mut sibling = TcpStream::connect(lab.node(REPLICA, "grpc")).unwrap();
+        sibling.write_all(&record).unwrap();
+        _ = sibling.read_to_end(&mut Vec::new());
+        lab.page(REPLICA, "/health").unwrap().contains("speaks another version")
     });
 }

@@ -8,6 +8,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tessa_config::Member;
 use tessa_underlay::{Bundling, HostSocket};
+use tessa_wire::{Header, HopKey, RawPath, ScionAddr, bfd, protocol};
 
 use crate::harness::{Lab, PAIR, Run, assert_all_delivered, eventually, skipped};
 use crate::outside_faults::{in_own_network, works};
@@ -158,4 +159,33 @@ fn a_cut_link_is_withdrawn_in_time_whatever_one_ends_bfd_intervals() {
         lab.metric(CORE, "tessa_interfaces_up") == 0.0 && has_alarm(&lab, CORE, "has fallen silent")
     });
     eventually(5, "no path has it", || lab.paths("1-1", "1-2").is_empty());
+}
+
+#[test]
+fn a_slow_neighbour_that_answers_no_poll_is_named() {
+    let lab = Lab::up(PAIR);
+    lab.signal(BANK, Signal::SIGKILL);
+    let [core, bank] = [("1-1", "a_addr"), ("1-2", "b_addr")].map(|(network, end)| {
+        let addr: SocketAddr = lab.manifest["links"][0][end].as_str().unwrap().parse().unwrap();
+        (ScionAddr::new(network.parse().unwrap(), addr), addr)
+    });
+    let control = bfd::Control {
+        diagnostic: 0,
+        state: bfd::State::Init,
+        poll: false,
+        is_final: false,
+        detect_mult: 3,
+        my_discriminator: 1,
+        your_discriminator: 1,
+        desired_min_tx_us: 60_000_000,
+        required_min_rx_us: 60_000_000,
+    };
+    let (path, mut keepalive) = (RawPath::one_hop(&HopKey::new([0; 16]), 1, 0, 0), Vec::new());
+    Header::new(bank.0, core.0, &path).write(&mut keepalive, protocol::BFD, |it| control.write(it));
+    eventually(20, "the link is down", || has_alarm(&lab, CORE, "is down"));
+    let socket = UdpSocket::bind(bank.1).unwrap();
+    eventually(20, "an alarm", || {
+        socket.send_to(&keepalive, core.1).unwrap();
+        has_alarm(&lab, CORE, "keepalives only every 60s and answers no BFD poll")
+    });
 }
