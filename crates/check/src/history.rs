@@ -110,6 +110,8 @@ pub enum Fact {
     },
     /// A domain has shut a member out, or `lifted` that. The latest decision holds.
     Ban { network: Name, decided_at: Nanos, lifted: bool },
+    /// A domain has revoked one of a member's keys.
+    KeyRevoked { network: Name, decided_at: Nanos },
     /// An event of the scenario began.
     Event(Box<Event>),
     /// The event at this position of the scenario was undone.

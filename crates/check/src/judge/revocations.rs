@@ -1,6 +1,6 @@
-//! The withdrawals, link states and bans that replicas have stored, and when.
+//! The withdrawals, link states, bans and revocations of keys that replicas have stored, and when.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use crate::graph::{End, Name};
@@ -17,6 +17,8 @@ pub(crate) struct Revocations {
     newest: HashMap<Name, u64>,
     /// By member and time, each decision: whether it lifted a ban.
     bans: BTreeMap<(Name, Nanos), bool>,
+    /// Whose key was revoked, and when.
+    keys: BTreeSet<(Name, Nanos)>,
 }
 
 /// The first that was heard of one withdrawal.
@@ -72,6 +74,15 @@ impl Revocations {
             }
         }
         false
+    }
+
+    pub fn key_revoked(&mut self, network: Name, decided_at: Nanos) {
+        self.keys.insert((network, decided_at));
+    }
+
+    /// Whether a key of the member was revoked in `period`.
+    pub fn lost_a_key(&self, network: Name, period: Range<Nanos>) -> bool {
+        self.keys.iter().any(|(whose, at)| *whose == network && period.contains(at))
     }
 
     pub fn withdrawals_of(&self, segment: &str) -> &[Withdrawal] {

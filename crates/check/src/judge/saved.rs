@@ -44,8 +44,8 @@ const BEFORE_EXPIRY: Nanos = 4 * SECOND;
 /// A complete answer goes by reports younger than this, so it may go by a link state that has been
 /// replaced for so long.
 const REPORT_AGE: Nanos = 33 * SECOND / 10;
-/// A replaced root counts for 5 s after its grace, and what it vouched for takes up to 5 s to save.
-const OLD_ROOT: Nanos = 10 * SECOND;
+/// A replaced root or a revoked key counts for 5 s more, and a segment takes up to 5 s to save.
+const OLD_KEY: Nanos = 10 * SECOND;
 /// How much later than its effect a revocation may be dated.
 const NEWS: Nanos = 3 * SECOND;
 /// How far behind the others a line may come, on a machine that is overloaded.
@@ -113,7 +113,7 @@ impl Shelves {
                 let hidden_from = if new_keys { kept.since } else { *start };
                 let signs =
                     |exit: &Exit| [exit.from, exit.to].iter().any(|end| end.0.domain() == domain);
-                (hidden_from.saturating_sub(grace.saturating_add(OLD_ROOT))..=*end)
+                (hidden_from.saturating_sub(grace.saturating_add(OLD_KEY))..=*end)
                     .contains(&fault.during.start)
                     && kept.path.iter().any(signs)
             })
@@ -126,7 +126,9 @@ impl Shelves {
         // A ban ends a segment for good. What is saved after its lifting counts again.
         let held_for = kept.since.saturating_sub(NEWS)..*end;
         let banned = kept.ends().any(|end| self.revocations.was_banned(end.0, held_for.clone()));
-        withdrawn || banned || declared_down || distrusted
+        let signed_with_it = kept.since.saturating_sub(OLD_KEY)..*end;
+        let lost_key = |end: End| self.revocations.lost_a_key(end.0, signed_with_it.clone());
+        withdrawn || banned || kept.ends().any(lost_key) || declared_down || distrusted
     }
 
     /// All that is known of a missing segment, with times from the start of the lookup.

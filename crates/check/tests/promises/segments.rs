@@ -75,6 +75,18 @@ fn a_ban_excuses_only_what_its_member_signed_and_was_saved_before_the_lifting() 
 }
 
 #[test]
+fn a_revoked_key_excuses_only_what_its_member_can_have_signed_with_it() {
+    let revoked = |network: &str, decided_at: u64| {
+        let line = json!({"type": "key_revoked", "network": network, "decided_at": decided_at});
+        left_out().with(12_100, line)
+    };
+    revoked("2-1", at(11_000)).keeps("saved_segments_stay");
+    revoked("2-1", at(1000) - 10_000_000_001).breaks("saved_segments_stay");
+    revoked("2-1", at(12_050)).breaks("saved_segments_stay");
+    revoked("3-1", at(11_000)).breaks("saved_segments_stay");
+}
+
+#[test]
 fn a_link_state_that_only_one_replica_held_excuses_for_a_moment() {
     let state = |number: u64, down: &[u16]| json!({"type": "link_state", "network": "2-1", "number": number, "down": down});
     let overtaken = |ms| left_out().with(500, state(2, &[])).with(ms, state(1, &[1]));

@@ -1,4 +1,4 @@
-//! Copies TRCs, certificates and bans from a few replicas into the history.
+//! Copies TRCs, certificates, bans and revocations of keys from a few replicas into the history.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -85,6 +85,10 @@ impl News {
                 Decision { subject: Subject::Member(member), decided_at, lifted, .. } => Some((
                     now(),
                     Fact::Ban { network: Name(member.0), decided_at: decided_at.0, lifted },
+                )),
+                Decision { subject: Subject::Key(member, _), decided_at, .. } => Some((
+                    now(),
+                    Fact::KeyRevoked { network: Name(member.0), decided_at: decided_at.0 },
                 )),
                 _ => None,
             }));
