@@ -17,9 +17,12 @@ With `--no-wait`, on a shared machine with a load of 70 to 290. None lost or dou
 | Near 9181ccf | 12001, `--rich --heavy 100` | 30 | 1 | Memory: replicas 23%, routers 15.4%, gateways 21%, tunnels 55%. Its last 7 minutes ran beside a full CI run |
 | 3b22ad8, with one heap in tunnels | 14002 | 30 | 1 | Tunnels' memory, 15.3%. Replicas grew by 3% |
 
-**The missing segments are not explained for certain.** That run's record was deleted by mistake, and its summary shows three of the 334. All three cross the link
-`2-ff00:2:3#4`, and lie within 1.2 s, in a stall. They are at least 42 s into the check-up, while the lab's history, from which the audit learns of link states, ends 20 s
-into it. A link that was signed down then would be left out of answers rightly, and the audit could not know. A real loss is not ruled out.
+The missing segments were judged after the lab's history had ended, where the audit saw no revocation ([STO-59](bugs/sto-59-audit-outlasted-the-history.md)).
+Seed 14003 was repeated twice before that was mended, with 19 stalls and with 862. Both kept that rule, and exited with 3.
+
+The six late messages of the quieter repeat were not the machine's fault. Their host had restarted while all replicas were dead, and as those came back, one of its cores lost its
+majority. Played alone, that gives the host its first paths 3.6 s after the replicas' return, where it takes 1.5 to 2 s without the second fault. That keeps the 5 s that a lookup
+is promised, but not the 3 s that the audit asks. The rule stays.
 
 ## Since 0.2
 

@@ -48,6 +48,7 @@ No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 - The two expected failures `kn_20_…` gave way to tests of the history's new lines, `reply` and `paths`, which must pass.
 - Three tests of other promises had a message fail beside a cut from outside, which now breaks `failover_1s`. Their cut comes earlier, or leaves no path.
 - A hand-over that is late because its sender was paused was asserted to keep the promise, and is now asserted to break it.
+- So is a segment that is missing from a complete answer while its link is cut but not signed down.
 
 ## The sender's later mending
 

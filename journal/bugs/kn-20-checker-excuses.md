@@ -35,10 +35,11 @@ A model that did not write that change read it. It eases nothing, and the simula
 | A flow with no permitted path or a stopped end, and for 5 s after | B6 needs a cached path, and L6 gives a lookup 5 s |
 | A reply from a replica that is paused, or not yet listening | It does not run. One that is only starved is not excused |
 | Up to 2 s between asking and hearing, if the replica kept its own limit | L5 counts from the reading. The rest is the asker's wait for a processor |
-| Too few paths within 5 s of a fault, or over a link repaired in the last 37 s | L6 and L4 |
-| A segment missing with under 4 s to live, or within 10 s of its link's repair | Clocks may differ by 2 s (S7), and the lab cannot tell when each replica heard of the repair. The 10 s are no promise's |
-
-Lookups are not probed after a cut from outside, so B7 is judged only for a scenario's own cuts.
+| Too few paths within 5 s of a fault | L6 |
+| Too few paths without a link that failed twice in a minute, while it is listed as down, and 5 s more; 37 s after its repair at most | L4 and L6 |
+| A segment missing with under 4 s to live | Servers stop 2 s early, by a clock that may be 2 s ahead (S7) |
+| A segment missing within 3.3 s of its link's signed "up" | A complete answer may go by a report of that age (L2) |
+| A segment saved up to 10 s after its signer's root or key ended | That counts for 5 s more (T6, T8), and a save may take 5 s (S1) |
 
 ## What a second reader found weaker
 
@@ -48,4 +49,18 @@ An independent model tester found two cases that these changes let through. Both
 - `record/check.py` judged no delay where it saw no fault, so a slow message just after one was no longer timed.
 
 The reader also found two new excuses wider than their promises. Any pause of a replica excused a reply however late; its time now runs from the pause's end.
-`enough_paths` leaves out a link for 37 s after any fault, though L4 holds down only one that fails twice in a minute. That is still so.
+`enough_paths` leaves out a link for 37 s after any fault, though L4 holds down only one that fails twice in a minute.
+
+## The last three gaps
+
+| The lab | Now | Test |
+| --- | --- | --- |
+| Made no lookups for a fault from outside, and judged none | It asks as for its own events. An answer counts if the cut was still seen after it | `a_cut_from_outside_must_leave_lookups…`, `a_run_asks_for_a_link_that_was_cut_beside_it` |
+| Excused a missing segment during any fault on its link and for 10 s after, or for as long as the replica said that the link was down | Only a signed "down" excuses, until 3.3 s after the "up" | `a_link_that_is_signed_up_excuses_no_longer…` |
+| Counted no path over a link for 37 s after any fault, however slight | As in the table above | `only_a_link_that_failed_twice…`, `a_slightly_harmed_link…` |
+
+On the history of a 12-minute audit, the stricter rule missed 16 of 398,557 segments, and the old one 15. All were signed with a key that had just been
+revoked, of which the lab was not told. The history now has a line for that (`a_revoked_key_excuses_only…`).
+
+**Cost.** More lookups of the lab's own around faults from outside. An earlier `lab check` refuses a history with a `key_revoked` line.
+**Left.** The lab cannot know of a firewall's cut.
