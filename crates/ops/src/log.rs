@@ -12,7 +12,6 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{fmt, panic, thread};
 
-use nix::sys::signal::{SigSet, Signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::Writer;
@@ -208,8 +207,6 @@ impl Log {
     }
 
     fn write_to(&self, mut sink: Sink<impl Write>) {
-        // A file at the limit on its size then fails like a full disk.
-        _ = SigSet::from(Signal::SIGXFSZ).thread_block();
         let mut queue = self.queue();
         loop {
             while let Some(line) = queue.lines.front().cloned() {

@@ -5,6 +5,7 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::Parser;
+use nix::sys::signal::{SigSet, Signal};
 
 /// A SCION-compatible, path-aware network for settlement messages.
 #[derive(Parser)]
@@ -15,6 +16,8 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    // Every thread inherits this, so a file at the limit on its size fails like a full disk.
+    _ = SigSet::from(Signal::SIGXFSZ).thread_block();
     tessa_ops::Build { version: env!("CARGO_PKG_VERSION"), commit: env!("TESSA_COMMIT") }.declare();
     let code = Cli::parse().command.run().unwrap_or_else(|error| {
         tessa_ops::note!("tessa: {error:#}");
