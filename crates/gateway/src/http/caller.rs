@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use tessa_clock::Deadline;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::sleep;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{sleep, timeout};
 
 use super::arrival::Dated;
 use crate::tcp;
@@ -26,6 +26,8 @@ const FRESH: Duration = Duration::from_millis(500);
 const TURNAROUND: Duration = Duration::from_millis(10);
 /// How often the kernel is asked what became of the early byte. It has no event for that.
 const RECHECK: Duration = Duration::from_millis(2);
+/// A client that has all of its replies, and has sent nothing for so long, has finished writing.
+const QUIET: Duration = Duration::from_millis(250);
 /// How every reply starts.
 const EARLY: &[u8] = b"H";
 
@@ -71,6 +73,24 @@ impl Caller {
                 return Ok(!is_there);
             }
             sleep(RECHECK).await;
+        }
+    }
+
+    /// Ends the connection once the client has its replies. A close on unread requests would be a reset,
+    /// which discards them (RFC 9112, section 9.6).
+    pub async fn see_off(mut self) -> io::Result<()> {
+        let mut unread = vec![0; 16 << 10];
+        self.shutdown().await?;
+        loop {
+            match timeout(QUIET, self.read(&mut unread)).await {
+                Ok(read) => {
+                    if read? == 0 {
+                        return Ok(());
+                    }
+                }
+                Err(_) if tcp::unacknowledged(&self.line().socket)? == 0 => return Ok(()),
+                Err(_) => {}
+            }
         }
     }
 
@@ -170,9 +190,7 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::Shutdown;
 
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
-    use tokio::time::timeout;
 
     use super::super::arrival::{Arrival, Moment};
     use super::*;
@@ -228,6 +246,22 @@ mod tests {
         client.write_all(b"POST").unwrap();
         while timeout(2 * FRESH, caller.write(&[0; 1 << 20])).await.is_ok() {}
         assert!(!has_left(&caller).await);
+    }
+
+    #[tokio::test]
+    async fn a_client_with_unread_requests_gets_all_of_its_replies_however_late_it_reads() {
+        let (mut client, mut caller) = held_up().await;
+        client.write_all(b"POST").unwrap();
+        let mut written = 0;
+        while let Ok(len) = timeout(QUIET, caller.write(&[0; 1 << 20])).await {
+            written += len.unwrap();
+        }
+        let reading = tokio::task::spawn_blocking(move || {
+            std::thread::sleep(3 * QUIET);
+            client.read_to_end(&mut Vec::new()).unwrap()
+        });
+        caller.see_off().await.unwrap();
+        assert_eq!(reading.await.unwrap(), written);
     }
 
     #[tokio::test]

@@ -222,5 +222,8 @@ async fn converse(
     if let Some(error) = ended.err().filter(hyper::Error::is_parse) {
         record_unreadable(gateway, &error).await;
     }
+    if is_admitted.load(Relaxed) {
+        let _ = timeout(BODY_TIMEOUT, caller.see_off()).await;
+    }
     Ok(())
 }
