@@ -68,6 +68,9 @@ const ALARM_AFTER: Duration = Duration::from_secs(10);
 
 /// Certificates that have ended are kept this long after the wall clock was set.
 const CLOCK_DOUBTED_FOR: Duration = Duration::from_secs(600);
+/// The least time between two fresh subscriptions for a clock that was set, so that a host hears its
+/// replicas however often that happens.
+const RESUBSCRIBE_GAP: Duration = Duration::from_secs(1);
 
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +107,8 @@ pub struct Directory {
     /// The two clocks as they stood when the routes' timers were set.
     clocks: Now,
     clock_doubted_until: Mono,
+    resubscribe_at: Mono,
+    may_resubscribe_from: Mono,
     /// The trust store's generation, when it was last acted on.
     generation: u64,
     /// Each domain's first TRC, when it was last looked at.
@@ -164,6 +169,8 @@ impl Directory {
             next_sweep: now.mono,
             clocks: now,
             clock_doubted_until: now.mono,
+            resubscribe_at: Mono::NEVER,
+            may_resubscribe_from: now.mono,
             generation,
             doubts,
             reminders: Reminders::default(),
@@ -386,7 +393,8 @@ impl Directory {
     pub fn poll(&mut self, now: Now) -> Mono {
         self.host.work.on_late(now.mono - self.deadline, now.mono);
         self.follow_clock(now);
-        let mut deadline = self.follow_trust(now).min(self.follow_links(now));
+        let mut deadline =
+            self.follow_trust(now).min(self.follow_links(now)).min(self.resubscribe_at);
         let Host { trust, work, refreshes, .. } = &mut self.host;
         let before = self.verifier.signatures_checked();
         deadline = deadline.min(self.fetcher.client.verify(&mut self.verifier, trust, work, now));
@@ -484,6 +492,11 @@ impl Directory {
             }
             self.clock_doubted_until = now.mono + CLOCK_DOUBTED_FOR;
             self.host.trust.on_clock_set();
+            self.resubscribe_at = self.may_resubscribe_from;
+        }
+        if self.resubscribe_at <= now.mono {
+            self.resubscribe_at = Mono::NEVER;
+            self.may_resubscribe_from = now.mono + RESUBSCRIBE_GAP;
             self.subscribe_afresh(now);
         }
         self.host.trust.keep_ended(now.mono < self.clock_doubted_until, now.wall);
