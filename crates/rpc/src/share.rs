@@ -1,31 +1,28 @@
 //! Who gives way when something that others can fill is full.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 /// The least seat of the largest holder.
 ///
 /// A holder is named by steps that lead away from us, such as the links of a path or the bytes of
 /// an address, and at each step the branch with the most seats is taken. So a party that goes by
 /// many names beyond its own branch takes nothing from the other branches. Of equal branches, the
-/// one with the least seat gives way.
+/// one with the least seat gives way. Seats that come in the order of their holders take one pass a fork.
 pub fn gives_way<'a, Step: Ord + 'a, Seat: Ord + Copy>(
     seats: impl IntoIterator<Item = (&'a [Step], Seat)>,
 ) -> Option<Seat> {
     let mut seats: Vec<_> = seats.into_iter().collect();
-    let mut depth = 0;
+    seats.sort_by_key(|&(holder, _)| holder);
+    let least = |branch: &[(&[Step], Seat)]| branch.iter().map(|&(_, seat)| seat).min();
+    let mut branch = &seats[..];
     loop {
-        let mut branches = BTreeMap::new();
-        for &(holder, seat) in &seats {
-            let (count, least) = branches.entry(holder.get(depth)).or_insert((0, Reverse(seat)));
-            (*count, *least) = (*count + 1, Reverse(seat).max(*least));
+        let (first, last) = (branch.first()?.0, branch.last()?.0);
+        if first == last {
+            return least(branch);
         }
-        let (step, (count, Reverse(least))) = branches.into_iter().max_by_key(|&(_, size)| size)?;
-        if step.is_none() || count == 1 {
-            return Some(least);
-        }
-        seats.retain(|(holder, _)| holder.get(depth) == step);
-        depth += 1;
+        let fork = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+        let branches = branch.chunk_by(|a, b| a.0.get(fork) == b.0.get(fork));
+        branch = branches.max_by_key(|it| (it.len(), Reverse(least(it))))?;
     }
 }
 

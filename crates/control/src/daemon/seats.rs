@@ -34,11 +34,13 @@ pub(super) struct Seats {
 
 struct Pool {
     limit: usize,
-    taken: RefCell<BTreeMap<u64, Rc<Occupant>>>,
+    taken: RefCell<BTreeMap<Place, Rc<Occupant>>>,
 }
 
+/// A connection's address, and then its number: the order that [`gives_way`] is quickest with.
+type Place = ([u8; 16], u64);
+
 struct Occupant {
-    octets: [u8; 16],
     heard: Cell<u64>,
     backlog: Arc<Backlog>,
     displaced: (Notify, Cell<Displaced>),
@@ -56,7 +58,7 @@ pub(super) enum Displaced {
 /// One connection's place, until it is dropped.
 pub(super) struct Seat<'a> {
     seats: &'a Seats,
-    number: u64,
+    place: Place,
     occupant: Rc<Occupant>,
 }
 
@@ -84,13 +86,12 @@ impl Seats {
         };
         let number = self.tick();
         let occupant = Rc::new(Occupant {
-            octets,
             heard: Cell::new(number),
             backlog: Backlog::within(&self.backlogs),
             displaced: Default::default(),
         });
-        self.silent.seat(number, occupant.clone());
-        Seat { seats: self, number, occupant }
+        self.silent.seat((octets, number), occupant.clone());
+        Seat { seats: self, place: (octets, number), occupant }
     }
 
     /// Keeps the clients' backlogs within their common bound. It never returns.
@@ -122,20 +123,20 @@ impl Seats {
 }
 
 impl Pool {
-    fn seat(&self, number: u64, occupant: Rc<Occupant>) {
+    fn seat(&self, place: Place, occupant: Rc<Occupant>) {
         let mut taken = self.taken.borrow_mut();
-        taken.insert(number, occupant);
+        taken.insert(place, occupant);
         if taken.len() > self.limit {
-            let seats =
-                taken.iter().map(|(&number, it)| (&it.octets[..], (it.heard.get(), number)));
-            if let Some(loser) = gives_way(seats).and_then(|(_, number)| taken.remove(&number)) {
+            let seats = taken.iter().map(|(place, it)| (&place.0[..], (it.heard.get(), place)));
+            let loser = gives_way(seats).map(|(_, &place)| place);
+            if let Some(loser) = loser.and_then(|place| taken.remove(&place)) {
                 loser.displace(Displaced::TooMany);
             }
         }
     }
 
-    fn leave(&self, number: u64) -> Option<Rc<Occupant>> {
-        self.taken.borrow_mut().remove(&number)
+    fn leave(&self, place: Place) -> Option<Rc<Occupant>> {
+        self.taken.borrow_mut().remove(&place)
     }
 }
 
@@ -155,15 +156,15 @@ impl Seat<'_> {
     /// A whole request has arrived.
     pub fn heard(&self) {
         self.occupant.heard.set(self.seats.tick());
-        if let Some(occupant) = self.seats.silent.leave(self.number) {
-            self.seats.clients.seat(self.number, occupant);
+        if let Some(occupant) = self.seats.silent.leave(self.place) {
+            self.seats.clients.seat(self.place, occupant);
         }
     }
 
     /// The connection needs no seat any more.
     pub fn leave(&self) {
-        self.seats.silent.leave(self.number);
-        self.seats.clients.leave(self.number);
+        self.seats.silent.leave(self.place);
+        self.seats.clients.leave(self.place);
     }
 
     /// Returns once the connection has to make room.
