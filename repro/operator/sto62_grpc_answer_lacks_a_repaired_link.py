@@ -1,0 +1,33 @@
+"""STO-62: long after a link's repair, a gRPC answer lacks its saved segment and is not marked partial.
+
+A stock daemon keeps that answer for 5 minutes. Control: nobody has asked while the link was down.
+"""
+
+import time
+
+from harness import CONTROL, Network, main, need, verdict, wait
+
+from rig.segments import ANY_CORE, ask
+
+
+def script():
+    net = Network()
+    house, bank, shop = net.member("house"), net.member("bank"), net.member("shop")
+    _, other, line = net.link(house, bank), net.link(house, shop), net.link(house, shop)
+    net.enrol().start()
+    wait("both segments", lambda: len(ask(house.replicas[0].addr, ANY_CORE, shop.ia, True).segments) == 2)
+    net.cut(line)
+    time.sleep(7)
+    if not CONTROL:
+        need(ask(bank.replicas[0].addr, ANY_CORE, shop.ia, False).segments == {(other,)}, "no answer during the cut")
+    net.mend(line)
+    wait("the repair", lambda: not any(it.replicas[0].status()["links_down"] for it in net.members))
+    time.sleep(15)
+    answer = ask(bank.replicas[0].addr, ANY_CORE, shop.ia, False)
+    verdict(
+        answer.whole and (line,) not in answer.segments and f"15 s after link {line} was signed up: {answer}",
+        f"the answer is {answer}",
+    )
+
+
+main(script)
