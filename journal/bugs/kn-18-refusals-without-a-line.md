@@ -13,7 +13,7 @@
 - **What is left: networks after a power cut.** A list is true only if each new path is stored before a packet takes it. A write can take as
   long as the disk likes, and a failover has 1 s (B6), so a failover cannot wait for it. Paths that are noted without waiting may be incomplete, and nothing
   tells when. The networks of all cached paths, noted at the start, are not those used, and a lookup may add more. So after a power cut no fix is possible.
-  A page is also given up once its message has been answered, so a kill while the disk hangs can leave null too. The receiver's line has the networks that brought the message.
+  The receiver's line has the networks that brought the message.
 - **Test.** `one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for`,
   `each_message_has_one_line_at_each_end_even_after_a_crash` (which asked for null before), `a_line_gets_all_of_its_paths_or_none`.
   `known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full` is expected to fail.

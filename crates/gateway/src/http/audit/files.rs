@@ -13,8 +13,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::Serialize;
+use tessa_endpoint::Witness;
 
 use super::disk::{Disk, Handle, Mode, if_found};
 use super::log::{self, Entries, Log, Mark};
@@ -43,6 +45,8 @@ struct Entry {
     number: u64,
     line: Vec<u8>,
     is_final: bool,
+    /// It keeps the message's paths until the log has this line.
+    witness: Option<Arc<dyn Witness>>,
 }
 
 impl Entry {
@@ -57,7 +61,14 @@ impl Batch {
         let mut line = Vec::with_capacity(USUAL_LINE_BYTES);
         serde_json::to_writer(&mut line, record).expect("a record is plain data");
         line.push(b'\n');
-        self.0.push(Entry { number, line, is_final });
+        self.0.push(Entry { number, line, is_final, witness: None });
+    }
+
+    /// Keeps `witness` for as long as the line that was added last.
+    pub fn hold(&mut self, witness: Option<Arc<dyn Witness>>) {
+        if let Some(entry) = self.0.last_mut() {
+            entry.witness = witness;
+        }
     }
 }
 

@@ -106,26 +106,33 @@ impl Audit {
         };
         let trails = self.trails.as_ref().filter(|_| record.networks.is_none());
         let witness = trails.map(|trails| trails.begin(&record.id));
-        let verdict = match self.wait(self.write(number, &record, false), begin_by).await {
-            Ok(()) => attempt(witness.clone()).await,
-            Err(why) => Verdict::not_sent(why),
-        };
+        let (verdict, witness) =
+            match self.wait(self.write(number, &record, false, None), begin_by).await {
+                Ok(()) => (attempt(witness.clone()).await, witness),
+                Err(why) => (Verdict::not_sent(why), None),
+            };
         record.settle(verdict.clone());
-        self.conclude(number, &record, tell_by).await;
+        self.conclude(number, &record, witness, tell_by).await;
         verdict
     }
 
     /// Records a request that never became a message.
     pub(super) async fn refused(&self, record: Record) {
         if let Some((number, record)) = self.shared.admit(record) {
-            self.conclude(number, &record, None).await;
+            self.conclude(number, &record, None, None).await;
         }
     }
 
-    async fn conclude(&self, number: u64, record: &Record, tell_by: Option<Deadline>) {
+    async fn conclude(
+        &self,
+        number: u64,
+        record: &Record,
+        witness: Option<Arc<dyn Witness>>,
+        tell_by: Option<Deadline>,
+    ) {
         let patience = Deadline::after(PATIENCE);
         let until = tell_by.map_or(patience, |tell_by| tell_by.min(patience));
-        let _ = self.wait(self.write(number, record, true), until).await;
+        let _ = self.wait(self.write(number, record, true, witness), until).await;
     }
 
     /// Whether a client that was not admitted may have a line now.
@@ -140,6 +147,7 @@ impl Audit {
         number: u64,
         record: &Record,
         is_final: bool,
+        witness: Option<Arc<dyn Witness>>,
     ) -> impl Future<Output = Result<(), String>> + use<> {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static LANE: usize = THREADS.fetch_add(1, Relaxed) % LANES);
@@ -152,6 +160,7 @@ impl Audit {
             Gathering::default()
         });
         gathering.batch.add(number, record, is_final);
+        gathering.batch.hold(witness);
         let written = Arc::clone(&gathering.written);
         async move { written.wait().await.clone() }
     }

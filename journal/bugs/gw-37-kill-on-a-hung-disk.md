@@ -1,0 +1,7 @@
+# GW-37: A kill while the audit disk hung still left lines without networks
+
+- **Found by** an independent model tester, who tried the second fix of [KN-18](kn-18-refusals-without-a-line.md).
+- **Showed as** null for every delivered payment, after a disk had hung for 4 s and the gateway was killed.
+- **Cause.** A message gave up its page once its client had been answered, though the log did not have its final line.
+- **Fix.** The final line holds the page until the log has it.
+- **Test.** `repro/gateway/gw37_*`.
