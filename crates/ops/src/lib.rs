@@ -5,6 +5,7 @@ mod http;
 mod log;
 mod memory;
 mod snapshot;
+mod stdio;
 mod version;
 
 pub use histogram::Histogram;
@@ -12,6 +13,7 @@ pub use http::{Page, Pages, get, serve};
 pub use log::{Output, flush_logs, init_logs, print_logs, write_note};
 pub use memory::{Trimmer, map_large_blocks};
 pub use snapshot::{Snapshot, metric_sum};
+pub use stdio::{Blocking, stderr, stdout, write_blocking};
 pub use version::Build;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};

@@ -5,9 +5,7 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{fmt, panic, thread};
@@ -17,7 +15,7 @@ use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 
-use crate::{Build, Snapshot};
+use crate::{Build, Snapshot, stderr, stdout};
 
 const MAX_WAITING_BYTES: usize = 1 << 20;
 /// How long a program that is about to end waits for its log.
@@ -42,7 +40,7 @@ pub fn write_note(text: fmt::Arguments<'_>) {
     let text = text.to_string().into_bytes();
     match LOG.get() {
         Some(log) => log.push(text),
-        None => drop(io::stderr().write_all(&text)),
+        None => drop(stderr().write_all(&text)),
     }
 }
 
@@ -51,7 +49,7 @@ pub fn write_note(text: fmt::Arguments<'_>) {
 ///
 /// `TESSA_LOG` names the least level shown; the default is `info`.
 pub fn init_logs() {
-    let log = LOG.get_or_init(|| Log::start(io::stderr(), Overflow::Drop));
+    let log = LOG.get_or_init(|| Log::start(stderr(), Overflow::Drop));
     // The usual hook would wait for the log's reader, and the process would never end.
     panic::set_hook(Box::new(|panic| {
         note!("thread '{}' {panic}", thread::current().name().unwrap_or_default());
@@ -66,7 +64,7 @@ pub fn init_logs() {
 
 /// Like [`init_logs`], for a command whose log is its result: it keeps to its reader's pace.
 pub fn print_logs() {
-    subscribe(io::stderr);
+    subscribe(stderr);
 }
 
 /// Waits for the log to be written, but only for a moment.
@@ -83,10 +81,8 @@ pub struct Output(Arc<Log>);
 
 impl Output {
     /// Starts its thread.
-    pub fn start() -> io::Result<Output> {
-        // `Stdout` would keep the rest of a short write, and call it written.
-        let unbuffered = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        Ok(Output(Log::start(unbuffered, Overflow::Divert)))
+    pub fn start() -> Output {
+        Output(Log::start(stdout(), Overflow::Divert))
     }
 
     /// Adds a line.
@@ -108,7 +104,7 @@ impl Output {
 
 /// Waits for the reader of standard error, so no queue's limit applies.
 fn divert(line: &[u8], why: &str) -> io::Result<()> {
-    io::stderr().write_all(diverted(line, why).as_bytes())
+    stderr().write_all(diverted(line, why).as_bytes())
 }
 
 fn diverted(line: &[u8], why: &str) -> String {

@@ -1,6 +1,6 @@
 //! `tessa doctor`: names what is wrong with a member.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -21,7 +21,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let findings = tessa_doctor::examine(&args.net)?;
     let healthy = findings.iter().all(|finding| finding.cause == Cause::Note);
-    let mut out = io::stdout();
+    let mut out = tessa_ops::stdout();
     if args.json {
         writeln!(out, "{:#}", json!({"healthy": healthy, "findings": findings}))?;
     } else {

@@ -1,6 +1,6 @@
 //! `tessa gateway`: messages over HTTP.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -78,7 +78,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn print_last(lines: Vec<u8>) {
     let (done, printed) = mpsc::channel();
     tessa_ops::flush_logs();
-    std::thread::spawn(move || done.send(io::stderr().write_all(&lines)));
+    std::thread::spawn(move || done.send(tessa_ops::stderr().write_all(&lines)));
     let _ = printed.recv_timeout(Duration::from_secs(5));
 }
 

@@ -82,7 +82,7 @@ impl Command {
 
 /// Prints a listing, of which the reader may want only the start.
 fn print(text: &str) -> io::Result<()> {
-    match io::stdout().write_all(text.as_bytes()) {
+    match tessa_ops::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         written => written,
     }

@@ -53,7 +53,7 @@ pub struct Target {
 /// Exits with 1 if there is no path, or no request was answered.
 pub fn run(args: Args) -> Result<ExitCode> {
     let Some(mut pinger) = args.target.open()? else { return Ok(ExitCode::FAILURE) };
-    let (mut out, mut round_trips) = (std::io::stdout(), Vec::new());
+    let (mut out, mut round_trips) = (tessa_ops::stdout(), Vec::new());
     for number in 1..=args.count {
         let began = Instant::now();
         let answer = pinger.ping(args.size.into(), args.target.timeout)?;
@@ -93,7 +93,7 @@ impl Target {
         let path = (paths.get(usize::from(self.path) - 1)).with_context(|| {
             format!("--path is {}, but there are {} paths", self.path, paths.len())
         })?;
-        writeln!(std::io::stdout(), "To {dst} over {path}")?;
+        writeln!(tessa_ops::stdout(), "To {dst} over {path}")?;
         Ok(Some(Pinger::open(&member, self.dst, path)?))
     }
 }

@@ -37,13 +37,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let inbox = args.out.map(open).transpose()?;
     tessa_ops::init_logs();
-    let output = Output::start()?;
+    let output = Output::start();
     let waiting = output.clone();
     let interrupt = Interrupt::catch(2, move || waiting.give_up())?;
     let result = block_on(async {
         let options = EndpointOptions { allow: args.allow, ..Default::default() };
         let endpoint = args.host.endpoint(options).await?;
-        writeln!(io::stdout(), "{}", endpoint.address())?;
+        writeln!(tessa_ops::stdout(), "{}", endpoint.address())?;
         let result = receive(&endpoint, inbox, &output, args.count, interrupt).await;
         endpoint.close().await;
         result
@@ -94,11 +94,11 @@ fn save(inbox: &mut Inbox, output: &Output, pending: Pending) -> bool {
 fn show(pending: Pending) -> io::Result<bool> {
     let line = line(&pending.message, &preview(&pending.message.body)) + "\n";
     let begun = cutoff::before(pending.permit().hand_over_by, io::stdout(), |out| {
-        Ok(nix::unistd::write(out, line.as_bytes())?)
+        tessa_ops::write_blocking(out, line.as_bytes())
     });
     match begun {
         Ok(written) => {
-            io::stdout().write_all(&line.as_bytes()[written..])?;
+            tessa_ops::stdout().write_all(&line.as_bytes()[written..])?;
             pending.acknowledge();
             Ok(true)
         }

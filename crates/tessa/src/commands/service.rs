@@ -50,7 +50,8 @@ impl ServiceArgs {
         });
         let pages = pages.transpose()?.map(|addr| addr.to_string());
         let lines = addresses.iter().cloned().chain(pages);
-        Ok(io::stdout().write_all(lines.map(|line| line + "\n").collect::<String>().as_bytes())?)
+        Ok(tessa_ops::stdout()
+            .write_all(lines.map(|line| line + "\n").collect::<String>().as_bytes())?)
     }
 
     /// What reads the policy again, and gives it to a station.

@@ -20,7 +20,7 @@ pub fn run(Args { target }: Args) -> anyhow::Result<ExitCode> {
     while let Some(answer) = pinger.trace(asked, target.timeout)? {
         asked += 1;
         all_answered &= matches!(answer, Answer::Interface(..));
-        writeln!(std::io::stdout(), "{asked:>3}  {}", describe(answer))?;
+        writeln!(tessa_ops::stdout(), "{asked:>3}  {}", describe(answer))?;
     }
     Ok(if all_answered { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

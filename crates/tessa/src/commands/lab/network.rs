@@ -38,7 +38,11 @@ pub fn up(args: UpArgs) -> Result<()> {
     if !args.hold {
         lab.release()?;
     }
-    writeln!(io::stdout(), "The lab is up. {} lists what runs.", lab.dir.manifest().display())?;
+    writeln!(
+        tessa_ops::stdout(),
+        "The lab is up. {} lists what runs.",
+        lab.dir.manifest().display()
+    )?;
     if args.hold {
         io::copy(&mut io::stdin(), &mut io::sink())?;
     }
@@ -67,7 +71,7 @@ pub fn status(dir: &Path) -> Result<()> {
 pub fn fault(event: &str, dir: &Path) -> Result<()> {
     let lab = Lab::attach(dir)?;
     let event = Event::parse(event, &lab.layout.topology)?;
-    Ok(writeln!(io::stdout(), "{}", events::play_now(&lab, &event)?)?)
+    Ok(writeln!(tessa_ops::stdout(), "{}", events::play_now(&lab, &event)?)?)
 }
 
 pub fn start(node: &str, dir: &Path) -> Result<()> {

@@ -1,7 +1,7 @@
 //! `tessa lab run`, `plan`, `report` and `check`: playing a scenario on one machine or on many.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -112,7 +112,7 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
     let Some(path) = part_file else { return conclude(vec![part], &args.output) };
     part.save(path)?;
     writeln!(
-        io::stdout(),
+        tessa_ops::stdout(),
         "This machine's part is in {}; merge all with `tessa lab report`.",
         path.display()
     )?;
@@ -126,7 +126,7 @@ pub fn plan(args: PlanArgs) -> Result<()> {
     let fleet =
         Fleet { names: args.machines, cores: args.cores, speeds: args.speeds, sites: args.sites };
     let plan = tessa_lab::plan::write(&scenario, &fleet, underlay, &args.dir.path)?;
-    Ok(write!(io::stdout(), "{plan}")?)
+    Ok(write!(tessa_ops::stdout(), "{plan}")?)
 }
 
 pub fn report(args: ReportArgs) -> Result<ExitCode> {
@@ -135,7 +135,7 @@ pub fn report(args: ReportArgs) -> Result<ExitCode> {
 
 pub fn check(histories: &[PathBuf]) -> Result<ExitCode> {
     let promises = report::check_histories(histories)?;
-    write!(io::stdout(), "{}", report::promises_text(&promises))?;
+    write!(tessa_ops::stdout(), "{}", report::promises_text(&promises))?;
     Ok(if promises.held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -148,7 +148,7 @@ fn conclude(parts: Vec<Part>, output: &Output) -> Result<ExitCode> {
         fs::write(path, report.html())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    write!(io::stdout(), "\n{report}")?;
+    write!(tessa_ops::stdout(), "\n{report}")?;
     Ok(if report.promises_held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
