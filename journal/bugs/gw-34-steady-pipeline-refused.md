@@ -4,7 +4,7 @@
 - **Showed as** 6 to 9% of payments "not sent", and a few unknown, for a client that kept over 64 KB under way on one connection. There was no fault. 0.2 paid them all.
 - **Cause.** The fix of GW-1 dated waiting requests by the last moment at which the socket was empty, and this one never was.
 - **Fix.** Each look at the socket notes how many bytes have come. A byte is dated by the last look at which it had not.
-- **Considered.** That alone would date as fresh what had waited in the client's kernel, behind a closed window, while the gateway was stalled. So any time
-  past 250 ms between two looks counts against every byte until the socket has been empty.
-- **Cost.** A pipeline of over 64 KB whose payments often take more than 250 ms gathers that time, and has a window's worth refused once it makes up a timeout.
-- **Test.** `repro/gateway/gw34_*`, and `a_steady_pipeline_is_dated_by_its_depth_and_a_stall_counts_against_what_follows`.
+- **A wrong step.** That alone dates as fresh what has waited behind a shut window. The first version guarded only against a stalled gateway, and
+  caused [GW-38](gw-38-batch-paid-late.md).
+- **What is left.** A client that keeps more than a quarter of the socket's buffer unread is refused as before. The gateway cannot tell it from one whose requests are old.
+- **Test.** `repro/gateway/gw34_*`, and `a_pipeline_is_dated_by_its_depth_until_its_window_may_have_shut`.

@@ -39,14 +39,28 @@ fn has(socket: &impl AsFd, event: PollFlags) -> io::Result<bool> {
 
 /// The connection's counters and ages (tcp(7)).
 pub(crate) fn info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
-    let (fd, mut len) =
-        (socket.as_fd().as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
-    // SAFETY: the structure holds only integers, and the kernel writes at most `len` bytes of it.
+    // SAFETY: the structure holds only integers.
+    unsafe { option(socket, libc::IPPROTO_TCP, libc::TCP_INFO) }
+}
+
+/// Whether so much is unread that the window may have been shut before the last read. The kernel does
+/// not shut it while half of the buffer is free.
+pub(crate) fn is_crowded(socket: &impl AsFd) -> io::Result<bool> {
+    // SAFETY: these are integers. They are the first two of `SK_MEMINFO_*`.
+    let [used, size]: [u32; 2] = unsafe { option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) }?;
+    Ok(used > size / 4)
+}
+
+/// # Safety
+///
+/// Any bytes must be a valid `T`.
+unsafe fn option<T>(socket: &impl AsFd, level: libc::c_int, name: libc::c_int) -> io::Result<T> {
+    let (fd, mut len) = (socket.as_fd().as_raw_fd(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes.
     unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let place = (&raw mut info).cast();
-        Errno::result(libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len))?;
-        Ok(info)
+        let mut value: T = std::mem::zeroed();
+        Errno::result(libc::getsockopt(fd, level, name, (&raw mut value).cast(), &mut len))?;
+        Ok(value)
     }
 }
 

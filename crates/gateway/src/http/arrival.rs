@@ -27,6 +27,8 @@ pub(super) const PULSE: Duration = Duration::from_millis(100);
 /// Segments that came within so long of each other count as one. It is over two pulses, so that only a
 /// stall dates a request early, and within what the library leaves of `MAX_LATENESS`.
 const TOLERANCE: Duration = Duration::from_millis(250);
+/// What a client's socket is asked to hold. Requests that do not fit cannot be dated.
+pub(super) const SOCKET_BYTES: u32 = 1 << 20;
 /// The kernel's ages are exact to a tick, of which this is the longest.
 const TICK: Duration = Duration::from_millis(10);
 
@@ -91,27 +93,21 @@ pub(super) struct Dated {
 }
 
 /// Dates the bytes in a socket that is never empty, such as that of a client which pipelines.
-///
-/// While the socket is not read, its window may close, and requests then wait unseen in the client's
-/// kernel. So such time counts against every byte until the socket has been empty.
+#[derive(Default)]
 struct Sightings {
-    /// How many bytes had come at each look, and a time before which the client wrote no more.
+    /// How many bytes had come at each look since it was empty, and when that was.
     counts: VecDeque<(u64, Deadline)>,
-    looked: Deadline,
-    neglected: Duration,
+    /// Its window may have shut since. What had not come may then have waited in the client's kernel.
+    was_crowded: bool,
 }
 
 impl Sightings {
-    /// For a socket that is empty `at` that time.
-    fn new(at: Deadline) -> Sightings {
-        Sightings { counts: VecDeque::new(), looked: at, neglected: Duration::ZERO }
-    }
-
-    fn add(&mut self, received: u64, now: Deadline) {
-        self.neglected += (now - self.looked).saturating_sub(TOLERANCE);
-        self.looked = now;
-        self.counts.pop_back_if(|(count, _)| *count == received);
-        self.counts.push_back((received, now - self.neglected));
+    fn add(&mut self, received: u64, now: Deadline, is_crowded: bool) {
+        self.was_crowded |= is_crowded;
+        if !self.was_crowded {
+            self.counts.pop_back_if(|(count, _)| *count == received);
+            self.counts.push_back((received, now));
+        }
     }
 
     /// The earliest time for the byte at `offset`, if one is known. Offsets never go back.
@@ -128,7 +124,7 @@ impl Arrival {
     pub fn of(socket: TcpStream, opened: Moment) -> (Arrival, Dated) {
         let (arrival, registered) = (Arrival(Arc::new(Mutex::new(opened.at))), Deadline::now());
         let (empty, segments, bytes_read, is_waiting) = (opened, 0, 0, false);
-        let sightings = Sightings::new(opened.at);
+        let sightings = Sightings::default();
         (
             arrival.clone(),
             Dated {
@@ -162,13 +158,13 @@ impl Dated {
             self.segments = info.tcpi_data_segs_in;
             self.was_empty(now);
         } else {
-            self.sightings.add(info.tcpi_bytes_received, now.at);
+            self.sightings.add(info.tcpi_bytes_received, now.at, tcp::is_crowded(&self.socket)?);
         }
         Ok(if is_close { newest } else { earliest })
     }
 
     fn was_empty(&mut self, then: Moment) {
-        (self.empty, self.sightings) = (then, Sightings::new(then.at));
+        (self.empty, self.sightings) = (then, Sightings::default());
     }
 }
 
@@ -230,20 +226,13 @@ mod tests {
     const TURN: Duration = Duration::from_millis(30);
 
     #[test]
-    fn a_steady_pipeline_is_dated_by_its_depth_and_a_stall_counts_against_what_follows() {
-        let start = Deadline::now();
-        let (mut sightings, mut now) = (Sightings::new(start), start);
+    fn a_pipeline_is_dated_by_its_depth_until_its_window_may_have_shut() {
+        let (mut sightings, start) = (Sightings::default(), Deadline::now());
         // Each turn reads one byte, and 16 wait.
-        let mut age = |offset, gap| {
-            now = now + gap;
-            let earliest = sightings.before(offset).unwrap_or(start);
-            sightings.add(offset + 17, now);
-            now - earliest
-        };
-        (0..1000)
-            .for_each(|offset| assert_eq!(age(offset, TURN), TURN * (offset as u32 + 1).min(17)));
-        let stall = Duration::from_secs(10);
-        assert!(age(1000, stall) > stall);
-        (1001..1100).for_each(|offset| assert!(age(offset, TURN) > stall));
+        for turn in 0..200_u32 {
+            let lacked_it = turn.checked_sub(17).map(|it| start + TURN * it.min(99));
+            assert_eq!(sightings.before(turn.into()), lacked_it, "{turn}");
+            sightings.add((turn + 17).into(), start + TURN * turn, turn == 100);
+        }
     }
 }

@@ -28,6 +28,10 @@ const TURNAROUND: Duration = Duration::from_millis(10);
 const RECHECK: Duration = Duration::from_millis(2);
 /// A client that has all of its replies, and has sent nothing for so long, has finished writing.
 const QUIET: Duration = Duration::from_millis(250);
+/// How long it may go on writing.
+const LAST_WRITES: Duration = Duration::from_secs(1);
+/// A client is lost once a reply has been sent again so often in vain, which takes over a second.
+const MAX_RESENDS: u8 = 3;
 /// How every reply starts.
 const EARLY: &[u8] = b"H";
 
@@ -79,19 +83,17 @@ impl Caller {
     /// Ends the connection once the client has its replies. A close on unread requests would be a reset,
     /// which discards them (RFC 9112, section 9.6).
     pub async fn see_off(mut self) -> io::Result<()> {
-        let mut unread = vec![0; 16 << 10];
         self.shutdown().await?;
-        loop {
-            match timeout(QUIET, self.read(&mut unread)).await {
-                Ok(read) => {
-                    if read? == 0 {
-                        return Ok(());
-                    }
-                }
-                Err(_) if tcp::unacknowledged(&self.line().socket)? == 0 => return Ok(()),
-                Err(_) => {}
+        let (mut unread, mut until) = (vec![0; 16 << 10], Deadline::after(LAST_WRITES));
+        while !until.has_passed() {
+            let read = timeout(QUIET, self.read(&mut unread)).await.ok().transpose()?;
+            match (read, self.line().is_taking_replies()?) {
+                (Some(0), _) | (None, false) => break,
+                (_, true) => until = Deadline::after(LAST_WRITES),
+                (Some(_), false) => {}
             }
         }
+        Ok(())
     }
 
     fn line(&self) -> MutexGuard<'_, Line> {
@@ -133,6 +135,12 @@ impl Line {
                 SockRef::from(&self.socket).send(EARLY).map(|len| self.wrote(at, len)).is_ok();
         }
         Ok(may_have_ended)
+    }
+
+    /// Whether a client that is there has yet to acknowledge more than our end.
+    fn is_taking_replies(&self) -> io::Result<bool> {
+        Ok(tcp::unacknowledged(&self.socket)? > 1
+            && tcp::info(&self.socket)?.tcpi_retransmits < MAX_RESENDS)
     }
 
     fn wrote(&mut self, at: Deadline, len: usize) {
