@@ -20,7 +20,7 @@ pub struct Status {
     pub routes: Vec<RouteStatus>,
     /// The links that its messages keep off.
     pub avoided: Vec<AvoidedLink>,
-    /// What its operator must mend: a folder that it refuses, or replicas that it cannot follow.
+    /// What its operator must mend: a folder that it refuses, replicas that it cannot follow, or lost trust.
     pub alarms: Vec<String>,
 }
 

@@ -153,12 +153,17 @@ impl Membership {
         engine.set_signer(signer, now);
     }
 
-    pub fn alarms(&self, trust: &TrustStore, now: Mono) -> impl Iterator<Item = String> {
-        let refusal = self.refusal.as_ref().filter(|(since, _)| now - *since >= COPY_TIME);
+    pub fn alarms(&self, trust: &TrustStore, ip: IpAddr, now: Now) -> impl Iterator<Item = String> {
+        let refusal = self.refusal.as_ref().filter(|(since, _)| now.mono - *since >= COPY_TIME);
         let refusal = refusal.map(|(_, why)| {
             format!("this host's folder has changed, but the old configuration stays: {why}")
         });
         let unsaved = self.keeper.alarm(self.member.topology.isd_as, &self.credentials, trust);
-        refusal.into_iter().chain(unsaved)
+        let signed = self.signer(trust, now).sign(&[], &[], now.wall);
+        let untrusted = trust
+            .verify_for_host(ip, &signed, &[], now.wall)
+            .err()
+            .map(|why| format!("nobody trusts this host, unless its clock is wrong: {why}"));
+        refusal.into_iter().chain(unsaved).chain(untrusted)
     }
 }

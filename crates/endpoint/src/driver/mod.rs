@@ -269,7 +269,11 @@ impl Driver {
         let alarms = self
             .directory
             .alarms(now)
-            .chain(self.membership.alarms(self.directory.trust(), now.mono))
+            .chain(self.membership.alarms(
+                self.directory.trust(),
+                self.socket.local_addr().ip(),
+                now,
+            ))
             .collect();
         Status { alarms, ..self.engine.status(now) }
     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use tessa_endpoint::Host;
 
+use crate::harness::http::Gateway;
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, tessa};
 use crate::trust::{FIRST_CA, SECOND_CA, everywhere, lists, start_replicas, status};
 
@@ -120,6 +121,25 @@ fn a_rollover_with_new_keys_also_replaces_the_key_that_followed_a_revoked_one() 
     std::thread::sleep(tessa_trust::CHANGEOVER);
     eventually(15, "her third key is in use", || pays(&lab, &lab.net(ALICE), &bob.address));
     assert!(!pays(&lab, &second, &bob.address));
+}
+
+#[test]
+fn a_gateway_whose_grant_has_ended_or_is_revoked_says_so() {
+    let lab = Lab::up(SMALL);
+    let hosts = ["ended", "revoked"].map(|name| new_host(&lab, name));
+    let start =
+        |host| Gateway::of(from(host, &["gateway", "--listen", "127.0.0.1:0"]).background());
+    let [ended, revoked] = hosts.each_ref().map(|host| start(host));
+    let alarms = |it: &Gateway| it.page("/health").1.contains("nobody trusts this host");
+    eventually(10, "both are well", || {
+        [&ended, &revoked].iter().all(|it| it.page("/health").0 == 200)
+    });
+
+    grant(&lab, &hosts[0]).args(["--lifetime", "3s"]).succeeds();
+    lab.at(ALICE, &["pki", "host", "revoke"]).arg(hosts[1].with_extension("pub")).succeeds();
+    eventually(20, "both raise the alarm", || alarms(&ended) && alarms(&revoked));
+    grant(&lab, &hosts[0]).succeeds();
+    eventually(10, "a new grant ends it", || ended.page("/health").0 == 200);
 }
 
 #[test]
