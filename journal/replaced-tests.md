@@ -58,3 +58,21 @@ An independent model reader checked these.
 - `more_paths_are_asked_for_only_when_none_works` allows 6 requests, where it allowed 7.
 - **Weaker:** `Crowd` seed 3000227 had to pass, and is now an expected failure, as are seeds 4000878 and 4000694, which held before. On 2,500 new seeds, 11 broke,
   where 8 had. The one rule that mended the first [sent flows back to dead links](bugs/kn-1-8-9-several-faults.md).
+
+## The audit's history, and the lab's last excuses
+
+An independent model tester read the checkers' changes for [STO-59](bugs/sto-59-audit-outlasted-the-history.md) and [KN-20](bugs/kn-20-checker-excuses.md).
+
+| Change | Verdict |
+| --- | --- |
+| `audit/load.py`, `audit/history.py` | As strict. The rule is the same. It excuses more only by revocations that replicas stored, and it hears of more saves |
+| `exclusions.rs` | Stricter: a scenario's cuts are judged as before, and cuts from outside too |
+| `supply.rs` | Stricter: the links left out are a subset of the old ones. It takes any two faults for flapping, but only while the link is listed as down |
+| `saved.rs`, links | Stricter: a cut alone excuses nothing, and 10 s became 3.3 s. That is the protocol's age for reports. Promise 2 gives no such time, and was reworded to match |
+| `saved.rs`, revoked keys | **Weaker**, by a new excuse. The brief's "until revoked" covers it, but promise 2 listed no revoked key until the same commit. It is also wider than that: the line names no key, so it excuses a member's segments under its new key if they were saved within 10 s, for the rest of their life |
+
+**STO-59 explains why the audit could not judge, and not what happened.** The summary prints the earliest breaks, so all 334 came after the history's end, and none
+is evidence of a loss. But the first answer broke the rule once, where that link being down would break it 12 times on the record of a repeat. A withdrawal, which was
+as invisible, may fit better. A loss is neither shown nor ruled out.
+
+**Still wide, as before.** In the audit, a withdrawal excuses its route for good, whatever the version. On two shelves of that repeat, 38 of 434 live routes had been saved again and were not judged.
