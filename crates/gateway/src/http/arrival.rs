@@ -97,14 +97,22 @@ pub(super) struct Dated {
 struct Sightings {
     /// How many bytes had come at each look since it was empty, and when that was.
     counts: VecDeque<(u64, Deadline)>,
-    /// Its window may have shut since. What had not come may then have waited in the client's kernel.
-    was_crowded: bool,
+    /// When its window may last have been shut, while the client's kernel may still hold bytes back.
+    crowded_at: Option<Deadline>,
 }
 
 impl Sightings {
-    fn add(&mut self, received: u64, now: Deadline, is_crowded: bool) {
-        self.was_crowded |= is_crowded;
-        if !self.was_crowded {
+    /// The `newest` bytes came then. What an open window lets in comes within the `round_trip`.
+    fn add(
+        &mut self,
+        received: u64,
+        [newest, now]: [Deadline; 2],
+        is_crowded: bool,
+        round_trip: Duration,
+    ) {
+        let may_hold_back = |&at: &Deadline| now - at.max(newest) <= 2 * round_trip + TICK;
+        self.crowded_at = is_crowded.then_some(now).or(self.crowded_at).filter(may_hold_back);
+        if self.crowded_at.is_none() {
             self.counts.pop_back_if(|(count, _)| *count == received);
             self.counts.push_back((received, now));
         }
@@ -158,7 +166,9 @@ impl Dated {
             self.segments = info.tcpi_data_segs_in;
             self.was_empty(now);
         } else {
-            self.sightings.add(info.tcpi_bytes_received, now.at, tcp::is_crowded(&self.socket)?);
+            let (received, is_crowded) = (info.tcpi_bytes_received, tcp::is_crowded(&self.socket)?);
+            let round_trip = Duration::from_micros(info.tcpi_min_rtt.into());
+            self.sightings.add(received, [newest, now.at], is_crowded, round_trip);
         }
         Ok(if is_close { newest } else { earliest })
     }
@@ -232,7 +242,12 @@ mod tests {
         for turn in 0..200_u32 {
             let lacked_it = turn.checked_sub(17).map(|it| start + TURN * it.min(99));
             assert_eq!(sightings.before(turn.into()), lacked_it, "{turn}");
-            sightings.add((turn + 17).into(), start + TURN * turn, turn == 100);
+            sightings.add((turn + 17).into(), [start + TURN * turn; 2], turn == 100, TURN);
+        }
+        // Nothing more comes, which says nothing until two round trips have passed.
+        for (turn, lacked_it) in [(201, 99), (202, 202)] {
+            sightings.add(216, [199, turn].map(|it| start + TURN * it), false, TURN);
+            assert_eq!(sightings.before(216), Some(start + TURN * lacked_it));
         }
     }
 }
