@@ -13,6 +13,8 @@
 - **Test.** `a_peering_link_whose_ends_both_fell_silent_makes_no_new_path`; the simulator's `peering.rs`; `repro/store/sto13a`, which failed without the fix.
 - **Cost.** While such a link is down, one gRPC lookup in 10 s waits some 50 ms for each member above, and each signs its entries again. A member
   with peering links on its up segments makes one more call to its replica for each batch of such lookups.
-- **Left.** Only its signer can change an entry. While a member between has no running replica, or runs an earlier release, the segment is left out
-  and the answer is partial. If it is the client's last, it is served with the dead link, since the client would otherwise have no path at all.
-  A peering link that neither end has signed down, since the replicas of both are silent, is still listed.
+- **A link that nobody can sign away** stayed in paths: while a member between had no running replica or ran an earlier release, and the segment was
+  the client's last; or while the replicas of both ends were silent. The down segments that meet the served up segments at such a link are now
+  left out, and the answer is partial. Leaving out the last up segment would have cost the client every destination, and not just those behind the link.
+  Those may have no path meanwhile, and down answers that list peers take one more call to the replica.
+  Tests: `a_down_segment_is_left_out_only_while_…`, `a_peering_link_whose_ends_are_both_silent_is_not_in_both_halves`.

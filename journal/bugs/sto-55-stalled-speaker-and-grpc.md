@@ -1,5 +1,9 @@
-# STO-55: A stalled speaker puts a dead peering link back in gRPC answers (open)
+# STO-55: A stalled speaker put a dead peering link back in gRPC answers
 
-- **Found by** an independent model tester, who tried the fix of STO-13.
-- **Shows as** about a second of answers that list the link, and are not marked partial. Not traced, and no fix tried.
-- **Test.** `repro/run STO-55`, expected to fail.
+- **Found by** an independent model tester, who tried the fix of [STO-13](sto-13-dead-peering-link.md).
+- **Showed as** about a second of answers that listed the link, and were not marked partial.
+- **Cause.** Only a speaker can ask the parent for a copy, and a client's last segment was served as it was after 0.8 s, before a sibling had taken over.
+- **Fix.** For its last segment a client is told busy, for up to 4 s. After that the answer is partial, and STO-13's rule for down segments keeps the link out of paths.
+- **Not chosen.** Keeping copies for longer: the first question after a link's death finds none.
+- **Cost.** While a member above has no replica, the first lookups after 10 s without any are busy for 4 s.
+- **Test.** `the_last_segment_waits_for_a_sibling_to_take_over_from_a_paused_speaker`; `repro/run STO-55`, which also sees the busy replies.

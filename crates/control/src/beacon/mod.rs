@@ -35,6 +35,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_path::Segment;
+use tessa_path::set::SetKind;
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::beacon::{BeaconMessage, Wish};
 use tessa_proto::tessa::envelope::Body;
@@ -51,9 +52,9 @@ pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
 use self::share::Shares;
 use self::supply::Supply;
-pub(crate) use self::trim::ASK_AGAIN_AFTER;
 pub use self::trim::Trimmed;
 use self::trim::Trimmer;
+pub(crate) use self::trim::{ASK_AGAIN_AFTER, PATIENCE};
 use crate::context::{Cx, Event, Module, Sender};
 
 /// More segments take a round trip to the neighbours, and one to the speaker and its disk.
@@ -165,9 +166,12 @@ impl Beaconing {
         }
     }
 
-    /// These up segments without their dead peering links, once the members above have signed.
-    pub fn trim(&mut self, cx: &mut Cx, ups: &[Segment]) -> Option<Trimmed> {
-        self.trimmer.trim(cx, &self.local, ups)
+    /// A set's segments as they make no path over a dead peering link, once the members above have signed.
+    pub fn trim(&mut self, cx: &mut Cx, kind: SetKind, segments: &[Segment]) -> Option<Trimmed> {
+        match kind {
+            SetKind::Up => self.trimmer.ups(cx, &self.local, segments),
+            _ => self.trimmer.downs(cx, &self.local, segments),
+        }
     }
 
     /// Every replica keeps the wishes, so that a new speaker knows them. Returns whether it was news.

@@ -1,16 +1,18 @@
-//! Up segments without dead peering links, for stock clients.
+//! Answers of which a stock client can make no path over a dead peering link.
 //!
 //! Entries list every peering link, and link states say which are usable. A stock client gets none,
 //! so it is given a copy that is signed again from the entry that lists the link downwards. A path
 //! needs the link in two segments, so the client's own up segments are enough. No copy is stored.
+//! Where a link cannot be signed away, the down segments that list it are left out instead.
 //!
 //! Nobody remembers who has asked: whoever still lacks a copy asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
+use tessa_path::set::Standing;
 use tessa_path::{Extender, Segment, SegmentId};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_rpc::Peer;
@@ -18,13 +20,19 @@ use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::local::Local;
 use super::send;
+use crate::context::links::Verdict;
 use crate::context::{Cx, Sender};
+use crate::lookup::up_segments;
 
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
-/// Clients wait this long for the members above, who are then asked only this often.
-const PATIENCE: Duration = Duration::from_millis(800);
+/// Clients wait this long for the members above.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(800);
+/// The same if no segment would be left. By then a sibling has taken over from any speaker on the way.
+const TAKEOVER: Duration = Duration::from_secs(4);
 const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_COPIES: usize = 4_096;
+
+type End = (IsdAs, IfId);
 
 #[derive(Default)]
 pub(super) struct Trimmer {
@@ -35,51 +43,80 @@ pub(super) struct Trimmer {
 
 struct Copy {
     /// The links that it leaves out.
-    dead: Vec<(IsdAs, IfId)>,
+    dead: Vec<End>,
     segment: Option<Segment>,
     since: Mono,
+    /// When it was last found missing.
+    missed_at: Mono,
     ask_at: Mono,
 }
 
 /// What a stock client gets.
 pub struct Trimmed {
-    /// Its member's up segments, or copies of them.
+    /// The segments, or copies of them.
     pub segments: Vec<Segment>,
-    /// Some are left out, since a member on them does not sign.
+    /// Some are left out or lack their copy, since a member does not sign.
     pub is_partial: bool,
 }
 
 impl Trimmer {
     /// `None` means that copies are on their way.
-    pub fn trim(&mut self, cx: &mut Cx, local: &Local, ups: &[Segment]) -> Option<Trimmed> {
-        let (mut segments, mut is_awaited) = (Vec::new(), false);
+    pub fn ups(&mut self, cx: &mut Cx, local: &Local, ups: &[Segment]) -> Option<Trimmed> {
+        let (mut segments, mut missed_since) = (Vec::new(), None);
         for up in ups {
-            let is_sound = dead_links(cx, up).is_empty();
-            let copy = (!is_sound || is_outdated(cx, up)).then(|| self.copy(cx, local, up, true));
-            match copy.flatten().or_else(|| is_sound.then(|| up.clone())) {
+            let dead = dead_links(cx, up);
+            let wants_copy = !dead.is_empty() || is_outdated(cx, up);
+            let copy = wants_copy.then(|| self.copy(cx, local, (up, &dead), true)).flatten();
+            match copy.or_else(|| dead.is_empty().then(|| up.clone())) {
                 Some(segment) => segments.push(segment),
                 None => {
-                    let since = self.copies.get(&key(up)).map(|copy| copy.since);
-                    is_awaited |= since.is_some_and(|since| cx.now.mono < since + PATIENCE);
+                    missed_since = missed_since.max(self.copies.get(&key(up)).map(|it| it.since))
                 }
             }
         }
-        // One dead path among others does less harm than none at all.
-        if segments.is_empty() {
-            segments = ups.to_vec();
+        let is_partial = segments.len() < ups.len();
+        let (patience, segments) =
+            if segments.is_empty() { (TAKEOVER, ups.to_vec()) } else { (PATIENCE, segments) };
+        let is_awaited = missed_since.is_some_and(|since| cx.now.mono < since + patience);
+        (!is_awaited).then_some(Trimmed { segments, is_partial })
+    }
+
+    /// Leaves out those that meet an up segment, as it is served now, at a link that is not known to be up.
+    pub fn downs(&mut self, cx: &mut Cx, local: &Local, downs: &[Segment]) -> Option<Trimmed> {
+        let states = cx.store.link_states();
+        let mut doubtful = BTreeSet::from_iter(downs.iter().flat_map(peerings));
+        doubtful.retain(|&[a, b]| cx.links.verdict(states, a, b, cx.now.mono) != Verdict::Up);
+        let keep_those_met = |links: &mut BTreeSet<[End; 2]>, ups: &[Segment]| {
+            let listed = BTreeSet::from_iter(ups.iter().flat_map(peerings));
+            links.retain(|&[far, near]| listed.contains(&[near, far]));
+        };
+        if !doubtful.is_empty() {
+            let ups = up_segments(cx).filter(|up| {
+                up.hops().len() > 1
+                    && up.servable(cx.now.wall)
+                    && cx.links.segment_verdict(states, up, cx.now) == Verdict::Up
+                    && Standing::of(up, &cx.trust, cx.now.wall) <= Standing::Superseded
+            });
+            let ups = Vec::from_iter(ups.map(|up| Segment::clone(up)));
+            keep_those_met(&mut doubtful, &ups);
+            if !doubtful.is_empty() {
+                keep_those_met(&mut doubtful, &self.ups(cx, local, &ups)?.segments);
+            }
         }
-        (!is_awaited).then(|| Trimmed { is_partial: segments.len() < ups.len(), segments })
+        let is_clear = |down: &&Segment| peerings(down).all(|link| !doubtful.contains(&link));
+        let segments = downs.iter().filter(is_clear).cloned().collect();
+        Some(Trimmed { segments, is_partial: !doubtful.is_empty() })
     }
 
     /// A child or a sibling wants a copy of a segment that ends with this member's entry.
     pub fn on_wanted(&mut self, cx: &mut Cx, local: &Local, from: Sender, bytes: &Bytes) {
         let Ok(segment) = Segment::decode(bytes) else { return };
-        let is_sibling = matches!(from.peer, Peer::Sibling(_));
+        let (is_sibling, dead) = (matches!(from.peer, Peer::Sibling(_)), dead_links(cx, &segment));
         if segment.last() == cx.me
             && (is_sibling || from.interface == Some(segment.last_hop().egress))
-            && !dead_links(cx, &segment).is_empty()
+            && !dead.is_empty()
             && let Ok(segment) = cx.verifier.verify(&cx.trust, segment, cx.now.wall)
-            && let Some(copy) = self.copy(cx, local, &segment, !is_sibling)
+            && let Some(copy) = self.copy(cx, local, (&segment, &dead), !is_sibling)
         {
             send(cx, from.peer, Kind::Trimmed(copy.bytes().clone()));
         }
@@ -96,32 +133,47 @@ impl Trimmer {
         }
     }
 
-    /// The copy of a segment that ends with this member's entry. Only the speaker can ask the parent.
-    fn copy(&mut self, cx: &mut Cx, local: &Local, of: &Segment, relay: bool) -> Option<Segment> {
-        if let Some(copy) = &self.entry(cx, of)?.segment {
+    /// The copy, without its `dead` links, of a segment that ends with this member's entry. Only the
+    /// speaker can ask the parent.
+    fn copy(
+        &mut self,
+        cx: &mut Cx,
+        local: &Local,
+        (of, dead): (&Segment, &[End]),
+        relay: bool,
+    ) -> Option<Segment> {
+        if let Some(copy) = &self.entry(cx.now.mono, of, dead)?.segment {
             return Some(copy.clone());
         }
-        let above = of.head(of.hops().len() - 1).filter(|it| !dead_links(cx, it).is_empty());
+        let dead_above = Vec::from_iter(dead.iter().copied().filter(|end| end.0 != cx.me));
+        let above = of.head(of.hops().len() - 1).filter(|_| !dead_above.is_empty());
         let parent = Peer::Neighbour(of.last_hop().ingress);
         let base = match above {
             None => of.clone(),
-            Some(above) if cx.is_connected(parent) => self.ask(cx, &above, vec![parent])?,
+            Some(above) if cx.is_connected(parent) => {
+                self.ask(cx, (&above, &dead_above), vec![parent])?
+            }
             Some(_) if relay => {
                 let siblings = cx.connected().map(|it| it.peer);
                 let siblings = siblings.filter(|it| matches!(it, Peer::Sibling(_))).collect();
-                return self.ask(cx, of, siblings);
+                return self.ask(cx, (of, dead), siblings);
             }
             Some(_) => return None,
         };
         let copy = sign_again(cx, local, of, &base)?;
-        self.entry(cx, of)?.segment = Some(copy.clone());
+        self.copies.get_mut(&key(of))?.segment = Some(copy.clone());
         Some(copy)
     }
 
-    fn ask(&mut self, cx: &mut Cx, of: &Segment, peers: Vec<Peer>) -> Option<Segment> {
-        let (now, copy) = (cx.now.mono, self.entry(cx, of)?);
+    fn ask(
+        &mut self,
+        cx: &mut Cx,
+        (of, dead): (&Segment, &[End]),
+        peers: Vec<Peer>,
+    ) -> Option<Segment> {
+        let (now, copy) = (cx.now.mono, self.entry(cx.now.mono, of, dead)?);
         if copy.segment.is_none() && copy.ask_at <= now {
-            let is_new = now < copy.since + PATIENCE;
+            let is_new = now < copy.since + TAKEOVER;
             copy.ask_at = now + if is_new { ASK_AGAIN_AFTER / 2 } else { PATIENCE };
             peers.into_iter().for_each(|peer| send(cx, peer, Kind::Trim(of.bytes().clone())));
         }
@@ -129,16 +181,21 @@ impl Trimmer {
     }
 
     /// `None` if there is no room.
-    fn entry(&mut self, cx: &Cx, of: &Segment) -> Option<&mut Copy> {
-        let (now, dead) = (cx.now.mono, dead_links(cx, of));
-        let is_current = |copy: &Copy| now < copy.since + KEPT_FOR && copy.dead == dead;
+    fn entry(&mut self, now: Mono, of: &Segment, dead: &[End]) -> Option<&mut Copy> {
+        let is_current = |copy: &Copy| now < copy.missed_at + KEPT_FOR && copy.dead == dead;
         if !self.copies.get(&key(of)).is_some_and(is_current) {
             self.copies.remove(&key(of));
             if self.copies.len() < MAX_COPIES {
-                self.copies.insert(key(of), Copy { dead, segment: None, since: now, ask_at: now });
+                let dead = dead.to_vec();
+                let copy = Copy { dead, segment: None, since: now, missed_at: now, ask_at: now };
+                self.copies.insert(key(of), copy);
             }
         }
-        self.copies.get_mut(&key(of))
+        let copy = self.copies.get_mut(&key(of))?;
+        if copy.segment.is_none() {
+            copy.missed_at = now;
+        }
+        Some(copy)
     }
 
     /// Keys or links have changed, on which copies may rest.
@@ -149,7 +206,7 @@ impl Trimmer {
     pub fn sweep(&mut self, now: Mono) {
         if self.sweep_at <= now {
             self.sweep_at = now + KEPT_FOR;
-            self.copies.retain(|_, copy| now < copy.since + KEPT_FOR);
+            self.copies.retain(|_, copy| now < copy.missed_at + KEPT_FOR);
         }
     }
 }
@@ -159,17 +216,17 @@ fn key(segment: &Segment) -> (SegmentId, u32) {
 }
 
 /// Both ends of each peering link that it lists, the listing one first.
-fn peerings(segment: &Segment) -> impl Iterator<Item = [(IsdAs, IfId); 2]> {
+fn peerings(segment: &Segment) -> impl Iterator<Item = [End; 2]> {
     segment.hops().iter().enumerate().flat_map(move |(at, hop)| {
         segment.peers(at).map(move |peer| [(hop.isd_as, peer.ingress), (peer.isd_as, peer.remote)])
     })
 }
 
-fn is_dead(cx: &Cx, ends: &[(IsdAs, IfId); 2]) -> bool {
+fn is_dead(cx: &Cx, ends: &[End; 2]) -> bool {
     ends.iter().any(|&(member, id)| cx.store.link_states().is_down(member, id))
 }
 
-fn dead_links(cx: &Cx, segment: &Segment) -> Vec<(IsdAs, IfId)> {
+fn dead_links(cx: &Cx, segment: &Segment) -> Vec<End> {
     peerings(segment).filter(|ends| is_dead(cx, ends)).map(|ends| ends[0]).collect()
 }
 

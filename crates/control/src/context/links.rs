@@ -124,7 +124,7 @@ impl LinkView {
     }
 
     /// Judges the link between two (network, interface) ends.
-    fn verdict(
+    pub fn verdict(
         &self,
         states: &LinkStates,
         a: (IsdAs, IfId),

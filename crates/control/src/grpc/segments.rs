@@ -23,7 +23,7 @@ use tokio::time::{sleep, sleep_until};
 use super::MAX_CALLS;
 use super::call::{Call, Code, Status, frame};
 use crate::backlog::Backlog;
-use crate::beacon::ASK_AGAIN_AFTER;
+use crate::beacon::{ASK_AGAIN_AFTER, PATIENCE};
 use crate::handle::Handle;
 
 /// A connection forgets the sets and responses that it keeps once all keep this much together, or
@@ -33,8 +33,8 @@ const KEPT_FOR: Duration = Duration::from_secs(5);
 
 static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
-/// The retry time for a call that names a domain whose TRC may be on its way.
-const UNKNOWN_DOMAIN_RETRY_MS: u32 = 300;
+/// The retry time for a call that needs a TRC or a signature which may be on its way.
+const RETRY_MS: u32 = 300;
 
 /// How long the list of cores is used before it is read from the TRCs again.
 const CORES_LIFE: Duration = Duration::from_secs(1);
@@ -130,7 +130,7 @@ impl Place {
             let is_unknown = |it: IsdAs| self.cores.iter().all(|core| core.isd() != it.isd());
             if self.is_starting && [src, dst].into_iter().any(|it| it.isd() != 0 && is_unknown(it))
             {
-                return busy(UNKNOWN_DOMAIN_RETRY_MS);
+                return busy(RETRY_MS);
             }
             let message = format!("{src} to {dst} is no up, core or down segment for {}", self.me);
             Status::new(Code::InvalidArgument, message)
@@ -168,6 +168,7 @@ struct Question {
     /// An empty response will do: the set is read anew, and every core's word is taken.
     is_confirming: bool,
     is_starting: bool,
+    began: Instant,
     calls: Vec<(Ends, Call)>,
 }
 
@@ -187,7 +188,8 @@ impl Lookups {
         for ((name, fresh), calls) in by_set {
             let held = self.kept.get(&name).map(|kept| kept.set.clone()).unwrap_or_default();
             let (is_confirming, is_starting) = (false, place.is_starting);
-            let question = Question { name, held, is_confirming, is_starting, calls };
+            let question =
+                Question { name, held, is_confirming, is_starting, began: Instant::now(), calls };
             message.questions.push(self.open(question, fresh));
         }
         message
@@ -200,6 +202,16 @@ impl Lookups {
         let asked = lookup::Question { confirm: question.is_confirming, ..asked };
         self.open.insert(self.next_id, question);
         asked
+    }
+
+    /// Its answer waits for segments that are being signed again.
+    fn pause(&mut self, question: Question) {
+        if question.began.elapsed() > PATIENCE + ASK_AGAIN_AFTER {
+            question.calls.into_iter().for_each(|(_, call)| call.fail(&busy(RETRY_MS)));
+        } else {
+            self.paused.push(question);
+            self.resume_at.get_or_insert(Instant::now() + ASK_AGAIN_AFTER);
+        }
     }
 
     fn resume(&mut self) -> LookupMessage {
@@ -218,12 +230,11 @@ impl Lookups {
                     question.held = Set::decode(&answer.segments);
                 }
                 let mut is_short = false;
-                if question.name == SetName::UP && question.held.lists_peers() {
-                    let ups = Arc::clone(&question.held.segments);
-                    let trimmed = handle.call(move |replica, now| replica.trim(&ups, now)).await;
-                    let Some(trimmed) = trimmed.flatten() else {
-                        self.paused.push(question);
-                        self.resume_at.get_or_insert(Instant::now() + ASK_AGAIN_AFTER);
+                if question.held.lists_peers() {
+                    let (kind, all) = (question.name.kind, Arc::clone(&question.held.segments));
+                    let trimmed = handle.call(move |replica, now| replica.trim(kind, &all, now));
+                    let Some(trimmed) = trimmed.await.flatten() else {
+                        self.pause(question);
                         return None;
                     };
                     (question.held, is_short) = (Set::of(trimmed.segments), trimmed.is_partial);

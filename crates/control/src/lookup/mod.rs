@@ -38,7 +38,7 @@ use self::admission::{Admission, Request};
 use self::cache::Cache;
 use self::conditions::Conditions;
 use self::replies::{Replies, busy};
-pub(crate) use self::sources::{has_way, live_cores};
+pub(crate) use self::sources::{has_way, live_cores, up_segments};
 use self::upstream::Upstreams;
 use crate::context::links::Freshness;
 use crate::context::{Cx, Event, Module, Sender};

@@ -132,7 +132,7 @@ pub(super) fn on_shelf(cx: &Cx, name: SetName) -> Vec<&Verified<Segment>> {
 }
 
 /// This member's up segments, but for those from a network that has ceased to be a core.
-pub(super) fn up_segments(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
+pub(crate) fn up_segments(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
     let cores = cx.trust.cores(cx.me.isd(), cx.now.wall);
     cx.store.segments(Shelf::Up).filter(|up| cores.contains(&up.first()))
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
-use tessa_path::set::Work;
+use tessa_path::set::{SetKind, Work};
 use tessa_path::{Segment, Verifier};
 use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::envelope::Body;
@@ -338,10 +338,10 @@ impl Replica {
         }
     }
 
-    /// These up segments as a stock client gets them. After `None`, ask again in a moment.
-    pub fn trim(&mut self, ups: &[Segment], now: Now) -> Option<Trimmed> {
+    /// These segments of a set as a stock client gets them. After `None`, ask again in a moment.
+    pub fn trim(&mut self, kind: SetKind, segments: &[Segment], now: Now) -> Option<Trimmed> {
         self.cx.now = now;
-        self.modules.beaconing.trim(&mut self.cx, ups)
+        self.modules.beaconing.trim(&mut self.cx, kind, segments)
     }
 
     /// Whether it may not have heard of everybody yet.

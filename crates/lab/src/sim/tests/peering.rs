@@ -1,6 +1,7 @@
-//! A stock client's up segments list no dead peering link.
+//! A stock client's segments make no path over a dead peering link.
 
 use tessa_control::Trimmed;
+use tessa_path::set::SetKind;
 use tessa_path::{Segment, Verifier};
 use tessa_store::Shelf;
 
@@ -23,16 +24,25 @@ fn stored(script: &Script, node: NodeId) -> Vec<Segment> {
     ups.map(|it| Segment::clone(it)).collect()
 }
 
-/// Asks as the gRPC service does, for a second at most.
+/// The up segments, within a second.
 fn trimmed(script: &mut Script, node: NodeId) -> Trimmed {
-    let answer = (0..20).find_map(|_| {
-        let (ups, now) = (stored(script, node), script.world.now(node));
-        let answer = script.world.replica_mut(node).unwrap().trim(&ups, now);
+    served(script, node, SetKind::Up, 1)
+}
+
+/// Asks as the gRPC service and a client that retries do, for so many seconds at most.
+fn served(script: &mut Script, node: NodeId, kind: SetKind, seconds: u32) -> Trimmed {
+    let answer = (0..20 * seconds).find_map(|_| {
+        let segments = match kind {
+            SetKind::Down(member) => stored(script, script.replica(&member.to_string(), 0)),
+            _ => stored(script, node),
+        };
+        let now = script.world.now(node);
+        let answer = script.world.replica_mut(node).unwrap().trim(kind, &segments, now);
         script.world.wake(node, now.mono);
         script.run_ms(50);
         answer
     });
-    let (answer, now) = (answer.expect("an answer within 1 s"), script.world.now(node).wall);
+    let (answer, now) = (answer.expect("an answer in time"), script.world.now(node).wall);
     let trust = script.world.replica(node).unwrap().trust();
     for segment in &answer.segments {
         Verifier::new().verify(trust, segment.clone(), now).unwrap();
@@ -83,12 +93,62 @@ fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
     script.world.begin(Fault::Cut(script.slot("1-2", 5)));
     script.run_ms(4_000);
     script.world.replicas_of(ia("1-2")).for_each(|node| script.world.begin(Fault::Pause(node)));
-    let [spared, last] = ["1-4", "1-3"].map(|member| {
-        let node = script.replica(member, 1);
-        trimmed(&mut script, node)
-    });
+    let [spared, last] = ["1-4", "1-3"].map(|member| script.replica(member, 1));
+    let spared = trimmed(&mut script, spared);
     assert!(
         spared.is_partial && spared.segments.len() == 1 && listing(&spared.segments).is_empty()
     );
-    assert!(!last.is_partial && last.segments.len() == 1);
+    let last = served(&mut script, last, SetKind::Up, 5);
+    assert!(last.is_partial && last.segments.len() == 1);
+}
+
+/// The down segments of 1-9 that a standby of `member` serves, once lookups have brought it reports.
+fn downs_at(script: &mut Script, member: &str) -> Trimmed {
+    (0..10).for_each(|_| script.ask(member, Some(1), "1-9"));
+    script.run_ms(500);
+    served(script, script.replica(member, 1), SetKind::Down(ia("1-9")), 1)
+}
+
+#[test]
+fn a_down_segment_is_left_out_only_while_it_meets_a_link_that_cannot_be_signed_away() {
+    let mut script = peered();
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(4_000);
+    let pauses = script.each_replica("1-2", Fault::Pause);
+    for member in ["1-4", "1-3"] {
+        let node = script.replica(member, 1);
+        served(&mut script, node, SetKind::Up, 5);
+    }
+    let counted = |it: Trimmed| (it.segments.len(), it.is_partial);
+    let found = ["1-4", "1-3"].map(|member| counted(downs_at(&mut script, member)));
+    assert_eq!(found, [(1, false), (0, true)]);
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    script.run_ms(2_000);
+    let found = (0..5).map(|_| counted(downs_at(&mut script, "1-3"))).last();
+    assert_eq!(found, Some((1, false)));
+}
+
+#[test]
+fn a_peering_link_whose_ends_are_both_silent_is_not_in_both_halves() {
+    let mut script = peered();
+    script.each_replica("1-2", Fault::Pause);
+    script.run_ms(5_000);
+    assert_eq!(downs_at(&mut script, "1-4").segments.len(), 1);
+    script.each_replica("1-9", Fault::Pause);
+    script.run_ms(5_000);
+    let Trimmed { segments, is_partial } = downs_at(&mut script, "1-4");
+    assert!(segments.is_empty() && is_partial);
+}
+
+#[test]
+fn the_last_segment_waits_for_a_sibling_to_take_over_from_a_paused_speaker() {
+    for paused in ["1-3", "1-2"] {
+        let mut script = peered();
+        script.world.begin(Fault::Cut(script.slot("1-1", 5)));
+        script.run_ms(4_300);
+        script.world.begin(Fault::Pause(script.replica(paused, 0)));
+        let node = script.replica("1-3", 2);
+        let Trimmed { segments, is_partial } = served(&mut script, node, SetKind::Up, 3);
+        assert_eq!((listing(&segments), is_partial), (vec!["1-2".into(), "1-3".into()], false));
+    }
 }
