@@ -167,7 +167,7 @@ mod tests {
     proptest! {
         #[test]
         fn messages_survive_any_split(flags: Vec<bool>, step in 1..20usize) {
-            let sent: Vec<_> = flags.iter().map(|&able| Body::Heartbeat(Heartbeat { able, speaking: true, hearing: None })).collect();
+            let sent: Vec<_> = flags.iter().map(|&able| Body::Heartbeat(Heartbeat { able, speaking: true, ..Heartbeat::default() })).collect();
             let stream: Vec<u8> = sent.iter().cloned().flat_map(encode).collect();
             let (mut decoder, mut received) = (Decoder::default(), Vec::new());
             for piece in stream.chunks(step) {

@@ -30,6 +30,12 @@ pub(crate) struct LinkView {
     pub is_outdone: bool,
     /// That has lasted, so hosts had better ask the sibling: calls to other members may not get out.
     pub is_deaf: bool,
+    /// It keeps stalling or losing packets, and leaves its work to a sibling that does not.
+    pub gives_way: bool,
+    /// It has just done so again, so hosts had better ask that sibling.
+    pub limps: bool,
+    /// It has lately done neither.
+    pub is_steady: bool,
     /// None of the cores above has answered for a while.
     pub has_lost_cores: bool,
     pub clock_is_off: bool,
@@ -95,6 +101,11 @@ impl LinkView {
     /// False while our wall clock is known to be too far from our peers'.
     pub fn clock_ok(&self) -> bool {
         !self.clock_is_off
+    }
+
+    /// Whether nothing speaks for leaving the member's work to a sibling.
+    pub fn is_fit(&self) -> bool {
+        self.clock_ok() && !self.is_outdone && !self.gives_way
     }
 
     /// Whether the clock is right again, and this is the first call since.

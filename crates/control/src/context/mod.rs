@@ -171,7 +171,7 @@ pub(crate) enum Event {
     SignerChanged,
     /// One of our links, or any member's link state, has changed. Raised by the links module.
     LinksChanged,
-    /// What the siblings are to be told of our routers has changed. Raised by the links module.
+    /// What the siblings are to be told of our routers or our fitness has changed. Raised by the links module.
     HearingChanged,
     /// A lookup may want more core segments than are kept. Raised by the lookup module.
     Wished(Wish),

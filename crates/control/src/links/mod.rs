@@ -18,6 +18,7 @@ mod fed;
 mod flood;
 mod followers;
 mod gather;
+mod limp;
 mod own;
 mod referrals;
 mod reports;
@@ -46,6 +47,7 @@ use self::flood::Flood;
 pub(crate) use self::flood::ask_for_news;
 use self::followers::Followers;
 use self::gather::Gather;
+use self::limp::Limp;
 use self::own::OwnLinks;
 pub(crate) use self::own::REMOVED_FOR;
 use self::referrals::Referrals;
@@ -54,6 +56,7 @@ use crate::context::{Cx, Event, Module, Sender};
 
 pub(crate) struct Links {
     own: OwnLinks,
+    limp: Limp,
     flood: Flood,
     followers: Followers,
     reports: Reports,
@@ -67,6 +70,7 @@ impl Links {
     pub fn new(cx: &mut Cx) -> Links {
         Links {
             own: OwnLinks::new(cx),
+            limp: Limp::new(cx.now.mono),
             flood: Flood::default(),
             followers: Followers::default(),
             reports: Reports::default(),
@@ -79,7 +83,14 @@ impl Links {
 
     /// A status datagram has come from the router at this place in the topology's list.
     pub fn on_router(&mut self, cx: &mut Cx, router: usize, datagram: &[u8]) {
-        self.own.on_router(cx, router, datagram);
+        if let Some(lost) = self.own.on_router(cx, router, datagram) {
+            self.limp.on_answer(router, lost, cx.now.mono);
+        }
+    }
+
+    /// The replica's turn has come so much later than it asked for.
+    pub fn on_late(&mut self, late: Duration, now: Mono) {
+        self.limp.on_late(late, now);
     }
 
     pub fn on_former_interface(&mut self, cx: &Cx, id: IfId) {
@@ -88,6 +99,7 @@ impl Links {
 
     pub fn on_heartbeat(&mut self, cx: &Cx, sibling: u8, beat: Heartbeat) {
         self.referrals.on_heartbeat(sibling, cx.now.mono);
+        self.limp.on_heartbeat(sibling, &beat);
         self.own.on_heartbeat(cx, sibling, beat);
     }
 
@@ -152,6 +164,9 @@ impl Module for Links {
                 flood::on_connected(cx, sender.peer);
             }
             Event::Gone(peer) => {
+                if let Peer::Sibling(sibling) = peer {
+                    self.limp.on_gone(sibling);
+                }
                 self.own.on_gone(cx, peer);
                 self.flood.on_gone(peer);
                 self.followers.on_gone(peer);
@@ -184,6 +199,7 @@ impl Module for Links {
     }
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
+        self.limp.poll(cx);
         let own = self.own.poll(cx).min(self.referrals.poll(cx));
         let flood = self.flood.poll(cx).min(self.followers.poll(cx)).min(self.apart.poll(cx));
         self.reports.hand_up(cx, &mut self.flood.handed_in);
@@ -195,6 +211,7 @@ impl Module for Links {
         status::store(cx, snapshot);
         status::peers(cx, &self.clock, snapshot);
         self.own.report(cx, snapshot);
+        limp::report(cx, snapshot);
         self.flood.report(snapshot);
         self.gather.report(snapshot);
         snapshot.counter("tessa_links_unvouched_total", &[], cx.links.unknown_verdicts.get());

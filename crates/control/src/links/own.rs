@@ -194,10 +194,11 @@ impl OwnLinks {
         self.judge_at = cx.now.mono;
     }
 
-    pub fn on_router(&mut self, cx: &Cx, router: usize, datagram: &[u8]) {
-        if self.routers.on_datagram(router, datagram, cx.now.mono) {
-            self.judge_at = cx.now.mono;
-        }
+    /// Returns as [`Routers::on_datagram`].
+    pub fn on_router(&mut self, cx: &Cx, router: usize, datagram: &[u8]) -> Option<usize> {
+        let lost = self.routers.on_datagram(router, datagram, cx.now.mono)?;
+        self.judge_at = cx.now.mono;
+        Some(lost)
     }
 
     /// The neighbour on this link has opened a connection over it.

@@ -60,6 +60,8 @@ pub(super) const fn ms(millis: u64) -> Duration {
 #[derive(Default)]
 struct Source {
     ask_at: Mono,
+    /// The same unless it is silent. Asked any later, its answer would lapse with no other on the way.
+    usual_at: Mono,
     asked_at: Mono,
     answered_at: Option<Mono>,
     awaited_since: Option<Mono>,
@@ -100,11 +102,12 @@ impl Source {
                 self.ask_at = (self.asked_at + allowance).min(now + pace.ask_every);
             } else if connected {
                 self.asked_at = now;
-                self.ask_at = match pace.phase {
-                    _ if now >= since + pace.patience => now + ASK_SILENT_EVERY,
+                self.usual_at = match pace.phase {
                     Some(phase) => super::next_tick(cx.now, phase),
                     None => now + pace.ask_every,
                 };
+                let is_silent = now >= since + pace.patience;
+                self.ask_at = if is_silent { now + ASK_SILENT_EVERY } else { self.usual_at };
                 self.may_repeat = !mem::take(&mut self.repeats);
                 let (scope, trcs) = (pace.scope.into(), missed::serials(&cx.trust));
                 send(cx, peer, Kind::Question(Question { token: now.0, scope, trcs, relay }));
@@ -146,7 +149,7 @@ impl Round {
         if complete || source.answered_at.is_some_and(|at| now < at + RECENT) {
             // An answer that was slow is still the best that we can get, so the wait ends now.
             source.answered_at = Some(answered_at.max(now - RECENT / 2));
-            source.awaited_since = None;
+            (source.awaited_since, source.ask_at) = (None, source.ask_at.min(source.usual_at));
         } else if mem::take(&mut source.may_repeat) {
             (source.ask_at, source.repeats) = (now, true);
         }

@@ -111,23 +111,23 @@ impl Routers {
         self.contact = self.contact.max(Some(asked_at));
     }
 
-    /// Returns whether the datagram is an authentic, new report.
-    pub fn on_datagram(&mut self, index: usize, datagram: &[u8], now: Mono) -> bool {
+    /// If the datagram is an authentic, new report, returns how many asks before it went unanswered.
+    pub fn on_datagram(&mut self, index: usize, datagram: &[u8], now: Mono) -> Option<usize> {
         let Ok(Status::Report { nonce, sequence, interfaces }) = self.key.open(datagram) else {
-            return false;
+            return None;
         };
-        let Some(router) = self.routers.get_mut(index) else { return false };
-        let Some(&(_, asked_at)) = router.asks.iter().find(|&&(asked, _)| asked == nonce) else {
-            return false;
-        };
+        let router = self.routers.get_mut(index)?;
+        let &(_, asked_at) = router.asks.iter().find(|&&(asked, _)| asked == nonce)?;
         if router.heard >= Some((asked_at, sequence)) {
-            return false;
+            return None;
         }
+        let is_lost = |at: Mono| at < asked_at && router.heard.is_some_and(|it| it.0 < at);
+        let lost = router.asks.iter().filter(|&&(_, at)| is_lost(at)).count();
         (router.heard, router.interfaces) = (Some((asked_at, sequence)), interfaces);
         router.misses = router.asks.iter().filter(|&&(_, at)| at > asked_at).count().min(1);
         (router.doubted, router.missed) = (false, false);
         self.on_contact(asked_at, now);
-        true
+        Some(lost)
     }
 
     /// Asks those that are due, half as often if nothing is `at_stake`. Returns whether there were

@@ -460,7 +460,8 @@ fn wish(cx: &mut Cx, sender: Sender, request: &Request) {
 
 /// Whether this replica can vouch for its answers now, in a moment, or not at all.
 fn readiness(cx: &Cx) -> Freshness {
-    if cx.store.state() == State::CatchingUp || !cx.links.clock_ok() || cx.links.is_deaf {
+    let leaves_it_to_a_sibling = cx.links.is_deaf || cx.links.limps && !cx.watches_links;
+    if cx.store.state() == State::CatchingUp || !cx.links.clock_ok() || leaves_it_to_a_sibling {
         Freshness::Stale
     } else {
         cx.links.freshness(cx.now)

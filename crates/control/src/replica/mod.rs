@@ -254,6 +254,7 @@ impl Replica {
     pub fn poll(&mut self, now: Now) -> Mono {
         self.cx.now = now;
         self.cx.work.on_late(now.mono - self.due_at, now.mono);
+        self.modules.links.on_late(now.mono - self.due_at, now.mono);
         if self.cx.work.is_starved(now.mono) {
             self.speaker.on_starved(now.mono);
         }
@@ -286,8 +287,7 @@ impl Replica {
 
     /// Whether other members should be let in. If not, they try a sibling.
     pub fn accepts_callers(&self) -> bool {
-        let is_fit = self.cx.links.clock_ok() && !self.cx.links.is_outdone;
-        self.caught_up() && (self.cx.watches_links || is_fit)
+        self.caught_up() && (self.cx.watches_links || self.cx.links.is_fit())
     }
 
     /// What it holds.
@@ -414,11 +414,10 @@ impl Replica {
     fn choose_speaker(&mut self) {
         let (now, caught_up, clock_ok) =
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
-        let is_fit = clock_ok && !self.cx.links.is_outdone;
         // One that finds no majority to catch up from still has links to keep and news to hear.
         let is_alone = self.alone_from <= now && !self.cx.has_majority();
         let may_speak = caught_up || is_alone || self.cx.watches_links;
-        let able = caught_up && is_fit;
+        let able = caught_up && self.cx.links.is_fit();
         let speaking = self.speaker.speaks(may_speak, able, now);
         let roles = (speaking, speaking && clock_ok && caught_up);
         if roles != (self.cx.watches_links, self.cx.speaker) {
@@ -427,7 +426,8 @@ impl Replica {
             self.cx.raise(Event::SpeakerChanged);
         }
         if self.speaker.beat_due(Beat { able, speaking }, self.cx.now) {
-            let beat = Heartbeat { able, speaking, hearing: Some(self.cx.links.hearing.clone()) };
+            let (hearing, steady) = (Some(self.cx.links.hearing.clone()), self.cx.links.is_steady);
+            let beat = Heartbeat { able, speaking, hearing, steady };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
                 self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat.clone()));
             }

@@ -130,6 +130,13 @@ impl World {
         let deadline = self.replica_mut(node).map_or(Mono::NEVER, |replica| replica.poll(now));
         self.wake(node, deadline);
         self.carry_out(node);
+        // As in the daemon, one that lets no caller in keeps none.
+        if self.replica(node).is_some_and(|replica| !replica.accepts_callers()) {
+            let peers = self.nodes[node].connections.keys().copied();
+            for caller in Vec::from_iter(peers.filter(|peer| matches!(peer, Peer::Caller(_)))) {
+                self.close(node, caller);
+            }
+        }
     }
 
     /// As in the daemon, a new key is shown on the connections to other members. No proof is needed.

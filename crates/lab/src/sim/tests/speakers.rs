@@ -266,13 +266,12 @@ fn members_and_cores_leave_a_cores_replica_that_is_cut_off_from_its_siblings() {
     }
 }
 
-/// The share of lookups below core A that get no whole answer, in the second half of a minute in
-/// which its speaker has these faults whenever `is_on` says so. That is asked every 10 ms.
-fn share_lost(faults: fn(NodeId) -> Vec<Fault>, mut is_on: impl FnMut(u64) -> bool) -> f64 {
-    let mut script = Script::new();
-    let (faults, mut was_on) = (faults(script.replica(A, 0)), false);
-    for millis in (0..60_000).step_by(10) {
-        let on = is_on(millis);
+/// Runs for a minute in which these faults are on whenever `is_on` says so, which is asked every 10 ms.
+/// Returns the share of lookups below core A that get no whole answer in its second half.
+fn share_lost(script: &mut Script, faults: &[Fault], mut is_on: impl FnMut(u64) -> bool) -> f64 {
+    let mut was_on = false;
+    for millis in (0..=60_000).step_by(10) {
+        let on = is_on(millis) && millis < 60_000;
         if std::mem::replace(&mut was_on, on) != on {
             let set = if on { World::begin } else { World::end };
             faults.iter().for_each(|&fault| set(&mut script.world, fault));
@@ -289,18 +288,50 @@ fn share_lost(faults: fn(NodeId) -> Vec<Fault>, mut is_on: impl FnMut(u64) -> bo
     answers.iter().filter(|it| !is_complete(it)).count() as f64 / answers.len() as f64
 }
 
-#[test]
-#[should_panic(expected = "its siblings are sound")]
-fn a_cores_speaker_that_stutters_leaves_its_members_to_a_sibling() {
-    let lost = share_lost(|node| vec![Fault::Pause(node)], |millis| millis % 2_500 >= 50);
+/// A's speaker gives way while it has these faults, and speaks again afterwards.
+fn assert_it_gives_way(faults: fn(NodeId) -> Vec<Fault>, is_on: impl FnMut(u64) -> bool) {
+    let mut script = Script::new();
+    let first = script.replica(A, 0);
+    let lost = share_lost(&mut script, &faults(first), is_on);
     assert!(lost == 0.0, "{lost} are lost, though its siblings are sound");
+    assert!(script.alarms(first).contains("keeps stalling or losing packets"));
+    script.run_ms(25_000);
+    assert_eq!((script.speakers(A), script.alarms(first)), (vec![0], String::new()));
 }
 
 #[test]
-#[should_panic(expected = "its siblings are sound")]
+fn a_cores_speaker_that_stutters_leaves_its_members_to_a_sibling() {
+    for every_ms in [1_200, 2_500] {
+        assert_it_gives_way(|node| vec![Fault::Pause(node)], |millis| millis % every_ms >= 50);
+    }
+}
+
+#[test]
 fn a_cores_speaker_that_loses_packets_leaves_its_members_to_a_sibling() {
     let mut rng = fastrand::Rng::with_seed(1);
     let parted = |node| [0, 1].map(|router| Fault::PartFromRouter(node, router)).into();
-    let lost = share_lost(parted, |_| rng.u8(..3) == 0);
-    assert!(lost == 0.0, "{lost} are lost, though its siblings are sound");
+    assert_it_gives_way(parted, |_| rng.u8(..3) == 0);
+}
+
+#[test]
+fn no_replica_gives_way_where_all_stutter() {
+    let mut script = Script::new();
+    let nodes = script.world.replicas_of(ia(A));
+    share_lost(&mut script, &Vec::from_iter(nodes.clone().map(Fault::Pause)), |it| {
+        it % 1_200 >= 50
+    });
+    assert!(nodes.into_iter().all(|node| !script.alarms(node).contains("keeps stalling")));
+}
+
+#[test]
+fn a_replica_that_has_given_way_works_again_when_its_siblings_die() {
+    let mut script = Script::new();
+    let first = script.replica(A, 0);
+    share_lost(&mut script, &[Fault::Pause(first)], |millis| millis % 1_200 >= 50);
+    script.world.begin(Fault::Kill(script.replica(A, 1), DiskAfter::Kept));
+    script.run_ms(2_000);
+    assert_eq!(script.speakers(A), [2]);
+    script.world.begin(Fault::Kill(script.replica(A, 2), DiskAfter::Kept));
+    script.run_ms(2_000);
+    assert!(script.speakers(A) == [0] && !script.alarms(first).contains("keeps stalling"));
 }
