@@ -40,6 +40,4 @@ One run each on 32 cores, on different machines:
   waited for reports had the short time even if it was for a whole set.
 - **Fix.** It is said 200 ms sooner, or by three times the strain, and a partial answer is tried first. `busy_leaves_a_fifth_of_its_second_for_a_late_turn`.
 - **Cost.** A source that takes 0.7 to 0.9 s now costs a retry, or a partial answer.
-- **Still open.** When over a thousand replicas start or take in a TRC together on one machine, up to a quarter wait over 300 ms for a processor, and some over 1 s.
-  On 66da2da that broke the promise 90 times in `bad-day.yaml`, seed 6, and 196 times in `rollover.yaml`. Only a replica that holds no question
-  at all could be safe, at two tries for every lookup; that was not tried. `kn_4_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second` is expected to fail.
+- That still left 90 late replies in `bad-day.yaml`, seed 6, and 196 in `rollover.yaml`, on 66da2da. They were [traced later](kn-4-late-replies.md).

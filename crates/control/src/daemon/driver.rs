@@ -68,12 +68,13 @@ pub(super) async fn run<L: Logic>(
         let more = driver.receive()?;
         batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(256));
         for input in batch.drain(..) {
+            driver.reply_to_overdue().await;
             if driver.take(input).is_break() {
                 return Ok(());
             }
         }
         driver.drop_silent_siblings();
-        let deadline = driver.work();
+        let deadline = driver.work().await;
         driver.memo.keep_up(driver.replica.verifier(), driver.clock.mono());
         trimmer.keep_up(driver.clock.mono(), || driver.socket.shed());
         if more || !inputs.is_empty() || deadline <= Instant::now() {
@@ -241,19 +242,31 @@ impl<L: Logic> Driver<L> {
     }
 
     /// Runs the mesh and the replica until neither has more for the other. Returns the next deadline.
-    fn work(&mut self) -> Instant {
+    async fn work(&mut self) -> Instant {
+        self.reply_to_overdue().await;
         self.mesh.read(Instant::now());
         loop {
-            self.take_mesh_events();
+            self.take_mesh_events().await;
+            self.reply_to_overdue().await;
             let deadline = self.replica.poll(self.clock.now());
             let deadline = self.clock.instant(deadline);
             let streams = self.streams.len();
+            self.reply_to_overdue().await;
             self.act();
             self.mesh.set_accepting(self.replica.accepts_callers(), Instant::now());
             let mesh_deadline = self.poll_mesh();
             if !self.mesh.has_events() && streams == self.streams.len() {
                 return mesh_deadline.map_or(deadline, |mesh| mesh.min(deadline));
             }
+        }
+    }
+
+    /// Sends the replies that cannot wait for the end of this turn.
+    async fn reply_to_overdue(&mut self) {
+        if self.replica.reply_to_overdue(self.clock.now()) {
+            self.act();
+            self.poll_mesh();
+            yield_now().await;
         }
     }
 
@@ -268,7 +281,7 @@ impl<L: Logic> Driver<L> {
         deadline
     }
 
-    fn take_mesh_events(&mut self) {
+    async fn take_mesh_events(&mut self) {
         for peer in self.mesh.take_progress() {
             self.replica.on_progress(peer, self.clock.now());
         }
@@ -276,6 +289,7 @@ impl<L: Logic> Driver<L> {
             self.replica.on_unanswered(member, self.clock.now());
         }
         while let Some(event) = self.mesh.next_event() {
+            self.reply_to_overdue().await;
             let now = self.clock.now();
             match event {
                 MeshEvent::Opened { peer, isd_as, interface, chain } => {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{BadQuestion, Gaps, MAX_AVOIDED, Need, SetName};
+use tessa_path::set::{BadQuestion, Gaps, MAX_AVOIDED, Need, PARK_FOR, SetName};
 use tessa_proto::tessa::lookup::{Interface, Question};
 use tessa_rpc::Peer;
 use tessa_wire::{IfId, IsdAs};
@@ -57,6 +57,11 @@ impl Request {
             max_age: Duration::from_millis(question.max_age_ms.into()),
             arrived,
         })
+    }
+
+    /// From when its deadline runs.
+    pub fn owed_from(&self) -> Mono {
+        self.arrived + PARK_FOR * u32::from(self.is_parked)
     }
 }
 
@@ -143,9 +148,11 @@ impl Admission {
             let Some(Machine { turns, .. }) = self.machines.get_mut(origin) else { return false };
             turns.retain(|peer| {
                 let Some(Client { queue, .. }) = self.clients.get_mut(peer) else { return false };
-                let late: VecDeque<_>;
-                (late, *queue) = queue.drain(..).partition(&is_overdue);
-                overdue.extend(late);
+                if queue.iter().any(&is_overdue) {
+                    let late: VecDeque<_>;
+                    (late, *queue) = queue.drain(..).partition(&is_overdue);
+                    overdue.extend(late);
+                }
                 !queue.is_empty()
             });
             !turns.is_empty()

@@ -9,6 +9,7 @@
 mod admission;
 mod cache;
 mod conditions;
+mod deadlines;
 mod entry;
 mod near;
 mod owed;
@@ -37,6 +38,7 @@ use tessa_wire::LinkTo;
 use self::admission::{Admission, Request};
 use self::cache::Cache;
 use self::conditions::Conditions;
+use self::deadlines::DEADLINE;
 use self::replies::{Replies, busy};
 pub(crate) use self::sources::{has_way, live_cores, up_segments};
 use self::upstream::Upstreams;
@@ -44,20 +46,7 @@ use crate::context::links::Freshness;
 use crate::context::{Cx, Event, Module, Sender};
 use crate::links::is_cut_off;
 
-/// A question's reply has left this long after it was read. What was asked for one that is told "busy"
-/// is still cached.
-const DEADLINE: Duration = Duration::from_millis(1_000);
-
-/// The same for a whole set that is gathered from other members, which allows one more hop past a
-/// silent core. It may have to be read anew for each try.
-const DEADLINE_FOR_ALL: Duration = Duration::from_millis(1_300);
-
-/// "Busy" is said at the last tick that leaves this much of each deadline for a late turn, or three
-/// times as much as turns have lately been late.
-const MARGIN: Duration = Duration::from_millis(200);
-const MARGIN_FOR_ALL: Duration = Duration::from_millis(100);
-
-/// How often deadlines and parked questions are looked at. A set that changes many times in this
+/// How often [`deadlines`] and parked questions are looked at. A set that changes many times in this
 /// time is passed on once.
 const TICK: Duration = Duration::from_millis(100);
 
@@ -88,6 +77,10 @@ pub(crate) struct Lookup {
     wants_sync: bool,
     /// `None` while there is nothing to do.
     next_tick: Option<Mono>,
+    /// When deadlines were last looked at.
+    looked_at: Mono,
+    /// The last poll checked no signatures, so that its replies could leave.
+    has_put_off_checks: bool,
     /// The trust store's count, when it was last acted on.
     warnings: u64,
 }
@@ -107,6 +100,8 @@ impl Lookup {
             syncs: VecDeque::new(),
             wants_sync: false,
             next_tick: None,
+            looked_at: Mono(0),
+            has_put_off_checks: false,
             warnings: 0,
         }
     }
@@ -133,6 +128,7 @@ impl Lookup {
         }
         let mut questions = message.questions.iter();
         while let Some(question) = questions.next() {
+            self.next_tick.get_or_insert(cx.now.mono);
             if let Err(mut outcome) = self.admit(cx, sender, question) {
                 if let Outcome::Busy(busy) = &mut outcome {
                     busy.also.extend(questions.by_ref().map(|question| question.id));
@@ -297,61 +293,27 @@ impl Lookup {
         }
     }
 
-    /// Tells "busy" to those who have waited too long, and gives the others another try.
+    /// Gives those who wait another try.
     fn tick(&mut self, cx: &mut Cx, readiness: Freshness) {
         let now = cx.now.mono;
-        let late = now - self.next_tick.replace(now + TICK).unwrap_or(now);
-        let late = late.max(cx.work.strain(now));
+        self.next_tick = Some(now + TICK);
         self.upstreams.check_patience(now);
         self.upstreams.client.review_queues(|&(name, _)| self.cache.get(name)?.ahead());
         self.take_replies(cx);
-        let expected = self.conditions.expected_lateness(now);
-        let wait_for = |name: SetName| {
-            let (deadline, margin) = match name.breadth {
-                Breadth::All if !name.local => (DEADLINE_FOR_ALL, MARGIN_FOR_ALL),
-                _ => (DEADLINE, MARGIN.max(3 * expected)),
-            };
-            match readiness {
-                Freshness::Stale => Duration::ZERO,
-                _ => deadline.saturating_sub(TICK + margin.max(3 * late)).max(TICK),
-            }
-        };
-        let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it.name) <= now);
-        let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
-        // A replica that has no round with a majority to show is cut off from its siblings.
-        let unsynced = self.syncs.front().is_some_and(|(_, began)| now - *began >= DEADLINE / 2);
-        let is_round = self.next_round <= now;
         if readiness == Freshness::Fresh {
             self.answer_in_part(cx);
         }
-        self.awaited.retain(|&name| {
-            let Some(entry) = self.cache.get(name) else { return false };
-            let stale = unsynced && sources::uses_shelf(cx, name);
-            let cause = if stale { Cause::Stale } else { Cause::Fetching };
-            let owed_from = |it: &Request| it.arrived + PARK_FOR * u32::from(it.is_parked);
-            let wait = wait_for(name);
-            let is_late = |it: &mut Request| wait.is_zero() || owed_from(it) + wait <= now;
-            let late = entry.waiting.extract_if(.., is_late);
-            overdue.extend(late.map(|request| (request, cause)));
-            if is_round || entry.waiting.iter().any(|request| owed_from(request) <= now) {
+        let is_round = self.next_round <= now;
+        for &name in &self.awaited {
+            let waiting = self.cache.get(name).map_or(&[][..], |entry| &entry.waiting);
+            if is_round || waiting.iter().any(|request| request.owed_from() <= now) {
                 self.stirred.insert(name);
             }
-            !entry.waiting.is_empty()
-        });
+        }
         if is_round {
             self.next_round = now + PARK_FOR / 6;
         }
         self.stirred.append(&mut self.changed);
-        for (request, cause) in overdue {
-            let cause = match readiness {
-                Freshness::Fresh => cause,
-                // The reports have not had their full time, and a sibling is no better off.
-                Freshness::Refreshing => Cause::Fetching,
-                Freshness::Stale => Cause::Stale,
-            };
-            self.admission.close(request.client);
-            self.replies.push(request.client, request.id, busy(cause));
-        }
         if self.admission.open() > 0 {
             cx.links.want();
         }
@@ -410,18 +372,27 @@ impl Module for Lookup {
             self.sync(cx);
             self.upstreams.client.discard(|(name, _)| !self.awaited.contains(name));
             self.take_replies(cx);
-            if self.next_tick <= Some(cx.now.mono) {
+            let now = cx.now.mono;
+            let tick = Some(self.next_tick.unwrap_or(now)).filter(|&tick| tick <= now);
+            if tick.is_some() {
                 self.tick(cx, readiness);
             }
             if readiness == Freshness::Fresh {
                 self.serve(cx);
                 if self.admission.has_queued() || !self.stirred.is_empty() {
-                    deadline = cx.now.mono;
+                    deadline = now;
                 }
             }
+            if let Some(tick) = tick {
+                self.say_busy(cx, now - tick);
+            }
             self.upstreams.flush(cx);
+            self.has_put_off_checks = !self.has_put_off_checks && !self.replies.is_empty();
             let Cx { verifier, trust, work, now, .. } = cx;
-            deadline = deadline.min(self.upstreams.client.verify(verifier, trust, work, *now));
+            deadline = deadline.min(match self.has_put_off_checks {
+                true => now.mono,
+                false => self.upstreams.client.verify(verifier, trust, work, *now),
+            });
         }
         self.replies.flush(cx);
         self.next_tick = self.next_tick.filter(|_| !self.is_idle());

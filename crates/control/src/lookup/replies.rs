@@ -45,6 +45,10 @@ impl Replies {
         self.unsent.entry(client).or_default().push(answer);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.unsent.is_empty()
+    }
+
     /// Sends everything, the small answers first.
     pub fn flush(&mut self, cx: &mut Cx) {
         self.bytes = 0;

@@ -280,6 +280,13 @@ impl Replica {
         }
     }
 
+    /// Says "busy" to the questions that cannot wait for the next poll, and returns whether there
+    /// were any. Call it between any two steps: on a starved machine each may wait for a processor.
+    pub fn reply_to_overdue(&mut self, now: Now) -> bool {
+        self.cx.now = now;
+        self.modules.lookup.reply_to_overdue(&mut self.cx)
+    }
+
     /// The next thing for the driver to do.
     pub fn next_action(&mut self) -> Option<Action> {
         self.cx.actions.pop_front()
