@@ -246,10 +246,12 @@ impl RouteState {
             host.refreshes.on_lack(now.mono);
             self.is_rekeyed = true;
             self.hurry(need, step, ANY_AGE, now.mono);
-        } else if has_expired && self.failures == 0 {
-            let need = self.need(host, now.wall);
-            if need < self.plan.need.min(Need::TooFew) {
-                self.hurry(need, self.plan.step, RECENT, now.mono);
+        } else if has_expired {
+            match self.need(host, now.wall) {
+                need if need >= self.plan.need.min(Need::TooFew) => {}
+                // It is being tried already, at the pace that its servers allow.
+                need if self.failures > 0 => self.plan.need = need,
+                need => self.hurry(need, self.plan.step, RECENT, now.mono),
             }
         }
     }

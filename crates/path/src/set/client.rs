@@ -1,7 +1,8 @@
 //! The asking side of the lookup protocol, for hosts and for replicas.
 //!
-//! Questions leave, and answers are verified, in the order of their [`Need`]. Each question ends in
-//! exactly one [`Reply`]. Whom to ask, and what to do next, is the owner's business.
+//! Questions leave, and answers are verified, in the order of their [`Need`], but no need keeps the
+//! others out. Each question ends in exactly one [`Reply`]. Whom to ask, and what to do next, is the
+//! owner's business.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
 use super::intake::Intake;
+use super::need::Turns;
 use super::{Fetched, Gaps, Need, SegmentSet, SetName, Work, each_answer};
 use crate::Verifier;
 
@@ -94,6 +96,7 @@ pub struct Client<S, T> {
     allowance: Duration,
     servers: BTreeMap<S, Server<T>>,
     intakes: BTreeMap<Turn, (S, Open<T>, Intake)>,
+    intake_turns: Turns,
     ended: VecDeque<Ended<S, T>>,
     next_id: u64,
     /// How many questions were sent.
@@ -107,6 +110,7 @@ type Turn = (Need, Mono, u64);
 
 struct Server<T> {
     queued: BTreeMap<(Need, usize, u64), Open<T>>,
+    turns: Turns,
     /// By number: those that are answered at once, and the parked ones.
     sent: [BTreeMap<u64, Open<T>>; 2],
     /// Since when `queued` has not been empty.
@@ -135,6 +139,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
             allowance: Duration::ZERO,
             servers: BTreeMap::new(),
             intakes: BTreeMap::new(),
+            intake_turns: Turns::default(),
             ended: VecDeque::new(),
             next_id: 0,
             sent: 0,
@@ -147,6 +152,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
         self.next_id += 1;
         let new = || Server {
             queued: BTreeMap::new(),
+            turns: Turns::default(),
             sent: Default::default(),
             queued_since: now,
             heard: now,
@@ -173,7 +179,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
     pub fn flush(&mut self, server: S, now: Mono) -> Option<LookupMessage> {
         let (server, mut message) = (self.servers.get_mut(&server)?, LookupMessage::default());
         while server.sent[0].len() < self.window
-            && let Some(((.., id), mut open)) = server.queued.pop_first()
+            && let Some((id, mut open)) = server.take_queued()
         {
             let is_parked = open.ask.park.is_some();
             open.owed_from = if is_parked { now + PARK_FOR } else { now };
@@ -230,15 +236,20 @@ impl<S: Copy + Ord, T> Client<S, T> {
         now: Now,
     ) -> Mono {
         self.allowance = work.allowance(now.mono);
-        let Some(&(need, ..)) = self.intakes.keys().next() else { return Mono::NEVER };
-        if let Err(at) = work.allows(need, now.mono) {
+        let from = |need: Need| (need, Mono(0), 0)..;
+        let greatest = |need| self.intakes.range(from(need)).next().map(|(key, _)| key.0);
+        let Some(first) = greatest(Need::NoPath) else { return Mono::NEVER };
+        if let Err(at) = work.allows(first, now.mono) {
             return at;
         }
+        let lesser = greatest(self.intake_turns.take()).filter(|&need| need != first);
+        let need = lesser.filter(|&need| work.allows(need, now.mono).is_ok()).unwrap_or(first);
         let (mut left, before) = (CHECKS_PER_TURN, verifier.signatures_checked());
-        while let Some(mut first) = self.intakes.first_entry().filter(|it| it.key().0 == need)
-            && first.get_mut().2.advance(verifier, trust, now.wall, &mut left)
+        while let Some((&key, (.., intake))) = self.intakes.range_mut(from(need)).next()
+            && key.0 == need
+            && intake.advance(verifier, trust, now.wall, &mut left)
+            && let Some((server, open, intake)) = self.intakes.remove(&key)
         {
-            let (server, open, intake) = first.remove();
             let fetched = intake.finish();
             self.rejected_segments += u64::from(fetched.forged + fetched.lapsed);
             self.ended.push_back(open.end(server, Reply::Fetched(fetched)));
@@ -346,6 +357,13 @@ impl<T> Server<T> {
         self.queued.insert((open.ask.need, open.ask.ahead, id), open);
     }
 
+    /// The question whose turn it is, and its number.
+    fn take_queued(&mut self) -> Option<(u64, Open<T>)> {
+        let (&first, _) = self.queued.first_key_value()?;
+        let key = self.queued.range((self.turns.take(), 0, 0)..).next().map_or(first, |it| *it.0);
+        Some((key.2, self.queued.remove(&key)?))
+    }
+
     fn is_idle(&self) -> bool {
         self.queued.is_empty() && self.sent.iter().all(BTreeMap::is_empty)
     }
@@ -371,26 +389,58 @@ impl<T> Open<T> {
 
 #[cfg(test)]
 mod tests {
+    use tessa_proto::tessa::lookup::Segments;
+
     use super::*;
+
+    fn ask(need: Need) -> Ask {
+        Ask {
+            name: SetName::UP,
+            need,
+            ahead: 0,
+            max_age: Duration::MAX,
+            made: Now::default().mono,
+            verify_by: Mono::NEVER,
+            held: SegmentSet::default(),
+            park: None,
+            confirm: false,
+            avoid: Arc::default(),
+        }
+    }
+
+    /// Whether a question of this need ends while urgent ones keep a `window` full. Each answer
+    /// takes a whole turn to verify.
+    fn passes_a_flood(need: Need, window: usize) -> bool {
+        let (mut client, mut work) = (Client::new(IsdAs(1), window, LOST_AFTER), Work::new());
+        let mut now = Now::default();
+        client.ask("server", ask(need), need, now.mono);
+        (0..100).any(|_| {
+            (0..3).for_each(|_| client.ask("server", ask(Need::NoPath), Need::NoPath, now.mono));
+            let segments = Segments { segments: vec![[0][..].into(); 16], ..Segments::default() };
+            let outcome = Some(Outcome::Segments(segments));
+            let questions = client.flush("server", now.mono).unwrap().questions;
+            let answers = questions.iter().map(|it| Answer { id: it.id, outcome: outcome.clone() });
+            client.on_answers("server", answers.collect(), now.mono);
+            client.verify(&mut Verifier::new(), &TrustStore::new(), &mut work, now);
+            now = now + Duration::from_millis(10);
+            std::iter::from_fn(|| client.next_ended()).any(|ended| ended.tag == need)
+        })
+    }
+
+    #[test]
+    fn a_flood_of_urgent_questions_keeps_no_other_from_being_sent_or_verified() {
+        for need in Need::ALL {
+            assert!(passes_a_flood(need, 1), "{need:?} was not sent");
+            assert!(passes_a_flood(need, usize::MAX), "{need:?} was not verified");
+        }
+    }
 
     #[test]
     fn a_starved_asker_is_more_patient_but_not_after_one_stall() {
         let (mut client, mut work) =
             (Client::new(IsdAs(1), 1, Duration::from_secs(2)), Work::new());
         let now = Now::default();
-        let ask = Ask {
-            name: SetName::UP,
-            need: Need::NoPath,
-            ahead: 0,
-            max_age: Duration::MAX,
-            made: now.mono,
-            verify_by: Mono::NEVER,
-            held: SegmentSet::default(),
-            park: None,
-            confirm: false,
-            avoid: Arc::default(),
-        };
-        client.ask("server", ask, (), now.mono);
+        client.ask("server", ask(Need::NoPath), (), now.mono);
         for patience in [2, 3].map(Duration::from_secs) {
             work.on_late(Duration::from_millis(250), now.mono);
             client.verify(&mut Verifier::new(), &TrustStore::new(), &mut work, now);

@@ -22,3 +22,21 @@ impl Need {
         Need::ALL.get(number as usize).copied().unwrap_or(Need::Refresh)
     }
 }
+
+/// Shares a queue among the needs. A need is only its asker's word, so the greatest goes first in
+/// three turns of four, and the fourth is each of the others' in turn.
+#[derive(Default)]
+pub(super) struct Turns(u8);
+
+impl Turns {
+    /// The next turn goes to the greatest need that waits, of this one and the lesser ones.
+    pub fn take(&mut self) -> Need {
+        self.0 = (self.0 + 1) % 12;
+        match self.0 {
+            4 => Need::NoSpare,
+            8 => Need::TooFew,
+            0 => Need::Refresh,
+            _ => Need::NoPath,
+        }
+    }
+}

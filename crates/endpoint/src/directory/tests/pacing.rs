@@ -185,3 +185,16 @@ fn a_refusal_by_policy_ends_soon_after_a_permitted_path_has_come() {
         assert!(!bench.directory.paths(route).is_empty(), "{is_ban}");
     }
 }
+
+#[test]
+fn a_route_whose_paths_expire_while_it_is_told_busy_asks_as_one_without_a_path() {
+    let mut bench = Bench::new(1);
+    let route = bench.want();
+    bench.run(SECOND);
+    let expiry = bench.directory.paths(route).iter().map(Path::expiry).max().unwrap();
+    bench.run(expiry - bench.now.wall - SECOND * 60);
+    bench.manners = [Manner::Busy; 3];
+    bench.run(SECOND * 65);
+    assert!(bench.directory.paths(route).is_empty());
+    assert_eq!(bench.asked.last().unwrap().need, Need::NoPath as u32);
+}
