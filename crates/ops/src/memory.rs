@@ -4,40 +4,35 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-const GAP: Duration = Duration::from_secs(60);
-/// For a heap that is [kept tight](Trimmer::tight).
-const TIGHT_GAP: Duration = Duration::from_secs(5);
+/// Buffers keep the size of their largest burst in this time, so a process's size follows its
+/// present load only if that is short.
+const GAP: Duration = Duration::from_secs(5);
 
 /// Keeps a process that runs for months from staying as large as it was at its busiest moment.
 /// The C library returns only the end of its heap unasked.
 pub struct Trimmer {
     due: Mono,
-    /// When free pages are next returned between those turns.
-    tight_due: Mono,
 }
 
 impl Trimmer {
     /// Processes that start together take their turns at different times.
     pub fn new(now: Mono) -> Trimmer {
-        Trimmer {
-            due: now + GAP + GAP * (std::process::id() % 1_000) / 1_000,
-            tight_due: Mono::NEVER,
-        }
+        Trimmer { due: now + GAP * (std::process::id() % 1_000) / 1_000 }
     }
 
     /// For a process that keeps many small things, and has large ones pass through. Left to itself,
     /// the C library puts those into the heap once one has been freed. Each then leaves a hole that
     /// the next few small ones split, and ever more of a growing heap is touched between two turns.
     ///
-    /// So large blocks are mapped on their own, all threads share one heap, and its free pages go
-    /// back every few seconds. Threads that run already keep their heaps.
+    /// So large blocks are mapped on their own, and all threads share one heap. Threads that run
+    /// already keep their heaps.
     pub fn tight(now: Mono) -> Trimmer {
         #[cfg(target_env = "gnu")]
         {
             set(libc::M_MMAP_THRESHOLD, 128 << 10);
             set(libc::M_ARENA_MAX, 1);
         }
-        Trimmer { tight_due: now + TIGHT_GAP, ..Trimmer::new(now) }
+        Trimmer::new(now)
     }
 
     /// When it next has work.
@@ -45,16 +40,13 @@ impl Trimmer {
         self.due
     }
 
-    /// Once a minute, calls `shed` and then returns all free pages. It needs no wake-up: call it
+    /// If it is time, calls `shed` and then returns all free pages. It needs no wake-up: call it
     /// when awake.
     #[inline]
     pub fn keep_up(&mut self, now: Mono, shed: impl FnOnce()) {
         if now >= self.due {
             self.due = now + GAP;
             shed();
-            trim();
-        } else if now >= self.tight_due {
-            self.tight_due = now + TIGHT_GAP;
             trim();
         }
     }
@@ -99,7 +91,8 @@ mod tests {
     fn holes_in_the_heap_go_back_to_the_system_when_it_is_time() {
         let mut blocks = Vec::from_iter((0..1_024).map(|_| vec![1u8; 64 << 10]));
         let (mut trimmer, full) = (Trimmer::new(Mono(0)), resident_pages());
-        trimmer.keep_up(Mono(0) + GAP / 2, || panic!("it is too early"));
+        trimmer.keep_up(Mono(0) + GAP, || {});
+        trimmer.keep_up(Mono(0) + GAP * 3 / 2, || panic!("it is too early"));
         let mut count = 0;
         trimmer.keep_up(Mono(0) + GAP * 2, || {
             blocks.retain(|_| {

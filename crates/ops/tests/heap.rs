@@ -31,7 +31,8 @@ fn a_tight_heap_keeps_no_large_block_and_no_hole_for_long() {
     burst(256 << 10, &mut kept);
     assert!(private_mib() < before + 16, "{} MiB after large blocks", private_mib());
     burst(32 << 10, &mut kept);
-    trimmer.keep_up(Mono(0) + Duration::from_secs(5), || panic!("it is too early"));
-    assert!(private_mib() < before + 16, "{} MiB after small ones", private_mib());
-    black_box(kept);
+    let mut buffer = black_box(vec![1u8; 32 << 20]);
+    trimmer.keep_up(Mono(0) + Duration::from_secs(5), || buffer = Vec::new());
+    assert!(private_mib() < before + 16, "{} MiB after small ones and a buffer", private_mib());
+    black_box((kept, buffer));
 }

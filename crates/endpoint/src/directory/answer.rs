@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Now, Wall};
-use tessa_path::set::{Fetched, Gaps, Need, SetKind};
+use tessa_path::set::{Breadth, Fetched, Gaps, Need, SetKind};
 use tessa_path::{Path, Policy, Rejection, Risk, Segment, Verified};
 use tessa_wire::{IfId, IsdAs};
 
@@ -196,6 +196,9 @@ impl RouteState {
             let max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
             // Paths that near their end cannot wait for their turn.
             let need = if pause == renew_in { Need::TooFew } else { Need::Refresh };
+            // Whole sets have no bound, so each refresh must find anew that it needs them.
+            let is_well = !(amiss || self.is_cut) && host.options.breadth < Breadth::All;
+            let step = if is_well { step.min(Step::Wide) } else { step };
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
         }
     }

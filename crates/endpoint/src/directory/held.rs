@@ -5,12 +5,15 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use tessa_clock::{Mono, Wall};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_path::set::{Breadth, Fetched, SegmentSet, SetKind, SetName};
 use tessa_path::{Segment, Verified};
 
 /// A set that no fetch asked for in this time is dropped. Paths keep their own segments.
 const UNUSED_FOR: Duration = Duration::from_secs(7_200);
+
+/// The same for one whose segments have all expired.
+const EXPIRED_UNUSED_FOR: Duration = Duration::from_secs(60);
 
 /// How many segments a set keeps beside its last answer: one more answer's worth.
 const MAX_EXTRA: usize = 64;
@@ -78,8 +81,12 @@ impl Sets {
         held.used = fetched.asked;
     }
 
-    pub fn forget_unused(&mut self, now: Mono) {
-        self.0.retain(|_, held| now - held.used < UNUSED_FOR);
+    pub fn forget_unused(&mut self, now: Now) {
+        self.0.retain(|_, held| {
+            let has_expired =
+                held.segments().map(|it| it.expiry()).max().is_some_and(|last| last < now.wall);
+            now.mono - held.used < if has_expired { EXPIRED_UNUSED_FOR } else { UNUSED_FOR }
+        });
     }
 }
 

@@ -73,7 +73,7 @@ impl Directory {
         }
         if self.next_sweep <= now.mono {
             self.next_sweep = now.mono + SWEEP_GAP;
-            self.fetcher.sets.forget_unused(now.mono);
+            self.fetcher.sets.forget_unused(now);
             self.host.verdicts = Verdicts::default();
         }
     }

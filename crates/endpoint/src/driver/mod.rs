@@ -36,7 +36,7 @@ const PACKETS_PER_TURN: usize = 512;
 /// Timers wait for a backlog of packets to be read, but no longer than this.
 const TIMERS_WAIT: Duration = Duration::from_millis(200);
 /// Buffers are freed as often as in routers, or each would keep the size of its largest burst.
-const SHED_EVERY: Duration = Duration::from_secs(60);
+const SHED_EVERY: Duration = Duration::from_secs(5);
 
 /// A host that has not looked at its directory for this long does so before it sends: the second
 /// that promise 3 leaves after paths under replaced keys have ended.

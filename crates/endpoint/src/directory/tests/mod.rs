@@ -1,6 +1,7 @@
 //! The directory against scripted replicas, in virtual time.
 
 mod lines;
+mod memory;
 mod pacing;
 mod patches;
 mod rollover;
