@@ -194,11 +194,15 @@ impl RouteState {
             // Servers fetch the missing part of a partial set again without being told to.
             let only_partial = gaps.partial && need == Need::Refresh && pause < renew_in;
             let max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
+            let is_well = !amiss && need == Need::Refresh && host.options.breadth < Breadth::All;
             // Paths that near their end cannot wait for their turn.
             let need = if pause == renew_in { Need::TooFew } else { Need::Refresh };
-            // Whole sets have no bound, so each refresh must find anew that it needs them.
-            let is_well = !(amiss || self.is_cut) && host.options.breadth < Breadth::All;
-            let step = if is_well { step.min(Step::Wide) } else { step };
+            let step = if is_well && !self.is_cut {
+                self.enough_step = self.enough_step.min(step.max(Step::Usual));
+                self.enough_step
+            } else {
+                step
+            };
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
         }
     }

@@ -74,6 +74,9 @@ pub(super) struct RouteState {
     pub why: Option<NoPaths>,
     pub refusal: Refusal,
     pub plan: Plan,
+    /// The least step that has left it lacking nothing. It goes back to that after a fault, and never
+    /// to whole sets, which have no bound.
+    pub enough_step: Step,
     /// The number of its last lookup, whether that is still wanted, and the sets that it is for.
     pub lookups: u32,
     pub fetching: bool,
@@ -117,6 +120,7 @@ impl RouteState {
             why: None,
             refusal: Refusal::None,
             plan: Plan { due: now, need: Need::NoPath, step, max_age, park: false },
+            enough_step: Step::Wide,
             lookups: 0,
             fetching: false,
             names: Names::new(),

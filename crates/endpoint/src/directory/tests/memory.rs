@@ -30,6 +30,21 @@ fn a_route_that_needed_whole_sets_once_does_not_keep_them() {
 }
 
 #[test]
+fn a_route_that_an_outage_widened_goes_back_to_the_usual_sets() {
+    let mut bench = Bench::new(20);
+    let route = bench.want();
+    let holds_more = |bench: &Bench| bench.directory.fetcher.sets.holds(SetKind::Origin(ia("2-1")));
+    bench.run(SECOND);
+    assert!(!holds_more(&bench));
+    bench.shelf.retain(|segment| [ia(ALICE), ia(BOB)].contains(&segment.last()));
+    bench.run(SECOND * 3_700 * 2);
+    assert!(holds_more(&bench));
+    bench.beacon();
+    bench.run(SECOND * 3_600 * 3);
+    assert_eq!((bench.directory.paths(route).len(), holds_more(&bench)), (32, false));
+}
+
+#[test]
 fn an_unused_set_goes_once_its_segments_have_expired() {
     let (mut bench, _) = after_an_outage();
     let expiry = bench.shelf.iter().map(|segment| segment.expiry()).max().unwrap();
