@@ -110,3 +110,21 @@ in a shared mapping, which the audit does not count as private. Mean KiB of the 
 
 So three quarters of a replica's growth was its cache, and all of a gateway's was the allocator's. [KN-15](bugs/kn-15-memory-grew.md) has the two fixes.
 With them, the same seed's replicas had 10,173, 9,898, 11,159, 12,367 and 11,773 KiB live in the five periods from minute 5. Their resident memory still grew by 22%.
+
+## What followed the machine's load
+
+Seed 12001 again, sampled in the same way, before and after the first two changes of KN-15's third fix. Mean KiB in minutes 11-15 and 25-29.
+The machine's load was between 35 and 300, and not the same in both runs.
+
+| Process | Owner | Before | After |
+| --- | --- | --- | --- |
+| 53 routers | Anonymous resident | 3,547; 4,104 | 2,341; 2,318 |
+| | All that is live, mostly send queues | 1,315; 1,587 | 602; 570 |
+| 2 gateways | Anonymous resident | 4,985; 5,428 | 3,476; 3,974 |
+| 2 tunnels | Anonymous resident | 3,232; 3,918 | 3,008; 3,437 |
+| | Segments | 152; 591 | 187; 482 |
+| 19 hosts | Segments | 825; 964 | 535; 646 |
+| 6 replicas | Anonymous resident | 15,663; 16,426 | 15,405; 17,536 |
+| | Segments in cached sets | 6,702; 6,203 | 6,787; 7,655 |
+
+A replica's live heap is level, and moves by a tenth with the whole sets that it is asked for. Trust material is the only owner that grows all the time, by 13 KiB a minute in each process.

@@ -50,6 +50,10 @@ No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 - A hand-over that is late because its sender was paused was asserted to keep the promise, and is now asserted to break it.
 - So is a segment that is missing from a complete answer while its link is cut but not signed down.
 
+## Memory (KN-15)
+
+- `a_tight_heap_keeps_no_large_block…` asserted that buffers are not freed after 5 s, and now that they are.
+
 ## The sender's later mending
 
 An independent model reader checked these.

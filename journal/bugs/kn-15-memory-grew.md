@@ -12,10 +12,14 @@
 - **Second fix.** A replica maps blocks of 128 KiB on their own, has one heap for all threads, and trims every 5 s while it is awake. In one audit, with a quarter of the
   replicas on each setting, those aged 3 to 6 minutes held 4.1 MiB beyond their live heap as before, 2.5 with the first two changes, 2.7 with the third, and 2.2 with all.
   It costs under half a percent of a replica's processor time, by profile.
-- **Still open.** Both audits after that exit with 1 on memory ([figures](../audit.md#after-03)). On the rich topology replicas end at 17.0 MiB in place of 20.8,
-  but grew by 23%, untraced. A tunnel gains 0.7 MiB at one step, most of its live part segments, and then stays level; that is 15%.
+- **Third count,** [by owner](../memory.md#what-followed-the-machines-load). Routers and gateways kept the largest burst of the last minute, so they grew whenever the machine got busier.
+  A route that a fault had widened asked for those wider sets at every refresh, for good: up to 2 MiB for one destination. And hosts kept expired sets for two hours, as replicas had.
+- **Third fix.** Every role frees its buffers and trims its heap every 5 s. A route that lacks nothing goes back to the narrowest sets that have been enough, and a host drops expired ones.
+  A router spends about 1% of its time on page faults and giving pages back, by profile; that was not measured at full size. A route that always needs whole sets makes one more lookup at each refresh.
+- **Still open.** An audit can still break the rule ([figures](../audit.md#after-03)). No leak is known. A tunnel has 3 MiB, so 15% is 450 KiB. The audit's rollovers and revocations add about 200 KiB
+  of trust material in that time, which must be kept, and a wider set that a late fault has fetched stays until it expires. Dropping it sooner would take spares from a host whose servers are down.
 - **Failed.** One heap for a tunnel's threads left that step as it was, and was dropped.
 - **Left.** A whole core set is 4 MiB on the rich topology, and stays until its segments expire. So the mean of six replicas moves by 5% for each that one of them is asked for.
   With segments that last for hours, a cache fills for as long, within its bounds.
 - **Test.** `a_cached_set_that_nobody_uses_goes_once_its_segments_have_expired`, `large_messages_leave_no_memory_in_the_threads_heaps`,
-  `a_tight_heap_keeps_no_large_block_and_no_hole_for_long`.
+  `a_tight_heap_keeps_no_large_block_and_no_hole_for_long`, and those of `directory/tests/memory.rs`, of which one is expected to fail.

@@ -53,3 +53,11 @@ fn an_unused_set_goes_once_its_segments_have_expired() {
         assert_eq!(holds_a_whole_set(&bench), stays);
     }
 }
+
+#[test]
+#[should_panic = "it is still held"]
+fn known_issue_a_whole_set_stays_for_more_than_two_minutes() {
+    let (mut bench, _) = after_an_outage();
+    bench.run(SECOND * 120);
+    assert!(!holds_a_whole_set(&bench), "it is still held");
+}
