@@ -1,0 +1,68 @@
+"""The bank is banned and unenrolled, and a rollover leaves it without a certificate. Two replicas get new disks.
+The bank revokes a host. Later the ban is lifted, and the bank is enrolled again with the same keys.
+
+T8: the revocation is final, and everywhere in 5 s. But no roster names the keys of an unenrolled member, so it stays at
+the bank, and the new chain may outrun it. Control: the bank stays enrolled.
+"""
+
+import shutil
+import time
+
+from harness import CONTROL, Network, pki, replace_root, run, tell, verdict
+
+from rig.timing import Later
+
+
+def main() -> None:
+    net = Network()
+    house = net.add("house", "7-ff00:0:1", core=True)
+    bank, shop = net.add("bank", "7-ff00:0:10"), net.add("shop", "7-ff00:0:11")
+    net.link(house, "child", bank)
+    net.link(house, "child", shop)
+    trc = net.found(house)
+    net.start()
+    till, stolen, honest = shop.host("till").recv(), bank.host("stolen").gateway(), bank.host("honest").gateway()
+    stolen.must_pay(till)
+
+    tell(f"ban {bank.isd_as} --net house")
+    if not CONTROL:
+        tell(f"unenrol {bank.isd_as} --net house")
+    house.reload()
+    replace_root(house, [house], trc, grace="0s")
+    time.sleep(6)
+    for member in house, shop:
+        member.stop(1)
+        shutil.rmtree(f"{member.name}-1/data")
+    for member in house, shop:
+        member.start(1)
+    till.stop()
+    till.recv()
+    time.sleep(3)
+    tell("host revoke stolen.pub --net bank")
+    time.sleep(6)
+    lacking = [it.name for it in net.members if not it.status()["revoked_keys"]]
+    paid = []
+
+    def keep_paying() -> None:
+        while True:
+            if stolen.pay(till, 1) == "acknowledged":
+                paid.append(time.monotonic())
+            time.sleep(0.02)
+
+    for _ in range(4):
+        Later(keep_paying)
+    tell(f"ban {bank.isd_as} --lift --net house")
+    time.sleep(4)
+    if not CONTROL:
+        pki("approve bank.csr --net house --out bank.pem")
+    house.reload()
+    honest.must_pay(till)
+    time.sleep(5)
+    verdict(
+        paid or lacking,
+        f"{lacking} lacked the revocation after 6 s, and {len(paid)} payments of the revoked host were acknowledged",
+        "the revoked host was refused, and an honest one paid",
+    )
+
+
+run(main)
