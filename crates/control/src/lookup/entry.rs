@@ -356,10 +356,10 @@ impl Entry {
             return false;
         };
         let empty = self.view.set.segments().is_empty() && !is_of_a_core(cx, request.name);
-        // An asker that takes any age does not wait for the segments of a link that is up again.
+        // A host that takes any age sees the gap, and asks again. A stock client, which asks for all, does not.
         let restorable = fetched.gaps.reduced
             && fetched.asked < conditions.links_changed
-            && request.max_age < MAX_AGE;
+            && max_age(request) < MAX_AGE;
         let doubtful = empty || restorable || part.is_doubtful() || self.view.expired;
         part.age_at(request.arrived) <= max_age(request)
             && (!doubtful || part.is_watched() || request.arrived - part.received <= JUST_READ)
