@@ -4,12 +4,17 @@
 - **Showed as** a revoked host's payments acknowledged under the other core for all of 28 s. Under a single core, one member on 0.2 did the same to the others.
 - **Cause.** A member's further ways led only to other cores and to two members below its own, so each core's members formed an island. And it
   stopped dialling at the first far end that answered, although that one might be cut off itself, or relay nothing.
-- **Fix.** A member gets ways to its core's first four members, the hubs. Cores ask each other for theirs, and each hub also gets ways to those. A member
-  whose own cores are silent dials all its far ends, and compares with each at once.
-- **Not chosen.** The long list for every member, which would be some 50 segments each at full size, anew after each rollover.
-- **Left.** News stops below a core if its four hubs have no replica either, and none of the four other cores has. On a starved machine, where silence
-  proves little, cores are dialled after 10 s and members after 20.
-- **Cost.** Up to eight stored segments for a member in place of four, and 64 for a hub or a core. A core asks up to 16 others every 10 minutes. While
-  a member's cores are silent it keeps a connection to each far end. No new message.
-- **Test.** `a_revocation_reaches_every_member_while_no_core_has_a_replica`, `a_revocation_passes_three_dead_members_beside_the_only_core`,
-  `a_revocation_reaches_every_member_in_time_if_the_cores_die_at_that_moment`, and `repro/run TR-29` for the transport's part.
+- **First fix.** A member got ways to its core's first four members, the hubs, and each hub to other cores' hubs. A member whose own cores are silent dials all its
+  far ends, and compares with each at once. News still stopped below a core if its hubs and four other cores had no replica either: any short list can be all dead.
+  Two cores that ran could miss each other too, since each kept to the few that it had picked.
+- **Fix.** Every member holds a way to every other, and dials along them until a core of its domain answers. A core dials all cores of a domain while one of its picks there is silent.
+  The ways between hubs are gone.
+- **Not chosen.** Ways to those members alone that the hosts have looked up: a member whose hosts only receive has none, and a busy one has most.
+- **Left.** The further ways come 32 every 10 s, so at full size a new member has all after two minutes. It dials about 15 a second, so where hundreds of members
+  die at the moment of a revocation, that can take over 5 s. A further way has no spare, and one that is cut after its core's death is not replaced.
+  On a starved machine, where silence proves little, cores are dialled after 10 s, hubs after 20 and the others not at all.
+- **Cost.** One stored segment for each member of the network, in every replica: by estimate 0.7 MB of memory at 420 members, and as many checks in a segment's life
+  and after new keys. Not measured at full size. One new message, which 0.2 skips.
+- **Test.** `a_revocation_reaches_the_only_other_member_that_runs`, `a_revocation_reaches_every_member_while_no_core_has_a_replica`,
+  `a_revocation_passes_three_dead_members_beside_the_only_core`, `a_revocation_reaches_every_member_in_time_if_the_cores_die_at_that_moment`,
+  and `repro/run TR-29` for the transport's part.

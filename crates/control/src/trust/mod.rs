@@ -29,7 +29,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
-use tessa_store::Event::{Changed, Removed};
+use tessa_store::Event::Removed;
 use tessa_store::{Record, Shelf, State};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
@@ -127,7 +127,7 @@ impl Trust {
             is_certified: cx.trust.is_certified(cx.me, cx.now.wall),
             flood: Flood::new(cx),
             gathering: Gathering::new(cx),
-            far_cores: FarCores::new(),
+            far_cores: FarCores::default(),
             ways: Ways::default(),
             saving: Saving::new(cx),
             awaits_roster: false,
@@ -181,7 +181,8 @@ impl Trust {
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
             Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
-            Some(Kind::WantWays(_)) if !from_host => ways::give(cx, from),
+            Some(Kind::WantWays(_)) if !from_host => ways::give_near(cx, from),
+            Some(Kind::WantWaysTo(ends)) if !from_host => ways::give_to(cx, from, &ends),
             Some(Kind::Ways(ways)) if matches!(from.peer, Peer::Member(_) | Peer::Neighbour(_)) => {
                 self.ways.on_ways(cx, from, &ways)
             }
@@ -403,15 +404,8 @@ impl Module for Trust {
             Event::SpeakerChanged => {
                 self.ways.look_again();
                 self.flood.compare_far_soon(cx);
-                self.far_cores.choose_soon(cx);
             }
-            Event::LinksChanged => {
-                self.ways.on_links_changed(cx);
-                self.far_cores.choose_soon(cx)
-            }
-            Event::Store(Changed(Record::Segment(Shelf::Core, _))) => {
-                self.far_cores.choose_soon(cx)
-            }
+            Event::LinksChanged => self.ways.on_links_changed(cx),
             Event::Store(Removed(Record::Segment(Shelf::Beacon, _))) => {
                 self.ways.on_removed(cx.now.mono)
             }

@@ -1,54 +1,51 @@
 //! Which ways a core gives.
-//!
-//! The first members below a core are its *hubs*. All the others are sent to those, and the hubs to
-//! the hubs of other cores. So the members hang together with no core's help.
-
-use std::collections::BTreeSet;
 
 use tessa_path::{Hop, Segment, Verified};
-use tessa_proto::tessa::trust::Ways as Message;
 use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_proto::tessa::trust::{Ends, Ways as Message};
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
-use super::{MAX_WAYS, held, is_core};
+use super::{HUBS, MAX_WAYS, NEAR_CORES, is_core, is_lasting, is_usable};
 use crate::context::{Cx, Sender};
-use crate::trust::{far, send};
+use crate::trust::send;
 
-const HUBS: usize = 4;
-/// Every member is sent to so many cores of its domain, and as many of others.
-const CORES: usize = 2;
+/// So many of the ends that one question names are looked for.
+const MAX_ENDS: usize = 4096;
 
 type Way<'a> = &'a Verified<Segment>;
 
-/// A core's answer to a member of its domain, or to another core.
-pub fn give(cx: &mut Cx, to: Sender) {
-    let ways = match to.isd_as {
-        _ if !cx.member.topology.core => return,
-        core if is_core(cx, core) => to_hubs(cx, core),
-        member if member.isd() == cx.me.isd() => for_member(cx, member),
-        _ => return,
-    };
-    let segments = ways.into_iter().map(|way| way.bytes().clone()).collect();
-    send(cx, to.peer, Kind::Ways(Message { segments }));
+/// Those to the nearest cores and to the hubs, each with a spare.
+pub fn give_near(cx: &mut Cx, to: Sender) {
+    if cx.member.topology.core && to.isd_as.isd() == cx.me.isd() && !is_core(cx, to.isd_as) {
+        let mut ways = to_near_cores(cx);
+        ways.extend(to_hubs(cx, to.isd_as));
+        ways.extend(Vec::from_iter(ways.iter().filter_map(|way| spare_for(cx, way))));
+        let answer = answer(ways);
+        send(cx, to.peer, answer);
+    }
 }
 
-fn for_member(cx: &Cx, asker: IsdAs) -> Vec<Way<'_>> {
-    let hubs = to_hubs(cx, asker);
-    let is_hub = hubs.iter().filter(|way| way.last() < asker).count() < HUBS;
-    let mut ways = to_near_cores(cx);
-    ways.extend(hubs);
-    if is_hub {
-        let mut ends = BTreeSet::from_iter(ways.iter().map(|way| way.last()).chain([asker]));
-        for to_core in far::choose(cx).into_iter().filter_map(|core| to_core(cx, core)) {
-            let below = held(cx).filter(|way| way.first() == to_core.first() && is_usable(cx, way));
-            ways.extend((!ways.contains(&to_core)).then_some(to_core));
-            ways.extend(below.filter(|way| ends.insert(way.last())).take(HUBS));
-        }
+/// One to each of the `ends`, as far as this core has one and the answer has room.
+pub fn give_to(cx: &mut Cx, to: Sender, ends: &Ends) {
+    if cx.member.topology.core && (to.isd_as.isd() == cx.me.isd() || is_core(cx, to.isd_as)) {
+        let ways = ends.members.iter().take(MAX_ENDS).filter_map(|&end| to_end(cx, IsdAs(end)));
+        let answer = answer(ways.take(MAX_WAYS).collect());
+        send(cx, to.peer, answer);
     }
-    ways.extend(Vec::from_iter(ways.iter().filter_map(|way| spare_for(cx, way))));
-    ways.truncate(MAX_WAYS);
-    ways
+}
+
+fn answer(ways: Vec<Way>) -> Kind {
+    Kind::Ways(Message { segments: ways.into_iter().map(|way| way.bytes().clone()).collect() })
+}
+
+fn to_end(cx: &Cx, end: IsdAs) -> Option<Way<'_>> {
+    let lasts = |way: &Way| is_lasting(cx, way);
+    let below = |shelf| shortest(cx, cx.store.ending_at(shelf, end).filter(lasts));
+    match is_core(cx, end) {
+        true => shortest(cx, cx.store.starting_at(Shelf::Core, end).filter(lasts)),
+        false => below(Shelf::Down).or_else(|| below(Shelf::Beacon)),
+    }
 }
 
 /// Of this core's own segments with the same ends, the one that shares least with `way`.
@@ -83,7 +80,7 @@ fn to_near_cores(cx: &Cx) -> Vec<Way<'_>> {
     });
     let of = |is_own: bool| {
         let cores = cores.iter().filter(move |core| (core.isd() == cx.me.isd()) == is_own);
-        cores.filter_map(|&core| to_core(cx, core)).take(CORES)
+        cores.filter_map(|&core| to_core(cx, core)).take(NEAR_CORES)
     };
     of(true).chain(of(false)).collect()
 }
@@ -96,10 +93,4 @@ fn shortest<'a>(cx: &Cx, ways: impl Iterator<Item = Way<'a>>) -> Option<Way<'a>>
     let mut ways = Vec::from_iter(ways);
     ways.sort_by_key(|way| way.hops().len());
     ways.into_iter().find(|way| is_usable(cx, way))
-}
-
-fn is_usable(cx: &Cx, way: Way) -> bool {
-    way.servable(cx.now.wall)
-        && !cx.store.link_states().blocks(way)
-        && way.still_trusted(&cx.trust, cx.now.wall).is_ok()
 }

@@ -1,10 +1,12 @@
 //! Gets trust news to and from a member none of whose cores has a running replica.
 //!
 //! Its hosts still pay on the paths that they hold, but its own segments lead only to those cores.
-//! So a core [gives](give) each member a few segments beforehand, to other cores and members. While
-//! none of its cores answers, the speaker dials along all of those, and the [flood](super::flood)
-//! takes it from there. One that answers is not enough: it may be cut off itself, or relay nothing.
+//! So a core [gives](give) each member segments beforehand. The *near* ways lead to a few other cores, and
+//! to the first members below that core, its *hubs*. The [further] ones lead to everybody else. While
+//! none of its cores answers, the speaker dials along them, and the [flood](super::flood) takes it from
+//! there. One that answers is not enough: it may be cut off itself, or relay nothing.
 
+mod further;
 mod give;
 
 use std::collections::BTreeSet;
@@ -19,14 +21,20 @@ use tessa_rpc::Peer;
 use tessa_store::{Record, Shelf};
 use tessa_wire::IsdAs;
 
-pub use self::give::give;
-use super::{far, send};
+use self::further::Further;
+pub use self::give::{give_near, give_to};
+use super::send;
 use crate::context::{Cx, Sender};
 use crate::links;
 
+/// The near ways lead to so many cores of the own domain, as many of others, and so many hubs.
+const NEAR_CORES: usize = 2;
+const HUBS: usize = 4;
 /// The most in one answer, and the most paths to one far end.
-const MAX_WAYS: usize = 64;
+const MAX_WAYS: usize = 32;
 const MAX_PATHS: usize = 4;
+/// So many of the ends that answer are asked for link states.
+const MAX_ASKED: usize = 8;
 /// The pause between questions for ways doubles from the first to the second, as the network settles.
 const ASK_GAPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(600)];
 /// A new speaker that finds ways in the store goes on from this pause, and so adds nothing to a restart.
@@ -43,8 +51,9 @@ pub struct Ways {
     /// Since when no core has answered.
     lost_since: Option<Mono>,
     look_at: Mono,
-    /// How many of them crossed a link that is down, at the last look.
+    /// How many near ones crossed a link that is down, at the last look.
     blocked: usize,
+    further: Further,
 }
 
 impl Ways {
@@ -62,16 +71,22 @@ impl Ways {
     pub fn on_removed(&mut self, now: Mono) {
         // The core may be about to renew its own.
         (self.ask_at, self.ask_gap) = (self.ask_at.min(now + ASK_GAPS[0]), 4 * ASK_GAPS[0]);
+        self.further.ask_soon(now);
         self.look_again();
     }
 
     /// One that has been cut is replaced while the core still runs.
     pub fn on_links_changed(&mut self, cx: &Cx) {
-        let blocked = held(cx).filter(|way| cx.store.link_states().blocks(way)).count();
+        if !cx.watches_links {
+            return;
+        }
+        let near = near_ends(cx).into_iter().flat_map(|end| leading_to(cx, end));
+        let blocked = near.filter(|way| cx.store.link_states().blocks(way)).count();
         if blocked > std::mem::replace(&mut self.blocked, blocked) {
             self.ask_at = self.ask_at.min(cx.now.mono + ASK_GAPS[0]);
-            self.look_again();
         }
+        self.further.ask_soon(cx.now.mono);
+        self.look_again();
     }
 
     /// A core has answered.
@@ -79,19 +94,26 @@ impl Ways {
         if !is_core(cx, from.isd_as) {
             return;
         }
+        let mut records = Vec::new();
         for way in ways.segments.iter().take(MAX_WAYS).filter_map(|it| Segment::decode(it).ok()) {
-            let is_to_hub = way.first() == from.isd_as && !is_core(cx, way.last());
-            if way.last() == cx.me || cx.member.topology.core && !is_to_hub {
+            let is_lacking = further::lacks(cx, far_end(cx, &way));
+            if way.last() == cx.me || cx.member.topology.core && !is_lacking {
                 continue;
             }
-            let is_new = held(cx).all(|old| old.bytes() != way.bytes());
             let renew_in = ((way.expiry() - cx.now.wall) / 4).max(ASK_GAPS[0]);
-            if is_new {
+            let old = cx.store.segment(Shelf::Beacon, way.last(), way.id());
+            if old.is_none_or(|old| old.bytes() != way.bytes()) {
                 let Ok(way) = cx.verifier.verify(&cx.trust, way, cx.now.wall) else { continue };
-                // One that is refused comes again with the next answer.
-                cx.store.put(vec![Record::Segment(Shelf::Beacon, way)], cx.now).ok();
+                records.push(Record::Segment(Shelf::Beacon, way));
+                if is_lacking {
+                    self.further.ask_soon(cx.now.mono);
+                }
             }
             self.ask_at = self.ask_at.min(cx.now.mono + renew_in);
+        }
+        if !records.is_empty() {
+            // If they are refused, they come again with the next answer.
+            cx.store.put(records, cx.now).ok();
         }
         self.look_again();
     }
@@ -105,9 +127,9 @@ impl Ways {
         self.look_at = if !cx.watches_links {
             Mono::NEVER
         } else if cx.member.topology.core {
-            self.ask(cx, other_cores)
-        } else if own_core(cx).is_some() {
-            self.ask(cx, |cx| Vec::from_iter(own_core(cx)))
+            self.further.poll(cx)
+        } else if let Some(core) = own_core(cx) {
+            self.ask(cx, core).min(self.further.poll(cx))
         } else {
             self.lost_since = Some(lost_since);
             dial(cx, now - lost_since).min(now + PATIENCE)
@@ -116,8 +138,8 @@ impl Ways {
         self.look_at
     }
 
-    /// Returns when to ask next.
-    fn ask(&mut self, cx: &mut Cx, cores: fn(&Cx) -> Vec<Peer>) -> Mono {
+    /// Asks for the near ones, and returns when to ask next.
+    fn ask(&mut self, cx: &mut Cx, core: Peer) -> Mono {
         let now = cx.now.mono;
         if self.ask_at == Mono(0) && held(cx).any(|way| way.servable(cx.now.wall + SETTLED)) {
             (self.ask_at, self.ask_gap) = (now + SETTLED / 2, SETTLED);
@@ -126,7 +148,7 @@ impl Ways {
             if let Err(at) = cx.work.allows(Need::Refresh, now) {
                 return at;
             }
-            cores(cx).into_iter().for_each(|core| send(cx, core, Kind::WantWays(true)));
+            send(cx, core, Kind::WantWays(true));
             self.ask_gap = (2 * self.ask_gap).clamp(ASK_GAPS[0], ASK_GAPS[1]);
             self.ask_at = now + self.ask_gap;
         }
@@ -140,63 +162,84 @@ fn own_core(cx: &Cx) -> Option<Peer> {
     above.find(|&core| answers(cx, core)).map(Peer::Member)
 }
 
-/// The connections on which a core asks for other cores' hubs.
-fn other_cores(cx: &Cx) -> Vec<Peer> {
-    let dialled = |core| {
-        let mut peers = cx.connected().filter(|it| it.isd_as == core).map(|it| it.peer);
-        peers.find(|peer| matches!(peer, Peer::Neighbour(_) | Peer::Member(_)))
-    };
-    far::choose(cx).into_iter().filter_map(dialled).collect()
-}
-
-fn patience(cx: &Cx) -> Duration {
+pub(super) fn patience(cx: &Cx) -> Duration {
     if cx.work.is_starved(cx.now.mono) { STARVED_PATIENCE } else { PATIENCE }
 }
 
-/// Returns when the budget allows those that it had to leave.
+/// Dials the near ends. Another core of the domain is in touch with all cores that run, so the further
+/// ends are dialled only while none answers. Returns when the budget allows those that it had to leave.
 fn dial(cx: &mut Cx, waited: Duration) -> Mono {
-    let patience = patience(cx);
-    let ends = held(cx).map(|way| far_end(cx, way));
-    let ends = ends.map(|end| (if is_core(cx, end) { patience } else { 2 * patience }, end));
-    let dialled = cx.sessions.wanted();
-    for (after, end) in BTreeSet::from_iter(ends) {
+    let (now, patience, mut ends) = (cx.now.mono, patience(cx), near_ends(cx));
+    let (near, dialled) = (ends.len(), cx.sessions.wanted());
+    let further = BTreeSet::from_iter(held(cx).map(|way| far_end(cx, way)));
+    let mut further = Vec::from_iter(further.into_iter().filter(|end| !ends.contains(end)));
+    further.sort_by_cached_key(|&end| (!is_core(cx, end), end.isd() != cx.me.isd()));
+    ends.extend(further);
+    let is_enough = |end: IsdAs| end.isd() == cx.me.isd() && is_core(cx, end) && answers(cx, end);
+    match ends.iter().position(|&end| is_enough(end)) {
+        Some(place) => ends.truncate(near.max(place + 1)),
+        None if cx.work.is_starved(now) => ends.truncate(near),
+        None => {}
+    }
+    let mut asked = 0;
+    for (place, end) in ends.into_iter().enumerate() {
         if !dialled.contains(&end) {
+            let after = if place < near && is_core(cx, end) { patience } else { 2 * patience };
             if waited < after || paths_to(cx, end).is_empty() {
                 continue;
             }
-            if let Err(at) = cx.work.allows(Need::NoSpare, cx.now.mono) {
+            if let Err(at) = cx.work.allows(Need::NoSpare, now) {
                 return at;
             }
         }
         // No core sends us link states either.
-        if cx.dial(end) && answers(cx, end) {
+        if cx.dial(end) && answers(cx, end) && asked < MAX_ASKED {
             links::ask_for_news(cx, Peer::Member(end));
+            asked += 1;
         }
     }
     Mono::NEVER
 }
 
-/// The best of the cores that the ways lead to: one that takes calls, and if possible the own domain's.
-pub(crate) fn far_core(cx: &Cx) -> Option<IsdAs> {
-    let ways = held(cx).filter(|way| is_core(cx, way.last()) && is_core(cx, way.first()));
-    let open = ways.filter(|way| way.servable(cx.now.wall) && !cx.store.link_states().blocks(way));
-    open.map(|way| way.first()).min_by_key(|&core| {
-        let is_dead = cx.sessions.is_unanswered(core, cx.now.mono);
-        (is_dead, core.isd() != cx.me.isd(), cx.preference_for(core))
-    })
+/// The nearest cores that the ways lead to, and the hubs of the member's own cores.
+fn near_ends(cx: &Cx) -> Vec<IsdAs> {
+    let is_above = |core| cx.store.starting_at(Shelf::Up, core).next().is_some();
+    let mut cores = Vec::from_iter(to_cores(cx).filter(|way| !is_above(way.first())));
+    cores.sort_by_cached_key(|way| (way.hops().len(), cx.preference_for(way.first())));
+    let mut seen = BTreeSet::new();
+    let cores = Vec::from_iter(cores.iter().map(|way| way.first()).filter(|&it| seen.insert(it)));
+    let of = |is_own| cores.iter().filter(move |it| (it.isd() == cx.me.isd()) == is_own);
+    let below = cx.store.origins(Shelf::Up).flat_map(|it| cx.store.starting_at(Shelf::Beacon, it));
+    let below = below.map(|way| way.last()).filter(|&it| it != cx.me && !is_core(cx, it));
+    let hubs = BTreeSet::from_iter(below).into_iter().take(HUBS);
+    of(true).take(NEAR_CORES).chain(of(false).take(NEAR_CORES)).copied().chain(hubs).collect()
 }
 
-fn answers(cx: &Cx, member: IsdAs) -> bool {
+/// The best of the cores that the ways lead to: one that takes calls, and if possible the own domain's.
+pub(crate) fn far_core(cx: &Cx) -> Option<IsdAs> {
+    let mut ways = Vec::from_iter(to_cores(cx));
+    ways.sort_by_cached_key(|way| {
+        let core = way.first();
+        let is_dead = cx.sessions.is_unanswered(core, cx.now.mono);
+        (is_dead, core.isd() != cx.me.isd(), way.hops().len(), cx.preference_for(core))
+    });
+    let is_open = |way: &Segment| way.servable(cx.now.wall) && !cx.store.link_states().blocks(way);
+    ways.into_iter().find(|way| is_open(way) && is_core(cx, way.first())).map(|way| way.first())
+}
+
+pub(super) fn answers(cx: &Cx, member: IsdAs) -> bool {
     cx.is_connected(Peer::Member(member)) && !cx.sessions.is_unanswered(member, cx.now.mono)
 }
 
 /// The paths to `member` along the ways that lead there.
 pub(crate) fn paths_to(cx: &Cx, member: IsdAs) -> Vec<Path> {
-    if held(cx).all(|way| far_end(cx, way) != member) {
+    let (mut cores, downs): (Vec<_>, Vec<_>) =
+        leading_to(cx, member).cloned().partition(|way| is_core(cx, way.last()));
+    if cores.is_empty() && downs.is_empty() {
         return Vec::new();
     }
-    let ways = held(cx).filter(|way| way.last() == member || is_core(cx, way.last())).cloned();
-    let (cores, downs): (Vec<_>, Vec<_>) = ways.partition(|way| is_core(cx, way.last()));
+    let above = BTreeSet::from_iter(downs.iter().map(|way| way.first()));
+    cores.extend(above.into_iter().flat_map(|core| leading_to(cx, core)).cloned());
     combine(&Query {
         src: cx.me,
         dst: member,
@@ -216,11 +259,34 @@ pub(crate) fn held(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
     cx.store.segments(Shelf::Beacon).filter(|way| way.last() != cx.me)
 }
 
+/// Those of them whose far end is `end`.
+fn leading_to(cx: &Cx, end: IsdAs) -> impl Iterator<Item = &Verified<Segment>> {
+    let ways =
+        cx.store.starting_at(Shelf::Beacon, end).chain(cx.store.ending_at(Shelf::Beacon, end));
+    ways.filter(move |way| way.last() != cx.me && far_end(cx, way) == end)
+}
+
+/// Those that lead from the member's own cores to others.
+fn to_cores(cx: &Cx) -> impl Iterator<Item = &Verified<Segment>> {
+    cx.store.origins(Shelf::Up).flat_map(|core| cx.store.ending_at(Shelf::Beacon, core))
+}
+
+fn is_usable(cx: &Cx, way: &Verified<Segment>) -> bool {
+    way.servable(cx.now.wall)
+        && !cx.store.link_states().blocks(way)
+        && way.still_trusted(&cx.trust, cx.now.wall).is_ok()
+}
+
+/// Whether it has over a quarter of its life left. By then its origin has refreshed it.
+fn is_lasting(cx: &Cx, way: &Segment) -> bool {
+    4 * (way.expiry() - cx.now.wall) > way.expiry() - way.originated_at()
+}
+
 /// A core segment ends at our core, and a down segment at its far end.
 fn far_end(cx: &Cx, way: &Segment) -> IsdAs {
     if is_core(cx, way.last()) { way.first() } else { way.last() }
 }
 
-fn is_core(cx: &Cx, member: IsdAs) -> bool {
+pub(super) fn is_core(cx: &Cx, member: IsdAs) -> bool {
     cx.trust.cores(member.isd(), cx.now.wall).contains(&member)
 }

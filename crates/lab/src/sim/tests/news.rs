@@ -150,6 +150,23 @@ fn a_revocation_reaches_every_member_in_time_if_the_cores_die_at_that_moment() {
     assert_eq!(left_out(families(&cores, 6), &cores, 0, "1-16"), [].into());
 }
 
+/// TR-29. Whichever two members run, one of them gets through to the other.
+#[test]
+fn a_revocation_reaches_the_only_other_member_that_runs() {
+    let cores = ["1-1", "1-2", "1-3", "1-4", "1-5", "2-1", "2-2", "2-3", "2-4"];
+    let pairs = [("1-16", "1-15"), ("1-16", "2-46"), ("1-16", "1-5"), ("2-4", "1-26")];
+    let among_cores = [("1-1", "2-2"), ("1-2", "2-3"), ("1-3", "2-4"), ("2-4", "1-1")];
+    for (by, other) in pairs.into_iter().chain(among_cores) {
+        let mut script = families(&cores, 6);
+        script.run_ms(15_000);
+        let members = script.world.blueprint.members.iter().map(|it| it.topology.isd_as);
+        let dead =
+            Vec::from_iter(members.map(|it| it.to_string()).filter(|it| it != by && it != other));
+        let dead = Vec::from_iter(dead.iter().map(String::as_str));
+        assert_eq!(left_out(script, &dead, 5_000, by), [].into(), "{by} {other}");
+    }
+}
+
 /// TR-36. The cores have three links, and the slowest stays.
 #[test]
 fn a_revocation_passes_a_dead_core_whatever_became_of_its_fastest_links() {

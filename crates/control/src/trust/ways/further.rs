@@ -1,0 +1,89 @@
+//! Collects a way to every member, slowly, since they are needed only when many are dead.
+//!
+//! A member asks one of its cores. Cores ask each other, for the members that are not below them.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_path::set::Need;
+use tessa_proto::tessa::trust::Ends;
+use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_rpc::Peer;
+use tessa_store::Shelf;
+use tessa_wire::IsdAs;
+
+use super::{ASK_GAPS, held, is_core, is_lasting, is_usable, leading_to, own_core};
+use crate::context::Cx;
+use crate::trust::send;
+
+/// The longest pause while answers bring ways, and after a change that may have spoilt one.
+const PACE: Duration = Duration::from_secs(10);
+/// A core asks so many others at a time.
+const CORES_ASKED: usize = 8;
+/// A way is looked at so often in its life, so that its successor can pass several cores in time.
+const LOOKS_PER_LIFE: u32 = 16;
+
+#[derive(Default)]
+pub struct Further {
+    ask_at: Mono,
+    gap: Duration,
+}
+
+impl Further {
+    /// More may be lacking, or to be had.
+    pub fn ask_soon(&mut self, now: Mono) {
+        (self.ask_at, self.gap) = (self.ask_at.min(now + PACE), self.gap.min(PACE));
+    }
+
+    /// Returns when to ask next.
+    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        let now = cx.now.mono;
+        if now < self.ask_at {
+            return self.ask_at;
+        } else if cx.work.is_starved(now) {
+            return now + PACE;
+        } else if let Err(at) = cx.work.allows(Need::Refresh, now) {
+            return at;
+        }
+        let members = cx.trust.domains().flat_map(|isd| cx.trust.members(isd));
+        let mut ends = Vec::from_iter(members.filter(|&end| lacks(cx, end)));
+        // The way to a member leads through its core.
+        ends.sort_by_cached_key(|&end| (!is_core(cx, end), end.isd() != cx.me.isd()));
+        if !ends.is_empty() {
+            let ends = Ends { members: ends.into_iter().map(|end| end.0).collect() };
+            givers(cx).into_iter().for_each(|to| send(cx, to, Kind::WantWaysTo(ends.clone())));
+        }
+        let lives = held(cx).map(|way| (way.expiry() - way.originated_at()) / LOOKS_PER_LIFE);
+        let longest = lives.fold(ASK_GAPS[1], Duration::min);
+        self.gap = (2 * self.gap).min(longest).max(ASK_GAPS[0]);
+        self.ask_at = now + self.gap;
+        self.ask_at
+    }
+}
+
+/// Whether a way to `end` is wanted, and none is held that will do for some time yet.
+pub fn lacks(cx: &Cx, end: IsdAs) -> bool {
+    let is_good = |way| is_usable(cx, way) && is_lasting(cx, way);
+    let is_above = |core| cx.store.starting_at(Shelf::Up, core).any(|up| is_usable(cx, up));
+    let has_one = match (cx.member.topology.core, is_core(cx, end)) {
+        (true, true) => true,
+        (true, false) => {
+            cx.store.ending_at(Shelf::Down, end).chain(leading_to(cx, end)).any(is_good)
+        }
+        (false, true) => {
+            is_above(end) || leading_to(cx, end).any(|way| is_good(way) && is_above(way.last()))
+        }
+        (false, false) => leading_to(cx, end).any(is_good),
+    };
+    !has_one && end != cx.me && cx.trust.is_certified(end, cx.now.wall) && !cx.trust.is_banned(end)
+}
+
+fn givers(cx: &mut Cx) -> Vec<Peer> {
+    if !cx.member.topology.core {
+        return Vec::from_iter(own_core(cx));
+    }
+    let is_dialled = |peer| matches!(peer, Peer::Neighbour(_) | Peer::Member(_));
+    let cores = cx.connected().filter(|it| is_dialled(it.peer) && is_core(cx, it.isd_as));
+    let by_core = std::collections::BTreeMap::from_iter(cores.map(|it| (it.isd_as, it.peer)));
+    cx.rng.choose_multiple(by_core.into_values(), CORES_ASKED)
+}
