@@ -8,6 +8,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Wall};
 use tessa_path::{Port, Segment, SegmentId, Verified};
 use tessa_store::{Record, Shelf};
+use tessa_trust::LONGEST_LIFE;
 use tessa_wire::{IfId, LinkTo};
 
 use super::Counters;
@@ -22,6 +23,9 @@ const REFRESH: [f64; 2] = [0.4, 0.7];
 /// The least time between two refreshes, for when a certificate is about to end.
 const RETRY: Duration = Duration::from_secs(1);
 
+/// The least time between two that certificates call for, since those may come one by one.
+const CERTIFICATE_GAP: Duration = Duration::from_secs(5);
+
 /// Originates what is missing, outdated or due, and returns when to be called again.
 pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
     if !cx.speaker || !cx.member.topology.core {
@@ -34,8 +38,10 @@ pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> 
     // A segment that ends where it starts lets paths begin and end on a core's peering links.
     let alone = local.has_peers().then_some((None, LinkTo::Peer));
     let (mut next, mut records) = (Wall::NEVER, Vec::new());
+    let [among_cores, below] = [true, false].map(|among_cores| covered_from(cx, among_cores));
     for (egress, to) in links.chain(alone) {
-        let due = refresh_at(cx, local, egress, to);
+        let earliest = if to == LinkTo::Core { among_cores } else { below };
+        let due = refresh_at(cx, local, egress, to, earliest);
         if let Some(due) = due.filter(|&due| cx.now.wall < due) {
             next = next.min(due);
             continue;
@@ -44,9 +50,10 @@ pub(super) fn originate(cx: &mut Cx, local: &Local, counters: &mut Counters) -> 
         // An odd SegID tells the networks downstream that nothing has changed but the time.
         let seg_id = cx.rng.u16(..) & !1 | u16::from(due.is_some());
         let lifetime = cx.member.settings.segment_lifetime();
-        let replaced = originated(cx, egress.map_or(0, |port| port.id)).map(|it| &**it);
-        let beacon =
-            local.extender(cx, to).originate_in_place_of(replaced, egress, lifetime, seg_id);
+        // The one that it replaces would outrank an earlier one.
+        let replaced = originated(cx, egress.map_or(0, |port| port.id));
+        let earliest = replaced.map_or(earliest, |it| earliest.max(start_of(it)));
+        let beacon = local.extender(cx, to).originate_from(earliest, egress, lifetime, seg_id);
         let Ok(beacon) = beacon else { continue };
         counters.signatures_made += 1;
         let Ok(beacon) = cx.verifier.verify(&cx.trust, beacon, cx.now.wall) else { continue };
@@ -67,8 +74,32 @@ pub(super) fn originated(cx: &Cx, egress: IfId) -> Option<&Verified<Segment>> {
     cx.store.segment(shelf, cx.me, SegmentId::of([(cx.me, 0, egress)]))
 }
 
-/// When the stored beacon is due, unless it is missing or outdated already.
-fn refresh_at(cx: &Cx, local: &Local, egress: Option<&Port>, to: LinkTo) -> Option<Wall> {
+/// The earliest timestamp that all cores' certificates cover, or else all of the own domain's. Nobody can
+/// extend a beacon from before its own, and only our CAs backdate them.
+fn covered_from(cx: &Cx, among_cores: bool) -> Wall {
+    let (trust, now) = (&cx.trust, cx.now.wall);
+    let signers = match among_cores {
+        true => Vec::from_iter(trust.domains().flat_map(|isd| trust.cores(isd, now)).copied()),
+        false => Vec::from_iter(trust.members(cx.me.isd())),
+    };
+    let chains = signers.into_iter().flat_map(|member| trust.chains(member));
+    let recent = chains.filter(|chain| now - LONGEST_LIFE < chain.validity().from);
+    let in_force = recent.filter(|chain| trust.vouches_for(chain, now));
+    in_force.map(|chain| chain.validity().from).max().unwrap_or_default()
+}
+
+fn start_of(beacon: &Segment) -> Wall {
+    Wall::from_secs(beacon.timestamp().into())
+}
+
+/// When the stored beacon is due, unless it is missing or outdated already, as one from before `earliest` is.
+fn refresh_at(
+    cx: &Cx,
+    local: &Local,
+    egress: Option<&Port>,
+    to: LinkTo,
+    earliest: Wall,
+) -> Option<Wall> {
     let up_to_date = |beacon: &&Verified<Segment>| {
         let foreseen = local.extender(cx, to).foresee(beacon, None, egress);
         foreseen.is_ok_and(|(stamp, _)| beacon.stamp(0) == Some(stamp))
@@ -80,5 +111,9 @@ fn refresh_at(cx: &Cx, local: &Local, egress: Option<&Port>, to: LinkTo) -> Opti
     let draw = f64::from(beacon.last_hop().beta) / f64::from(u16::MAX);
     let share = REFRESH[0] + draw * (REFRESH[1] - REFRESH[0]);
     let born = beacon.originated_at();
-    Some(point_in_life(born, beacon.expiry(), share).max(born + RETRY))
+    let due = point_in_life(born, beacon.expiry(), share).max(born + RETRY);
+    match start_of(beacon) < earliest {
+        true => Some(due.min(born + CERTIFICATE_GAP)).filter(|&due| cx.now.wall < due),
+        false => Some(due),
+    }
 }

@@ -66,21 +66,19 @@ impl Extender<'_> {
         lifetime: Duration,
         seg_id: u16,
     ) -> Result<Segment, ExtendError> {
-        self.originate_in_place_of(None, egress, lifetime, seg_id)
+        self.originate_from(Wall(0), egress, lifetime, seg_id)
     }
 
-    /// The same, but backdated no further than the beacon that it has `replaced`, which would
-    /// outrank it otherwise. It lives so much longer.
-    pub fn originate_in_place_of(
+    /// The same, but backdated no further than to `earliest`. It lives so much longer.
+    pub fn originate_from(
         &self,
-        replaced: Option<&Segment>,
+        earliest: Wall,
         egress: Option<&Port>,
         lifetime: Duration,
         seg_id: u16,
     ) -> Result<Segment, ExtendError> {
         let units = lifetime.as_millis().div_ceil(EXP_TIME_UNIT.as_millis()).clamp(1, 256) as u32;
         let start = self.now - (EXP_TIME_UNIT * units).saturating_sub(lifetime);
-        let earliest = replaced.map_or(start, |it| Wall::from_secs(it.timestamp().into()));
         let start = start.max(earliest.min(self.now));
         let timestamp = u32::try_from(start.as_secs()).map_err(|_| ExtendError::NotCovered)?;
         let info =

@@ -17,6 +17,7 @@ mod revocation;
 mod speakers;
 mod spreading;
 mod starvation;
+mod stock_chains;
 mod stuck_beacons;
 
 use std::collections::BTreeSet;
