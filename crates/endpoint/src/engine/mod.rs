@@ -178,8 +178,8 @@ impl Engine {
         }
     }
 
-    /// Stops the sessions whose peers `trust` no longer vouches for. It costs nothing unless trust
-    /// has changed or a validity has run out, so call it before each round of sending.
+    /// Stops the sessions whose peers `trust` no longer vouches for, and renews the own credential. It costs
+    /// nothing unless trust has changed or a validity has run out, so call it at the start of each round.
     pub fn follow_trust(&mut self, trust: &TrustStore, now: Now) {
         self.keep_certified(now);
         if self.authorities.review(trust, now.wall) {
@@ -333,7 +333,6 @@ impl Engine {
         self.sender(now).advance();
         self.receiver.advance(&mut context(&mut self.sender, &mut self.authorities));
         self.advance_closing(now);
-        self.keep_certified(now);
     }
 
     /// Hands `send` each packet to send, with its next hop. Handle events first: a receipt and a

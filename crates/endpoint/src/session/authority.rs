@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tessa_clock::Wall;
+use tessa_clock::{MAX_SKEW, Wall};
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_trust::{Signed, TrustError, TrustStore, Validity};
 use tessa_wire::{Isd, IsdAs};
@@ -219,7 +219,9 @@ impl Authorities {
             || Entry { authority: Arc::default(), credential: credential.clone(), early: None };
         let entry = self.known.entry(peer).or_insert_with(new);
         let had_lapsed = entry.authority.has_lapsed.swap(false, Relaxed);
-        if had_lapsed || entry.credential.timestamp <= credential.timestamp {
+        // One from a clock that was ahead is not the newer for that.
+        let held_since = entry.credential.timestamp;
+        if had_lapsed || held_since <= credential.timestamp || now + MAX_SKEW < held_since {
             if entry.credential.key_id != credential.key_id {
                 let last = self.renewed.entry(peer.isd_as.isd()).or_default();
                 *last = credential.timestamp.min(now).max(*last);

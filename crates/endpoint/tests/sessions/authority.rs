@@ -319,3 +319,25 @@ fn a_host_that_started_with_its_clock_far_behind_is_trusted_once_that_is_set() {
         net.pay(ALICE, BOB);
     }
 }
+
+#[test]
+fn a_credential_from_a_clock_that_was_ahead_does_not_outrank_its_renewal() {
+    let mut net = Net::new(&[ALICE, BOB]);
+    let ending = granted(&net, ALICE, 86_400 * SECOND);
+    let old_key = ending.grant().unwrap().key.clone();
+    net.start_as(ending);
+    // So far that it signs its credential anew.
+    net.host(ALICE).skew = 7_200 * SECOND;
+    net.run(ms(10));
+    net.pay(ALICE, BOB);
+    net.host(ALICE).skew = Duration::ZERO;
+    let (renewed, now) = (granted(&net, ALICE, 600 * SECOND), net.now);
+    net.host(ALICE).engine.set_signer(renewed, now);
+    let mut tags = stream(&mut net, SECOND);
+    let revocation = Decision::revoke_host(&old_key, &net.domain.signer(ALICE), net.now.wall);
+    net.trust.add_decision(revocation.unwrap(), net.now.wall).unwrap();
+    tags.extend(stream(&mut net, SECOND));
+    net.run(2 * SECOND);
+    assert!(tags.iter().all(|&tag| net.outcome(tag) == Outcome::Acknowledged));
+    assert_eq!(net.host(ALICE).engine.stats().sessions_opened, 1);
+}
