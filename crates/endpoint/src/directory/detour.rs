@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tessa_clock::{Budget, Mono, Now};
-use tessa_path::Path;
 use tessa_path::set::{Breadth, MAX_AVOIDED, Need, SetKind};
+use tessa_path::{Path, Risk};
 use tessa_wire::{IfId, IsdAs};
 
 use super::answer::FEW_PATHS;
@@ -154,7 +154,7 @@ impl RouteState {
     }
 
     /// Link states have taken some of its paths. It is looked up only if it is left without a spare,
-    /// and at once only if it is left without a path.
+    /// and at once only if the servers may have one, or it is left without a path.
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
         self.is_cut = true;
         if self.need(host, now.wall) > Need::NoSpare {
@@ -171,9 +171,25 @@ impl RouteState {
                 let step = if self.is_rekeyed { Step::Few } else { Step::Usual };
                 self.hurry(Need::NoPath, step, RECENT, now.mono);
             }
+            Need::NoSpare
+                if self.may_gain_a_spare(&stock, host) && host.pleas.take_spare(now.mono) =>
+            {
+                self.hurry(Need::NoSpare, self.plan.step.max(Step::Usual), RECENT, now.mono);
+            }
             Need::NoSpare => self.look_again_later(host, now),
             Need::TooFew | Need::Refresh => {}
         }
+    }
+
+    /// Whether all of its paths depend on something that neither end needs to reach a core.
+    fn may_gain_a_spare(&self, Stock([ups, _, downs]): &Stock, host: &Host) -> bool {
+        let mut excused = self.unavoidable.clone();
+        for own in [ups, downs] {
+            let open = own.iter().filter(|it| !host.link_states.blocks(it));
+            excused.extend(Risk::common(open.map(|it| it.risks())));
+        }
+        let usable = self.paths.iter().filter(|path| host.is_up(path));
+        RouteState::need_with(usable, &excused, host) == Need::NoSpare
     }
 
     /// A link is up again, which may be one that kept paths out.

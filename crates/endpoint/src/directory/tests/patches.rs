@@ -73,6 +73,25 @@ fn a_stranded_sender_gets_a_few_segments_that_avoid_its_suspects() {
     assert!(bench.lookups() - lookups <= 2 && bench.segments_sent - sent <= 2 * (2 + 2 * 8));
 }
 
+/// Link states take all the crossings that the host has segments for, but one.
+#[test]
+fn a_route_that_is_left_with_one_core_link_soon_has_another() {
+    let mut bench = Bench::new(40);
+    let route = bench.want();
+    bench.run(SECOND);
+    let held = bench.directory.fetcher.sets.of_kind(tessa_path::set::SetKind::Core(2));
+    let mut failed = Vec::from_iter(held.map(|core| (core.last(), core.last_hop().ingress)));
+    let left = crossings(&bench, route)[0];
+    failed.retain(|&end| end != left);
+    bench.shelf.retain(|segment| !segment.crosses(&failed));
+    for core in ["1-1", "1-2"] {
+        let ids = failed.iter().filter(|end| end.0 == ia(core)).map(|end| end.1);
+        bench.link_state(core, 1, &Vec::from_iter(ids));
+    }
+    bench.run(SECOND);
+    assert!(crossings(&bench, route).iter().any(|end| *end != left && !failed.contains(end)));
+}
+
 #[test]
 fn a_peer_whose_own_links_are_down_causes_no_wide_lookup_and_no_hurry_at_further_news() {
     let mut bench = Bench::new(20);
