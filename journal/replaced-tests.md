@@ -60,8 +60,7 @@ An independent model reader checked these.
 
 - Two tests in `notices.rs` expected resends for each of three false notices, which was the fault of KN-19. They expect them for the first alone.
 - `more_paths_are_asked_for_only_when_none_works` allows 6 requests, where it allowed 7.
-- **Weaker:** `Crowd` seed 3000227 had to pass, and is now an expected failure, as are seeds 4000878 and 4000694, which held before. On 2,500 new seeds, 11 broke,
-  where 8 had. The one rule that mended the first [sent flows back to dead links](bugs/kn-1-8-9-several-faults.md).
+- `Crowd` seeds 3000227, 4000878 and 4000694 were expected failures for a while, and [must pass again](bugs/kn-1-8-9-several-faults.md).
 
 ## The audit's history, and the lab's last excuses
 

@@ -6,5 +6,7 @@
   The fix of [KN-10](kn-10-false-timeouts.md) spared only answers that a faster path had beaten.
 - **Fix.** That holds only for paths that leave by the same link as a late packet, and not for one whose own answers keep coming in time.
   A search goes by the path on which it began, or it would be held up as soon as it tried the longer line.
-- **Not covered.** A quiet flow that shares its first link with the late packets. It cannot tell that from a queue on this link.
-- **Tests.** `a_longer_line_to_others_does_not_delay_a_failover`, `a_longer_line_to_others_does_not_hold_up_a_search_that_tries_it`.
+- **Later.** That missed a quiet flow that shares its first link with the late packets, and a slow member that both uplinks reach. A peer is now spared if it
+  has a way round whatever the late packets have in common ([KN-1](kn-1-8-9-several-faults.md#a-link-that-delays-many-flows)).
+- **Tests.** `a_longer_line_to_others_does_not_delay_a_failover`, `a_longer_line_to_others_does_not_hold_up_a_search_that_tries_it`,
+  `a_longer_line_that_every_uplink_leads_to_does_not_delay_a_failover`.

@@ -10,6 +10,7 @@
 - **Fix.** Each fall leaves every peer the same amount besides. A peer that has sent nothing for 3 s may send a payment.
   Heavy loss counts as an overflow also behind a delay that passed for the way's. Answers and losses count alike, from the last fall on.
 - **Tried and failed.** A fixed amount, or a payment whenever its turn comes: 96 flows with three paths then left 6 to 9% unknown for good.
-- **Left.** Shares are far from equal. In the simulator the worst has a third of the mean, and the best twice.
-  With a queue of 1 s the worst has a seventh, and 3% of what is offered ends unknown.
+- **Later.** With a queue of 1 s, 3% of what was offered ended unknown. A peer whose intake is limited now keeps as little as one packet in a deep queue, which makes that about 1%.
+- **Left.** Shares are far from equal. Over eight seeds the worst has a fifth to a third of the mean, at times a tenth, and the best twice.
+  Additive growth, a gentler fall and remembering the queue from round to round each moved that by less than the seeds do, and were not kept.
 - **Test.** `every_sender_has_a_share_of_a_full_line`.

@@ -42,7 +42,16 @@ That is not a proof that no sender could do better. These were **tried and faile
 | Copy every resend that is short of time | Not run; 30 with other rules |
 | After a cut, weigh an answer against the estimate | 17. It mended `Crowd` seed 3000227, but three flows in 20,000 `Routers` runs went back to a dead link |
 
-Of 1,000 `Noise` runs 13 break, and of 1,000 `Crowd` runs 2. In those two a link delayed so many flows that their host kept a knock and then its message on it.
+## A link that delays many flows
+
+Of 6,000 `Crowd` runs from 4,000,000, 18 broke, 12 of them with a late message. With these two rules 1 did, and none was late.
+
+| Wrong rule | Now |
+| --- | --- |
+| Late answers swamped the host whatever they had crossed, and a swamped peer stays on its path (seeds 4000878, 4000694) | If nearly all have a part in common, a peer that can avoid it is not held. The probes of trials add nothing. That replaces three rules: by first link, by a faster answer, and the host's own test for overload |
+| A path counted as unheard since a cut once its answer was a second old, so a lossy one in use came first (seed 3000227) | An answer since the cut counts, however old |
+
+Allowing only three late packets elsewhere left 5 of 3,000: a few stray timeouts hid a link that had caused 150.
 
 ## At full size
 
@@ -55,8 +64,12 @@ One run each on 32 cores, with tracing added to 5bf11d5. Its rule after a cut wa
 | Seed 5 | 726 | Broken once: a flow used the killed router's link 2.8 s after a loss. Not traced, but it is what that rule did in the simulator |
 
 The two late flows are one member's. Neither had a cached path that worked: none answered the search. The directory twice added paths that
-failed too, and gave one that worked after 2.2 and 1.5 s. By reading, a sender names only the links of lost messages, so the directory takes another link of the same router for a way round.
-Naming those of lost probes too is left to try.
+failed too, and gave one that worked after 2.2 and 1.5 s.
 
-- **Tests:** `no_message_is_late_among_three_dead_routers`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
-  `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`, `no_flow_returns_to_one_of_three_dead_routers`, `three_dead_routers_never_cost_more_than_the_ladders_bound`. The late flows at full size have no small form.
+**Why they had none.** The control plane's simulator, with the 62,231 routes of seed 1, finds no route that one router can strand. After a cut of the second busiest core link, which is
+what the scenario does 11 s before, it finds 6, one of them at the fourth busiest router. Such a route had its spare looked up only after 10 to 30 s. It now asks at once, unless
+an end needs that part to reach a core. None is left 3 s after the cut, for 300 more lookups in the whole network.
+
+- **Tests:** `no_message_is_late_among_three_dead_routers`, `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`,
+  `a_route_that_is_left_with_one_core_link_soon_has_another`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
+  `no_flow_returns_to_one_of_three_dead_routers`, `three_dead_routers_never_cost_more_than_the_ladders_bound`.

@@ -30,9 +30,9 @@ One run each on 32 cores, on different machines:
 - **Later.** Each time that a deep queue had drained, the probes that hosts had saved up for trials filled it again, and those of intakes
   kept it full. A swamped host now forfeits the first and sends none of the second. 2,000 flows went from 4,755 to 9,000 or 10,000 messages in 10 s, by the phase of the queue's swings.
 - **Still open.** In both overloads some lookups get no reply in 2 s. In the simulator, 2,000 flows through a queue of 3 s get
-  under half of its capacity, and leave 13% unknown in the first 10 s.
+  55% of its capacity since [FO-34](fo-34-few-flows-behind-a-deep-queue.md), and still leave 12% unknown in the first 10 s.
 - **Tests.** `a_swamped_host_sends_little_into_a_deep_queue_and_little_on_detours`, `the_probes_of_very_many_silent_peers_do_not_keep_a_queue_full`,
-  `sparse_flows_through_a_deep_queue_are_told_not_sent`. The last with `very_many_` is expected to fail.
+  `sparse_flows_through_a_deep_queue_are_told_not_sent`. The last also with `very_many_`.
 
 ## Late replies
 

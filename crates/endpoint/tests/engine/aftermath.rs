@@ -226,6 +226,32 @@ fn a_longer_line_to_others_does_not_delay_a_failover() {
     }
 }
 
+/// Both of Alice's links lead to 60 peers, whose only line grows by 400 ms each way. Bob is paid twice a second.
+#[test]
+fn a_longer_line_that_every_uplink_leads_to_does_not_delay_a_failover() {
+    let (hub, peers) = (IsdAs::new(4, 1), Vec::from_iter((10..70).map(|asn| IsdAs::new(1, asn))));
+    let mut links = vec![(NEAR, BOB, 5), (FAR, BOB, 10), (hub, IsdAs::new(4, 2), 5)];
+    links.extend([NEAR, FAR].into_iter().flat_map(|via| [(ALICE, via, 5), (via, hub, 5)]));
+    links.extend(peers.iter().map(|&peer| (IsdAs::new(4, 2), peer, 1)));
+    let (mut world, mut last) = (warmed(&links), 0);
+    peers.iter().for_each(|&peer| world.start(peer, Default::default()));
+    for tick in 0..=2000 {
+        if tick == 1200 {
+            world.link(3).faults = [Fault { delay: ms(400), ..Fault::default() }; 2];
+        } else if tick == 2000 {
+            world.link(1).faults = [Fault::CUT; 2];
+        }
+        world.send(ALICE, peers[tick % peers.len()], 100);
+        if tick % 250 == 0 {
+            last = world.send(ALICE, BOB, 100);
+        }
+        world.run(ms(2));
+    }
+    world.run(4 * SECOND);
+    let delay = world.messages[last].delay().unwrap();
+    assert!(delay < ms(300), "{delay:?}");
+}
+
 /// The spare that shares nothing with Bob's path begins with the line that has grown. Another is sound.
 #[test]
 fn a_longer_line_to_others_does_not_hold_up_a_search_that_tries_it() {

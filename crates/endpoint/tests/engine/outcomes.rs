@@ -1,5 +1,7 @@
 //! "Not sent" is never said of a message that may have arrived, and "unknown" of no other.
 
+use tessa_endpoint::NotSent;
+use tessa_endpoint::directory::NoPaths;
 use tessa_endpoint::sim::{Fault, Line};
 
 use super::*;
@@ -70,4 +72,19 @@ fn a_planned_stop_is_brief_if_the_senders_have_heard_of_it_or_gone() {
         world.run(ms(500));
         assert!(!world.host(BOB).has_endpoint(0));
     }
+}
+
+/// The paths come when too little of the message's time is left for a resend.
+#[test]
+fn a_message_that_a_slow_lookup_has_made_too_late_says_so() {
+    let mut world = diamond();
+    let (paths, route) = (world.paths(ALICE, BOB, &Default::default()), world.routes[0].1);
+    let now = world.now;
+    world.host(ALICE).set_paths(route, Err(NoPaths::Busy), now);
+    let message = world.send(ALICE, BOB, 256);
+    world.run(ms(4800));
+    let now = world.now;
+    world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    world.run(SECOND);
+    assert_eq!(outcome(&world, message), Outcome::NotSent(NotSent::LookupTimedOut));
 }

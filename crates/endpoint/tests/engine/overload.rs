@@ -225,9 +225,8 @@ fn a_lossy_link_stands_out_from_loss_on_all_sides() {
     });
 }
 
-/// A known fault. A peer that has lost nothing on the link resends over it after a stray loss elsewhere.
+/// A peer that has lost nothing on the link must not resend over it after a stray loss elsewhere.
 #[test]
-#[should_panic(expected = "and was used for")]
 fn a_whole_host_leaves_a_lossy_link_within_a_second_of_its_first_loss() {
     Noisy::with_hostile_link(|link, loss, since| {
         let first_loss =

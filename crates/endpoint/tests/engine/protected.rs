@@ -1,6 +1,6 @@
 //! A protected flow keeps two paths that work.
 
-use tessa_endpoint::sim::Fault;
+use tessa_endpoint::sim::{Fault, Record};
 
 use super::*;
 
@@ -36,4 +36,43 @@ fn protected_copies_leave_a_cut_link_too() {
     let last_use = world.messages.iter().filter_map(|it| it.last_use(4)).max().unwrap();
     assert!(last_use > cut && last_use - cut < SECOND);
     assert_eq!(world.messages.last().unwrap().packets.len(), 2);
+}
+
+/// The spare's last link is reported down, or delays, for half a second. Other paths share a link with the first.
+#[test]
+fn a_protected_flow_soon_has_two_separate_paths_again_after_a_blip() {
+    for is_noticed in [true, false] {
+        let mut world = warmed(&[
+            (ALICE, FAR, 2),
+            (FAR, BOB, 68),
+            (ALICE, NEAR, 1),
+            (NEAR, BOB, 60),
+            (NEAR, FAR, 9),
+        ]);
+        let send = |world: &mut World, duration: Duration| {
+            let first = world.messages.len();
+            for _ in 0..duration.as_millis() / 50 {
+                world.send_as(ALICE, BOB, 100, |it| it.protected = true);
+                world.run(ms(50));
+            }
+            let shares = |it: &&Record| match &it.packets[..] {
+                [(_, one), (_, other)] => {
+                    one.links().any(|link| other.links().any(|it| it == link))
+                }
+                _ => true,
+            };
+            world.messages[first..].iter().filter(shares).count()
+        };
+        assert_eq!(send(&mut world, 2 * SECOND), 0);
+        if is_noticed {
+            world.link(1).faults = [Fault::CUT; 2];
+            world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+        } else {
+            world.link(2).faults = [Fault { delay: ms(400), ..Fault::default() }; 2];
+        }
+        assert!(send(&mut world, ms(500)) > 0 || !is_noticed);
+        (1..=2).for_each(|link| world.link(link).faults = Default::default());
+        send(&mut world, 4 * SECOND);
+        assert_eq!(send(&mut world, 5 * SECOND), 0, "with a notice: {is_noticed}");
+    }
 }

@@ -65,6 +65,44 @@ fn many_flows_on_one_full_line_are_told_not_sent_and_recover() {
     }
 }
 
+/// Payments of 8 kB come to 1.3 times what a line of 2 Mbit/s carries, or to 2.6 times.
+#[test]
+fn few_flows_behind_a_deep_queue_are_told_not_sent() {
+    let shapes = [(2, 4, 2500), (8, 1, 2500), (1, 4, 1000), (4, 4, 4000)];
+    for ((senders, receivers, queue), rate) in
+        shapes.into_iter().flat_map(|it| [(it, 40), (it, 80)])
+    {
+        let members = |isd, count: u64| (10..10 + count).map(|asn| IsdAs::new(isd, asn)).collect();
+        let (senders, receivers): (Vec<_>, Vec<_>) = (members(4, senders), members(5, receivers));
+        let mut links = vec![(ALICE, BOB, 5)];
+        links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
+        links.extend(receivers.iter().map(|&it| (BOB, it, 1)));
+        let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+        senders.iter().chain(&receivers).for_each(|&it| world.start(it, Default::default()));
+        let mut offer = |world: &mut World, seconds: u32| {
+            let first = world.messages.len();
+            for _ in 0..rate * seconds {
+                let [from, to] = [&senders, &receivers].map(|it| it[random.usize(..it.len())]);
+                world.send(from, to, 8000);
+                world.run(SECOND / rate);
+            }
+            first..world.messages.len()
+        };
+        offer(&mut world, 3);
+        world.link(1).line = Some(Line { mbit: 2, queue: ms(queue) });
+        let phases = [offer(&mut world, 10), offer(&mut world, 20)];
+        world.run(6 * SECOND);
+        let [onset, steady] = phases.map(|it| tally(&world, it));
+        let case = format!("{} to {}, {rate} a second, {queue} ms", senders.len(), receivers.len());
+        println!("{case}: {onset:?}, {steady:?}");
+        let offered = 10 * rate as usize;
+        assert!(
+            onset[2] < offered / 10 && steady[2] < 2 * offered / 50 && steady[0] > 300,
+            "{case}"
+        );
+    }
+}
+
 /// Each sender offers 10 payments a second, of which the line carries about 4.
 #[test]
 fn every_sender_has_a_share_of_a_full_line() {
@@ -206,6 +244,22 @@ fn a_line_that_comes_back_longer_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn a_line_that_comes_back_longer_and_lossy_is_not_taken_for_a_queue() {
+    for loss in [0.01, 0.03, 0.05] {
+        let mut world = warmed(&[(ALICE, BOB, 10)]);
+        stream(&mut world, 2000, ms(10), 2 * SECOND);
+        world.link(1).faults = [Fault::CUT; 2];
+        stream(&mut world, 2000, ms(10), ms(500));
+        world.link(1).faults = [Fault { loss, delay: ms(150), ..Fault::default() }; 2];
+        stream(&mut world, 2000, ms(10), 10 * SECOND);
+        let first = world.messages.len();
+        stream(&mut world, 2000, ms(10), 10 * SECOND);
+        world.run(6 * SECOND);
+        assert_eq!(tally(&world, first..first + 1000), [1000, 0, 0], "with a loss of {loss}");
+    }
+}
+
+#[test]
 fn a_stall_does_not_hide_that_a_line_has_come_back_longer() {
     let mut world = warmed(&[(ALICE, BOB, 10)]);
     stream(&mut world, 2000, ms(10), 2 * SECOND);
@@ -304,9 +358,7 @@ fn a_swamped_host_sends_little_into_a_deep_queue_and_little_on_detours() {
     assert!(onset[2] < 1500 && detours < 1200, "{onset:?}, and {detours} detours");
 }
 
-/// A known fault. With 2,000 flows, under half of what the router could carry gets through.
 #[test]
-#[should_panic(expected = "it has collapsed")]
 fn very_many_sparse_flows_through_a_deep_queue_are_told_not_sent() {
     assert_deep_queue_is_survived(20, 3 * SECOND);
 }

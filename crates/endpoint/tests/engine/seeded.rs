@@ -67,25 +67,24 @@ fn no_flow_returns_to_one_of_several_hostile_links() {
     }
 }
 
-/// A known fault. A quiet flow takes a lossy link's one lost message for a cut, and keeps to the path that has answered.
+/// The sound path has answered since the loss, but over a second ago.
 #[test]
-#[should_panic(expected = "used link")]
 fn no_quiet_flow_stays_on_a_second_hostile_link() {
     trial_of(Trouble::Crowd, 3_000_227).unwrap();
 }
 
-/// A known fault, of one seed in 20,000. Every path is convicted, the sound ones too, and a dead one seems the best.
+/// Bursts of timeouts once convicted every path, the sound ones too, and a dead one seemed the best.
 #[test]
-#[should_panic(expected = "used link")]
 fn no_flow_returns_to_one_of_three_dead_routers() {
     trial_of(Trouble::Routers, 4_016_197).unwrap();
 }
 
-/// A known fault. The link's late answers pass for an overload, so a knock and then its message stay on it.
+/// The link's late answers must not pass for an overload, in which a peer would stay on it.
 #[test]
-#[should_panic(expected = "took 1.")]
 fn no_message_is_late_behind_a_link_that_delays_many_flows() {
-    trial_of(Trouble::Crowd, 4_000_878).and(trial_of(Trouble::Crowd, 4_000_694)).unwrap();
+    for seed in [4_000_878, 4_000_694, 4_001_308, 4_001_812, 4_002_435, 4_002_682, 4_003_632] {
+        trial_of(Trouble::Crowd, seed).unwrap();
+    }
 }
 
 /// In each of these a search had found a path that works, and then left it for a dead one.

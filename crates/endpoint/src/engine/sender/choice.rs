@@ -137,13 +137,15 @@ impl Choice {
         Some(if stays { noticed } else { other })
     }
 
-    /// That of the path whose timeout is in question.
+    /// That of the path whose timeout is in question, unless the peer has a way round the delay.
     #[inline]
     pub fn patience(&self, cx: &Context) -> Patience {
-        match self.troubled_on.or(self.current).and_then(|key| cx.paths.get(key)) {
-            Some(state) => state.rtt.patience(&cx.rtt, cx.now.mono),
-            None => cx.rtt.timeouts.patience(cx.now.mono),
+        let path = self.troubled_on.or(self.current).and_then(|key| cx.paths.get(key));
+        if path.is_some_and(|it| it.rtt.is_punctual()) {
+            return Patience::default();
         }
+        let route = &cx.routes.all[self.route];
+        cx.rtt.timeouts.patience_on(&route.unavoidable, route.dst, cx.now.mono)
     }
 
     fn is_current(&self, path: &Ranked) -> bool {
@@ -153,6 +155,7 @@ impl Choice {
     fn standing(&self, path: &Ranked, ladder: &Ladder, cx: &Context) -> Standing {
         let record = path.key.map(|key| cx.paths[key].record).unwrap_or_default();
         let has_answered = path.has_answered || self.current.is_none();
+        let has_passed = path.key.is_some_and(|key| cx.paths[key].passed >= self.troubled_at);
         let may_answer = match ladder.rung {
             0 => path.loss < HEAVY && record.streak == 0,
             1 => true,
@@ -177,7 +180,7 @@ impl Choice {
             {
                 Standing::Promising
             }
-            (false, false) if ladder.rung == 0 && self.is_cut => Standing::Unheard,
+            (false, false) if ladder.rung == 0 && self.is_cut && !has_passed => Standing::Unheard,
             (_, false) => Standing::Doubtful,
         }
     }

@@ -20,6 +20,10 @@ const SUREST: f32 = 1e6;
 /// How much likelier something is if a part is of each kind than if it is sound.
 pub(super) type Weight = [f32; 3];
 
+fn weight_of_loss(passing: f32) -> Weight {
+    KINDS.map(|loss| (1.0 - (1.0 - loss) * passing) / (1.0 - passing))
+}
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct Evidence {
     /// That it is of each of the [`KINDS`], against its being sound.
@@ -106,7 +110,14 @@ impl Evidence {
     /// Bayes's rule for that loss, if the packet had this chance of `passing` all else.
     pub fn weigh_loss(&mut self, passing: f32) {
         self.unanswered = self.unanswered.saturating_add(1);
-        self.scale(KINDS.map(|loss| (1.0 - (1.0 - loss) * passing) / (1.0 - passing)));
+        self.scale(weight_of_loss(passing));
+    }
+
+    /// The reverse.
+    pub fn withdraw_loss(&mut self, passing: f32) {
+        if self.is_doubted() {
+            self.scale(weight_of_loss(passing).map(f32::recip));
+        }
     }
 
     /// The same for an answer, which also goes towards its proof.

@@ -46,6 +46,11 @@ impl Sent {
         if matches!(self.cargo, Cargo::Lead(_)) { self.size.into() } else { 0 }
     }
 
+    /// How often what it leads has been sent in vain.
+    pub fn losses(&self) -> u8 {
+        if let Cargo::Lead(piece) = self.cargo { piece.losses } else { 0 }
+    }
+
     /// Stops it from leading. Returns its piece, if it did lead.
     fn demote(&mut self) -> Option<Piece> {
         let Cargo::Lead(piece) = self.cargo else { return None };

@@ -327,7 +327,8 @@ impl Sender {
             peer.choice.current.filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
             && cx.paths[current].answered < first_at
         {
-            cx.paths[current].record.miss((first_at, 0), Mono(0));
+            let record = &mut cx.paths[current].record;
+            record.miss((first_at, 0), record.missed != first_at, Mono(0));
             peer.has_news = true;
         }
         if cx.sessions[key].messages.is_empty() {

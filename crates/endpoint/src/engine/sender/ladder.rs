@@ -20,14 +20,15 @@ use super::losses::{GRACE, Loss};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::rank::{Ranked, Ranking};
 use super::route::{PathKey, Request, SAFE_MTU};
+use super::trial::gap;
 use super::{Context, PROMISE};
 
 /// The time between rungs from the second on, unless the RTO is longer: a few tries in the second
 /// that promise 4 allows, and no burden to a peer that is only stalled.
 pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// So many packets of a rung go with copies: two payments. The rest follow the first answer, since the
-/// copies of all who lose a link together can overload its spares. A last try covers the largest usual payment.
-const COPIED: (u8, u8) = (4, 32);
+/// copies of all who lose a link together can overload its spares. A last try covers what a busy flow has in flight.
+const COPIED: (u8, u8) = (4, 128);
 /// The paths that each rung after the third probes, besides the current one.
 pub(super) const FEW: usize = 3;
 /// Once large packets were lost twice over, they shrink to the safe size. One is tried this often.
@@ -51,6 +52,8 @@ pub(super) struct Ladder {
     pub greeted: (u8, Mono),
     /// The current path is barred, so messages wait for its answer until then.
     pub wait_until: Mono,
+    /// When the second ends for the oldest message that the search is for.
+    pub due_by: Mono,
     /// When the last search ended.
     ended: Mono,
     /// It is among the silent peers that wait for a probe.
@@ -165,7 +168,11 @@ impl Peer {
         let now = cx.now.mono;
         let is_first_rung = self.ladder.rung <= 1;
         if self.ladder.rung == 0 {
-            self.begin(sent, COPIED.0, cx);
+            self.begin([oldest, sent], COPIED.0, cx);
+        } else if oldest + PROMISE < self.ladder.due_by {
+            let sooner = self.ladder.due_by - (oldest + PROMISE);
+            (self.ladder.due_by, self.ladder.wait_until) =
+                (oldest + PROMISE, self.ladder.wait_until - sooner);
         }
         // On long paths there is no time for one rung after the other.
         let is_late = !self.is_unsteady(cx) && now + 2 * self.rto(cx) > oldest + PROMISE;
@@ -201,15 +208,11 @@ impl Peer {
         }
         self.log("a packet is overdue", Some(sent.path), cx);
         let (state, route) = (&mut cx.paths[sent.path], &cx.routes.all[self.choice.route]);
-        // Packets that leave together count once. Neither a peer that is away nor a queue that the
-        // host has filled says anything against links.
-        if state.record.missed != sent.at
-            && self.ladder.rung < 3
-            && !self.rate.is_held_back(&cx.rate, cx.now.mono)
-        {
-            cx.links.blame(&state.links, sent.at, sent.size);
-        }
-        state.record.miss((sent.at, sent.size), state.answered);
+        // Neither a peer that is away nor a queue that the host has filled says anything against links.
+        let is_telling = self.ladder.rung < 3 && !self.rate.is_held_back(&cx.rate, cx.now.mono);
+        let blame = || is_telling.then(|| cx.links.blame(&state.links, sent.at, sent.size))?;
+        let counts = state.timeouts.count(sent.at, gap(&cx.rtt), blame);
+        state.record.miss((sent.at, sent.size), counts, state.answered);
         if !matches!(sent.cargo, Cargo::Probe) && state.answered < sent.at {
             state.passed = Mono(0);
         }
@@ -231,14 +234,15 @@ impl Peer {
         paths.map(|&key| cx.paths[key].rtt.rto(&cx.rtt, cx.now.mono)).max().unwrap_or(RETRY)
     }
 
-    /// Steps onto the first rung, for a packet that left at `since`.
+    /// Steps onto the first rung, for a packet that left at `since`, and messages as old as `oldest`.
     ///
     /// A host whose budget is spent has too many timeouts for most to be failures. It resends on the
     /// same path, which costs little and spreads no queue, and moves on the second rung.
-    fn begin(&mut self, since: Mono, copies: u8, cx: &mut Context) {
+    fn begin(&mut self, [oldest, since]: [Mono; 2], copies: u8, cx: &mut Context) {
         let now = cx.now.mono;
         (self.ladder.rung, self.ladder.is_late) = (1, false);
         (self.choice.troubled_at, self.choice.troubled_on) = (since, self.choice.current);
+        self.ladder.due_by = oldest + PROMISE;
         self.choice.resize(cx);
         self.log("a search begins", self.choice.current, cx);
         if cx.searches.take(now) || self.choice.current.is_none() {
@@ -293,7 +297,7 @@ impl Peer {
         }
         if rung == 2 {
             self.ladder.copies = self.ladder.copies.max(COPIED.0);
-            self.recall(|sent| matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 0), cx);
+            self.recall(|sent| sent.losses() > 0, cx);
         }
         let mut ranking = self.plan(cx);
         if self.ladder.rung == 0 && rung > 2 {
@@ -375,7 +379,7 @@ impl Peer {
         is_wide: bool,
         cx: &mut Context,
     ) -> Ranking {
-        let is_wide = is_wide && !self.is_overloaded(cx) && !cx.is_crowded();
+        let is_wide = is_wide && !self.is_overloaded(cx);
         let (mut paid, mut tried) = (Ranking::new(), Vec::new());
         for ranked in paths {
             let is_paid = paid.is_empty() || cx.may_search(&self.rate, is_urgent);
@@ -412,11 +416,13 @@ impl Peer {
             self.choice.losses.all.retain(|it| it.first < since);
             self.has_news = true;
         }
-        let is_steady = !self.is_unsteady(cx);
+        let (is_steady, is_late) = (!self.is_unsteady(cx), self.ladder.is_late);
         let is_at_risk = |sent: &Sent| {
-            let record = &cx.paths[sent.path].record;
-            is_steady && record.streak > 0 && record.missed >= since
-                || rung > 1 && matches!(sent.cargo, Cargo::Lead(piece) if piece.losses > 1)
+            let (state, losses) = (&cx.paths[sent.path], sent.losses());
+            let is_silent = state.record.streak > 0 && state.record.missed >= since;
+            // A resend that is short of time cannot wait to hear of its path.
+            let is_unheard = is_late && losses > 0 && state.passed < since;
+            is_steady && (is_silent || is_unheard) || rung > 1 && losses > 1
         };
         self.recall(|sent| Some(sent.path) != current && is_at_risk(sent), cx);
         if rung > 1 {
@@ -449,7 +455,7 @@ impl Peer {
         cx.out.stats.rescued += self.recall(|sent| failed.contains(&sent.path), cx);
         if self.ladder.rung == 0 && self.choice.current.is_some_and(|it| failed.contains(&it)) {
             // The culprit is known, and many peers hear of it at once. Their copies would swamp the spares.
-            self.begin(cx.now.mono, 0, cx);
+            self.begin([cx.now.mono; 2], 0, cx);
         }
     }
 

@@ -37,6 +37,10 @@ pub(super) enum Name {
     Network(IsdAs),
 }
 
+/// What it takes to withdraw a loss: the chance that the packet had had of passing.
+#[derive(Clone, Copy)]
+pub(super) struct Blame(f32);
+
 pub(super) struct Part {
     pub name: Name,
     /// An end's owner has signed that it is down.
@@ -193,7 +197,7 @@ impl Links {
     }
 
     /// A packet that left at `sent` has been lost on one of these parts.
-    pub fn blame(&mut self, ids: &[PartId], sent: Mono, size: u16) {
+    pub fn blame(&mut self, ids: &[PartId], sent: Mono, size: u16) -> Option<Blame> {
         let named: SmallVec<[_; 2]> =
             ids.iter().copied().filter(|&id| self[id].is_reported()).collect();
         let ids = if named.is_empty() { ids } else { &named };
@@ -208,6 +212,12 @@ impl Links {
             evidence.weigh_loss(passed / (1.0 - evidence.loss()));
             self.alarms = self.alarms.wrapping_add((evidence.looks_dead() && !looked_dead).into());
         }
+        named.is_empty().then_some(Blame(passed))
+    }
+
+    /// That packet was only late.
+    pub fn acquit(&mut self, ids: &[PartId], Blame(passed): Blame) {
+        ids.iter().for_each(|&id| self.parts[id as usize].evidence.withdraw_loss(passed));
     }
 
     /// The share of the host's packets that go overdue with no hostile part on their way.

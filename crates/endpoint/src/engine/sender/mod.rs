@@ -4,12 +4,13 @@
 //! | --- | --- |
 //! | When to resend | [`ladder`], timed by [`rtt`] and [`patience`] over the packets in [`flight`] |
 //! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the [`evidence`] on the host's [`links`] |
-//! | How much to send | [`rate`], [`window`] and [`intake`], from the [`backlog`] |
+//! | How much to send | [`rate`], [`window`] and [`intake`], from the [`backlog`], by the delay over each path's [`baseline`] |
 //!
 //! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
 //! its messages and enforces their deadlines. `docs/failover.md` describes the behaviour.
 
 mod backlog;
+mod baseline;
 mod choice;
 mod evidence;
 mod fate;
@@ -135,12 +136,6 @@ pub(super) struct Context {
 }
 
 impl Context {
-    /// Whether any peer's network is slow and not broken.
-    fn is_crowded(&self) -> bool {
-        let now = self.now.mono;
-        self.rtt.timeouts.patience(now).is_very_unsteady() || self.rate.window.is_congested(now)
-    }
-
     /// Pays for a copy or a probe, if that leaves enough for peers to move, and for what is more urgent.
     fn may_search(&mut self, rate: &Rate, is_urgent: bool) -> bool {
         let now = self.now.mono;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::backlog::{Backlog, Piece, SMALL};
+use super::baseline::LEAST_STEP_MS;
 use super::choice::Choice;
 use super::evidence::Answer;
 use super::flight::{Cargo, Flight, REMEMBER, Sent};
@@ -13,9 +14,9 @@ use super::ladder::{Ladder, RETRY};
 use super::losses::GRACE;
 use super::rank::Ranking;
 use super::rate::Rate;
-use super::record::{HEAVY, PROOF};
+use super::record::PROOF;
 use super::route::{PathKey, RouteKey};
-use super::rtt::{LEAST_MARGIN, LEAST_STEP};
+use super::rtt::LEAST_MARGIN;
 use super::session::Answered;
 use super::timers::TimerKey;
 use super::trial::{Trials, gap};
@@ -134,8 +135,7 @@ impl Peer {
             let is_risky = best.is_suspect || !best.has_answered && !must_leave;
             let waits = self.ladder.rung > 0 && best.is_barred && is_risky;
             let rto = cx.paths[path].rtt.rto(&cx.rtt, now);
-            self.ladder.wait_until =
-                if waits { self.choice.troubled_at + PROMISE - rto } else { Mono(0) };
+            self.ladder.wait_until = if waits { self.ladder.due_by - rto } else { Mono(0) };
             self.log("the peer moves", Some(path), cx);
         }
         if self.ladder.rung > 0 && best.has_answered {
@@ -149,9 +149,7 @@ impl Peer {
             || self.is_protected
         {
             let mut open = ranking.clone();
-            open.retain(|it| {
-                !it.is_barred || self.ladder.is_late && it.has_answered && it.loss < HEAVY / 2.0
-            });
+            open.retain(|it| !it.is_barred || self.ladder.is_late && it.is_acquitted);
             for spare in self.choice.cover(best.place, self.ladder.width(), &open, cx) {
                 let spare = self.choice.state(&spare, cx);
                 self.choice.spares.push(spare);
@@ -159,7 +157,7 @@ impl Peer {
             self.choice.spares.truncate(if self.is_unsteady(cx) { 1 } else { usize::MAX });
         }
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
-        self.rate.start(rtt - cx.paths[path].rtt.queued(rtt).min(rtt), now);
+        self.rate.start(rtt, cx.paths[path].rtt.queued(rtt), now);
         let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
         // The host's evidence changes all the time, and tells no peer. Nor does the end of an overload.
         let review_at = if best.is_barred && !self.is_overloaded(cx) {
@@ -248,17 +246,13 @@ impl Peer {
     fn measure(&mut self, sent: &Sent, is_late: bool, held: Duration, cx: &mut Context) {
         let current = self.choice.current.filter(|&it| it != sent.path).map(|it| &cx.paths[it].rtt);
         let elsewhere = current.map(|it| it.queued(it.smoothed(&cx.rtt)));
-        let is_the_paths = is_late && self.is_outrun(sent, cx);
+        let is_the_paths = is_late && self.is_exploring(sent);
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
         let rtt = now - sent.at;
         // A queue of our making grows while answers keep coming, and only where our messages go.
         let is_sudden = 2 * (now - state.record.heard) > state.rtt.queued(rtt);
-        if is_sudden && rtt > state.rtt.smoothed(&cx.rtt) + LEAST_STEP {
-            state.rtt.suspect_step(rtt, now);
-        }
-        if !cx.rtt.timeouts.patience(now).is_swamped() && !self.rate.intake.is_limited(now) {
-            state.rtt.confirm_step(rtt, state.record.missed, now);
-        }
+        let may_confirm = !cx.rtt.timeouts.patience(now).is_swamped();
+        let is_jump = state.rtt.watch_steps(rtt, is_sudden, may_confirm, &cx.rtt, now) && is_late;
         if self.flight.bytes < SMALL && state.record.heard < now && !is_the_paths {
             cx.rtt.observe(&state.rtt, rtt);
         }
@@ -269,10 +263,9 @@ impl Peer {
         if elsewhere.is_none() && is_slow && { cx.trials }.take_spare(now) {
             self.plan_at = self.plan_at.min(self.planned + RETRY / 2);
         }
-        let is_jump = is_late && is_sudden;
         let step = state.rtt.queued(rtt).saturating_sub(elsewhere.unwrap_or_default());
         let is_calm = !self.rate.is_congested(&cx.rate, now);
-        if step > LEAST_STEP
+        if step.as_secs_f32() * 1e3 > LEAST_STEP_MS
             && is_calm
             && (is_jump && !self.flight.misses_before(sent)
                 || state.record.heard == Mono(0)
@@ -304,27 +297,28 @@ impl Peer {
         }
     }
 
-    /// Whether a packet that is answered only now was far slower than a later one on another path. Its
-    /// delay is then its path's, and no reason for the host to be slower to notice failures.
-    fn is_outrun(&self, sent: &Sent, cx: &Context) -> bool {
-        let others = self.choice.known.iter().filter(|&&key| key != sent.path);
-        // In an overload some path is always faster, until it is taken.
-        !cx.rtt.timeouts.patience(cx.now.mono).is_very_unsteady()
-            && others.map(|&key| &cx.paths[key]).any(|it| {
-                it.answered >= sent.at && cx.now.mono - sent.at > it.rtt.smoothed(&cx.rtt) + RETRY
-            })
+    /// Whether a packet tried a path that the peer does without. If it is late, that is the path's doing,
+    /// and no reason for the host to be slower to notice failures.
+    fn is_exploring(&self, sent: &Sent) -> bool {
+        matches!(sent.cargo, Cargo::Probe)
+            && self.choice.current != Some(sent.path)
+            && self.ladder.rung == 0
     }
 
     /// Takes back what a timeout has done, as Eifel does (RFC 4015).
     fn on_false_timeout(&mut self, sent: &Sent, cx: &mut Context) {
-        let is_the_paths = self.is_outrun(sent, cx);
+        let is_the_paths = self.is_exploring(sent);
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
         cx.out.stats.false_alarms += 1;
-        if state.record.heard < now {
-            if !is_the_paths {
-                cx.rtt.timeouts.add(state.rtt.exit, now);
-            }
+        if state.record.heard < now && !is_the_paths {
+            cx.rtt.timeouts.add(&state.rtt.parts, state.rtt.dst, now);
+        }
+        if let Some(blame) = state.timeouts.withdraw(sent.at) {
             state.record.pardon();
+            // A link that delays by more is as bad as one that loses.
+            if let Some(blame) = blame.filter(|_| now - sent.at < GRACE) {
+                cx.links.acquit(&state.links, blame);
+            }
         }
         if self.is_message(sent)
             && (self.choice.current == Some(sent.path) || now - sent.at < GRACE)

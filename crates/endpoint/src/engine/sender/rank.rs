@@ -20,6 +20,8 @@ pub(super) const PENALTY: f32 = 0.5;
 const TOLL: Duration = Duration::from_millis(4);
 /// From this chance on, a link counts as hostile, and so does a path whose barred links add up to it.
 const CONVICTED: f32 = 0.8;
+/// From this one on, it is barred for all peers.
+const CERTAIN: f32 = 0.95;
 /// The chance that a barred path is hostile although the estimate has acquitted it.
 const MISJUDGED: f32 = 0.05;
 /// A loss had no hostile cause with so many times the chance that any packet strays.
@@ -41,6 +43,8 @@ pub(super) struct Ranked {
     pub is_suspect: bool,
     /// A message that takes it may break promise 4.
     pub is_barred: bool,
+    /// It has answered of late and lost nothing, and its barred links are hardly in doubt.
+    pub is_acquitted: bool,
     /// Its own record, or all that the host has seen, speaks of a hostile link.
     pub is_convicted: bool,
     /// It has answered since the trouble began, and not long ago.
@@ -77,8 +81,10 @@ impl Choice {
                     && cx.now.mono - cx.paths[key].record.missed > AFTERMATH
         };
         let is_hostile = |id: &PartId| cx.links[*id].evidence.chance() > CONVICTED;
+        let is_slow =
+            self.patience(cx).is_very_unsteady() || cx.rate.window.is_congested(cx.now.mono);
         self.losses.dismiss(|loss| {
-            cx.is_crowded() || is_checked(loss.path) && !loss.suspects.iter().any(is_hostile)
+            is_slow || is_checked(loss.path) && !loss.suspects.iter().any(is_hostile)
         });
         self.losses.refresh(&cx.links, cx.now.mono);
         let latest = self.losses.all.iter().max_by_key(|it| it.last);
@@ -163,7 +169,11 @@ impl Choice {
                 let chance = odds / (1.0 + odds);
                 loss += chance * part.evidence.loss_if_hostile();
                 suspect += if mark.is_suspect { chance } else { 0.0 };
-                barred += if mark.is_barred { chance } else { 0.0 };
+                // A peer need not lose a message of its own on a link that the host is sure of.
+                let is_known =
+                    part.is_link() && part.evidence.chance() > CERTAIN && chance > CONVICTED;
+                barred += if mark.is_barred || is_known { chance } else { 0.0 };
+                is_barred |= is_known;
             }
             hash = (hash ^ id).wrapping_mul(0x9e37_79b1);
             is_noticed |= part.noticed_at.is_some();
@@ -178,7 +188,8 @@ impl Choice {
         // Half a proof will do for a path that has never lost anything itself.
         let is_spotless = record.lost == 0.0 && record.largest >= self.losses.size();
         is_barred &= !(is_spotless && record.run >= PROOF / 2 && quiet_for < PROMISE);
-        is_barred |= cut_at.is_some_and(|at| state.is_none_or(|it| it.answered <= at));
+        let is_unheard = cut_at.is_some_and(|at| state.is_none_or(|it| it.answered <= at));
+        is_barred |= is_unheard;
         // Queues change quickly, so a calm peer moves only on an answer that has just come.
         let is_calm = self.losses.all.is_empty() && now - self.troubled_at > PROMISE;
         let is_fresh = is_current || quiet_for < if is_calm { LEAST_MARGIN } else { PROMISE };
@@ -222,6 +233,10 @@ impl Choice {
             is_noticed,
             is_suspect,
             is_barred,
+            is_acquitted: quiet_for < PROMISE
+                && is_spotless
+                && !is_unheard
+                && barred < 2.0 * MISJUDGED,
             is_convicted: is_lossy || is_barred && barred > CONVICTED && !is_vouched || is_too_slow,
             has_answered,
         })

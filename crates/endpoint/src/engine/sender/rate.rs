@@ -130,9 +130,13 @@ impl Rate {
         self.paced_until - if self.window.is_tight(now) { rtt.min(NODE_NOISE) / 4 } else { rtt / 4 }
     }
 
-    /// A path with round trips of `rtt` is taken, or taken anew.
-    pub fn start(&mut self, rtt: Duration, now: Mono) {
-        self.window.reopen((INITIAL_RATE * rtt.as_secs_f32()) as usize, now);
+    /// A path with round trips of `rtt` is taken, or taken anew. So much of that was last `queued`.
+    pub fn start(&mut self, rtt: Duration, queued: Duration, now: Mono) {
+        // Behind a deep queue, a second with no word of it is no sign that it has gone.
+        if queued < SEVERE {
+            self.window
+                .reopen((INITIAL_RATE * rtt.saturating_sub(queued).as_secs_f32()) as usize, now);
+        }
     }
 
     /// Whether the host's window binds it.
@@ -189,6 +193,7 @@ impl Rate {
             rtt,
             excess: path.queued(rtt).saturating_sub(noise),
             standing: path.queued(path.smoothed(host_rtt)).saturating_sub(noise),
+            is_limited: self.intake.is_limited(now),
         };
         let is_held = 8 * own >= 7 * self.window.limit() || self.is_congested(host, now);
         let is_large = matches!(sent.cargo, Cargo::Lead(piece) if piece.is_large);
@@ -205,7 +210,11 @@ impl Rate {
         let excess =
             if host.queued > 0.75 && host.busy >= QUORUM { excess } else { Duration::ZERO };
         if self.shares(host) {
-            host.window.on_answer(Sample { in_flight: all, excess, ..sample }, host.in_flight, now);
+            host.window.on_answer(
+                Sample { in_flight: all, excess, is_limited: false, ..sample },
+                host.in_flight,
+                now,
+            );
         }
     }
 

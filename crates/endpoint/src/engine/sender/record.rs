@@ -1,8 +1,11 @@
 //! What has become of one path's packets.
 
+use std::time::Duration;
+
 use tessa_clock::Mono;
 
 use super::PROMISE;
+use super::links::Blame;
 use super::route::SAFE_MTU;
 
 /// The loss from which promise 4 has a flow leave a link.
@@ -71,8 +74,8 @@ impl Record {
         }
     }
 
-    /// Takes a timeout, on a path that has `answered` packets up to that time.
-    pub fn miss(&mut self, (sent, size): (Mono, u16), answered: Mono) {
+    /// Takes a timeout that `counts` or not, on a path that has `answered` packets up to that time.
+    pub fn miss(&mut self, (sent, size): (Mono, u16), counts: bool, answered: Mono) {
         // A path that passes only smaller packets is as good as silent.
         let is_silent = answered < sent || self.lost > 0.5 && (1..size / 2).contains(&self.largest);
         if self.lost < 0.5 || self.run >= CHECK {
@@ -81,7 +84,7 @@ impl Record {
             self.set_aside = (self.passed - f32::from(CHECK / 2)).max(0.0);
             self.passed -= self.set_aside;
         }
-        if self.missed != sent {
+        if counts {
             self.count(1.0);
             self.oversized = self.oversized.saturating_add((size > SAFE_MTU).into());
             self.streak = self.streak.saturating_add(is_silent.into());
@@ -93,7 +96,7 @@ impl Record {
 
     /// An overdue packet was only late.
     pub fn pardon(&mut self) {
-        self.lost -= 1.0;
+        (self.lost, self.streak) = (self.lost - 1.0, self.streak.saturating_sub(1));
         if self.lost < 0.5 {
             (self.lost, self.passed) = (0.0, self.passed + std::mem::take(&mut self.set_aside));
         }
@@ -122,5 +125,33 @@ impl Record {
     fn count(&mut self, lost: f32) {
         let kept = 1.0 - 1.0 / f32::from(PROOF);
         (self.lost, self.passed) = (self.lost * kept + lost, self.passed * kept + 1.0 - lost);
+    }
+}
+
+/// A path's latest timeouts that have counted, so that each can be taken back: when its packet left, and
+/// what its links were blamed with.
+#[derive(Default)]
+pub(super) struct Timeouts(Vec<(Mono, Option<Blame>)>);
+
+impl Timeouts {
+    /// Counts one, unless another's packet left within a `gap` of it. Returns whether it did.
+    pub fn count(
+        &mut self,
+        sent: Mono,
+        gap: Duration,
+        blame: impl FnOnce() -> Option<Blame>,
+    ) -> bool {
+        let counts = self.0.iter().all(|&(other, _)| sent.max(other) - sent.min(other) >= gap);
+        if counts {
+            self.0.drain(..(self.0.len() + 1).saturating_sub(CHECK.into()));
+            self.0.push((sent, blame()));
+        }
+        counts
+    }
+
+    /// Takes out that of a packet which left at `sent`, if it has counted.
+    pub fn withdraw(&mut self, sent: Mono) -> Option<Option<Blame>> {
+        let place = self.0.iter().position(|it| it.0 == sent)?;
+        Some(self.0.remove(place).1)
     }
 }

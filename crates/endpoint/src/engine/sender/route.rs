@@ -14,7 +14,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use super::PeerKey;
 use super::links::{Links, Name, PartId};
-use super::record::Record;
+use super::record::{Record, Timeouts};
 use super::rtt::PathRtt;
 use crate::SharedPath;
 use crate::directory::NoPaths;
@@ -74,6 +74,8 @@ pub(super) struct Route {
     pub paths: Arc<[Path]>,
     /// Why there are no paths, once the directory has said.
     pub lack: Option<NoPaths>,
+    /// When it last got paths after it had had none.
+    pub found_at: Mono,
     /// When the directory may next be asked for more.
     pub ask_at: Mono,
     kept_until: Mono,
@@ -118,6 +120,7 @@ pub(super) struct PathState {
     pub answered: Mono,
     pub passed: Mono,
     pub record: Record,
+    pub timeouts: Timeouts,
 }
 
 impl PathState {
@@ -202,7 +205,9 @@ impl Routes {
         let all = || (0..route.candidates.len()).map(|place| route.parts(place));
         let first = all().next().unwrap_or_default().iter().copied();
         route.unavoidable = first.filter(|id| all().all(|parts| parts.contains(id))).collect();
-        route.paths = paths;
+        if std::mem::replace(&mut route.paths, paths).is_empty() {
+            route.found_at = now;
+        }
     }
 
     /// A fresh state for a route's candidate.
@@ -216,13 +221,14 @@ impl Routes {
             mtu: path.mtu(),
             place: Some(place),
             links: route.links(place).into(),
-            rtt: PathRtt::new(candidate.announced, candidate.nodes, path.hops()[0].egress),
+            rtt: PathRtt::new(candidate.announced, candidate.nodes, route.parts(place), route.dst),
             awaited: 0,
             numbers: 0..0,
             used_at: now,
             answered: Mono(0),
             passed: Mono(0),
             record: Record::default(),
+            timeouts: Timeouts::default(),
             path,
         }
     }
@@ -233,9 +239,10 @@ impl Routes {
         let is_same = |it: &Candidate| route.paths[it.index as usize].hops() == state.path.hops();
         state.place = route.candidates.iter().position(is_same);
         if let Some(place) = state.place {
-            let PathState { path, router, expiry, mtu, links, .. } = self.state(key, place, now);
+            let PathState { path, router, expiry, mtu, links, rtt, .. } =
+                self.state(key, place, now);
             (state.path, state.router, state.links) = (path, router, links);
-            (state.expiry, state.mtu) = (expiry, mtu);
+            (state.expiry, state.mtu, state.rtt.parts) = (expiry, mtu, rtt.parts);
         }
     }
 }

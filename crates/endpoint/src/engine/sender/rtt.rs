@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tessa_clock::Mono;
-use tessa_wire::IfId;
+use tessa_wire::IsdAs;
 
-use super::PROMISE;
+use super::baseline::{Baseline, LEAST_STEP_MS};
+use super::links::PartId;
 use super::patience::{FalseTimeouts, Patience};
 use super::record::CHECK;
 
@@ -22,10 +24,6 @@ const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
 /// A path's samples are believed for this long, or for two round trips. After that only a delay that
 /// has lasted counts, so that one stall does not slow down the next failover of a quiet flow.
 const FRESH: Duration = Duration::from_millis(500);
-/// A smaller step in a round trip is left to the window's tolerance.
-pub(super) const LEAST_STEP: Duration = Duration::from_millis(125);
-/// A delay is steady while it changes by less than this share.
-const STEADY: f32 = 0.125;
 
 fn ms(duration: Duration) -> f32 {
     duration.as_nanos() as u64 as f32 * 1e-6
@@ -94,12 +92,12 @@ impl HostRtt {
 }
 
 /// What is known of one path, in milliseconds.
-#[derive(Clone, Copy)]
 pub(super) struct PathRtt {
     announced: f32,
     pub nodes: u8,
-    /// Where it leaves this network.
-    pub exit: IfId,
+    /// Whatever may delay its packets.
+    pub parts: SmallVec<[PartId; 12]>,
+    pub dst: IsdAs,
     /// Its answers in a row that had no need of the host's patience, while that had some.
     punctual: u8,
     /// The smoothed round trip, less the host's estimate.
@@ -110,42 +108,28 @@ pub(super) struct PathRtt {
     /// Its least smoothed round trip since it was last compared with another path.
     compared_at: f32,
     deviation: f32,
-    least: f32,
-    likely_least: f32,
-    /// How much of `least` is steps that were taken for a longer way.
-    lengthened: f32,
+    baseline: Baseline,
     sampled_at: Mono,
     /// The least sample of the last period that had any, and of the present one, which began then.
     lasting: ([f32; 2], Mono),
-    step: Option<Step>,
-}
-
-/// A sudden delay that is not yet known to be a longer way.
-#[derive(Clone, Copy)]
-struct Step {
-    /// It has held steady at this size since then, with no loss.
-    size: f32,
-    since: Mono,
 }
 
 impl PathRtt {
-    pub fn new(announced: Duration, nodes: u8, exit: IfId) -> PathRtt {
+    pub fn new(announced: Duration, nodes: u8, parts: &[PartId], dst: IsdAs) -> PathRtt {
         let (announced, sampled_at) = (ms(announced), Mono(0));
         PathRtt {
             announced,
             nodes,
-            exit,
+            parts: parts.into(),
+            dst,
             punctual: 0,
             offset: 0.0,
             overrated: 0.0,
             compared_at: f32::MAX,
             deviation: 0.0,
-            least: f32::MAX,
-            likely_least: f32::MAX,
-            lengthened: 0.0,
+            baseline: Baseline::new(),
             sampled_at,
             lasting: ([f32::MAX; 2], sampled_at),
-            step: None,
         }
     }
 
@@ -154,15 +138,13 @@ impl PathRtt {
         let error = ms(rtt) - self.smoothed_ms(host);
         // An estimate that is far off says nothing of the noise, and should not linger.
         let is_far = error.abs() > self.margin(0.0, host) / 2.0 + MARGIN_MS.0 / 2.0;
-        let is_step = is_far && (is_late || self.least == f32::MAX || error < 0.0);
+        let is_step = is_far && (is_late || self.baseline.least == f32::MAX || error < 0.0);
         let is_punctual =
             error < self.margin(0.0, host) && host.timeouts.patience(now).is_unsteady();
         let answers = u8::from(self.sampled_at < now);
         self.punctual = if is_punctual { self.punctual.saturating_add(answers) } else { 0 };
         self.offset += if is_step { error } else { error / 8.0 };
         self.deviation += (error.abs().min(MARGIN_MS.1 / 4.0) - self.deviation) / 8.0;
-        self.lengthened = (self.lengthened - (self.least - ms(rtt)).max(0.0)).max(0.0);
-        self.least = self.least.min(ms(rtt));
         self.compared_at = self.compared_at.min(self.smoothed_ms(host));
         self.sampled_at = now;
         let ([before, present], began) = &mut self.lasting;
@@ -170,6 +152,7 @@ impl PathRtt {
             (*before, *present, *began) = (*present, f32::MAX, now);
         }
         *present = present.min(ms(rtt));
+        self.baseline.observe(ms(rtt), self.lasting_sample(), now);
     }
 
     fn smoothed_ms(&self, host: &HostRtt) -> f32 {
@@ -187,12 +170,12 @@ impl PathRtt {
 
     /// How much of a sample was spent waiting somewhere.
     pub fn queued(&self, rtt: Duration) -> Duration {
-        from_ms(ms(rtt) - self.least.min(self.likely_least))
+        from_ms(ms(rtt) - self.baseline.get())
     }
 
     /// The delay that it takes for the way's own, but which may be a queue that never drains.
     pub fn lengthened(&self) -> Duration {
-        from_ms(self.lengthened)
+        from_ms(self.baseline.lengthened)
     }
 
     /// Whether a queue stands on it, beyond the usual noise.
@@ -200,38 +183,36 @@ impl PathRtt {
         ms(self.queued(self.smoothed(host))) > self.margin(0.0, host)
     }
 
-    /// The round trip has jumped to `rtt`, which is a longer way if it stays there.
-    pub fn suspect_step(&mut self, rtt: Duration, now: Mono) {
-        let size = ms(self.queued(rtt));
-        if self.step.is_none_or(|it| size > it.size * (1.0 + STEADY)) {
-            self.step = Some(Step { size, since: now });
+    /// Looks out for a longer way, before it observes a sample that came `after_a_gap` or not. Returns whether
+    /// that is the first to jump. A step is believed only if the sender `may_confirm` it.
+    pub fn watch_steps(
+        &mut self,
+        rtt: Duration,
+        after_a_gap: bool,
+        may_confirm: bool,
+        host: &HostRtt,
+        now: Mono,
+    ) -> bool {
+        let is_first = after_a_gap && self.baseline.is_level();
+        if after_a_gap && ms(rtt) > self.smoothed_ms(host) + LEAST_STEP_MS {
+            self.baseline.suspect_step(ms(rtt), now);
         }
-    }
-
-    /// Takes a later sample. A queue would drain, or stay full and lose packets: the latest `missed` then.
-    pub fn confirm_step(&mut self, rtt: Duration, missed: Mono, now: Mono) {
-        let size = ms(self.queued(rtt));
-        self.step.take_if(|_| size < ms(LEAST_STEP));
-        let Some(step) = &mut self.step else { return };
-        if size < step.size * (1.0 - STEADY) || missed > step.since {
-            (step.size, step.since) = (step.size.min(size), now);
-        } else if now - step.since > PROMISE && size < step.size * (1.0 + STEADY) {
-            let size = step.size.min(size);
-            self.lengthen(from_ms(size));
+        if may_confirm {
+            self.baseline.follow_step(ms(rtt), self.lasting_sample(), now);
         }
+        is_first
     }
 
     /// Adds `step` to its round trip with no queue.
     pub fn lengthen(&mut self, step: Duration) {
-        (self.least, self.likely_least) = (self.least.min(self.likely_least) + ms(step), f32::MAX);
-        (self.step, self.lengthened) = (None, self.lengthened + ms(step));
+        self.baseline.lengthen(ms(step));
     }
 
     /// Takes what `other`, to the same peer, says of the round trip with no queue. A path that is first
     /// used under load may never show its own.
     pub fn compare(&mut self, other: &PathRtt) {
-        let unannounced = other.least.min(other.likely_least) - other.announced;
-        self.likely_least = self.announced + unannounced.max(0.0);
+        let unannounced = other.baseline.get() - other.announced;
+        self.baseline.likely = self.announced + unannounced.max(0.0);
     }
 
     /// How much slower than a path of its kind it is.
@@ -241,7 +222,7 @@ impl PathRtt {
 
     /// The same, if that is a quarter or more, and beyond the noise.
     pub fn surplus(&self, host: &HostRtt) -> Duration {
-        let grown = self.smoothed_ms(host) - self.least;
+        let grown = self.smoothed_ms(host) - self.baseline.least;
         let surplus = self.offset.max(grown.min(self.offset + self.overrated));
         from_ms(if self.is_much(surplus, host) { surplus } else { 0.0 })
     }
@@ -265,11 +246,15 @@ impl PathRtt {
         4.0 * (slower_by - MARGIN_MS.0) > self.smoothed_ms(host)
     }
 
-    /// The host's patience, unless the late answers came by other ways, or its own show that it is spared.
-    pub fn patience(&self, host: &HostRtt, now: Mono) -> Patience {
-        match self.punctual < CHECK {
-            true => host.timeouts.patience_at(self.exit, now),
-            false => Patience::default(),
+    /// Whether its own answers show that it is spared the delay of the host's late ones.
+    pub fn is_punctual(&self) -> bool {
+        self.punctual >= CHECK
+    }
+
+    fn patience(&self, host: &HostRtt, now: Mono) -> Patience {
+        match self.is_punctual() {
+            true => Patience::default(),
+            false => host.timeouts.patience_on(&self.parts, self.dst, now),
         }
     }
 
@@ -294,9 +279,12 @@ impl PathRtt {
     }
 
     fn lasting_ms(&self, host: &HostRtt) -> f32 {
+        self.lasting_sample().max(self.smoothed_ms(host) - self.offset)
+    }
+
+    fn lasting_sample(&self) -> f32 {
         let [before, present] = self.lasting.0;
         // The samples of one period may all be from one stall.
-        let lasting = if before == f32::MAX { 0.0 } else { before.min(present) };
-        lasting.max(self.smoothed_ms(host) - self.offset)
+        if before == f32::MAX { 0.0 } else { before.min(present) }
     }
 }

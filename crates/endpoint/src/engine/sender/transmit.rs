@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use super::backlog::{Piece, SMALL};
+use super::backlog::{Backlog, Piece, SMALL};
 use super::fate::End;
 use super::flight::{Cargo, Sent};
 use super::ladder::RETRY;
@@ -46,6 +46,10 @@ impl Peer {
     /// receipt can answer.
     pub fn pump(&mut self, mut has_turn: bool, cx: &mut Context) {
         self.resume_at = Mono::NEVER;
+        if self.held == 0 && !self.backlog.is_empty() {
+            // What is left of settled messages must not ask for a path.
+            self.backlog = Backlog::default();
+        }
         let turn_ends = self.flight.bytes + SMALL / 8;
         while !self.backlog.is_empty()
             && let Some((path, rtt, clearance)) = self.clearance(has_turn, cx)
@@ -80,7 +84,10 @@ impl Peer {
             self.ladder.rung > 0
                 || self.flight.bytes > 0 && self.choice.current.is_some_and(is_slow)
         };
-        match self.is_swamped(cx) && is_behind() {
+        // A search sets the window aside, which a queue of the peer's own making must not gain from.
+        let is_over =
+            || self.flight.bytes >= self.rate.window.limit() && self.rate.window.is_congested(now);
+        match self.is_swamped(cx) && is_behind() || self.ladder.rung > 1 && is_over() {
             true => now + RETRY,
             false => self.rate.intake.next_at(now),
         }
@@ -189,8 +196,10 @@ impl Peer {
                 || is_late
                 || is_lasting && !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline
             {
-                self.held -=
-                    cx.settle(piece.message, End::GivenUp(NotSent::Busy, Unknown::TimedOut));
+                let awaited = cx.routes.all[self.choice.route].found_at - message.submitted;
+                let is_lookups = is_late && 2 * awaited > now - message.submitted;
+                let why = if is_lookups { NotSent::LookupTimedOut } else { NotSent::Busy };
+                self.held -= cx.settle(piece.message, End::GivenUp(why, Unknown::TimedOut));
                 // If all are refused, no answer to one would ever raise the intake.
                 self.scout(path, cx);
                 return None;

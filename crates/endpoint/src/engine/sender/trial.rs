@@ -144,7 +144,9 @@ impl Peer {
             self.trials.next_at
         };
         self.trials = Trials { paths, is_leisurely, next_at, ..self.trials };
-        let is_content = faster().next().is_none() && self.choice.losses.all.is_empty();
+        let is_content = faster().next().is_none()
+            && self.choice.losses.all.is_empty()
+            && !(self.is_protected && others().any(|it| it.is_noticed));
         match held_until {
             _ if is_content => Mono::NEVER,
             until if until > now => until,
@@ -152,7 +154,7 @@ impl Peer {
         }
     }
 
-    /// For protected messages: a barred path that shares less with their own than their spare does.
+    /// For protected messages: a barred or noticed path that shares less with their own than their spare does.
     fn missing_spare<'a>(
         &self,
         own: &Ranked,
@@ -169,8 +171,9 @@ impl Peer {
         let at_present =
             self.choice.spares.first().and_then(|&key| cx.paths[key].place).map(shared);
         let is_wanted = |it: &&Ranked| {
-            it.is_barred
-                && !it.is_noticed
+            // A notice is believed until the path is tried again.
+            let is_due = it.key.is_none_or(|key| cx.now.mono - cx.paths[key].used_at > PROMISE);
+            (if it.is_noticed { is_due } else { it.is_barred })
                 && it.place != own.place
                 && at_present.is_none_or(|now| shared(it.place) < now)
         };

@@ -16,6 +16,8 @@ use super::PROMISE;
 
 /// The least window: a few packets, which one receipt can answer.
 pub(super) const LEAST: usize = 8 << 10;
+/// The least allowance in a queue that loses much.
+const PACKET: usize = 1000;
 /// A queue that leaves no time for a resend.
 pub(super) const SEVERE: Duration = Duration::from_millis(200);
 /// Loss up to this share is noise, as in BBRv2.
@@ -52,6 +54,8 @@ pub(super) struct Sample {
     pub excess: Duration,
     /// The same part of the smoothed round trip.
     pub standing: Duration,
+    /// The sender has lost so much that its intake is limited.
+    pub is_limited: bool,
 }
 
 impl Window {
@@ -148,14 +152,7 @@ impl Window {
     pub fn on_answer(&mut self, sample: Sample, in_flight: usize, now: Mono) {
         let (bytes, used) = (sample.bytes as f32, sample.in_flight as f32);
         self.loss = (self.loss - self.loss * bytes / used.max(2.0 * LEAST as f32) - 1e-9).max(0.0);
-        // Many senders' allowances can add up to more than a queue holds, or than anyone can wait for.
-        let keeps_losing = self.overflows.is_some_and(|(first, last)| last - first > PROMISE / 2)
-            && self.is_losing(now);
-        self.share = match sample.standing {
-            standing if keeps_losing && 2 * standing > sample.rtt => LEAST as f32,
-            standing if standing > SEVERE / 2 => (self.allowance / 4.0).max(LEAST as f32),
-            _ => self.allowance,
-        };
+        self.share = self.allowance_behind(sample, now);
         if !sample.excess.is_zero() {
             self.queued_at = now;
             let allowance = self.share;
@@ -175,6 +172,20 @@ impl Window {
             self.limit +=
                 bytes * (calm * calm).max(self.share / 4.0 / self.limit).clamp(NOISE / 2.0, 1.0);
         }
+    }
+
+    /// Many senders' allowances can add up to more than a queue holds, or than anyone can wait for.
+    #[inline]
+    fn allowance_behind(&self, Sample { standing, rtt, is_limited, .. }: Sample, now: Mono) -> f32 {
+        let mut allowance = self.allowance;
+        if standing > SEVERE / 2 {
+            let (deep, least) = if is_limited { (SEVERE / 2, PACKET) } else { (2 * SEVERE, LEAST) };
+            let shrunk = allowance / 4.0 * deep.div_duration_f32(standing).min(1.0).powi(2);
+            allowance = shrunk.max(least as f32);
+        }
+        let keeps_losing = self.is_losing(now)
+            && self.overflows.is_some_and(|(first, last)| last - first > PROMISE / 2);
+        if keeps_losing && 2 * standing > rtt { allowance.min(LEAST as f32) } else { allowance }
     }
 
     /// Notes congestion, and takes away the room beyond `most`.

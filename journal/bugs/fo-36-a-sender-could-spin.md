@@ -1,0 +1,7 @@
+# FO-36: A sender could spin until its next timeout
+
+- **Found by** a simulated run that never ended, during the work on [FO-34](fo-34-few-flows-behind-a-deep-queue.md).
+- **Cause.** Pieces of settled messages stayed behind a full window, and asked for a path. A peer with no message plans each time that it is asked. The plan began
+  a trial at once, which had no budget, and its timer served the peer again.
+- **Fix.** A peer with no message drops its backlog.
+- **Test.** None of its own: it took rules that were not kept. Any simulated test would hang on it.
