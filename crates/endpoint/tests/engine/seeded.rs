@@ -49,20 +49,20 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
 }
 
-/// A known fault, of about one seed in 5,000: each try on a lossy path costs another timeout.
+/// A known fault, of about one seed in 10,000: each try on a lossy path costs another timeout.
 #[test]
 #[should_panic(expected = "took 1.")]
 fn no_message_is_late_among_three_hostile_links() {
-    for seed in [4_003_823, 4_013_934, 4_015_021, 4_015_354] {
+    for seed in [4_002_812, 4_009_190] {
         trial_of(Trouble::Tangle, seed).unwrap();
     }
 }
 
-/// A known fault, about as rare: a few packets do not always show which link of a path is hostile.
+/// A known fault, of one seed in 2,500: a few packets do not always show which link of a path is hostile.
 #[test]
 #[should_panic(expected = "used link")]
 fn no_flow_returns_to_one_of_several_hostile_links() {
-    for seed in [4_005_573, 4_010_883, 4_013_471, 4_017_714] {
+    for seed in [4_003_011, 4_004_025, 4_005_286, 4_007_522] {
         trial_of(Trouble::Tangle, seed).unwrap();
     }
 }
@@ -82,7 +82,10 @@ fn no_flow_returns_to_one_of_three_dead_routers() {
 /// The link's late answers must not pass for an overload, in which a peer would stay on it.
 #[test]
 fn no_message_is_late_behind_a_link_that_delays_many_flows() {
-    for seed in [4_000_878, 4_000_694, 4_001_308, 4_001_812, 4_002_435, 4_002_682, 4_003_632] {
+    for seed in [
+        4_000_878, 4_000_694, 4_001_308, 4_001_812, 4_002_435, 4_002_682, 4_003_632, 4_001_801,
+        4_002_067, 4_003_424,
+    ] {
         trial_of(Trouble::Crowd, seed).unwrap();
     }
 }
@@ -115,7 +118,8 @@ fn hard_seeds_keep_the_promises() {
             &[
                 17, 49, 104, 121, 698, 741, 957, 100_038, 100_437, 100_513, 101_063, 101_313,
                 101_383, 101_603, 101_722, 101_778, 73, 78, 164, 1087, 1126, 1597, 3_000_208,
-                3_001_148, 3_001_590, 3_003_236, 3_006_803,
+                3_001_148, 3_001_590, 3_003_236, 3_006_803, 4_003_823, 4_013_934, 4_015_021,
+                4_015_354, 4_005_573, 4_010_883, 4_013_471, 4_017_714,
             ],
         ),
     ];

@@ -164,13 +164,13 @@ impl Choice {
             _ => false,
         };
         match (has_answered, path.is_sound()) {
-            _ if ladder.rung == 0 && may_answer && path.is_barred && !path.is_suspect => {
-                Standing::Clear
-            }
             (false, _) if ladder.rung < 2 && path.is_convicted && record.streak > 1 => {
                 Standing::Silent
             }
             _ if ladder.rung < 2 && path.is_convicted => Standing::Shunned,
+            _ if ladder.rung == 0 && may_answer && path.is_barred && !path.is_suspect => {
+                Standing::Clear
+            }
             (false, _) if !may_answer => Standing::Failed,
             _ if path.is_convicted => Standing::Poor,
             (true, true) => Standing::Working,
