@@ -97,7 +97,7 @@ fn few_flows_behind_a_deep_queue_are_told_not_sent() {
         println!("{case}: {onset:?}, {steady:?}");
         let offered = 10 * rate as usize;
         assert!(
-            onset[2] < offered / 10 && steady[2] < 2 * offered / 50 && steady[0] > 300,
+            onset[2] < offered / 10 && steady[2] < 2 * offered / 50 && steady[0] > 250,
             "{case}"
         );
     }

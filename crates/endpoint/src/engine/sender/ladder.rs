@@ -102,7 +102,7 @@ impl Peer {
         self.choice.patience(cx).is_swamped()
     }
 
-    fn is_queued(&self, cx: &Context) -> bool {
+    pub fn is_queued(&self, cx: &Context) -> bool {
         self.choice.current.is_some_and(|key| cx.paths[key].rtt.is_queued(&cx.rtt))
     }
 

@@ -85,8 +85,7 @@ impl Peer {
                 || self.flight.bytes > 0 && self.choice.current.is_some_and(is_slow)
         };
         // A search sets the window aside, which a queue of the peer's own making must not gain from.
-        let is_over =
-            || self.flight.bytes >= self.rate.window.limit() && self.rate.window.is_congested(now);
+        let is_over = || self.flight.bytes >= self.rate.window.limit() && self.is_queued(cx);
         match self.is_swamped(cx) && is_behind() || self.ladder.rung > 1 && is_over() {
             true => now + RETRY,
             false => self.rate.intake.next_at(now),

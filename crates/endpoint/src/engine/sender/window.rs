@@ -34,6 +34,8 @@ pub(super) struct Window {
     loss: f32,
     /// The allowance as things stand.
     share: f32,
+    /// The queue at the last answer. News of congestion takes that much longer to come.
+    standing: Duration,
     /// When it last saw a queue, and when it last lost more than noise.
     queued_at: Mono,
     lost_at: Mono,
@@ -67,6 +69,7 @@ impl Window {
             careful,
             loss,
             share: allowance as f32,
+            standing: Duration::ZERO,
             queued_at,
             lost_at,
             overflows,
@@ -84,7 +87,7 @@ impl Window {
     }
 
     pub fn is_congested(&self, now: Mono) -> bool {
-        self.spell.is_some_and(|(_, last)| now - last < PROMISE)
+        self.spell.is_some_and(|(_, last)| now - last < PROMISE + self.standing)
     }
 
     /// Whether the line is probably full, so that bursts would do harm.
@@ -152,13 +155,13 @@ impl Window {
     pub fn on_answer(&mut self, sample: Sample, in_flight: usize, now: Mono) {
         let (bytes, used) = (sample.bytes as f32, sample.in_flight as f32);
         self.loss = (self.loss - self.loss * bytes / used.max(2.0 * LEAST as f32) - 1e-9).max(0.0);
-        self.share = self.allowance_behind(sample, now);
+        (self.share, self.standing) = (self.allowance_behind(sample, now), sample.standing);
         if !sample.excess.is_zero() {
             self.queued_at = now;
             let allowance = self.share;
             let goal =
                 used * (1.0 - sample.excess.div_duration_f32(sample.rtt)).max(0.0) + allowance;
-            if goal < used {
+            if goal < used || sample.standing > SEVERE && used >= self.limit {
                 self.hold_back(2.0 * used, now);
             }
             if goal < used || goal > self.limit {
