@@ -5,36 +5,27 @@ say "no path", so no other need gets a turn. The route keeps its lesser need eve
 A host that starts meanwhile is served at once. The control has no greedy host.
 """
 
-import fcntl
 import os
-import select
 import socket
 import struct
 import time
-from collections import deque
 
-from harness import CONTROL, Network, fault, held, isd_as_number, sample, say, sh, tally, varint, wait_for_paths
+from harness import (
+    CONTROL,
+    Network,
+    fault,
+    held,
+    isd_as_number,
+    lengthen,
+    sample,
+    say,
+    sh,
+    tally,
+    varint,
+    wait_for_paths,
+)
 
 DELAY_S, QUESTIONS = 0.015, 2000
-TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
-
-
-def lengthen(link):
-    """Puts a relay that delays each packet in place of the link's veth pair."""
-    name, ends, packets = f"l{link.number}", [], deque()
-    link.ends[0].run(f"ip link del {name}")
-    for side, router in enumerate(link.ends):
-        ends.append(os.open("/dev/net/tun", os.O_RDWR))
-        fcntl.ioctl(ends[-1], TUNSETIFF, struct.pack("16sH", name.encode(), TUN_WITHOUT_HEADER))
-        sh(f"ip link set {name} netns {router.space}")
-        router.run(f"ip addr add {link.ip(side)}/30 dev {name}; ip link set {name} up txqueuelen 10000")
-    if os.fork():
-        return
-    while True:
-        for end in select.select(ends, [], [], max(0, packets[0][0] - time.monotonic()) if packets else None)[0]:
-            packets.append((time.monotonic() + DELAY_S, ends[end == ends[0]], os.read(end, 65536)))
-        while packets and packets[0][0] <= time.monotonic():
-            os.write(*packets.popleft()[1:])
 
 
 def field(number, data):
@@ -63,7 +54,7 @@ def flood():
 net = Network()
 core = net.member("K", core=True, replicas=1, segment_lifetime_s=16)
 a, b = net.member("A", replicas=1), net.member("B", replicas=1)
-lengthen(net.link(core, a))
+lengthen(net.link(core, a), DELAY_S)
 net.link(core, b)
 net.start()
 wait_for_paths(a, b)
