@@ -7,10 +7,15 @@
   turn.
 - **Fix.** While lookups wait, a member asks a second core too, every 1.5 s, and fetches any record that it names. A member
   below one core reaches the second along the ways that it has for trust news. The first lookup after a pause waits for it.
+- **A link wholly below the liar** stayed in answers for the 85 s that an independent model tester watched, with a patched core, although a second core was asked.
+  Both ends sent their records only to the liar. A member with one core now also hands its record to one that it reaches past that, which costs it a handshake.
+  Test: `..._that_lies_wholly_below_it`, which failed without the fix.
 - **Left.** A core that lies, where no other core answers: the network has no other, or the liar drops what goes there.
   To refuse lookups then would make every core's failure an outage. Signed reports would have every server with lookups check
   about 500 signatures a second among 420 members. A hash chain would be cheap, but like a signature it dates a report by the
   wall clock, and 2 s of skew do not fit into the 5 s beside 1.5 s of detection and the reports' way. Neither was built.
+  Nor was the one way that a sole core could not defeat by withholding: every server asks the members on the segments that it serves. That takes a connection
+  for each pair of members that pay each other. So this remainder is open, and not shown to be beyond repair.
 - **Cost.** A sixth more questions for reports while lookups wait, and each replica dials a second core. The first lookup
   after 3 s without any takes up to 0.4 s longer.
 - **Test.** `a_core_that_hides_a_link_state_keeps_no_dead_link_…`: `at_a_member_with_a_second_core` and `at_a_member_without_a_second_core`.

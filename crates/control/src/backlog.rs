@@ -1,4 +1,4 @@
-//! Counts what waits to be sent to each client, and to all of them together.
+//! Counts what waits to be sent to each client, or for the rest of its frame, and the sum for all.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

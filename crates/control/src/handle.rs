@@ -107,10 +107,10 @@ impl Handle {
         let peer = name(connection);
         let (messages, receiver) = mpsc::unbounded_channel();
         let limit = if let Peer::Sibling(_) = peer { 128 << 20 } else { 32 << 20 };
-        let outbox = Outbox { connection, messages, backlog, limit };
+        let outbox = Outbox { connection, messages, backlog: backlog.clone(), limit };
         let _ = self.inputs.send(Input::Opened(peer, outbox)).await;
         let (inputs, room) = (self.inputs.clone(), self.room.clone());
-        (Inlet { peer, connection, inputs, room }, Outlet { receiver })
+        (Inlet { peer, connection, inputs, room, backlog }, Outlet { receiver })
     }
 }
 
@@ -120,9 +120,15 @@ pub(crate) struct Inlet {
     connection: u64,
     inputs: mpsc::Sender<Input>,
     room: Arc<Semaphore>,
+    backlog: Arc<Backlog>,
 }
 
 impl Inlet {
+    /// Counts so many bytes that have been read and not decoded, unless they are few.
+    pub fn charge(&self, bytes: usize) -> Option<Charge> {
+        (bytes > SMALL_FRAME_BYTES).then(|| self.backlog.charge(bytes))
+    }
+
     /// Waits until a frame of this size may be decoded.
     pub async fn room_for(&self, bytes: usize) -> Room {
         if bytes <= SMALL_FRAME_BYTES || matches!(self.peer, Peer::Sibling(_)) {

@@ -74,6 +74,11 @@ impl Decoder {
         self.buffer.extend_from_slice(bytes);
     }
 
+    /// How many bytes it holds.
+    pub fn held_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Whether much more of an unfinished message has arrived since this last said so.
     pub fn take_progress(&mut self) -> bool {
         let has_progressed =

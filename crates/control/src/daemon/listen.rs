@@ -111,7 +111,7 @@ impl Front {
                     format!("too many connections: those from {from} are being closed to make room")
                 }
                 Displaced::Behind => {
-                    format!("too many answers wait to be read: connections from {from} are being closed")
+                    format!("too much is unread or half sent: connections from {from} are being closed")
                 }
             }),
         }

@@ -51,7 +51,7 @@ struct Occupant {
 pub(super) enum Displaced {
     #[default]
     TooMany,
-    /// Too much waits to be sent, and its own part has waited for longest.
+    /// Too much waits to be sent or finished, and its own part has waited for longest.
     Behind,
 }
 
@@ -104,8 +104,9 @@ impl Seats {
     }
 
     fn shed(&self, now: Instant) {
-        let (taken, mut excess) = (self.clients.taken.borrow(), self.backlogs.excess());
-        let behind = taken.values().filter_map(|it| Some((it.backlog.behind()?, it)));
+        let pools = [&self.silent, &self.clients].map(|pool| pool.taken.borrow());
+        let (taken, mut excess) = (pools.iter().flat_map(|it| it.values()), self.backlogs.excess());
+        let behind = taken.filter_map(|it| Some((it.backlog.behind()?, it)));
         let mut behind = Vec::from_iter(behind);
         behind.sort_by_key(|&((_, since), _)| since);
         for ((bytes, since), loser) in behind {

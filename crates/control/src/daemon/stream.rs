@@ -43,6 +43,7 @@ async fn read(
 ) -> io::Result<()> {
     let mut decoder = Decoder::with_limit(terms.max_frame_bytes);
     let mut chunk = Vec::with_capacity(16 << 10);
+    let mut _unfinished = None;
     loop {
         chunk.clear();
         let read = reader.read_buf(&mut chunk).await;
@@ -57,6 +58,7 @@ async fn read(
             (terms.heard)();
             inlet.send_in(room, body).await;
         }
+        _unfinished = inlet.charge(decoder.held_bytes());
     }
 }
 

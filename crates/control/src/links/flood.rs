@@ -109,6 +109,9 @@ impl Flood {
         let is_from_host = matches!(sender.peer, Peer::Host(_));
         if signer == cx.me && verdict.is_err() {
             cx.links.has_stray_state = true;
+            // An unknown key costs no check here, but would cost the siblings without limit.
+            let is_free = is_from_host && verdict.as_ref().is_err_and(|why| why.is_unknown_key());
+            *self.budget.forged.entry(from).or_default() += u32::from(is_free);
             // A host may be connected to standbys alone.
             for sibling in siblings(cx).filter(|_| is_from_host) {
                 send(cx, sibling, Kind::States(States { states: vec![state.bytes().clone()] }));

@@ -18,6 +18,7 @@ use super::fed::{is_fed, working_neighbours};
 use super::{flood, send};
 use crate::context::links::{Distance, FRESH_FOR};
 use crate::context::{Cx, Sender};
+use crate::trust::ways;
 
 /// With two, one core's failure leaves no gap.
 const CORES: usize = 2;
@@ -44,6 +45,8 @@ pub(super) struct Reports {
     rounds: usize,
     /// Our link state has changed, and the cores have yet to be sent it.
     has_news: bool,
+    /// Only one was.
+    owes_far_core: bool,
 }
 
 impl Reports {
@@ -85,9 +88,9 @@ impl Reports {
 
     pub fn poll(&mut self, cx: &mut Cx, confirmed: Option<(u64, Mono)>) {
         if mem::take(&mut self.has_news) {
-            for core in self.reach_cores(cx).0 {
-                flood::send_those(cx, core, [cx.me]);
-            }
+            let cores = self.reach_cores(cx).0;
+            cores.iter().for_each(|&core| flood::send_those(cx, core, [cx.me]));
+            self.owes_far_core = cores.len() == 1;
         }
         let Some((number, as_of)) = confirmed else { return };
         let is_new = self.sent.is_none_or(|(_, sent)| as_of >= sent + LEAST_PROGRESS);
@@ -108,6 +111,7 @@ impl Reports {
         if cx.member.topology.core {
             return expect(cx, children.into_iter().map(|child| (child, as_of)));
         }
+        self.tell_far_core(cx);
         self.rounds += usize::from(is_new);
         let (cores, enough) = self.reach_cores(cx);
         let digest = Some(cx.store.link_states().digest());
@@ -130,6 +134,16 @@ impl Reports {
             }
         }
         self.short_rounds = if enough { 0 } else { self.short_rounds + usize::from(is_new) };
+    }
+
+    /// Our one core could keep our link state to itself, so it also goes to one that we reach past it.
+    fn tell_far_core(&mut self, cx: &mut Cx) {
+        let Some(core) = self.owes_far_core.then(|| ways::far_core(cx)).flatten() else { return };
+        // On a starved machine the handshake would only add to the wait.
+        if !cx.work.is_starved(cx.now.mono) && cx.dial(core) {
+            flood::send_those(cx, Peer::Member(core), [cx.me]);
+            self.owes_far_core = false;
+        }
     }
 
     /// The cores to report to that we are connected to, and whether no more are needed. Past the

@@ -47,7 +47,7 @@ fn hosts_that_ask_and_never_read_are_closed_and_named() {
     let questions = (0..500).map(|id| SetName::UP.question(id, 0, Duration::MAX)).collect();
     let questions = frame::encode(Body::Lookup(LookupMessage { questions, answers: Vec::new() }));
     let is_named = || {
-        let alarm = "too many answers wait to be read: connections from 127.";
+        let alarm = "too much is unread or half sent: connections from 127.";
         lab.page(REPLICA, "/health").is_some_and(|page| page.contains(alarm))
     };
     let mut closed = 0;
@@ -56,6 +56,25 @@ fn hosts_that_ask_and_never_read_are_closed_and_named() {
         closed > 0
     });
     assert!(is_named());
+    assert_eq!(lab.paths("1-2", "1-1").len(), 1);
+}
+
+/// Together they hold 75 MB, and none has asked anything.
+#[test]
+fn hosts_that_never_end_their_frames_are_closed_and_named() {
+    let lab = Lab::up(PAIR);
+    let begun = [&HOST_PREFACE[..], &510_000_u32.to_be_bytes(), &vec![0; 500_000]].concat();
+    let begin = |_| {
+        let mut stream = TcpStream::connect(lab.node(REPLICA, "grpc")).unwrap();
+        // The first may be closed while the last are being opened.
+        _ = stream.write_all(&begun);
+        stream
+    };
+    let _open = Vec::from_iter((0..150).map(begin));
+    eventually(30, "an alarm names them", || {
+        let alarm = "too much is unread or half sent: connections from 127.";
+        lab.page(REPLICA, "/health").is_some_and(|page| page.contains(alarm))
+    });
     assert_eq!(lab.paths("1-2", "1-1").len(), 1);
 }
 

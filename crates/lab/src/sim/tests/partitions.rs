@@ -209,3 +209,27 @@ fn a_core_that_was_down_a_moment_ago_is_asked_once_the_nearer_ones_are_cut_from_
     script.run_ms(4_000);
     assert!(script.paths(C, route) > 0);
 }
+
+/// STO-36. Real connections stay open for a minute after their far end has died.
+#[test]
+fn a_member_reports_to_a_third_core_while_two_that_it_is_connected_to_leave_calls_unanswered() {
+    let cores = [(A, 1, B, 1, "CORE"), (B, 2, K, 1, "CORE")];
+    let below = [(A, 2, E, 1, "CHILD"), (B, 3, E, 2, "CHILD"), (K, 2, E, 3, "CHILD")];
+    let mut script = Script::small(&[A, B, K], &[&cores[..], &below].concat());
+    // K's speaker has its own report, and with no lookups gets only those that are sent to it.
+    let reports_at_k = |script: &mut Script| {
+        let snapshots = script.world.replicas_of(ia(K)).filter_map(|it| script.world.snapshot(it));
+        let texts = snapshots.map(|it| it.metrics_text());
+        texts.map(|it| tessa_ops::metric_sum(&it, "tessa_fresh_members")).sum::<f64>()
+    };
+    script.run_ms(20_000);
+    assert_eq!(reports_at_k(&mut script), 1.0);
+    let speaker = script.replica(E, 0);
+    for _ in 0..4 {
+        let now = script.world.now(speaker);
+        let replica = script.world.replica_mut(speaker).unwrap();
+        [A, B].into_iter().for_each(|core| replica.on_unanswered(ia(core), now));
+        script.run_ms(1_000);
+    }
+    assert_eq!(reports_at_k(&mut script), 2.0);
+}

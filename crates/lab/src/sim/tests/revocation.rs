@@ -1,10 +1,12 @@
 //! A dead link leaves every answer within 5 s, and a healthy one never does.
 
+use tessa_control::{Action, Sender};
 use tessa_path::testing::ia;
 use tessa_path::{LinkState, Policy};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, States, links_message::Kind};
 use tessa_rpc::Peer;
+use tessa_trust::Domain;
 
 use super::{A, B, C, D, E, Script, X, Y, crosses, is_complete};
 use crate::sim::{DiskAfter, Fault};
@@ -370,6 +372,38 @@ fn assert_the_only_core_hides_no_dead_link(cores: &[&str], other: &[(&str, u16, 
 fn a_core_that_hides_a_link_state_keeps_no_dead_link_at_a_member_without_a_second_core() {
     let second = [(A, 2, B, 1, "CORE"), (B, 3, E, 2, "CHILD")];
     assert_the_only_core_hides_no_dead_link(&[A, B], &second);
+}
+
+#[test]
+fn a_core_that_hides_a_link_state_keeps_no_dead_link_that_lies_wholly_below_it() {
+    let above = [(A, 1, B, 1, "CORE"), (A, 2, C, 1, "CHILD"), (B, 2, C, 2, "CHILD")];
+    let below = [(B, 3, E, 1, "CHILD"), (E, 3, D, 1, "CHILD"), (E, 4, D, 2, "CHILD")];
+    let mut script = Script::small(&[A, B], &[above, below].concat());
+    script.each_replica(B, Fault::HideLinkStates);
+    script.world.begin(Fault::Cut(script.slot(E, 3)));
+    script.run_ms(5_000);
+    for from in [A, C] {
+        let answer = script.look_up(from, Some(1), D).unwrap();
+        assert!(crosses(&answer, E, 4) && !crosses(&answer, E, 3), "{from}");
+    }
+}
+
+#[test]
+fn a_host_cannot_flood_a_replicas_siblings_with_link_states_under_an_unknown_key() {
+    let mut script = Script::new();
+    let node = script.replica(C, 1);
+    let (now, host) = (script.world.now(node), Peer::Host(u64::MAX));
+    let stranger = Domain::with_members(&[ia(A)], &[ia(C)], now.wall).signer(ia(C));
+    let state = LinkState::sign(&stranger, 1 << 60, [1], now.wall).bytes().clone();
+    let replica = script.world.replica_mut(node).unwrap();
+    replica.on_opened(Sender { peer: host, isd_as: ia(C), interface: None }, None, now);
+    for _ in 0..1_000 {
+        let kind = Some(Kind::States(States { states: vec![state.clone()] }));
+        replica.on_message(host, Body::Links(LinksMessage { kind }), now);
+    }
+    let is_passed_on = |it: &Action| matches!(it, Action::Send(Peer::Sibling(0), Body::Links(_)));
+    let passed_on = std::iter::from_fn(|| replica.next_action()).filter(is_passed_on).count();
+    assert!((1..=20).contains(&passed_on), "{passed_on}");
 }
 
 /// What is left of KN-13.
