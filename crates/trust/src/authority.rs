@@ -1,13 +1,14 @@
 //! An issuing member's CA: certifies the keys in its register, and is itself certified by a root.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_wire::IsdAs;
 
 use crate::{
-    Certificate, Chain, Decision, FormatError, Identity, Kind, PrivateKey, Register, Subject, Trc,
-    TrcId, Validity,
+    Certificate, Chain, Decision, FormatError, Identity, Kind, PrivateKey, PublicKey, Register,
+    Subject, Trc, TrcId, Validity,
 };
 
 /// No segment lives longer.
@@ -33,6 +34,8 @@ pub struct Authority {
     pub root_keys: Vec<PrivateKey>,
     /// Whom it certifies.
     pub register: Register,
+    /// The keys of those whom it has taken out of the register, which may still revoke their hosts.
+    pub unenrolled: BTreeMap<IsdAs, Vec<PublicKey>>,
 }
 
 /// Why a CA cannot sign.
@@ -55,8 +58,15 @@ pub enum CannotIssue {
 impl Authority {
     /// A CA with an empty register.
     pub fn new(isd_as: IsdAs, root_key: PrivateKey, key: PrivateKey) -> Authority {
-        let register = Register::new();
-        Authority { isd_as, key, certs: Vec::new(), root_keys: vec![root_key], register }
+        let (register, unenrolled) = Default::default();
+        Authority {
+            isd_as,
+            key,
+            certs: Vec::new(),
+            root_keys: vec![root_key],
+            register,
+            unenrolled,
+        }
     }
 
     /// A new chain under `trc` for the member's current key. Renews the CA's own certificate first

@@ -140,6 +140,9 @@ impl TrustStore {
         if self.decision(signed.isd_as.isd(), &host).is_some() {
             return Err(TrustError::GrantRevoked(grant.ip));
         }
+        if self.awaits_revocations(signed.isd_as, now) {
+            return Err(TrustError::Banned(signed.isd_as));
+        }
         Ok(Some(grant))
     }
 }

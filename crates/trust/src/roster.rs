@@ -5,7 +5,7 @@
 //! is checked as usual.
 //!
 //! A roster also lists the decisions of replaced roots that the CA holds. That tells them from what
-//! such a root signs later. And it names the keys of banned members, which get no certificates but may
+//! such a root signs later. And it names the keys of banned and unenrolled members, which get no certificates but may
 //! still revoke their hosts.
 
 use std::sync::Arc;
@@ -117,7 +117,7 @@ impl Roster {
         self.has(decision.signed_bytes())
     }
 
-    /// The keys of banned members in its CA's register.
+    /// The keys of the members that its CA has ceased to certify.
     pub fn enrolled(&self) -> &[(IsdAs, PublicKey)] {
         &self.0.enrolled
     }

@@ -169,13 +169,13 @@ impl Issuer {
     }
 
     /// Signs a roster for each of our CA certificates whose present one lacks half of its chains
-    /// once more are `issued`, a decision of a replaced root, or a banned member's key.
+    /// once more are `issued`, a decision of a replaced root, or a key that it no longer certifies.
     fn sign_rosters(&mut self, issued: &[Chain], trc: &Trc, trust: &mut TrustStore, now: Wall) {
         let key = &self.authority.key.clone();
         let mut attested = Vec::from_iter(trust.by_replaced_roots(self.trc.isd, now));
         attested.sort_by_key(|decision| !decision.restricts());
         attested.truncate(Roster::CAPACITY);
-        let mut named = self.keys_of_banned(trust);
+        let mut named = self.uncertified_keys(trust);
         named.truncate((Roster::CAPACITY - attested.len()) / Roster::ROOM_OF_A_KEY);
         let room = Roster::CAPACITY - attested.len() - named.len() * Roster::ROOM_OF_A_KEY;
         // A sibling may have another register, and would sign back.
@@ -214,13 +214,15 @@ impl Issuer {
         }
     }
 
-    /// The enrolled keys of the banned members, their present ones first.
-    fn keys_of_banned(&self, trust: &TrustStore) -> Vec<(IsdAs, PublicKey)> {
+    /// The keys of the members that are banned or unenrolled, their present ones first.
+    fn uncertified_keys(&self, trust: &TrustStore) -> Vec<(IsdAs, PublicKey)> {
         let banned = self.authority.register.iter().filter(|(member, _)| trust.is_banned(**member));
-        let mut keys = Vec::from_iter(banned.flat_map(|(&member, entry)| {
-            entry.keys.iter().map(move |key| (member, key.clone())).enumerate()
+        let members =
+            banned.map(|(member, it)| (member, &it.keys)).chain(&self.authority.unenrolled);
+        let mut keys = Vec::from_iter(members.flat_map(|(&member, keys)| {
+            keys.iter().map(move |key| (member, key.clone())).enumerate()
         }));
-        keys.sort();
+        keys.sort_by_key(|(place, _)| *place);
         keys.into_iter().map(|(_, key)| key).collect()
     }
 

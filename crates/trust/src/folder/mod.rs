@@ -59,6 +59,7 @@ const CA: &str = "crypto/ca";
 const ISSUED: &str = "crypto/ca/issued";
 const CA_KEY: &str = "crypto/ca/cp-ca.key";
 const REGISTER: &str = "crypto/ca/register.json";
+const UNENROLLED: &str = "crypto/ca/unenrolled.json";
 const REGISTER_VERSION: u32 = 1;
 
 fn at<T>(path: &Path, result: Result<T, impl ToString>) -> Result<T, FolderError> {
@@ -267,7 +268,11 @@ impl Folder {
         certs.extend(self.issued()?.iter().map(|chain| chain.ca().clone()));
         certs.retain(|cert| cert.kind() == Kind::Ca);
         certs.dedup();
-        Ok(Some(Authority { isd_as: file.isd_as, key, certs, root_keys, register: file.members }))
+        let path = self.root.join(UNENROLLED);
+        let unenrolled = at(&path, path.try_exists())?.then(|| read_json(&path)).transpose()?;
+        let (isd_as, register, unenrolled) =
+            (file.isd_as, file.members, unenrolled.unwrap_or_default());
+        Ok(Some(Authority { isd_as, key, certs, root_keys, register, unenrolled }))
     }
 
     /// Installs a TRC.
@@ -402,8 +407,15 @@ impl Folder {
     fn save_register(&self, authority: &Authority) -> Result<(), FolderError> {
         let (isd_as, members) = (authority.isd_as, authority.register.clone());
         let file = RegisterFile { version: REGISTER_VERSION, isd_as, members };
-        let json = at(&self.root.join(REGISTER), serde_json::to_string_pretty(&file))?;
-        self.write(REGISTER, &(json + "\n")).map(drop)
+        if !authority.unenrolled.is_empty() || self.root.join(UNENROLLED).exists() {
+            self.write_json(UNENROLLED, &authority.unenrolled)?;
+        }
+        self.write_json(REGISTER, &file)
+    }
+
+    fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), FolderError> {
+        let json = at(&self.root.join(name), serde_json::to_string_pretty(value))?;
+        self.write(name, &(json + "\n")).map(drop)
     }
 
     fn write_key(&self, name: &str, key: &PrivateKey) -> Result<PathBuf, FolderError> {

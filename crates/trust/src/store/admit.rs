@@ -202,6 +202,7 @@ impl TrustStore {
         let lasts =
             |held: &Chain| held.key_id() == chain.key_id() && now <= self.trusted_until(held);
         let is_back = !self.chains(isd_as).iter().any(lasts);
+        let was_certified = self.is_certified(isd_as, now);
         let chain = chain.sharing(&ca.cert);
         let chains = &mut self.member(isd_as)?.chains;
         chains.reserve_exact(1);
@@ -210,6 +211,7 @@ impl TrustStore {
         self.wake_for(Validity { from: chain.validity().from, until }, now);
         self.record(Material::Chain(chain.clone()));
         self.last_keys.remove(&isd_as);
+        self.follow_return(isd_as, was_certified, now);
         if is_back {
             self.repeat_revocations(isd_as, chain.key_id());
         }
@@ -335,7 +337,8 @@ impl TrustStore {
         let trcs = self.domains.values().flat_map(Roots::periods).map(|(_, active)| active);
         let chains = self.members.values().flat_map(|member| &member.chains);
         let chains = chains.map(|c| Validity { until: self.trusted_until(c), ..c.validity() });
-        self.next_change = trcs.chain(chains).filter_map(|span| next_edge(span, now)).min();
+        let edges = trcs.chain(chains).filter_map(|span| next_edge(span, now));
+        self.next_change = edges.chain(self.returns().filter(|&end| now < end)).min();
     }
 
     fn wake_for(&mut self, span: Validity, now: Wall) {

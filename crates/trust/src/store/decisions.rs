@@ -76,7 +76,9 @@ impl TrustStore {
         self.record(Material::Decision(decision.clone()));
         match decision.subject {
             _ if is_repeat => {}
-            Subject::Member(_) => {
+            Subject::Member(member) => {
+                self.member(member)?.away_since.get_or_insert(now);
+                self.follow_return(member, self.is_certified(member, now), now);
                 self.count_loss(isd);
                 self.lifted_at = decision.lifted.then_some(now).or(self.lifted_at);
             }

@@ -1,9 +1,11 @@
 //! Members' revocations of their hosts: which keys may sign them, and how long they are kept.
 //!
 //! A member's grants count again as soon as it has a trusted chain again. So what it revokes while it
-//! has none must spread all the same, and be everywhere before that chain is.
+//! has none must spread all the same, and be everywhere before that chain is. Replicas of earlier
+//! releases do not pass that on, so after a ban the grants also wait a moment.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_wire::IsdAs;
@@ -15,6 +17,10 @@ use crate::{Chain, Decision, Material, PublicKey, Subject, TrustError};
 const MAX_REVOKED_HOSTS_PER_KEY: usize = 1024;
 /// Past this, further members whose chains end are forgotten.
 const MAX_LAST_KEYS: usize = 16_384;
+/// From its new chain's arrival here, a member that was banned has this long to spread its revocations.
+const RETURN_TIME: Duration = Duration::from_secs(3);
+/// A chain that comes so soon after the ban or lift is part of catching up, and no return.
+const CATCHING_UP: Duration = Duration::from_secs(1);
 
 impl TrustStore {
     pub(super) fn revoke_host(
@@ -63,6 +69,29 @@ impl TrustStore {
     /// Whether the member has a chain that is trusted, bans aside.
     pub fn is_certified(&self, member: IsdAs, now: Wall) -> bool {
         self.chains(member).iter().any(|chain| self.standing(chain, now).is_ok())
+    }
+
+    /// Notes that the member's ban, its lift or a chain has come. It `was_certified` until now or not.
+    pub(super) fn follow_return(&mut self, member: IsdAs, was_certified: bool, now: Wall) {
+        let (is_certified, is_banned) = (self.is_certified(member, now), self.is_banned(member));
+        let Some(held) = self.members.get_mut(&member) else { return };
+        let was_away = held.away_since.is_some_and(|since| now - since > CATCHING_UP);
+        if was_away && is_certified && !was_certified {
+            held.returned_at = Some(now);
+            self.next_change = self.next_change.into_iter().chain([now + RETURN_TIME]).min();
+        }
+        held.away_since.take_if(|_| is_certified && !is_banned);
+    }
+
+    /// Whether none of the member's grants counts yet.
+    pub(crate) fn awaits_revocations(&self, member: IsdAs, now: Wall) -> bool {
+        let returned_at = self.members.get(&member).and_then(|it| it.returned_at);
+        returned_at.is_some_and(|at| (at..at + RETURN_TIME).contains(&now))
+    }
+
+    /// When each such wait ends.
+    pub(super) fn returns(&self) -> impl Iterator<Item = Wall> {
+        self.members.values().filter_map(|it| Some(it.returned_at? + RETURN_TIME))
     }
 
     /// Remembers the key of a chain that is dropped, until its member gets another.

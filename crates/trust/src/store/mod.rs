@@ -63,6 +63,10 @@ struct Member {
     chains: Vec<Chain>,
     ban: Option<Decision>,
     revoked_hosts: Vec<Decision>,
+    /// When its ban or the lift came, unless it has had a trusted chain since the lift.
+    away_since: Option<Wall>,
+    /// When it got a chain again after that.
+    returned_at: Option<Wall>,
     /// Whether its other keys were superseded as soon as its newest one came.
     warned: bool,
 }

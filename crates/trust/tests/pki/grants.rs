@@ -7,7 +7,9 @@ use std::time::Duration;
 use proptest::prelude::*;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
-use tessa_trust::{Credentials, Decision, Domain, Grant, PrivateKey, TrustError, Validity};
+use tessa_trust::{
+    Credentials, Decision, Domain, Grant, PrivateKey, Subject, TrustError, Validity,
+};
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
 
@@ -113,4 +115,32 @@ fn only_its_member_revokes_a_host_and_other_hosts_carry_on() {
     assert_eq!(store.host_trusted_until(IP, &signed, NOW), Err(TrustError::GrantRevoked(IP)));
     assert_eq!(store.verify_for_host(IP, &message, &[], NOW), Err(TrustError::GrantRevoked(IP)));
     assert!(store.verify_for_host(IP, &others, &[], NOW).is_ok());
+}
+
+/// TR-42. Everything was signed long before it comes.
+#[test]
+fn no_grant_counts_just_after_a_banned_members_chain_has_come_back() {
+    for (has_ended, chain_after, waits) in [(false, 60, false), (true, 60, true), (true, 0, false)]
+    {
+        let (mut domain, mut store) = founded();
+        let (host, lift_at) = (host(&domain), NOW + 600 * SECOND);
+        if has_ended {
+            domain.roll_over(Duration::ZERO, false, NOW + SECOND).unwrap();
+            store.add_trc(domain.trc().clone(), NOW + SECOND).unwrap();
+        }
+        let mut ca = domain.authority(CORES[0]).unwrap().clone();
+        let lift = ca.decide(&Subject::Member(LEAF), true, NOW, domain.trc()).unwrap();
+        store.add_decision(lift, lift_at).unwrap();
+        let comes_at = lift_at + chain_after * SECOND;
+        store.add_chain(ca.issue(LEAF, domain.trc(), NOW + 2 * SECOND).unwrap(), comes_at).unwrap();
+        store.tick(comes_at);
+        let message = host.signer(&store, comes_at).sign(b"x", &[], comes_at);
+        let counts = |now| store.verify_for_host(IP, &message, &[], now).is_ok();
+        assert_eq!([0, 2, 3].map(|s| counts(comes_at + s * SECOND)), [!waits, !waits, true]);
+        assert_eq!(
+            store.next_change() == comes_at + 3 * SECOND,
+            waits,
+            "sessions are judged again"
+        );
+    }
 }

@@ -66,6 +66,7 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
     let mut entry = Enrolment { keys, former_keys, rank: args.rank, lifetime_s };
     entry.catch_up(trust.chains(member), is_revoked);
     authority.register.insert(member, entry);
+    authority.unenrolled.remove(&member);
     let chain = authority.issue(member, trc, now)?;
     trust.verify_chain(&chain, now)?;
     out::write(&args.out, &chain_pem(&chain))?;
@@ -128,7 +129,9 @@ pub struct UnenrolArgs {
 
 pub fn unenrol(args: UnenrolArgs) -> Result<()> {
     let mut authority = authority(&args.net)?;
-    authority.register.remove(&args.member).ok_or(CannotIssue::NotEnrolled(args.member))?;
+    let entry =
+        authority.register.remove(&args.member).ok_or(CannotIssue::NotEnrolled(args.member))?;
+    authority.unenrolled.insert(args.member, entry.keys);
     args.net.folder().save_authority(&authority)?;
     say!("took {} out of the register; {RELOAD}", args.member);
     Ok(())
