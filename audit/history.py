@@ -17,6 +17,7 @@ from audit.record import (
     Saved,
     Segment,
     Trust,
+    Withdrawn,
 )
 from audit.schedule import Event
 
@@ -59,7 +60,7 @@ def _times_down(network: str, states: list[tuple[float, list[int]]]) -> Iterator
     down: dict[int, float] = {}
     for at, interfaces in [*states, (math.inf, [])]:
         for interface in down.keys() - set(interfaces):
-            yield Revoked([f"{network}#{interface}"], down.pop(interface), at)
+            yield Revoked(f"{network}#{interface}", down.pop(interface), at)
         for interface in interfaces:
             down.setdefault(interface, at)
 
@@ -116,7 +117,7 @@ class _Reader:
         yield from self._messages.values()
         for segment, at in self._withdrawn:
             if segment in self._exits:
-                yield Revoked(self._exits[segment], at, math.inf)
+                yield Withdrawn(self._exits[segment], at)
         for network, states in self._link_states.items():
             yield from _times_down(network, [states[number] for number in sorted(states)])
         for index, at in self._played.items():

@@ -176,11 +176,19 @@ class Saved:
 
 @dataclass(slots=True)
 class Revoked:
-    """A link end (one exit) was declared down, or a segment (all its exits) was withdrawn."""
+    """A link end was declared down."""
 
-    exits: list[str]
+    link_end: str
     start: float
     end: float
+
+
+@dataclass(slots=True)
+class Withdrawn:
+    """A replica has stored a segment's withdrawal."""
+
+    exits: list[str]
+    at: float
 
 
 @dataclass(slots=True)
@@ -309,6 +317,7 @@ Entry = (
     | Trust
     | Saved
     | Revoked
+    | Withdrawn
     | Listing
     | Crossing
     | Transfer

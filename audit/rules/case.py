@@ -17,6 +17,7 @@ from audit.record import (
     Revoked,
     Segment,
     Stall,
+    Withdrawn,
 )
 from audit.scion.segment import PathSegment
 from audit.topology import Topology, network_of
@@ -92,12 +93,20 @@ class Case:
         return Spans(self.record.all(Stall))
 
     @cached_property
-    def revocations(self) -> dict[tuple[str, ...], list[Revoked]]:
-        """By their exits."""
+    def revocations(self) -> dict[str, list[Revoked]]:
+        """By link end."""
         revocations = defaultdict(list)
         for revoked in self.record.all(Revoked):
-            revocations[tuple(revoked.exits)].append(revoked)
+            revocations[revoked.link_end].append(revoked)
         return dict(revocations)
+
+    @cached_property
+    def withdrawals(self) -> dict[tuple[str, ...], list[float]]:
+        """Their times, by the segment's exits."""
+        times = defaultdict(list)
+        for withdrawn in self.record.all(Withdrawn):
+            times[tuple(withdrawn.exits)].append(withdrawn.at)
+        return dict(times)
 
     @cached_property
     def changes_of_keys(self) -> list[Fault]:

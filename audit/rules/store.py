@@ -49,8 +49,11 @@ def saved_segments_stay(case: Case) -> Findings:
 def _revoked(case: Case, route: tuple[str, ...], since: float, answer: Lookup) -> bool:
     ends = set(route) | {case.topology.far_end[end] for end in route}
     start, end = answer.start - RECOVERY_S, answer.end + _NOTICE_S
-    for exits in (route, *((link_end,) for link_end in ends)):
-        if any(it.start <= end and it.end >= start for it in case.revocations.get(exits, [])):
+    # What is saved well after a withdrawal is a later version, which that does not cover.
+    if any(since - _NOTICE_S <= at <= end for at in case.withdrawals.get(route, [])):
+        return True
+    for link_end in ends:
+        if any(it.start <= end and it.end >= start for it in case.revocations.get(link_end, [])):
             return True
     for fault in case.faults.during(start, answer.end):
         if case.ends_hit(fault) & ends and "hostile" not in fault.options:

@@ -18,6 +18,7 @@ from audit.record import (
     Stall,
     Transfer,
     Trouble,
+    Withdrawn,
 )
 from audit.rules import delivery, failover, health, packets, replies, store, validity
 from audit.tests.world import (
@@ -66,7 +67,10 @@ class Rules(RuleTest):
         self.breaks(rule, "missing", SEGMENT, lookup(50, "s"), lookup(110))
         self.breaks(rule, "missing", saved, lookup(110), fault("cut", f"{LEAF}#2"))
         self.holds(rule, saved, lookup(110), fault("cut", f"{LEAF}#1"))
-        self.holds(rule, saved, lookup(110), Revoked(saved.exits, 100, 400))
+        self.holds(rule, saved, lookup(110), Revoked(f"{CORE}#1", 100, 400))
+        self.holds(rule, saved, lookup(110), Withdrawn(saved.exits, 50))
+        self.breaks(rule, "missing", replace(saved, at=60), lookup(110), Withdrawn(saved.exits, 50))
+        self.breaks(rule, "missing", saved, lookup(110), Withdrawn(saved.exits, 120))
         rollover = Fault("rollover", 50, 50, 50, options={"isd": 1, "new_keys": True})
         self.holds(rule, saved, rollover, lookup(110))
         self.breaks(rule, "missing", replace(saved, at=60), rollover, lookup(110))

@@ -16,6 +16,14 @@ pub type Nanos = u64;
 /// Orders the versions of one segment: its origin's timestamp, then when it was last signed.
 pub type Version = (u32, Nanos);
 
+/// The first four bytes of a key's id.
+pub type KeyTag = u32;
+
+/// The tag of the key with this `id`.
+pub fn key_tag(id: &[u8]) -> KeyTag {
+    id.first_chunk().copied().map_or(0, u32::from_be_bytes)
+}
+
 /// One second.
 pub const SECOND: Nanos = 1_000_000_000;
 
@@ -110,8 +118,8 @@ pub enum Fact {
     },
     /// A domain has shut a member out, or `lifted` that. The latest decision holds.
     Ban { network: Name, decided_at: Nanos, lifted: bool },
-    /// A domain has revoked one of a member's keys.
-    KeyRevoked { network: Name, decided_at: Nanos },
+    /// A domain has revoked this key of a member.
+    KeyRevoked { key: KeyTag, decided_at: Nanos },
     /// An event of the scenario began.
     Event(Box<Event>),
     /// The event at this position of the scenario was undone.
@@ -288,6 +296,9 @@ pub struct Saved {
     pub version: Option<Version>,
     /// The interfaces by which it leaves its networks, from its origin on.
     pub exits: Vec<End>,
+    /// The keys that signed it.
+    #[serde(default)]
+    pub keys: Vec<KeyTag>,
     /// When it expires.
     pub expiry: Nanos,
     /// The replicas that acknowledged it.

@@ -261,8 +261,8 @@ impl Judge {
             Fact::Ban { network, decided_at, lifted } => {
                 self.shelves.revocations.ban(*network, *decided_at, *lifted)
             }
-            Fact::KeyRevoked { network, decided_at } => {
-                self.shelves.revocations.key_revoked(*network, *decided_at)
+            Fact::KeyRevoked { key, decided_at } => {
+                self.shelves.revocations.key_revoked(*key, *decided_at)
             }
             Fact::Event(event) => self.begin(t, event)?,
             Fact::Outside(event) => {

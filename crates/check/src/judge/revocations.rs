@@ -1,10 +1,10 @@
 //! The withdrawals, link states, bans and revocations of keys that replicas have stored, and when.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use crate::graph::{End, Name};
-use crate::history::{Nanos, SECOND, Version};
+use crate::history::{KeyTag, Nanos, SECOND, Version};
 
 /// Every replica reports for itself, so lines repeat and an older one may follow a newer.
 #[derive(Default)]
@@ -17,8 +17,8 @@ pub(crate) struct Revocations {
     newest: HashMap<Name, u64>,
     /// By member and time, each decision: whether it lifted a ban.
     bans: BTreeMap<(Name, Nanos), bool>,
-    /// Whose key was revoked, and when.
-    keys: BTreeSet<(Name, Nanos)>,
+    /// When each revoked key was first revoked.
+    keys: HashMap<KeyTag, Nanos>,
 }
 
 /// The first that was heard of one withdrawal.
@@ -76,13 +76,13 @@ impl Revocations {
         false
     }
 
-    pub fn key_revoked(&mut self, network: Name, decided_at: Nanos) {
-        self.keys.insert((network, decided_at));
+    pub fn key_revoked(&mut self, key: KeyTag, decided_at: Nanos) {
+        let first = self.keys.entry(key).or_insert(decided_at);
+        *first = decided_at.min(*first);
     }
 
-    /// Whether a key of the member was revoked in `period`.
-    pub fn lost_a_key(&self, network: Name, period: Range<Nanos>) -> bool {
-        self.keys.iter().any(|(whose, at)| *whose == network && period.contains(at))
+    pub fn was_revoked_by(&self, key: KeyTag, t: Nanos) -> bool {
+        self.keys.get(&key).is_some_and(|at| *at <= t)
     }
 
     pub fn withdrawals_of(&self, segment: &str) -> &[Withdrawal] {

@@ -6,7 +6,7 @@ use super::revocations::{Revocations, Withdrawal};
 use super::world::World;
 use crate::findings::Tally;
 use crate::graph::{End, Exit, Name};
-use crate::history::{Lookup, Nanos, Rollover, SECOND, Saved, Shelf, Version, network_of};
+use crate::history::{KeyTag, Lookup, Nanos, Rollover, SECOND, Saved, Shelf, Version, network_of};
 
 /// The segments that networks have called saved, and what may rightly hide them.
 #[derive(Default)]
@@ -27,6 +27,7 @@ struct Kept {
     version: Option<Version>,
     replicas: Vec<u8>,
     path: Vec<Exit>,
+    keys: Vec<KeyTag>,
 }
 
 struct Missing {
@@ -44,8 +45,8 @@ const BEFORE_EXPIRY: Nanos = 4 * SECOND;
 /// A complete answer goes by reports younger than this, so it may go by a link state that has been
 /// replaced for so long.
 const REPORT_AGE: Nanos = 33 * SECOND / 10;
-/// A replaced root or a revoked key counts for 5 s more, and a segment takes up to 5 s to save.
-const OLD_KEY: Nanos = 10 * SECOND;
+/// A replaced root counts for 5 s more, and a segment takes up to 5 s to save.
+const OLD_ROOT: Nanos = 10 * SECOND;
 /// How much later than its effect a revocation may be dated.
 const NEWS: Nanos = 3 * SECOND;
 /// How far behind the others a line may come, on a machine that is overloaded.
@@ -64,7 +65,8 @@ impl Shelves {
             let shelf = self.saved.entry((*network, *shelf)).or_default();
             shelf.retain(|_, kept| kept.expiry > t);
             let (expiry, version, replicas) = (*expiry, *version, replicas.clone());
-            shelf.insert(segment.clone(), Kept { since: t, expiry, version, replicas, path });
+            let kept = Kept { since: t, expiry, version, replicas, path, keys: saved.keys.clone() };
+            shelf.insert(segment.clone(), kept);
         }
     }
 
@@ -113,7 +115,7 @@ impl Shelves {
                 let hidden_from = if new_keys { kept.since } else { *start };
                 let signs =
                     |exit: &Exit| [exit.from, exit.to].iter().any(|end| end.0.domain() == domain);
-                (hidden_from.saturating_sub(grace.saturating_add(OLD_KEY))..=*end)
+                (hidden_from.saturating_sub(grace.saturating_add(OLD_ROOT))..=*end)
                     .contains(&fault.during.start)
                     && kept.path.iter().any(signs)
             })
@@ -126,9 +128,8 @@ impl Shelves {
         // A ban ends a segment for good. What is saved after its lifting counts again.
         let held_for = kept.since.saturating_sub(NEWS)..*end;
         let banned = kept.ends().any(|end| self.revocations.was_banned(end.0, held_for.clone()));
-        let signed_with_it = kept.since.saturating_sub(OLD_KEY)..*end;
-        let lost_key = |end: End| self.revocations.lost_a_key(end.0, signed_with_it.clone());
-        withdrawn || banned || kept.ends().any(lost_key) || declared_down || distrusted
+        let lost_key = kept.keys.iter().any(|key| self.revocations.was_revoked_by(*key, *end));
+        withdrawn || banned || lost_key || declared_down || distrusted
     }
 
     /// All that is known of a missing segment, with times from the start of the lookup.

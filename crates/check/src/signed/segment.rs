@@ -4,7 +4,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 
 use super::protobuf::Message;
 use crate::graph::{End, Name};
-use crate::history::{Nanos, SECOND};
+use crate::history::{KeyTag, Nanos, SECOND, key_tag};
 
 /// A segment whose signatures have not been looked at.
 pub struct Segment<'a> {
@@ -59,6 +59,11 @@ impl<'a> Segment<'a> {
     /// The interfaces by which it leaves its networks, from its origin on.
     pub fn exits(&self) -> impl Iterator<Item = End> + '_ {
         self.entries.iter().filter(|e| e.egress != 0).map(|e| End(e.network, e.egress))
+    }
+
+    /// The keys that have signed it.
+    pub fn keys(&self) -> impl Iterator<Item = KeyTag> + '_ {
+        self.entries.iter().map(|entry| key_tag(entry.key_id))
     }
 
     /// The peering interfaces that it lists.

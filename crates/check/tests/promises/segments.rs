@@ -49,7 +49,8 @@ fn saved_segments_stay_is_broken_by_a_whole_answer_without_the_segment() {
 /// A segment of version (7, 7) that an answer at 12 s leaves out.
 fn left_out() -> History {
     let line = json!({"type": "saved", "network": "1-1", "shelf": {"core": 2}, "segment": "ab",
-                      "version": [7, 7], "exits": [["2-1", 1]], "expiry": at(30_000), "replicas": [0, 1]});
+                      "version": [7, 7], "keys": [4, 5],
+                      "exits": [["2-1", 1]], "expiry": at(30_000), "replicas": [0, 1]});
     History::new().with(1000, line).lookup(12_000, 12_010, json!({"complete_for": {"core": 2}}))
 }
 
@@ -75,15 +76,13 @@ fn a_ban_excuses_only_what_its_member_signed_and_was_saved_before_the_lifting() 
 }
 
 #[test]
-fn a_revoked_key_excuses_only_what_its_member_can_have_signed_with_it() {
-    let revoked = |network: &str, decided_at: u64| {
-        let line = json!({"type": "key_revoked", "network": network, "decided_at": decided_at});
-        left_out().with(12_100, line)
+fn a_revoked_key_excuses_only_what_it_has_signed() {
+    let revoked = |key: u32, ms: u64| {
+        left_out().with(12_100, json!({"type": "key_revoked", "key": key, "decided_at": at(ms)}))
     };
-    revoked("2-1", at(11_000)).keeps("saved_segments_stay");
-    revoked("2-1", at(1000) - 10_000_000_001).breaks("saved_segments_stay");
-    revoked("2-1", at(12_050)).breaks("saved_segments_stay");
-    revoked("3-1", at(11_000)).breaks("saved_segments_stay");
+    revoked(5, 11_000).keeps("saved_segments_stay");
+    revoked(5, 12_050).breaks("saved_segments_stay");
+    revoked(6, 900).breaks("saved_segments_stay");
 }
 
 #[test]

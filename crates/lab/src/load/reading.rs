@@ -14,7 +14,7 @@ use super::ring::Ring;
 /// The collector's end of one node's queue.
 pub struct Reader {
     ring: Ring,
-    /// Taken from the queue. The last note may not be whole yet.
+    /// Copied from the queue, where they stay for the next run until they are read. The last note may not be whole yet.
     words: Vec<u64>,
     /// How many of them have been read.
     read: usize,
@@ -64,17 +64,24 @@ impl Reader {
                     notes.push(note);
                 }
                 None if !self.is_all => {
-                    self.words.drain(..std::mem::take(&mut self.read));
+                    self.forget_read();
                     let piece = PIECE.max(self.words.len());
-                    self.is_all = self.ring.drain(&mut self.words, piece);
+                    self.is_all = self.ring.peek(&mut self.words, piece);
                 }
                 _ => {
+                    self.forget_read();
                     self.is_all = false;
                     return false;
                 }
             }
         }
         true
+    }
+
+    #[inline]
+    fn forget_read(&mut self) {
+        self.ring.remove(self.read);
+        self.words.drain(..std::mem::take(&mut self.read));
     }
 }
 
@@ -144,6 +151,20 @@ mod tests {
         assert_eq!(pace.horizon(), 9 * SECOND + 1);
         pace.end_at(10 * SECOND + 1);
         assert_eq!(pace.horizon(), 10 * SECOND + 1);
+    }
+
+    #[test]
+    fn the_next_run_goes_on_at_the_first_note_that_this_one_did_not_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, mut words) = (folder.path().join("notes"), Vec::new());
+        let note = Note::Fact(Fact::Refuse { flow: 0, seq: 0, due: 0 });
+        (0..2000).for_each(|t| note.pack(t, &mut words));
+        assert!(Ring::create(&path, words.len()).unwrap().push(&words));
+        let mut notes = Vec::new();
+        for end in [10, Nanos::MAX] {
+            assert!(!Reader::new(Ring::open(&path).unwrap()).read(end, usize::MAX, &mut notes));
+        }
+        assert!(notes.iter().map(|(t, _)| *t).eq(0..2000));
     }
 
     #[test]

@@ -69,21 +69,28 @@ impl Ring {
         }
     }
 
-    /// Moves what has been written to the end of `words`, but at `most` so many words. Returns
-    /// whether that was all.
+    /// Copies on, into `words`, which holds the queue's first words already, but at `most` so many.
+    /// Returns whether that was all.
     #[inline]
-    pub fn drain(&self, words: &mut Vec<u64>, most: usize) -> bool {
+    pub fn peek(&self, words: &mut Vec<u64>, most: usize) -> bool {
         let all = self.0[WRITTEN].load(Acquire);
-        let read = self.0[READ].load(Relaxed).max(self.0[REWOUND].load(Acquire));
-        let written = all.min(read + most as u64);
-        if read < written {
-            let slots = self.slots();
-            words.extend(
-                (read..written).map(|at| slots[at as usize & (slots.len() - 1)].load(Relaxed)),
-            );
-            self.0[READ].store(written, Release);
+        let (from, slots) = (self.first() + words.len() as u64, self.slots());
+        let until = all.min(from + most as u64);
+        words.extend((from..until).map(|at| slots[at as usize & (slots.len() - 1)].load(Relaxed)));
+        until == all
+    }
+
+    /// Removes so many words, which the reader has seen.
+    #[inline]
+    pub fn remove(&self, count: usize) {
+        if count > 0 {
+            self.0[READ].store(self.first() + count as u64, Release);
         }
-        written == all
+    }
+
+    #[inline]
+    fn first(&self) -> u64 {
+        self.0[READ].load(Relaxed).max(self.0[REWOUND].load(Acquire))
     }
 
     /// How many words it holds at most.
@@ -111,6 +118,13 @@ impl Ring {
 mod tests {
     use super::*;
 
+    fn take(ring: &Ring, words: &mut Vec<u64>, most: usize) {
+        let mut seen = Vec::new();
+        (0..2).for_each(|_| _ = ring.peek(&mut seen, most / 2));
+        ring.remove(seen.len());
+        words.extend(seen);
+    }
+
     #[test]
     fn words_outlive_their_writer_and_a_full_queue_refuses() {
         let folder = tempfile::tempdir().unwrap();
@@ -120,7 +134,7 @@ mod tests {
         for round in 0..3 {
             assert!(Ring::open(&path).unwrap().push(&[round; 3]));
             Ring::open(&path).unwrap().push_or_drop(&[9, 9]);
-            reader.drain(&mut words, 4);
+            take(&reader, &mut words, 4);
             assert!(reader.take_dropped() && !reader.take_dropped());
         }
         assert_eq!(words, [0, 0, 0, 1, 1, 1, 2, 2, 2]);
@@ -140,7 +154,7 @@ mod tests {
                 }
             });
             while words.len() < 60_000 {
-                ring.drain(&mut words, 100);
+                take(&ring, &mut words, 100);
                 std::thread::yield_now();
             }
         });

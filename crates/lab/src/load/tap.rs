@@ -53,6 +53,7 @@ impl Tap {
             segment: segment.id(),
             version,
             exits: segment.exits().collect(),
+            keys: segment.keys().collect(),
             expiry: segment.expiry(),
             replicas: replicas.to_vec(),
         })));
@@ -170,7 +171,8 @@ mod tests {
                 (ScionAddr::new(node.network, node.addr), vec![], vec![]);
             Header::new(from, from, &path).write_udp(&mut packet, &[0; 20]);
             tap.crossed((node.network, 1), &packet, 0, None);
-            tap.ring.drain(&mut words, 256);
+            tap.ring.peek(&mut words, 256);
+            tap.ring.remove(words.len());
             let Some((_, Note::Packet { source, .. })) = Note::unpack(&mut &words[..]) else {
                 panic!("the packet was not noted")
             };

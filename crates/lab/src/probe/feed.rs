@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use tessa_check::Name;
-use tessa_check::history::{Fact, Nanos, SECOND};
+use tessa_check::history::{Fact, Nanos, SECOND, key_tag};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 use tessa_rpc::HostLink;
@@ -86,9 +86,9 @@ impl News {
                     now(),
                     Fact::Ban { network: Name(member.0), decided_at: decided_at.0, lifted },
                 )),
-                Decision { subject: Subject::Key(member, _), decided_at, .. } => Some((
+                Decision { subject: Subject::Key(_, key), decided_at, .. } => Some((
                     now(),
-                    Fact::KeyRevoked { network: Name(member.0), decided_at: decided_at.0 },
+                    Fact::KeyRevoked { key: key_tag(&key.id()), decided_at: decided_at.0 },
                 )),
                 _ => None,
             }));
