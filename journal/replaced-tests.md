@@ -79,3 +79,5 @@ is evidence of a loss. But the first answer broke the rule once, where that link
 as invisible, may fit better. A loss is neither shown nor ruled out.
 
 **Still wide, as before.** In the audit, a withdrawal excuses its route for good, whatever the version. On two shelves of that repeat, 38 of 434 live routes had been saved again and were not judged.
+
+Both were narrowed afterwards: the history names the revoked key, and in the audit a withdrawal covers no later save.

@@ -39,7 +39,8 @@ A model that did not write that change read it. It eases nothing, and the simula
 | Too few paths without a link that failed twice in a minute, while it is listed as down, and 5 s more; 37 s after its repair at most | L4 and L6 |
 | A segment missing with under 4 s to live | Servers stop 2 s early, by a clock that may be 2 s ahead (S7) |
 | A segment missing within 3.3 s of its link's signed "up" | A complete answer may go by a report of that age (L2) |
-| A segment saved up to 10 s after its signer's root or key ended | That counts for 5 s more (T6, T8), and a save may take 5 s (S1) |
+| A segment saved up to 10 s after its signer's root was replaced with new keys | That counts for 5 s more (T6), and a save may take 5 s (S1) |
+| A segment that a revoked key has signed | B4's "until revoked", and T8 |
 
 ## What a second reader found weaker
 
@@ -60,7 +61,8 @@ The reader also found two new excuses wider than their promises. Any pause of a 
 | Counted no path over a link for 37 s after any fault, however slight | As in the table above | `only_a_link_that_failed_twice…`, `a_slightly_harmed_link…` |
 
 On the history of a 12-minute audit, the stricter rule missed 16 of 398,557 segments, and the old one 15. All were signed with a key that had just been
-revoked, of which the lab was not told. The history now has a line for that (`a_revoked_key_excuses_only…`).
+revoked, of which the lab was not told. The history now names that key, and each saved segment's keys (`a_revoked_key_excuses_only…`).
+At first it named only the member, and a second reader found that this also excused segments under the next key.
 
 **Cost.** More lookups of the lab's own around faults from outside. An earlier `lab check` refuses a history with a `key_revoked` line.
 **Left.** The lab cannot know of a firewall's cut.
