@@ -12,6 +12,7 @@ use tessa_wire::IfId;
 
 use super::callers::PROOF_LIMIT;
 use super::carrier::Carrier;
+use super::settings::INITIAL_RTT;
 use super::slowness::Slowness;
 use super::{HANDSHAKE_LIMIT, MeshEvent};
 use crate::Peer;
@@ -19,6 +20,9 @@ use crate::frame::{self, Decoder};
 
 /// Past this many bytes that QUIC has not taken yet, the connection is closed.
 const MAX_BACKLOG_BYTES: usize = 8 * frame::MAX_FRAME_BYTES;
+
+/// A round trip this long measures a stall of one end, and not the path.
+const STALL: Duration = Duration::from_secs(2);
 
 pub struct Connection {
     pub quic: quinn_proto::Connection,
@@ -105,8 +109,9 @@ impl Connection {
             let received = quic.stats().frame_rx;
             received.acks + demanding(&received)
         };
-        let before = frames(&self.quic);
+        let (before, rtt) = (frames(&self.quic), self.quic.rtt());
         self.quic.handle_event(event);
+        self.forget_stall(rtt, now);
         let authentic = frames(&self.quic) != before;
         if authentic {
             self.last_heard = now;
@@ -115,6 +120,20 @@ impl Connection {
             }
         }
         authentic
+    }
+
+    /// QUIC would pace and repeat packets as if a stall were the round trip, and take as long again
+    /// to learn better. `before` is its estimate before the last datagram.
+    fn forget_stall(&mut self, before: Duration, now: Instant) {
+        let after = self.quic.rtt();
+        // RFC 9002, 5.3: the first sample replaces the estimate, and later ones weigh an eighth.
+        let sample =
+            if before == INITIAL_RTT { after } else { (after * 8).saturating_sub(before * 7) };
+        if sample >= STALL {
+            self.quic.path_changed(now);
+            // This sets the timers anew, and its answer shows what was lost.
+            self.quic.ping();
+        }
     }
 
     /// Starts the wait for an answer, if the datagrams just sent demand one.

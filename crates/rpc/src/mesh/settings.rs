@@ -18,6 +18,8 @@ use crate::tls;
 /// Longer than the gap between a replica's own comparisons, so that it is rarely needed.
 const KEEP_ALIVE: Duration = Duration::from_secs(27);
 const IDLE_TIMEOUT_MS: u32 = 60_000;
+/// The round trip that QUIC assumes until it has measured one.
+pub const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// What is kept of a waiting call's repeated packets.
 const WAITING_CALL_BYTES: u64 = 8 << 10;
 /// What a peer may have in flight towards us, and we towards it.
@@ -68,7 +70,7 @@ fn transport(keep_alive: Option<Duration>) -> Arc<TransportConfig> {
         .send_window(WINDOW_BYTES.into())
         .datagram_receive_buffer_size(None)
         .mtu_discovery_config(None)
-        .initial_rtt(Duration::from_millis(100))
+        .initial_rtt(INITIAL_RTT)
         // Packets overtake each other whenever the path changes.
         .packet_threshold(16)
         .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))

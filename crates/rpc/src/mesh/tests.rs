@@ -54,6 +54,9 @@ struct World {
     /// Routes that drop everything, and replicas that do nothing.
     cut: Vec<u16>,
     paused: Vec<usize>,
+    /// What waits in the paused replicas' sockets, and how many packets fit there.
+    queued: Vec<(usize, SocketAddr, Vec<u8>)>,
+    room: usize,
     /// Routes that drop large packets.
     narrowed: Vec<u16>,
     used: Vec<u16>,
@@ -70,6 +73,8 @@ impl World {
             now: Instant::now(),
             cut: vec![],
             paused: vec![],
+            queued: vec![],
+            room: 0,
             narrowed: vec![],
             used: vec![],
         };
@@ -98,6 +103,9 @@ impl World {
 
     fn run(&mut self, ms: u32) {
         for _ in 0..ms / 5 {
+            for (to, hop, packet) in self.queued.extract_if(.., |it| !self.paused.contains(&it.0)) {
+                self.meshes[to].on_packet(&packet, hop, self.now);
+            }
             let mut packets = Vec::new();
             for (index, mesh) in
                 self.meshes.iter_mut().enumerate().filter(|(i, _)| !self.paused.contains(i))
@@ -112,8 +120,13 @@ impl World {
                 let dst = Packet::parse(&packet[..]).unwrap().udp().unwrap().dst;
                 let to = if dst.isd_as == NEAR { 0 } else { usize::from(dst.port - 1) % 3 + 1 };
                 let is_too_large = self.narrowed.contains(&hop.port()) && packet.len() > 700;
-                if !self.cut.contains(&hop.port()) && !is_too_large && !self.paused.contains(&to) {
+                if self.cut.contains(&hop.port()) || is_too_large {
+                    continue;
+                }
+                if !self.paused.contains(&to) {
                     self.meshes[to].on_packet(&packet, hop, self.now);
+                } else if self.queued.len() < self.room {
+                    self.queued.push((to, hop, packet));
                 }
             }
         }
@@ -199,6 +212,31 @@ fn a_member_that_is_slow_as_a_whole_keeps_its_connection() {
     world.paused = vec![2, 3];
     world.run(300);
     assert_eq!((world.seen(0), world.seen(1).contains('m')), (String::new(), true));
+}
+
+#[test]
+fn a_long_pause_with_a_full_socket_does_not_slow_the_connection_afterwards() {
+    for (pause_ms, room) in [(6_000, 5), (26_000, 5), (26_000, 100), (50_000, 100)] {
+        let mut world = World::connected();
+        world.meshes[1].send(Peer::Caller(1), BEAT);
+        world.run(5);
+        (world.paused, world.room) = (vec![1, 2, 3], room);
+        for _ in 0..pause_ms / 1_000 {
+            world.meshes[0].send(PEER, BEAT);
+            world.run(1_000);
+        }
+        world.paused = vec![2, 3];
+        world.run(500);
+        assert_eq!(world.seen(1).matches('m').count() as u32, pause_ms / 1_000, "{pause_ms} ms");
+        // Both ends also make up for a loss as quickly as before.
+        world.seen(0);
+        world.cut = vec![1, 2, 3];
+        world.meshes[1].send(Peer::Caller(1), BEAT);
+        world.run(5);
+        world.cut.clear();
+        world.run(500);
+        assert_eq!(world.seen(0), "m", "{pause_ms} ms");
+    }
 }
 
 #[test]
