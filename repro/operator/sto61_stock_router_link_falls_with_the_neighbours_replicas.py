@@ -1,7 +1,8 @@
 """STO-61: a healthy link behind a stock router is signed down once the neighbour's replicas stop, and payments end.
 
-Paths should work with every replica down. The router is the one in TESSA_SCION_BIN, or else ours with another internal
-key, which likewise forwards but answers no replica. Control: the house runs our router as it is exported.
+Paths should work with every replica down, and a link that is then cut must still be signed down. The house and the bank
+run the router in TESSA_SCION_BIN, or else ours with another internal key, which likewise forwards but answers no
+replica. Control: they run our router as it is exported.
 """
 
 import base64
@@ -11,11 +12,14 @@ from pathlib import Path
 
 from harness import CONTROL, Flow, Network, Node, main, verdict
 
+from rig.timing import within
+
 
 def start_stock(router: Node) -> None:
     if programs := os.environ.get("TESSA_SCION_BIN"):
-        Path("router.toml").write_text(f'[general]\nid = "{router.name}"\nconfig_dir = "{router.dir}"\n')
-        router.launch(Path(programs, "router"), "--config", "router.toml", stderr=Path("router.log"))
+        config = router.dir / "router.toml"
+        config.write_text(f'[general]\nid = "{router.name}"\nconfig_dir = "{router.dir}"\n')
+        router.launch(Path(programs, "router"), "--config", config, stderr=router.dir / "router.log")
     else:
         (router.dir / "keys/internal.key").write_bytes(base64.b64encode(os.urandom(16)))
         router.start()
@@ -24,10 +28,10 @@ def start_stock(router: Node) -> None:
 def script():
     net = Network()
     house, bank, shop = net.member("house", replicas=3), net.member("bank"), net.member("shop")
-    net.link(house, bank), net.link(house, shop)
+    _, line = net.link(house, bank), net.link(house, shop)
     for node in net.enrol().nodes:
         node.export()
-        if node in house.routers and not CONTROL:
+        if node in house.routers + bank.routers and not CONTROL:
             start_stock(node)
         else:
             node.start()
@@ -35,12 +39,17 @@ def script():
     payer.first_payment(till)
     time.sleep(6)
     flow = Flow(payer, till, timeout=2)
-    shop.replicas[0].stop()
-    time.sleep(10)
+    for member in shop, bank:
+        member.replicas[0].stop()
+        time.sleep(8)
     outcomes, down = flow.stop(), house.replicas[0].status()["links_down"]
+    is_broken = down or outcomes["acknowledged"] < outcomes.total()
+    net.cut(line)
+    is_seen = within(5, lambda: house.replicas[0].status()["links_down"] == [line])
     verdict(
-        outcomes["acknowledged"] < outcomes.total() and f"the house signed links {down} down: {dict(outcomes)}",
-        f"all {outcomes.total()} payments were acknowledged while the shop had no replica",
+        (is_broken and f"the house signed links {down} down: {dict(outcomes)}")
+        or (not is_seen and "the cut link was not signed down within 5 s"),
+        f"all {outcomes.total()} payments were acknowledged while neither end had a replica",
     )
 
 

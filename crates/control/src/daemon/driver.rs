@@ -13,8 +13,8 @@ use tessa_rpc::tls::SiblingTls;
 use tessa_rpc::{Mesh, MeshEvent, Peer};
 use tessa_store::{Disk, Memo};
 use tessa_underlay::{Bundling, HostSocket};
-use tessa_wire::ScionAddr;
 use tessa_wire::status::is_status;
+use tessa_wire::{Packet, ScionAddr};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::yield_now;
 
@@ -194,7 +194,7 @@ impl<L: Logic> Driver<L> {
             if isolated {
                 return;
             }
-            if !is_status(packet) {
+            if !is_status(packet) && !Packet::parse(&*packet).is_ok_and(|it| it.scmp().is_ok()) {
                 return self.mesh.on_packet(packet, from, instant);
             }
             let routers = &self.replica.member().topology.routers;

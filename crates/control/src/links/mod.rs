@@ -20,6 +20,7 @@ mod followers;
 mod gather;
 mod limp;
 mod own;
+mod probes;
 mod referrals;
 mod reports;
 mod round;
@@ -81,7 +82,7 @@ impl Links {
         }
     }
 
-    /// A status datagram has come from the router at this place in the topology's list.
+    /// A status datagram or an SCMP message has come from the router at this place in the topology's list.
     pub fn on_router(&mut self, cx: &mut Cx, router: usize, datagram: &[u8]) {
         if let Some(lost) = self.own.on_router(cx, router, datagram) {
             self.limp.on_answer(router, lost, cx.now.mono);

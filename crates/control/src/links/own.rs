@@ -16,8 +16,8 @@ use tessa_store::{Record, Shelf, State};
 use tessa_wire::IfId;
 use tessa_wire::status::InterfaceState;
 
-use super::clock;
 use super::damping::{Damping, is_needed};
+use super::probes::{self, Probes};
 use super::routers::{Router, Routers};
 use super::siblings::Siblings;
 use crate::context::{Cx, Event};
@@ -31,7 +31,6 @@ pub(crate) const REMOVED_FOR: Duration = Duration::from_secs(24 * 3_600);
 /// "Up" is signed only if it is this recent. An older one may precede a router's death.
 const UP_COUNTS_FOR: Duration = Duration::from_millis(1_400);
 const BAD_NEWS_WAITS: Duration = Duration::from_millis(300);
-const PROBE_EVERY: Duration = Duration::from_millis(300);
 /// The time that siblings get to probe a link, once they too miss its router.
 const SIBLINGS_PROBE: Duration = Duration::from_secs(1);
 /// By then a neighbour has sent any newer record of ours over a link that has come back.
@@ -50,7 +49,7 @@ pub(super) struct OwnLinks {
     /// Until then, links that have never been up are merely starting.
     starting_until: Mono,
     judge_at: Mono,
-    probe_at: Mono,
+    probes: Probes,
     bad_news_since: Option<Mono>,
     sign_not_before: Mono,
     confirmed: Option<(u64, Mono)>,
@@ -113,7 +112,7 @@ impl OwnLinks {
             removed: BTreeMap::new(),
             starting_until: cx.now.mono + FIRST_START_GRACE,
             judge_at: cx.now.mono,
-            probe_at: Mono::NEVER,
+            probes: Probes::default(),
             bad_news_since: None,
             sign_not_before: Mono(0),
             confirmed: None,
@@ -196,6 +195,10 @@ impl OwnLinks {
 
     /// Returns as [`Routers::on_datagram`].
     pub fn on_router(&mut self, cx: &Cx, router: usize, datagram: &[u8]) -> Option<usize> {
+        if let Some((interface, asked_at)) = probes::answered_by(cx, datagram) {
+            self.on_crossed(cx, interface, asked_at);
+            return None;
+        }
         let lost = self.routers.on_datagram(router, datagram, cx.now.mono)?;
         self.judge_at = cx.now.mono;
         Some(lost)
@@ -207,10 +210,16 @@ impl OwnLinks {
         self.judge_at = cx.now.mono;
     }
 
+    /// The neighbour's replica has answered over this link.
     pub fn on_probe_answer(&mut self, cx: &Cx, interface: IfId, asked_at: Mono) {
+        let asked_at = asked_at.min(cx.now.mono);
+        self.probes.on_replicas_answer(interface, asked_at);
+        self.on_crossed(cx, interface, asked_at);
+    }
+
+    fn on_crossed(&mut self, cx: &Cx, interface: IfId, asked_at: Mono) {
         if let Some(link) = self.links.get_mut(&interface).filter(|_| cx.links.is_probed(interface))
         {
-            let asked_at = asked_at.min(cx.now.mono);
             link.probed_at = link.probed_at.max(Some(asked_at));
             self.routers.on_contact(asked_at, cx.now.mono);
             self.judge_at = cx.now.mono;
@@ -247,7 +256,7 @@ impl OwnLinks {
                 link.is_known |= is_listed || has_majority;
             }
         }
-        next_ask.min(self.judge_at).min(self.probe(cx))
+        next_ask.min(self.judge_at).min(self.probes.poll(cx))
     }
 
     /// Whether some replica misses a router, so that all must say what they hear.
@@ -292,22 +301,6 @@ impl OwnLinks {
             (cx.links.hearing, cx.links.is_outdone) = (hearing, is_outdone);
             cx.raise(Event::HearingChanged);
         }
-    }
-
-    /// A router that does not answer may be dead, or a stock one that forwards but does not know
-    /// our question. Only traffic across its links tells which.
-    fn probe(&mut self, cx: &mut Cx) -> Mono {
-        if cx.links.probed.is_empty() {
-            self.probe_at = Mono::NEVER;
-        } else if self.probe_at == Mono::NEVER || cx.now.mono >= self.probe_at {
-            self.probe_at = cx.now.mono + PROBE_EVERY;
-            cx.links
-                .probed
-                .clone()
-                .into_iter()
-                .for_each(|id| clock::ask(cx, Peer::Neighbour(id), false));
-        }
-        self.probe_at
     }
 
     fn judge(&mut self, cx: &mut Cx) {

@@ -236,7 +236,7 @@ impl Replica {
         self.settle();
     }
 
-    /// A status datagram has arrived from the router at this place in the topology's list.
+    /// A status datagram or an SCMP message has come from the router at this place in the topology.
     pub fn on_router(&mut self, router: usize, datagram: &[u8], now: Now) {
         self.cx.now = now;
         self.modules.links.on_router(&mut self.cx, router, datagram);
