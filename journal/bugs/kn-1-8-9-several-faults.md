@@ -7,7 +7,7 @@
 
 ## Dead routers
 
-Of 20,000 seeds from 4,000,000, 12 broke. Now 2 do, and no message is late. Mostly a search had found a path that works, and then lost it:
+Of 20,000 seeds from 4,000,000, 12 broke. Now 1 does, which misses only the simulator's bound. Mostly a search had found a path that works, and then lost it:
 
 | Wrong rule | Now |
 | --- | --- |
@@ -19,21 +19,30 @@ Of 20,000 seeds from 4,000,000, 12 broke. Now 2 do, and no message is late. Most
 
 - **Left.** Seeds 4012820, 2002869 and 2003340 keep the second, but miss the simulator's bound by up to 63 ms: a host's first sample counts its distance from
   a guess as noise, which widens its first RTOs. Leaving that out mended all three, but broke two tests of full lines, so it was dropped.
-  In seed 4016197 the estimate convicts every path, and a flow tries a dead one again.
 
 ## Hostile links
 
-10 of 20,000 broke. Nine had routers that batch for 30 ms, with round trips of 150 to 400 ms. Of the runs with such routers 12 break now, mostly in other seeds, so nothing was gained.
+Of 20,000 seeds from 4,000,000, 13 broke, 6 of them with a late message. Most have routers that batch for 30 ms, and round trips of 150 to 400 ms. Now 10 do, 2 of them late.
+The 13 all pass, but any change to the sender moves the breaks to other seeds, and counts so small differ by chance: variants of these rules broke 9 to 16 of 10,000 runs with such routers.
 
-| Seeds | What happened | Could a sender have known? |
+| Wrong rule | Now |
+| --- | --- |
+| Each packet of a late bundle counted as a loss, and their one receipt took back one. Links were never acquitted | Packets that leave together count once, and a false timeout is taken back in full |
+| A resend waited out its timeout on an unheard path after another had answered | If it is short of time, it goes again |
+| A last try left out a barred path for blame that its unbarred links had just got, and covered 32 packets | Only its barred links count, and it covers 128 |
+| Messages waited for a barred path's answer until a second after their resend | After they were submitted |
+
+| Seeds that break | What happens | Could a sender have known? |
 | --- | --- | --- |
-| 4000306, 4003125, 4008322, 4013330, 4019211 | The one good path had a burst of timeouts, and the flow fled to a barred one. They were false: no link of that path was hostile | Only by waiting, which a real loss cannot afford |
-| 4000308, 4015564 | Its path was losing packets, every other was barred, and the estimate picked a hostile one | Not in time, from two or three packets a path |
-| 4009781 | A lossy path that had answered was preferred to sound ones that had not been heard since a silence | Yes, but see below |
-| 4008680 | The flow had no loss on the link that stood, and tried it 3 s later | No. The check counts any resend |
-| 4003823 | A message was late. In it and its like, each try on a lossy path cost a timeout, and after 0.7 s its copies were barred | Not without breaking the other half of the promise |
+| 4005286, 4019803 | The sound path shares a link with a failed one that other packets keep dying on, so the host convicts that link too. The flow prefers a barred path | Perhaps, from two answers of its own. The estimate weighs each link alone, and a joint one was not tried |
+| 4016637 | The spare fails too. Every other path is barred, and the one that answers first crosses the link that loses 41% | Not in time, from two or three packets a path |
+| 4009190 | The message and two resends are lost, on round trips of 300 ms | Not traced further |
+| 4002812, 4003011, 4004025, 4007522, 4009192, 4017299 | Not traced | |
 
-That is not a proof that no sender could do better. These were **tried and failed,** on 3,000 or 6,000 runs with up to four hostile links and such routers, of which 18 and 27 broke without them:
+Of 1,000 `Noise` runs 13 break, as before: mostly a link that loses 25% is taken again. These rules were tried and not kept: a bar for the whole host from 80% with a cover that weighs each
+shared link by its uses (23 of the 10,000), and no bar after a timeout that proved false (15 and 16, with more flows that return).
+
+That is not a proof that no sender could do better. These were **tried and failed** earlier, on 3,000 or 6,000 runs with up to four hostile links and such routers, of which 18 and 27 broke without them:
 
 | Rule | Broke, of 3,000; of 6,000 |
 | --- | --- |
@@ -44,12 +53,13 @@ That is not a proof that no sender could do better. These were **tried and faile
 
 ## A link that delays many flows
 
-Of 6,000 `Crowd` runs from 4,000,000, 18 broke, 12 of them with a late message. With these two rules 1 did, and none was late.
+Of 6,000 `Crowd` runs from 4,000,000, 18 broke, 12 of them with a late message. Now none does.
 
 | Wrong rule | Now |
 | --- | --- |
 | Late answers swamped the host whatever they had crossed, and a swamped peer stays on its path (seeds 4000878, 4000694) | If nearly all have a part in common, a peer that can avoid it is not held. The probes of trials add nothing. That replaces three rules: by first link, by a faster answer, and the host's own test for overload |
 | A path counted as unheard since a cut once its answer was a second old, so a lossy one in use came first (seed 3000227) | An answer since the cut counts, however old |
+| A path that was convicted as too slow ranked as clear if it had no suspect link (seed 4003424) | Conviction comes first |
 
 Allowing only three late packets elsewhere left 5 of 3,000: a few stray timeouts hid a link that had caused 150.
 
@@ -71,5 +81,5 @@ what the scenario does 11 s before, it finds 6, one of them at the fourth busies
 an end needs that part to reach a core. None is left 3 s after the cut, for 300 more lookups in the whole network.
 
 - **Tests:** `no_message_is_late_among_three_dead_routers`, `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`,
-  `a_route_that_is_left_with_one_core_link_soon_has_another`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
-  `no_flow_returns_to_one_of_three_dead_routers`, `three_dead_routers_never_cost_more_than_the_ladders_bound`.
+  `a_route_that_is_left_with_one_core_link_soon_has_another`, `no_flow_returns_to_one_of_three_dead_routers`, `hard_seeds_keep_the_promises`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
+  `three_dead_routers_never_cost_more_than_the_ladders_bound`.

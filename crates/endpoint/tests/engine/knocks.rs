@@ -65,9 +65,8 @@ fn a_quiet_flow_on_a_long_path_knocks_once_that_has_been_reported_down() {
     assert!(matches!(outcome_after_lost_goodbyes(70, true), Outcome::NotSent(_)));
 }
 
-/// A known fault. With a round trip of 480 ms the outcome is unknown, though the link was reported.
+/// A round trip of 480 ms leaves the message no time for that, so the knock goes with the report.
 #[test]
-#[should_panic(expected = "it is in doubt")]
 fn a_quiet_flow_on_a_very_long_path_knocks_once_that_has_been_reported_down() {
     let outcome = outcome_after_lost_goodbyes(120, true);
     assert!(matches!(outcome, Outcome::NotSent(_)), "it is in doubt: {outcome:?}");

@@ -77,6 +77,23 @@ impl Peer {
         leaves_a_failover(times) || self.was_cut_off && 2 * rto + rto / 2 <= PROMISE
     }
 
+    /// An idle peer's way has been reported down. If its next message would have no time for a knock, its
+    /// sessions are probed now on the new way, which a goodbye can then take too.
+    pub(super) fn knock_early(&mut self, cx: &mut Context) {
+        let (Some(path), now) = (self.choice.current, cx.now.mono) else { return };
+        let rtt = &cx.paths[path].rtt;
+        if self.affords_knock([rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)])
+            || self.is_unsteady(cx)
+        {
+            return;
+        }
+        for key in self.sessions.clone() {
+            if cx.sessions[key].is_open() && cx.trials.take_spare(now) {
+                self.probe_in(key, cx);
+            }
+        }
+    }
+
     /// Gives up a session's knock if all paths have since become too slow for one, while its message can
     /// still arrive in time. Returns when to look again.
     pub(super) fn review_knock(&self, key: SessionKey, cx: &mut Context) -> Mono {

@@ -443,7 +443,11 @@ impl Peer {
         if failed.is_empty() {
             return;
         }
-        (self.plan_at, self.was_cut_off) = (cx.now.mono, true);
+        let is_news = !std::mem::replace(&mut self.was_cut_off, true);
+        self.plan_at = cx.now.mono;
+        if is_news && self.held == 0 {
+            self.knock_early(cx);
+        }
         // Overloaded routers raise false alarms, and sending everything twice would keep them so.
         if self.flight.bytes == 0 || self.rate.is_held_back(&cx.rate, cx.now.mono) {
             return;
