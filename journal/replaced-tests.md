@@ -60,6 +60,8 @@ An independent model reader checked these.
 
 - Two tests in `notices.rs` expected resends for each of three false notices, which was the fault of KN-19. They expect them for the first alone.
 - `more_paths_are_asked_for_only_when_none_works` allows 6 requests, where it allowed 7.
+- Not yet read by another: the two expected failures of `Tangle` have new seeds, and their old ones are among the hard seeds. A stalled application in `tests/sessions` now lets no timer run either,
+  since a turn would [send its messages back](bugs/fo-2-slow-application.md); no assertion changed.
 - `Crowd` seeds 3000227, 4000878 and 4000694 were expected failures for a while, and [must pass again](bugs/kn-1-8-9-several-faults.md).
 
 ## The audit's history, and the lab's last excuses

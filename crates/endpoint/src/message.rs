@@ -130,11 +130,19 @@ pub struct Delivery {
     pub token: Token,
 }
 
+/// Waiting deliveries are looked through no more often than this, and each may wait as long.
+pub(crate) const SWEEP_GAP: Duration = Duration::from_millis(20);
+
 impl Delivery {
     /// An answer that is given by then reaches the sender before its deadline. The limit rests on a
     /// clock reading that a receipt has carried there, so it allows for the way back already.
     pub fn answer_by(&self) -> Mono {
         self.limit - GRACE - ANSWER_MARGIN
+    }
+
+    /// One that arrives `now` may wait for its application until then in any case: half of its time.
+    pub(crate) fn kept_until(&self, now: Mono) -> Mono {
+        now + ((self.answer_by() - now) / 2).max(SWEEP_GAP)
     }
 }
 

@@ -331,8 +331,11 @@ impl Engine {
     /// that has come will be taken for lost.
     pub fn advance(&mut self, now: Now) {
         self.sender(now).advance();
-        self.receiver.advance(&mut context(&mut self.sender, &mut self.authorities));
+        let cx = &mut context(&mut self.sender, &mut self.authorities);
+        self.receiver.advance(cx);
+        self.receiver.return_untaken(cx);
         self.advance_closing(now);
+        self.keep_certified(now);
     }
 
     /// Hands `send` each packet to send, with its next hop. Handle events first: a receipt and a

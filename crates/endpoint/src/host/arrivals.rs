@@ -15,12 +15,11 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tokio::sync::Notify;
 
+use crate::message::SWEEP_GAP;
 use crate::{Delivery, Token};
 
 /// A burst's buffer is kept up to so many deliveries.
 const KEPT: usize = 1024;
-/// The queue is looked through no more often than this, and every delivery may wait as long.
-pub(super) const SWEEP_GAP: Duration = Duration::from_millis(20);
 
 /// How long a host's applications have taken of late to answer what they took, in nanoseconds.
 #[derive(Default)]
@@ -56,7 +55,7 @@ impl Inbox {
         let mut queue = self.arrivals.lock();
         if !queue.is_closed {
             for delivery in self.gathered.drain(..) {
-                let kept_until = now + ((delivery.answer_by() - now) / 2).max(SWEEP_GAP);
+                let kept_until = delivery.kept_until(now);
                 *sweep_at = kept_until.min(*sweep_at);
                 queue.waiting.push_back(Waiting { delivery, kept_until });
             }

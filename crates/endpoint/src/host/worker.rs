@@ -15,10 +15,11 @@ use tessa_clock::{Clock, Deadline, Mono, Now};
 use tessa_path::Policy;
 use tokio::sync::{oneshot, watch};
 
-use super::arrivals::{AnswerTime, Inbox, SWEEP_GAP};
+use super::arrivals::{AnswerTime, Inbox};
 use super::mailbox::Mailbox;
 use super::replies::{Replies, Reply};
 use crate::engine::Recalled;
+use crate::message::SWEEP_GAP;
 use crate::{
     Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Status, Submission,
     Token, Witness,

@@ -79,3 +79,27 @@ fn a_delivery_tells_its_label_and_its_networks() {
     net.run(ms(2));
     assert_eq!(net.outcome(tag), Outcome::NotSent(NotSent::LabelTooLarge(MAX_LABEL + 1)));
 }
+
+/// As with a `Driver` that takes a turn after each message. It is sent 200 a second, and takes 100.
+#[test]
+fn what_an_application_with_its_own_loop_cannot_take_in_time_is_not_sent() {
+    let mut net = Net::pair();
+    net.host(BOB).application = Application::Lags;
+    let mut tags = Vec::new();
+    for turn in 0..1500 {
+        for _ in 0..2 {
+            tags.extend((turn < 1000).then(|| net.send(ALICE, BOB, 256, 2 * SECOND)));
+            net.run(ms(5));
+        }
+        let now = net.now.mono;
+        let engine = &mut net.host(BOB).engine;
+        if let Some(Event::Delivered(delivery)) = engine.next_event(now) {
+            engine.acknowledge(delivery.token);
+        }
+    }
+    let count =
+        |wanted: fn(Outcome) -> bool| tags.iter().filter(|&&it| wanted(net.outcome(it))).count();
+    let paid = count(|it| it == Outcome::Acknowledged);
+    let unknown = count(|it| matches!(it, Outcome::Unknown(_)));
+    assert!(paid > 900 && unknown == 0, "{paid} acknowledged, {unknown} unknown");
+}

@@ -63,8 +63,10 @@ enum Application {
     Acknowledges,
     /// It takes messages, and the test answers them.
     Keeps,
-    /// It reads no events.
+    /// It reads no events, and lets no timer run.
     Stalls,
+    /// The test reads its events.
+    Lags,
 }
 
 impl Net {
@@ -156,13 +158,15 @@ impl Net {
         for (&member, host) in &mut self.hosts {
             let now = clock(host);
             host.engine.follow_trust(&self.trust, now);
-            host.engine.advance(now);
+            if host.application != Application::Stalls {
+                host.engine.advance(now);
+            }
             while let Some(request) = host.engine.next_request() {
                 if let Request::Want { route, dst, .. } = request {
                     host.engine.set_paths(route, Ok([path(member, dst)].into()), now);
                 }
             }
-            while host.application != Application::Stalls
+            while !matches!(host.application, Application::Stalls | Application::Lags)
                 && let Some(event) = host.engine.next_event(now.mono)
             {
                 match event {

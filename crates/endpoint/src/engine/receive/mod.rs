@@ -28,6 +28,7 @@ use self::room::{Claim, Rooms};
 use self::shares::Shares;
 use super::Endpoint;
 use super::outbox::Outbox;
+use crate::message::SWEEP_GAP;
 use crate::packet::{Chunk, Frame, Prefix, Verdict};
 use crate::session::Authorities;
 use crate::{Delivery, EndpointId, Event, Refusal, Token};
@@ -53,6 +54,8 @@ pub(super) struct Receiver {
     searched: (IsdAs, Mono),
     /// Deliveries that wait for their application's answer.
     handed: SlotMap<Token, Handed>,
+    /// When it last looked for those that the application has not taken.
+    looked_at: Mono,
     /// Those whose senders have lost trust since, for an application that queues deliveries.
     pub recalled: Recalled,
     /// Sessions with notes to send.
@@ -70,6 +73,7 @@ pub(super) struct Receiver {
 struct Handed {
     name: Name,
     claim: Claim,
+    kept_until: Mono,
 }
 
 /// A received packet of the message protocol.
@@ -103,6 +107,7 @@ impl Receiver {
             assemblies: Assemblies::new(),
             searched: Default::default(),
             handed: SlotMap::default(),
+            looked_at: Mono(0),
             recalled: Recalled::default(),
             to_answer: Vec::new(),
             hold: Duration::ZERO,
@@ -240,8 +245,9 @@ impl Receiver {
         assert_eq!(body.len(), claim.len as usize, "a message is whole, and holds what it claimed");
         session.inbox.see(chunk.message);
         let label = if chunk.label > 0 { body.split_to(chunk.label.into()) } else { Bytes::new() };
-        let token = self.handed.insert(Handed { name, claim });
+        let token = self.handed.insert(Handed { name, claim, kept_until: now });
         let delivery = Delivery { to, from, body, label, limit, networks, token };
+        self.handed[token].kept_until = delivery.kept_until(now);
         self.awaited = (self.awaited.0 + 1, self.awaited.1.min(now + self.hold));
         cx.out.stats.delivered += 1;
         cx.out.events.push_back(Event::Delivered(delivery));
@@ -288,9 +294,25 @@ impl Receiver {
         }
     }
 
+    /// Sends back the deliveries that the application has left among its events for too long.
+    pub fn return_untaken(&mut self, cx: &mut Context) {
+        let (now, mut late) = (cx.now.mono, Vec::new());
+        if cx.out.events.is_empty() || now < self.looked_at + SWEEP_GAP {
+            return;
+        }
+        self.looked_at = now;
+        cx.out.events.retain(|event| {
+            let Event::Delivered(Delivery { token, .. }) = *event else { return true };
+            let is_late = self.handed.get(token).is_some_and(|it| now >= it.kept_until);
+            late.extend(is_late.then_some(token));
+            !is_late
+        });
+        late.into_iter().for_each(|token| self.settle(token, Verdict::Returned, cx));
+    }
+
     /// Takes the application's answer to a delivery. Only the first one counts.
     pub fn settle(&mut self, token: Token, verdict: Verdict, cx: &mut Context) {
-        if let Some(Handed { name, claim }) = self.handed.remove(token) {
+        if let Some(Handed { name, claim, .. }) = self.handed.remove(token) {
             self.recalled.remove(token);
             self.awaited.0 = self.awaited.0.saturating_sub(1);
             self.rooms.release(claim);
