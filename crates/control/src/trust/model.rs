@@ -225,10 +225,14 @@ impl World {
     }
 }
 
+/// `TESSA_SEEDS=FIRST..END` plays others.
 #[test]
 fn only_a_later_decision_changes_one_in_any_order_of_events() {
+    let seeds = std::env::var("TESSA_SEEDS").unwrap_or("0..40".into());
+    let (first, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
     // With the roots' subjects alone, and with the hosts too.
-    for (seed, subjects) in (0..40).flat_map(|seed| [(seed, 4), (seed, 6)]) {
+    for (seed, subjects) in seeds.flat_map(|seed| [(seed, 4), (seed, 6)]) {
         let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new());
         let mut story = vec![format!("seed {seed}, {subjects} subjects")];
         for _ in 0..25 {

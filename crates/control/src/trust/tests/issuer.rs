@@ -1,0 +1,236 @@
+//! CAs against a fast clock.
+
+use super::*;
+
+/// The keys of `ME` that are trusted.
+fn trusted_keys(trust: &TrustStore, now: Wall) -> BTreeSet<PublicKey> {
+    let chains = trust.chains(ME).iter().filter(|chain| trust.vouches_for(chain, now));
+    chains.map(|chain| chain.key().clone()).collect()
+}
+
+#[test]
+fn a_register_from_a_backup_certifies_no_replaced_key_and_raises_an_alarm() {
+    let (domain, mut trust) = founded();
+    let backup = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+    let (mut present, new_key) = (backup.clone(), PrivateKey::generate().public().clone());
+    present.register.get_mut(&ME).unwrap().keys = vec![new_key.clone()];
+    let mut now = START + 73 * 3600 * SECOND;
+    trust.tick(now);
+    trust.add_chain(present.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+
+    let mut issuer = Issuer::new(backup);
+    issuer.poll(&mut trust, at(now));
+    assert_eq!(trusted_keys(&trust, now), [new_key].into());
+    // Nor once the new key's certificate has lapsed.
+    now += 73 * 3600 * SECOND;
+    trust.tick(now);
+    issuer.poll(&mut trust, at(now));
+    assert_eq!(trusted_keys(&trust, now), [].into());
+    let mut snapshot = Snapshot::default();
+    issuer.report(&trust, now, &mut snapshot);
+    assert!(snapshot.alarms().iter().any(|alarm| alarm.contains("register is out of date")));
+}
+
+#[test]
+fn a_standby_renews_what_the_speaker_has_not_and_nothing_else() {
+    for speaker_has_key in [true, false] {
+        let (domain, mut trust) = founded();
+        let [mut speaker, mut standby] =
+            [(); 2].map(|()| Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone()));
+        standby.set_standby(true);
+        let (mut now, mut by_standby) = (START, 0);
+        while now < START + 7 * 86_400 * SECOND {
+            trust.tick(now);
+            assert_ne!(trusted_keys(&trust, now), [].into());
+            let before = trust.generation();
+            let next = standby.poll(&mut trust, at(now));
+            by_standby += trust.generation() - before;
+            now = if speaker_has_key { speaker.poll(&mut trust, at(now)).min(next) } else { next };
+        }
+        assert_eq!(by_standby == 0, speaker_has_key);
+    }
+}
+
+#[test]
+fn a_ca_that_cannot_issue_says_so_before_anything_is_due() {
+    let (mut domain, mut trust) = founded();
+    let ca = domain.authority(NEIGHBOURS[1]).unwrap().clone();
+    let issuer = Issuer::new(ca.clone());
+    let says = |trust: &TrustStore, cause: &str| {
+        let mut snapshot = Snapshot::default();
+        issuer.report(trust, START, &mut snapshot);
+        snapshot.alarms().iter().any(|it| it.contains("cannot issue") && it.contains(cause))
+    };
+    assert!(!says(&trust, ""));
+    let mut revoked = TrustStore::new();
+    domain.add_to(&mut revoked, START).unwrap();
+    let key = Subject::Key(NEIGHBOURS[1], ca.key.public().clone());
+    revoked.add_decision(ca.decide(&key, false, START, domain.trc()).unwrap(), START).unwrap();
+    assert!(says(&revoked, "revoked"));
+    domain.roll_over(Duration::ZERO, false, START).unwrap();
+    domain.add_to(&mut trust, START).unwrap();
+    assert!(says(&trust, "root"));
+}
+
+#[test]
+fn a_ca_moves_on_from_a_revoked_key_at_once() {
+    let (domain, mut trust) = founded();
+    let ca = domain.authority(NEIGHBOURS[0]).unwrap();
+    let (keys, mut issuer) = (&ca.register[&ME].keys, Issuer::new(ca.clone()));
+    for (key, next) in keys.iter().zip([Some(&keys[1]), Some(&keys[2]), None]) {
+        let revocation = ca.decide(&Subject::Key(ME, key.clone()), false, START, domain.trc());
+        trust.add_decision(revocation.unwrap(), START).unwrap();
+        issuer.poll(&mut trust, at(START));
+        assert_eq!(trusted_keys(&trust, START), next.cloned().into_iter().collect());
+    }
+}
+
+#[test]
+fn what_a_stolen_ca_key_certified_holds_nobody_up_once_it_is_revoked() {
+    let (domain, mut trust) = founded();
+    let (mut thief, now) = (domain.authority(NEIGHBOURS[0]).unwrap().clone(), START + SECOND);
+    let own = trusted_keys(&trust, now);
+    let mut issuer = Issuer::new(Authority { key: PrivateKey::generate(), ..thief.clone() });
+    thief.register.get_mut(&ME).unwrap().keys = vec![PrivateKey::generate().public().clone()];
+    trust.add_chain(thief.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+    issuer.poll(&mut trust, at(now));
+
+    let key = Subject::Key(NEIGHBOURS[0], thief.key.public().clone());
+    trust.add_decision(thief.decide(&key, false, now, domain.trc()).unwrap(), now).unwrap();
+    issuer.poll(&mut trust, at(now));
+    assert_eq!(trusted_keys(&trust, now), own);
+}
+
+#[test]
+fn another_root_carries_over_what_a_dead_one_decided() {
+    let (mut domain, mut trust) = founded();
+    let other = Domain::with_members(&[IsdAs::new(2, 1)], &[], START);
+    trust.add_decision(domain.admit(other.trc(), START).unwrap().clone(), START).unwrap();
+    domain.roll_over(Duration::ZERO, false, START).unwrap();
+    domain.add_to(&mut trust, START).unwrap();
+    let mut issuer = Issuer::new(domain.authority(NEIGHBOURS[1]).unwrap().clone());
+    let next = issuer.poll(&mut trust, at(START));
+    assert!(next < START + tessa_trust::CHANGEOVER);
+    issuer.poll(&mut trust, at(next));
+    let signers = trust.decisions(1).map(|decision| (decision.signed_by(), decision.trc()));
+    assert_eq!(signers.collect::<Vec<_>>(), [(NEIGHBOURS[1], domain.trc().id())]);
+}
+
+#[test]
+fn a_starting_ca_waits_for_what_was_offered_but_not_again_for_what_it_refused() {
+    let mut bench = Bench::with(|domain| domain.authority(NEIGHBOURS[0]).cloned());
+    let stranger = Domain::with_members(&NEIGHBOURS[..1], &[], START);
+    let junk = stranger.signer(NEIGHBOURS[0]).chain().clone();
+    (1..=3).for_each(|from| bench.hear(from, Kind::Have(MaterialId::join([junk.id()]))));
+    let has_issued = |bench: &mut Bench| {
+        bench.sent_after(SECOND / 10);
+        bench.replica.on_written(Ok(()), bench.now);
+        bench.sent_after(SECOND / 10);
+        !bench.replica.trust().chains(NEIGHBOURS[2]).is_empty()
+    };
+    assert!(!has_issued(&mut bench));
+    bench.give(1, Material::Chain(junk));
+    assert!(has_issued(&mut bench));
+}
+
+/// Runs the CAs for `days` on one store. Returns the times of all renewals and who made them.
+fn renewals(cas: &[IsdAs], days: u32) -> Vec<(Wall, IsdAs)> {
+    let cores = NEIGHBOURS[..2].iter().map(|&core| MemberPlan::new(core, true));
+    let others = (100..170).map(|asn| MemberPlan::new(IsdAs::new(1, asn), false));
+    let domain = Domain::found(&cores.chain(others).collect::<Vec<_>>(), START).unwrap();
+    let mut trust = TrustStore::new();
+    domain.add_to(&mut trust, START).unwrap();
+    let issuer = |&ca: &IsdAs| Issuer::new(domain.authority(ca).unwrap().clone());
+    let (mut issuers, mut made): (Vec<_>, Vec<_>) = (cas.iter().map(issuer).collect(), Vec::new());
+    let mut now = Now { mono: Mono::START, wall: START };
+    while now.wall < START + SECOND * 86_400 * days {
+        // Every member could sign a segment of the default lifetime, in full.
+        let life = tessa_trust::Validity { from: now.wall, until: now.wall + SECOND * 21_600 };
+        for chain in domain.chains() {
+            assert!(trust.key(chain.isd_as(), chain.key_id(), life, now.wall).is_ok());
+        }
+        trust.tick(now.wall);
+        let before = trust.generation();
+        let next = issuers.iter_mut().map(|issuer| issuer.poll(&mut trust, now)).min().unwrap();
+        made.extend(trust.since(before).filter_map(|(_, piece)| match piece {
+            Material::Chain(chain) => Some((now.wall, chain.ca().isd_as()?)),
+            _ => None,
+        }));
+        assert!(next > now.wall);
+        now.wall = next;
+    }
+    made
+}
+
+#[test]
+fn renewals_are_spread_out_and_outlive_the_cas_own_certificate() {
+    let made = renewals(&NEIGHBOURS[..2], 16);
+    // Each of 72 members, every 1.2 to 1.8 days.
+    assert!((72 * 8..=72 * 14).contains(&made.len()), "{}", made.len());
+    assert!(made.windows(5).all(|five| five[4].0 - five[0].0 > 60 * SECOND));
+    // The second CA is first in line for itself alone.
+    assert!(made.iter().filter(|(_, ca)| *ca == NEIGHBOURS[1]).count() <= 14);
+}
+
+#[test]
+fn the_second_ca_alone_keeps_everybody_certified() {
+    assert!(renewals(&NEIGHBOURS[1..2], 7).len() >= 72 * 3);
+}
+
+#[test]
+fn a_ban_is_carried_over_to_the_next_trc_and_stops_renewals() {
+    let (ca, mut domain) = (NEIGHBOURS[0], Domain::with_members(&NEIGHBOURS[..1], &[ME], START));
+    let ban = domain
+        .authority(ca)
+        .unwrap()
+        .decide(&Subject::Member(ME), false, START, domain.trc())
+        .unwrap();
+    domain.roll_over(Duration::ZERO, false, START).unwrap();
+    // A replica that starts later, from its folder and an empty disk.
+    let now = Now { mono: Mono::START, wall: START + 60 * SECOND };
+    let mut trust = TrustStore::new();
+    trust.install(&domain.credentials(ca).trcs, now.wall).unwrap();
+    trust.add_saved(&[], &[ban], now.wall).unwrap();
+    Issuer::new(domain.authority(ca).unwrap().clone()).poll(&mut trust, now);
+    assert!(trust.decisions(1).all(|ban| ban.trc() == domain.trc().id()));
+    assert!(trust.is_banned(ME) && trust.chains(ME).is_empty());
+    assert_eq!(trust.chains(ca).len(), 1);
+}
+
+/// Their certificates then differ only in the signatures, so each keeps its own.
+#[test]
+fn two_replicas_that_issue_in_one_second_do_not_replace_each_others_roster_for_ever() {
+    let (mut domain, trust) = founded();
+    domain.roll_over(Duration::ZERO, false, START).unwrap();
+    let mut replicas = [(); 2].map(|()| {
+        let mut trust = trust.clone();
+        trust.learn(Material::Trc(domain.trc().clone()), START).unwrap();
+        (Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone()), trust)
+    });
+    let generations = Vec::from_iter((0..10).map(|second| {
+        let now = START + second * SECOND;
+        replicas.iter_mut().for_each(|(issuer, trust)| _ = issuer.poll(trust, at(now)));
+        let pieces = replicas.iter().flat_map(|(_, trust)| trust.since(0).map(|it| it.1.clone()));
+        for piece in Vec::from_iter(pieces) {
+            replicas.iter_mut().for_each(|(_, trust)| drop(trust.learn(piece.clone(), now)));
+        }
+        replicas.each_ref().map(|(_, trust)| trust.generation())
+    }));
+    assert!(replicas[0].1.since(0).any(|(_, piece)| matches!(piece, Material::Roster(_))));
+    assert_eq!(generations[5], generations[9]);
+}
+
+#[test]
+fn two_replicas_whose_registers_differ_name_a_banned_members_keys_once_each() {
+    let (domain, mut trust) = founded();
+    let ca = domain.authority(NEIGHBOURS[0]).unwrap();
+    let ban = ca.decide(&Subject::Member(ME), false, START, domain.trc()).unwrap();
+    trust.add_decision(ban, START).unwrap();
+    let mut other = ca.clone();
+    other.register.get_mut(&ME).unwrap().keys[2] = PrivateKey::generate().public().clone();
+    let (mut issuers, before) = ([ca.clone(), other].map(Issuer::new), trust.generation());
+    for second in 0..10 {
+        issuers[second as usize % 2].poll(&mut trust, at(START + second * SECOND));
+    }
+    assert_eq!(trust.generation() - before, 2);
+}
