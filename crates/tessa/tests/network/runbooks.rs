@@ -137,6 +137,26 @@ fn a_stolen_members_folder_does_not_survive_its_runbook() {
 }
 
 #[test]
+fn what_a_stolen_root_has_certified_does_not_survive_its_replacement() {
+    let (_, section) = JOINING.split_once("\n## Replace a root").unwrap();
+    let runbook = commands(section.split("\n#").next().unwrap());
+    assert!(runbook.contains("--grace 2h"));
+    let steps = [
+        "cp -r house thief && rm thief/topology.json
+         mkdir forger && cp -r bank/topology.json bank/certs forger
+         tessa pki keys --net forger
+         tessa pki request 7-ff00:0:20 --net forger --out forged.csr
+         tessa pki approve forged.csr --replace --net thief --out forger/crypto/as/chain.pem
+         # So the network hears of that chain.
+         cp forger/crypto/as/chain.pem house-replica/crypto/ca/issued; reload house-replica
+         pays forger",
+        &runbook.replace("--grace 2h", "--grace 0s"),
+        "sleep 5; cannot_pay forger; pays teller",
+    ];
+    run_after_joining(36, &steps);
+}
+
+#[test]
 fn a_restored_ca_serves_again_and_undoes_no_revocation() {
     let backup = section("Back up and restore");
     let (backup, restore) = backup.split_at(backup.find("tar -xzf").unwrap());

@@ -118,7 +118,8 @@ impl Certificate {
             && issuer.key().verifies(self.0.hash, [self.signed()], self.part(self.0.signature))
     }
 
-    pub(crate) fn names_as_issuer(&self, issuer: &Certificate) -> bool {
+    /// Whether it claims to be issued by `issuer`. No signature is checked.
+    pub fn names_as_issuer(&self, issuer: &Certificate) -> bool {
         self.part(self.0.issuer_key_id) == issuer.key_id() && self.issuer() == issuer.subject()
     }
 
