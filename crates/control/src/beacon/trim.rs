@@ -29,6 +29,8 @@ pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 pub(crate) const PATIENCE: Duration = Duration::from_millis(800);
 /// The same if no segment would be left. By then a sibling has taken over from any speaker on the way.
 const TAKEOVER: Duration = Duration::from_secs(4);
+/// After a break this long in the asking, nobody is at work on a copy, so [`PATIENCE`] starts again.
+const BREAK: Duration = Duration::from_millis(1_500);
 const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_COPIES: usize = 4_096;
 
@@ -45,6 +47,8 @@ struct Copy {
     /// The links that it leaves out.
     dead: Vec<End>,
     segment: Option<Segment>,
+    /// When it was first asked for, and since when with no break.
+    first: Mono,
     since: Mono,
     /// When it was last found missing.
     missed_at: Mono,
@@ -62,22 +66,21 @@ pub struct Trimmed {
 impl Trimmer {
     /// `None` means that copies are on their way.
     pub fn ups(&mut self, cx: &mut Cx, local: &Local, ups: &[Segment]) -> Option<Trimmed> {
-        let (mut segments, mut missed_since) = (Vec::new(), None);
+        let (mut segments, mut missing) = (Vec::new(), Vec::new());
         for up in ups {
             let dead = dead_links(cx, up);
             let wants_copy = !dead.is_empty() || is_outdated(cx, up);
             let copy = wants_copy.then(|| self.copy(cx, local, (up, &dead), true)).flatten();
             match copy.or_else(|| dead.is_empty().then(|| up.clone())) {
                 Some(segment) => segments.push(segment),
-                None => {
-                    missed_since = missed_since.max(self.copies.get(&key(up)).map(|it| it.since))
-                }
+                None => missing.push(key(up)),
             }
         }
-        let is_partial = segments.len() < ups.len();
-        let (patience, segments) =
-            if segments.is_empty() { (TAKEOVER, ups.to_vec()) } else { (PATIENCE, segments) };
-        let is_awaited = missed_since.is_some_and(|since| cx.now.mono < since + patience);
+        let (now, is_partial) = (cx.now.mono, !missing.is_empty());
+        let is_awaited = missing.iter().filter_map(|key| self.copies.get(key)).any(|copy| {
+            now < copy.since + PATIENCE || segments.is_empty() && now < copy.first + TAKEOVER
+        });
+        let segments = if segments.is_empty() { ups.to_vec() } else { segments };
         (!is_awaited).then_some(Trimmed { segments, is_partial })
     }
 
@@ -142,23 +145,24 @@ impl Trimmer {
         (of, dead): (&Segment, &[End]),
         relay: bool,
     ) -> Option<Segment> {
+        let dead_above = Vec::from_iter(dead.iter().copied().filter(|end| end.0 != cx.me));
+        let parent = Peer::Neighbour(of.last_hop().ingress);
+        let can_make = dead_above.is_empty() || cx.is_connected(parent);
+        if !(can_make || relay) {
+            // No entry is made either, whose time would run with nobody asked.
+            return None;
+        }
         if let Some(copy) = &self.entry(cx.now.mono, of, dead)?.segment {
             return Some(copy.clone());
         }
-        let dead_above = Vec::from_iter(dead.iter().copied().filter(|end| end.0 != cx.me));
-        let above = of.head(of.hops().len() - 1).filter(|_| !dead_above.is_empty());
-        let parent = Peer::Neighbour(of.last_hop().ingress);
-        let base = match above {
+        if !can_make {
+            let siblings = cx.connected().map(|it| it.peer);
+            let siblings = siblings.filter(|it| matches!(it, Peer::Sibling(_))).collect();
+            return self.ask(cx, (of, dead), siblings);
+        }
+        let base = match of.head(of.hops().len() - 1).filter(|_| !dead_above.is_empty()) {
+            Some(above) => self.ask(cx, (&above, &dead_above), vec![parent])?,
             None => of.clone(),
-            Some(above) if cx.is_connected(parent) => {
-                self.ask(cx, (&above, &dead_above), vec![parent])?
-            }
-            Some(_) if relay => {
-                let siblings = cx.connected().map(|it| it.peer);
-                let siblings = siblings.filter(|it| matches!(it, Peer::Sibling(_))).collect();
-                return self.ask(cx, (of, dead), siblings);
-            }
-            Some(_) => return None,
         };
         let copy = sign_again(cx, local, of, &base)?;
         self.copies.get_mut(&key(of))?.segment = Some(copy.clone());
@@ -187,12 +191,22 @@ impl Trimmer {
             self.copies.remove(&key(of));
             if self.copies.len() < MAX_COPIES {
                 let dead = dead.to_vec();
-                let copy = Copy { dead, segment: None, since: now, missed_at: now, ask_at: now };
+                let copy = Copy {
+                    dead,
+                    segment: None,
+                    first: now,
+                    since: now,
+                    missed_at: now,
+                    ask_at: now,
+                };
                 self.copies.insert(key(of), copy);
             }
         }
         let copy = self.copies.get_mut(&key(of))?;
         if copy.segment.is_none() {
+            if now >= copy.missed_at + BREAK {
+                copy.since = now;
+            }
             copy.missed_at = now;
         }
         Some(copy)

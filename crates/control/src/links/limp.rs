@@ -33,8 +33,8 @@ pub(super) struct Limp {
     /// When the last stall or loss is forgotten, and the last hiccup too.
     well_from: Mono,
     steady_from: Mono,
-    /// The siblings that could speak, and whether each is steady.
-    able: BTreeMap<u8, bool>,
+    /// The siblings that could speak: whether each is steady, and of how many links it does not hear.
+    able: BTreeMap<u8, (bool, usize)>,
 }
 
 impl Limp {
@@ -64,7 +64,8 @@ impl Limp {
 
     pub fn on_heartbeat(&mut self, sibling: u8, beat: &Heartbeat) {
         self.on_gone(sibling);
-        self.able.extend(beat.able.then_some((sibling, beat.steady)));
+        let unheard = beat.hearing.as_ref().map_or(0, |it| it.unheard.len());
+        self.able.extend(beat.able.then_some((sibling, (beat.steady, unheard))));
     }
 
     pub fn on_gone(&mut self, sibling: u8) {
@@ -75,13 +76,15 @@ impl Limp {
     pub fn poll(&mut self, cx: &mut Cx) {
         let now = cx.now.mono;
         cx.links.is_steady = self.steady_from <= now;
+        // One that hears less than this replica would do worse still.
+        let mut heirs = self.able.values().filter(|it| it.1 <= cx.links.hearing.unheard.len());
         let gives_way = if self.well_from <= now {
             self.losses.clear();
             false
         } else if cx.links.gives_way {
-            !self.able.is_empty()
+            heirs.next().is_some()
         } else {
-            self.limps(now) && self.able.values().any(|&is_steady| is_steady)
+            self.limps(now) && heirs.any(|&(is_steady, _)| is_steady)
         };
         cx.links.limps = gives_way && now + REMEMBERED_FOR < self.well_from + STALE_FOR;
         if gives_way != std::mem::replace(&mut cx.links.gives_way, gives_way) {

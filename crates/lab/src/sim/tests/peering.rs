@@ -152,3 +152,19 @@ fn the_last_segment_waits_for_a_sibling_to_take_over_from_a_paused_speaker() {
         assert_eq!((listing(&segments), is_partial), (vec!["1-2".into(), "1-3".into()], false));
     }
 }
+
+#[test]
+fn a_question_that_was_given_up_uses_up_no_replicas_patience() {
+    for (member, asked) in ["1-3", "1-4"].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let mut script = peered();
+        script.world.begin(Fault::Cut(script.slot("1-1", 5)));
+        script.run_ms(4_000);
+        let [first, second] = [1, asked].map(|at| script.replica(member, at));
+        let (ups, now) = (stored(&script, first), script.world.now(first));
+        assert!(script.world.replica_mut(first).unwrap().trim(SetKind::Up, &ups, now).is_none());
+        script.world.wake(first, now.mono);
+        script.run_ms(5_000);
+        let Trimmed { segments, is_partial } = trimmed(&mut script, second);
+        assert!(!is_partial && listing(&segments) == ["1-2", "1-3"], "{member} {asked}");
+    }
+}

@@ -335,3 +335,23 @@ fn a_replica_that_has_given_way_works_again_when_its_siblings_die() {
     script.run_ms(2_000);
     assert!(script.speakers(A) == [0] && !script.alarms(first).contains("keeps stalling"));
 }
+
+#[test]
+fn a_replica_that_has_given_way_works_again_when_its_siblings_lose_the_routers() {
+    for is_one_dead in [false, true] {
+        let mut script = Script::new();
+        let nodes = [0, 1, 2].map(|at| script.replica(A, at));
+        share_lost(&mut script, &[Fault::Pause(nodes[0])], |millis| millis % 1_200 >= 50);
+        for (node, router) in nodes[1..].iter().flat_map(|&node| [(node, 0), (node, 1)]) {
+            script.world.begin(Fault::PartFromRouter(node, router));
+        }
+        if is_one_dead {
+            script.world.begin(Fault::Kill(nodes[2], DiskAfter::Kept));
+        }
+        script.run_ms(3_000);
+        assert_eq!(script.speakers(A), [0], "{is_one_dead}");
+        assert!(crosses(&script.look_up(D, None, Y).unwrap(), X, 3), "{is_one_dead}");
+        script.run_ms(2_000);
+        assert!(is_complete(&script.look_up(D, None, Y).unwrap()), "{is_one_dead}");
+    }
+}
