@@ -16,10 +16,10 @@
   | Another domain's replicas pause for 5 s | 451 ms | **3,083 ms** |
 
   Four tests failed too. In `a_sender_whose_nearest_cores_hang_gets_new_paths_from_another`, 20 routes had no path.
-- **Narrowed.** The runbook for a stolen root keeps the members' keys. A member's own key then has a chain under both roots, which shows that no other key of
-  it is waiting to be replaced. So what the thief has certified in its name gets no 6 s, from the moment that chain has come. It costs no stall.
-- **Left.** The 6 s where a member's new chain is late, where the members' keys are replaced too, and for a member that the thief has made up. A host cannot tell
-  those from a planned rollover whose news is late. Ending them stalls every payment of the domain, which the brief forbids; keeping them adds 6 s to a theft that
-  has lasted until a quorum had signed. The stall is the worse.
-- **Test.** `a_key_that_a_roots_thief_has_certified_gets_no_time_once_the_members_own_has_a_new_chain`. `a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll`.
+- **Tried too, and undone.** No 6 s for a key if another of its member has a chain under both roots. That also hit keys which had been retired shortly before
+  ([TR-43](tr-43-retired-keys-lost-their-time.md)), and a thief can date his chain like one of those.
+- **Which is worse.** A host cannot tell a thief's key from one whose replacement is late. Ending both stalls every payment of the domain, which the brief forbids.
+  Keeping both adds 6 s to a theft that has lasted until a quorum had signed. The stall is the worse.
+- **Not tried.** The new CA's roster could name the keys that it has retired, so that only those get the 6 s. But the period is needed most when that roster is late.
+- **Test.** `a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll`.
   `no_path_outlives_a_root_that_was_replaced_without_grace` shows what is kept.

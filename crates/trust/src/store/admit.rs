@@ -222,10 +222,8 @@ impl TrustStore {
         // A later chain for a key that was superseded brings it back, and its loss is news again.
         let warned = &mut self.member(isd_as)?.warned;
         *warned = any && all && (is_new_key || *warned);
-        if any && is_back {
-            self.warn_of(isd_as.isd());
-        }
         if any && is_new_key {
+            self.warn_of(isd_as.isd());
             self.superseded_at.insert(isd_as.isd(), now);
         }
         Ok(true)

@@ -161,9 +161,7 @@ impl TrustStore {
     }
 
     /// The last moment at which the key vouches for all of `covering`, if that is past or the key is
-    /// superseded. A ban or a revocation leaves it no such moment, and gives the earliest time. So does a
-    /// root's end that another key of the member outlasts: this one is then not waiting to be replaced,
-    /// and may be the work of that root's thief.
+    /// superseded. A ban or a revocation leaves it no such moment, and gives the earliest time.
     pub fn key_ends(
         &self,
         isd_as: IsdAs,
@@ -183,13 +181,7 @@ impl TrustStore {
                 && !self.rests_on_revoked(chain)
         });
         let ends = chains.map(|chain| self.trusted_until(chain));
-        let is_outlasted = |&end: &Wall| {
-            let ended = self.chains(isd_as).iter().filter(|it| self.trusted_until(it) == end);
-            let mut others = ended.filter(|it| it.key_id() != key_id);
-            others.any(|it| self.vouches_for(it, now + LOOKAHEAD))
-        };
-        let end = ends.filter(|&end| end <= latest).max();
-        Some(end.filter(|end| !is_outlasted(end)).unwrap_or_default())
+        Some(ends.filter(|&end| end <= latest).max().unwrap_or_default())
     }
 
     /// When a member of the domain last moved on from a key, as far as this store has seen.

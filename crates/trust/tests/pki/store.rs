@@ -245,26 +245,3 @@ fn what_was_kept_for_want_of_a_sure_clock_goes_once_there_is_one() {
         assert_eq!(store.chains(LEAF).len(), chains);
     }
 }
-
-/// KN-11. Hosts keep a key's paths and sessions for a few seconds past the end that this gives.
-#[test]
-fn a_key_that_a_roots_thief_has_certified_gets_no_time_once_the_members_own_has_a_new_chain() {
-    for comes_at in [NOW + SECOND, NOW + 5 * SECOND] {
-        let (mut domain, mut store) = founded();
-        let mut thief = domain.authority(CORES[0]).unwrap().clone();
-        thief.register.get_mut(&LEAF).unwrap().keys = vec![PrivateKey::generate().public().clone()];
-        let forged = thief.issue(LEAF, domain.trc(), NOW).unwrap();
-        store.add_chain(forged.clone(), NOW).unwrap();
-        domain.roll_over(Duration::ZERO, false, NOW).unwrap();
-        store.add_trc(domain.trc().clone(), NOW).unwrap();
-        store.tick(comes_at);
-
-        let (warnings, later) = (store.warnings(), NOW + 5 * SECOND);
-        let ends = |it: &TrustStore| it.key_ends(LEAF, forged.key_id(), Validity::at(NOW), later);
-        assert_eq!(ends(&store), Some(NOW + CHANGEOVER), "it may be the member's only key");
-        store.add_chain(domain.signer(LEAF).chain().clone(), comes_at).unwrap();
-        store.tick(later);
-        assert_eq!(ends(&store), Some(Wall(0)));
-        assert!(store.warnings() > warnings, "hosts judge their paths again");
-    }
-}
