@@ -5,4 +5,4 @@
 - **Cause.** Once the window might have been shut, no look counted until the socket was empty, which it never was.
 - **Fix.** Looks count again once nothing has come for two round trips with the window open. The client's kernel then holds nothing back.
 - **Tried.** Judging that by two looks with the same count did not help: this client's next request comes just after each look. The kernel's age of the newest data does.
-- **Test.** `repro/gateway/gw40_*`, `a_pipeline_is_dated_by_its_depth_until_its_window_may_have_shut`.
+- **Test.** `repro/gateway/gw34_*`, `a_pipeline_is_dated_by_its_depth_until_its_window_may_have_shut`.

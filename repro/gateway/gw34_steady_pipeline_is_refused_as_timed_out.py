@@ -1,7 +1,7 @@
-"""A client keeps 16 payments of 20 KB under way on one connection, and reads each reply as it comes. There is no fault.
+"""A client keeps 16 payments of 20 KB under way on one connection, and then 4 of 100 KB (GW-40). There is no fault.
 
-Requests that have waited in a socket are dated by the last moment at which it was empty (http/arrival.rs), and this
-one never is. So after one timeout, requests that were written a moment ago are refused, or leave too late for an answer.
+The socket is never empty, and in the second case it is crowded now and then. If requests are dated by either moment,
+those that were written just now are refused after one timeout, or leave too late for an answer.
 Control: one payment is under way at a time.
 """
 
@@ -14,7 +14,7 @@ from http.client import parse_headers
 
 from harness import CONTROL, Application, Gateway, main, need
 
-DEPTH, BODY, SECONDS, TIMEOUT = 1 if CONTROL else 16, b"x" * 20_000, 17, 5
+SECONDS, TIMEOUT = 17, 5
 
 
 def book(delivery):
@@ -22,16 +22,14 @@ def book(delivery):
     return 204
 
 
-def check():
-    alice, bob = Gateway("alice"), Gateway("bob", Application(book))
-    alice.pay(bob, "earlier")
-    connection, room, written = alice.connect(), threading.Semaphore(DEPTH), deque()
+def pipeline(alice, bob, depth, body):
+    connection, room, written = alice.connect(), threading.Semaphore(1 if CONTROL else depth), deque()
     end = time.monotonic() + SECONDS
 
     def write():
         while room.acquire() and time.monotonic() < end:
             written.append(time.monotonic())
-            connection.sendall(alice.request(bob, f"payment-{written[-1]}", BODY))
+            connection.sendall(alice.request(bob, f"payment-{written[-1]}", body))
         connection.shutdown(socket.SHUT_WR)
 
     threading.Thread(target=write, daemon=True).start()
@@ -51,6 +49,12 @@ def check():
             f"{dict(outcomes)}; one ended {took:.2f} s after it was written, with a timeout of {TIMEOUT} s: {reason}",
         )
     return False, f"none ended before its time: {dict(outcomes)}"
+
+
+def check():
+    alice, bob = Gateway("alice"), Gateway("bob", Application(book))
+    alice.pay(bob, "earlier")
+    return max(pipeline(alice, bob, depth, b"x" * size) for depth, size in [(16, 20_000), (4, 100_000)])
 
 
 main(check)
