@@ -67,8 +67,13 @@ pub(super) fn gatherer(cx: &Cx, name: SetName) -> Option<IsdAs> {
     let is_shared = !name.local && name.breadth < Breadth::All && uses_shelf(cx, name);
     let chosen = cores.get(dst.asn() as usize % cores.len().max(1)).copied();
     chosen.filter(|&core| {
-        is_shared && !is_for_a_stranger(cx, name) && cores.len() > 2 && core != cx.me
+        is_shared && !is_for_a_stranger(cx, name) && cores.len() > 2 && has_a_part(cx, core)
     })
+}
+
+/// Whether `core` is another whose segments can count. A banned one has signed all that it holds.
+fn has_a_part(cx: &Cx, core: IsdAs) -> bool {
+    core != cx.me && !cx.trust.is_banned(core)
 }
 
 /// Whether it is the down set of a network that this core's domain has not certified. No segment to
@@ -95,7 +100,8 @@ pub(super) fn of(cx: &Cx, name: SetName, near: &Near) -> Vec<Source> {
     if name.local || is_for_a_stranger(cx, name) {
         Vec::new()
     } else if uses_shelf(cx, name) {
-        let others = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().filter(|&&core| core != cx.me);
+        let others =
+            cx.trust.cores(cx.me.isd(), cx.now.wall).iter().filter(|&&it| has_a_part(cx, it));
         others.map(|&core| Source::Core(core, name.breadth)).collect()
     } else if are_near(cx, name) && !near.cores.is_empty() {
         // One core fills the answer. The others add their fastest segments and the spares.
