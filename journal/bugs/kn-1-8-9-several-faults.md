@@ -78,7 +78,10 @@ failed too, and gave one that worked after 2.2 and 1.5 s.
 
 **Why they had none.** The control plane's simulator, with the 62,231 routes of seed 1, finds no route that one router can strand. After a cut of the second busiest core link, which is
 what the scenario does 11 s before, it finds 6, one of them at the fourth busiest router. Such a route had its spare looked up only after 10 to 30 s. It now asks at once, unless
-an end needs that part to reach a core. None is left 3 s after the cut, for 300 more lookups in the whole network.
+an end needs that part to reach a core. None is left 3 s after the cut, for 300 more lookups in the whole network. That was measured before the exception for the ends was added.
+
+**`bad-day.yaml` has not been run with these changes,** so that cause is likely and not proved, and seed 5 is still not traced. A sender still names only the links of lost
+messages to the directory. Naming those of lost probes too was not tried.
 
 - **Tests:** `no_message_is_late_among_three_dead_routers`, `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`,
   `a_route_that_is_left_with_one_core_link_soon_has_another`, `no_flow_returns_to_one_of_three_dead_routers`, `hard_seeds_keep_the_promises`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
