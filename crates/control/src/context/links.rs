@@ -38,6 +38,8 @@ pub(crate) struct LinkView {
     pub is_steady: bool,
     /// None of the cores above has answered for a while.
     pub has_lost_cores: bool,
+    /// Some good up segment is not known to be saved at its core.
+    pub has_unregistered: bool,
     pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub clock_was_off: bool,

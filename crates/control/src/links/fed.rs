@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use tessa_config::Interface;
 use tessa_path::Segment;
 use tessa_path::set::Standing;
 use tessa_rpc::Peer;
@@ -13,21 +14,24 @@ use tessa_wire::{IsdAs, LinkTo};
 
 use crate::context::Cx;
 
-/// Whether this replica takes beacons, and has a connection to, and a good segment from, each parent
-/// or core neighbour whose link is up.
+/// Whether this replica takes beacons and has registered them, and has a connection to each parent or
+/// core neighbour whose link is up, and a good segment from it unless that lists the link as down.
 pub(super) fn is_fed(cx: &Cx) -> bool {
     let (shelf, feeds) = match cx.member.topology.core {
         true => (Shelf::Core, LinkTo::Core),
         false => (Shelf::Up, LinkTo::Parent),
     };
-    let mut owing = working_neighbours(cx, feeds);
-    let is_called = |&neighbour: &IsdAs| {
-        let mut links = cx.member.topology.interfaces().filter(|link| link.isd_as == neighbour);
+    // One that takes no calls may be unable to take back its "down".
+    let is_called = |to: &Interface| {
+        let mut links = cx.member.topology.interfaces().filter(|link| link.isd_as == to.isd_as);
         links.any(|link| cx.is_connected(Peer::Neighbour(link.id)))
     };
-    if !cx.speaker || !owing.iter().all(is_called) {
+    if !cx.speaker || cx.links.has_unregistered || !working_links(cx, feeds).all(is_called) {
         return false;
     }
+    let open = working_links(cx, feeds)
+        .filter(|link| !cx.store.link_states().is_down(link.isd_as, link.remote_id));
+    let mut owing = BTreeSet::from_iter(open.map(|link| link.isd_as));
     let mut segments = cx.store.segments(shelf);
     while !owing.is_empty()
         && let Some(segment) = segments.next()
@@ -43,16 +47,19 @@ pub(super) fn is_fed(cx: &Cx) -> bool {
     owing.is_empty()
 }
 
-/// The neighbours of one kind to which a link is up, and that may be on a segment.
-pub(super) fn working_neighbours(cx: &Cx, kind: LinkTo) -> BTreeSet<IsdAs> {
-    let links = cx.member.topology.interfaces().filter(|link| {
+/// The children to which a link is up.
+pub(super) fn children(cx: &Cx) -> BTreeSet<IsdAs> {
+    working_links(cx, LinkTo::Child).map(|link| link.isd_as).collect()
+}
+
+/// The links of one kind that are up at this end, to neighbours that may be on a segment.
+fn working_links(cx: &Cx, kind: LinkTo) -> impl Iterator<Item = &Interface> {
+    cx.member.topology.interfaces().filter(move |link| {
         link.link_to == kind
             && cx.links.is_up(link.id)
-            && !cx.store.link_states().is_down(link.isd_as, link.remote_id)
             && !cx.trust.is_banned(link.isd_as)
             && cx.trust.is_admitted(link.isd_as.isd())
-    });
-    links.map(|link| link.isd_as).collect()
+    })
 }
 
 fn neighbour_on(segment: &Segment) -> Option<IsdAs> {

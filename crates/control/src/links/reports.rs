@@ -14,7 +14,7 @@ use tessa_rpc::Peer;
 use tessa_store::{Shelf, Store};
 use tessa_wire::{IsdAs, LinkTo};
 
-use super::fed::{is_fed, working_neighbours};
+use super::fed::{children, is_fed};
 use super::{flood, send};
 use crate::context::links::{Distance, FRESH_FOR};
 use crate::context::{Cx, Sender};
@@ -107,7 +107,7 @@ impl Reports {
         if unfed {
             cx.links.on_unfed(cx.me, as_of);
         }
-        let children = Vec::from_iter(working_neighbours(cx, LinkTo::Child).iter().map(|it| it.0));
+        let children = Vec::from_iter(children(cx).iter().map(|it| it.0));
         if cx.member.topology.core {
             return expect(cx, children.into_iter().map(|child| (child, as_of)));
         }

@@ -16,6 +16,7 @@ use tessa_wire::IsdAs;
 
 use super::{Held, QUOTA, digest, send};
 use crate::context::{Action, Cx, Event};
+use crate::lookup::up_segments;
 
 /// Changes wait this long for others to travel with.
 const BATCH: Duration = Duration::from_millis(20);
@@ -33,6 +34,8 @@ const REQUEST_BYTES: usize = 128 * 1024;
 pub(super) struct Registrant {
     cores: BTreeMap<IsdAs, Core>,
     next_request: u64,
+    /// Whether [`Registrant::has_unregistered`] may have changed.
+    is_stirred: bool,
     signatures_made: u64,
 }
 
@@ -68,6 +71,15 @@ struct Request {
 impl Registrant {
     pub fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         let soon = cx.now.mono + BATCH;
+        self.is_stirred |= matches!(
+            event,
+            Event::SpeakerChanged
+                | Event::TrustChanged
+                | Event::LinksChanged
+                | Event::Gone(Peer::Member(_))
+                | Event::Store(StoreEvent::Changed(Record::Segment(Shelf::Up, _)))
+                | Event::Store(StoreEvent::Removed(Record::Segment(Shelf::Up, _)))
+        );
         match event {
             Event::SpeakerChanged => {
                 let origins =
@@ -93,7 +105,7 @@ impl Registrant {
         let Some(core) = self.cores.get_mut(&from) else { return };
         let Some(request) = core.request.take_if(|request| request.id == answer.id) else { return };
         let now = cx.now.mono;
-        core.review_at = now;
+        (core.review_at, self.is_stirred) = (now, true);
         match answer.outcome {
             Some(Outcome::Saved(saved)) => core.on_saved(cx, request, saved),
             Some(Outcome::BusyMs(ms)) => {
@@ -130,7 +142,24 @@ impl Registrant {
             self.signatures_made += core.review(cx, isd_as, self.next_request);
         }
         self.cores.retain(|_, core| core.due_at() != Mono::NEVER);
+        if std::mem::take(&mut self.is_stirred) {
+            cx.links.has_unregistered = self.has_unregistered(cx);
+        }
         self.cores.values().map(Core::due_at).min().unwrap_or(Mono::NEVER)
+    }
+
+    /// Whether a core is not known to hold any version of a segment from it that could make paths.
+    fn has_unregistered(&self, cx: &Cx) -> bool {
+        let is_held = |up: &Segment| {
+            let held = self.cores.get(&up.first()).and_then(|core| core.held.as_ref());
+            held.is_some_and(|held| held.contains_key(&up.id()))
+        };
+        cx.speaker
+            && up_segments(cx).filter(|up| up.first() != cx.me && !is_held(up)).any(|up| {
+                up.servable(cx.now.wall)
+                    && !cx.store.link_states().blocks(up)
+                    && Standing::of(up, &cx.trust, cx.now.wall) == Standing::Good
+            })
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {
