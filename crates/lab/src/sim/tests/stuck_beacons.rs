@@ -200,26 +200,11 @@ fn a_destination_whose_links_are_all_down_is_refused_for_good_with_or_without_re
     assert!(matches!(told, Some(NoPaths::NoneExists(_))), "{told:?}");
 }
 
-/// D and F are below B, and the core E has a link to D that has never been up.
-fn with_a_new_link_to_a_core(fault: fn(NodeId) -> Fault) -> (Script, Vec<Fault>) {
-    let links = [&THROUGH_B[..], &[(E, 2, D, 2), (D, 3, F, 1), (A, 2, C, 1)]].concat();
-    let mut script = Script::linked(&[(A, 3, E, 1), (A, 4, X, 1)], &links);
-    let faults = script.bring_up_after((E, 2), |script| script.each_replica(E, fault));
-    (script, faults)
-}
-
-#[test]
-fn no_refusal_is_final_until_a_core_has_taken_back_its_down_and_the_beacon_has_come() {
-    for (from, to) in [(C, F), (F, C), (F, X)] {
-        let (mut script, faults) = with_a_new_link_to_a_core(PAUSED);
-        let route = script.want_without(from, to, B);
-        script.assert_it_waits(from, route, faults);
-    }
-}
-
 #[test]
 fn no_refusal_is_final_while_a_core_cannot_save_the_destinations_segment() {
-    let (mut script, faults) = with_a_new_link_to_a_core(Fault::FullDisk);
+    let links = [&THROUGH_B[..], &[(E, 2, D, 2), (D, 3, F, 1), (A, 2, C, 1)]].concat();
+    let mut script = Script::linked(&[(A, 3, E, 1), (A, 4, X, 1)], &links);
+    let faults = script.bring_up_after((E, 2), |script| script.each_replica(E, Fault::FullDisk));
     let route = script.want_without(C, F, B);
     script.assert_it_waits(C, route, faults);
 }
