@@ -45,6 +45,7 @@ pub(crate) struct Status {
     pub forwarding_keys: Vec<u32>,
     pub links_down: Vec<IfId>,
     pub links_answering_probes: Vec<IfId>,
+    links_refusing_probes: Vec<IfId>,
     pub neighbours_links_down: BTreeMap<IsdAs, Vec<IfId>>,
     pub revoked_keys: Vec<String>,
     pub version: Option<String>,
@@ -170,6 +171,11 @@ impl Evidence {
     /// Whether the member's own link state lists the interface as down.
     pub fn is_declared_down(&self, id: IfId) -> bool {
         self.replicas().any(|status| status.links_down.contains(&id))
+    }
+
+    /// Whether the link's router answers the replicas' probes with "interface down".
+    pub fn refuses_probes(&self, id: IfId) -> bool {
+        self.replicas().any(|status| status.links_refusing_probes.contains(&id))
     }
 
     pub fn has_no_segments(&self) -> bool {

@@ -23,11 +23,14 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
             let view =
                 status.and_then(|status| status.interfaces.iter().find(|view| view.id == link.id));
             let fault = match view {
-                Some(view) if view.state != "up" => Some(why_down(&name, link, view)),
+                Some(view) if view.state != "up" => {
+                    Some(why_down(&name, link, view.cause.as_deref()))
+                }
                 None if status.is_some() => Some(Cause::DeadLink.finding(
                     format!("{name} is in topology.json, but {} does not run it", router.name),
                     "reload the router with SIGHUP, and see its log",
                 )),
+                None if evidence.refuses_probes(link.id) => Some(why_down(&name, link, None)),
                 _ => disagreement(&name, link, view, evidence),
             };
             if member.settings.drained.contains(&link.id) {
@@ -56,8 +59,8 @@ pub(crate) fn name_of(link: &Interface) -> String {
 }
 
 /// The router knows most about its own socket, and its words start with the kind of cause.
-fn why_down(name: &str, link: &Interface, view: &InterfaceStatus) -> Finding {
-    let cause = view.cause.as_deref().unwrap_or("BFD is not up");
+fn why_down(name: &str, link: &Interface, cause: Option<&str>) -> Finding {
+    let cause = cause.unwrap_or("BFD is not up");
     let detail = format!("{name} is down: {cause}");
     if cause.starts_with("wrong neighbour") {
         Cause::WrongNeighbour.finding(detail, AGREE)

@@ -58,17 +58,20 @@ pub(crate) fn offset(lead_s: f64) -> String {
 }
 
 /// Whether a router that tells nobody its state is at work: its siblings have BFD with it, or the
-/// replicas reach a neighbour through it.
+/// replicas reach a neighbour through it, or it tells them that they cannot.
 fn is_stock(router: &Router, evidence: &Evidence) -> bool {
     let views = evidence.nodes.values().flat_map(|status| &status.siblings);
     let has_bfd = views
         .filter(|view| view.name == router.name)
         .map(|view| view.state.as_deref() == Some("up"))
         .max();
-    let carries = |id| evidence.replicas().any(|it| it.links_answering_probes.contains(&id));
+    let handles = |id| {
+        evidence.refuses_probes(id)
+            || evidence.replicas().any(|it| it.links_answering_probes.contains(&id))
+    };
     !evidence.nodes.contains_key(&router.name)
         && !evidence.frozen.contains(&router.name)
-        && has_bfd.unwrap_or_else(|| router.interfaces.iter().any(|link| carries(link.id)))
+        && has_bfd.unwrap_or_else(|| router.interfaces.iter().any(|link| handles(link.id)))
 }
 
 /// `seen` is whether the node shows other signs of life than its pages, if that can be told.

@@ -17,7 +17,7 @@ use tessa_wire::IfId;
 use tessa_wire::status::InterfaceState;
 
 use super::damping::{Damping, is_needed};
-use super::probes::{self, Probes};
+use super::probes::{self, Probes, Reply};
 use super::routers::{Router, Routers};
 use super::siblings::Siblings;
 use crate::context::{Cx, Event};
@@ -63,6 +63,8 @@ struct Link {
     unknown_since: Option<Mono>,
     /// When the newest answered probe was sent.
     probed_at: Option<Mono>,
+    /// The same for one that its own router refused. That only tells the operator where to look.
+    refused_at: Option<Mono>,
     /// Since when a majority has missed its router.
     missed_since: Option<Mono>,
     /// It was listed as down before this replica started, while it had a majority, or for a cause
@@ -195,8 +197,12 @@ impl OwnLinks {
 
     /// Returns as [`Routers::on_datagram`].
     pub fn on_router(&mut self, cx: &Cx, router: usize, datagram: &[u8]) -> Option<usize> {
-        if let Some((interface, asked_at)) = probes::answered_by(cx, datagram) {
-            self.on_crossed(cx, interface, asked_at);
+        if let Some((reply, interface, asked_at)) = probes::reply(cx, datagram) {
+            match (reply, self.links.get_mut(&interface)) {
+                (Reply::Crossed, _) => self.on_crossed(cx, interface, asked_at),
+                (Reply::Refused, Some(link)) => link.refused_at = Some(asked_at),
+                (Reply::Refused, None) => {}
+            }
             return None;
         }
         let lost = self.routers.on_datagram(router, datagram, cx.now.mono)?;
@@ -489,10 +495,12 @@ impl OwnLinks {
                 snapshot.alarm(format!("{name} is up, but is held back since it has flapped"));
             }
         }
-        let is_recent =
-            |link: &Link| link.probed_at.is_some_and(|at| cx.now.mono < at + UP_COUNTS_FOR);
-        let answering = self.links.iter().filter(|(_, link)| is_recent(link)).map(|(&id, _)| id);
-        snapshot.status("links_answering_probes", answering.collect::<Vec<_>>());
+        let lately = |when: fn(&Link) -> Option<Mono>| {
+            let is_recent = |link| when(link).is_some_and(|at| cx.now.mono < at + UP_COUNTS_FOR);
+            Vec::from_iter(self.links.iter().filter(|it| is_recent(it.1)).map(|it| *it.0))
+        };
+        snapshot.status("links_answering_probes", lately(|link| link.probed_at));
+        snapshot.status("links_refusing_probes", lately(|link| link.refused_at));
     }
 }
 

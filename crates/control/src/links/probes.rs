@@ -76,21 +76,30 @@ fn to_far_router(cx: &Cx, id: IfId) -> Option<Action> {
     Some(Action::ToRouter(router?, packet))
 }
 
-/// The link and the time of our probe, if `datagram` is the far router's answer to one.
-pub(super) fn answered_by(cx: &Cx, datagram: &[u8]) -> Option<(IfId, Mono)> {
+/// What a router has said of one of our probes.
+pub(super) enum Reply {
+    /// It has reached the neighbour.
+    Crossed,
+    /// Our own router takes the link for down.
+    Refused,
+}
+
+/// The reply in `datagram`, if it is one, with the link and the time of the probe.
+pub(super) fn reply(cx: &Cx, datagram: &[u8]) -> Option<(Reply, IfId, Mono)> {
     let packet = Packet::parse(datagram).ok()?;
-    let Scmp::Error { error: ScmpError::ParameterProblem { problem: Problem::EXPIRED, .. }, quote } =
-        packet.scmp().ok()?
-    else {
-        return None;
-    };
+    let Scmp::Error { error, quote } = packet.scmp().ok()? else { return None };
     let quoted = Packet::parse(quote).ok()?.udp().ok()?.payload;
     let (id, rest) = quoted.split_first_chunk()?;
     let (id, at) = (IfId::from_be_bytes(*id), Mono(u64::from_be_bytes(*rest.first_chunk()?)));
     constant_time::verify_slices_are_equal(quoted, &token(cx, id, at)).ok()?;
-    // Our own router says the same if its clock is hours ahead.
+    // Our own router too says "expired", if its clock is hours ahead.
     let is_far = cx.member.topology.interface(id)?.isd_as == packet.src_isd_as();
-    (is_far && at <= cx.now.mono).then_some((id, at))
+    let reply = match error {
+        ScmpError::ParameterProblem { problem: Problem::EXPIRED, .. } if is_far => Reply::Crossed,
+        ScmpError::InterfaceDown { isd_as, .. } if isd_as == cx.me => Reply::Refused,
+        _ => return None,
+    };
+    (at <= cx.now.mono).then_some((reply, id, at))
 }
 
 /// Anyone can send an error, but only those on the link have seen this.

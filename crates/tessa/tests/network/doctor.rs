@@ -138,6 +138,12 @@ fn a_router_that_forwards_and_answers_no_question_is_not_missing() {
         }
         let stock = tessa(&["router", router, "--net"]).arg(&folder).background();
         only_diagnoses(&ours, "note", "stock SCION router");
+        if topology == PAIR {
+            lab.signal("1-1/router-1", Signal::SIGKILL);
+            finds(&ours, |lines| {
+                has(lines, "dead_link", "interface 1") && !has(lines, "missing_router", "")
+            });
+        }
         drop(stock);
         diagnoses(&lab, network, "missing_router", router);
     }
