@@ -204,6 +204,9 @@ impl RouteState {
                 step
             };
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
+            if std::mem::take(&mut self.has_missed_link) && self.reduced {
+                self.look_again_later(host, now);
+            }
         }
     }
 

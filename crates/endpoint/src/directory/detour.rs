@@ -202,7 +202,7 @@ impl RouteState {
         }
     }
 
-    fn look_again_later(&mut self, host: &mut Host, now: Now) {
+    pub fn look_again_later(&mut self, host: &mut Host, now: Now) {
         if !self.fetching {
             let due = self.plan.due.min(now.mono + spread(RESTORE_AFTER, &mut host.rng));
             (self.plan.due, self.plan.max_age) = (due, self.plan.max_age.min(RESTORE_AFTER / 8));

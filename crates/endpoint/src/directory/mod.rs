@@ -518,6 +518,7 @@ impl Directory {
                     routes += 1;
                     route.on_links_down(sets, host, now);
                 }
+                route.has_missed_link |= came_up && route.fetching;
                 if came_up && (route.reduced || route.paths.is_empty()) {
                     routes += 1;
                     route.on_links_up(host, now);

@@ -95,6 +95,8 @@ pub(super) struct RouteState {
     pub failed_since: Option<Mono>,
     /// Links that are down kept paths out when it last made them.
     pub reduced: bool,
+    /// A link came up during a lookup, so the answers may be from before that.
+    pub has_missed_link: bool,
     /// It has lost paths to a link, or to a loss of trust, since it last lacked nothing.
     pub is_cut: bool,
     pub is_rekeyed: bool,
@@ -132,6 +134,7 @@ impl RouteState {
             shortfalls: 0,
             failed_since: None,
             reduced: false,
+            has_missed_link: false,
             is_cut: false,
             is_rekeyed: false,
             doubted: (0, Wall::NEVER),

@@ -33,6 +33,8 @@ enum Manner {
     Tampers,
     /// Says that its answers are partial.
     CutOff,
+    /// Says that links which are down keep segments out of its answers.
+    Reduces,
 }
 
 struct Bench {
@@ -187,8 +189,13 @@ impl Bench {
             _ => answer::Outcome::Segments(pb::Segments {
                 segments,
                 unchanged,
-                gaps: Gaps { truncated, partial: manner == Manner::CutOff, ..Gaps::default() }
-                    .bits(),
+                gaps: Gaps {
+                    truncated,
+                    partial: manner == Manner::CutOff,
+                    reduced: manner == Manner::Reduces,
+                    ..Gaps::default()
+                }
+                .bits(),
                 ..Default::default()
             }),
         };
@@ -442,6 +449,32 @@ fn a_cut_causes_a_prompt_lookup_only_when_no_path_is_left() {
     bench.link_state(ALICE, 2, &[1, 2]);
     bench.run(SECOND);
     assert!(bench.lookups() > before);
+}
+
+#[test]
+fn a_link_that_returns_while_a_lookup_is_under_way_is_looked_for_again() {
+    let mut bench = Bench::new(7);
+    let (link, is_used) = ((ia("1-1"), 2), |bench: &Bench, route| {
+        let paths = bench.directory.paths(route);
+        paths.iter().flat_map(Path::links).any(|link| link.0.contains(&(ia("1-1"), 2)))
+    });
+    bench.shelf.retain(|segment| !segment.crosses(&[link]));
+    bench.link_state("1-1", 1, &[link.1]);
+    bench.run(SECOND * 60);
+    bench.manners = [Manner::Hangs; 3];
+    let route = bench.want();
+    bench.run(SECOND / 2);
+    assert_eq!(bench.lookups(), 1);
+    bench.link_state("1-1", 2, &[]);
+    bench.run(SECOND / 4);
+    bench.manners = [Manner::Reduces; 3];
+    bench.run(SECOND * 4);
+    assert!(bench.directory.paths(route).len() >= 20);
+    assert!(!is_used(&bench, route));
+    bench.manners = [Manner::Honest; 3];
+    bench.beacon();
+    bench.run(SECOND * 30);
+    assert!(is_used(&bench, route));
 }
 
 #[test]
