@@ -60,6 +60,8 @@ struct Trusted {
     superseded: bool,
     /// Those that have lost their trust, or are about to, before their time.
     to_refill: Vec<Verified<Segment>>,
+    /// Some were left out for having expired.
+    expired: bool,
     lacks_pair: bool,
     unheard: bool,
 }
@@ -126,7 +128,7 @@ impl View {
         self.silent =
             if may_peer { members().filter(is_silent).collect() } else { BTreeSet::new() };
         self.held_up = owed::may_be_stuck(cx, name, members());
-        self.expired = !expired.is_empty();
+        self.expired = self.trusted.expired || !expired.is_empty();
         self.lapsed = self.expired || self.trusted.worst > Some(Standing::Good);
         self.unsure_since = self.gaps.partial.then(|| self.unsure_since.unwrap_or(now));
         let name_of = |segment: &Verified<Segment>| (segment.id(), segment.version());
@@ -171,6 +173,7 @@ fn trusted<'a>(
             if standing > Standing::Good && segment.servable(cx.now.wall) {
                 found.to_refill.push(Verified::clone(segment));
             }
+            found.expired |= least < standing && !segment.servable(cx.now.wall);
             left_out.extend((least < standing).then(|| (segment.first(), segment.last())));
         }
         standing <= least

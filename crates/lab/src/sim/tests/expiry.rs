@@ -87,3 +87,21 @@ fn a_cached_set_that_nobody_uses_goes_once_its_segments_have_expired() {
         assert_eq!(sets_after(&mut script, D) > for_one, stays);
     }
 }
+
+#[test]
+fn a_cached_part_that_has_expired_unused_is_fetched_anew_for_the_next_asker() {
+    let mut script = Script::cold(LIFETIME_S);
+    script.run_ms(5_000);
+    let mut first = None;
+    for pause_s in 13..20 {
+        for (from, to) in [(D, E), (D, Y), (A, E), (A, Y), (Y, D)] {
+            let host = script.host(from);
+            script.checker.look_up_cached(&mut script.world, host, ia(to));
+        }
+        script.run_ms(pause_s * 1_000);
+        let answers = script.answers();
+        assert!(answers.len() == 5 && answers.iter().all(is_complete), "{answers:#?}");
+        let segments: usize = answers.iter().map(|it| it.segments().count()).sum();
+        assert_eq!(segments, *first.get_or_insert(segments));
+    }
+}
