@@ -78,7 +78,7 @@ failed too, and gave one that worked after 2.2 and 1.5 s.
 
 **Why they had none.** The control plane's simulator, with the 62,231 routes of seed 1, finds no route that one router can strand. After a cut of the second busiest core link, which is
 what the scenario does 11 s before, it finds 6, one of them at the fourth busiest router. Such a route had its spare looked up only after 10 to 30 s. It now asks at once, unless
-an end needs that part to reach a core. None is left 3 s after the cut, for 300 more lookups in the whole network. That was measured before the exception for the ends was added.
+an end needs that part to reach a core. That costs 330 more lookups in the whole network. After 3 s no route depends on a core router, and two still depend on one of their sender's own; why was not traced.
 
 **`bad-day.yaml` has not been run with these changes,** so that cause is likely and not proved, and seed 5 is still not traced. A sender still names only the links of lost
 messages to the directory. Naming those of lost probes too was not tried.
