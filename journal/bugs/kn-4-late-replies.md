@@ -1,4 +1,4 @@
-# KN-4: Replicas replied after their second (mostly fixed)
+# KN-4: Replicas replied after their second (partly fixed)
 
 - **Found by** the lab, once it timed replies inside the replica.
 - **Showed as** 26 to 120 replies of 1.0 to 1.1 s in every full-size run, at members' standbys.
@@ -11,16 +11,16 @@
   - The margin went by the second longest wait, three times over. When a machine fills up, the waits grow tenfold within a second.
   - Busy was said before the answers that had just come were handed on.
 - **Fix.** The daemon looks at the deadlines between any two steps, and sends what is due at once. A turn that has replies puts its checks off to the next.
-  The margin is ten times the longest recent wait, and a question has 200 ms at least. Answers go before busy.
+  A question has 200 ms at least. Answers go before busy.
 - **Wrong guesses.** A timer, parked questions and the wait for a second core had no part in it.
-- **Cost.** For 5 s after a wait of over 20 ms, a replica says busy sooner, and so gives no partial answer in place of a source that has only just
-  fallen silent: that takes 1.8 s, not 0.7 s. The number of busy replies in a start stayed at about 7,300.
-- **Tests.** `a_reply_does_not_wait_for_the_end_of_a_long_turn`, `a_replica_that_has_just_been_run_late_says_busy_early`.
-- **Still open.** One wait of over 700 ms can make a reply late, and so can one of 200 ms that comes with no warning.
-  `kn_4_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second` is expected to fail.
+- **Undone.** A margin of ten times the longest recent wait ended the late replies of a start: `peak-cut.yaml --rate 500000`, `flood.yaml` and
+  `transit-stampede.yaml` kept every promise, one run each. But it stopped payments ([STO-65, STO-67](sto-65-67-busy-too-soon.md)), and doubled the busy replies in new keys.
+- **Test.** `a_reply_does_not_wait_for_the_end_of_a_long_turn`.
+- **Still open.** One wait for a processor that is longer than the margin makes a reply late. Both tests named `kn_4_a_replica_` are expected to fail.
+  The wider margin could return if a retry kept the age of its first try, both for a partial answer and for freshness.
 
-| 96 networks on 6 cores, one run a row | Late in the start | Late in new keys |
+| Late replies, one run each | In the start | In new keys |
 | --- | --- | --- |
-| Before | 13 | 6 |
-| Looking between steps, with four other margins | 4 to 8 in all | |
-| Also ten times the longest wait | 0 | 1 |
+| 96 networks on 6 cores: before; with the wider margin | 13; 0 | 6; 1 |
+| `rollover.yaml`: as it is; with the wider margin, twice | 6; 0 and 0 | 3; 1 and 0 |
+| `transit-rollover.yaml`: the same | 36; 0 and 0 | 74; 51 and 25 |

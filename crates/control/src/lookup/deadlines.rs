@@ -20,13 +20,12 @@ pub(super) const DEADLINE: Duration = Duration::from_millis(1_000);
 /// silent core. It may have to be read anew for each try.
 const DEADLINE_FOR_ALL: Duration = Duration::from_millis(1_300);
 
-/// "Busy" is said at the last tick that leaves this much of each deadline for a late turn.
+/// "Busy" is said at the last tick that leaves this much of each deadline for a late turn, or three
+/// times as much as turns have lately been late.
 const MARGIN: Duration = Duration::from_millis(200);
 const MARGIN_FOR_ALL: Duration = Duration::from_millis(100);
 
-/// A machine that fills up makes a process wait ten times as long as it has just done. So that much
-/// is left too, but a question is always given the time that a source nearby takes.
-const WAITS_LEFT: u32 = 10;
+/// A question is always given the time that a source nearby takes.
 const LEAST_TIME: Duration = Duration::from_millis(200);
 
 /// Between ticks, deadlines are looked at this often.
@@ -49,7 +48,7 @@ impl Lookup {
     pub(super) fn say_busy(&mut self, cx: &Cx, late: Duration) {
         let (now, readiness) = (cx.now.mono, readiness(cx));
         self.looked_at = now;
-        let for_waits = WAITS_LEFT * late.max(cx.work.longest_wait(now));
+        let late = late.max(cx.work.strain(now));
         let expected = self.conditions.expected_lateness(now);
         let wait_for = |name: SetName| {
             let (deadline, margin) = match name.breadth {
@@ -58,7 +57,7 @@ impl Lookup {
             };
             match readiness {
                 Freshness::Stale => Duration::ZERO,
-                _ => deadline.saturating_sub(TICK + margin.max(for_waits)).max(LEAST_TIME),
+                _ => deadline.saturating_sub(TICK + margin.max(3 * late)).max(LEAST_TIME),
             }
         };
         let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it.name) <= now);
