@@ -271,7 +271,7 @@ impl Collector {
         while routes < ROUTES_PER_POLL
             && let Some((&id, pool)) = due.next()
         {
-            let refill_after = self.shares.refill_after(if id == IsdAs(0) { cx.me } else { id });
+            let refill_after = self.shares.refill_after((id != IsdAs(0)).then_some(id));
             routes += pool.review(cx, local, refill_after, is_asked);
             self.may_withdraw |= pool.has_displaced();
         }

@@ -14,7 +14,7 @@ use tessa_path::{Path, Policy, Rejection, Risk, Segment, Verified};
 use tessa_wire::{IfId, IsdAs};
 
 use super::NoPaths;
-use super::detour::MOST_PATHS;
+use super::detour::{MOST_PATHS, RESTORE_AFTER};
 use super::held::Sets;
 use super::host::{Host, Stock};
 use super::refresh::REFILL_AFTER;
@@ -173,6 +173,8 @@ impl RouteState {
                 || is_renewing
                 || is_filling
                 || need < Need::Refresh && !self.is_cut;
+            // It makes do only until the others have had their answers.
+            let makes_do = !amiss && need < Need::Refresh;
             let pause = match (amiss, gaps.refilling || is_renewing) {
                 (true, true) if gaps.detouring || need < Need::Refresh => REFILL_AFTER,
                 (true, true) => backoff(REFILL_AFTER, 2, self.shortfalls, REFILL_AFTER * 6),
@@ -182,11 +184,12 @@ impl RouteState {
                     self.shortfalls,
                     LONGEST_RETRY,
                 ),
+                (false, _) if makes_do => RESTORE_AFTER,
                 (false, _) => LONGEST_REST,
             };
             self.shortfalls = if amiss { self.shortfalls.saturating_add(1) } else { 0 };
             (self.is_rekeyed, self.is_cut) =
-                (self.is_rekeyed && amiss, self.is_cut && self.reduced);
+                (self.is_rekeyed && amiss, self.is_cut && self.reduced && !makes_do);
             // It has a last look before its old paths end.
             let last_look = Some((self.doubted.1 - now.wall).saturating_sub(RECENT));
             let last_look = last_look.filter(|it| *it > RECENT).unwrap_or(Duration::MAX);
@@ -320,7 +323,13 @@ impl RouteState {
     /// Takes the paths that were `found`. Earlier ones fill the places left: their segments may be
     /// cut above the part that they use, or only for now. Those that are losing trust stay as spares
     /// until all `is_replaced`, and the last few that avoid the sender's suspects in any case.
-    fn take_paths(&mut self, mut paths: Vec<Path>, is_replaced: bool, host: &mut Host, now: Now) {
+    pub fn take_paths(
+        &mut self,
+        mut paths: Vec<Path>,
+        is_replaced: bool,
+        host: &mut Host,
+        now: Now,
+    ) {
         let mut clear = paths.iter().filter(|path| self.detour.is_clear(path, host)).count();
         let mut ends = Vec::new();
         for old in self.detour.clear_first(&self.paths, host) {

@@ -41,7 +41,7 @@ const REREAD_AFTER: Duration = Duration::from_secs(3);
 
 /// Every host hears at the same moment that a link is down or up again. Those that can wait
 /// spread their lookups over about this long.
-const RESTORE_AFTER: Duration = Duration::from_secs(20);
+pub(super) const RESTORE_AFTER: Duration = Duration::from_secs(20);
 
 /// What a route knows of the failures, and of its tries to get around them.
 #[derive(Default)]
@@ -153,12 +153,14 @@ impl RouteState {
         }
     }
 
-    /// Link states have taken some of its paths. It is looked up only if it is left without a spare,
+    /// Link states have taken some of its paths. It is looked up if it is left with too few,
     /// and at once only if the servers may have one, or it is left without a path.
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
         self.is_cut = true;
-        if self.need(host, now.wall) > Need::NoSpare {
-            return;
+        match self.need(host, now.wall) {
+            Need::Refresh => return,
+            Need::TooFew => return self.look_again_later(host, now),
+            Need::NoPath | Need::NoSpare => {}
         }
         let stock = self.all_segments(sets, host, now);
         let paths = host.combine(&stock, (self.dst, &self.policy), &[], FEW_PATHS, now);
@@ -220,11 +222,11 @@ impl RouteState {
             return false;
         }
         let stock = self.all_segments(sets, host, now);
-        let segments = Vec::from_iter(stock.0.iter().flatten().map(|it| (it.id(), it.version())));
+        let segments = stock.stamp();
         let hash = |route: &RouteState| {
             let paths =
                 Vec::from_iter(route.paths.iter().map(|path| (path.hops(), host.is_up(path))));
-            FixedState::default().hash_one((&avoid, &segments, paths))
+            FixedState::default().hash_one((&avoid, segments, paths))
         };
         if hash(self) == self.detour.spent {
             return false;
@@ -247,7 +249,7 @@ impl RouteState {
     }
 
     /// Every held segment that may lead to the destination, whoever asked for it.
-    fn all_segments(&self, sets: &Sets, host: &mut Host, now: Now) -> Stock {
+    pub fn all_segments(&self, sets: &Sets, host: &mut Host, now: Now) -> Stock {
         let origins = host.origins(sets, self.dst, &[], now.wall).into_iter().map(SetKind::Origin);
         let kinds = [SetKind::Up, SetKind::Core(self.dst.isd()), SetKind::Down(self.dst)];
         let kinds = kinds.into_iter().chain(origins);

@@ -1,7 +1,9 @@
 //! What all routes of a host share, and how it makes paths of the segments that it holds.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
+use foldhash::fast::FixedState;
 use tessa_clock::{Budget, Now, Wall};
 use tessa_path::set::{Breadth, SetKind, SetName, Work};
 use tessa_path::{LinkStates, Path, Policy, Query, Segment, Verified, combine};
@@ -129,6 +131,12 @@ impl Host {
 }
 
 impl Stock {
+    /// Changes when any of its segments does.
+    pub fn stamp(&self) -> u64 {
+        let segments = self.0.iter().flatten().map(|it| (it.id(), it.version()));
+        FixedState::default().hash_one(Vec::from_iter(segments))
+    }
+
     /// Where the segments of such a set are.
     pub fn place(kind: SetKind) -> usize {
         match kind {

@@ -57,6 +57,9 @@ impl Directory {
                         }
                         match ending {
                             Ok(_) => {
+                                if route.is_rekeyed {
+                                    self.top_ups.on_answer(now.mono);
+                                }
                                 route.on_answer(sets, host, now);
                                 if queue == Queue::Renewal && route.awaits_new_keys() {
                                     window.on_too_early(now.mono);
@@ -83,7 +86,7 @@ impl Directory {
         let need = queue.need();
         let Some((due, _)) = self.routes.next_lookup(queue) else { return Mono::NEVER };
         let window = &self.windows[queue.place()];
-        let due = if need == Need::Refresh { due.max(self.host.refreshes.not_before) } else { due };
+        let due = due.max(self.host.refreshes.not_before(queue));
         if !window.has_room_for_batch() {
             return Mono::NEVER;
         } else if now.mono < due.max(window.closed_until) {
@@ -138,7 +141,7 @@ impl Directory {
             });
             if need == Need::Refresh {
                 self.host.refreshes.on_start(now.mono);
-                return self.host.refreshes.not_before;
+                return self.host.refreshes.not_before(queue);
             }
         }
         Mono::NEVER

@@ -21,6 +21,7 @@ mod route;
 mod routes;
 #[cfg(test)]
 mod tests;
+mod top_up;
 mod uncached;
 mod verdicts;
 mod window;
@@ -49,6 +50,7 @@ use self::reminders::Reminders;
 use self::replicas::Replicas;
 use self::route::{RECENT, RouteState, Step};
 use self::routes::Routes;
+use self::top_up::TopUps;
 use self::uncached::Uncached;
 use self::verdicts::Verdicts;
 use self::window::{Queue, Window};
@@ -98,6 +100,7 @@ pub struct Directory {
     verifier: Verifier,
     fetcher: Fetcher,
     routes: Routes,
+    top_ups: TopUps,
     uncached: Uncached,
     events: VecDeque<Event>,
     windows: [Window; Queue::ALL.len()],
@@ -162,6 +165,7 @@ impl Directory {
             verifier: Verifier::new(),
             fetcher: Fetcher::new(me, replicas),
             routes: Routes::default(),
+            top_ups: TopUps::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
             windows: Queue::ALL.map(Window::new),
@@ -421,7 +425,7 @@ impl Directory {
         for queue in Queue::ALL {
             deadline = deadline.min(self.start_routes(queue, now));
         }
-        deadline = deadline.min(self.start_uncached(now));
+        deadline = deadline.min(self.start_uncached(now)).min(self.top_up(now));
         self.fetcher.flush(&self.host.trust, now.mono);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));
         deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));

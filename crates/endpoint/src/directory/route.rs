@@ -83,6 +83,8 @@ pub(super) struct RouteState {
     pub names: Names,
     /// The stamp of the sets that it last made its paths of.
     pub stamp: u64,
+    /// That of the segments that it was last topped up from.
+    pub topped_up_from: u64,
     /// Whether it has had an answer, and no wider lookup is under way.
     pub settled: bool,
     pub detour: Detour,
@@ -127,6 +129,7 @@ impl RouteState {
             fetching: false,
             names: Names::new(),
             stamp: 0,
+            topped_up_from: 0,
             settled: false,
             detour: Detour::default(),
             unavoidable: Vec::new(),
@@ -171,11 +174,15 @@ impl RouteState {
         self.is_rekeyed && (self.plan.step, self.plan.need) == (Step::Few, Need::NoPath)
     }
 
+    /// Whether it has too few paths that keep their trust.
+    pub fn is_short_after_new_keys(&self) -> bool {
+        self.is_rekeyed && self.paths.len() < self.doubted.0 + self.enough
+    }
+
     pub fn queue(&self) -> Queue {
-        let is_short = self.is_rekeyed && self.paths.len() < self.doubted.0 + self.enough;
         match self.plan.need {
             _ if self.awaits_new_keys() && !self.plan.park => Queue::Renewal,
-            Need::Refresh if is_short => Queue::Refill,
+            Need::Refresh if self.is_short_after_new_keys() => Queue::Refill,
             need => Queue::Of(need),
         }
     }

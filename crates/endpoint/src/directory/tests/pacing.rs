@@ -198,3 +198,44 @@ fn a_route_whose_paths_expire_while_it_is_told_busy_asks_as_one_without_a_path()
     assert!(bench.directory.paths(route).is_empty());
     assert_eq!(bench.asked.last().unwrap().need, Need::NoPath as u32);
 }
+
+#[test]
+fn after_new_keys_a_route_has_enough_paths_before_its_own_refill() {
+    let mut links = Vec::new();
+    for (near, far) in [("1-1", "2-1"), ("1-2", "2-2")] {
+        links.extend(vec![Link::child(ia(near), ia(ALICE)); 6]);
+        links.extend(vec![Link::child(ia(far), ia(BOB)); 2]);
+        links.extend(["2-1", "2-2"].map(|far| Link::core(ia(near), ia(far))));
+    }
+    let mut bench = Bench::of(&links);
+    let route = bench.want();
+    bench.run(SECOND * 20);
+    bench.roll_over(true);
+    bench.net.renew_signers();
+    bench.beacon();
+    bench.run(SECOND);
+    bench.manners = [Manner::Busy; 3];
+    bench.run(SECOND * 15);
+    let (paths, host) = (bench.directory.paths(route), &mut bench.directory.host);
+    assert!(paths.len() >= 20, "{}", paths.len());
+    assert!(paths.iter().flat_map(Path::segments).all(|it| host.is_good(it, bench.now.wall)));
+}
+
+#[test]
+fn a_route_that_a_cut_has_left_short_of_paths_makes_do_for_a_minute_at_most() {
+    let mut bench = Bench::new(40);
+    let policy = Policy::new(&["- 1-2", "- 2-2", "+"], None).unwrap();
+    let route = bench.directory.want(ia(BOB), &policy, bench.now);
+    bench.run(SECOND * 20);
+    let paths = bench.directory.paths(route);
+    let cut = Vec::from_iter(paths.iter().take(paths.len() - 15).map(|it| it.hops()[1].egress));
+    bench.link_state("1-1", 1, &cut);
+    bench.shelf.retain(|it| !it.crosses(&Vec::from_iter(cut.iter().map(|&id| (ia("1-1"), id)))));
+    let lookups = bench.lookups();
+    bench.run(SECOND * 9);
+    assert_eq!(bench.lookups(), lookups);
+    bench.run(SECOND * 55);
+    let paths = bench.directory.paths(route);
+    let usable = paths.iter().filter(|path| bench.directory.host.is_up(path)).count();
+    assert!(usable >= 20, "{usable}");
+}
