@@ -24,6 +24,22 @@ The six late messages of the quieter repeat were not the machine's fault. Their 
 majority. Played alone, that gives the host its first paths 3.6 s after the replicas' return, where it takes 1.5 to 2 s without the second fault. That keeps the 5 s that a lookup
 is promised, but not the 3 s that the audit asks. The rule stays.
 
+### With KN-15's third fix
+
+30 minutes each, with `--no-wait`, at a load of 35 to 300. The first four ran under a heap profiler. None lost or doubled a message, or missed a saved segment.
+
+| Code | Seed | Exit | Broken outside stalls |
+| --- | --- | --- | --- |
+| 53a7d91, before the fix | 12001, `--rich --heavy 100` | 1 | Memory: gateways 21%, hosts 15.5%, tunnels 31%. 2 partial answers in the check-up |
+| Before the fix | 14002 | 3 | Nothing |
+| Its first part | 12001, `--rich --heavy 100` | 1 | Memory: replicas 17%, gateways 17%, tunnels 23%. 2 partial answers. One message took 2.2 s |
+| Its first part | 14002 | 1 | Only the lab's [lost place in a queue](bugs/sto-59-audit-outlasted-the-history.md), since mended |
+| All of it | 12001, `--rich --heavy 100` | 1 | Memory: gateways 19%, hosts 16% |
+
+**Open: one paused router costs 2.2 s, 10 s after new keys.** It happened at the same point of seed 12001 in two runs, on two flows, once with no stall and once with one of 0.5 s.
+Two links had been cut during the change of keys, and the domain's replicas were dead. The copies that we read all crossed that router, and the messages arrived 2 s after the replicas' return.
+So the first new paths probably had no spare for it. No test shows this yet.
+
 ## Since 0.2
 
 Three runs of 30 minutes, with `--no-wait`, on a machine that other work was filling (load 80 to 320). None lost or doubled a message, handed one over
