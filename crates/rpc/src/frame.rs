@@ -115,8 +115,9 @@ impl Decoder {
             };
             self.buffer.advance(HEADER_BYTES + length);
             self.reported = 0;
-            if self.buffer.is_empty() {
-                self.buffer = BytesMut::new();
+            // What waits for more must not keep the memory of the frames before it.
+            if self.next_bytes().is_none() {
+                self.buffer = BytesMut::from(&self.buffer[..]);
             }
             if body.is_some() {
                 return Ok(body);
@@ -142,6 +143,23 @@ mod tests {
         decoder.push(&encode(Body::Lookup(Default::default())).repeat(1_000));
         decoder.pop().unwrap().unwrap();
         assert!(!decoder.take_progress());
+    }
+
+    /// STO-72.
+    #[test]
+    fn the_start_of_a_frame_keeps_no_memory_of_the_one_before() {
+        let segments = vec![Bytes::from(vec![0; 500_000])];
+        let outcome = Some(Outcome::Segments(Segments { segments, ..Segments::default() }));
+        let answers = vec![Answer { id: 1, outcome }];
+        let large = encode(Body::Lookup(LookupMessage { questions: vec![], answers }));
+        for begun in [0, 2, 100] {
+            let mut decoder = Decoder::default();
+            decoder.push(&[&large[..], &large[..begun]].concat());
+            let first = decoder.pop().unwrap();
+            assert!(!decoder.buffer.try_reclaim(1_000), "{begun} bytes keep a large buffer");
+            decoder.push(&large[begun..]);
+            assert_eq!(decoder.pop().unwrap(), first);
+        }
     }
 
     #[test]

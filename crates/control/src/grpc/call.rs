@@ -1,6 +1,8 @@
 //! One unary gRPC call on an HTTP/2 stream.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use h2::RecvStream;
@@ -8,12 +10,17 @@ use h2::server::SendResponse;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response};
 use prost::Message;
+use tokio::time::timeout;
 
 use super::REQUEST_TIMEOUT;
 use super::unsent::Unsent;
 
 /// Requests are a few numbers each.
 const MAX_REQUEST_BYTES: usize = 4 << 10;
+pub(super) const MAX_HEADER_BYTES: usize = 8 << 10;
+
+/// A request that is not whole by then counts towards its client's backlog, with the most that it may hold.
+const PROMPT: Duration = Duration::from_millis(100);
 
 /// A byte that says whether the message is compressed, and four of length.
 const PREFIX_BYTES: usize = 5;
@@ -75,7 +82,7 @@ impl Call {
     pub async fn read<M: Message + Default>(&mut self) -> Result<M, Status> {
         let body = self.request.body_mut();
         let mut bytes = Vec::new();
-        let whole = async {
+        let mut whole = pin!(async move {
             while let Some(Ok(chunk)) = body.data().await {
                 // This fails only if the stream is gone, and then so does the reply.
                 let _ = body.flow_control().release_capacity(chunk.len());
@@ -84,11 +91,14 @@ impl Call {
                     return Err(Status::new(Code::InvalidArgument, "the request is over 4 KiB"));
                 }
             }
-            Ok(())
-        };
+            unframe(&bytes)
+        });
+        if let Ok(read) = timeout(PROMPT, &mut whole).await {
+            return read;
+        }
+        let _unfinished = self.unsent.backlog.charge(MAX_HEADER_BYTES + MAX_REQUEST_BYTES);
         let late = |_| Status::new(Code::DeadlineExceeded, "the request did not arrive whole");
-        tokio::time::timeout(REQUEST_TIMEOUT, whole).await.map_err(late)??;
-        unframe(&bytes)
+        timeout(REQUEST_TIMEOUT - PROMPT, whole).await.map_err(late)?
     }
 
     /// Replies with a message that [`frame`] made.
@@ -152,6 +162,29 @@ mod tests {
     use tessa_proto::proto::control_plane::v1::SegmentsRequest;
 
     use super::*;
+    use crate::backlog::Backlog;
+
+    /// STO-73.
+    #[tokio::test]
+    async fn a_request_counts_towards_the_backlog_while_it_is_half_sent() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (mut client, connection) = h2::client::handshake(near).await.unwrap();
+        tokio::spawn(connection);
+        let head = Request::post("http://replica/").body(()).unwrap();
+        let (_response, mut body) = client.send_request(head, false).unwrap();
+        let mut server = h2::server::handshake(far).await.unwrap();
+        let (request, responder) = server.accept().await.unwrap().unwrap();
+        tokio::spawn(async move { while server.accept().await.is_some() {} });
+
+        let backlog = Arc::<Backlog>::default();
+        let mut call = Call::new(request, responder, Unsent::new(backlog.clone()));
+        let (sent, mut read) =
+            (SegmentsRequest { src_isd_as: 1, dst_isd_as: 2 }, pin!(call.read()));
+        assert!(timeout(3 * PROMPT, &mut read).await.is_err());
+        assert_eq!(backlog.behind().map(|it| it.0), Some(12 << 10));
+        body.send_data(frame(&sent), true).unwrap();
+        assert_eq!((read.await, backlog.behind()), (Ok(sent), None));
+    }
 
     proptest! {
         #[test]

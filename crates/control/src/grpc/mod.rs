@@ -36,7 +36,7 @@ pub(crate) async fn serve(
 ) {
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MAX_CALLS)
-        .max_header_list_size(8 << 10)
+        .max_header_list_size(call::MAX_HEADER_BYTES as u32)
         .handshake(stream);
     let Ok(Ok(mut connection)) = tokio::time::timeout(REQUEST_TIMEOUT, handshake).await else {
         return;

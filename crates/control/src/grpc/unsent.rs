@@ -9,7 +9,7 @@ use crate::backlog::{Backlog, Charge};
 
 /// One connection's.
 pub(super) struct Unsent {
-    backlog: Arc<Backlog>,
+    pub backlog: Arc<Backlog>,
     /// By address, since many calls share one response.
     responses: Mutex<BTreeMap<usize, Weak<(Bytes, Charge)>>>,
 }
