@@ -147,21 +147,20 @@ impl Issuer {
     }
 
     /// The chain that shows the member's entry to be out of date. A CA that has lost its key or its
-    /// place in the TRC holds nobody up. Nor does a root that was replaced with no grace, as a stolen one is,
-    /// where the entry's own key was still certified.
+    /// place in the TRC holds nobody up. Nor does a root that was replaced with no grace, as a stolen one is.
     fn outdated_by<'a>(&'a self, member: IsdAs, trust: &'a TrustStore) -> Option<&'a Chain> {
-        let roots =
-            || trust.trc(self.trc).into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
+        let roots = |trc: &'a Trc| trc.payload().of_kind(Kind::Root);
         let entry = &self.authority.register[&member];
         let may_be_forged = |chain: &Chain| {
-            trust.trc(self.trc).is_some_and(|trc| trc.payload().grace.is_zero())
-                && !roots().any(|root| chain.ca().names_as_issuer(root))
-                && trust.chains(member).iter().any(|it| entry.keys.first() == Some(it.key()))
+            let trcs = trust.trcs(self.trc.isd).iter().rev().filter(|trc| trc.id() <= self.trc);
+            let has_root = |trc| roots(trc).any(|root| chain.ca().names_as_issuer(root));
+            trcs.take_while(|trc| !has_root(*trc)).any(|trc| trc.payload().grace.is_zero())
         };
         let counts = |chain: &&Chain| {
+            let mut roots = trust.trc(self.trc).into_iter().flat_map(roots);
             !trust.rests_on_revoked(chain)
                 && (entry.keys.contains(chain.key()) || !may_be_forged(chain))
-                && roots().any(|root| root.isd_as() == chain.ca().isd_as())
+                && roots.any(|root| root.isd_as() == chain.ca().isd_as())
         };
         let chains = trust.chains(member).iter().chain(self.outdated.get(&member));
         entry.outdated_by(chains.filter(counts))

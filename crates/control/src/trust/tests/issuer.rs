@@ -102,6 +102,44 @@ fn what_a_stolen_ca_key_certified_holds_nobody_up_once_it_is_revoked() {
 }
 
 #[test]
+fn what_a_stolen_root_certified_holds_nobody_up_once_it_is_replaced() {
+    // The member's own chain is still held, has been displaced, or has run out.
+    for (forged, hours) in [(1, 0), (9, 0), (1, 73)] {
+        let (mut domain, mut trust) = founded();
+        let (own, mut now) = (trusted_keys(&trust, START), START + hours * 3600 * SECOND);
+        let mut thief = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+        for _ in 0..forged {
+            now += SECOND;
+            trust.tick(now);
+            let key = PrivateKey::generate().public().clone();
+            thief.register.get_mut(&ME).unwrap().keys = vec![key];
+            trust.add_chain(thief.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+        }
+        domain.roll_over(Duration::ZERO, false, now).unwrap();
+        trust.learn(Material::Trc(domain.trc().clone()), now).unwrap();
+        Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone()).poll(&mut trust, at(now));
+        assert_eq!(trusted_keys(&trust, now + 4 * SECOND), own, "{forged} after {hours} h");
+    }
+}
+
+#[test]
+fn a_replaced_roots_chain_shows_a_register_to_be_old_unless_that_root_had_no_grace() {
+    let hour = 3600 * SECOND;
+    for (graces, is_old) in [([hour, hour], true), ([Duration::ZERO, hour], false)] {
+        let (mut domain, mut trust) = founded();
+        let (mut other, now) = (domain.authority(NEIGHBOURS[0]).unwrap().clone(), START + SECOND);
+        other.register.get_mut(&ME).unwrap().keys = vec![PrivateKey::generate().public().clone()];
+        trust.add_chain(other.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+        for grace in graces {
+            domain.roll_over(grace, false, now).unwrap();
+            trust.learn(Material::Trc(domain.trc().clone()), now).unwrap();
+        }
+        Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone()).poll(&mut trust, at(now));
+        assert_eq!(trusted_keys(&trust, now + 4 * SECOND).is_empty(), is_old);
+    }
+}
+
+#[test]
 fn another_root_carries_over_what_a_dead_one_decided() {
     let (mut domain, mut trust) = founded();
     let other = Domain::with_members(&[IsdAs::new(2, 1)], &[], START);
