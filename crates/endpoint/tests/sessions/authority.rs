@@ -65,15 +65,17 @@ fn a_session_ends_when_either_host_is_revoked() {
 
 #[test]
 fn what_is_still_queued_when_its_senders_grant_ends_is_not_handed_over() {
-    let mut net = Net::new(&[ALICE, BOB]);
-    net.start_as(granted(&net, ALICE, SECOND));
-    net.host(BOB).application = Application::Stalls;
-    let tag = net.send(ALICE, BOB, 256, 5 * SECOND);
-    net.run(2 * SECOND);
-    net.host(BOB).application = Application::Acknowledges;
-    net.run(4 * SECOND);
-    assert!(matches!(net.outcome(tag), Outcome::NotSent(_)));
-    assert!(net.host(BOB).received.is_empty() && net.host(BOB).engine.stats().delivered == 1);
+    for stall in STALLS {
+        let mut net = Net::new(&[ALICE, BOB]);
+        net.start_as(granted(&net, ALICE, SECOND));
+        net.host(BOB).application = stall;
+        let tag = net.send(ALICE, BOB, 256, 5 * SECOND);
+        net.run(2 * SECOND);
+        net.host(BOB).application = Application::Acknowledges;
+        net.run(4 * SECOND);
+        assert!(matches!(net.outcome(tag), Outcome::NotSent(_)));
+        assert!(net.host(BOB).received.is_empty() && net.host(BOB).engine.stats().delivered == 1);
+    }
 }
 
 #[test]

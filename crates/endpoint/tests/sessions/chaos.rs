@@ -24,6 +24,8 @@ struct Chaos {
     unanswered: Vec<(u64, Delivery)>,
     /// Alice's endpoints, and Bob's.
     endpoints: u16,
+    /// How Bob's application stops taking messages.
+    stall: Application,
 }
 
 impl Chaos {
@@ -64,7 +66,7 @@ impl Chaos {
                 self.open_others(BOB);
                 self.unanswered.clear();
             }
-            5 => bob.application = Application::Stalls,
+            5 => bob.application = self.stall,
             6 => (bob.application, bob.skew) = (Application::Keeps, ms(random.u64(..5000))),
             _ => self.trouble = [(); 3].map(|()| [0.0, 0.0, 0.05, 0.4, 1.0][random.usize(..5)]),
         }
@@ -113,10 +115,10 @@ impl Chaos {
     }
 }
 
-fn play(seed: u64, endpoints: u16) {
+fn play(seed: u64, endpoints: u16, stall: Application) {
     let (net, random) = (Net::new(&[ALICE, BOB]), Rng::with_seed(seed));
     let (trouble, travelling, messages, unanswered) = Default::default();
-    let mut it = Chaos { net, random, trouble, travelling, messages, unanswered, endpoints };
+    let mut it = Chaos { net, random, trouble, travelling, messages, unanswered, endpoints, stall };
     [ALICE, BOB].into_iter().for_each(|member| it.open_others(member));
     let gap = [3, 30, 300][it.random.usize(..3)];
     for _ in 0..10_000 {
@@ -159,7 +161,10 @@ fn play_seeds(endpoints: u16) {
     let seeds = std::env::var("TESSA_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| play(seed, endpoints)).is_ok(), "seed {seed}");
+        for stall in STALLS {
+            let played = std::panic::catch_unwind(|| play(seed, endpoints, stall));
+            assert!(played.is_ok(), "seed {seed}, {stall:?}");
+        }
     }
 }
 

@@ -25,17 +25,25 @@ fn a_packet_that_a_link_held_back_is_not_delivered_late_whatever_the_wall_clocks
 
 #[test]
 fn a_message_that_waited_for_a_stalled_application_is_not_delivered_late() {
-    let mut net = Net::pair();
-    net.host(BOB).application = Application::Stalls;
-    let (late, patient) = (net.send(ALICE, BOB, 1, SECOND), net.send(ALICE, BOB, 2, 9 * SECOND));
-    net.run(3 * SECOND);
-    net.host(BOB).application = Application::Acknowledges;
-    net.run(SECOND);
-    assert_eq!(net.outcome(late), Outcome::Unknown(Unknown::TimedOut));
-    assert_eq!(net.outcome(patient), Outcome::Acknowledged);
-    let (now, bob) = (net.now, net.host(BOB));
-    assert_eq!(bob.received.iter().map(|(_, it)| it.body.len()).collect::<Vec<_>>(), [2]);
-    assert_eq!(bob.engine.status(now).inbox_bytes, 0);
+    for stall in STALLS {
+        let mut net = Net::pair();
+        net.host(BOB).application = stall;
+        let (late, patient) =
+            (net.send(ALICE, BOB, 1, SECOND), net.send(ALICE, BOB, 2, 9 * SECOND));
+        net.run(3 * SECOND);
+        net.host(BOB).application = Application::Acknowledges;
+        net.run(SECOND);
+        match stall {
+            Application::Stalls => {
+                assert_eq!(net.outcome(late), Outcome::Unknown(Unknown::TimedOut))
+            }
+            _ => assert!(matches!(net.outcome(late), Outcome::NotSent(_))),
+        }
+        assert_eq!(net.outcome(patient), Outcome::Acknowledged);
+        let (now, bob) = (net.now, net.host(BOB));
+        assert_eq!(bob.received.iter().map(|(_, it)| it.body.len()).collect::<Vec<_>>(), [2]);
+        assert_eq!(bob.engine.status(now).inbox_bytes, 0);
+    }
 }
 
 #[test]

@@ -58,7 +58,7 @@ struct Host {
     held: Option<Vec<Vec<u8>>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Application {
     Acknowledges,
     /// It takes messages, and the test answers them.
@@ -68,6 +68,9 @@ enum Application {
     /// The test reads its events.
     Lags,
 }
+
+/// An application that takes nothing, without its timers and with them.
+const STALLS: [Application; 2] = [Application::Stalls, Application::Lags];
 
 impl Net {
     fn new(running: &[IsdAs]) -> Net {

@@ -120,8 +120,14 @@ fn only_its_member_revokes_a_host_and_other_hosts_carry_on() {
 /// TR-42. Everything was signed long before it comes.
 #[test]
 fn no_grant_counts_just_after_a_banned_members_chain_has_come_back() {
-    for (has_ended, chain_after, waits) in [(false, 60, false), (true, 60, true), (true, 0, false)]
-    {
+    // The last is TR-38's: a ban has long been held, and the chain comes with the lift.
+    let cases = [
+        (false, false, 60, false),
+        (true, false, 60, true),
+        (true, false, 0, false),
+        (true, true, 0, true),
+    ];
+    for (has_ended, knew_ban, chain_after, waits) in cases {
         let (mut domain, mut store) = founded();
         let (host, lift_at) = (host(&domain), NOW + 600 * SECOND);
         if has_ended {
@@ -129,6 +135,10 @@ fn no_grant_counts_just_after_a_banned_members_chain_has_come_back() {
             store.add_trc(domain.trc().clone(), NOW + SECOND).unwrap();
         }
         let mut ca = domain.authority(CORES[0]).unwrap().clone();
+        if knew_ban {
+            let ban = ca.decide(&Subject::Member(LEAF), false, NOW - SECOND, domain.trc()).unwrap();
+            store.add_decision(ban, NOW + 2 * SECOND).unwrap();
+        }
         let lift = ca.decide(&Subject::Member(LEAF), true, NOW, domain.trc()).unwrap();
         store.add_decision(lift, lift_at).unwrap();
         let comes_at = lift_at + chain_after * SECOND;

@@ -87,12 +87,27 @@ fn a_dead_peering_link_leaves_the_up_segments_below_it_and_returns_under_a_newer
     }
 }
 
-#[test]
-fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
+/// The link is signed down, and then its end above 1-3 and 1-4 has no running replica.
+fn with_its_signer_away() -> Script {
     let mut script = peered();
     script.world.begin(Fault::Cut(script.slot("1-2", 5)));
     script.run_ms(4_000);
     script.world.replicas_of(ia("1-2")).for_each(|node| script.world.begin(Fault::Pause(node)));
+    script
+}
+
+/// A known cost of STO-55's fix: a replica cannot tell a sibling that is taking over from a signer that is gone.
+#[test]
+#[should_panic(expected = "an answer in time")]
+fn the_last_segment_is_served_within_a_second_while_its_signer_is_away() {
+    let mut script = with_its_signer_away();
+    let node = script.replica("1-3", 1);
+    trimmed(&mut script, node);
+}
+
+#[test]
+fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
+    let mut script = with_its_signer_away();
     let [spared, last] = ["1-4", "1-3"].map(|member| script.replica(member, 1));
     let spared = trimmed(&mut script, spared);
     assert!(

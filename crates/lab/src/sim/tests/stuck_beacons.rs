@@ -39,17 +39,18 @@ impl Script {
         pauses
     }
 
-    /// A link comes up for the first time once the faults have begun.
+    /// A link comes up for the first time, so long after the faults have begun.
     fn bring_up_after(
         &mut self,
         (member, interface): (&str, IfId),
+        wait_ms: u64,
         begin: impl FnOnce(&mut Script) -> Vec<Fault>,
     ) -> Vec<Fault> {
         let cut = Fault::Cut(self.slot(member, interface));
         self.world.begin(cut);
         self.run_ms(70_000);
         let faults = begin(self);
-        self.run_ms(5_000);
+        self.run_ms(wait_ms);
         self.world.end(cut);
         self.run_ms(20_000);
         faults
@@ -71,12 +72,15 @@ impl Script {
 
 /// The member stalls at the network's start, or once that has settled.
 fn assert_a_stuck_beacon_is_waited_for(links: [&[Link]; 2], stalled: &str, ends: [&str; 2]) {
-    for after_ms in [0, 5_000] {
+    // Only one route is watched at a time, so each is first in its turn.
+    for (after_ms, first) in [(0, 0), (0, 1), (5_000, 0), (5_000, 1)] {
         let mut script = Script::linked(links[0], links[1]);
         script.run_ms(after_ms);
         let pauses = script.roll_over_without(stalled);
         let [there, back] = [0, 1].map(|at| script.want_without(ends[at], ends[1 - at], B));
-        script.assert_nothing_is_final(back, 50);
+        for at in [first, 1 - first] {
+            script.assert_nothing_is_final([there, back][at], 50);
+        }
         script.assert_it_waits(ends[0], there, pauses);
         assert!(script.paths(ends[1], back) > 0);
     }
@@ -123,10 +127,12 @@ fn with_a_transit_domain() -> Script {
 }
 
 fn assert_a_transit_core_is_waited_for(fault: fn(NodeId) -> Fault) {
-    let mut script = with_a_transit_domain();
-    let faults = script.bring_up_after((FAR, 2), |it| it.each_replica(NEAR, fault));
-    let route = script.want_without(C, X, B);
-    script.assert_it_waits(C, route, faults);
+    for wait_ms in [0, 5_000] {
+        let mut script = with_a_transit_domain();
+        let faults = script.bring_up_after((FAR, 2), wait_ms, |it| it.each_replica(NEAR, fault));
+        let route = script.want_without(C, X, B);
+        script.assert_it_waits(C, route, faults);
+    }
 }
 
 #[test]
@@ -143,7 +149,7 @@ fn no_refusal_is_final_while_the_clocks_of_a_transit_core_are_wrong() {
 fn no_refusal_is_final_while_a_transit_core_has_no_majority() {
     for restarts in [false, true] {
         let mut script = with_a_transit_domain();
-        let faults = script.bring_up_after((FAR, 2), |script| {
+        let faults = script.bring_up_after((FAR, 2), 5_000, |script| {
             let kills = [0, 1, 2].map(|at| Fault::Kill(script.replica(NEAR, at), DiskAfter::Kept));
             kills[usize::from(!restarts)..].iter().for_each(|&kill| script.world.begin(kill));
             script.world.end(kills[0]);
@@ -172,7 +178,7 @@ fn a_core_without_replicas_delays_no_refusal_that_lies_below_the_cores() {
 fn with_a_new_link_only(fault: fn(NodeId) -> Fault) -> (Script, Vec<Fault>) {
     let links = [&THROUGH_B[..], &[(A, 2, C, 1), (C, 2, D, 2), (D, 3, F, 1)]].concat();
     let mut script = Script::linked(&[(A, 3, E, 1), (E, 2, X, 1)], &links);
-    let faults = script.bring_up_after((C, 2), |script| {
+    let faults = script.bring_up_after((C, 2), 5_000, |script| {
         script.world.begin(Fault::Cut(script.slot(B, 2)));
         script.each_replica(D, fault)
     });
@@ -204,7 +210,8 @@ fn a_destination_whose_links_are_all_down_is_refused_for_good_with_or_without_re
 fn no_refusal_is_final_while_a_core_cannot_save_the_destinations_segment() {
     let links = [&THROUGH_B[..], &[(E, 2, D, 2), (D, 3, F, 1), (A, 2, C, 1)]].concat();
     let mut script = Script::linked(&[(A, 3, E, 1), (A, 4, X, 1)], &links);
-    let faults = script.bring_up_after((E, 2), |script| script.each_replica(E, Fault::FullDisk));
+    let faults =
+        script.bring_up_after((E, 2), 5_000, |script| script.each_replica(E, Fault::FullDisk));
     let route = script.want_without(C, F, B);
     script.assert_it_waits(C, route, faults);
 }
