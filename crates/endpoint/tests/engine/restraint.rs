@@ -65,35 +65,40 @@ fn many_flows_on_one_full_line_are_told_not_sent_and_recover() {
     }
 }
 
-/// Payments of 8 kB come to 1.3 times what a line of 2 Mbit/s carries, or to 2.6 times.
+/// The outcomes of payments of 8 kB in the first 10 s on a line of 2 Mbit/s, and in the next 20.
+fn few_flows(senders: u64, receivers: u64, queue: u64, rate: u32) -> [[usize; 3]; 2] {
+    let members = |isd, count: u64| (10..10 + count).map(|asn| IsdAs::new(isd, asn)).collect();
+    let (senders, receivers): (Vec<_>, Vec<_>) = (members(4, senders), members(5, receivers));
+    let mut links = vec![(ALICE, BOB, 5)];
+    links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
+    links.extend(receivers.iter().map(|&it| (BOB, it, 1)));
+    let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+    senders.iter().chain(&receivers).for_each(|&it| world.start(it, Default::default()));
+    let mut offer = |world: &mut World, seconds: u32| {
+        let first = world.messages.len();
+        for _ in 0..rate * seconds {
+            let [from, to] = [&senders, &receivers].map(|it| it[random.usize(..it.len())]);
+            world.send(from, to, 8000);
+            world.run(SECOND / rate);
+        }
+        first..world.messages.len()
+    };
+    offer(&mut world, 3);
+    world.link(1).line = Some(Line { mbit: 2, queue: ms(queue) });
+    let phases = [offer(&mut world, 10), offer(&mut world, 20)];
+    world.run(6 * SECOND);
+    phases.map(|it| tally(&world, it))
+}
+
+/// They come to 1.3 times what the line carries, or to 2.6 times.
 #[test]
 fn few_flows_behind_a_deep_queue_are_told_not_sent() {
     let shapes = [(2, 4, 2500), (8, 1, 2500), (1, 4, 1000), (4, 4, 4000)];
     for ((senders, receivers, queue), rate) in
         shapes.into_iter().flat_map(|it| [(it, 40), (it, 80)])
     {
-        let members = |isd, count: u64| (10..10 + count).map(|asn| IsdAs::new(isd, asn)).collect();
-        let (senders, receivers): (Vec<_>, Vec<_>) = (members(4, senders), members(5, receivers));
-        let mut links = vec![(ALICE, BOB, 5)];
-        links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
-        links.extend(receivers.iter().map(|&it| (BOB, it, 1)));
-        let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
-        senders.iter().chain(&receivers).for_each(|&it| world.start(it, Default::default()));
-        let mut offer = |world: &mut World, seconds: u32| {
-            let first = world.messages.len();
-            for _ in 0..rate * seconds {
-                let [from, to] = [&senders, &receivers].map(|it| it[random.usize(..it.len())]);
-                world.send(from, to, 8000);
-                world.run(SECOND / rate);
-            }
-            first..world.messages.len()
-        };
-        offer(&mut world, 3);
-        world.link(1).line = Some(Line { mbit: 2, queue: ms(queue) });
-        let phases = [offer(&mut world, 10), offer(&mut world, 20)];
-        world.run(6 * SECOND);
-        let [onset, steady] = phases.map(|it| tally(&world, it));
-        let case = format!("{} to {}, {rate} a second, {queue} ms", senders.len(), receivers.len());
+        let [onset, steady] = few_flows(senders, receivers, queue, rate);
+        let case = format!("{senders} to {receivers}, {rate} a second, {queue} ms");
         println!("{case}: {onset:?}, {steady:?}");
         let offered = 10 * rate as usize;
         assert!(
@@ -103,35 +108,61 @@ fn few_flows_behind_a_deep_queue_are_told_not_sent() {
     }
 }
 
-/// Each sender offers 10 payments a second, of which the line carries about 4.
+/// What is left of KN-4, and the small form of KN-6.
+#[test]
+#[should_panic(expected = "unknown past capacity")]
+fn known_issue_past_capacity_no_outcome_is_unknown() {
+    let phases = [few_flows(2, 4, 2500, 80), few_flows(4, 4, 4000, 80)];
+    assert!(phases.as_flattened().iter().all(|it| it[2] == 0), "unknown past capacity: {phases:?}");
+}
+
+/// Each sender offers 10 payments a second, of which the line carries about 4. Returns what each got
+/// through, the least first, and how many are unknown.
+fn shares_of_a_full_line(count: u64, queue: u64) -> (Vec<usize>, usize) {
+    let senders: Vec<_> = (10..10 + count).map(|asn| IsdAs::new(4, asn)).collect();
+    let mut links = vec![(ALICE, BOB, 5)];
+    links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
+    let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+    for &from in &senders {
+        world.start(from, Default::default());
+        world.send(from, BOB, 16);
+    }
+    world.run(SECOND);
+    world.link(1).line = Some(Line { mbit: 1, queue: ms(queue) });
+    for _ in 0..400 * count {
+        world.send(senders[random.usize(..senders.len())], BOB, 1000);
+        world.run(SECOND / 10 / count as u32);
+    }
+    world.run(6 * SECOND);
+    let later = world.messages.len() - 200 * count as usize..world.messages.len();
+    let is_paid = |&it: &usize| outcome(&world, it) == Outcome::Acknowledged;
+    let share = |from: &IsdAs| {
+        later.clone().filter(is_paid).filter(|&it| world.messages[it].ends[0] == *from).count()
+    };
+    let mut shares: Vec<_> = senders.iter().map(share).collect();
+    shares.sort_unstable();
+    (shares, tally(&world, later)[2])
+}
+
+const FULL_LINES: [(u64, u64); 3] = [(25, 500), (25, 50), (30, 1000)];
+
 #[test]
 fn every_sender_has_a_share_of_a_full_line() {
-    for (count, queue) in [(25, 500), (25, 50), (30, 1000)] {
-        let senders: Vec<_> = (10..10 + count).map(|asn| IsdAs::new(4, asn)).collect();
-        let mut links = vec![(ALICE, BOB, 5)];
-        links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
-        let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
-        for &from in &senders {
-            world.start(from, Default::default());
-            world.send(from, BOB, 16);
-        }
-        world.run(SECOND);
-        world.link(1).line = Some(Line { mbit: 1, queue: ms(queue) });
-        for _ in 0..400 * count {
-            world.send(senders[random.usize(..senders.len())], BOB, 1000);
-            world.run(SECOND / 10 / count as u32);
-        }
-        world.run(6 * SECOND);
-        let later = world.messages.len() - 200 * count as usize..world.messages.len();
-        let is_paid = |&it: &usize| outcome(&world, it) == Outcome::Acknowledged;
-        let share = |from: &IsdAs| {
-            later.clone().filter(is_paid).filter(|&it| world.messages[it].ends[0] == *from).count()
-        };
-        let mut shares: Vec<_> = senders.iter().map(share).collect();
-        shares.sort_unstable();
-        let [paid, _, unknown] = tally(&world, later);
+    for (count, queue) in FULL_LINES {
+        let (shares, unknown) = shares_of_a_full_line(count, queue);
+        let paid: usize = shares.iter().sum();
         println!("{queue} ms: {shares:?}, {paid} in all, {unknown} unknown");
-        assert!(8 * shares[0] * senders.len() > paid && 8 * unknown < paid, "{queue} ms");
+        assert!(8 * shares[0] * shares.len() > paid && 8 * unknown < paid, "{queue} ms");
+    }
+}
+
+/// What is left of FO-29.
+#[test]
+#[should_panic(expected = "uneven shares")]
+fn known_issue_no_sender_has_half_of_anothers_share_of_a_full_line() {
+    for (count, queue) in FULL_LINES {
+        let (shares, _) = shares_of_a_full_line(count, queue);
+        assert!(2 * shares[0] > shares[shares.len() - 1], "uneven shares: {shares:?}");
     }
 }
 

@@ -67,6 +67,13 @@ fn no_flow_returns_to_one_of_several_hostile_links() {
     }
 }
 
+/// A known fault, of one seed in 80.
+#[test]
+#[should_panic(expected = "among lossy links")]
+fn a_hostile_link_is_left_in_time_while_all_links_lose_a_little() {
+    assert_eq!(broken(Trouble::Noise, 0..400), [""; 0], "among lossy links");
+}
+
 /// The sound path has answered since the loss, but over a second ago.
 #[test]
 fn no_quiet_flow_stays_on_a_second_hostile_link() {

@@ -98,7 +98,12 @@ impl Net {
     }
 
     fn start_as(&mut self, signer: Signer) {
+        self.start_on(signer, None);
+    }
+
+    fn start_on(&mut self, signer: Signer, machine: Option<u32>) {
         let (member, mut engine) = (signer.isd_as(), Engine::new(HOST, signer, 1));
+        machine.into_iter().for_each(|it| engine.set_machine(it));
         engine.set_routers([(1, HOST)]);
         engine.add_endpoint(Default::default(), self.now).unwrap();
         let (skew, application) = (Duration::ZERO, Application::Acknowledges);

@@ -175,3 +175,23 @@ fn a_standby_does_not_speak_for_the_time_before_it_had_the_address() {
     net.run(ms(100));
     assert_no_second_copy(net, standby);
 }
+
+/// Bob crashes on machine 1, and Alice pays once his successor is open.
+fn outcome_after_a_takeover_on(machine: u32) -> Outcome {
+    let mut net = Net::new(&[ALICE, BOB]);
+    net.start_on(net.domain.signer(BOB), Some(1));
+    net.pay(ALICE, BOB);
+    net.start_on(net.domain.signer(BOB), Some(machine));
+    net.run(ms(200));
+    let tag = net.send(ALICE, BOB, 256, 5 * SECOND);
+    net.run(6 * SECOND);
+    net.outcome(tag)
+}
+
+/// The cost of MSG-16's fix: the sender cannot know that the first machine is dead.
+#[test]
+#[should_panic(expected = "needlessly unknown")]
+fn known_issue_a_standby_on_another_machine_gets_what_left_after_it_opened() {
+    assert_eq!(outcome_after_a_takeover_on(1), Outcome::Acknowledged);
+    assert_eq!(outcome_after_a_takeover_on(2), Outcome::Acknowledged, "needlessly unknown");
+}

@@ -99,6 +99,31 @@ fn an_answer_just_before_a_reset_is_read_and_then_comes_the_reset() {
     }
 }
 
+/// A server writes and resets. Its client stops reading until it is reset too, or for `pause`.
+fn bytes_lost_by_a_reader_that_stops(pause: Duration) -> usize {
+    let lab = Lab::up(SMALL);
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
+    let ([mut client, mut served], body) = (connection(&listening, &server), noise(500_000));
+    served.write_all(&body).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    abort(served);
+    let (began, mut read) = (Instant::now(), Vec::new());
+    while began.elapsed() < pause && client.take_error().unwrap().is_none() {
+        thread::sleep(Duration::from_millis(50));
+    }
+    _ = client.read_to_end(&mut read);
+    body.len() - read.len()
+}
+
+/// What is left of CLI-24.
+#[test]
+#[should_panic(expected = "lost before the reset")]
+fn known_issue_a_reader_that_has_stopped_gets_all_that_came_before_a_reset() {
+    let lost = bytes_lost_by_a_reader_that_stops(Duration::from_secs(15));
+    assert_eq!(lost, 0, "bytes were lost before the reset");
+}
+
 #[test]
 fn a_slow_reader_gets_all_that_was_written_before_the_writer_left() {
     let lab = Lab::up(SMALL);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessa_endpoint::directory::Lookup;
+use tessa_endpoint::directory::{Lookup, RouteId};
 use tessa_path::set::Standing;
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
@@ -62,6 +62,22 @@ impl Starved {
         self.world.replicas().for_each(|node| self.world.end(Fault::Pause(node)));
     }
 
+    /// Gives each host a route to every member.
+    fn want_all(&mut self) -> Vec<(NodeId, RouteId)> {
+        self.run(1, 0..1);
+        let (members, mut routes) = (self.members(), Vec::new());
+        for &host in &self.hosts {
+            let (directory, now) = self.world.directory(host);
+            let want = |&dst| (host, directory.want(dst, &Default::default(), now));
+            routes.extend(members.iter().map(want));
+        }
+        routes
+    }
+
+    fn paths(&mut self, routes: &[(NodeId, RouteId)]) -> Vec<usize> {
+        routes.iter().map(|&(host, it)| self.world.directory(host).0.paths(it).len()).collect()
+    }
+
     /// The core segments that speakers hold under present keys.
     fn good(&self) -> usize {
         let speakers = self.members().into_iter().map(|it| self.world.replicas_of(it).start);
@@ -97,20 +113,8 @@ fn the_refill_yields_on_a_starved_machine_and_ends_after_it() {
 #[should_panic = "routes have no path"]
 fn kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine() {
     let mut net = Starved::new();
-    net.run(1, 0..1);
-    let mut routes = Vec::new();
-    for (&host, dst) in
-        net.hosts.iter().flat_map(|it| std::iter::repeat(it).zip(net.members())).collect::<Vec<_>>()
-    {
-        let (directory, now) = net.world.directory(host);
-        routes.push((host, directory.want(dst, &Default::default(), now)));
-    }
-    let without = |net: &mut Starved| {
-        routes
-            .iter()
-            .filter(|(host, it)| net.world.directory(*host).0.paths(*it).is_empty())
-            .count()
-    };
+    let routes = net.want_all();
+    let without = |net: &mut Starved| net.paths(&routes).iter().filter(|&&it| it == 0).count();
     net.run(5, 0..1);
     assert_eq!(without(&mut net), 0);
     net.world.roll_over(1, true);
@@ -119,6 +123,20 @@ fn kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine() {
     net.run(10, 0..1);
     assert_eq!(without(&mut net), 0);
     assert_eq!(stranded, 0, "routes have no path");
+}
+
+#[test]
+#[should_panic = "routes are short of paths"]
+fn kn_7_routes_have_their_20_paths_again_22_s_after_new_keys_on_a_starved_machine() {
+    let mut net = Starved::new();
+    let routes = net.want_all();
+    net.run(20, 0..1);
+    let before = net.paths(&routes);
+    net.world.roll_over(1, true);
+    net.run(22, 50..200);
+    let after = net.paths(&routes);
+    let short = before.iter().zip(after).filter(|&(&had, has)| had >= 20 && has < 20).count();
+    assert_eq!(short, 0, "routes are short of paths");
 }
 
 #[test]

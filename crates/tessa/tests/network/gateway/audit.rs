@@ -1,6 +1,7 @@
 //! The audit file.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -77,6 +78,42 @@ fn each_message_has_one_line_at_each_end_even_after_a_crash() {
     assert!(came_by[0] == ALICE && came_by.iter().all(|it| used.contains(it)), "{sent} {received}");
     let paths = sent["paths"].as_array().unwrap();
     assert!(paths.len() >= 2 && paths[0].as_str().unwrap().contains(BOB), "{sent}");
+}
+
+/// A power cut kills the gateway, and empties `/dev/shm`.
+fn senders_line_after_a_power_cut() -> Value {
+    let lab = Lab::up(SMALL);
+    let application = Application::start("127.0.0.1:0", |_| {
+        thread::sleep(Duration::from_secs(20));
+        200
+    });
+    let file = lab.scratch("sent.jsonl");
+    let audit = ["--audit", file.to_str().unwrap()];
+    let ((_bob, to), mut alice) =
+        (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &audit));
+    thread::scope(|scope| {
+        scope.spawn(|| alice.try_post(&to, &[], b"hang").unwrap_err());
+        eventually(10, "it arrives", || !application.texts().is_empty());
+        alice.process.signal(Signal::SIGKILL);
+    });
+    alice.process.finish();
+    let folder = fs::metadata(file.parent().unwrap()).unwrap();
+    let own = format!("tessa-audit-{}-{}-", folder.dev(), folder.ino());
+    for entry in fs::read_dir("/dev/shm").unwrap().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(&own) {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let _restarted = Gateway::start(&lab, ALICE, &audit);
+    records(&file).remove(0)
+}
+
+/// What is left of KN-18.
+#[test]
+#[should_panic(expected = "no networks")]
+fn known_issue_a_senders_line_has_its_networks_after_a_power_cut() {
+    let line = senders_line_after_a_power_cut();
+    assert!(line["networks"].is_array(), "no networks in {line}");
 }
 
 #[test]
