@@ -6,13 +6,13 @@ queue. So a host that starts meanwhile gets no paths. In the control the closed 
 """
 
 import os
-import resource
 import select
 import socket
 import struct
 import time
 
-from harness import CONTROL, Network, fault, held, isd_as_number, say, sh, varint, wait_for_paths
+from greedy import with_a_greedy_machine
+from harness import CONTROL, fault, held, isd_as_number, say, varint
 
 CONNECTIONS, QUESTIONS = 2000, 600
 
@@ -60,16 +60,7 @@ def flood():
                     connect()
 
 
-resource.setrlimit(resource.RLIMIT_NOFILE, (20000, 20000))
-network = Network()
-core = network.member("K", core=True, replicas=1)
-a, b = network.member("A", replicas=1), network.member("B", replicas=1)
-network.link(core, a)
-network.link(core, b)
-network.start()
-wait_for_paths(a, b)
-greedy = f"10.{a.number}.0.101"
-sh(f"ip addr add {greedy}/24 dev lan{a.number}")
+a, b, greedy = with_a_greedy_machine()
 if not os.fork():
     flood()
 time.sleep(15)

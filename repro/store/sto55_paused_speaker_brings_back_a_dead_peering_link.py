@@ -7,17 +7,10 @@ served, with the link and without the partial mark. The control pauses a standby
 
 import time
 
-from harness import ANY_CORE, CONTROL, Network, fault, held, unsure, wait_for, wait_for_paths
+from dead_peering import below_a_dead_peering_link
+from harness import ANY_CORE, CONTROL, fault, held, unsure
 
-net = Network()
-core, a = net.member("K", core=True, replicas=1), net.member("A", replicas=1)
-b, below = net.member("B", replicas=1), net.member("C")
-net.link(core, a), net.link(core, b), net.link(a, below)
-peering = net.link(a, b, "peer")
-net.start()
-wait_for_paths(below, b, 2)
-peering.cut()
-wait_for(lambda: peering.number in b.replicas[0].status()["links_down"], 5, "the signed link state")
+below, b, peering = below_a_dead_peering_link()
 
 for _ in range(3):
     time.sleep(11)

@@ -6,7 +6,6 @@ The control holds 8,000, and itself closes and opens again 1,000 a second.
 """
 
 import os
-import resource
 import select
 import socket
 import struct
@@ -14,7 +13,8 @@ import time
 from itertools import count
 from pathlib import Path
 
-from harness import CONTROL, Network, fault, held, say, sh, wait_for_paths
+from greedy import with_a_greedy_machine
+from harness import CONTROL, fault, held, say
 
 CONNECTIONS = 8_000 if CONTROL else 10_000
 # A lookup message with one question, for the up segments.
@@ -60,16 +60,8 @@ def processor_seconds():
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
-resource.setrlimit(resource.RLIMIT_NOFILE, (20000, 20000))
-network = Network()
-core = network.member("K", core=True, replicas=1)
-a, b = network.member("A", replicas=1), network.member("B", replicas=1)
-network.link(core, a)
-network.link(core, b)
-network.start()
-wait_for_paths(a, b)
-address, replica, greedy = b.receive(), a.replicas[0], f"10.{a.number}.0.101"
-sh(f"ip addr add {greedy}/24 dev lan{a.number}")
+a, b, greedy = with_a_greedy_machine()
+address, replica = b.receive(), a.replicas[0]
 if not os.fork():
     hold()
 time.sleep(15)

@@ -8,19 +8,14 @@ the bank, and the new chain may outrun it. Control: the bank stays enrolled.
 import shutil
 import time
 
-from harness import CONTROL, Network, pki, replace_root, run, tell, verdict
+from clearing import house_bank_and_shop
+from harness import CONTROL, pki, replace_root, run, tell, verdict
 
 from rig.timing import Later
 
 
 def main() -> None:
-    net = Network()
-    house = net.add("house", "7-ff00:0:1", core=True)
-    bank, shop = net.add("bank", "7-ff00:0:10"), net.add("shop", "7-ff00:0:11")
-    net.link(house, "child", bank)
-    net.link(house, "child", shop)
-    trc = net.found(house)
-    net.start()
+    house, bank, shop, trc = house_bank_and_shop()
     till, stolen, honest = shop.host("till").recv(), bank.host("stolen").gateway(), bank.host("honest").gateway()
     stolen.must_pay(till)
 
@@ -40,7 +35,7 @@ def main() -> None:
     time.sleep(3)
     tell("host revoke stolen.pub --net bank")
     time.sleep(6)
-    lacking = [it.name for it in net.members if not it.status()["revoked_keys"]]
+    lacking = [it.name for it in (house, bank, shop) if not it.status()["revoked_keys"]]
     paid = []
 
     def keep_paying() -> None:

@@ -6,24 +6,19 @@ drops them at once, and payments wait for the replica. Control: the keys are ret
 
 import time
 
-from harness import CONTROL, Network, ceremony, note, pki, run, tell, verdict
+from clearing import house_bank_and_shop
+from harness import CONTROL, ceremony, note, pki, run, tell, verdict
 
 GRACE = 8
 PAUSED = (GRACE - 5, GRACE + 3.5)
 
 
 def main():
-    net = Network()
-    house = net.add("house", "7-ff00:0:1", core=True)
-    bank, shop = net.add("bank", "7-ff00:0:10"), net.add("shop", "7-ff00:0:20")
-    net.link(house, "child", bank)
-    net.link(house, "child", shop)
-    first = net.found(house)
-    net.start()
+    house, bank, shop, first = house_bank_and_shop()
     payer, till = bank.host("payer").gateway(), shop.host("till").recv()
     payer.must_pay(till)
     time.sleep(6)
-    for member in net.members:
+    for member in house, bank, shop:
         member.reload("--next")
 
     def retire():
