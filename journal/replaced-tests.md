@@ -41,8 +41,6 @@ No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 | The scripts of FO-20, FO-21, MSG-19, OP-35 and STO-29 | Deleted with their fixes | Each has a Rust test. That of OP-35 runs the runbook itself |
 | The scripts of AS-1, RT-6, STO-15, TR-20 | Their set-up: more payments until a sync fails, drops counted as arrivals, the new frame, a copied record | Their verdicts are as they were |
 
-`audit/` has not changed.
-
 ## The checker (KN-20)
 
 - The two expected failures `kn_20_…` gave way to tests of the history's new lines, `reply` and `paths`, which must pass.
@@ -60,8 +58,6 @@ An independent model reader checked these.
 
 - Two tests in `notices.rs` expected resends for each of three false notices, which was the fault of KN-19. They expect them for the first alone.
 - `more_paths_are_asked_for_only_when_none_works` allows 6 requests, where it allowed 7.
-- Not yet read by another: the two expected failures of `Tangle` have new seeds, and their old ones are among the hard seeds. A stalled application in `tests/sessions` now lets no timer run either,
-  since a turn would [send its messages back](bugs/fo-2-slow-application.md); no assertion changed.
 - `Crowd` seeds 3000227, 4000878 and 4000694 were expected failures for a while, and [must pass again](bugs/kn-1-8-9-several-faults.md).
 
 ## The audit's history, and the lab's last excuses
@@ -83,3 +79,39 @@ as invisible, may fit better. A loss is neither shown nor ruled out.
 **Still wide, as before.** In the audit, a withdrawal excuses its route for good, whatever the version. On two shelves of that repeat, 38 of 434 live routes had been saved again and were not judged.
 
 Both were narrowed afterwards: the history names the revoked key, and in the audit a withdrawal covers no later save.
+
+## The last changes
+
+An independent model reader, who wrote none of them, read these.
+
+| Change | Verdict |
+| --- | --- |
+| The checker's excuse for a revoked key | It now covers only segments which that key signed, from the revocation on. 93bb1d1 had no such excuse, so it stays **weaker** by that much, as promise 2 does. 0.2 dropped such segments too |
+| The audit's withdrawals | Stricter: it excuses a subset of what it did at 93bb1d1. A version that is saved within 5 s of a withdrawal is still excused |
+| New seeds for the expected failures of `Tangle` | Stricter: every earlier seed must now pass, and the limit over 800 seeds is that of 93bb1d1. Each such test stops at its first broken seed |
+| FO-34's script became a Rust test | Its limits are as strict, in the simulator. **Weaker** on real processes, where the script missed its 2% in one run of 14 and CI no longer plays it. `known_issue_past_capacity_no_outcome_is_unknown` has the promise itself |
+| A stalled application in `tests/sessions` let no timer run | Was weaker: the random runs no longer met messages that are sent back during a stall. **Restored:** its three users play both kinds of stall, and pass |
+| `heap.rs` | Stricter on memory, since 32 MiB more must be gone. It no longer asks that buffers are kept for 5 s, which nothing promises |
+| The tests of TR-38 and TR-40 | Were weaker: no test had a long-held ban whose lift and chain come together. **Restored,** and it passes. Both deleted scripts still hold |
+| `no_path.rs` became `stuck_beacons.rs` | Was weaker twice: the outward route's first 5 s went unwatched, and a link came up 5 s after its core's pause instead of at once. **Restored** beside the new forms, and both pass |
+| `peering.rs`, 1 s became 5 s | **Weaker,** by STO-55's 4 s of busy. The strict form is back as `the_last_segment_is_served_within_a_second…`, and is expected to fail |
+
+### What the documents promise less than in 0.2
+
+| Page | Then | Now |
+| --- | --- | --- |
+| Promise 2 | Three kinds of revocation | A revoked key is a fourth |
+| Promise 4 | The ladder's bounds held for every flow, with one more step after false timeouts | A quiet flow's knock adds one or two round trips, and a swamped host takes two steps |
+| Promise 4 | A revoked link's return took "a running replica" | It takes one at each end that listed it, and a way from there to the sender or receiver |
+| Promise 5 | Busy within 1 s | 1.3 s for a whole set, which the protocol's page already said |
+| Promise 5 | One core's empty answer was never final | It can be, for segments that are registered with it alone. Its useless segments no longer can |
+| endpoint.md | `close` left no unknown, in about 0.5 s | Not for what the application took and left unanswered, nor on long paths if all goodbyes are lost. It takes up to 4.5 s |
+| endpoint.md | After a crash, only what left before the successor opened was unknown | Also what left up to a one-way delay later, after a forgotten session, or before a standby on another machine was heard of |
+| gateway.md | With no reply, asking was safe 2 s after the timeout | 2 s after `deadline`, or after the timeout counted from the request's arrival |
+| gateway.md | The timeout ran from the arrival | From the earliest possible arrival, after a stall or in a long pipeline |
+| gateway.md | 2xx meant acknowledged, and a silent instance was tried again | The application must also take the whole body, and be reached in half of the time left. The second try needs 0.5 s |
+| gateway.md | No byte was written after `Tessa-Deadline` | The kernel may still send what was written, and a hypervisor must count its stops |
+| gateway.md | One line for each message and refusal, and no unknown at a planned stop | Lines can repeat or be missing, as in the known issues. Unreadable heads get one line a second. A request that crosses an idle connection's close has no reply |
+| gateway.md | Any `Sec-Fetch-Site` was refused | `none` is served |
+
+Most of these say what 0.2 did without saying so. The knock, the swamped host's step, the longer `close`, the standby and the earliest arrival are costs of fixes.

@@ -12,3 +12,4 @@
 - **Limit.** A reader on another machine that frees no window in 40 s sends the same packets as one that has stopped, which
   must get its reset (CLI-15). It too gets a reset, never an orderly end.
 - **Test.** The scripts cli24a and cli24b, and `each_byte_that_a_local_peer_reads_is_seen`.
+  `known_issue_a_reader_that_has_stopped_gets_all_that_came_before_a_reset` is expected to fail.

@@ -14,3 +14,4 @@
 - **Left.** Shares are far from equal. Over eight seeds the worst has a fifth to a third of the mean, at times a tenth, and the best twice.
   Additive growth, a gentler fall and remembering the queue from round to round each moved that by less than the seeds do, and were not kept.
 - **Test.** `every_sender_has_a_share_of_a_full_line`.
+  `known_issue_no_sender_has_half_of_anothers_share_of_a_full_line` is expected to fail.

@@ -85,4 +85,4 @@ messages to the directory. Naming those of lost probes too was not tried.
 
 - **Tests:** `no_message_is_late_among_three_dead_routers`, `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`,
   `a_route_that_is_left_with_one_core_link_soon_has_another`, `no_flow_returns_to_one_of_three_dead_routers`, `hard_seeds_keep_the_promises`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
-  `three_dead_routers_never_cost_more_than_the_ladders_bound`.
+  `three_dead_routers_never_cost_more_than_the_ladders_bound`, `a_hostile_link_is_left_in_time_while_all_links_lose_a_little`.

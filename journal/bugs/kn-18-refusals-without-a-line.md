@@ -16,4 +16,4 @@
   The receiver's line has the networks that brought the message.
 - **Test.** `one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for`,
   `each_message_has_one_line_at_each_end_even_after_a_crash` (which asked for null before), `a_line_gets_all_of_its_paths_or_none`.
-  `known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full` is expected to fail.
+  `known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full` and `known_issue_a_senders_line_has_its_networks_after_a_power_cut` are expected to fail.

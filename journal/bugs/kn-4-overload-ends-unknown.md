@@ -33,6 +33,7 @@ One run each on 32 cores, on different machines:
   55% of its capacity since [FO-34](fo-34-few-flows-behind-a-deep-queue.md), and still leave 12% unknown in the first 10 s.
 - **Tests.** `a_swamped_host_sends_little_into_a_deep_queue_and_little_on_detours`, `the_probes_of_very_many_silent_peers_do_not_keep_a_queue_full`,
   `sparse_flows_through_a_deep_queue_are_told_not_sent`. The last also with `very_many_`.
+  `known_issue_past_capacity_no_outcome_is_unknown` is expected to fail.
 
 ## Late replies
 

@@ -14,3 +14,4 @@
 - **Test.** `a_standby_does_not_speak_for_a_time_in_which_the_active_host_answered`,
   `a_standby_does_not_speak_for_the_time_before_it_had_the_address`. The scripts msg16a and msg16b show
   that a real host notices the missing address, and names its machine.
+  `known_issue_a_standby_on_another_machine_gets_what_left_after_it_opened` shows the cost, and is expected to fail.

@@ -108,7 +108,7 @@ fn few_flows_behind_a_deep_queue_are_told_not_sent() {
     }
 }
 
-/// What is left of KN-4, and the small form of KN-6.
+/// What is left of KN-4.
 #[test]
 #[should_panic(expected = "unknown past capacity")]
 fn known_issue_past_capacity_no_outcome_is_unknown() {
