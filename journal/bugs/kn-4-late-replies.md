@@ -13,14 +13,17 @@
 - **Fix.** The daemon looks at the deadlines between any two steps, and sends what is due at once. A turn that has replies puts its checks off to the next.
   A question has 200 ms at least. Answers go before busy.
 - **Wrong guesses.** A timer, parked questions and the wait for a second core had no part in it.
-- **Undone.** A margin of ten times the longest recent wait ended the late replies of a start: `peak-cut.yaml --rate 500000`, `flood.yaml` and
+- **Undone at first.** A margin of ten times the longest recent wait ended the late replies of a start: `peak-cut.yaml --rate 500000`, `flood.yaml` and
   `transit-stampede.yaml` kept every promise, one run each. But it stopped payments ([STO-65, STO-67](sto-65-67-busy-too-soon.md)), and doubled the busy replies in new keys.
-- **Test.** `a_reply_does_not_wait_for_the_end_of_a_long_turn`.
-- **Still open.** One wait for a processor that is longer than the margin makes a reply late. Both tests named `kn_4_a_replica_` are expected to fail.
-  The wider margin could return if a retry kept the age of its first try, both for a partial answer and for freshness.
+  It is back now that a retry goes on from its first try.
+- **Failed attempt.** Always leaving 0.5 s passes the open test below. But a sound lookup in another domain takes 0.5 to 0.7 s, so most were told busy
+  once, and `a_host_keeps_its_paths_through_four_lifetimes_with_few_lookups` failed with 27 lookups for 19.
+- **Tests.** `a_reply_does_not_wait_for_the_end_of_a_long_turn`, `a_replica_that_has_just_been_run_late_says_busy_early`.
+- **Still open.** A wait for a processor that comes with no warning and is longer than the margin makes a reply late.
+  `kn_4_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second` is expected to fail.
 
 | Late replies, one run each | In the start | In new keys |
 | --- | --- | --- |
 | 96 networks on 6 cores: before; with the wider margin | 13; 0 | 6; 1 |
-| `rollover.yaml`: as it is; with the wider margin, twice | 6; 0 and 0 | 3; 1 and 0 |
+| `rollover.yaml`: without the wider margin; with it, twice | 6; 0 and 0 | 3; 1 and 0 |
 | `transit-rollover.yaml`: the same | 36; 0 and 0 | 74; 51 and 25 |

@@ -4,7 +4,10 @@
 - **Showed as** fresh lookups from a distant core that were never answered (STO-65), and as new hosts without paths while one core lacked its majority (STO-67).
   Both took only a replica that paused for 60 to 200 ms now and then.
 - **Cause.** After any such wait, busy was said so soon that no question got old enough for a partial answer, or for a distant source's. Each retry starts at zero.
-- **Fix.** That wider margin is undone.
-- **Cost.** A full-size start has late replies again.
-- **Tests.** `repro/store/sto65`, `repro/store/sto67`.
-- **Left.** By reading, a replica that is run over 100 ms late again and again still says busy before a partial answer is due. The tester saw the release fail in that way too.
+- **Fix.** A set remembers for 2 s that it has said busy, and takes the next question for a retry. A source's 0.7 s count over all tries, and a part in doubt
+  or a round with a majority that was read for one try serves the next. The age that a question accepts is never stretched, and answers now count the round's age too.
+- **Not chosen.** Letting a fresh question take what was read for an earlier one. A server cannot tell a gRPC retry from a new call, and that call may follow a save.
+  Such questions keep the narrow margin instead, as do those around suspects, and retries for a whole shelf.
+- **Cost.** While a source gives no answer, a new question for a set that has just said busy is answered in part at once.
+- **Tests.** `a_replica_that_keeps_stalling_still_answers_in_part`, `a_replica_that_keeps_stalling_still_gives_fresh_answers_from_afar`, `repro/store/sto65`, `repro/store/sto67`.
+- **Left.** By reading, a fresh question for a whole set stays busy while its replica keeps being run so late that three such waits and the source's round trip exceed 1.2 s.

@@ -10,12 +10,17 @@ use tessa_proto::tessa::lookup::{Interface, Question};
 use tessa_rpc::Peer;
 use tessa_wire::{IfId, IsdAs};
 
+use super::entry::JUST_READ;
+
 /// Questions that one client may have open. Past it, the client is told "busy".
 const PER_CLIENT: usize = 2_048;
 
 /// Past this many open questions, a client may only have its part of its machine's equal share. So at
 /// most a few times as many are ever open, at about 100 bytes each, and 1 KiB for what they avoid.
 const CROWDED: usize = 8_192;
+
+/// A client that is told "busy" is back within this time.
+pub(super) const RETRY_WITHIN: Duration = Duration::from_secs(2);
 
 /// A question that was let in.
 #[derive(Debug)]
@@ -36,6 +41,8 @@ pub(super) struct Request {
     pub confirm: bool,
     pub max_age: Duration,
     pub arrived: Mono,
+    /// If it may be a retry: when the first of the questions came that its set has just told "busy".
+    pub first_try: Option<Mono>,
 }
 
 impl Request {
@@ -56,7 +63,15 @@ impl Request {
             confirm: question.confirm,
             max_age: Duration::from_millis(question.max_age_ms.into()),
             arrived,
+            first_try: None,
         })
+    }
+
+    /// Whether what was read `then` is for this request: just before it came, or for an earlier try.
+    /// The age that it accepts is another matter.
+    pub fn follows(&self, then: Mono) -> bool {
+        let is_for_a_try = self.first_try.is_some_and(|first| first <= then);
+        self.arrived - then <= if is_for_a_try { RETRY_WITHIN } else { JUST_READ }
     }
 
     /// From when its deadline runs.

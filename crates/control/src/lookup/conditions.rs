@@ -6,7 +6,6 @@ use tessa_clock::Mono;
 use tessa_path::set::Breadth;
 
 use super::admission::Request;
-use super::entry::JUST_READ;
 
 /// How long after a replica's start news of the whole network may still be on its way.
 const START_UP: Duration = Duration::from_secs(60);
@@ -63,8 +62,9 @@ impl Conditions {
     /// Whether a replica was missing from a round with a majority that is recent enough for this
     /// request; `None` if there has been none.
     pub fn synced_for(&self, request: &Request) -> Option<bool> {
+        let (began, is_short) = self.synced?;
         let is_whole = request.name.breadth == Breadth::All;
-        let slack = if is_whole { Duration::ZERO } else { request.max_age.min(JUST_READ) };
-        self.synced.filter(|(began, _)| *began + slack >= request.arrived).map(|(_, short)| short)
+        let max_age = if is_whole { Duration::ZERO } else { request.max_age };
+        (request.arrived - began <= max_age && request.follows(began)).then_some(is_short)
     }
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Breadth, SetName};
+use tessa_path::set::Breadth;
 use tessa_proto::tessa::lookup::Cause;
 
 use super::admission::Request;
+use super::conditions::Conditions;
 use super::replies::busy;
 use super::{Lookup, TICK, readiness, sources};
 use crate::context::Cx;
@@ -20,10 +21,17 @@ pub(super) const DEADLINE: Duration = Duration::from_millis(1_000);
 /// silent core. It may have to be read anew for each try.
 const DEADLINE_FOR_ALL: Duration = Duration::from_millis(1_300);
 
-/// "Busy" is said at the last tick that leaves this much of each deadline for a late turn, or three
-/// times as much as turns have lately been late.
+/// "Busy" is said at the last tick that leaves this much of each deadline for a late turn.
 const MARGIN: Duration = Duration::from_millis(200);
 const MARGIN_FOR_ALL: Duration = Duration::from_millis(100);
+
+/// A machine that fills up makes a process wait ten times as long as it has just done, so that much is
+/// left too. The retry goes on where the question left off.
+const WAITS_LEFT: u32 = 10;
+
+/// A question whose retry [starts anew](starts_anew) needs all the time that can be spared. It
+/// leaves only so many times as much as turns keep being late.
+const FEWEST_WAITS_LEFT: u32 = 3;
 
 /// A question is always given the time that a source nearby takes.
 const LEAST_TIME: Duration = Duration::from_millis(200);
@@ -48,19 +56,23 @@ impl Lookup {
     pub(super) fn say_busy(&mut self, cx: &Cx, late: Duration) {
         let (now, readiness) = (cx.now.mono, readiness(cx));
         self.looked_at = now;
-        let late = late.max(cx.work.strain(now));
+        let (usual, longest) = (cx.work.strain(now), cx.work.longest_wait(now));
         let expected = self.conditions.expected_lateness(now);
-        let wait_for = |name: SetName| {
-            let (deadline, margin) = match name.breadth {
-                Breadth::All if !name.local => (DEADLINE_FOR_ALL, MARGIN_FOR_ALL),
+        let wait_for = |request: &Request| {
+            let for_waits = match starts_anew(cx, request, &self.conditions) {
+                true => FEWEST_WAITS_LEFT * late.max(usual),
+                false => WAITS_LEFT * late.max(longest),
+            };
+            let (deadline, margin) = match request.name.breadth {
+                Breadth::All if !request.name.local => (DEADLINE_FOR_ALL, MARGIN_FOR_ALL),
                 _ => (DEADLINE, MARGIN.max(3 * expected)),
             };
             match readiness {
                 Freshness::Stale => Duration::ZERO,
-                _ => deadline.saturating_sub(TICK + margin.max(3 * late)).max(LEAST_TIME),
+                _ => deadline.saturating_sub(TICK + margin.max(for_waits)).max(LEAST_TIME),
             }
         };
-        let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it.name) <= now);
+        let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it) <= now);
         let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
         // A replica that has no round with a majority to show is cut off from its siblings.
         let unsynced = self.syncs.front().is_some_and(|(_, began)| now - *began >= DEADLINE / 2);
@@ -68,9 +80,9 @@ impl Lookup {
             let Some(entry) = self.cache.get(name) else { return false };
             let stale = unsynced && sources::uses_shelf(cx, name);
             let cause = if stale { Cause::Stale } else { Cause::Fetching };
-            let wait = wait_for(name);
-            let is_late = |it: &mut Request| wait.is_zero() || it.owed_from() + wait <= now;
-            overdue.extend(entry.waiting.extract_if(.., is_late).map(|request| (request, cause)));
+            let is_late =
+                |it: &Request| wait_for(it).is_zero() || it.owed_from() + wait_for(it) <= now;
+            overdue.extend(entry.turn_away(now, is_late).into_iter().map(|it| (it, cause)));
             !entry.waiting.is_empty()
         });
         for (request, cause) in overdue {
@@ -84,4 +96,18 @@ impl Lookup {
             self.replies.push(request.client, request.id, busy(cause));
         }
     }
+}
+
+/// Whether the next try would gain nothing from this one. Hosts and replicas add the time since their
+/// first try to the age that they accept, but not for a way round suspects, nor for a whole set that must
+/// be fresh. And each try for a whole shelf has its own round with a majority.
+fn starts_anew(cx: &Cx, request: &Request, conditions: &Conditions) -> bool {
+    let lacks_a_round_again = || {
+        request.first_try.is_some()
+            && sources::uses_shelf(cx, request.name)
+            && conditions.synced_for(request).is_none()
+    };
+    !request.avoid.is_empty()
+        || request.name.breadth == Breadth::All
+            && (request.max_age.is_zero() || lacks_a_round_again())
 }

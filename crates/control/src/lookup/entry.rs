@@ -10,7 +10,7 @@ use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
-use super::admission::Request;
+use super::admission::{RETRY_WITHIN, Request};
 use super::conditions::{Conditions, DETOURS_WITHIN};
 use super::part::Part;
 use super::sources::{self, Source};
@@ -32,12 +32,11 @@ const RECHECK_AFTER: Duration = Duration::from_secs(30);
 const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 
 /// A part that is in doubt, and not watched, serves only the requests that arrive before it does or
-/// this soon after, as those do that were told "busy" while it was on its way. So does a round with a
-/// majority, from its start, for sets that do not claim to be whole.
+/// this soon after, and the retries of those that it was read for. So does a round with a majority,
+/// from its start, for sets that do not claim to be whole.
 pub(super) const JUST_READ: Duration = Duration::from_millis(300);
 
-/// After this long, which is when "busy" is due, a request is answered with the parts that there
-/// are, marked partial.
+/// This long after its first try, a request is answered with the parts that there are, marked partial.
 pub(super) const PARTIAL_AFTER: Duration = Duration::from_millis(700);
 
 /// How long a set is held back when one of its links has just lost its fresh report.
@@ -62,10 +61,28 @@ pub(super) struct Entry {
     /// The cores that are asked beside any core, and until when an answer is to be confirmed.
     also: Vec<IsdAs>,
     confirms_until: Mono,
+    /// When the first came of the requests that were told "busy" in a row, and when the last was told.
+    turned_away: Option<(Mono, Mono)>,
     pub used: Mono,
 }
 
 impl Entry {
+    /// [`Request::first_try`] of one that comes `now`. Retries are told by their set, since a client
+    /// may come back on another connection.
+    pub fn first_try(&self, now: Mono) -> Option<Mono> {
+        self.turned_away.filter(|(_, told)| now - *told <= RETRY_WITHIN).map(|(first, _)| first)
+    }
+
+    /// Takes the requests that are to be told "busy".
+    pub fn turn_away(&mut self, now: Mono, is_late: impl Fn(&Request) -> bool) -> Vec<Request> {
+        let late = Vec::from_iter(self.waiting.extract_if(.., |it| is_late(it)));
+        let first = late.iter().map(|it| it.first_try.unwrap_or(it.owed_from())).min();
+        if let Some(first) = first {
+            self.turned_away = Some((self.first_try(now).map_or(first, |it| it.min(first)), now));
+        }
+        late
+    }
+
     /// Asks for the parts that the waiting requests need, and answers those that can be.
     pub fn advance(
         &mut self,
@@ -103,7 +120,7 @@ impl Entry {
                 request.is_parked = true;
                 return true;
             }
-            reply(request, self.answer(cx, request, gaps, upstreams));
+            reply(request, self.answer(cx, request, gaps, conditions, upstreams));
             false
         });
         self.waiting = waiting;
@@ -132,7 +149,7 @@ impl Entry {
     ) {
         let Some(part) = self.parts.get_mut(&source) else { return };
         (part.open[usize::from(ask.park.is_some())], part.hedges) = (None, 0);
-        part.has_failed = false;
+        (part.has_failed, part.asked_since) = (false, None);
         let was_unconfirmed = std::mem::take(&mut part.unconfirmed);
         // One core's word that there is nothing is not enough.
         self.gathers |= matches!(source, Source::Gatherer(_))
@@ -252,6 +269,7 @@ impl Entry {
             };
             part.hedges += u8::from(!park && part.open[0] == Some(need));
             part.asked_of = upstreams.ask(cx, (name, source), part.not_at, ask);
+            part.asked_since = part.asked_since.or((!park).then_some(now));
             part.unreachable = part.asked_of.is_none() && !park;
             part.open[usize::from(park)] = part.asked_of.map(|_| need);
         }
@@ -333,6 +351,8 @@ impl Entry {
         for (&source, part) in &self.parts {
             gaps |= part.fetched.as_ref().map(|fetched| fetched.gaps).unwrap_or_default();
             if !self.serves(cx, part, request, conditions) {
+                let asked = request.first_try.zip(part.asked_since).map(|(a, b)| a.max(b));
+                let overdue = overdue || asked.is_some_and(|at| cx.now.mono - at >= PARTIAL_AFTER);
                 let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);
                 if !(part.unreachable || can_do_without && hopeless || part.unconfirmed && overdue)
                 {
@@ -344,8 +364,9 @@ impl Entry {
         gaps.truncated |= sources::are_near(cx, request.name) && upstreams.near.leaves_some_out();
         gaps.truncated |= cx.can_keep_more && matches!(request.name.kind, SetKind::Core(_));
         let then = if request.is_parked { cx.now.mono } else { request.arrived };
-        gaps.detouring |= then - self.age_at(then) < conditions.calm_from(gaps.reduced)
-            || gaps.reduced && self.view.lapsed;
+        let read_at = then - self.age_at(cx, request, conditions, then);
+        gaps.detouring |=
+            read_at < conditions.calm_from(gaps.reduced) || gaps.reduced && self.view.lapsed;
         gaps.partial |= self.view.owed && !(gaps.reduced && self.view.set.segments().is_empty());
         Some(gaps)
     }
@@ -362,12 +383,14 @@ impl Entry {
             && max_age(request) < MAX_AGE;
         let doubtful = empty || restorable || part.is_doubtful() || self.view.expired;
         part.age_at(request.arrived) <= max_age(request)
-            && (!doubtful || part.is_watched() || request.arrived - part.received <= JUST_READ)
+            && (!doubtful || part.is_watched() || request.follows(part.received))
     }
 
-    /// That of the oldest part.
-    fn age_at(&self, then: Mono) -> Duration {
-        self.parts.values().map(|part| part.age_at(then)).max().unwrap_or_default()
+    /// That of the oldest part, or of the round with a majority that the request rests on.
+    fn age_at(&self, cx: &Cx, request: &Request, conditions: &Conditions, then: Mono) -> Duration {
+        let round = conditions.synced.filter(|_| sources::uses_shelf(cx, request.name));
+        let round = round.map(|(began, _)| request.arrived - began);
+        self.parts.values().map(|part| part.age_at(then)).chain(round).max().unwrap_or_default()
     }
 
     fn answer(
@@ -375,6 +398,7 @@ impl Entry {
         cx: &Cx,
         request: &Request,
         mut gaps: Gaps,
+        conditions: &Conditions,
         upstreams: &Upstreams,
     ) -> Segments {
         let mut set = self.view.set.clone();
@@ -394,7 +418,7 @@ impl Entry {
             unchanged,
             gaps: gaps.bits(),
             parked_ms: millis(then - request.arrived),
-            age_ms: millis(self.age_at(then)),
+            age_ms: millis(self.age_at(cx, request, conditions, then)),
             silent: self.view.silent.iter().filter(|_| is_host).map(|it| it.0).collect(),
             held_up: self.view.held_up || self.parts.values().any(|it| it.is_held_up(cx.now.mono)),
         }

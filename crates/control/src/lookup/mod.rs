@@ -142,11 +142,12 @@ impl Lookup {
     }
 
     fn admit(&mut self, cx: &mut Cx, sender: Sender, question: &Question) -> Result<(), Outcome> {
-        let request = Request::of(sender.peer, question, cx.now.mono)
+        let mut request = Request::of(sender.peer, question, cx.now.mono)
             .map_err(|bad| Outcome::Refused(bad.to_string()))?;
         if let Some(reason) = refusal(cx, sender, request.name) {
             return Err(Outcome::Refused(reason.to_owned()));
         }
+        request.first_try = self.cache.get(request.name).and_then(|it| it.first_try(cx.now.mono));
         wish(cx, sender, &request);
         cx.links.want();
         if readiness(cx) == Freshness::Stale {
@@ -322,7 +323,9 @@ impl Lookup {
     /// A partial answer is better than "busy".
     fn answer_in_part(&mut self, cx: &mut Cx) {
         let now = cx.now.mono;
-        let is_due = |it: &Request| !it.is_parked && it.arrived + entry::PARTIAL_AFTER <= now;
+        let is_due = |it: &Request| {
+            !it.is_parked && it.first_try.unwrap_or(it.arrived) + entry::PARTIAL_AFTER <= now
+        };
         for name in self.awaited.clone() {
             if self.cache.get(name).is_some_and(|entry| entry.waiting.iter().any(is_due)) {
                 self.advance(cx, name);

@@ -17,6 +17,8 @@ pub(super) struct Part {
     /// The greatest need of the open questions: of those that are answered at once, and of the
     /// parked ones.
     pub open: [Option<Need>; 2],
+    /// Since when it has been asked, parked questions aside, and has given no answer.
+    pub asked_since: Option<Mono>,
     /// Who was last asked.
     pub asked_of: Option<IsdAs>,
     /// How many cores have been asked beside a silent one.

@@ -63,8 +63,18 @@ impl Work {
 
     /// How long the process has lately had to wait for a processor. One stall does not count.
     pub fn strain(&self, now: Mono) -> Duration {
-        let [first, second] = self.waits.map(|(wait, until)| wait * u32::from(now < until));
+        let [first, second] = self.recent_waits(now);
         first.min(second)
+    }
+
+    /// The longest that it has lately had to wait, if only once.
+    pub fn longest_wait(&self, now: Mono) -> Duration {
+        let [first, second] = self.recent_waits(now);
+        first.max(second)
+    }
+
+    fn recent_waits(&self, now: Mono) -> [Duration; 2] {
+        self.waits.map(|(wait, until)| wait * u32::from(now < until))
     }
 
     /// Whether that is more than a busy machine explains.

@@ -150,8 +150,7 @@ fn replies_before_a_stall(warning_ms: u64) -> bool {
 }
 
 #[test]
-#[should_panic = "no reply in 1 s"]
-fn kn_4_a_replica_that_has_just_been_run_late_says_busy_early() {
+fn a_replica_that_has_just_been_run_late_says_busy_early() {
     assert!(replies_before_a_stall(500), "no reply in 1 s");
 }
 
@@ -159,6 +158,55 @@ fn kn_4_a_replica_that_has_just_been_run_late_says_busy_early() {
 #[should_panic = "no reply in 1 s"]
 fn kn_4_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second() {
     assert!(replies_before_a_stall(0), "no reply in 1 s");
+}
+
+/// The answer to a lookup at the first replica of `from`, which is not run for 150 ms in every 250.
+fn answer_under_stalls(script: &mut Script, from: &str, lookup: Lookup) -> Option<Attempt> {
+    let (stall, mut id) = (Fault::Pause(script.replica(from, 0)), None);
+    (0..16).find_map(|round| {
+        if round == 3 {
+            let (directory, now) = script.world.directory(script.host(from));
+            id = Some(directory.lookup(Lookup { replica: Some(0), ..lookup }, now));
+        }
+        script.world.begin(stall);
+        script.world.run_for(Duration::from_millis(150));
+        script.world.end(stall);
+        let until = script.world.elapsed() + Duration::from_millis(100);
+        std::iter::from_fn(|| script.world.next_observation(until)).find_map(|seen| match seen {
+            Observation::Directory(_, Event::Lookup(it)) if Some(it.id) == id && it.last => {
+                Some(it)
+            }
+            _ => None,
+        })
+    })
+}
+
+#[test]
+fn a_replica_that_keeps_stalling_still_answers_in_part() {
+    let mut script = Script::new();
+    // B still takes calls and reports its links, but cannot vouch for its shelves.
+    (1..3).for_each(|at| script.world.begin(Fault::Pause(script.replica(B, at))));
+    script.world.run_for(Duration::from_secs(3));
+    let answer = answer_under_stalls(&mut script, A, Lookup { dst: ia(E), ..Lookup::default() });
+    let answer = answer.expect("an answer");
+    assert!(!is_complete(&answer) && answer.segments().any(|it| it.last() == ia(E)));
+}
+
+#[test]
+fn a_replica_that_keeps_stalling_still_gives_fresh_answers_from_afar() {
+    let far = TOPOLOGY.replace("latency_ms: 80", "latency_ms: 255");
+    let far = far.replace("latency_ms: 90", "latency_ms: 260");
+    for wide in [false, true] {
+        let mut script = Script::of(&far, 21_600);
+        script.run_ms(15_000);
+        // The connections are made, and both cores have their reports.
+        script.ask(A, Some(0), Y);
+        script.run_ms(3_000);
+        script.ask(X, None, Y);
+        let lookup = Lookup { dst: ia(Y), fresh: true, wide, replica: None };
+        let answer = answer_under_stalls(&mut script, A, lookup);
+        assert!(answer.as_ref().is_some_and(is_complete), "{wide}");
+    }
 }
 
 #[test]
