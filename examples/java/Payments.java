@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,17 +29,20 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import javax.xml.stream.XMLInputFactory;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import org.w3c.dom.Element;
+import org.xml.sax.SAXException;
 
 /**
  * Sends and receives payments through {@code tessa gateway}, with the standard library alone.
  *
  * <p>GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's
  * name, less its extension, is the payment's reference. The receiver books each reference once, so
- * the payer may send a payment again whatever became of it. An answer is a pacs.002, and all else
- * is a payment.
+ * the payer may send a payment again whatever became of it. A payment is a pacs.008 or a pacs.009,
+ * and its answer a pacs.002. All else is refused.
  */
 public final class Payments {
   private static final String USAGE =
@@ -46,9 +51,9 @@ public final class Payments {
       java Payments.java pay GATEWAY LISTEN ADDRESS FILE...\
       """;
   private static final Pattern REFERENCE = Pattern.compile("[A-Za-z0-9-]{1,35}");
-  private static final String PACS_002 = "urn:iso:std:iso:20022:tech:xsd:pacs.002.";
+  private static final String PACS = "urn:iso:std:iso:20022:tech:xsd:pacs.";
   private static final String ANSWER =
-      "<Document xmlns=\"" + PACS_002 + "001.10\"><FIToFIPmtStsRpt>"
+      "<Document xmlns=\"" + PACS + "002.001.10\"><FIToFIPmtStsRpt>"
           + "<TxInfAndSts><OrgnlEndToEndId>%s</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
           + "</FIToFIPmtStsRpt></Document>";
   private static final Duration GIVE_UP = Duration.ofSeconds(60);
@@ -64,22 +69,9 @@ public final class Payments {
     UNKNOWN
   }
 
-  private record Message(String sender, String reference, Instant deadline, byte[] body) {
-    /** Two members may use one reference, so only the document tells. */
-    boolean isAnswer() {
-      XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
-      factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-      try {
-        XMLStreamReader reader = factory.createXMLStreamReader(new ByteArrayInputStream(body));
-        reader.nextTag();
-        return reader.getName().getNamespaceURI().startsWith(PACS_002);
-      } catch (XMLStreamException notXml) {
-        return false;
-      }
-    }
-  }
+  private record Message(String sender, String reference, Instant deadline, byte[] body) {}
 
-  private record Payment(Path file, BlockingQueue<byte[]> answers) {}
+  private record Payment(byte[] body, BlockingQueue<byte[]> answers) {}
 
   /** Returns an HTTP status. Only a 2xx acknowledges the message. */
   private interface Taker {
@@ -109,6 +101,39 @@ public final class Payments {
     } else {
       fail(USAGE);
     }
+  }
+
+  /** Its root, if all of it is well formed and it is a pacs of one of these numbers. */
+  private static Optional<Element> document(byte[] body, String... numbers) {
+    DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
+    try {
+      // A DOCTYPE could define entities.
+      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      Element root =
+          factory.newDocumentBuilder().parse(new ByteArrayInputStream(body)).getDocumentElement();
+      String namespace = String.valueOf(root.getNamespaceURI());
+      boolean isOne = Stream.of(numbers).anyMatch(it -> namespace.startsWith(PACS + it + "."));
+      return isOne ? Optional.of(root) : Optional.empty();
+    } catch (SAXException | IOException notXml) {
+      return Optional.empty();
+    } catch (ParserConfigurationException error) {
+      throw new IllegalStateException(error);
+    }
+  }
+
+  /** Two members may use one reference, so only the document tells. */
+  private static boolean isPayment(byte[] body) {
+    return document(body, "008", "009")
+        .filter(root -> root.getElementsByTagNameNS("*", "CdtTrfTxInf").getLength() > 0)
+        .isPresent();
+  }
+
+  private static boolean isRejection(byte[] answer) {
+    Element root = document(answer, "002").orElseThrow();
+    return Stream.of("GrpSts", "TxSts")
+        .map(name -> root.getElementsByTagNameNS("*", name))
+        .flatMap(nodes -> IntStream.range(0, nodes.getLength()).mapToObj(nodes::item))
+        .anyMatch(status -> status.getTextContent().equals("RJCT"));
   }
 
   private CompletableFuture<Outcome> send(String to, String reference, byte[] body) {
@@ -208,7 +233,7 @@ public final class Payments {
     listen(
         address,
         payment -> {
-          if (payment.isAnswer()) {
+          if (!isPayment(payment.body())) {
             return 422;
           }
           String reference = payment.reference();
@@ -228,41 +253,57 @@ public final class Payments {
     Map<String, Payment> payments = new LinkedHashMap<>();
     for (String file : files) {
       String reference = Path.of(file).getFileName().toString().replaceFirst("\\.[^.]*$", "");
-      Payment earlier =
-          payments.put(reference, new Payment(Path.of(file), new LinkedBlockingQueue<>()));
+      byte[] body = Files.readAllBytes(Path.of(file));
+      Payment earlier = payments.put(reference, new Payment(body, new LinkedBlockingQueue<>()));
       if (earlier != null || !REFERENCE.matcher(reference).matches()) {
         fail("each file needs a name of its own, of up to 35 letters, digits and hyphens");
+      }
+      if (!isPayment(body)) {
+        fail(reference + ": not a well-formed pacs.008 or pacs.009; nothing was sent");
       }
     }
     listen(
         address,
         answer -> {
           // This program keeps no ledger, so it must not acknowledge a payment.
-          if (!answer.isAnswer()) {
+          if (document(answer.body(), "002").isEmpty()) {
             return 422;
           }
           Payment payment = payments.get(answer.reference());
-          if (payment == null || !member(answer.sender()).equals(member(to))) {
+          if (payment == null || !memberNumbers(answer.sender()).equals(memberNumbers(to))) {
             return 404;
           }
           payment.answers().add(answer.body());
           return 204;
         });
+    List<String> rejected = new ArrayList<>();
     for (var entry : payments.entrySet()) {
-      System.out.println(entry.getKey() + ": " + settle(to, entry.getKey(), entry.getValue()));
+      byte[] answer = settle(to, entry.getKey(), entry.getValue());
+      System.out.println(entry.getKey() + ": " + new String(answer, StandardCharsets.UTF_8));
+      if (isRejection(answer)) {
+        rejected.add(entry.getKey());
+      }
+    }
+    if (!rejected.isEmpty()) {
+      fail("rejected: " + String.join(" ", rejected));
     }
   }
 
-  /** Sends a payment until its answer comes. */
-  private String settle(String to, String reference, Payment payment)
+  /** Sends a payment until the receiver has acknowledged it, and its answer has come. */
+  private byte[] settle(String to, String reference, Payment payment)
       throws IOException, InterruptedException {
     Instant giveUp = Instant.now().plus(GIVE_UP);
+    boolean isAcknowledged = false;
     while (Instant.now().isBefore(giveUp)) {
-      Outcome outcome = send(to, reference, Files.readAllBytes(payment.file())).join();
-      long waitMs = outcome == Outcome.ACKNOWLEDGED ? 5000 : 500;
-      byte[] answer = payment.answers().poll(waitMs, TimeUnit.MILLISECONDS);
+      isAcknowledged |= send(to, reference, payment.body()).join() == Outcome.ACKNOWLEDGED;
+      // Until then, an answer may be that of an earlier payment with this reference.
+      if (!isAcknowledged) {
+        Thread.sleep(500);
+        continue;
+      }
+      byte[] answer = payment.answers().poll(5, TimeUnit.SECONDS);
       if (answer != null) {
-        return new String(answer, StandardCharsets.UTF_8);
+        return answer;
       }
     }
     Instant safe = Instant.now().plus(TIMEOUT).plus(LATENESS);
@@ -271,6 +312,16 @@ public final class Payments {
 
   private static String member(String address) {
     return address.split(",")[0];
+  }
+
+  /** An ISD-AS has many spellings, such as 1-ff00:0:20 and 1-FF00:0000:0020. */
+  private static List<Long> memberNumbers(String address) {
+    String[] parts = member(address).strip().split("-");
+    long asn = 0;
+    for (String group : parts[1].split(":")) {
+      asn = asn << 16 | Long.parseLong(group, parts[1].contains(":") ? 16 : 10);
+    }
+    return List.of(Long.parseLong(parts[0]), asn);
   }
 
   private static void fail(String why) {

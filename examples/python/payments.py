@@ -5,10 +5,10 @@
 
 GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's name, less
 its extension, is the payment's reference. The receiver books each reference once, so the payer may
-send a payment again whatever became of it. An answer is a pacs.002, and all else is a payment.
+send a payment again whatever became of it. A payment is a pacs.008 or a pacs.009, and its answer a
+pacs.002. All else is refused.
 """
 
-import io
 import json
 import os
 import re
@@ -17,6 +17,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from http.client import HTTPConnection, HTTPException
@@ -24,12 +25,12 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from queue import Empty, Queue
 from urllib.parse import urlencode
-from xml.etree.ElementTree import ParseError, iterparse
+from xml.etree.ElementTree import Element, ParseError, TreeBuilder, XMLParser, fromstring
 
 REFERENCE = re.compile(r"[A-Za-z0-9-]{1,35}")
-PACS_002 = "urn:iso:std:iso:20022:tech:xsd:pacs.002."
+PACS = "urn:iso:std:iso:20022:tech:xsd:pacs."
 ANSWER = (
-    f'<Document xmlns="{PACS_002}001.10"><FIToFIPmtStsRpt>'
+    f'<Document xmlns="{PACS}002.001.10"><FIToFIPmtStsRpt>'
     "<TxInfAndSts><OrgnlEndToEndId>{}</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
     "</FIToFIPmtStsRpt></Document>"
 )
@@ -46,13 +47,31 @@ class Message:
     deadline: datetime
     body: bytes
 
-    def is_answer(self) -> bool:
-        """Two members may use one reference, so only the document tells."""
-        try:
-            _, root = next(iterparse(io.BytesIO(self.body), ["start"]))
-        except (ParseError, LookupError, ValueError):
-            return False
-        return str(root.tag).startswith("{" + PACS_002)
+
+class NoDoctype(TreeBuilder):
+    def doctype(self, *_: object) -> None:
+        raise ValueError("a DOCTYPE could define entities")
+
+
+def document(body: bytes, *numbers: str) -> Element | None:
+    """Its root, if all of it is well formed and it is a pacs of one of these numbers."""
+    try:
+        root = fromstring(body, XMLParser(target=NoDoctype()))
+    except (ParseError, LookupError, ValueError):
+        return None
+    return root if root.tag.startswith(tuple(f"{{{PACS}{it}." for it in numbers)) else None
+
+
+def is_payment(body: bytes) -> bool:
+    """Two members may use one reference, so only the document tells."""
+    root = document(body, "008", "009")
+    return root is not None and root.find(".//{*}CdtTrfTxInf") is not None
+
+
+def is_rejection(answer: bytes) -> bool:
+    root = document(answer, "002")
+    names = ("GrpSts", "TxSts")
+    return root is not None and any(root.findall(f".//{{*}}{it}[.='RJCT']") for it in names)
 
 
 class Server(ThreadingHTTPServer):
@@ -62,6 +81,13 @@ class Server(ThreadingHTTPServer):
 
 def member(address: str) -> str:
     return address.partition(",")[0]
+
+
+def member_numbers(address: str) -> tuple[int, int]:
+    """An ISD-AS has many spellings, such as 1-ff00:0:20 and 1-FF00:0000:0020."""
+    isd, _, asn = member(address).partition("-")
+    groups = [f"{int(it, 16):04x}" for it in asn.split(":")]
+    return int(isd), int("".join(groups), 16) if ":" in asn else int(asn)
 
 
 def send(gateway: str, to: str, reference: str, body: bytes) -> str:
@@ -137,7 +163,7 @@ def book(entry: Path, payment: Message) -> int:
 
 def receive(gateway: str, address: str, ledger: Path) -> None:
     def take(payment: Message) -> int:
-        if payment.is_answer():
+        if not is_payment(payment.body):
             return 422
         status = book(ledger / f"{member(payment.sender)} {payment.reference}", payment)
         if status != 204:
@@ -154,33 +180,48 @@ def receive(gateway: str, address: str, ledger: Path) -> None:
     server.serve_forever()
 
 
+def settle(gateway: str, to: str, reference: str, body: bytes, answers: Queue[bytes]) -> bytes:
+    """Sends a payment until the receiver has acknowledged it, and its answer has come."""
+    give_up, is_acknowledged = time.monotonic() + GIVE_UP_S, False
+    while time.monotonic() < give_up:
+        is_acknowledged |= send(gateway, to, reference, body) == "acknowledged"
+        # Until then, an answer may be that of an earlier payment with this reference.
+        if is_acknowledged:
+            with suppress(Empty):
+                return answers.get(timeout=5)
+        else:
+            time.sleep(0.5)
+    safe = (datetime.now(UTC) + TIMEOUT + LATENESS).isoformat()
+    sys.exit(f"{reference}: no answer; after {safe}, ask the receiver about it")
+
+
 def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
     answers: dict[str, Queue[bytes]] = {file.stem: Queue() for file in files}
     if len(answers) < len(files) or not all(map(REFERENCE.fullmatch, answers)):
         sys.exit("each file needs a name of its own, of up to 35 letters, digits and hyphens")
+    payments = {file.stem: file.read_bytes() for file in files}
+    for reference, body in payments.items():
+        if not is_payment(body):
+            sys.exit(f"{reference}: not a well-formed pacs.008 or pacs.009; nothing was sent")
 
     def take(answer: Message) -> int:
         # This program keeps no ledger, so it must not acknowledge a payment.
-        if not answer.is_answer():
+        if document(answer.body, "002") is None:
             return 422
-        if member(answer.sender) != member(to) or answer.reference not in answers:
+        if member_numbers(answer.sender) != member_numbers(to) or answer.reference not in answers:
             return 404
         answers[answer.reference].put(answer.body)
         return 204
 
     threading.Thread(target=listen(address, take).serve_forever, daemon=True).start()
-    for file in files:
-        give_up = time.monotonic() + GIVE_UP_S
-        while True:
-            outcome = send(gateway, to, file.stem, file.read_bytes())
-            try:
-                answer = answers[file.stem].get(timeout=5 if outcome == "acknowledged" else 0.5)
-                break
-            except Empty:
-                if time.monotonic() > give_up:
-                    safe = (datetime.now(UTC) + TIMEOUT + LATENESS).isoformat()
-                    sys.exit(f"{file.stem}: no answer; after {safe}, ask the receiver about it")
-        print(f"{file.stem}: {answer.decode()}", flush=True)
+    rejected = []
+    for reference, body in payments.items():
+        answer = settle(gateway, to, reference, body, answers[reference])
+        print(f"{reference}: {answer.decode(errors='replace')}", flush=True)
+        if is_rejection(answer):
+            rejected.append(reference)
+    if rejected:
+        sys.exit(f"rejected: {' '.join(rejected)}")
 
 
 def main() -> None:

@@ -3,6 +3,9 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::Signal;
@@ -112,7 +115,10 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     if !language.is_installed() {
         return skipped(&format!("{} is missing or too old", language.0));
     }
-    let (lab, bobs) = (Lab::up(SMALL), Application::willing());
+    let (lab, is_willing) = (Lab::up(SMALL), Arc::new(AtomicBool::new(false)));
+    let will = Arc::clone(&is_willing);
+    let bobs =
+        Application::start("127.0.0.1:0", move |_| if will.load(Relaxed) { 204 } else { 409 });
     let ((bob, _), alice) = (bob(&lab, &bobs, &[]), Gateway::start(&lab, ALICE, &[]));
     let file = Path::new(EXAMPLES).join("payment-0001.xml");
     let namespace = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
@@ -120,36 +126,68 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     let answer =
         format!("<?xml version='1.0'?>\n<!-- Done. --><a:Document xmlns:a='{namespace}'/>");
     // As Alice's gateway would.
-    let deliver = |place: &str, body: &str, deadline| {
+    let deliver_as = |reference: &str, place: &str, body: &str, deadline| {
         let headers = [
             format!("Tessa-From: {}", bob.address),
             format!("Tessa-Deadline: {}", humantime::format_rfc3339_millis(deadline)),
             format!("Content-Length: {}", body.len()),
-            "Idempotency-Key: payment-0001".to_owned(),
+            format!("Idempotency-Key: {reference}"),
         ];
         let headers = headers.each_ref().map(String::as_str);
         ask(place.parse().unwrap(), "POST /", &headers, body.as_bytes()).unwrap().0
     };
+    let deliver =
+        |place: &str, body: &str, deadline| deliver_as("payment-0001", place, body, deadline);
     let (past, future) = (SystemTime::now(), SystemTime::now() + Duration::from_secs(600));
 
     let (paying, receiving) = (format!("{ip}:8001"), format!("{ip}:8002"));
-    // The second file keeps it running until it has replied to the first one's answer.
-    let files = [file, lab.file("payment-0002.xml", "")];
-    let mut pay =
-        language.command("pay", &alice, &paying).arg(&bob.address).args(files).background();
+    let pay = |to: &str, files: &[_]| {
+        let mut command = language.command("pay", &alice, &paying);
+        command.arg(to).args(files);
+        command
+    };
+    let said = pay(&bob.address, &[file.clone(), lab.file("cut.xml", &payment[..500])]).fails(1);
+    assert!(said.contains("cut: not a well-formed") && bobs.requests().is_empty(), "{said}");
+
+    let files = [file, lab.file("payment-0002.xml", &payment)];
+    let mut pay = pay(&bob.address.replace(BOB, "02-FF00:0000:0211"), &files).background();
     eventually(60, "it pays", || !bobs.requests().is_empty());
     assert_eq!([&payment, &answer].map(|body| deliver(&paying, body, future)), [422, 204]);
+    let rejection = format!("<Document xmlns='{namespace}'><TxSts>RJCT</TxSts></Document>");
+    assert_eq!(deliver_as("payment-0002", &paying, &rejection, future), 204);
+    // Bob has refused it so far, so the answer may be another payment's.
+    let tries = bobs.requests().len();
+    eventually(30, "it pays again", || bobs.requests().len() > tries + 1);
+    assert!(bobs.requests().iter().all(|it| it.headers["idempotency-key"] == "payment-0001"));
+    is_willing.store(true, Relaxed);
     assert!(pay.line().starts_with("payment-0001: <?xml version='1.0'?>"));
+    assert_eq!(pay.finish().0.code(), Some(1), "the second was rejected");
 
     let ledger = lab.scratch("ledger");
     let mut receive = language.command("receive", &alice, &receiving).arg(&ledger).background();
     assert_eq!(receive.line(), "ready");
+    for no_payment in [
+        "",
+        &payment[..500],
+        &format!("<BizMsg>{rejection}</BizMsg>"),
+        &format!("<!DOCTYPE Document>{rejection}"),
+        &payment.replacen("?>", "?><!DOCTYPE Document>", 1),
+        &payment.replace("pacs.008", "camt.056"),
+        &payment.replace("CdtTrfTxInf", "Other"),
+    ] {
+        assert_eq!(deliver(&receiving, no_payment, future), 422, "{no_payment}");
+    }
+    assert_eq!(
+        deliver_as("own", &receiving, &payment.replace("pacs.008", "pacs.009"), future),
+        204
+    );
+    let other = payment.replace(">100.00<", ">900.00<");
     let turns = [
         (&*answer, future),
         (&payment, past),
         (&payment, future),
         (&payment, future),
-        ("other", future),
+        (&other, future),
     ];
     assert_eq!(turns.map(|(body, by)| deliver(&receiving, body, by)), [422, 408, 204, 204, 409]);
     assert_eq!(fs::read_to_string(ledger.join(format!("{BOB} payment-0001"))).unwrap(), payment);
