@@ -23,6 +23,7 @@ use tessa_underlay::{Batch, HostSocket, Pacer, Poller};
 use self::membership::Membership;
 use crate::directory::{self, Client, RouteId};
 use crate::engine::Recalled;
+use crate::message::SWEEP_GAP;
 use crate::{
     Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Request, RouteKey, Stats,
     Status, Submission, Token, Witness,
@@ -101,6 +102,8 @@ pub struct Driver {
     /// When this round of work began, and what it has moved.
     round: (Mono, Batch),
     advanced: Mono,
+    /// When the last flush or turn ended.
+    tended: Mono,
     shed_at: Mono,
 }
 
@@ -152,6 +155,7 @@ impl Driver {
             poller: Poller::default(),
             round: (now.mono, Batch::default()),
             advanced: now.mono,
+            tended: now.mono,
             shed_at: now.mono + SHED_EVERY,
         })
     }
@@ -212,7 +216,7 @@ impl Driver {
         self.engine.connect(from, to, timeout, self.clock.now());
     }
 
-    /// See [`Engine::submit`]. The packets leave at the start of the next turn.
+    /// See [`Engine::submit`]. The packets leave by the start of the next turn.
     pub fn submit(&mut self, submission: Submission) {
         self.submit_at(submission, self.clock.now());
     }
@@ -300,7 +304,13 @@ impl Driver {
     }
 
     /// The next thing for the application to know.
+    ///
+    /// If the application is slow over its events, this also [flushes](Self::flush), so that its answers
+    /// and the deliveries that it will not reach in time do not wait for the next turn.
     pub fn next_event(&mut self) -> Option<Event> {
+        if self.engine.has_events() && self.clock.mono() - self.tended >= SWEEP_GAP {
+            self.flush();
+        }
         let event = self.engine.next_event_by(|| self.clock.mono());
         event.or_else(|| self.next_lookup().map(Event::Directory))
     }
@@ -366,6 +376,7 @@ impl Driver {
             self.advanced = now.mono;
             self.engine.advance(now);
         }
+        self.tended = now.mono;
         Ok(())
     }
 
@@ -373,9 +384,11 @@ impl Driver {
     pub fn flush(&mut self) {
         let now = self.catch_up(self.clock.now());
         self.inquiry_due = self.engine.inquire(now);
+        self.engine.return_untaken(now);
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
         socket.flush();
+        self.tended = now.mono;
         if now.mono >= self.shed_at {
             self.shed_at = now.mono + SHED_EVERY;
             socket.shed();

@@ -331,11 +331,16 @@ impl Engine {
     /// that has come will be taken for lost.
     pub fn advance(&mut self, now: Now) {
         self.sender(now).advance();
-        let cx = &mut context(&mut self.sender, &mut self.authorities);
-        self.receiver.advance(cx);
-        self.receiver.return_untaken(cx);
+        self.receiver.advance(&mut context(&mut self.sender, &mut self.authorities));
+        self.return_untaken(now);
         self.advance_closing(now);
         self.keep_certified(now);
+    }
+
+    /// Sends back the deliveries that have waited among the events for half of their time.
+    pub(crate) fn return_untaken(&mut self, now: Now) {
+        self.sender.cx.now = now;
+        self.receiver.return_untaken(&mut context(&mut self.sender, &mut self.authorities));
     }
 
     /// Hands `send` each packet to send, with its next hop. Handle events first: a receipt and a

@@ -1,5 +1,6 @@
 //! A quiet flow knocks before it sends, as far as its second allows.
 
+use tessa_endpoint::Policy;
 use tessa_endpoint::sim::Fault;
 
 use super::*;
@@ -70,6 +71,50 @@ fn a_quiet_flow_on_a_long_path_knocks_once_that_has_been_reported_down() {
 fn a_quiet_flow_on_a_very_long_path_knocks_once_that_has_been_reported_down() {
     let outcome = outcome_after_lost_goodbyes(120, true);
     assert!(matches!(outcome, Outcome::NotSent(_)), "it is in doubt: {outcome:?}");
+}
+
+/// MSG-28.
+#[test]
+fn a_message_waits_for_a_knock_if_the_one_that_went_with_the_report_was_not_answered() {
+    let mut world = quiet_on_long_ways(120);
+    world.link(2).faults = [Fault::CUT; 2];
+    world.stop(BOB);
+    let now = world.now;
+    world.host(ALICE).set_link(BOB, 2, true, now);
+    world.run(5 * SECOND);
+    let message = world.send(ALICE, BOB, 256);
+    world.run(6 * SECOND);
+    assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
+}
+
+/// Sends a message after a new policy, and then a planned stop whose goodbyes took the old way, which is cut.
+fn outcome_after_a_new_policy(each: u64) -> Outcome {
+    let mut world = quiet_on_long_ways(each);
+    let (policy, now) = (Policy::parse("acl: ['- 9', '+']").unwrap(), world.now);
+    world.host(ALICE).set_policy(0, policy, now);
+    world.run(SECOND);
+    world.link(2).faults = [Fault::CUT; 2];
+    let now = world.now;
+    world.host(ALICE).set_link(BOB, 2, true, now);
+    world.host(BOB).close_endpoint(0, now);
+    world.run(5 * SECOND);
+    world.stop(BOB);
+    let message = world.send(ALICE, BOB, 256);
+    world.run(6 * SECOND);
+    outcome(&world, message)
+}
+
+/// MSG-28.
+#[test]
+fn a_quiet_flow_on_a_long_path_knocks_after_a_new_policy() {
+    assert!(matches!(outcome_after_a_new_policy(70), Outcome::NotSent(_)));
+}
+
+/// A known fault. Nobody watches the old way, and a knock would take the failover's time.
+#[test]
+#[should_panic(expected = "it is in doubt")]
+fn a_quiet_flow_on_a_very_long_path_knocks_after_a_new_policy() {
+    assert!(matches!(outcome_after_a_new_policy(120), Outcome::NotSent(_)), "it is in doubt");
 }
 
 /// A known fault. Only a knock could tell, and that would take the failover's time.

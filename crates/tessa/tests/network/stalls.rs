@@ -76,3 +76,48 @@ fn nor_does_it_move_that_of_the_first_message_of_a_batch() {
         assert_eq!((settled.outcome, settled.deadline), late, "message {}", settled.tag);
     }
 }
+
+/// FO-40.
+#[test]
+fn an_application_that_works_through_its_events_between_two_turns_leaves_nothing_unknown() {
+    let lab = Lab::up(SMALL);
+    let [mut alice, mut bob] =
+        [ALICE, BOB].map(|it| Driver::open(lab.net(it), Default::default()).unwrap());
+    let from = alice.add_endpoint(Default::default()).unwrap().endpoint;
+    let to = bob.add_endpoint(Default::default()).unwrap();
+    let events = |driver: &mut Driver, each: &mut dyn FnMut(&mut Driver, Event)| {
+        driver.turn(driver.clock().mono() + Duration::from_millis(100)).unwrap();
+        while let Some(event) = driver.next_event() {
+            each(driver, event);
+        }
+    };
+    let payer = std::thread::spawn(move || {
+        let mut outcomes = Vec::new();
+        // The first opens the session. The others are 10 s of work.
+        for count in [1, 101] {
+            (outcomes.len()..count).for_each(|_| alice.submit(Submission::new(from, to, "pay")));
+            while outcomes.len() < count {
+                events(&mut alice, &mut |_, event| {
+                    if let Event::Settled(settled) = event {
+                        outcomes.push(settled.outcome);
+                    }
+                });
+            }
+        }
+        outcomes
+    });
+    let mut booked = 0;
+    while !payer.is_finished() {
+        events(&mut bob, &mut |bob, event| {
+            if let Event::Delivered(delivery) = event {
+                sleep(Duration::from_millis(100));
+                bob.acknowledge(delivery.token);
+                booked += 1;
+            }
+        });
+    }
+    let outcomes = payer.join().unwrap();
+    let paid = outcomes.iter().filter(|it| **it == Outcome::Acknowledged).count();
+    let unknown = outcomes.iter().filter(|it| matches!(it, Outcome::Unknown(_))).count();
+    assert!(paid == booked && paid > 10 && unknown == 0, "{paid} of {booked}, {unknown} unknown");
+}

@@ -153,6 +153,7 @@ impl Sender {
                 let whole = |&key| Piece::whole(key, self.cx.messages[key].len());
                 session.parked = session.messages.values().map(whole).collect();
                 (session.knock, session.behind_knock, session.turnstiles) = Default::default();
+                self.peers[session.peer].was_cut_off = true;
                 self.cx.wake_by(key, self.cx.now.mono);
             }
         }

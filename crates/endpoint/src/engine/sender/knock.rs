@@ -55,7 +55,8 @@ impl Peer {
             return is_quiet.then_some(piece);
         }
         let has_time = message.deadline - message.submitted > 2 * rto;
-        let is_due = is_quiet && (message.has_reserve() || self.affords_knock([rtt, rto]));
+        let is_due =
+            is_quiet && (message.has_reserve() || self.affords_knock([rtt, rto], cx.now.mono));
         if !has_time || !is_due && session.knock.is_none() {
             return Some(piece);
         }
@@ -72,9 +73,12 @@ impl Peer {
         Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
     }
 
-    fn affords_knock(&self, times @ [_, rto]: [Duration; 2]) -> bool {
+    fn affords_knock(&self, times @ [_, rto]: [Duration; 2], now: Mono) -> bool {
         // If its way has failed, a goodbye is more likely lost than the new way is to fail twice over.
-        leaves_a_failover(times) || self.was_cut_off && 2 * rto + rto / 2 <= PROMISE
+        // And on any path, a peer that has missed a knock has more likely gone.
+        leaves_a_failover(times)
+            || self.was_cut_off && 2 * rto + rto / 2 <= PROMISE
+            || self.early_knock.is_some_and(|overdue| now >= overdue)
     }
 
     /// An idle peer's way has been reported down. If its next message would have no time for a knock, its
@@ -82,14 +86,14 @@ impl Peer {
     pub(super) fn knock_early(&mut self, cx: &mut Context) {
         let (Some(path), now) = (self.choice.current, cx.now.mono) else { return };
         let rtt = &cx.paths[path].rtt;
-        if self.affords_knock([rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)])
-            || self.is_unsteady(cx)
-        {
+        let times @ [_, rto] = [rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)];
+        if self.affords_knock(times, now) || self.is_unsteady(cx) {
             return;
         }
         for key in self.sessions.clone() {
             if cx.sessions[key].is_open() && cx.trials.take_spare(now) {
                 self.probe_in(key, cx);
+                self.early_knock = Some(now + rto);
             }
         }
     }
@@ -106,7 +110,7 @@ impl Peer {
             let rtt = &cx.paths[path].rtt;
             [rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)]
         };
-        if !self.choice.known.iter().map(times).any(|it| self.affords_knock(it)) {
+        if !self.choice.known.iter().map(times).any(|it| self.affords_knock(it, now)) {
             cx.sessions[key].knock = None;
         }
         now + GRAIN

@@ -443,9 +443,8 @@ impl Peer {
         if failed.is_empty() {
             return;
         }
-        let is_news = !std::mem::replace(&mut self.was_cut_off, true);
-        self.plan_at = cx.now.mono;
-        if is_news && self.held == 0 {
+        (self.was_cut_off, self.plan_at) = (true, cx.now.mono);
+        if self.early_knock.is_none() && self.held == 0 {
             self.knock_early(cx);
         }
         // Overloaded routers raise false alarms, and sending everything twice would keep them so.

@@ -39,8 +39,10 @@ pub(super) struct Peer {
     /// The last answer in any of its sessions. `at` is forgotten when a goodbye or a farewell could let
     /// it stop at once.
     pub answered: Answered,
-    /// Its path has been reported down since, so a goodbye may have been lost.
+    /// Its path has been reported down since, or left for a new policy, so a goodbye may have been lost.
     pub was_cut_off: bool,
+    /// When the knock that went with that report is overdue.
+    pub early_knock: Option<Mono>,
     /// What its unsettled messages count for.
     pub held: usize,
     /// When it was last sent some of a message.
@@ -77,6 +79,7 @@ impl Peer {
             run: None,
             answered: Answered::default(),
             was_cut_off: false,
+            early_knock: None,
             held: 0,
             sent_at: Mono(0),
             backlog: Backlog::default(),

@@ -105,7 +105,7 @@ impl Peer {
             let session = &mut cx.sessions[key];
             session.answered.note(sent.at, now);
             self.answered.note(sent.at, now);
-            self.was_cut_off = false;
+            (self.was_cut_off, self.early_knock) = (false, None);
             if let Some(channel) = session.channel().filter(|it| !it.is_with(&self.run)) {
                 self.run = Some(channel.run());
             }
