@@ -89,7 +89,7 @@ An independent model reader, who wrote none of them, read these.
 | The checker's excuse for a revoked key | It now covers only segments which that key signed, from the revocation on. 93bb1d1 had no such excuse, so it stays **weaker** by that much, as promise 2 does. 0.2 dropped such segments too |
 | The audit's withdrawals | Stricter: it excuses a subset of what it did at 93bb1d1. A version that is saved within 5 s of a withdrawal is still excused |
 | New seeds for the expected failures of `Tangle` | Stricter: every earlier seed must now pass, and the limit over 800 seeds is that of 93bb1d1. Each such test stops at its first broken seed |
-| FO-34's script became a Rust test | Its limits are as strict, in the simulator. **Weaker** on real processes, where the script missed its 2% in one run of 14 and CI no longer plays it. `known_issue_past_capacity_no_outcome_is_unknown` has the promise itself |
+| FO-34's script became a Rust test | Its limits are as strict, in the simulator. **Weaker** on real processes, where CI no longer plays it: on a busy machine the script missed its 2% in two runs of five, with 3%. `known_issue_past_capacity_no_outcome_is_unknown` has the promise itself |
 | A stalled application in `tests/sessions` let no timer run | Was weaker: the random runs no longer met messages that are sent back during a stall. **Restored:** its three users play both kinds of stall, and pass |
 | `heap.rs` | Stricter on memory, since 32 MiB more must be gone. It no longer asks that buffers are kept for 5 s, which nothing promises |
 | The tests of TR-38 and TR-40 | Were weaker: no test had a long-held ban whose lift and chain come together. **Restored,** and it passes. Both deleted scripts still hold |

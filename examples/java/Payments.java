@@ -205,24 +205,35 @@ public final class Payments {
     }
   }
 
-  /** Saves a payment whole and durably, unless it has been saved before. Returns a status. */
-  private static int book(Path entry, Message payment) throws IOException {
+  /** Makes the entry whole, unless another thread has. Returns whether that was in time. */
+  private static boolean save(Path entry, Message payment) throws IOException {
     Path draft = Files.createTempFile(entry.getParent(), ".", "");
     try {
       Files.write(draft, payment.body(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
       // Its sender may have given it up while it waited, in a socket or for the disk. So the check
       // comes last, just before the step that books it.
       if (Instant.now().isAfter(payment.deadline())) {
-        return 408;
+        return false;
       }
       Files.createLink(entry, draft);
-    } catch (FileAlreadyExistsException repeat) {
-      System.err.println(entry.getFileName() + " is booked already");
-      if (!Arrays.equals(Files.readAllBytes(entry), payment.body())) {
-        return 409;
-      }
+      return true;
+    } catch (FileAlreadyExistsException byAnotherThread) {
+      return true;
     } finally {
       Files.delete(draft);
+    }
+  }
+
+  /** Saves a payment durably, unless it has been saved before. Returns a status. */
+  private static int book(Path entry, Message payment) throws IOException {
+    // A repeat needs no room on the disk.
+    if (Files.exists(entry)) {
+      System.err.println(entry.getFileName() + " is booked already");
+    } else if (!save(entry, payment)) {
+      return 408;
+    }
+    if (!Arrays.equals(Files.readAllBytes(entry), payment.body())) {
+      return 409;
     }
     sync(entry.getParent());
     return 204;

@@ -24,6 +24,7 @@ from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from queue import Empty, Queue
+from typing import NoReturn
 from urllib.parse import urlencode
 from xml.etree.ElementTree import Element, ParseError, TreeBuilder, XMLParser, fromstring
 
@@ -79,6 +80,17 @@ class Server(ThreadingHTTPServer):
     request_queue_size = 1024
 
 
+def log(line: str) -> None:
+    """A log that cannot be written must stop no payment. `print` would fail again at the exit."""
+    with suppress(OSError):
+        os.write(2, f"{line}\n".encode())
+
+
+def fail(why: str) -> NoReturn:
+    log(why)
+    sys.exit(1)
+
+
 def member(address: str) -> str:
     return address.partition(",")[0]
 
@@ -102,14 +114,14 @@ def send(gateway: str, to: str, reference: str, body: bytes) -> str:
         reply = json.load(response)
     except (OSError, HTTPException) as error:
         # With no reply from the gateway, the message may have left.
-        print(f"{reference}: unknown: {error}", file=sys.stderr)
+        log(f"{reference}: unknown: {error}")
         return "unknown"
     finally:
         connection.close()
     if 400 <= response.status < 500:
         raise ValueError(reply["reason"])
     if reply["outcome"] != "acknowledged":
-        print(f"{reference}: {reply['outcome']}: {reply['reason']}", file=sys.stderr)
+        log(f"{reference}: {reply['outcome']}: {reply['reason']}")
     return str(reply["outcome"])
 
 
@@ -141,8 +153,8 @@ def sync(folder: Path) -> None:
         os.close(descriptor)
 
 
-def book(entry: Path, payment: Message) -> int:
-    """Saves a payment whole and durably, unless it has been saved before. Returns a status."""
+def save(entry: Path, payment: Message) -> bool:
+    """Makes the entry whole, unless another thread has. Returns whether that was in time."""
     with tempfile.NamedTemporaryFile(dir=entry.parent, prefix=".") as draft:
         draft.write(payment.body)
         draft.flush()
@@ -150,13 +162,21 @@ def book(entry: Path, payment: Message) -> int:
         # Its sender may have given it up while it waited, in a socket or for the disk. So the check
         # comes last, just before the step that books it.
         if datetime.now(UTC) > payment.deadline:
-            return 408
-        try:
+            return False
+        with suppress(FileExistsError):
             os.link(draft.name, entry)
-        except FileExistsError:
-            print(f"{entry.name} is booked already", file=sys.stderr)
-            if entry.read_bytes() != payment.body:
-                return 409
+    return True
+
+
+def book(entry: Path, payment: Message) -> int:
+    """Saves a payment durably, unless it has been saved before. Returns a status."""
+    # A repeat needs no room on the disk.
+    if entry.exists():
+        log(f"{entry.name} is booked already")
+    elif not save(entry, payment):
+        return 408
+    if entry.read_bytes() != payment.body:
+        return 409
     sync(entry.parent)
     return 204
 
@@ -192,17 +212,17 @@ def settle(gateway: str, to: str, reference: str, body: bytes, answers: Queue[by
         else:
             time.sleep(0.5)
     safe = (datetime.now(UTC) + TIMEOUT + LATENESS).isoformat()
-    sys.exit(f"{reference}: no answer; after {safe}, ask the receiver about it")
+    fail(f"{reference}: no answer; after {safe}, ask the receiver about it")
 
 
 def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
     answers: dict[str, Queue[bytes]] = {file.stem: Queue() for file in files}
     if len(answers) < len(files) or not all(map(REFERENCE.fullmatch, answers)):
-        sys.exit("each file needs a name of its own, of up to 35 letters, digits and hyphens")
+        fail("each file needs a name of its own, of up to 35 letters, digits and hyphens")
     payments = {file.stem: file.read_bytes() for file in files}
     for reference, body in payments.items():
         if not is_payment(body):
-            sys.exit(f"{reference}: not a well-formed pacs.008 or pacs.009; nothing was sent")
+            fail(f"{reference}: not a well-formed pacs.008 or pacs.009; nothing was sent")
 
     def take(answer: Message) -> int:
         # This program keeps no ledger, so it must not acknowledge a payment.
@@ -221,7 +241,7 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
         if is_rejection(answer):
             rejected.append(reference)
     if rejected:
-        sys.exit(f"rejected: {' '.join(rejected)}")
+        fail(f"rejected: {' '.join(rejected)}")
 
 
 def main() -> None:

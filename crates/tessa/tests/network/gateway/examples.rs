@@ -150,7 +150,9 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     assert!(said.contains("cut: not a well-formed") && bobs.requests().is_empty(), "{said}");
 
     let files = [file, lab.file("payment-0002.xml", &payment)];
-    let mut pay = pay(&bob.address.replace(BOB, "02-FF00:0000:0211"), &files).background();
+    let full = || fs::File::create("/dev/full").unwrap();
+    let mut pay =
+        pay(&bob.address.replace(BOB, "02-FF00:0000:0211"), &files).stderr(full()).background();
     eventually(60, "it pays", || !bobs.requests().is_empty());
     assert_eq!([&payment, &answer].map(|body| deliver(&paying, body, future)), [422, 204]);
     let rejection = format!("<Document xmlns='{namespace}'><TxSts>RJCT</TxSts></Document>");
@@ -161,7 +163,8 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     assert!(bobs.requests().iter().all(|it| it.headers["idempotency-key"] == "payment-0001"));
     is_willing.store(true, Relaxed);
     assert!(pay.line().starts_with("payment-0001: <?xml version='1.0'?>"));
-    assert_eq!(pay.finish().0.code(), Some(1), "the second was rejected");
+    let (status, rest) = pay.finish();
+    assert!(status.code() == Some(1) && rest.contains("RJCT"), "{status}: {rest}");
 
     let ledger = lab.scratch("ledger");
     let mut receive = language.command("receive", &alice, &receiving).arg(&ledger).background();
@@ -191,4 +194,13 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     ];
     assert_eq!(turns.map(|(body, by)| deliver(&receiving, body, by)), [422, 408, 204, 204, 409]);
     assert_eq!(fs::read_to_string(ledger.join(format!("{BOB} payment-0001"))).unwrap(), payment);
+
+    // No file can grow, as on a full disk.
+    drop(receive);
+    let (plain, mut limited) =
+        (language.command("receive", &alice, &receiving), Command::new("sh"));
+    limited.args(["-c", r#"ulimit -f 0; exec "$@""#, "sh", language.0]).args(plain.get_args());
+    let mut receive = limited.arg(&ledger).stderr(full()).background();
+    assert_eq!(receive.line(), "ready");
+    assert_eq!([&payment, &other].map(|body| deliver(&receiving, body, future)), [204, 409]);
 }
