@@ -351,6 +351,10 @@ impl Entry {
         for (&source, part) in &self.parts {
             gaps |= part.fetched.as_ref().map(|fetched| fetched.gaps).unwrap_or_default();
             if !self.serves(cx, part, request, conditions) {
+                // Its source has answered, and the delay is this replica's own.
+                if upstreams.verifying.contains(&(request.name, source)) {
+                    return None;
+                }
                 let asked = request.first_try.zip(part.asked_since).map(|(a, b)| a.max(b));
                 let overdue = overdue || asked.is_some_and(|at| cx.now.mono - at >= PARTIAL_AFTER);
                 let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);

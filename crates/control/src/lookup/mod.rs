@@ -301,6 +301,7 @@ impl Lookup {
         self.upstreams.check_patience(now);
         self.upstreams.client.review_queues(|&(name, _)| self.cache.get(name)?.ahead());
         self.take_replies(cx);
+        self.upstreams.verifying = self.upstreams.client.verifying().copied().collect();
         if readiness == Freshness::Fresh {
             self.answer_in_part(cx);
         }

@@ -1,6 +1,6 @@
 //! Which core is asked, and which ones have failed us.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub(super) struct Upstreams {
     /// Each question is for one source's part of a cached set.
     pub client: Client<IsdAs, (SetName, Source)>,
     pub near: Near,
+    /// The parts whose answers waited to be verified at the last tick.
+    pub verifying: BTreeSet<(SetName, Source)>,
     failed: BTreeMap<IsdAs, Failed>,
     nearest: BTreeMap<Isd, (Mono, Vec<IsdAs>)>,
     rechecks: Budget,
@@ -68,6 +70,7 @@ impl Upstreams {
         Upstreams {
             client: Client::new(me, WINDOW, PATIENCE),
             near: Near::default(),
+            verifying: BTreeSet::new(),
             failed: BTreeMap::new(),
             nearest: BTreeMap::new(),
             rechecks: RECHECKS,

@@ -261,6 +261,11 @@ impl<S: Copy + Ord, T> Client<S, T> {
         now.mono
     }
 
+    /// The tags of the questions whose answers have come, and wait to be verified.
+    pub fn verifying(&self) -> impl Iterator<Item = &T> {
+        self.intakes.values().map(|(_, open, _)| &open.tag)
+    }
+
     /// Ends the parked questions whose answers wait to be verified, if nobody wants those any more,
     /// as if the server had been busy.
     pub fn discard(&mut self, mut is_unwanted: impl FnMut(&T) -> bool) {

@@ -210,6 +210,33 @@ fn a_replica_that_keeps_stalling_still_gives_fresh_answers_from_afar() {
 }
 
 #[test]
+fn an_answer_that_is_still_being_verified_makes_no_set_partial() {
+    let mut script = Script::new();
+    for _ in 0..10 {
+        script.ask(A, Some(0), D);
+        script.run_ms(200);
+    }
+    let pauses = script.each_replica(B, Fault::Pause);
+    let (directory, now) = script.world.directory(script.host(A));
+    let id =
+        directory.lookup(Lookup { dst: ia(E), wide: true, replica: Some(0), fresh: true }, now);
+    // B's answer comes in time, but while the replica is not run.
+    script.world.run_for(Duration::from_millis(550));
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    let stall = Fault::Pause(script.replica(A, 0));
+    script.world.begin(stall);
+    script.world.run_for(Duration::from_millis(160));
+    script.world.end(stall);
+    let until = script.world.elapsed() + Duration::from_secs(2);
+    let answer =
+        std::iter::from_fn(|| script.world.next_observation(until)).find_map(|seen| match seen {
+            Observation::Directory(_, Event::Lookup(it)) if it.id == id && it.last => Some(it),
+            _ => None,
+        });
+    assert!(answer.as_ref().is_some_and(is_complete), "the answer is partial");
+}
+
+#[test]
 fn a_wide_lookup_does_not_wait_for_a_core_that_was_just_cut_off() {
     let mut script = Script::new();
     // X asks A, which is nearer than B.
