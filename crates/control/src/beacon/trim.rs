@@ -29,8 +29,11 @@ pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 pub(crate) const PATIENCE: Duration = Duration::from_millis(800);
 /// The same if no segment would be left. By then a sibling has taken over from any speaker on the way.
 const TAKEOVER: Duration = Duration::from_secs(4);
-/// After a break this long in the asking, nobody is at work on a copy, so [`PATIENCE`] starts again.
+/// After a break this long in the asking, nobody is at work on a copy. So [`PATIENCE`] starts again,
+/// and the break does not count towards [`TAKEOVER`].
 const BREAK: Duration = Duration::from_millis(1_500);
+/// A client may join two answers that it gets this far apart.
+const JOINED_WITHIN: Duration = Duration::from_secs(4);
 const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_COPIES: usize = 4_096;
 
@@ -40,6 +43,8 @@ type End = (IsdAs, IfId);
 pub(super) struct Trimmer {
     /// By the route and the timestamp, which a copy shares with its original.
     copies: BTreeMap<(SegmentId, u32), Copy>,
+    /// The dead links that up segments have been served with, and when last.
+    served: BTreeMap<[End; 2], Mono>,
     sweep_at: Mono,
 }
 
@@ -47,7 +52,7 @@ struct Copy {
     /// The links that it leaves out.
     dead: Vec<End>,
     segment: Option<Segment>,
-    /// When it was first asked for, and since when with no break.
+    /// When it would first have been asked for had there been no breaks, and when the last of those ended.
     first: Mono,
     since: Mono,
     /// When it was last found missing.
@@ -80,15 +85,26 @@ impl Trimmer {
         let is_awaited = missing.iter().filter_map(|key| self.copies.get(key)).any(|copy| {
             now < copy.since + PATIENCE || segments.is_empty() && now < copy.first + TAKEOVER
         });
-        let segments = if segments.is_empty() { ups.to_vec() } else { segments };
-        (!is_awaited).then_some(Trimmed { segments, is_partial })
+        if is_awaited {
+            return None;
+        }
+        if segments.is_empty() {
+            let dead = ups.iter().flat_map(peerings).filter(|ends| is_dead(cx, ends));
+            self.served.extend(dead.map(|ends| (ends, now)));
+            segments = ups.to_vec();
+        }
+        Some(Trimmed { segments, is_partial })
     }
 
-    /// Leaves out those that meet an up segment, as it is served now, at a link that is not known to be up.
+    /// Leaves out those that meet an up segment, as it is served now or just was, at a link that is not known to be up.
     pub fn downs(&mut self, cx: &mut Cx, local: &Local, downs: &[Segment]) -> Option<Trimmed> {
         let states = cx.store.link_states();
         let mut doubtful = BTreeSet::from_iter(downs.iter().flat_map(peerings));
         doubtful.retain(|&[a, b]| cx.links.verdict(states, a, b, cx.now.mono) != Verdict::Up);
+        let was_just_served = |&[far, near]: &[End; 2]| {
+            self.served.get(&[near, far]).is_some_and(|&at| cx.now.mono < at + JOINED_WITHIN)
+        };
+        let just_met = Vec::from_iter(doubtful.iter().copied().filter(was_just_served));
         let keep_those_met = |links: &mut BTreeSet<[End; 2]>, ups: &[Segment]| {
             let listed = BTreeSet::from_iter(ups.iter().flat_map(peerings));
             links.retain(|&[far, near]| listed.contains(&[near, far]));
@@ -106,6 +122,7 @@ impl Trimmer {
                 keep_those_met(&mut doubtful, &self.ups(cx, local, &ups)?.segments);
             }
         }
+        doubtful.extend(just_met);
         let is_clear = |down: &&Segment| peerings(down).all(|link| !doubtful.contains(&link));
         let segments = downs.iter().filter(is_clear).cloned().collect();
         Some(Trimmed { segments, is_partial: !doubtful.is_empty() })
@@ -205,7 +222,7 @@ impl Trimmer {
         let copy = self.copies.get_mut(&key(of))?;
         if copy.segment.is_none() {
             if now >= copy.missed_at + BREAK {
-                copy.since = now;
+                (copy.first, copy.since) = (copy.first + (now - copy.missed_at), now);
             }
             copy.missed_at = now;
         }
@@ -221,6 +238,7 @@ impl Trimmer {
         if self.sweep_at <= now {
             self.sweep_at = now + KEPT_FOR;
             self.copies.retain(|_, copy| now < copy.missed_at + KEPT_FOR);
+            self.served.retain(|_, at| now < *at + JOINED_WITHIN);
         }
     }
 }

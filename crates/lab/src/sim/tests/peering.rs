@@ -87,27 +87,12 @@ fn a_dead_peering_link_leaves_the_up_segments_below_it_and_returns_under_a_newer
     }
 }
 
-/// The link is signed down, and then its end above 1-3 and 1-4 has no running replica.
-fn with_its_signer_away() -> Script {
+#[test]
+fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
     let mut script = peered();
     script.world.begin(Fault::Cut(script.slot("1-2", 5)));
     script.run_ms(4_000);
     script.world.replicas_of(ia("1-2")).for_each(|node| script.world.begin(Fault::Pause(node)));
-    script
-}
-
-/// A known cost of STO-55's fix: a replica cannot tell a sibling that is taking over from a signer that is gone.
-#[test]
-#[should_panic(expected = "an answer in time")]
-fn the_last_segment_is_served_within_a_second_while_its_signer_is_away() {
-    let mut script = with_its_signer_away();
-    let node = script.replica("1-3", 1);
-    trimmed(&mut script, node);
-}
-
-#[test]
-fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
-    let mut script = with_its_signer_away();
     let [spared, last] = ["1-4", "1-3"].map(|member| script.replica(member, 1));
     let spared = trimmed(&mut script, spared);
     assert!(
@@ -144,6 +129,24 @@ fn a_down_segment_is_left_out_only_while_it_meets_a_link_that_cannot_be_signed_a
 }
 
 #[test]
+fn answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link() {
+    let mut script = peered();
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(4_000);
+    let node = script.replica("1-3", 1);
+    let lists_it = |ups: Trimmed| listing(&ups.segments).contains(&"1-2".into());
+    let pauses = script.each_replica("1-2", Fault::Pause);
+    assert!(lists_it(served(&mut script, node, SetKind::Up, 5)));
+    let given = script.world.elapsed();
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    while downs_at(&mut script, "1-3").segments.is_empty() {
+        assert!(script.world.elapsed() - given < Duration::from_secs(10));
+    }
+    let apart = script.world.elapsed() - given;
+    assert!(apart >= Duration::from_secs(4), "the halves were given {apart:?} apart");
+}
+
+#[test]
 fn a_peering_link_whose_ends_are_both_silent_is_not_in_both_halves() {
     let mut script = peered();
     script.each_replica("1-2", Fault::Pause);
@@ -166,6 +169,23 @@ fn the_last_segment_waits_for_a_sibling_to_take_over_from_a_paused_speaker() {
         let Trimmed { segments, is_partial } = served(&mut script, node, SetKind::Up, 3);
         assert_eq!((listing(&segments), is_partial), (vec!["1-2".into(), "1-3".into()], false));
     }
+}
+
+#[test]
+fn a_question_that_was_given_up_does_not_use_up_the_time_for_a_takeover() {
+    let mut script = peered();
+    script.world.begin(Fault::Cut(script.slot("1-1", 5)));
+    script.run_ms(4_000);
+    let node = script.replica("1-3", 2);
+    let pauses = script.each_replica("1-2", Fault::Pause);
+    let (ups, now) = (stored(&script, node), script.world.now(node));
+    assert!(script.world.replica_mut(node).unwrap().trim(SetKind::Up, &ups, now).is_none());
+    script.world.wake(node, now.mono);
+    script.run_ms(500);
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    script.run_ms(5_000);
+    script.world.begin(Fault::Pause(script.replica("1-3", 0)));
+    assert_eq!(listing(&served(&mut script, node, SetKind::Up, 3).segments), ["1-2", "1-3"]);
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# STO-75, STO-78: Two gRPC answers around a signer's pause met at a dead peering link
+
+- **Found by** independent model testers: STO-75 on real processes, and STO-78 as a lead, which the simulator then showed.
+- **Showed as** an up segment that listed the link, marked partial, and moments later whole down segments that listed it too.
+- **Causes.** STO-75: the 4 s for a takeover ran on while nobody asked, so a question that was given up used them up for the next client.
+  STO-78: down segments were judged against the up segments of that moment, and a signer's return changes those at once.
+- **Fix.** Only time in which clients ask counts. A replica remembers for 4 s the dead links that it has served, and leaves out the down segments that meet them.
+- **Not chosen.** Starting the 4 s anew after each break would keep a client that asks every few seconds busy for as long as the signer is away.
+  A longer memory would leave clients with no path at all to the networks behind the link, when one that works can be had.
+- **Cost.** After a signer's return, those networks stay out of a stock client's answers for up to 4 s more.
+- **Left.** A client can still join answers that are further apart, or from two replicas. That is its own cache, as for any link that is cut after its lookup.
+  Only refusing it its last up segment, and so every destination, would prevent that.
+- **Tests.** `a_question_that_was_given_up_does_not_use_up_the_time_for_a_takeover`, `answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link`.
