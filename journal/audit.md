@@ -55,7 +55,7 @@ late or broke a policy, in 1,612,324 messages. **All three exit with 1.**
 | --- | --- | --- |
 | The late and refused messages outside stalls, and senders that were told late | Their hosts, or their receivers, stood still for up to 76 s. The six that were never told had a host that was standing still, by all signs for the same cause, when the run ended | [STO-35](bugs/sto-35-ended-chains-went-round.md), fixed before the third run |
 | Memory | [Counted by owner](memory.md#the-rich-topology-by-owner) | [KN-15](bugs/kn-15-memory-grew.md). Replicas are a seventh smaller and gateways 44%, but **replicas still break the rule** |
-| Partial answers in the check-up: 23, then 1 | Nearly all were for a whole core set of some 1,500 segments. A request is answered with what there is after 800 ms, which is probably too short to verify those on a busy machine. They were marked as partial | **Open** |
+| Partial answers in the check-up: 23, then 1 | Nearly all were for a whole core set of some 1,500 segments. A request is answered with what there is after 800 ms, which is probably too short to verify those on a busy machine. They were marked as partial | That cause is [fixed](bugs/kn-16-untraced-findings.md); not run again |
 | 4 flows used a failed link 4 to 8 s after their loss, each in a stall of under 2 s (13001) | Not traced | Not seen in the other two runs |
 
 Seed 12003 (`--heavy 300`) then ran for 5.5 minutes on af291d0, with no stall and no wrong answer in 169,402 messages. **It exits with 1 too,** for two breaks that are open.

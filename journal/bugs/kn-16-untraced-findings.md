@@ -6,5 +6,8 @@
   finding, although the member's other replicas were trusted. Killing one replica before new keys repeats it, for 32 s.
 - **Fix.** The finding needs that no connection with that member is trusted.
 - **Test.** `a_dead_replicas_old_key_is_not_held_against_its_member`; `a_neighbour_that_has_only_an_old_key_is_named` shows that the finding still comes.
-- **Open.** Seed 12001 was run twice more, and its check-up again got partial answers; see [audit.md](../audit.md#since-02). Seed 12002 was not repeated, and 12003 only for 5.5 minutes, in which a flow again stayed on a lossy link.
+- **Partial answers** for whole core sets came in each check-up of seed 12001; see [audit.md](../audit.md#since-02). A source counted as out of reach
+  after 0.7 s even if its answer had come and was being verified. Now the question waits, or is told busy, and its retry gets the whole set.
+  `an_answer_that_is_still_being_verified_makes_no_set_partial` failed without that. The audit has not been run since, so there may be a second cause.
+- **Open.** Seed 12002 was not repeated, and 12003 only for 5.5 minutes, in which a flow again stayed on a lossy link.
   In the last run of 12001, with 9 lifted bans and 65 degraded links, no message was late outside a stall.
