@@ -137,13 +137,14 @@ fn unused(
         let detail = format!("the neighbour {neighbour} shows no certificate that we trust");
         return Some(Cause::BadCertificate.finding(detail, ask_there));
     }
-    let Some(view) = view else {
+    if view.is_none() && evidence.is_declared_down(link.id) {
         let detail = format!("{name} is down: the replicas have declared it so");
         let fix = "run `tessa doctor` on its router's machine, or see that router's log";
-        return evidence.is_declared_down(link.id).then(|| Cause::DeadLink.finding(detail, fix));
-    };
+        return Some(Cause::DeadLink.finding(detail, fix));
+    }
+    let far_id = view.and_then(|view| view.bfd_from_id).unwrap_or(link.remote_id);
     let theirs = evidence.replicas().filter_map(|it| it.neighbours_links_down.get(&neighbour));
-    if theirs.flatten().any(|&id| id == view.bfd_from_id.unwrap_or(link.remote_id)) {
+    if theirs.flatten().any(|&id| id == far_id) {
         let detail =
             format!("{name} is up, but {neighbour} declares it down, as when it is drained there");
         return Some(

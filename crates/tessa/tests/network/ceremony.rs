@@ -166,6 +166,20 @@ fn retiring_after_a_revocation_replaces_the_key_in_use() {
 }
 
 #[test]
+fn retiring_after_a_restore_replaces_the_key_in_use() {
+    let desk = Desk::founded();
+    desk.all("approve m.csr --net a --out m.pem");
+    let digests = desk.pki("digests --net m").succeeds();
+    let register = desk.0.path().join("a/crypto/ca/register.json");
+    let backup = fs::read(&register).unwrap();
+    desk.all("retire 7-20 --net a\n approve m.csr --net a --out next.pem");
+    fs::write(register, backup).unwrap();
+    desk.all("retire 7-20 --net a\n approve m.csr --net a --out last.pem");
+    let chain = tessa_trust::folder::read_chain(&desk.0.path().join("last.pem")).unwrap();
+    assert!(digests.lines().nth(2).unwrap().starts_with(&chain.key().digest()), "{digests}");
+}
+
+#[test]
 fn ten_trcs_may_be_given_as_a_shell_sorts_them() {
     let desk = Desk::founded();
     for serial in 2..=11 {

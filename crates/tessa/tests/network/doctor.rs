@@ -139,6 +139,18 @@ fn a_router_that_forwards_and_answers_no_question_is_not_missing() {
         let stock = tessa(&["router", router, "--net"]).arg(&folder).background();
         only_diagnoses(&ours, "note", "stock SCION router");
         if topology == PAIR {
+            for drained in [&[1][..], &[]] {
+                lab.edit(network, "tessa.json", |json| json["drained"] = drained.into());
+                lab.signal("1-2/control-1", Signal::SIGHUP);
+                let words =
+                    if drained.is_empty() { "stock SCION" } else { "all its links are drained" };
+                only_diagnoses(&ours, "note", words);
+            }
+            lab.signal("1-1/control-1", Signal::SIGKILL);
+            eventually(35, "the doctor names the silent neighbour", || {
+                let output = lab.at(network, &["doctor"]).output().unwrap();
+                String::from_utf8_lossy(&output.stdout).contains("silent neighbour")
+            });
             lab.signal("1-1/router-1", Signal::SIGKILL);
             finds(&ours, |lines| {
                 has(lines, "dead_link", "interface 1") && !has(lines, "missing_router", "")

@@ -170,3 +170,23 @@ fn a_restored_ca_serves_again_and_undoes_no_revocation() {
     ];
     run_after_joining(22, &steps);
 }
+
+#[test]
+fn a_restore_ends_on_the_key_in_use_although_the_neighbours_are_heard_late() {
+    let backup = section("Back up and restore").replace("export ca", "export replica");
+    let backup = backup.replace("house", "bank").replace("7-ff00:0:20", "7-ff00:0:1");
+    let (backup, restore) = backup.split_at(backup.find("tar -xzf").unwrap());
+    let steps = [
+        backup,
+        "tessa pki export replica --next --net bank --out bank-replica; reload bank-replica
+         tessa pki retire 7-ff00:0:20 --net house
+         tessa pki export ca --net house --out house-replica; reload house-replica
+         until tessa pki export replica --net bank --out bank-replica | grep -v cp-as; do sleep 0.2; done
+         stop bank-router bank-replica; rm -r bank bank-router bank-replica
+         kill -STOP $house_router
+         (until [ -e looks ]; do sleep 0.1; done; kill -CONT $house_router) &",
+        &restore.replace("tessa paths", "touch looks; tessa paths --timeout 30"),
+        "ls bank-replica/crypto/as/next-001.key; pays teller",
+    ];
+    run_after_joining(37, &steps);
+}

@@ -11,7 +11,7 @@ use tessa_disk::FileId;
 
 use super::{CA, CA_KEY, Folder, FolderError, MEMBER, VOTING, at, label, read_certificate};
 use super::{HOST_KEY, REGISTER, read_key, to_pem};
-use crate::{Authority, BACKDATE, Credentials, Kind, PublicKey, TrustStore, Validity};
+use crate::{Authority, BACKDATE, Certificate, Credentials, Kind, PublicKey, TrustStore, Validity};
 
 /// How long a CA works without its root: as long as a TRC lasts by default, so that one ceremony
 /// renews both.
@@ -60,6 +60,9 @@ impl Folder {
         let wanted = wanted.iter().map(|path| Ok((self.name_of(path), read_text(path)?)));
         let wanted = wanted.collect::<Result<BTreeMap<_, _>, FolderError>>()?;
 
+        if let Some(ca) = &authority {
+            self.check_ca_key(ca, out)?;
+        }
         let mut surplus = self.surplus_secrets(out, &wanted)?;
         if !roles.replica && !out.root.join(HOST_KEY).exists() {
             surplus.extend(out.list(MEMBER, "pem")?);
@@ -93,6 +96,23 @@ impl Folder {
         surplus.iter().rev().try_for_each(|path| at(path, tessa_disk::remove(path)))?;
         let of_host = out.root.join(HOST_KEY).exists().then(|| HOST_KEY.to_owned());
         Ok(wanted.into_keys().chain(of_host).collect())
+    }
+
+    /// Refuses if `out` has a certified CA key that `ca` is no successor to, as when this folder is
+    /// from a backup. Each export leaves a certificate here for the key that it hands out.
+    fn check_ca_key(&self, ca: &Authority, out: &Folder) -> Result<(), FolderError> {
+        let path = out.ca_key_path();
+        // An export mends a damaged one.
+        let Ok(theirs) = read_key(&path) else { return Ok(()) };
+        let is_for_it = |cert: &Certificate| cert.key() == theirs.public();
+        let mut certs = out.list(CA, "crt")?.into_iter().flat_map(|it| read_certificate(&it));
+        let is_known = ca.key.public() == theirs.public() || ca.certs.iter().any(is_for_it);
+        if is_known || !certs.any(|cert| is_for_it(&cert)) {
+            return Ok(());
+        }
+        let from = self.root.display();
+        let advice = "if that is from a backup, copy this key and the *.crt beside it there, or else move it away";
+        at(&path, Err(format!("is a CA key that {from} knows nothing of; {advice}")))
     }
 
     /// The secrets in `out` that are not `wanted`. One that is only there must not be lost, unless

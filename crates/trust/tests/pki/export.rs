@@ -5,8 +5,8 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
 use tessa_config::{NetDir, Secret};
-use tessa_trust::TrustStore;
 use tessa_trust::folder::{Folder, FolderError, Roles};
+use tessa_trust::{Authority, PrivateKey, TrustStore};
 
 use crate::{CORES, NOW, founded};
 
@@ -97,4 +97,26 @@ fn a_host_in_a_routers_folder_keeps_its_chain() {
     let chain = out.save_chain(domain.signer(CORES[0]).chain()).unwrap();
     assert!(folders.export(ROUTER).unwrap().contains(&"crypto/host/host.key".to_owned()));
     assert!(chain.exists());
+}
+
+#[test]
+fn a_cas_key_gives_way_to_its_successor_but_not_to_one_from_a_backup() {
+    let folders = Folders::new();
+    let (own, out) = (Folder::scratch(&folders.own), Folder::scratch(&folders.out));
+    folders.export(CA).unwrap();
+    let files =
+        || fs::read_dir(folders.own.join("crypto/ca")).unwrap().flatten().map(|it| it.path());
+    let (backup, backed_up) = (own.authority().unwrap().unwrap(), Vec::from_iter(files()));
+    let key = PrivateKey::generate();
+    own.save_authority(&Authority { key: key.clone(), ..backup.clone() }).unwrap();
+    folders.export(CA).unwrap();
+
+    files().filter(|it| !backed_up.contains(it)).for_each(|it| fs::remove_file(it).unwrap());
+    own.save_authority(&backup).unwrap();
+    let refusal = folders.export(CA).unwrap_err().to_string();
+    assert!(refusal.contains("cp-ca.key"), "{refusal}");
+    assert_eq!(out.authority().unwrap().unwrap().key.public(), key.public());
+
+    fs::copy(out.ca_key_path(), own.ca_key_path()).unwrap();
+    folders.export(CA).unwrap();
 }

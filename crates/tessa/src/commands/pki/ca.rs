@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_trust::folder::{chain_pem, read_blocks};
-use tessa_trust::{Authority, CannotIssue, Enrolment, PublicKey, Trc, TrustStore};
+use tessa_trust::{Authority, CannotIssue, Enrolment, Kind, PublicKey, Trc, TrustStore};
 use tessa_wire::IsdAs;
 
 use super::member::{REQUEST_LABEL, request_digest};
@@ -107,14 +107,28 @@ pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
         if args.all { authority.register.keys().copied().collect() } else { args.members };
     members.sort();
     members.dedup();
+    let (me, mut moved) = (authority.isd_as, 0);
+    let trc = trust.latest(me.isd(), now);
+    let mut roots = trc.into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
+    let is_only_ca = roots.all(|root| root.isd_as() == Some(me));
     for &member in &members {
         let entry = authority.register.get_mut(&member).ok_or(CannotIssue::NotEnrolled(member))?;
         // Its CA has passed over revoked keys already, so the key in use is the first of the rest.
         entry.catch_up(&[], |key| trust.is_revoked(member.isd(), key));
+        let listed = entry.keys.len();
+        entry.catch_up(trust.chains(member), |_| false);
+        // Each CA takes this step, so another one may have been first.
+        if entry.keys.len() < listed && !is_only_ca {
+            say!(
+                "{member} has moved on already; to replace the key that it has now, retire it again"
+            );
+            continue;
+        }
         ensure!(entry.retire_key(), "{member} has no next key enrolled; nothing was changed");
+        moved += 1;
     }
     args.net.folder().save_authority(&authority)?;
-    say!("moved {} members on to their next keys; {RELOAD}", members.len());
+    say!("moved {moved} members on to their next keys; {RELOAD}");
     Ok(())
 }
 
