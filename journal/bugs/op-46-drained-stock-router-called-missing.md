@@ -2,8 +2,9 @@
 
 - **Found by** an independent model tester.
 - **Showed as** "missing router" and exit 1, in a member with no Tessa router beside the stock one.
-- **Cause.** Only probes show that such a router runs, and drained links get none.
-- **Fix.** Where nothing could show it, `doctor` gives a note.
+- **Cause.** Only probes show that such a router runs, and drained links got none. With all links drained the replicas thus had no contact, and did not even sign the drain.
+- **Fix.** Drained links are probed too.
+- **Not chosen.** A note in `doctor`, which was tried first: it hid a dead router, and left the drain unsigned.
 - **Left.** A stock router with another forwarding key than the replicas' answers no probe either, and is called missing.
-- **Cost.** A member's only router is a note too if it is dead while all its links are drained.
+- **Cost.** About three probes a second from each replica, on a drained link whose router does not answer.
 - **Test.** A step of `a_router_that_forwards_and_answers_no_question_is_not_missing`.

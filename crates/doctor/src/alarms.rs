@@ -15,7 +15,7 @@ const EXPLAINED: [(&str, &[Cause]); 10] = [
     ("clock", &[ClockSkew]),
     ("does not answer", &[MissingReplica, MissingRouter]),
     (" is down", &[DeadLink, WrongPort, WrongNeighbour, LinkTypeMismatch, MissingRouter]),
-    ("no segment leads to a core", &CUT_OFF),
+    ("so no path can be looked up", &CUT_OFF),
     ("link type mismatch", &[LinkTypeMismatch]),
     ("wrong remote_interface_id", &[WrongNeighbour]),
 ];

@@ -25,12 +25,8 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
         // Not every replica asks the routers.
         let seen = views.map(|silent| !silent.contains(&router.name)).min();
         let node = (&*router.name, router.internal_addr);
-        findings.extend(match (seen, is_stock(member, router, evidence)) {
-            (Some(false), None) => Some(Cause::Note.finding(
-                format!("{} answers no question, and all its links are drained", node.0),
-                "nothing, if it is a stock SCION router or is being worked on",
-            )),
-            (Some(false), Some(true)) => Some(Cause::Note.finding(
+        findings.extend(match seen {
+            Some(false) if is_stock(router, evidence) => Some(Cause::Note.finding(
                 format!(
                     "{} forwards but answers no question, as a stock SCION router does",
                     node.0
@@ -62,12 +58,8 @@ pub(crate) fn offset(lead_s: f64) -> String {
 }
 
 /// Whether a router that tells nobody its state is at work: its siblings have BFD with it, or the
-/// replicas reach a neighbour through it, or it tells them that they cannot. `None` if nothing
-/// would show it, since drained links are not probed.
-fn is_stock(member: &Member, router: &Router, evidence: &Evidence) -> Option<bool> {
-    if evidence.nodes.contains_key(&router.name) || evidence.frozen.contains(&router.name) {
-        return Some(false);
-    }
+/// replicas reach a neighbour through it, or it tells them that they cannot.
+fn is_stock(router: &Router, evidence: &Evidence) -> bool {
     let views = evidence.nodes.values().flat_map(|status| &status.siblings);
     let has_bfd = views
         .filter(|view| view.name == router.name)
@@ -77,9 +69,9 @@ fn is_stock(member: &Member, router: &Router, evidence: &Evidence) -> Option<boo
         evidence.refuses_probes(id)
             || evidence.replicas().any(|it| it.links_answering_probes.contains(&id))
     };
-    let ids = || router.interfaces.iter().map(|link| link.id);
-    let is_drained = ids().count() > 0 && ids().all(|id| member.settings.drained.contains(&id));
-    has_bfd.or_else(|| (!is_drained).then(|| ids().any(handles)))
+    !evidence.nodes.contains_key(&router.name)
+        && !evidence.frozen.contains(&router.name)
+        && has_bfd.unwrap_or_else(|| router.interfaces.iter().any(|link| handles(link.id)))
 }
 
 /// `seen` is whether the node shows other signs of life than its pages, if that can be told.

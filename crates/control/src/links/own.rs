@@ -338,12 +338,13 @@ impl OwnLinks {
             link.is_held = false;
             // Routers answer only the replicas that the member's present topology lists.
             let first_hand = (router.state(id).is_some() && !router.is_missed()).then_some(id);
+            // A drained one too, since it may be our only sign of life from a router.
+            survey.probed.extend(router.is_doubted().then_some(id));
             if cx.member.settings.drained.contains(&id) {
                 survey.down.insert(id);
                 survey.seen_down.extend(first_hand);
                 continue;
             }
-            survey.probed.extend(router.is_doubted().then_some(id));
             let hearsay = self.siblings.say_up(id, now).filter(|_| link.is_unheard(router, now));
             let is_missed = link.is_unheard(router, now) && self.siblings.miss_too(cx, id);
             link.missed_since = is_missed.then(|| link.missed_since.unwrap_or(now));
@@ -488,6 +489,13 @@ impl OwnLinks {
                 snapshot
                     .alarm(format!("router {name} at {addr} answers only this replica's siblings"));
             }
+        }
+        if cx.watches_links
+            && !self.links.is_empty()
+            && !self.routers.in_contact(cx.now.mono)
+            && self.routers.iter().all(Router::is_silent)
+        {
+            snapshot.alarm("neither a router nor a link is heard, so no path can be looked up");
         }
         for link in cx.member.topology.interfaces() {
             if self.links.get(&link.id).is_some_and(|it| it.is_held) {

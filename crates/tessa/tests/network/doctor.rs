@@ -142,9 +142,12 @@ fn a_router_that_forwards_and_answers_no_question_is_not_missing() {
             for drained in [&[1][..], &[]] {
                 lab.edit(network, "tessa.json", |json| json["drained"] = drained.into());
                 lab.signal("1-2/control-1", Signal::SIGHUP);
-                let words =
-                    if drained.is_empty() { "stock SCION" } else { "all its links are drained" };
-                only_diagnoses(&ours, "note", words);
+                eventually(10, "the link state follows", || {
+                    status(&lab, "1-2/control-1")["links_down"] == json!(drained)
+                });
+                finds(&ours, |lines| {
+                    has(lines, "note", "stock SCION router") && !has(lines, "missing_router", "")
+                });
             }
             lab.signal("1-1/control-1", Signal::SIGKILL);
             eventually(35, "the doctor names the silent neighbour", || {

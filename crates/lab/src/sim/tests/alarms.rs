@@ -57,3 +57,18 @@ fn a_disk_that_hangs_raises_an_alarm() {
     script.run_ms(30_000);
     assert!(script.alarms(node).contains("disk hangs"));
 }
+
+#[test]
+fn a_member_with_only_stock_routers_says_that_it_is_cut_off() {
+    let mut script = Script::small(&[A], &[(A, 1, C, 1, "CHILD")]);
+    let (cut, node) = (Fault::Cut(script.slot(A, 1)), script.replica(C, 0));
+    script.world.begin(Fault::MuteRouter(ia(C), 0));
+    script.run_ms(20_000);
+    assert_eq!(script.alarms(node), "");
+    script.world.begin(cut);
+    script.run_ms(5_000);
+    assert!(script.alarms(node).contains("no path can be looked up"));
+    script.world.end(cut);
+    script.run_ms(10_000);
+    assert_eq!(script.alarms(node), "");
+}
