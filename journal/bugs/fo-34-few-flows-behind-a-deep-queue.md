@@ -15,5 +15,5 @@
   With real processes on a busy machine, 14 runs of the tester's script left 0 to 2% unknown at first, and 0 to 3% later; one was over its limit of 2%.
 - **Tried and failed.** Shrinking the allowance from 100 ms on throttled a flow whose delay was not its own doing (the test of [FO-30](fo-30-knocks-on-a-slowing-network.md)).
   One message at a time behind a deep queue made others wait until they left too late.
-- **Cost.** Such a line is used to between half and nine tenths. A way that grows twice is taken for a queue for a second and two round trips. Behind somebody else's queue of a second, a peer has 8 KiB in flight, where it had 32.
+- **Cost.** Such a line is used to between half and nine tenths. A way that grows twice was taken for a queue for a second and two round trips, which [FO-39](fo-39-longer-line-under-a-busy-flow.md) mends for busy flows. Behind somebody else's queue of a second, a peer has 8 KiB in flight, where it had 32.
 - **Test.** `few_flows_behind_a_deep_queue_are_told_not_sent`.

@@ -9,6 +9,7 @@ mod forbidden;
 mod forgery;
 mod knocks;
 mod lines;
+mod longer;
 mod notices;
 mod outcomes;
 mod overload;

@@ -1,76 +1,127 @@
 //! A path's round trip with no queue, which a reroute below the path can lengthen.
 //!
-//! A longer way and a queue begin alike, but only a queue goes on changing. So a **step** is the way's own once it has
-//! held steady, and all steps are a queue after all if more delay piles up on them. Times are in milliseconds.
+//! A longer way and a queue look alike, but for how they begin and go on. Times are in milliseconds.
+//!
+//! | A **step** in the round trip | Is believed | Until |
+//! | --- | --- | --- |
+//! | Leapt between packets that left nearly together, with no queue before | At once | Twice the least step piles up on it |
+//! | Came with a gap in the answers | Once it has held steady for a second | The same |
+//! | Crept in, and holds the sender back | As a **guess**, once it has held for longer | The delay grows as more is sent |
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
 use super::PROMISE;
+use super::record::CHECK;
 use super::rtt::MARGIN_MS;
 
 /// A smaller step in a round trip is left to the window's tolerance.
 pub(super) const LEAST_STEP_MS: f32 = 125.0;
+/// A queue that senders share holds steady too, and each wrong guess upsets their shares for a moment.
+const GUESS_AFTER: Duration = Duration::from_secs(5);
+/// A leap is so many times the time between its two packets. A queue grows as fast at five times its line's capacity.
+const STEEP: f32 = 4.0;
 
 pub(super) struct Baseline {
     /// The least sample, plus the steps that it believes; and what another path to the peer suggests.
     pub least: f32,
     pub likely: f32,
-    /// Those steps. They may still be a queue that never drains.
+    /// Those steps, and the guess among them. They may still be a queue that never drains.
     pub lengthened: f32,
-    /// A step that it does not believe yet, and since when that has had this size.
-    step: Option<(f32, Mono)>,
+    guess: f32,
+    step: Option<Step>,
+    /// The latest sample, and how much of it has come in leaps that are not believed yet.
+    latest: f32,
+    leapt: f32,
+    /// The samples in a row that had no other delay.
+    clear: u8,
+}
+
+/// A step that is not believed yet.
+#[derive(Clone, Copy)]
+struct Step {
+    size: f32,
+    /// Since when it has had that size.
+    since: Mono,
+    is_sudden: bool,
 }
 
 impl Baseline {
     pub fn new() -> Baseline {
-        Baseline { least: f32::MAX, likely: f32::MAX, lengthened: 0.0, step: None }
+        let [least, likely, latest] = [f32::MAX; 3];
+        let (lengthened, guess, step, leapt, clear) = Default::default();
+        Baseline { least, likely, lengthened, guess, step, latest, leapt, clear }
     }
 
     pub fn get(&self) -> f32 {
         self.least.min(self.likely)
     }
 
-    /// Whether it has met no step, so that the next may be believed at once.
+    /// Whether it is where it began, so that the next step may be believed at once.
     pub fn is_level(&self) -> bool {
-        self.lengthened == 0.0 && self.step.is_none()
+        self.lengthened < MARGIN_MS.0 && self.step.is_none()
     }
 
     /// Takes a sample, and the least of those of the `lasting` second or so.
     #[inline]
     pub fn observe(&mut self, rtt: f32, lasting: f32, now: Mono) {
-        self.lengthened = (self.lengthened - (self.least - rtt).max(0.0)).max(0.0);
+        let fallen = (self.least - rtt).max(0.0);
+        [self.lengthened, self.guess] =
+            [self.lengthened, self.guess].map(|it| (it - fallen).max(0.0));
         self.least = self.least.min(rtt);
-        if self.lengthened > 0.0 && lasting > self.least + 2.0 * LEAST_STEP_MS {
+        if self.guess > 0.0 && lasting > self.least + MARGIN_MS.0 {
+            let guess = std::mem::take(&mut self.guess);
+            (self.least, self.lengthened) = (self.least - guess, self.lengthened - guess);
+        } else if self.lengthened > 0.0 && lasting > self.least + 2.0 * LEAST_STEP_MS {
             self.least -= std::mem::take(&mut self.lengthened);
-            self.suspect_step(rtt, now);
+            self.suspect_step(rtt, true, now);
         }
     }
 
-    /// The round trip has jumped to `rtt`.
-    pub fn suspect_step(&mut self, rtt: f32, now: Mono) {
-        self.step = self.step.or(Some((rtt - self.get(), now)));
+    /// Takes a sample that came a `silence` after the last. Growth within the `noise` is no leap.
+    #[inline]
+    pub fn watch_leaps(&mut self, rtt: f32, silence: f32, noise: f32) {
+        let grown = rtt - std::mem::replace(&mut self.latest, rtt);
+        let is_leap = self.clear >= CHECK && grown > noise.max(STEEP * (silence - grown));
+        let queued = (rtt - self.get()).max(0.0);
+        self.leapt = queued.min(self.leapt + if is_leap { grown } else { 0.0 });
+        let is_clear = queued - self.leapt < MARGIN_MS.0;
+        self.clear = if is_clear { self.clear.saturating_add(1) } else { 0 };
+    }
+
+    /// The step that its leaps add up to. A reroute makes one for each direction.
+    pub fn leap(&self) -> Option<f32> {
+        (self.leapt > LEAST_STEP_MS && self.clear >= CHECK).then_some(self.leapt)
+    }
+
+    /// The round trip has grown to `rtt`.
+    pub fn suspect_step(&mut self, rtt: f32, is_sudden: bool, now: Mono) {
+        if self.step.is_none_or(|it| is_sudden && !it.is_sudden) {
+            self.step = Some(Step { size: rtt - self.get(), since: now, is_sudden });
+        }
     }
 
     /// Takes a later sample. Senders back off from a step, so packets that left a second after it show whether that helps.
     pub fn follow_step(&mut self, rtt: f32, lasting: f32, now: Mono) {
         let size = rtt - self.get();
-        let Some((steady, since)) = self.step else { return };
+        let Some(Step { size: steady, since, is_sudden }) = self.step else { return };
+        let hold = if is_sudden { PROMISE } else { GUESS_AFTER };
         if size < LEAST_STEP_MS {
             self.step = None;
         } else if size < steady - MARGIN_MS.0 || lasting - self.get() > steady + MARGIN_MS.0 {
-            self.step = Some((size, now));
+            self.step = Some(Step { size, since: now, is_sudden });
         } else if size < steady + MARGIN_MS.0
-            && now - since > PROMISE + Duration::from_secs_f32(rtt / 1e3)
+            && now - since > hold + Duration::from_secs_f32(rtt / 1e3)
         {
             self.lengthen(steady.min(size));
+            self.guess += if is_sudden { 0.0 } else { steady.min(size) };
         }
     }
 
     /// Believes a step.
     pub fn lengthen(&mut self, step: f32) {
         (self.least, self.likely) = (self.get() + step, f32::MAX);
-        (self.step, self.lengthened) = (None, self.lengthened + step);
+        (self.step, self.leapt, self.lengthened) = (None, 0.0, self.lengthened + step);
     }
 }

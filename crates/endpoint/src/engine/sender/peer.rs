@@ -53,6 +53,8 @@ pub(super) struct Peer {
     pub choice: Choice,
     pub trials: Trials,
     pub rate: Rate,
+    /// One of its paths has leapt. Others may cross the same line, and each learns of that in its turn.
+    rerouting_until: Mono,
     /// Its paths are compared again by the next flush, or else for the first message from this time on.
     pub has_news: bool,
     pub plan_at: Mono,
@@ -88,6 +90,7 @@ impl Peer {
             choice: Choice::new(route, salt),
             trials: Trials::default(),
             rate: Rate::new(),
+            rerouting_until: Mono(0),
             has_news: false,
             plan_at: Mono(0),
             alarms: 0,
@@ -266,17 +269,24 @@ impl Peer {
         if elsewhere.is_none() && is_slow && { cx.trials }.take_spare(now) {
             self.plan_at = self.plan_at.min(self.planned + RETRY / 2);
         }
-        let step = state.rtt.queued(rtt).saturating_sub(elsewhere.unwrap_or_default());
-        let is_calm = !self.rate.is_congested(&cx.rate, now);
+        let (leap, step) = (state.rtt.leap(), state.rtt.queued(rtt));
+        let step = leap.unwrap_or(step.saturating_sub(elsewhere.unwrap_or_default()));
         if step.as_secs_f32() * 1e3 > LEAST_STEP_MS
-            && is_calm
-            && (is_jump && !self.flight.misses_before(sent)
+            && !self.rate.is_congested(&cx.rate, now)
+            && (leap.is_some()
+                || is_sudden && now < self.rerouting_until
+                || is_jump && !self.flight.misses_before(sent)
                 || state.record.heard == Mono(0)
                 || elsewhere.is_some())
             && cx.rate.believes_way(rtt, now)
         {
+            if leap.is_some() {
+                self.rerouting_until = now + PROMISE;
+            }
             state.rtt.lengthen(step);
             self.rate.window.reopen(2 * self.flight.bytes, now);
+        } else if self.rate.window.is_congested(now) {
+            state.rtt.doubt_queue(rtt, now);
         }
         if sent.charge() > 0 || elsewhere.is_none() {
             // Only heavy loss makes the intake ask, and that speaks for a queue. A late answer may be a stall's.

@@ -1,0 +1,91 @@
+//! A line that grows under a busy flow is told from a queue.
+
+use tessa_endpoint::sim::{Line, Record};
+
+use super::*;
+
+/// Payments a second, and the paths that share the line.
+const FLOWS: [(u32, usize); 4] = [(100, 1), (400, 1), (1000, 1), (1500, 3)];
+
+/// Pays Bob over a line whose delay each way goes through `stages`: so many milliseconds, for so many.
+fn pay((rate, paths): (u32, usize), stages: &[(u64, u64)]) -> World {
+    let mut world = warmed(&[vec![(NEAR, BOB, 5)], vec![(ALICE, NEAR, 3); paths]].concat());
+    (1..=1 + paths as u16).for_each(|link| world.link(link).wait = ms(3));
+    for &(delay, lasts) in [(0, 3000)].iter().chain(stages) {
+        world.link(1).faults = [Fault { delay: ms(delay), ..Fault::default() }; 2];
+        stream(&mut world, 2000, SECOND / rate, ms(lasts));
+    }
+    world.run(6 * SECOND);
+    world
+}
+
+fn worst_delay(messages: &[Record]) -> Duration {
+    messages.iter().map(|it| it.delay().unwrap_or(Duration::MAX)).max().unwrap()
+}
+
+#[track_caller]
+fn assert_none_is_held_up(stages: &[(u64, u64)]) {
+    for flow in FLOWS {
+        let worst = worst_delay(&pay(flow, stages).messages);
+        assert!(worst < ms(800), "{worst:?} for {flow:?} and {stages:?}");
+    }
+}
+
+/// Answers that are under way show half of the step, and later ones the rest.
+#[test]
+fn a_line_that_grows_both_ways_holds_up_no_payment() {
+    [85, 105, 300].into_iter().for_each(|delay| assert_none_is_held_up(&[(delay, 4000)]));
+}
+
+#[test]
+fn a_line_that_grows_twice_holds_up_no_payment() {
+    for (first, second, apart) in [(150, 300, 5000), (200, 300, 1000), (100, 350, 1000)] {
+        assert_none_is_held_up(&[(first, apart), (second, 4000)]);
+    }
+}
+
+#[test]
+fn a_line_that_grows_after_a_passing_delay_holds_up_no_payment() {
+    for (passing, lasts, lasting) in [(200, 300, 200), (100, 2000, 200), (150, 2000, 300)] {
+        assert_none_is_held_up(&[(passing, lasts), (0, 5000), (lasting, 4000)]);
+    }
+}
+
+#[test]
+fn a_line_that_grows_as_a_queue_would_is_believed_in_the_end() {
+    for flow in FLOWS {
+        let stages: Vec<_> = (1..30).map(|it| (10 * it, 50)).chain([(300, 12_000)]).collect();
+        let messages = pay(flow, &stages).messages;
+        let worst = worst_delay(&messages[messages.len() - 3 * flow.0 as usize..]);
+        assert!(worst < ms(400), "{worst:?} for {flow:?}");
+    }
+}
+
+/// Senders offer twice what a line with a deep queue carries, which is 920 payments a second.
+#[test]
+fn a_queue_that_holds_steady_is_not_believed_for_long() {
+    for count in [1, 2, 8] {
+        let senders = Vec::from_iter((10..10 + count).map(|asn| IsdAs::new(4, asn)));
+        let mut links = vec![(ALICE, BOB, 5)];
+        links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
+        let mut world = warmed(&links);
+        senders.iter().for_each(|&it| world.start(it, Default::default()));
+        world.link(1).line = Some(Line { mbit: 20, queue: 3 * SECOND });
+        for turn in 0..60 * 1840 {
+            world.send(senders[turn % senders.len()], BOB, 2425);
+            world.run(SECOND / 1840);
+        }
+        world.run(6 * SECOND);
+        let paid = || world.messages[5 * 1840..].iter().filter(|it| it.delay().is_some());
+        let share = |from: &IsdAs| paid().filter(|it| it.ends[0] == *from).count();
+        let (all, least) = (paid().count(), senders.iter().map(share).min().unwrap());
+        let on_the_line = paid().map(|it| it.delivered[0] - it.packets[0].0).max().unwrap();
+        let is_unknown = |&it: &usize| matches!(outcome(&world, it), Outcome::Unknown(_));
+        let unknown = (0..world.messages.len()).filter(is_unknown).count();
+        println!(
+            "{count} senders: {all} paid, {least} at least, {unknown} unknown, {on_the_line:?}"
+        );
+        assert!(all > 55 * 920 * 9 / 10 && 2 * least * senders.len() > all);
+        assert!(unknown == 0 && on_the_line < SECOND);
+    }
+}
