@@ -4,7 +4,8 @@
 //! stalled would send what its clients had long given up, and perhaps paid by other means.
 //!
 //! The kernel knows only when a socket's newest data came. So where several segments have waited, they
-//! are dated by the last moment at which they are known not to have come.
+//! are dated by the last moment at which they are known not to have come. While the gateway runs, that is
+//! a pulse or two ago at most: either a reader waits for the socket, or it is looked at.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -16,9 +17,10 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tessa_clock::Deadline;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::coop::has_budget_remaining;
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use crate::tcp;
 
@@ -31,6 +33,9 @@ const TOLERANCE: Duration = Duration::from_millis(250);
 pub(super) const SOCKET_BYTES: u32 = 1 << 20;
 /// The kernel's ages are exact to a tick, of which this is the longest.
 const TICK: Duration = Duration::from_millis(10);
+/// In so many round trips and a [`TOLERANCE`], which covers a delayed acknowledgement, a kernel that
+/// starts slowly sends more than a socket holds.
+const ROUNDS_TO_FILL: u32 = 16;
 
 thread_local! {
     /// The thread has since asked for its sockets' events, and run the tasks that they woke.
@@ -90,6 +95,7 @@ pub(super) struct Dated {
     bytes_read: u64,
     /// Whether the runtime has been asked to wake the reader.
     is_waiting: bool,
+    looks: Interval,
 }
 
 /// Dates the bytes in a socket that is never empty, such as that of a client which pipelines.
@@ -102,7 +108,8 @@ struct Sightings {
 }
 
 impl Sightings {
-    /// The `newest` bytes came then. What an open window lets in comes within the `round_trip`.
+    /// The `newest` bytes came then. What a kernel holds back begins to come through an open window
+    /// within the `round_trip`, and goes on until it has all come or the socket is crowded again.
     fn add(
         &mut self,
         received: u64,
@@ -110,7 +117,10 @@ impl Sightings {
         is_crowded: bool,
         round_trip: Duration,
     ) {
-        let may_hold_back = |&at: &Deadline| now - at.max(newest) <= 2 * round_trip + TICK;
+        let may_hold_back = |&at: &Deadline| {
+            now - at.max(newest) <= 2 * round_trip + TICK
+                && now - at <= ROUNDS_TO_FILL * round_trip + TOLERANCE
+        };
         self.crowded_at = is_crowded.then_some(now).or(self.crowded_at).filter(may_hold_back);
         if self.crowded_at.is_none() {
             self.counts.pop_back_if(|(count, _)| *count == received);
@@ -125,6 +135,12 @@ impl Sightings {
         }
         self.counts.front().filter(|&&(count, _)| count <= offset).map(|&(_, at)| at)
     }
+
+    /// How many bytes from `offset` on have the same earliest time.
+    fn alike(&self, offset: u64) -> u64 {
+        let next = self.counts.iter().find(|&&(count, _)| count > offset);
+        next.map_or(u64::MAX, |(count, _)| count - offset)
+    }
 }
 
 impl Arrival {
@@ -132,7 +148,8 @@ impl Arrival {
     pub fn of(socket: TcpStream, opened: Moment) -> (Arrival, Dated) {
         let (arrival, registered) = (Arrival(Arc::new(Mutex::new(opened.at))), Deadline::now());
         let (empty, segments, bytes_read, is_waiting) = (opened, 0, 0, false);
-        let sightings = Sightings::default();
+        let (sightings, mut looks) = (Sightings::default(), interval(PULSE));
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         (
             arrival.clone(),
             Dated {
@@ -144,6 +161,7 @@ impl Arrival {
                 sightings,
                 bytes_read,
                 is_waiting,
+                looks,
             },
         )
     }
@@ -154,6 +172,14 @@ impl Arrival {
 }
 
 impl Dated {
+    /// Looks at each pulse unless a reader waits. To be polled after the reader, by its task.
+    pub fn watch(&mut self, cx: &mut Context) {
+        while !self.is_waiting && self.looks.poll_tick(cx).is_ready() {
+            // A look that fails dates nothing, and the next read reports it.
+            let _ = self.look(self.bytes_read);
+        }
+    }
+
     /// Returns a date for the bytes from `offset` on, and notes how many have come.
     fn look(&mut self, offset: u64) -> io::Result<Deadline> {
         let now = Moment::now();
@@ -196,7 +222,9 @@ impl AsyncRead for Dated {
             self.was_empty(attended);
         }
         let (had, may_read) = (into.filled().len(), has_budget_remaining());
-        let polled = Pin::new(&mut self.socket).poll_read(cx, into)?;
+        // A read has one date.
+        let alike = self.sightings.alike(self.bytes_read);
+        let polled = Pin::new(&mut (&mut self.socket).take(alike)).poll_read(cx, into)?;
         self.is_waiting = polled.is_pending() && may_read;
         if into.filled().len() > had {
             let offset = self.bytes_read;
@@ -214,7 +242,7 @@ impl AsyncWrite for Dated {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        // Nobody has read while the request was served, and the next may follow this reply at once.
+        // The next request may follow this reply at once.
         let offset = self.bytes_read;
         self.look(offset)?;
         Pin::new(&mut self.socket).poll_write(cx, bytes)
@@ -242,12 +270,25 @@ mod tests {
         for turn in 0..200_u32 {
             let lacked_it = turn.checked_sub(17).map(|it| start + TURN * it.min(99));
             assert_eq!(sightings.before(turn.into()), lacked_it, "{turn}");
-            sightings.add((turn + 17).into(), [start + TURN * turn; 2], turn == 100, TURN);
+            let is_crowded = turn >= 100 && turn % 20 == 0;
+            sightings.add((turn + 17).into(), [start + TURN * turn; 2], is_crowded, TURN);
         }
         // Nothing more comes, which says nothing until two round trips have passed.
         for (turn, lacked_it) in [(201, 99), (202, 202)] {
             sightings.add(216, [199, turn].map(|it| start + TURN * it), false, TURN);
             assert_eq!(sightings.before(216), Some(start + TURN * lacked_it));
+        }
+    }
+
+    #[test]
+    fn a_stream_without_pauses_is_dated_again_unless_it_keeps_crowding_its_socket() {
+        for (crowded_every, lacked_it) in [(1000, 99), (20, 0)] {
+            let (mut sightings, start) = (Sightings::default(), Deadline::now());
+            for turn in 0..100_u32 {
+                let is_crowded = turn % crowded_every == 1;
+                sightings.add(turn.into(), [start + TURN * turn; 2], is_crowded, TURN);
+            }
+            assert_eq!(sightings.before(99), Some(start + TURN * lacked_it));
         }
     }
 }

@@ -5,6 +5,8 @@
 //! that the first answers data with a reset, so such a client gets its reply's first byte early.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -59,7 +61,17 @@ impl Caller {
         Caller(Arc::new(Mutex::new(line)))
     }
 
-    /// Whether the client had given up the request that has just been read. Waits until `deadline` at most.
+    /// Dates what comes while nobody reads. To be polled after the reader, by its task.
+    pub async fn watch(&self) -> Infallible {
+        poll_fn(|cx| {
+            self.line().socket.watch(cx);
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Whether the client had given up the request that has just been read. If there is no telling, this
+    /// waits until `deadline`, after which nothing is sent.
     pub async fn has_left(&self, deadline: Deadline) -> io::Result<bool> {
         let Some(round_trip) = self.line().doubt()? else { return Ok(false) };
         sleep((2 * round_trip + TURNAROUND).min(deadline.left() / 4)).await;
@@ -71,10 +83,9 @@ impl Caller {
                 let socket = &self.line().socket;
                 (tcp::info(socket)?, tcp::unacknowledged(socket)?)
             };
-            let is_there =
-                info.tcpi_state != tcp::CLOSED && (unanswered == 0 || is_full(&info, unanswered));
-            if is_there || info.tcpi_state == tcp::CLOSED || deadline.has_passed() {
-                return Ok(!is_there);
+            let has_left = info.tcpi_state == tcp::CLOSED;
+            if has_left || unanswered == 0 || is_full(&info, unanswered) || deadline.has_passed() {
+                return Ok(has_left);
             }
             sleep(RECHECK).await;
         }
@@ -151,9 +162,10 @@ impl Line {
 }
 
 /// Whether replies wait only for room at the client. It then has some unread, so its close would be a
-/// reset, which also ends its requests.
+/// reset, which also ends its requests. A kernel that has offered more room than it has drops what is
+/// under way, and shuts its window.
 fn is_full(info: &nix::libc::tcp_info, unanswered: usize) -> bool {
-    info.tcpi_unacked == 0 && (info.tcpi_snd_wnd as usize) < unanswered
+    (info.tcpi_unacked == 0 || info.tcpi_snd_wnd == 0) && (info.tcpi_snd_wnd as usize) < unanswered
 }
 
 impl AsyncRead for Caller {
@@ -254,6 +266,24 @@ mod tests {
         client.write_all(b"POST").unwrap();
         while timeout(2 * FRESH, caller.write(&[0; 1 << 20])).await.is_ok() {}
         assert!(!has_left(&caller).await);
+    }
+
+    #[tokio::test]
+    async fn a_client_whose_kernel_drops_replies_for_lack_of_room_is_not_waited_for() {
+        let (mut client, mut caller) = held_up().await;
+        SockRef::from(&client).set_recv_buffer_size(1 << 10).unwrap();
+        client.write_all(b"POST").unwrap();
+        for _ in 0..100 {
+            caller.write_all(&[0; 400]).await.unwrap();
+            sleep(RECHECK).await;
+        }
+        sleep(FRESH).await;
+        assert!(!timeout(10 * FRESH, has_left(&caller)).await.unwrap());
+        drop(client);
+        while !tcp::has_ended(&caller.line().socket).unwrap() {
+            sleep(RECHECK).await;
+        }
+        assert!(has_left(&caller).await);
     }
 
     #[tokio::test]

@@ -212,6 +212,7 @@ async fn converse(
     let ended = tokio::select! {
         biased;
         ended = &mut connection => ended,
+        never = caller.watch() => match never {},
         () = unwelcome => Ok(()),
         () = closing => {
             connection.as_mut().graceful_shutdown();

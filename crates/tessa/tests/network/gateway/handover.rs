@@ -100,6 +100,22 @@ fn a_request_on_a_kept_connection_has_its_whole_timeout() {
 }
 
 #[test]
+fn each_request_behind_a_slow_one_is_dated_by_its_own_arrival() {
+    let (lab, (application, hold)) = (Lab::up(SMALL), holding());
+    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let (mut socket, held) = (&TcpStream::connect(alice.listen).unwrap(), hold.write());
+    for (body, timeout, pause) in [("hold", 20, 1), ("late", 3, 4), ("next", 3, 0)] {
+        begin_post(socket, &format!("{to}&timeout={timeout}"), 4);
+        socket.write_all(body.as_bytes()).unwrap();
+        thread::sleep(Duration::from_secs(pause));
+    }
+    socket.shutdown(Shutdown::Write).unwrap();
+    drop(held);
+    let replies = std::io::read_to_string(socket).unwrap();
+    assert_eq!(application.texts(), ["hold", "next"], "{replies}");
+}
+
+#[test]
 fn an_application_whose_machine_is_silent_leaves_time_for_the_next_instance() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     // Linux drops the SYNs to a listener whose queue is full.
