@@ -173,8 +173,9 @@ impl RouteState {
                 || is_renewing
                 || is_filling
                 || need < Need::Refresh && !self.is_cut;
+            let is_short = need < Need::Refresh;
             // It makes do only until the others have had their answers.
-            let makes_do = !amiss && need < Need::Refresh;
+            let makes_do = !amiss && is_short;
             let pause = match (amiss, gaps.refilling || is_renewing) {
                 (true, true) if gaps.detouring || need < Need::Refresh => REFILL_AFTER,
                 (true, true) => backoff(REFILL_AFTER, 2, self.shortfalls, REFILL_AFTER * 6),
@@ -207,9 +208,12 @@ impl RouteState {
                 step
             };
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
-            if std::mem::take(&mut self.has_missed_link) && self.reduced {
+            if std::mem::take(&mut self.has_missed_link)
+                && (self.reduced || is_short || self.lacks_a_repaired_link(host))
+            {
                 self.look_again_later(host, now);
             }
+            self.lost.retain(|&(isd_as, id)| host.link_states.is_down(isd_as, id));
         }
     }
 

@@ -43,6 +43,9 @@ const REREAD_AFTER: Duration = Duration::from_secs(3);
 /// spread their lookups over about this long.
 pub(super) const RESTORE_AFTER: Duration = Duration::from_secs(20);
 
+/// About so long after its repair, a link has new segments over it.
+const BEACON_CROSSES_IN: Duration = Duration::from_secs(5);
+
 /// What a route knows of the failures, and of its tries to get around them.
 #[derive(Default)]
 pub(super) struct Detour {
@@ -157,6 +160,11 @@ impl RouteState {
     /// and at once only if the servers may have one, or it is left without a path.
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
         self.is_cut = true;
+        for end in self.paths.iter().flat_map(Path::links).flat_map(|link| link.0) {
+            if host.link_states.is_down(end.0, end.1) && !self.lost.contains(&end) {
+                self.lost.push(end);
+            }
+        }
         match self.need(host, now.wall) {
             Need::Refresh => return,
             Need::TooFew => return self.look_again_later(host, now),
@@ -194,20 +202,37 @@ impl RouteState {
         RouteState::need_with(usable, &excused, host) == Need::NoSpare
     }
 
-    /// A link is up again, which may be one that kept paths out.
-    pub fn on_links_up(&mut self, host: &mut Host, now: Now) {
-        let need = self.need(host, now.wall);
-        if need == Need::NoPath {
+    /// A link is up again, which may be one that kept paths out. Says whether that concerns the route.
+    pub fn on_links_up(&mut self, host: &mut Host, now: Now) -> bool {
+        let (need, has_regained) = (self.need(host, now.wall), self.lacks_a_repaired_link(host));
+        self.has_missed_link |= self.fetching || has_regained;
+        if need == Need::NoPath && (self.reduced || self.paths.is_empty()) {
             self.hurry(need, Step::Usual, RECENT, now.mono);
-        } else {
+        } else if has_regained && !self.reduced {
+            // Its spares were chosen as if the link did not exist. It looks again if this is too soon.
+            self.look_again_in(BEACON_CROSSES_IN, host, now);
+        } else if self.reduced || need < Need::Refresh {
             self.look_again_later(host, now);
+        } else {
+            return false;
         }
+        true
+    }
+
+    /// Whether a link that it has lost is up, and on none of its paths.
+    pub fn lacks_a_repaired_link(&self, host: &Host) -> bool {
+        let is_held = |end| self.paths.iter().flat_map(Path::links).any(|it| it.0.contains(end));
+        self.lost.iter().any(|end| !host.link_states.is_down(end.0, end.1) && !is_held(end))
     }
 
     pub fn look_again_later(&mut self, host: &mut Host, now: Now) {
-        if !self.fetching {
-            let due = self.plan.due.min(now.mono + spread(RESTORE_AFTER, &mut host.rng));
-            (self.plan.due, self.plan.max_age) = (due, self.plan.max_age.min(RESTORE_AFTER / 8));
+        self.look_again_in(RESTORE_AFTER, host, now);
+    }
+
+    fn look_again_in(&mut self, pause: Duration, host: &mut Host, now: Now) {
+        if !self.fetching && self.plan.due != Mono::NEVER {
+            let due = self.plan.due.min(now.mono + spread(pause, &mut host.rng));
+            (self.plan.due, self.plan.max_age) = (due, self.plan.max_age.min(pause / 8));
         }
     }
 

@@ -522,11 +522,7 @@ impl Directory {
                     routes += 1;
                     route.on_links_down(sets, host, now);
                 }
-                route.has_missed_link |= came_up && route.fetching;
-                if came_up && (route.reduced || route.paths.is_empty()) {
-                    routes += 1;
-                    route.on_links_up(host, now);
-                }
+                routes += usize::from(came_up && route.on_links_up(host, now));
             });
         }
         if !self.concerned.is_empty() {
@@ -550,9 +546,13 @@ impl Directory {
         if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
             self.events.push_back(Event::Trust);
             self.doubts.on_trust(trust, &self.routes, now);
-            // A ban that is lifted brings links back.
+            // A ban that is lifted brings links back, and no route knows whether they would serve it.
             if std::mem::replace(&mut self.lifting, trust.last_lifting()) != self.lifting {
                 self.links_news.get_or_insert((now.mono, false, false)).2 = true;
+                for id in Vec::from_iter(self.routes.by_destination()) {
+                    let look = |it: &mut RouteState| it.look_again_later(&mut self.host, now);
+                    self.routes.update(id, &mut self.events, now, look);
+                }
             }
         }
         let is_overdue = now.mono - self.doubts.next_due() >= OVERDUE;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::set::{Breadth, Need};
 use tessa_path::{Path, Policy, Risk};
-use tessa_wire::IsdAs;
+use tessa_wire::{IfId, IsdAs};
 
 use super::detour::Detour;
 use super::fetch::Names;
@@ -99,6 +99,8 @@ pub(super) struct RouteState {
     pub reduced: bool,
     /// A link came up during a lookup, so the answers may be from before that.
     pub has_missed_link: bool,
+    /// The interfaces of its paths that have gone down. It may outlive every segment over them.
+    pub lost: Vec<(IsdAs, IfId)>,
     /// It has lost paths to a link, or to a loss of trust, since it last lacked nothing.
     pub is_cut: bool,
     pub is_rekeyed: bool,
@@ -138,6 +140,7 @@ impl RouteState {
             failed_since: None,
             reduced: false,
             has_missed_link: false,
+            lost: Vec::new(),
             is_cut: false,
             is_rekeyed: false,
             doubted: (0, Wall::NEVER),

@@ -74,6 +74,29 @@ fn a_planned_stop_is_brief_if_the_senders_have_heard_of_it_or_gone() {
     }
 }
 
+/// What becomes of a quiet flow's message if its receiver is paused for so long.
+fn outcome_after_a_pause(pause: Duration) -> Outcome {
+    let mut world = diamond();
+    world.run(10 * SECOND);
+    world.stall(BOB, pause);
+    let message = world.send(ALICE, BOB, 256);
+    world.run(6 * SECOND);
+    outcome(&world, message)
+}
+
+/// MSG-29.
+#[test]
+fn a_message_that_a_silent_receiver_has_made_too_late_says_so() {
+    assert_eq!(outcome_after_a_pause(ms(4800)), Outcome::NotSent(NotSent::NoAnswer));
+}
+
+/// A known fault (MSG-29). Answers that have waited for the receiver pass for a long path.
+#[test]
+#[should_panic(expected = "needlessly refused")]
+fn a_message_leaves_if_a_paused_receiver_answers_with_many_round_trips_left() {
+    assert_eq!(outcome_after_a_pause(ms(4600)), Outcome::Acknowledged, "needlessly refused");
+}
+
 /// The paths come when too little of the message's time is left for a resend.
 #[test]
 fn a_message_that_a_slow_lookup_has_made_too_late_says_so() {

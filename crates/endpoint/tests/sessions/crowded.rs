@@ -56,7 +56,7 @@ fn a_message_that_has_waited_does_not_leave_when_no_answer_can_come_in_time() {
     net.run(ms(985));
     net.release(ALICE);
     net.run(SECOND);
-    assert_eq!(net.outcome(tag), Outcome::NotSent(NotSent::Busy));
+    assert_eq!(net.outcome(tag), Outcome::NotSent(NotSent::NoAnswer));
     assert!(net.host(BOB).received.is_empty());
 }
 

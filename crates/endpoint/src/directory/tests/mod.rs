@@ -4,6 +4,7 @@ mod lines;
 mod memory;
 mod pacing;
 mod patches;
+mod repairs;
 mod rollover;
 
 use std::collections::BTreeMap;

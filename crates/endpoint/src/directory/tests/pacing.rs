@@ -1,7 +1,5 @@
 //! How much a host asks for at once, and what it waits for.
 
-use tessa_trust::Subject;
-
 use super::*;
 
 impl Bench {
@@ -163,14 +161,8 @@ fn a_route_without_a_path_has_one_soon_after_its_replicas_stop_lying() {
 fn a_refusal_by_policy_ends_soon_after_a_permitted_path_has_come() {
     for is_ban in [true, false] {
         let mut bench = Bench::new(1);
-        let decide = |bench: &mut Bench, lifted| {
-            let (domain, now) = (&bench.net.domains[&2], bench.now.wall);
-            let (root, member) = (domain.authority(ia("2-1")).unwrap(), Subject::Member(ia("2-2")));
-            let ban = root.decide(&member, lifted, now, domain.trc()).unwrap();
-            bench.directory.host.trust.add_decision(ban, now).unwrap();
-        };
         if is_ban {
-            decide(&mut bench, false);
+            bench.decide(ia("2-2"), false);
         }
         bench.shelf.retain(|it| it.hops().iter().all(|hop| hop.isd_as != ia("2-2")));
         let policy = Policy::new(&["- 2-1", "+"], None).unwrap();
@@ -178,7 +170,7 @@ fn a_refusal_by_policy_ends_soon_after_a_permitted_path_has_come() {
         bench.run(SECOND * 200);
         assert!(matches!(bench.last_refusal(), Some(NoPaths::Policy(_))));
         if is_ban {
-            decide(&mut bench, true);
+            bench.decide(ia("2-2"), true);
         }
         bench.beacon();
         bench.run(if is_ban { SECOND / 2 } else { SECOND * 13 });

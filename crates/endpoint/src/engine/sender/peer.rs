@@ -45,8 +45,9 @@ pub(super) struct Peer {
     pub early_knock: Option<Mono>,
     /// What its unsettled messages count for.
     pub held: usize,
-    /// When it was last sent some of a message.
+    /// When it was last sent some of a message or a knock, and some of a message.
     pub sent_at: Mono,
+    pub carried_at: Mono,
     pub backlog: Backlog,
     pub flight: Flight,
     pub ladder: Ladder,
@@ -84,6 +85,7 @@ impl Peer {
             early_knock: None,
             held: 0,
             sent_at: Mono(0),
+            carried_at: Mono(0),
             backlog: Backlog::default(),
             flight: Flight::new(),
             ladder: Ladder::default(),

@@ -196,8 +196,14 @@ impl Peer {
                 || is_lasting && !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline
             {
                 let awaited = cx.routes.all[self.choice.route].found_at - message.submitted;
-                let is_lookups = is_late && 2 * awaited > now - message.submitted;
-                let why = if is_lookups { NotSent::LookupTimedOut } else { NotSent::Busy };
+                let why = if is_late && 2 * awaited > now - message.submitted {
+                    NotSent::LookupTimedOut
+                } else if is_late && !is_crowded && self.carried_at < message.submitted {
+                    // No other message was ahead of it.
+                    NotSent::NoAnswer
+                } else {
+                    NotSent::Busy
+                };
                 self.held -= cx.settle(piece.message, End::GivenUp(why, Unknown::TimedOut));
                 // If all are refused, no answer to one would ever raise the intake.
                 self.scout(path, cx);
@@ -229,6 +235,9 @@ impl Peer {
         let head = Piece { len: paths().map(room).fold(piece.len, u32::min), ..piece };
         let size = self.transmit(key, path, Cargo::Lead(head), 0, cx)?;
         self.sent_at = now;
+        if !piece.is_knock {
+            self.carried_at = now;
+        }
         self.rate.on_sent(size.into(), self.flight.bytes, rtt, now);
         self.rate.charge(self.flight.bytes, &mut cx.rate);
         if piece.losses == 0 && !piece.is_knock {

@@ -1,0 +1,115 @@
+//! Routes take up what comes back, also where no segment over it is left.
+
+use tessa_trust::Subject;
+
+use super::*;
+
+/// One of the links from a near core to a far one.
+fn link() -> (IsdAs, IfId) {
+    (ia("1-1"), 2)
+}
+
+impl Bench {
+    fn is_crossed(&self, route: RouteId, end: (IsdAs, IfId)) -> bool {
+        self.directory.paths(route).iter().flat_map(Path::links).any(|it| it.0.contains(&end))
+    }
+
+    /// Bans a member of Bob's domain, or lifts that.
+    pub(super) fn decide(&mut self, member: IsdAs, is_lifted: bool) {
+        let (domain, now) = (&self.net.domains[&2], self.now.wall);
+        let root = domain.authority(ia("2-1")).unwrap();
+        let ban = root.decide(&Subject::Member(member), is_lifted, now, domain.trc()).unwrap();
+        self.directory.host.trust.add_decision(ban, now).unwrap();
+    }
+
+    fn cut(&mut self) {
+        self.shelf.retain(|segment| !segment.crosses(&[link()]));
+        self.link_state("1-1", 1, &[link().1]);
+    }
+
+    /// A beacon crosses the link `after` its repair.
+    fn repair(&mut self, after: Duration) {
+        self.link_state("1-1", 2, &[]);
+        self.run(after);
+        self.beacon();
+    }
+}
+
+/// FO-41.
+#[test]
+fn a_link_that_was_down_during_new_keys_is_looked_for_after_its_repair() {
+    for (beacon_after, used_after) in [(2, 6), (9, 30)] {
+        let mut bench = Bench::new(7);
+        let route = bench.want();
+        bench.run(SECOND * 20);
+        assert!(bench.is_crossed(route, link()));
+        bench.cut();
+        bench.run(SECOND);
+        bench.roll_over(true);
+        bench.net.renew_signers();
+        bench.beacon();
+        bench.cut();
+        bench.run(SECOND * 120);
+        assert!(bench.directory.paths(route).len() >= 20 && !bench.is_crossed(route, link()));
+        bench.repair(SECOND * beacon_after);
+        bench.run(SECOND * used_after);
+        assert!(bench.is_crossed(route, link()), "with a beacon after {beacon_after} s");
+    }
+}
+
+/// STO-77.
+#[test]
+fn a_route_that_is_short_of_paths_looks_for_a_repaired_link_that_it_has_never_had() {
+    let mut bench = Bench::new(2);
+    bench.cut();
+    let route = bench.want();
+    bench.run(SECOND * 100);
+    bench.repair(SECOND);
+    bench.run(SECOND * 30);
+    assert!(bench.is_crossed(route, link()));
+}
+
+#[test]
+fn the_repair_of_a_link_whose_paths_are_still_held_costs_no_lookup() {
+    let mut bench = Bench::new(7);
+    let route = bench.want();
+    bench.run(SECOND * 20);
+    let lookups = bench.lookups();
+    bench.cut();
+    bench.run(SECOND * 5);
+    bench.repair(SECOND);
+    bench.run(SECOND * 60);
+    assert!(bench.is_crossed(route, link()) && bench.lookups() == lookups);
+}
+
+/// FO-41.
+#[test]
+fn a_member_is_looked_for_after_its_ban_is_lifted() {
+    let mut bench = Bench::new(12);
+    let route = bench.want();
+    bench.run(SECOND * 20);
+    let (member, is_used) = (ia("2-2"), |bench: &Bench| {
+        bench.directory.paths(route).iter().flat_map(Path::hops).any(|it| it.isd_as == ia("2-2"))
+    });
+    bench.decide(member, false);
+    bench.shelf.retain(|segment| segment.first() != member && segment.last() != member);
+    bench.run(SECOND * 120);
+    assert!(bench.directory.paths(route).len() >= 20 && !is_used(&bench));
+    bench.decide(member, true);
+    bench.beacon();
+    bench.run(SECOND * 31);
+    assert!(is_used(&bench));
+}
+
+/// A known fault.
+#[test]
+#[should_panic(expected = "it is not used")]
+fn a_route_with_enough_paths_looks_for_a_repaired_link_that_it_has_never_had() {
+    let mut bench = Bench::new(7);
+    bench.cut();
+    let route = bench.want();
+    bench.run(SECOND * 100);
+    bench.repair(SECOND);
+    bench.run(SECOND * 30);
+    assert!(bench.is_crossed(route, link()), "it is not used");
+}
