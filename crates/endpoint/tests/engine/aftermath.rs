@@ -199,40 +199,15 @@ fn a_link_that_delays_many_flows_does_not_make_the_host_slow_to_notice_a_cut() {
     assert!(delay < ms(70), "{delay:?}");
 }
 
-/// The only way to 60 peers grows by 400 ms each way. Bob's begins with another link, or he is paid often.
-#[test]
-fn a_longer_line_to_others_does_not_delay_a_failover() {
-    for (via, every) in [(ALICE, 400), (NEAR, 20)] {
-        let peers = Vec::from_iter((10..70).map(|asn| IsdAs::new(1, asn)));
-        let mut links = vec![(via, BOB, 5), (via, BOB, 10), (NEAR, FAR, 5), (ALICE, NEAR, 5)];
-        links.extend(peers.iter().map(|&peer| (FAR, peer, 5)));
-        let (mut world, mut last) = (warmed(&links), 0);
-        peers.iter().for_each(|&peer| world.start(peer, Default::default()));
-        for tick in 0..=2000 {
-            if tick == 1200 {
-                world.link(3).faults = [Fault { delay: ms(400), ..Fault::default() }; 2];
-            } else if tick == 2000 {
-                world.link(1).faults = [Fault::CUT; 2];
-            }
-            world.send(ALICE, peers[tick % peers.len()], 100);
-            if tick % every == 0 {
-                last = world.send(ALICE, BOB, 100);
-            }
-            world.run(ms(2));
-        }
-        world.run(4 * SECOND);
-        let delay = world.messages[last].delay().unwrap();
-        assert!(delay < ms(500), "{delay:?} by way of {via}");
-    }
-}
-
-/// Both of Alice's links lead to 60 peers, whose only line grows by 400 ms each way. Bob is paid twice a second.
-#[test]
-fn a_longer_line_that_every_uplink_leads_to_does_not_delay_a_failover() {
-    let (hub, peers) = (IsdAs::new(4, 1), Vec::from_iter((10..70).map(|asn| IsdAs::new(1, asn))));
-    let mut links = vec![(NEAR, BOB, 5), (FAR, BOB, 10), (hub, IsdAs::new(4, 2), 5)];
-    links.extend([NEAR, FAR].into_iter().flat_map(|via| [(ALICE, via, 5), (via, hub, 5)]));
-    links.extend(peers.iter().map(|&peer| (IsdAs::new(4, 2), peer, 1)));
+/// Link 3, the only way to 60 peers behind `gate`, grows by 400 ms each way. Later link 1 is cut.
+/// Returns the delay of the payment to Bob that meets the cut. He is paid every so many ticks of 2 ms.
+fn failover_beside_a_longer_line(
+    mut links: Vec<(IsdAs, IsdAs, u64)>,
+    (gate, latency): (IsdAs, u64),
+    every: usize,
+) -> Duration {
+    let peers = Vec::from_iter((10..70).map(|asn| IsdAs::new(1, asn)));
+    links.extend(peers.iter().map(|&peer| (gate, peer, latency)));
     let (mut world, mut last) = (warmed(&links), 0);
     peers.iter().for_each(|&peer| world.start(peer, Default::default()));
     for tick in 0..=2000 {
@@ -242,13 +217,32 @@ fn a_longer_line_that_every_uplink_leads_to_does_not_delay_a_failover() {
             world.link(1).faults = [Fault::CUT; 2];
         }
         world.send(ALICE, peers[tick % peers.len()], 100);
-        if tick % 250 == 0 {
+        if tick % every == 0 {
             last = world.send(ALICE, BOB, 100);
         }
         world.run(ms(2));
     }
     world.run(4 * SECOND);
-    let delay = world.messages[last].delay().unwrap();
+    world.messages[last].delay().unwrap()
+}
+
+/// Bob's way begins with another link, or he is paid often.
+#[test]
+fn a_longer_line_to_others_does_not_delay_a_failover() {
+    for (via, every) in [(ALICE, 400), (NEAR, 20)] {
+        let links = vec![(via, BOB, 5), (via, BOB, 10), (NEAR, FAR, 5), (ALICE, NEAR, 5)];
+        let delay = failover_beside_a_longer_line(links, (FAR, 5), every);
+        assert!(delay < ms(500), "{delay:?} by way of {via}");
+    }
+}
+
+/// Both of Alice's links lead to the longer line. Bob is paid twice a second.
+#[test]
+fn a_longer_line_that_every_uplink_leads_to_does_not_delay_a_failover() {
+    let [hub, gate] = [1, 2].map(|asn| IsdAs::new(4, asn));
+    let mut links = vec![(NEAR, BOB, 5), (FAR, BOB, 10), (hub, gate, 5)];
+    links.extend([NEAR, FAR].into_iter().flat_map(|via| [(ALICE, via, 5), (via, hub, 5)]));
+    let delay = failover_beside_a_longer_line(links, (gate, 1), 250);
     assert!(delay < ms(300), "{delay:?}");
 }
 
