@@ -164,17 +164,17 @@ fn a_false_alarm_resends_only_what_is_in_flight_and_a_later_cut_is_still_met_at_
     assert_all_delivered(&world, ms(65));
 }
 
-/// Links 1 and 5 end at one router, which dies. Only the first is noticed, and no link state comes.
+/// Links 1 and 5 end at one router.
+fn diamond_with_a_twin() -> World {
+    let ways = [(ALICE, NEAR, 10), (NEAR, BOB, 10), (ALICE, FAR, 30), (FAR, BOB, 30)];
+    warmed(&[&ways[..], &[(ALICE, NEAR, 60)]].concat())
+}
+
+/// That router dies. Only its first link is noticed, and no link state comes.
 #[test]
 fn a_flow_keeps_off_a_dead_routers_other_link_until_the_link_states_have_come() {
     for pause in [2, 5] {
-        let mut world = warmed(&[
-            (ALICE, NEAR, 10),
-            (NEAR, BOB, 10),
-            (ALICE, FAR, 30),
-            (FAR, BOB, 30),
-            (ALICE, NEAR, 60),
-        ]);
+        let mut world = diamond_with_a_twin();
         // The message is resent for the notice, but its receipt still comes.
         let first = world.send(ALICE, BOB, 100);
         world.run(ms(35));
@@ -186,6 +186,31 @@ fn a_flow_keeps_off_a_dead_routers_other_link_until_the_link_states_have_come() 
         stream(&mut world, 100, ms(200), SECOND);
         assert!(world.messages[first].resent_at.is_some());
         assert!(world.messages.iter().all(|it| it.last_use(5).is_none()), "after {pause} s");
+    }
+}
+
+/// It dies while all replicas are down. They are back after 3 s, and one link's state may come before the other's.
+#[test]
+fn a_flow_keeps_off_a_dead_routers_other_link_although_link_states_come_late() {
+    for (is_noticed, is_signed) in [(true, true), (false, true), (false, false)] {
+        let mut world = diamond_with_a_twin();
+        [1, 5].into_iter().for_each(|link| world.link(link).faults[0] = Fault::CUT);
+        world.send(ALICE, BOB, 100);
+        world.run(ms(1));
+        if is_noticed {
+            world.inject(ALICE, &link_down_notice(&world.last_packets[&ALICE]));
+        }
+        world.run(SECOND);
+        let first = world.messages.len();
+        stream(&mut world, 100, ms(500), ms(2500));
+        let now = world.now;
+        world.host(ALICE).set_link(ALICE, 1, is_signed, now);
+        stream(&mut world, 100, ms(500), ms(500));
+        world.stall(BOB, ms(250));
+        stream(&mut world, 100, ms(200), SECOND);
+        assert_all_delivered(&world, SECOND);
+        let is_kept_off = world.messages[first..].iter().all(|it| it.last_use(5).is_none());
+        assert!(is_kept_off, "noticed: {is_noticed}, signed: {is_signed}");
     }
 }
 

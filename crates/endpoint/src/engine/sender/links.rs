@@ -17,7 +17,7 @@ use super::evidence::{Answer, Evidence};
 
 /// The chance that a part is hostile halves in this time, and a notice ends that a link state would
 /// long have followed.
-const HALF_LIFE: Duration = Duration::from_secs(10);
+pub(super) const HALF_LIFE: Duration = Duration::from_secs(10);
 
 /// The least and the most that are taken to be lost by chance, and the packets that tell how many.
 const STRAY: (f32, f32) = (0.005, 0.03);
@@ -45,6 +45,8 @@ pub(super) struct Part {
     pub name: Name,
     /// An end's owner has signed that it is down.
     pub down: bool,
+    /// When that last changed.
+    pub down_at: Mono,
     /// When a router said that it is down, unless a packet has crossed it since.
     pub noticed_at: Option<Mono>,
     /// Since when it has been down or noticed without a break.
@@ -108,6 +110,7 @@ impl Links {
             self.parts.push(Part {
                 name,
                 down,
+                down_at: now,
                 noticed_at: None,
                 reported_since: now,
                 refuted_at: None,
@@ -145,7 +148,7 @@ impl Links {
             return false;
         }
         part.avoid(now);
-        part.down = is_down;
+        (part.down, part.down_at) = (is_down, now);
         if !is_down {
             part.noticed_at = None;
             part.evidence.clear(now);

@@ -14,7 +14,7 @@ use super::route::PathKey;
 /// Messages may cross a suspect link for this long after the loss: promise 4's second, less what a
 /// busy host may take to send.
 pub(super) const GRACE: Duration = Duration::from_millis(700);
-/// Links fail together, and this is about twice the time that their link states take to come.
+/// Links fail together, and this is about twice the time that their link states take to come, once replicas run.
 pub(super) const AFTERMATH: Duration = Duration::from_secs(3);
 /// A loss is forgotten after twice the longest hold-down.
 pub(super) const FORGOTTEN: Duration = Duration::from_secs(64);

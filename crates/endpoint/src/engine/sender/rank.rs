@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tessa_clock::Mono;
 
 use super::choice::Choice;
-use super::links::{Part, PartId};
+use super::links::{HALF_LIFE, Part, PartId};
 use super::losses::{AFTERMATH, GRACE};
 use super::record::{HEAVY, PROOF};
 use super::route::PathKey;
@@ -104,9 +104,10 @@ impl Choice {
     }
 
     /// Marks the suspect links. Returns when a path fell silent, if that bars those not heard from since:
-    /// links fail together, and their link states take a while.
+    /// links fail together. That lasts until their link states have come, which only the first of them can tell.
     fn mark_suspects(&self, cx: &mut Context) -> Option<Mono> {
         let mut cut_at = None;
+        let is_settled = |it: &Part| it.down && cx.now.mono - it.down_at >= AFTERMATH;
         for loss in &self.losses.all {
             let age = cx.now.mono - loss.first;
             let chance = |id: PartId| cx.links[id].evidence.chance();
@@ -120,15 +121,16 @@ impl Choice {
                 cx.marks[id as usize].is_suspect = true;
                 cx.marks[id as usize].is_barred |= age >= GRACE;
             }
-            if cx.paths[loss.path].answered < loss.last && (GRACE..AFTERMATH).contains(&age) {
+            let state = &cx.paths[loss.path];
+            if state.answered < loss.last
+                && (GRACE..HALF_LIFE).contains(&age)
+                && !state.links.iter().any(|&id| is_settled(&cx.links[id]))
+            {
                 cut_at = cut_at.max(Some(loss.first));
             }
         }
-        // A report does so until the link's state has come, which names a dead router's other links too.
-        let bars = |it: &&Part| {
-            let age = cx.now.mono - it.reported_since;
-            age >= GRACE && (age < AFTERMATH || !it.down)
-        };
+        // A report does so too.
+        let bars = |it: &&Part| cx.now.mono - it.reported_since >= GRACE && !is_settled(it);
         cut_at.max(self.reports(cx).filter(bars).map(|it| it.reported_since).max())
     }
 
