@@ -58,3 +58,43 @@ fn each_of_many_silent_peers_has_its_turn() {
         assert!(is_paid, "peer {place} had nothing in 4 s");
     }
 }
+
+/// Bob is paused for so long, each time while one message tries to reach him. Then the flow is quiet for 4 s.
+fn after_pauses(pauses: &[u32]) -> World {
+    let mut world = diamond();
+    for &seconds in pauses {
+        world.run(4 * SECOND);
+        world.stall(BOB, seconds * SECOND);
+        world.send_as(ALICE, BOB, 100, |it| it.timeout = ms(500));
+        world.run(seconds * SECOND);
+    }
+    world.run(4 * SECOND);
+    world
+}
+
+const PAUSES: [&[u32]; 5] = [&[12], &[3], &[6], &[12, 12], &[3, 3]];
+
+#[test]
+fn a_receivers_pause_does_not_put_off_later_resends() {
+    for pauses in PAUSES {
+        let mut world = after_pauses(pauses);
+        [1, 3].into_iter().for_each(|link| world.link(link).faults = [Fault::CUT; 2]);
+        let message = world.send(ALICE, BOB, 100);
+        world.run(ms(600));
+        [1, 3].into_iter().for_each(|link| world.link(link).faults = Default::default());
+        world.run(6 * SECOND);
+        let delay = world.messages[message].delay();
+        assert!(delay.is_some_and(|it| it < ms(1200)), "{delay:?} after {pauses:?}");
+    }
+}
+
+#[test]
+fn a_receivers_pause_does_not_pass_for_a_path_too_long_to_knock_on() {
+    for pauses in PAUSES {
+        let mut world = after_pauses(pauses);
+        world.stop(BOB);
+        let message = world.send(ALICE, BOB, 100);
+        world.run(6 * SECOND);
+        assert!(matches!(outcome(&world, message), Outcome::NotSent(_)), "after {pauses:?}");
+    }
+}

@@ -90,6 +90,11 @@ impl Baseline {
         self.clear = if is_clear { self.clear.saturating_add(1) } else { 0 };
     }
 
+    /// Whether a sample, a `silence` after the last, has fallen faster than a queue drains.
+    pub fn is_plunge(&self, rtt: f32, silence: f32) -> bool {
+        self.latest < f32::MAX && self.latest - rtt > (2.0 * STEEP * silence).max(2.0 * MARGIN_MS.0)
+    }
+
     /// The step that its leaps add up to. A reroute makes one for each direction.
     pub fn leap(&self) -> Option<f32> {
         (self.leapt > LEAST_STEP_MS && self.clear >= CHECK).then_some(self.leapt)

@@ -56,6 +56,8 @@ pub(super) struct Peer {
     pub rate: Rate,
     /// One of its paths has leapt. Others may cross the same line, and each learns of that in its turn.
     rerouting_until: Mono,
+    /// When its last stall ended. Late answers to earlier packets say nothing of a path's round trip.
+    resumed_at: Mono,
     /// Its paths are compared again by the next flush, or else for the first message from this time on.
     pub has_news: bool,
     pub plan_at: Mono,
@@ -93,6 +95,7 @@ impl Peer {
             trials: Trials::default(),
             rate: Rate::new(),
             rerouting_until: Mono(0),
+            resumed_at: Mono(0),
             has_news: false,
             plan_at: Mono(0),
             alarms: 0,
@@ -257,11 +260,15 @@ impl Peer {
         let is_the_paths = is_late && self.is_exploring(sent);
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
         let rtt = now - sent.at;
+        if is_late && sent.at >= self.resumed_at && state.rtt.shows_a_stall(rtt, now) {
+            self.resumed_at = now;
+        }
+        let was_stalled = is_late && sent.at < self.resumed_at;
         // A queue of our making grows while answers keep coming, and only where our messages go.
         let is_sudden = 2 * (now - state.record.heard) > state.rtt.queued(rtt);
         let may_confirm = !cx.rtt.timeouts.patience(now).is_swamped();
         let is_jump = state.rtt.watch_steps(rtt, is_sudden, may_confirm, &cx.rtt, now) && is_late;
-        if self.flight.bytes < SMALL && state.record.heard < now && !is_the_paths {
+        if self.flight.bytes < SMALL && state.record.heard < now && !is_the_paths && !was_stalled {
             cx.rtt.observe(&state.rtt, rtt);
         }
         state.rtt.observe(rtt, is_late, &cx.rtt, now);
@@ -309,6 +316,11 @@ impl Peer {
             self.choice.current.and_then(|current| cx.paths.get_disjoint_mut([current, sent.path]))
         {
             own.rtt.contrast(&mut other.rtt);
+        }
+        if was_stalled {
+            for &key in &self.choice.known {
+                cx.paths[key].rtt.forget_stall(self.resumed_at, &cx.rtt);
+            }
         }
     }
 

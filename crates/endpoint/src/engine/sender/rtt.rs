@@ -216,6 +216,23 @@ impl PathRtt {
         self.baseline.leap().map(from_ms)
     }
 
+    /// Whether a late sample, which it has yet to observe, comes together with that of a much older packet.
+    /// Both have then waited for a stall to end.
+    pub fn shows_a_stall(&self, rtt: Duration, now: Mono) -> bool {
+        self.baseline.is_plunge(ms(rtt), ms(now - self.sampled_at))
+    }
+
+    /// Goes back to the round trip from before a stall that ended at that time, if it has had samples since.
+    pub fn forget_stall(&mut self, ended: Mono, host: &HostRtt) {
+        let ([before, present], began) = &mut self.lasting;
+        if ended - *began < FRESH {
+            *present = *before;
+            let usual = self.smoothed_ms(host) - self.offset;
+            self.offset = (self.lasting_sample() - usual).max(0.0).min(self.offset);
+            self.deviation = 0.0;
+        }
+    }
+
     /// Adds `step` to its round trip with no queue.
     pub fn lengthen(&mut self, step: Duration) {
         self.baseline.lengthen(ms(step));
