@@ -83,6 +83,18 @@ an end needs that part to reach a core. That costs 330 more lookups in the whole
 **`bad-day.yaml` has not been run with these changes,** so that cause is likely and not proved, and seed 5 is still not traced. A sender still names only the links of lost
 messages to the directory. Naming those of lost probes too was not tried.
 
-- **Tests:** `no_message_is_late_among_three_dead_routers`, `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`,
+## A router that dies while all replicas are down
+
+On 907f4dc, seeds 1 and 5 broke once each at the last event: one flow used a link of the killed router 4.3 and 3.4 s after the fault. All replicas are down until 3 s after it.
+
+- **Likely cause,** from reading and the simulator. Paths that have not answered since a cut were barred for 3 s, by when link states should have come. With a notice, the bar
+  lasted until the first link's state came, although the router's other links are signed by other members. A stray timeout then sent a message to one of those.
+- **Fix.** The bar lasts until 3 s after the first link state. With none it lasts 10 s, after a silence as after a notice.
+- **Cost.** A second failure in that time takes a round trip more. On 4,500 seeds of five kinds, the same 4 break as before, and the longest delay grew by 7 ms.
+- **Test.** `a_flow_keeps_off_a_dead_routers_other_link_although_link_states_come_late`.
+
+## Tests
+
+`no_message_is_late_among_three_dead_routers`, `no_message_is_late_behind_a_link_that_delays_many_flows`, `no_quiet_flow_stays_on_a_second_hostile_link`,
   `a_route_that_is_left_with_one_core_link_soon_has_another`, `no_flow_returns_to_one_of_three_dead_routers`, `hard_seeds_keep_the_promises`. Expected to fail: `no_message_is_late_among_three_hostile_links`, `no_flow_returns_to_one_of_several_hostile_links`,
   `three_dead_routers_never_cost_more_than_the_ladders_bound`, `a_hostile_link_is_left_in_time_while_all_links_lose_a_little`.

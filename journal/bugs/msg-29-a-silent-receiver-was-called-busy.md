@@ -5,6 +5,6 @@
 - **Cause.** Only a wait for paths was told from a wait behind other messages.
 - **Fix.** If no other message has left for that host meanwhile, the reason is that the peer does not answer.
 - **Test.** `a_message_that_a_silent_receiver_has_made_too_late_says_so`.
-- **Open.** After a pause, the receiver's late answers pass for a round trip of that length. So a quiet flow's message with under a second left is refused, which 0.2, with no knock, delivered.
-  No fix was tried: behind a real queue the same answers come, and a message that left would end unknown. `a_message_leaves_if_a_paused_receiver_answers_with_many_round_trips_left` is expected to fail.
+- **Open.** After a pause, the receiver's late answers passed for a long round trip, which [FO-42](fo-42-a-receivers-pause-passed-for-the-round-trip.md) mends. A quiet flow's message with less than an RTO and 250 ms left is still refused,
+  which 0.2, with no knock, delivered. No fix was tried for that: one loss would leave such a message unknown. `a_message_leaves_if_a_paused_receiver_answers_with_many_round_trips_left` is expected to fail.
 - **Changed test.** `a_message_that_has_waited_does_not_leave_when_no_answer_can_come_in_time` expected "busy" after a wait for a welcome, and now expects this reason.
