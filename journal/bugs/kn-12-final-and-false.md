@@ -12,6 +12,9 @@
 - **A silent destination** whose every segment was cut was still refused for good, although a link to it, or to a member above it, had come up
   that was never beaconed. Reports now name the children whose links are up. A silent destination counts as cut off only if all of
   those in its domain report too. A mark for "a child does not take my calls" would have missed a child with a wrong clock.
+- **A detour that took over 6 s** still came after a final refusal, if every core on its way was fed by another neighbour. Now a member is also unfed for 2 s
+  after it gains a segment over a new route, so some report says so for as long as the beacon travels. A refusal so becomes final up to 5.3 s after the last such gain.
+  By reading, a beacon that rests for longer than that at one member, which is otherwise fed, is still missed.
 - **Not chosen.** Waiting for every certified member's report: one bank that is switched off would delay all refusals.
 - **Cost.** New fields in questions, answers and reports, which older releases skip. While such a member's replicas are down, or a
   parent is cut off, a message to or from below it that the policy forbids waits out its timeout. So does one to a member that is cut off, while

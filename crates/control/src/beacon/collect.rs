@@ -430,7 +430,12 @@ impl Collector {
         for (pool, id, segment) in made {
             let Some(pool) = self.pools.get_mut(&pool) else { continue };
             match segment.filter(|segment| is_stored(cx, local.shelf, segment)) {
-                Some(segment) => pool.on_stored(cx, id, Some(&segment)),
+                Some(segment) => {
+                    if !pool.holds(id) {
+                        cx.links.gained_at = cx.now.mono;
+                    }
+                    pool.on_stored(cx, id, Some(&segment));
+                }
                 None => pool.on_failed(cx, id),
             }
         }

@@ -40,6 +40,8 @@ pub(crate) struct LinkView {
     pub has_lost_cores: bool,
     /// Some good up segment is not known to be saved at its core.
     pub has_unregistered: bool,
+    /// When it last stored a segment over a route that it did not have.
+    pub gained_at: Mono,
     pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub clock_was_off: bool,

@@ -28,7 +28,8 @@ const LEAST_PROGRESS: Duration = Duration::from_millis(400);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(20);
 /// A report that seems older than this on arrival may rest on a token that was held up.
 const SUSPECT_AGE: Duration = Duration::from_millis(400);
-/// After a break in its reports, a replica has beacons to catch up on, and says so for this long.
+/// After a break in its reports, a replica has beacons to catch up on, and says so for this long. So it
+/// does after a beacon over a new route, which is then on its way to the next member.
 const CATCHES_UP_IN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -103,7 +104,8 @@ impl Reports {
         }
         self.sent = confirmed;
         cx.links.on_report((cx.store.link_states(), &cx.trust), cx.me, number, as_of);
-        let unfed = as_of < self.behind_until || !is_fed(cx);
+        let is_behind = as_of < self.behind_until.max(cx.links.gained_at + CATCHES_UP_IN);
+        let unfed = is_behind || !is_fed(cx);
         if unfed {
             cx.links.on_unfed(cx.me, as_of);
         }

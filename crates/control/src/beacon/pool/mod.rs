@@ -125,6 +125,10 @@ impl Pool {
         self.superseded_at.is_some()
     }
 
+    pub fn holds(&self, id: SegmentId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.held.is_some())
+    }
+
     pub fn is_chosen(&self, id: SegmentId) -> bool {
         self.chosen.contains(&id)
     }

@@ -1,6 +1,7 @@
 //! No refusal is final while a beacon may be stuck on its way, and others still are.
 
 use tessa_endpoint::directory::{NoPaths, RouteId};
+use tessa_path::Policy;
 
 use super::*;
 use crate::sim::{DiskAfter, Fault};
@@ -67,6 +68,52 @@ impl Script {
     fn assert_policy_refuses(&mut self, route: RouteId) {
         let told = self.refusals_in(Duration::from_secs(3)).remove(&route);
         assert!(matches!(told, Some(NoPaths::Policy(_))), "{told:?}");
+    }
+}
+
+/// Each core of a long chain is fed by one that the policy forbids. The chain's first link comes up for
+/// the first time, and the beacon from its head takes some 9 s to reach the end.
+#[test]
+fn no_refusal_is_final_while_a_beacon_is_on_a_long_way() {
+    let cores = Vec::from_iter((1..=13).map(|it| format!(r#""1-{it}": {{core: true}}"#)));
+    let link = |a, a_id, b, b_id, ms| {
+        format!(r#"{{a: "1-{a}#{a_id}", b: "1-{b}#{b_id}", linkAtoB: CORE, latency_ms: {ms}}}"#)
+    };
+    let spokes = (2..=13).map(|it| link(1, it, it, 1, 1));
+    let links = Vec::from_iter(spokes.chain((2..13).map(|it| link(it, 2, it + 1, 3, 250))));
+    let [cores, links] = [cores, links].map(|it| it.join(", "));
+    let mut script = Script::of(&format!("{{ASes: {{{cores}}}, links: [{links}]}}"), 21_600);
+    let cut = Fault::Cut(script.slot("1-2", 2));
+    script.world.begin(cut);
+    script.run_ms(70_000);
+    script.world.end(cut);
+    script.run_ms(3_000);
+    let route = script.want_without("1-13", "1-2", "1-1");
+    script.assert_nothing_is_final(route, 120);
+    assert!(script.paths("1-13", route) > 0);
+}
+
+/// Three stages of five cores lie between the ends, and each is linked to all of the next. That makes
+/// 125 ways, of which a core keeps 50. Each policy allows just one.
+#[test]
+#[should_panic = "Policy(Denied"]
+fn sto_79_no_refusal_is_final_while_the_policy_allows_a_way_that_no_core_keeps() {
+    let names = Vec::from_iter((1..=17).map(|it| format!("1-{it}")));
+    let cores = Vec::from_iter(names.iter().map(String::as_str));
+    let stages = [0..1, 1..6, 6..11, 11..16, 16..17];
+    let pairs = stages
+        .array_windows()
+        .flat_map(|[from, to]| from.clone().flat_map(move |a| to.clone().map(move |b| (a, b))));
+    let links = pairs.map(|(a, b)| (cores[a], b as IfId + 1, cores[b], a as IfId + 1, "CORE"));
+    let mut script = Script::small(&cores, &Vec::from_iter(links));
+    script.run_ms(65_000);
+    for last in 11..16 {
+        let mut rules = Vec::from_iter([0, 5, 10, last, 16].map(|at| format!("+ {}", cores[at])));
+        rules.push("-".into());
+        let policy = Policy::new(&Vec::from_iter(rules.iter().map(String::as_str)), None).unwrap();
+        let (directory, now) = script.world.directory(script.host(cores[0]));
+        let route = directory.want(ia(cores[16]), &policy, now);
+        script.assert_nothing_is_final(route, 100);
     }
 }
 
