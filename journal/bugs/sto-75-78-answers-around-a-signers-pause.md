@@ -11,3 +11,4 @@
 - **Left.** A client can still join answers that are further apart, or from two replicas. That is its own cache, as for any link that is cut after its lookup.
   Only refusing it its last up segment, and so every destination, would prevent that.
 - **Tests.** `a_question_that_was_given_up_does_not_use_up_the_time_for_a_takeover`, `answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link`.
+  `sto_78_answers_that_are_far_apart_do_not_meet_at_a_dead_link` is expected to fail.

@@ -147,6 +147,21 @@ fn answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link() {
 }
 
 #[test]
+#[should_panic = "both halves list the link"]
+fn sto_78_answers_that_are_far_apart_do_not_meet_at_a_dead_link() {
+    let mut script = peered();
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(4_000);
+    let (node, pauses) = (script.replica("1-3", 1), script.each_replica("1-2", Fault::Pause));
+    let ups = served(&mut script, node, SetKind::Up, 5).segments;
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    script.run_ms(10_000);
+    let downs = downs_at(&mut script, "1-3").segments;
+    let is_joined = listing(&ups).contains(&"1-2".into()) && !downs.is_empty();
+    assert!(!is_joined, "both halves list the link");
+}
+
+#[test]
 fn a_peering_link_whose_ends_are_both_silent_is_not_in_both_halves() {
     let mut script = peered();
     script.each_replica("1-2", Fault::Pause);
