@@ -10,7 +10,9 @@
 - **A link wholly below the liar** stayed in answers for the 85 s that an independent model tester watched, with a patched core, although a second core was asked.
   Both ends sent their records only to the liar. A member with one core now also hands its record to one that it reaches past that, which costs it a handshake.
   Test: `..._that_lies_wholly_below_it`, which failed without the fix.
-- **Left.** A core that lies, where no other core answers: the network has no other, or the liar drops what goes there.
+- **A network with one core** has no second to ask. There every speaker compares its link states each second with the first two hubs, which are the same for all.
+  That needs no new message, and no lookup waits for it. It costs each member two connections, and each of those hubs one for every member. Networks with more cores are untouched.
+- **Left.** A core that lies, where no other core or hub answers: they are dead, or the liar drops what goes there or withholds the ways to them.
   To refuse lookups then would make every core's failure an outage. Signed reports would have every server with lookups check
   about 500 signatures a second among 420 members. A hash chain would be cheap, but like a signature it dates a report by the
   wall clock, and 2 s of skew do not fit into the 5 s beside 1.5 s of detection and the reports' way. Neither was built.
@@ -20,4 +22,5 @@
   after 3 s without any takes up to 0.4 s longer.
 - **Test.** `a_core_that_hides_a_link_state_keeps_no_dead_link_…`: `at_a_member_with_a_second_core` and `at_a_member_without_a_second_core`.
   Two earlier versions passed without the fix, since an honest core held the segments and left them out.
-  `if_no_other_core_can_be_asked` shows what is open.
+  `if_no_other_core_can_be_asked` was expected to fail until the hubs came, and `the_only_core_hides_no_dead_link_while_one_of_two_hubs_runs` is new with them.
+  `…_if_no_hub_can_be_asked_either` shows what is open.

@@ -226,7 +226,7 @@ pub(super) fn on_connected(cx: &mut Cx, peer: Peer) {
 }
 
 /// Finds out what `peer` lacks, and sends it that.
-pub(super) fn compare(cx: &mut Cx, peer: Peer) {
+pub(crate) fn compare(cx: &mut Cx, peer: Peer) {
     send(cx, peer, Kind::Digest(Digest { hash: cx.store.link_states().digest() }));
 }
 

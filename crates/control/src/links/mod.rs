@@ -45,7 +45,7 @@ use self::apart::Apart;
 use self::clock::ClockGuard;
 pub(crate) use self::damping::{is_cut_off, is_needed};
 use self::flood::Flood;
-pub(crate) use self::flood::ask_for_news;
+pub(crate) use self::flood::{ask_for_news, compare};
 use self::followers::Followers;
 use self::gather::Gather;
 use self::limp::Limp;

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
 use tessa_trust::{
-    Credentials, Decision, Domain, Grant, PrivateKey, Subject, TrustError, Validity,
+    Credentials, Decision, Domain, Grant, PrivateKey, Subject, TrustError, TrustStore, Validity,
 };
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
@@ -153,4 +153,29 @@ fn no_grant_counts_just_after_a_banned_members_chain_has_come_back() {
             "sessions are judged again"
         );
     }
+}
+
+/// What is left of TR-42. The relay knows no key of the member, as a replica of 0.2 does not, and the
+/// member's own replicas are down from the lift on.
+#[test]
+#[should_panic(expected = "the revoked host counts")]
+fn a_revocation_that_a_relay_has_refused_holds_after_the_lift() {
+    let (mut domain, mut store) = founded();
+    let (host, signer, mut relay) = (host(&domain), domain.signer(LEAF), TrustStore::new());
+    let key = host.signer(&store, NOW).grant().unwrap().key.clone();
+    domain.roll_over(Duration::ZERO, false, NOW + SECOND).unwrap();
+    store.add_trc(domain.trc().clone(), NOW + SECOND).unwrap();
+    relay.install(store.trcs(LEAF.isd()), NOW + SECOND).unwrap();
+    let [revoked_at, lift_at, back_at] = [300, 600, 660].map(|seconds| NOW + seconds * SECOND);
+    let revocation = Decision::revoke_host(&key, &signer, revoked_at).unwrap();
+    if relay.add_decision(revocation.clone(), revoked_at).is_ok() {
+        store.add_decision(revocation, revoked_at).unwrap();
+    }
+    let mut ca = domain.authority(CORES[0]).unwrap().clone();
+    let lift = ca.decide(&Subject::Member(LEAF), true, lift_at, domain.trc()).unwrap();
+    store.add_decision(lift, lift_at).unwrap();
+    store.add_chain(ca.issue(LEAF, domain.trc(), back_at).unwrap(), back_at).unwrap();
+    let now = back_at + 5 * SECOND;
+    let message = host.signer(&store, now).sign(b"x", &[], now);
+    assert!(store.verify_for_host(IP, &message, &[], now).is_err(), "the revoked host counts");
 }

@@ -5,6 +5,8 @@
 //! to the first members below that core, its *hubs*. The [further] ones lead to everybody else. While
 //! none of its cores answers, the speaker dials along them, and the [flood](super::flood) takes it from
 //! there. One that answers is not enough: it may be cut off itself, or relay nothing.
+//!
+//! Where a network has only one core, hubs also stand in for the second that would show up its lies.
 
 mod further;
 mod give;
@@ -30,6 +32,9 @@ use crate::links;
 /// The near ways lead to so many cores of the own domain, as many of others, and so many hubs.
 const NEAR_CORES: usize = 2;
 const HUBS: usize = 4;
+/// Below the only core, a member compares its link states with so many hubs, and so often.
+const WITNESSES: usize = 2;
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// The most in one answer, and the most paths to one far end.
 const MAX_WAYS: usize = 32;
 const MAX_PATHS: usize = 4;
@@ -129,7 +134,7 @@ impl Ways {
         } else if cx.member.topology.core {
             self.further.poll(cx)
         } else if let Some(core) = own_core(cx) {
-            self.ask(cx, core).min(self.further.poll(cx))
+            self.ask(cx, core).min(self.further.poll(cx)).min(compare_with_hubs(cx))
         } else {
             self.lost_since = Some(lost_since);
             dial(cx, now - lost_since).min(now + PATIENCE)
@@ -160,6 +165,23 @@ impl Ways {
 fn own_core(cx: &Cx) -> Option<Peer> {
     let mut above = cx.store.origins(Shelf::Up).filter(|&core| is_core(cx, core));
     above.find(|&core| answers(cx, core)).map(Peer::Member)
+}
+
+/// A network's only core could keep a link state to itself, so all its members exchange theirs with the
+/// same hubs. Returns when that is next due.
+fn compare_with_hubs(cx: &mut Cx) -> Mono {
+    let (now, trust) = (cx.now.mono, &cx.trust);
+    if trust.domains().flat_map(|isd| trust.cores(isd, cx.now.wall)).count() > 1 {
+        return Mono::NEVER;
+    }
+    for hub in hubs(cx).take(WITNESSES) {
+        // On a starved machine the handshake would only add to the wait.
+        let may_dial = cx.is_connected(Peer::Member(hub)) || !cx.work.is_starved(now);
+        if may_dial && cx.dial(hub) {
+            links::compare(cx, Peer::Member(hub));
+        }
+    }
+    now + COMPARE_EVERY
 }
 
 pub(super) fn patience(cx: &Cx) -> Duration {
@@ -209,10 +231,13 @@ fn near_ends(cx: &Cx) -> Vec<IsdAs> {
     let mut seen = BTreeSet::new();
     let cores = Vec::from_iter(cores.iter().map(|way| way.first()).filter(|&it| seen.insert(it)));
     let of = |is_own| cores.iter().filter(move |it| (it.isd() == cx.me.isd()) == is_own);
+    of(true).take(NEAR_CORES).chain(of(false).take(NEAR_CORES)).copied().chain(hubs(cx)).collect()
+}
+
+fn hubs(cx: &Cx) -> impl Iterator<Item = IsdAs> + use<> {
     let below = cx.store.origins(Shelf::Up).flat_map(|it| cx.store.starting_at(Shelf::Beacon, it));
     let below = below.map(|way| way.last()).filter(|&it| it != cx.me && !is_core(cx, it));
-    let hubs = BTreeSet::from_iter(below).into_iter().take(HUBS);
-    of(true).take(NEAR_CORES).chain(of(false).take(NEAR_CORES)).copied().chain(hubs).collect()
+    BTreeSet::from_iter(below).into_iter().take(HUBS)
 }
 
 /// The best of the cores that the ways lead to: one that takes calls, and if possible the own domain's.

@@ -167,6 +167,38 @@ fn a_revocation_reaches_the_only_other_member_that_runs() {
     }
 }
 
+/// What is left of TR-29: those two come last among the ends that each dials.
+#[test]
+#[should_panic(expected = "it is late")]
+fn a_revocation_is_in_time_although_ninety_members_die_at_that_moment() {
+    let mut script = families(&["1-1"], 92);
+    script.run_ms(40_000);
+    let dead = Vec::from_iter((1..=90).map(|n| format!("1-1{n}")));
+    let dead = Vec::from_iter(dead.iter().map(String::as_str).chain(["1-1"]));
+    assert!(left_out(script, &dead, 0, "1-192").is_empty(), "it is late");
+}
+
+/// The same: a further way has no spare.
+#[test]
+#[should_panic(expected = "it has stopped")]
+fn a_revocation_takes_second_links_past_a_dead_core_and_dead_hubs() {
+    let dead = ["1-1", "1-2", "1-3", "1-4", "1-5"];
+    let ends = [("1-6", 1), ("1-7", 1), ("1-6", 2), ("1-7", 2)];
+    let ends = dead[1..].iter().map(|&hub| (hub, 1)).chain(ends);
+    let links = Vec::from_iter((1..).zip(ends).map(|(id, it)| (dead[0], id, it.0, it.1, "CHILD")));
+    for cuts in [[1, 1], [1, 2], [2, 1], [2, 2]] {
+        let mut script = Script::small(&dead[..1], &links);
+        script.run_ms(30_000);
+        for member in dead {
+            script.each_replica(member, |replica| Fault::Kill(replica, DiskAfter::Kept));
+        }
+        for (member, id) in ["1-6", "1-7"].into_iter().zip(cuts) {
+            script.world.begin(Fault::Cut(script.slot(member, id)));
+        }
+        assert!(left_out(script, &[], 10_000, "1-6").is_empty(), "it has stopped");
+    }
+}
+
 /// TR-36. The cores have three links, and the slowest stays.
 #[test]
 fn a_revocation_passes_a_dead_core_whatever_became_of_its_fastest_links() {

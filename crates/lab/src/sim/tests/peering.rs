@@ -218,3 +218,16 @@ fn a_question_that_was_given_up_uses_up_no_replicas_patience() {
         assert!(!is_partial && listing(&segments) == ["1-2", "1-3"], "{member} {asked}");
     }
 }
+
+/// STO-76.
+#[test]
+#[should_panic(expected = "no segment is left")]
+fn below_a_parent_of_0_2_a_dead_peering_link_leaves_a_way_to_that_peer() {
+    let mut script = peered();
+    script.each_replica("1-2", Fault::SkipTrims);
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(4_000);
+    let node = script.replica("1-3", 1);
+    served(&mut script, node, SetKind::Up, 5);
+    assert!(!downs_at(&mut script, "1-3").segments.is_empty(), "no segment is left");
+}

@@ -406,9 +406,45 @@ fn a_host_cannot_flood_a_replicas_siblings_with_link_states_under_an_unknown_key
     assert!((1..=20).contains(&passed_on), "{passed_on}");
 }
 
-/// What is left of KN-13.
 #[test]
-#[should_panic(expected = "the dead link is still served")]
 fn a_core_that_hides_a_link_state_keeps_no_dead_link_if_no_other_core_can_be_asked() {
     assert_the_only_core_hides_no_dead_link(&[A], &[]);
+}
+
+/// Six members below the only core, of which the last has two links to a seventh. The `dead` have no replica.
+fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], wait_ms: u64) {
+    let [core, first, last, leaf] = ["1-1", "1-2", "1-7", "1-8"];
+    let children = (1..).zip([first, "1-3", "1-4", "1-5", "1-6", last]);
+    let links = children.map(|(id, child)| (core, id, child, 1));
+    let links = links.chain([(last, 2, leaf, 1), (last, 3, leaf, 2)]);
+    let links = Vec::from_iter(links.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CHILD")));
+    let mut script = Script::small(&[core], &links);
+    script.each_replica(core, Fault::HideLinkStates);
+    for member in dead {
+        script.each_replica(member, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    }
+    script.run_ms(wait_ms);
+    script.world.begin(Fault::Cut(script.slot(last, 2)));
+    script.run_ms(5_000);
+    for from in [first, "1-6"].into_iter().filter(|it| !dead.contains(it)) {
+        let answer = script.look_up(from, Some(1), leaf).unwrap();
+        assert!(crosses(&answer, last, 3));
+        assert!(!crosses(&answer, last, 2), "the dead link is still served");
+    }
+}
+
+#[test]
+fn the_only_core_hides_no_dead_link_while_one_of_two_hubs_runs() {
+    for dead in [&[][..], &["1-2"], &["1-3"]] {
+        for wait_ms in [0, 300, 700, 100_000] {
+            assert_the_hubs_pass_on_what_the_only_core_hides(dead, wait_ms);
+        }
+    }
+}
+
+/// What is left of KN-13. To the others it is the same if the core drops what goes to the hubs.
+#[test]
+#[should_panic(expected = "the dead link is still served")]
+fn the_only_core_hides_no_dead_link_if_no_hub_can_be_asked_either() {
+    assert_the_hubs_pass_on_what_the_only_core_hides(&["1-2", "1-3", "1-4", "1-5"], 0);
 }

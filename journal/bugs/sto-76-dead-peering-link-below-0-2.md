@@ -1,0 +1,8 @@
+# STO-76: Below a parent of 0.2, a dead peering link costs a stock client every path to that parent's peer (open)
+
+- **Found by** an independent model tester.
+- **Shows as** a partial gRPC answer with no down segment, although the path through the core is sound. With both members on one release it is served.
+- **Cause.** 0.2 skips the request to sign its entry again without the link. The down segment then meets the up segment there, and [STO-13](sto-13-dead-peering-link.md) leaves it out.
+- **Why it stays.** Only the two ends of the link can sign it away. To serve both segments as they are gives a path over the dead link, which is worse. To ask the far end
+  takes a new exchange between members that are no neighbours, and was not tried. The changelog says to upgrade parents first.
+- **Test.** `below_a_parent_of_0_2_a_dead_peering_link_leaves_a_way_to_that_peer` is expected to fail.
