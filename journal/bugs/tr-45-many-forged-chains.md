@@ -7,5 +7,5 @@
 - **Fix.** That condition is gone: what a root has certified says nothing about the register once a TRC with no grace has dropped that root, whatever TRCs follow.
 - **Not chosen.** To keep the honest chain: a store cannot tell which it is, and it would still run out.
 - **Cost.** A CA whose register really is out of date, and whose alarm nobody has answered, certifies the former key again after such a rollover, unless that key is revoked or another CA is first.
-- **Left,** by the code. A thief who certifies a member's own next key moves the CA on to it, as another CA's `retire` does. The member's alarm then asks for `export --next`.
+- **Left.** [TR-46](tr-46-thief-certifies-a-next-key.md).
 - **Test.** `what_a_stolen_root_certified_holds_nobody_up_once_it_is_replaced` and `a_replaced_roots_chain_shows_a_register_to_be_old_unless_that_root_had_no_grace`, which failed without the fix.

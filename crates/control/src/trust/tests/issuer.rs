@@ -122,6 +122,21 @@ fn what_a_stolen_root_certified_holds_nobody_up_once_it_is_replaced() {
     }
 }
 
+/// TR-46.
+#[test]
+#[should_panic(expected = "the key in use has no chain")]
+fn a_stolen_root_moves_no_member_on_to_its_next_key() {
+    let (mut domain, mut trust) = founded();
+    let (own, now) = (trusted_keys(&trust, START), START + SECOND);
+    let mut thief = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+    assert!(thief.register.get_mut(&ME).unwrap().retire_key());
+    trust.add_chain(thief.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+    domain.roll_over(Duration::ZERO, false, now).unwrap();
+    trust.learn(Material::Trc(domain.trc().clone()), now).unwrap();
+    Issuer::new(domain.authority(NEIGHBOURS[0]).unwrap().clone()).poll(&mut trust, at(now));
+    assert_eq!(trusted_keys(&trust, now + 4 * SECOND), own, "the key in use has no chain");
+}
+
 #[test]
 fn a_replaced_roots_chain_shows_a_register_to_be_old_unless_that_root_had_no_grace() {
     let hour = 3600 * SECOND;
