@@ -66,7 +66,8 @@ On d20b81a no message failed from 14 s after the new keys on, but `failover_1s` 
 Three runs of `rollover.yaml`, seed 1, refused 643, 1,294 and 52, left none unknown, and had one late reply each.
 
 On bcca5cc with the hosts' folder mended, `flood.yaml` held with no flow short of paths at time 0 (see [KN-7](kn-7-short-of-paths.md)). `rollover.yaml` refused 494, left none unknown, and had
-two late replies. `transit-stampede.yaml` broke `failover_1s` on three flows, the first with 1,062 ms (KN-5, open, with no small test).
+two late replies. `transit-stampede.yaml` broke `failover_1s` on three flows, the first with 1,062 ms (KN-5, open). `a_cut_with_a_stampede_keeps_the_second` is expected to fail. It
+models the likely cause, starved routers, and has no lookups. Waits of up to 130 ms at each link kept the second, and 150 ms did not.
 
 **Still open.** `kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine` is expected to fail.
 

@@ -332,3 +332,30 @@ fn a_queue_on_one_uplink_is_left_and_holds_nothing_back_afterwards() {
         assert!(world.messages[first + 20 * 3000..].iter().all(|it| it.delay() < Some(ms(40))));
     }
 }
+
+/// A known fault (KN-5). A stampede takes the processors, so every link's routers run only now and then.
+/// A host's timeouts then prove false by the hundred, and it is slow to believe those of the cut.
+#[test]
+#[should_panic(expected = "broke the second")]
+fn a_cut_with_a_stampede_keeps_the_second() {
+    let peers: Vec<_> = (10..110).map(|asn| IsdAs::new(1, asn)).collect();
+    let mut links = vec![(ALICE, NEAR, 30), (ALICE, FAR, 40), (NEAR, BOB, 10)];
+    links.extend(peers.iter().flat_map(|&peer| [(NEAR, peer, 30), (FAR, peer, 40)]));
+    let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+    for &peer in &peers {
+        world.no_transit(peer);
+        world.start(peer, Default::default());
+    }
+    for tick in 0..5000 {
+        if tick == 3100 {
+            (1..=links.len() as u16).for_each(|link| world.link(link).wait = ms(150));
+        } else if tick == 3300 {
+            world.link(1).faults = [Fault::CUT; 2];
+        }
+        world.send(ALICE, peers[random.usize(..peers.len())], 256);
+        world.run(ms(1));
+    }
+    world.run(6 * SECOND);
+    let late = world.messages.iter().filter(|it| it.delay().is_none_or(|it| it > SECOND)).count();
+    assert!(late == 0, "{late} messages broke the second");
+}
