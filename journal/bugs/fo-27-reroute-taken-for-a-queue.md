@@ -5,5 +5,5 @@
 - **Cause.** Only its first answer could show that a step in the delay was a longer way, and a loss before it said no. The window then
   held the sender back, which also kept a steady delay from being tolerated.
 - **Fix.** A path remembers a sudden step, and takes it for the way's own once it has held for a second with no loss. A queue would have drained or overflowed.
-- **Later.** [FO-39](fo-39-longer-line-under-a-busy-flow.md) covers a way that grows in small steps.
+- **Not covered.** A way that grows by over 100 ms in small steps ([FO-39](fo-39-longer-line-under-a-busy-flow.md)).
 - **Test.** `a_line_that_comes_back_longer_is_not_taken_for_a_queue`.

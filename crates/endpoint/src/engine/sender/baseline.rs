@@ -1,12 +1,8 @@
 //! A path's round trip with no queue, which a reroute below the path can lengthen.
 //!
-//! A longer way and a queue look alike, but for how they begin and go on. Times are in milliseconds.
-//!
-//! | A **step** in the round trip | Is believed | Until |
-//! | --- | --- | --- |
-//! | Leapt between packets that left nearly together, with no queue before | At once | Twice the least step piles up on it |
-//! | Came with a gap in the answers | Once it has held steady for a second | The same |
-//! | Crept in, and holds the sender back | As a **guess**, once it has held for longer | The delay grows as more is sent |
+//! A longer way and a queue look alike, but for how they begin and go on. No queue **leaps** up between packets that left
+//! nearly together, so that is believed at once. Any other sudden **step** is the way's own once it has held steady. All
+//! are a queue after all if more delay piles up on them. Times are in milliseconds.
 
 use std::time::Duration;
 
@@ -18,8 +14,6 @@ use super::rtt::MARGIN_MS;
 
 /// A smaller step in a round trip is left to the window's tolerance.
 pub(super) const LEAST_STEP_MS: f32 = 125.0;
-/// A queue that senders share holds steady too, and each wrong guess upsets their shares for a moment.
-const GUESS_AFTER: Duration = Duration::from_secs(5);
 /// A leap is so many times the time between its two packets. A queue grows as fast at five times its line's capacity.
 const STEEP: f32 = 4.0;
 
@@ -27,10 +21,10 @@ pub(super) struct Baseline {
     /// The least sample, plus the steps that it believes; and what another path to the peer suggests.
     pub least: f32,
     pub likely: f32,
-    /// Those steps, and the guess among them. They may still be a queue that never drains.
+    /// Those steps. They may still be a queue that never drains.
     pub lengthened: f32,
-    guess: f32,
-    step: Option<Step>,
+    /// A step that it does not believe yet, and since when that has had this size.
+    step: Option<(f32, Mono)>,
     /// The latest sample, and how much of it has come in leaps that are not believed yet.
     latest: f32,
     leapt: f32,
@@ -38,20 +32,11 @@ pub(super) struct Baseline {
     clear: u8,
 }
 
-/// A step that is not believed yet.
-#[derive(Clone, Copy)]
-struct Step {
-    size: f32,
-    /// Since when it has had that size.
-    since: Mono,
-    is_sudden: bool,
-}
-
 impl Baseline {
     pub fn new() -> Baseline {
         let [least, likely, latest] = [f32::MAX; 3];
-        let (lengthened, guess, step, leapt, clear) = Default::default();
-        Baseline { least, likely, lengthened, guess, step, latest, leapt, clear }
+        let (lengthened, step, leapt, clear) = Default::default();
+        Baseline { least, likely, lengthened, step, latest, leapt, clear }
     }
 
     pub fn get(&self) -> f32 {
@@ -66,16 +51,11 @@ impl Baseline {
     /// Takes a sample, and the least of those of the `lasting` second or so.
     #[inline]
     pub fn observe(&mut self, rtt: f32, lasting: f32, now: Mono) {
-        let fallen = (self.least - rtt).max(0.0);
-        [self.lengthened, self.guess] =
-            [self.lengthened, self.guess].map(|it| (it - fallen).max(0.0));
+        self.lengthened = (self.lengthened - (self.least - rtt).max(0.0)).max(0.0);
         self.least = self.least.min(rtt);
-        if self.guess > 0.0 && lasting > self.least + MARGIN_MS.0 {
-            let guess = std::mem::take(&mut self.guess);
-            (self.least, self.lengthened) = (self.least - guess, self.lengthened - guess);
-        } else if self.lengthened > 0.0 && lasting > self.least + 2.0 * LEAST_STEP_MS {
+        if self.lengthened > 0.0 && lasting > self.least + 2.0 * LEAST_STEP_MS {
             self.least -= std::mem::take(&mut self.lengthened);
-            self.suspect_step(rtt, true, now);
+            self.suspect_step(rtt, now);
         }
     }
 
@@ -100,27 +80,23 @@ impl Baseline {
         (self.leapt > LEAST_STEP_MS && self.clear >= CHECK).then_some(self.leapt)
     }
 
-    /// The round trip has grown to `rtt`.
-    pub fn suspect_step(&mut self, rtt: f32, is_sudden: bool, now: Mono) {
-        if self.step.is_none_or(|it| is_sudden && !it.is_sudden) {
-            self.step = Some(Step { size: rtt - self.get(), since: now, is_sudden });
-        }
+    /// The round trip has jumped to `rtt`.
+    pub fn suspect_step(&mut self, rtt: f32, now: Mono) {
+        self.step = self.step.or(Some((rtt - self.get(), now)));
     }
 
     /// Takes a later sample. Senders back off from a step, so packets that left a second after it show whether that helps.
     pub fn follow_step(&mut self, rtt: f32, lasting: f32, now: Mono) {
         let size = rtt - self.get();
-        let Some(Step { size: steady, since, is_sudden }) = self.step else { return };
-        let hold = if is_sudden { PROMISE } else { GUESS_AFTER };
+        let Some((steady, since)) = self.step else { return };
         if size < LEAST_STEP_MS {
             self.step = None;
         } else if size < steady - MARGIN_MS.0 || lasting - self.get() > steady + MARGIN_MS.0 {
-            self.step = Some(Step { size, since: now, is_sudden });
+            self.step = Some((size, now));
         } else if size < steady + MARGIN_MS.0
-            && now - since > hold + Duration::from_secs_f32(rtt / 1e3)
+            && now - since > PROMISE + Duration::from_secs_f32(rtt / 1e3)
         {
             self.lengthen(steady.min(size));
-            self.guess += if is_sudden { 0.0 } else { steady.min(size) };
         }
     }
 

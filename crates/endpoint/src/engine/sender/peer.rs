@@ -294,8 +294,6 @@ impl Peer {
             }
             state.rtt.lengthen(step);
             self.rate.window.reopen(2 * self.flight.bytes, now);
-        } else if self.rate.window.is_congested(now) {
-            state.rtt.doubt_queue(rtt, now);
         }
         if sent.charge() > 0 || elsewhere.is_none() {
             // Only heavy loss makes the intake ask, and that speaks for a queue. A late answer may be a stall's.

@@ -196,19 +196,12 @@ impl PathRtt {
         let is_first = after_a_gap && self.baseline.is_level();
         self.baseline.watch_leaps(ms(rtt), ms(now - self.sampled_at), self.margin(0.0, host));
         if after_a_gap && ms(rtt) > self.smoothed_ms(host) + LEAST_STEP_MS {
-            self.baseline.suspect_step(ms(rtt), true, now);
+            self.baseline.suspect_step(ms(rtt), now);
         }
         if may_confirm {
             self.baseline.follow_step(ms(rtt), self.lasting_sample(), now);
         }
         is_first
-    }
-
-    /// The delay in a sample of `rtt` holds the sender back, and may be the way's however it came.
-    pub fn doubt_queue(&mut self, rtt: Duration, now: Mono) {
-        if ms(rtt) > self.baseline.get() + LEAST_STEP_MS {
-            self.baseline.suspect_step(ms(rtt), false, now);
-        }
     }
 
     /// The step that has come faster than a queue grows.
