@@ -8,6 +8,7 @@ use tessa_proto::tessa::lookup::Cause;
 
 use super::admission::Request;
 use super::conditions::Conditions;
+use super::entry::JUST_READ;
 use super::replies::busy;
 use super::{Lookup, TICK, readiness, sources};
 use crate::context::Cx;
@@ -99,8 +100,8 @@ impl Lookup {
 }
 
 /// Whether the next try would gain nothing from this one. Hosts and replicas add the time since their
-/// first try to the age that they accept, but not for a way round suspects, nor for a whole set that must
-/// be fresh. And each try for a whole shelf has its own round with a majority.
+/// first try to the age that they accept, but not for a way round suspects. For a question that must be
+/// fresh, that fails whenever the retry takes longer on its way. And each try for a whole shelf has its own round with a majority.
 fn starts_anew(cx: &Cx, request: &Request, conditions: &Conditions) -> bool {
     let lacks_a_round_again = || {
         request.first_try.is_some()
@@ -108,6 +109,6 @@ fn starts_anew(cx: &Cx, request: &Request, conditions: &Conditions) -> bool {
             && conditions.synced_for(request).is_none()
     };
     !request.avoid.is_empty()
-        || request.name.breadth == Breadth::All
-            && (request.max_age.is_zero() || lacks_a_round_again())
+        || request.max_age < JUST_READ
+        || request.name.breadth == Breadth::All && lacks_a_round_again()
 }

@@ -189,6 +189,11 @@ impl Entry {
         self.gathers |= matches!(source, Source::Gatherer(_));
     }
 
+    /// `source` has said that it is fetching. It answers in part by itself once that is due.
+    pub fn on_at_work(&mut self, source: Source) {
+        self.parts.entry(source).and_modify(|part| part.asked_since = None);
+    }
+
     /// A question for `source` has failed.
     pub fn on_failed(&mut self, source: Source, ask: &Ask, retry_at: Mono) {
         if let Some(part) = self.parts.get_mut(&source) {

@@ -187,7 +187,11 @@ impl Lookup {
                         .insert(name);
                     continue;
                 }
-                Reply::Busy(cause, retry) if cause != Cause::Stale => retry.min(DEADLINE),
+                Reply::Busy(Cause::Fetching, retry) => {
+                    self.cache.update(name, |entry| entry.on_at_work(source));
+                    retry.min(DEADLINE)
+                }
+                Reply::Busy(Cause::Overloaded, retry) => retry.min(DEADLINE),
                 Reply::Silence => Duration::ZERO,
                 Reply::Busy(..) | Reply::Refused(_) => {
                     if let Reply::Busy(..) = reply {

@@ -17,7 +17,7 @@ pub(super) struct Part {
     /// The greatest need of the open questions: of those that are answered at once, and of the
     /// parked ones.
     pub open: [Option<Need>; 2],
-    /// Since when it has been asked, parked questions aside, and has given no answer.
+    /// Since when it has been asked, parked questions aside, and has neither answered nor said that it is fetching.
     pub asked_since: Option<Mono>,
     /// Who was last asked.
     pub asked_of: Option<IsdAs>,

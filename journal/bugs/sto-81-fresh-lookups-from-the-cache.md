@@ -1,0 +1,10 @@
+# STO-81: Short pauses had fresh lookups answered from the cache
+
+- **Found by** an independent model tester, in the fix of [STO-65 and STO-67](sto-65-67-busy-too-soon.md).
+- **Showed as** `tessa paths --fresh` lacking a saved path, often at once, while every source was sound. It took replicas that paused for 80 ms once a second.
+- **Causes.** A fresh question's retry accepts just the time since its first try, so what was read for that try was too old whenever the retry took longer on its way.
+  The core said busy early again and again, until the asker's 0.7 s ran out. And those went on counting after the core's "busy, fetching", so the next questions were overdue on arrival.
+- **Fix.** Every question that accepts an age under 0.3 s keeps the narrow margin. A source that says it is fetching starts the shared count anew.
+- **Not chosen.** Slack in the retry's age, which would let a fresh lookup take what was read before it.
+- **Cost.** On a starved machine, fresh questions can be replied to late, as before the wider margin.
+- **Test.** `repro/store/sto81`. A test in the simulator passed without the fix, and was dropped.
