@@ -276,3 +276,21 @@ fn a_longer_line_to_others_does_not_hold_up_a_search_that_tries_it() {
         assert!(worst < ms(700), "{worst:?} with a cut at {cut}");
     }
 }
+
+/// A resend still waits for a path when its message is acknowledged after all.
+#[test]
+fn a_peer_whose_messages_have_ended_asks_for_no_path() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    world.stall(BOB, SECOND);
+    world.send(ALICE, BOB, 100);
+    world.run(ms(1));
+    let now = world.now;
+    world.host(ALICE).set_link(ALICE, 1, true, now);
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, 2 * SECOND);
+    let (paths, route) = (world.paths(ALICE, BOB, &Default::default()), world.routes[0].1);
+    let (pleas, now) = (world.pleas.len(), world.now);
+    world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    world.run(SECOND);
+    assert!(pleas > 0 && world.pleas.len() == pleas, "{:?}", world.pleas);
+}
