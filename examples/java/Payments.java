@@ -128,12 +128,25 @@ public final class Payments {
         .isPresent();
   }
 
-  private static boolean isRejection(byte[] answer) {
-    Element root = document(answer, "002").orElseThrow();
-    return Stream.of("GrpSts", "TxSts")
+  /** What the elements of these names say, in a payment or an answer. */
+  private static List<String> texts(byte[] body, String... names) {
+    Element root = document(body, "002", "008", "009").orElseThrow();
+    return Stream.of(names)
         .map(name -> root.getElementsByTagNameNS("*", name))
         .flatMap(nodes -> IntStream.range(0, nodes.getLength()).mapToObj(nodes::item))
-        .anyMatch(status -> status.getTextContent().equals("RJCT"));
+        .map(node -> node.getTextContent().strip())
+        .toList();
+  }
+
+  private static boolean hasStatus(byte[] answer, String... codes) {
+    return Stream.of(codes).anyMatch(texts(answer, "GrpSts", "TxSts")::contains);
+  }
+
+  /** Whether it says settled or rejected, and not of another message with this reference. */
+  private static boolean isFinal(byte[] answer, byte[] payment) {
+    List<String> named = texts(answer, "OrgnlMsgId");
+    boolean isOurs = named.isEmpty() || named.stream().anyMatch(texts(payment, "MsgId")::contains);
+    return isOurs && hasStatus(answer, "ACSC", "ACCC", "RJCT");
   }
 
   private CompletableFuture<Outcome> send(String to, String reference, byte[] body) {
@@ -284,14 +297,16 @@ public final class Payments {
           if (payment == null || !memberNumbers(answer.sender()).equals(memberNumbers(to))) {
             return 404;
           }
-          payment.answers().add(answer.body());
+          if (isFinal(answer.body(), payment.body())) {
+            payment.answers().add(answer.body());
+          }
           return 204;
         });
     List<String> rejected = new ArrayList<>();
     for (var entry : payments.entrySet()) {
       byte[] answer = settle(to, entry.getKey(), entry.getValue());
       System.out.println(entry.getKey() + ": " + new String(answer, StandardCharsets.UTF_8));
-      if (isRejection(answer)) {
+      if (hasStatus(answer, "RJCT")) {
         rejected.add(entry.getKey());
       }
     }
@@ -300,7 +315,7 @@ public final class Payments {
     }
   }
 
-  /** Sends a payment until the receiver has acknowledged it, and its answer has come. */
+  /** Sends a payment until the receiver has acknowledged it, and its final answer has come. */
   private byte[] settle(String to, String reference, Payment payment)
       throws IOException, InterruptedException {
     Instant giveUp = Instant.now().plus(GIVE_UP);

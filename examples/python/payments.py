@@ -35,6 +35,7 @@ ANSWER = (
     "<TxInfAndSts><OrgnlEndToEndId>{}</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
     "</FIToFIPmtStsRpt></Document>"
 )
+STDOUT = 1
 GIVE_UP_S = 60
 TIMEOUT = timedelta(seconds=5)
 # No message is handed over later than this after its deadline.
@@ -69,10 +70,22 @@ def is_payment(body: bytes) -> bool:
     return root is not None and root.find(".//{*}CdtTrfTxInf") is not None
 
 
-def is_rejection(answer: bytes) -> bool:
-    root = document(answer, "002")
-    names = ("GrpSts", "TxSts")
-    return root is not None and any(root.findall(f".//{{*}}{it}[.='RJCT']") for it in names)
+def texts(body: bytes, *names: str) -> set[str]:
+    """What the elements of these names say, in a payment or an answer."""
+    root = document(body, "002", "008", "009")
+    found = [] if root is None else [it for name in names for it in root.findall(f".//{{*}}{name}")]
+    return {(it.text or "").strip() for it in found}
+
+
+def has_status(answer: bytes, *codes: str) -> bool:
+    return not texts(answer, "GrpSts", "TxSts").isdisjoint(codes)
+
+
+def is_final(answer: bytes, payment: bytes) -> bool:
+    """Whether it says settled or rejected, and not of another message with this reference."""
+    named = texts(answer, "OrgnlMsgId")
+    is_ours = not named or not named.isdisjoint(texts(payment, "MsgId"))
+    return is_ours and has_status(answer, "ACSC", "ACCC", "RJCT")
 
 
 class Server(ThreadingHTTPServer):
@@ -80,10 +93,10 @@ class Server(ThreadingHTTPServer):
     request_queue_size = 1024
 
 
-def log(line: str) -> None:
+def log(line: str, descriptor: int = 2) -> None:
     """A log that cannot be written must stop no payment. `print` would fail again at the exit."""
     with suppress(OSError):
-        os.write(2, f"{line}\n".encode())
+        os.write(descriptor, f"{line}\n".encode())
 
 
 def fail(why: str) -> NoReturn:
@@ -196,12 +209,12 @@ def receive(gateway: str, address: str, ledger: Path) -> None:
     ledger.mkdir(exist_ok=True)
     sync(ledger.parent)
     server = listen(address, take)
-    print("ready", flush=True)
+    log("ready", STDOUT)
     server.serve_forever()
 
 
 def settle(gateway: str, to: str, reference: str, body: bytes, answers: Queue[bytes]) -> bytes:
-    """Sends a payment until the receiver has acknowledged it, and its answer has come."""
+    """Sends a payment until the receiver has acknowledged it, and its final answer has come."""
     give_up, is_acknowledged = time.monotonic() + GIVE_UP_S, False
     while time.monotonic() < give_up:
         is_acknowledged |= send(gateway, to, reference, body) == "acknowledged"
@@ -230,15 +243,16 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
             return 422
         if member_numbers(answer.sender) != member_numbers(to) or answer.reference not in answers:
             return 404
-        answers[answer.reference].put(answer.body)
+        if is_final(answer.body, payments[answer.reference]):
+            answers[answer.reference].put(answer.body)
         return 204
 
     threading.Thread(target=listen(address, take).serve_forever, daemon=True).start()
     rejected = []
     for reference, body in payments.items():
         answer = settle(gateway, to, reference, body, answers[reference])
-        print(f"{reference}: {answer.decode(errors='replace')}", flush=True)
-        if is_rejection(answer):
+        log(f"{reference}: {answer.decode(errors='replace')}", STDOUT)
+        if has_status(answer, "RJCT"):
             rejected.append(reference)
     if rejected:
         fail(f"rejected: {' '.join(rejected)}")

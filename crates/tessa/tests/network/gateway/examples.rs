@@ -1,6 +1,7 @@
 //! The Python and Java examples, each paying the other.
 
 use std::fs;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -123,8 +124,10 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     let file = Path::new(EXAMPLES).join("payment-0001.xml");
     let namespace = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
     let payment = fs::read_to_string(&file).unwrap() + &format!("<!-- {namespace} -->");
-    let answer =
-        format!("<?xml version='1.0'?>\n<!-- Done. --><a:Document xmlns:a='{namespace}'/>");
+    let settled = "<a:GrpSts>ACSC</a:GrpSts>";
+    let answer = format!(
+        "<?xml version='1.0'?>\n<!-- Done. --><a:Document xmlns:a='{namespace}'>{settled}</a:Document>"
+    );
     // As Alice's gateway would.
     let deliver_as = |reference: &str, place: &str, body: &str, deadline| {
         let headers = [
@@ -154,8 +157,15 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     let mut pay =
         pay(&bob.address.replace(BOB, "02-FF00:0000:0211"), &files).stderr(full()).background();
     eventually(60, "it pays", || !bobs.requests().is_empty());
+    for not_final in ["", "<TxSts>PDNG</TxSts>", "<OrgnlMsgId>x</OrgnlMsgId><TxSts>RJCT</TxSts>"] {
+        let body = format!("<Document xmlns='{namespace}'>{not_final}</Document>");
+        assert_eq!(deliver(&paying, &body, future), 204);
+    }
     assert_eq!([&payment, &answer].map(|body| deliver(&paying, body, future)), [422, 204]);
-    let rejection = format!("<Document xmlns='{namespace}'><TxSts>RJCT</TxSts></Document>");
+    let id = payment.split("MsgId>").nth(1).unwrap().trim_end_matches("</");
+    let rejection = format!(
+        "<Document xmlns='{namespace}'><OrgnlMsgId>{id}</OrgnlMsgId><TxSts>RJCT</TxSts></Document>"
+    );
     assert_eq!(deliver_as("payment-0002", &paying, &rejection, future), 204);
     // Bob has refused it so far, so the answer may be another payment's.
     let tries = bobs.requests().len();
@@ -199,8 +209,10 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     drop(receive);
     let (plain, mut limited) =
         (language.command("receive", &alice, &receiving), Command::new("sh"));
-    limited.args(["-c", r#"ulimit -f 0; exec "$@""#, "sh", language.0]).args(plain.get_args());
-    let mut receive = limited.arg(&ledger).stderr(full()).background();
-    assert_eq!(receive.line(), "ready");
+    limited
+        .args(["-c", r#"ulimit -f 0; exec "$@" > /dev/full"#, "sh", language.0])
+        .args(plain.get_args());
+    let _receive = limited.arg(&ledger).stderr(full()).background();
+    eventually(60, "it listens", || TcpStream::connect(&receiving).is_ok());
     assert_eq!([&payment, &other].map(|body| deliver(&receiving, body, future)), [204, 409]);
 }
