@@ -74,17 +74,20 @@ impl Caller {
     /// waits until `deadline`, after which nothing is sent.
     pub async fn has_left(&self, deadline: Deadline) -> io::Result<bool> {
         let Some(round_trip) = self.line().doubt()? else { return Ok(false) };
-        sleep((2 * round_trip + TURNAROUND).min(deadline.left() / 4)).await;
+        let pause = 2 * round_trip + TURNAROUND;
+        sleep(pause.min(deadline.left() / 4)).await;
         if !self.line().ask_if_it_may_have_ended()? {
             return Ok(false);
         }
         loop {
-            let (info, unanswered) = {
+            let (is_open, info, unanswered) = {
                 let socket = &self.line().socket;
-                (tcp::info(socket)?, tcp::unacknowledged(socket)?)
+                (is_open(socket, pause)?, tcp::info(socket)?, tcp::unacknowledged(socket)?)
             };
+            // A kernel that has offered more room than it has drops replies, and shuts its window.
+            let cannot_answer = is_full(&info, unanswered) || (is_open && info.tcpi_snd_wnd == 0);
             let has_left = info.tcpi_state == tcp::CLOSED;
-            if has_left || unanswered == 0 || is_full(&info, unanswered) || deadline.has_passed() {
+            if has_left || unanswered == 0 || cannot_answer || deadline.has_passed() {
                 return Ok(has_left);
             }
             sleep(RECHECK).await;
@@ -162,10 +165,15 @@ impl Line {
 }
 
 /// Whether replies wait only for room at the client. It then has some unread, so its close would be a
-/// reset, which also ends its requests. A kernel that has offered more room than it has drops what is
-/// under way, and shuts its window.
+/// reset, which also ends its requests.
 fn is_full(info: &nix::libc::tcp_info, unanswered: usize) -> bool {
-    (info.tcpi_unacked == 0 || info.tcpi_snd_wnd == 0) && (info.tcpi_snd_wnd as usize) < unanswered
+    info.tcpi_unacked == 0 && (info.tcpi_snd_wnd as usize) < unanswered
+}
+
+/// Whether the client's end has not come, though nothing has been in its way for a `pause`.
+fn is_open(socket: &Dated, pause: Duration) -> io::Result<bool> {
+    let quiet = Duration::from_millis(tcp::info(socket)?.tcpi_last_data_recv.into());
+    Ok(quiet >= pause && !tcp::is_crowded(socket)? && !tcp::has_ended(socket)?)
 }
 
 impl AsyncRead for Caller {
@@ -268,8 +276,8 @@ mod tests {
         assert!(!has_left(&caller).await);
     }
 
-    #[tokio::test]
-    async fn a_client_whose_kernel_drops_replies_for_lack_of_room_is_not_waited_for() {
+    /// The client has sent another request, and its kernel has dropped a reply.
+    async fn out_of_room() -> (std::net::TcpStream, Caller) {
         let (mut client, mut caller) = held_up().await;
         SockRef::from(&client).set_recv_buffer_size(1 << 10).unwrap();
         client.write_all(b"POST").unwrap();
@@ -278,6 +286,24 @@ mod tests {
             sleep(RECHECK).await;
         }
         sleep(FRESH).await;
+        (client, caller)
+    }
+
+    #[tokio::test]
+    async fn a_shut_window_does_not_hide_that_the_client_has_shut_down() {
+        let (client, caller) = out_of_room().await;
+        let giving_up = async {
+            sleep(Duration::from_millis(5)).await;
+            client.shutdown(Shutdown::Both).unwrap();
+        };
+        let deadline = Deadline::after(2 * FRESH);
+        let has_left = tokio::join!(biased; giving_up, caller.has_left(deadline)).1.unwrap();
+        assert!(has_left || deadline.has_passed());
+    }
+
+    #[tokio::test]
+    async fn a_client_whose_kernel_drops_replies_for_lack_of_room_is_not_waited_for() {
+        let (client, caller) = out_of_room().await;
         assert!(!timeout(10 * FRESH, has_left(&caller)).await.unwrap());
         drop(client);
         while !tcp::has_ended(&caller.line().socket).unwrap() {
