@@ -1,6 +1,7 @@
 //! What the kernel knows of a TCP connection, and no safe wrapper asks for.
 
 use std::io::{self, Read};
+use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 
@@ -14,6 +15,9 @@ const SYN_RECEIVED: u8 = 3;
 pub(crate) const CLOSED: u8 = 7;
 const LISTENING: u8 = 10;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const INET_DIAG_INFO: u8 = 2;
+/// The length of an nlmsghdr and an inet_diag_msg, which attributes follow.
+const DIAGNOSIS_BYTES: usize = 88;
 
 /// How many bytes have been written that the other end's kernel has not acknowledged.
 pub(crate) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
@@ -64,18 +68,36 @@ unsafe fn option<T>(socket: &impl AsFd, level: libc::c_int, name: libc::c_int) -
     }
 }
 
-/// How many bytes wait in the socket at the other end (sock_diag(7)). Fails unless that is in this
-/// network namespace.
+/// How many bytes wait to be read from the socket at the other end. Fails as [`peer`] does.
 pub(crate) fn unread_by_peer(socket: &impl AsFd) -> io::Result<u32> {
+    const IDIAG_RQUEUE_AT: usize = 72;
+    number_at(&peer(socket)?, IDIAG_RQUEUE_AT)
+}
+
+/// How many bytes the socket at the other end has been given and has not sent. Fails as [`peer`] does.
+pub(crate) fn unsent_by_peer(socket: &impl AsFd) -> io::Result<u32> {
+    let (reply, mut at) = (peer(socket)?, DIAGNOSIS_BYTES);
+    while let Some(&[a, b, c, d]) = reply.get(at..at + 4) {
+        if u16::from_ne_bytes([c, d]) == u16::from(INET_DIAG_INFO) {
+            return number_at(&reply, at + 4 + offset_of!(libc::tcp_info, tcpi_notsent_bytes));
+        }
+        at += usize::from(u16::from_ne_bytes([a, b])).max(4).next_multiple_of(4);
+    }
+    Err(io::ErrorKind::NotFound.into())
+}
+
+fn number_at(reply: &[u8], at: usize) -> io::Result<u32> {
+    let bytes = reply.get(at..).and_then(<[u8]>::first_chunk);
+    Ok(u32::from_ne_bytes(*bytes.ok_or(io::ErrorKind::InvalidData)?))
+}
+
+/// The socket at the other end (sock_diag(7)). Fails unless that is in this network namespace.
+fn peer(socket: &impl AsFd) -> io::Result<Vec<u8>> {
     let socket = SockRef::from(socket);
     let ends = socket.peer_addr()?.as_socket().zip(socket.local_addr()?.as_socket());
     let (theirs, ours) = ends.ok_or(io::ErrorKind::InvalidInput)?;
-    match diagnose(theirs, ours, u32::MAX, 0)? {
-        Some(reply @ [.., a, b, c, d]) if reply[17] != LISTENING => {
-            Ok(u32::from_ne_bytes([a, b, c, d]))
-        }
-        _ => Err(io::ErrorKind::NotFound.into()),
-    }
+    let reply = diagnose(theirs, ours, u32::MAX, 0)?.filter(|reply| reply[17] != LISTENING);
+    reply.ok_or(io::ErrorKind::NotFound.into())
 }
 
 /// Whether a SYN to this port has been answered, and the handshake is not over.
@@ -90,7 +112,7 @@ fn diagnose(
     remote: SocketAddr,
     states: u32,
     flags: libc::c_int,
-) -> io::Result<Option<[u8; 76]>> {
+) -> io::Result<Option<Vec<u8>>> {
     let family = if local.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
     let padded = |ip| match ip {
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
@@ -102,7 +124,7 @@ fn diagnose(
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
         &((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes(),
         &[0; 8],
-        &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
+        &[family as u8, libc::IPPROTO_TCP as u8, 1 << (INET_DIAG_INFO - 1), 0],
         &states.to_ne_bytes(),
         &local.port().to_be_bytes(),
         &remote.port().to_be_bytes(),
@@ -114,11 +136,19 @@ fn diagnose(
     let (kind, protocol) = (Type::DGRAM.nonblocking(), libc::NETLINK_SOCK_DIAG.into());
     let mut kernel = Socket::new(libc::AF_NETLINK.into(), kind, Some(protocol))?;
     kernel.send(&request.concat())?;
-    // An nlmsghdr, and an inet_diag_msg up to `idiag_rqueue`.
-    let mut reply = [0; 76];
-    let is_socket =
-        kernel.read(&mut reply)? == reply.len() && reply[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
+    let mut reply = vec![0; 1024];
+    let len = kernel.read(&mut reply)?;
+    reply.truncate(len);
+    let is_socket = len >= DIAGNOSIS_BYTES && reply[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
     Ok(is_socket.then_some(reply))
+}
+
+#[cfg(test)]
+pub(crate) fn pace(socket: &impl AsFd, bytes_a_second: u32) {
+    let (fd, rate) = (socket.as_fd().as_raw_fd(), (&raw const bytes_a_second).cast());
+    // SAFETY: the kernel reads the four bytes of `rate`.
+    let set = unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate, 4) };
+    assert_eq!(set, 0);
 }
 
 #[cfg(test)]

@@ -183,12 +183,18 @@ impl Dated {
     /// Returns a date for the bytes from `offset` on, and notes how many have come.
     fn look(&mut self, offset: u64) -> io::Result<Deadline> {
         let now = Moment::now();
+        // A kernel that paces can take any time over what it has held back. This machine's can be asked.
+        let is_held_back = self.sightings.crowded_at.is_some()
+            && !tcp::is_crowded(&self.socket)?
+            && tcp::unsent_by_peer(&self.socket).is_ok_and(|it| it > 0);
         let info = tcp::info(&self.socket)?;
         let newest = self.empty.then(now.awake, info.tcpi_last_data_recv).at.max(self.empty.at);
         let is_alone = info.tcpi_data_segs_in.wrapping_sub(self.segments) <= 1;
         let is_close = is_alone || newest - self.empty.at <= TOLERANCE;
         let earliest = self.sightings.before(offset).unwrap_or(self.empty.at);
-        if info.tcpi_bytes_received == self.bytes_read {
+        if is_held_back {
+            // Older bytes are yet to come, so this look says nothing of their age.
+        } else if info.tcpi_bytes_received == self.bytes_read {
             self.segments = info.tcpi_data_segs_in;
             self.was_empty(now);
         } else {
@@ -218,7 +224,8 @@ impl AsyncRead for Dated {
     ) -> Poll<io::Result<()>> {
         // What came before then would have woken the reader.
         let attended = ATTENDED.get().filter(|it| it.at > self.registered.max(self.empty.at));
-        if let Some(attended) = attended.filter(|_| self.is_waiting) {
+        let was_idle = self.is_waiting && self.sightings.crowded_at.is_none();
+        if let Some(attended) = attended.filter(|_| was_idle) {
             self.was_empty(attended);
         }
         let (had, may_read) = (into.filled().len(), has_budget_remaining());
@@ -259,6 +266,8 @@ impl AsyncWrite for Dated {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use super::*;
 
     const TURN: Duration = Duration::from_millis(30);
@@ -278,6 +287,31 @@ mod tests {
             sightings.add(216, [199, turn].map(|it| start + TURN * it), false, TURN);
             assert_eq!(sightings.before(216), Some(start + TURN * lacked_it));
         }
+    }
+
+    #[tokio::test]
+    async fn what_a_local_kernel_held_back_stays_old_however_slowly_it_comes() {
+        let listener = tokio::net::TcpSocket::new_v4().unwrap();
+        listener.set_recv_buffer_size(64 << 10).unwrap();
+        listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = listener.listen(1).unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (arrival, mut socket) = Arrival::of(listener.accept().await.unwrap().0, Moment::now());
+        socket2::SockRef::from(&client).set_send_buffer_size(200 << 10).unwrap();
+        client.set_nonblocking(true).unwrap();
+        let mut left: usize = std::iter::from_fn(|| client.write(&[0; 4096]).ok()).sum();
+        let written = Deadline::now();
+        tokio::time::sleep(2 * TOLERANCE).await;
+        socket.look(0).unwrap();
+        tcp::pace(&client, 200_000);
+        while left > 0 {
+            left -= socket.read(&mut [0; 16 << 10]).await.unwrap();
+            assert!(arrival.time() <= written + TOLERANCE, "{left} bytes are left");
+        }
+        let next = Deadline::now();
+        client.write_all(b"next").unwrap();
+        socket.read_exact(&mut [0; 4]).await.unwrap();
+        assert!(arrival.time() + TOLERANCE >= next);
     }
 
     #[test]
