@@ -63,31 +63,51 @@ fn a_line_that_grows_as_a_queue_would_is_believed_in_the_end() {
     }
 }
 
+/// For a minute, `count` senders together offer `line` so many payments a second, of `len` bytes.
+fn overfill(line: Line, count: u64, (rate, len): (usize, usize)) -> (World, Vec<IsdAs>) {
+    let senders = Vec::from_iter((10..10 + count).map(|asn| IsdAs::new(4, asn)));
+    let mut links = vec![(ALICE, BOB, 5)];
+    links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
+    let mut world = warmed(&links);
+    for &from in &senders {
+        world.start(from, Default::default());
+        world.send(from, BOB, 16);
+    }
+    world.run(SECOND);
+    world.link(1).line = Some(line);
+    for turn in 0..60 * rate {
+        world.send(senders[turn % senders.len()], BOB, len);
+        world.run(SECOND / rate as u32);
+    }
+    world.run(6 * SECOND);
+    (world, senders)
+}
+
+fn unknown_from(world: &World, first: usize) -> usize {
+    let is_unknown = |&it: &usize| matches!(outcome(world, it), Outcome::Unknown(_));
+    (first..world.messages.len()).filter(is_unknown).count()
+}
+
+/// The onset is sudden, so the queue that stands afterwards passes for a step now and then.
+#[test]
+fn a_queue_that_passes_for_a_longer_line_lets_no_backlog_loose() {
+    for (count, rate) in [(4, 1600), (4, 1200), (6, 1800), (16, 480)] {
+        let (world, _) = overfill(Line { mbit: 2, queue: ms(2500) }, count, (rate, 2000));
+        assert_eq!(unknown_from(&world, 15 * rate), 0, "{count} senders, {rate} a second");
+    }
+}
+
 /// So many senders offer twice or more what a line with a deep queue carries: 46 payments a second for each Mbit/s.
 #[test]
 fn a_queue_that_holds_steady_is_not_taken_for_a_longer_line() {
     for (count, mbit, rate) in [(1, 20, 1840), (2, 20, 1840), (8, 20, 1840), (4, 5, 1200)] {
-        let senders = Vec::from_iter((10..10 + count).map(|asn| IsdAs::new(4, asn)));
-        let mut links = vec![(ALICE, BOB, 5)];
-        links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
-        let mut world = warmed(&links);
-        for &from in &senders {
-            world.start(from, Default::default());
-            world.send(from, BOB, 16);
-        }
-        world.run(SECOND);
-        world.link(1).line = Some(Line { mbit, queue: 3 * SECOND });
-        for turn in 0..60 * rate {
-            world.send(senders[turn % senders.len()], BOB, 2425);
-            world.run(SECOND / rate as u32);
-        }
-        world.run(6 * SECOND);
+        let line = Line { mbit, queue: 3 * SECOND };
+        let (world, senders) = overfill(line, count, (rate, 2425));
         let paid = || world.messages[10 * rate..].iter().filter(|it| it.delay().is_some());
         let share = |from: &IsdAs| paid().filter(|it| it.ends[0] == *from).count();
         let (all, least) = (paid().count(), senders.iter().map(share).min().unwrap());
         let on_the_line = paid().map(|it| it.delivered[0] - it.packets[0].0).max().unwrap();
-        let is_unknown = |&it: &usize| matches!(outcome(&world, it), Outcome::Unknown(_));
-        let unknown = (0..world.messages.len()).filter(is_unknown).count();
+        let unknown = unknown_from(&world, 0);
         println!(
             "{count} on {mbit}: {all} paid, {least} at least, {unknown} unknown, {on_the_line:?}"
         );

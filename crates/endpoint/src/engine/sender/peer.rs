@@ -167,8 +167,9 @@ impl Peer {
             }
             self.choice.spares.truncate(if self.is_unsteady(cx) { 1 } else { usize::MAX });
         }
-        let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
-        self.rate.start(rtt, cx.paths[path].rtt.queued(rtt), now);
+        let (measured, rtt) = (&cx.paths[path].rtt, cx.paths[path].rtt.smoothed(&cx.rtt));
+        // A step that is believed may still be a queue, so the window has to grow into it.
+        self.rate.start(rtt, measured.queued(rtt) + measured.lengthened(), now);
         let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
         // The host's evidence changes all the time, and tells no peer. Nor does the end of an overload.
         let review_at = if best.is_barred && !self.is_overloaded(cx) {
