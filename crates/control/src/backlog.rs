@@ -48,6 +48,10 @@ impl Backlog {
         Arc::new(Backlog { total: total.clone(), state: Mutex::default() })
     }
 
+    pub fn total(&self) -> &Arc<Total> {
+        &self.total
+    }
+
     pub fn charge(self: &Arc<Backlog>, bytes: usize) -> Charge {
         self.state().get_or_insert_with(|| (0, Instant::now())).0 += bytes;
         if self.total.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > MAX_TOTAL_BYTES {

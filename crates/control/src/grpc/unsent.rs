@@ -14,15 +14,23 @@ pub(super) struct Unsent {
     responses: Mutex<BTreeMap<usize, Weak<(Bytes, Charge)>>>,
 }
 
-struct Counted(Arc<(Bytes, Charge)>);
+struct Counted {
+    response: Arc<(Bytes, Charge)>,
+    _open_call: Arc<Unsent>,
+}
 
 impl Unsent {
     pub fn new(backlog: Arc<Backlog>) -> Arc<Unsent> {
         Arc::new(Unsent { backlog, responses: Mutex::default() })
     }
 
+    /// Each call holds this until its response has left, and so does the connection.
+    pub fn open_calls(self: &Arc<Unsent>) -> usize {
+        Arc::strong_count(self) - 1
+    }
+
     /// The same bytes, which count until the last call that has them is done with them.
-    pub fn count(&self, response: Bytes) -> Bytes {
+    pub fn count(self: &Arc<Unsent>, response: Bytes) -> Bytes {
         let mut responses = self.responses.lock().unwrap_or_else(PoisonError::into_inner);
         let address = response.as_ptr().addr();
         let counted = responses.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -32,13 +40,13 @@ impl Unsent {
             responses.insert(address, Arc::downgrade(&counted));
             counted
         });
-        Bytes::from_owner(Counted(counted))
+        Bytes::from_owner(Counted { response: counted, _open_call: self.clone() })
     }
 }
 
 impl AsRef<[u8]> for Counted {
     fn as_ref(&self) -> &[u8] {
-        &self.0.0
+        &self.response.0
     }
 }
 
