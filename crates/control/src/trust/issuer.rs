@@ -6,8 +6,8 @@ use std::time::Duration;
 use tessa_clock::{Now, Wall};
 use tessa_ops::Snapshot;
 use tessa_trust::{
-    Authority, Certificate, Chain, Decision, Enrolment, Kind, PublicKey, Register, Roster, Trc,
-    TrcId, TrustStore, Validity,
+    Authority, Certificate, Chain, Decision, Enrolment, Kind, PublicKey, Roster, Trc, TrcId,
+    TrustStore, Validity,
 };
 use tessa_wire::IsdAs;
 
@@ -23,8 +23,6 @@ const WORTH_A_ROSTER: usize = 3;
 
 pub struct Issuer {
     authority: Authority,
-    /// The register as it was read. The authority's own moves on with the chains.
-    enrolled: Register,
     /// The latest TRC, as of the last look, and since when it has been.
     trc: TrcId,
     trc_since: Wall,
@@ -52,7 +50,6 @@ pub struct Issuer {
 impl Issuer {
     pub fn new(authority: Authority) -> Issuer {
         Issuer {
-            enrolled: authority.register.clone(),
             authority,
             trc_since: Wall(0),
             outdated: BTreeMap::new(),
@@ -89,12 +86,6 @@ impl Issuer {
             self.lacking_since.clear();
             self.resting.clear();
             self.trc_since = now;
-            // It may have followed a thief's chains.
-            for (&member, entry) in self.enrolled.iter().filter(|_| trc.payload().grace.is_zero()) {
-                if is_in_use(entry, trust.chains(member)) {
-                    self.authority.register.insert(member, entry.clone());
-                }
-            }
         }
         let carry_at = self.carry_over(trust, &trc, now);
         if trust.is_revoked(trc.id().isd, self.authority.key.public()) {
@@ -125,10 +116,7 @@ impl Issuer {
     fn due(&mut self, member: IsdAs, trust: &TrustStore, now: Wall) -> Wall {
         let Some(entry) = self.authority.register.get_mut(&member) else { return Wall::NEVER };
         let (chains, first) = (trust.chains(member), entry.keys.first().cloned());
-        // Without a chain for the entry's own key, the register is more likely to be from a backup.
-        let may_stay = is_in_use(entry, chains);
-        let sound = chains.iter().filter(|it| !(may_stay && may_be_forged(it, self.trc, trust)));
-        entry.catch_up(&Vec::from_iter(sound.cloned()), |key| trust.is_revoked(member.isd(), key));
+        entry.catch_up(chains, |key| trust.is_revoked(member.isd(), key));
         if entry.keys.first() != first.as_ref() {
             self.resting.remove(&member);
         }
@@ -161,11 +149,17 @@ impl Issuer {
     /// The chain that shows the member's entry to be out of date. A CA that has lost its key or its
     /// place in the TRC holds nobody up. Nor does a root that was replaced with no grace, as a stolen one is.
     fn outdated_by<'a>(&'a self, member: IsdAs, trust: &'a TrustStore) -> Option<&'a Chain> {
+        let roots = |trc: &'a Trc| trc.payload().of_kind(Kind::Root);
         let entry = &self.authority.register[&member];
+        let may_be_forged = |chain: &Chain| {
+            let trcs = trust.trcs(self.trc.isd).iter().rev().filter(|trc| trc.id() <= self.trc);
+            let has_root = |trc| roots(trc).any(|root| chain.ca().names_as_issuer(root));
+            trcs.take_while(|trc| !has_root(*trc)).any(|trc| trc.payload().grace.is_zero())
+        };
         let counts = |chain: &&Chain| {
             let mut roots = trust.trc(self.trc).into_iter().flat_map(roots);
             !trust.rests_on_revoked(chain)
-                && (entry.keys.contains(chain.key()) || !may_be_forged(chain, self.trc, trust))
+                && (entry.keys.contains(chain.key()) || !may_be_forged(chain))
                 && roots.any(|root| root.isd_as() == chain.ca().isd_as())
         };
         let chains = trust.chains(member).iter().chain(self.outdated.get(&member));
@@ -285,22 +279,6 @@ impl Issuer {
             ));
         }
     }
-}
-
-fn roots(trc: &Trc) -> impl Iterator<Item = &Certificate> {
-    trc.payload().of_kind(Kind::Root)
-}
-
-/// Whether a TRC with no grace, up to the `latest`, has dropped the chain's root.
-fn may_be_forged(chain: &Chain, latest: TrcId, trust: &TrustStore) -> bool {
-    let trcs = trust.trcs(latest.isd).iter().rev().filter(|trc| trc.id() <= latest);
-    let has_root = |trc| roots(trc).any(|root| chain.ca().names_as_issuer(root));
-    trcs.take_while(|trc| !has_root(*trc)).any(|trc| trc.payload().grace.is_zero())
-}
-
-/// Whether one of the `chains` is for the entry's first key.
-fn is_in_use(entry: &Enrolment, chains: &[Chain]) -> bool {
-    chains.iter().any(|chain| entry.keys.first() == Some(chain.key()))
 }
 
 /// The first CA renews at a random point between 40% and 60% of a chain's life, so that renewals

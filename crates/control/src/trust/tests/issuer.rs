@@ -122,41 +122,52 @@ fn what_a_stolen_root_certified_holds_nobody_up_once_it_is_replaced() {
     }
 }
 
-/// Has `ME`'s next key certified behind the CA's back, and replaces the roots so many `hours` later.
-/// Returns whether the CA then certifies the key that its register lists first, and no other.
-fn stays_on_the_enrolled_key(hours: u32, grace: Duration) -> bool {
-    let (mut domain, mut trust) = founded();
-    let (own, mut now) = (trusted_keys(&trust, START), START + SECOND);
+/// Has `ME`'s next key certified behind the CA's back, by a thief or before the CA's restore. Then
+/// replaces the roots with no grace, or else the CA's key, which is revoked. Returns the places in the
+/// register of the keys that are trusted after that.
+fn keys_after_a_move(replaces_roots: bool) -> Vec<usize> {
+    let ((mut domain, mut trust), now) = (founded(), START + SECOND);
     let mut other = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+    let enrolled = other.register[&ME].keys.clone();
     assert!(other.register.get_mut(&ME).unwrap().retire_key());
-    now += hours * 3600 * SECOND;
     trust.add_chain(other.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
-    trust.tick(now);
-    let first = domain.authority(NEIGHBOURS[0]).unwrap().root_keys.clone();
-    domain.roll_over(grace, false, now).unwrap();
+    let news = if replaces_roots {
+        domain.roll_over(Duration::ZERO, false, now).unwrap();
+        Material::Trc(domain.trc().clone())
+    } else {
+        let key = Subject::Key(NEIGHBOURS[0], other.key.public().clone());
+        Material::Decision(other.decide(&key, false, now, domain.trc()).unwrap())
+    };
     let mut ca = domain.authority(NEIGHBOURS[0]).unwrap().clone();
-    ca.root_keys.extend(first);
-    // As in the runbook, it is reloaded before the TRC comes.
-    let mut issuer = Issuer::new(ca);
+    ca.root_keys.extend(other.root_keys);
+    // As in the runbooks, it is reloaded before the news comes.
+    let mut issuer = Issuer::new(Authority { key: PrivateKey::generate(), ..ca });
     issuer.poll(&mut trust, at(now));
-    trust.learn(Material::Trc(domain.trc().clone()), now).unwrap();
+    trust.learn(news, now).unwrap();
     issuer.poll(&mut trust, at(now));
-    let keys = trusted_keys(&trust, now + grace + 4 * SECOND);
-    assert_eq!(keys.len(), 1);
-    keys == own
+    let trusted = trusted_keys(&trust, now + 4 * SECOND);
+    assert!(!trusted.is_empty());
+    (0..enrolled.len()).filter(|&at| trusted.contains(&enrolled[at])).collect()
 }
 
+/// TR-47.
 #[test]
-fn a_stolen_root_moves_no_member_on_to_its_next_key() {
-    assert!(stays_on_the_enrolled_key(0, Duration::ZERO));
-    assert!(!stays_on_the_enrolled_key(0, 3600 * SECOND));
+fn a_ca_whose_register_is_behind_revives_no_retired_key() {
+    assert_eq!([true, false].map(keys_after_a_move), [[1], [1]]);
 }
 
-/// What is left of TR-46. To the CA it is the same if its register is from a backup.
+/// TR-46. The CA sees the same as in the test above, and nothing that tells the two apart.
 #[test]
 #[should_panic(expected = "the key in use has no chain")]
-fn a_stolen_root_moves_no_member_on_whose_own_chain_has_run_out() {
-    assert!(stays_on_the_enrolled_key(73, Duration::ZERO), "the key in use has no chain");
+fn a_stolen_root_moves_no_member_on_to_its_next_key() {
+    assert!(keys_after_a_move(true).contains(&0), "the key in use has no chain");
+}
+
+/// TR-48.
+#[test]
+#[should_panic(expected = "the key in use has no chain")]
+fn a_stolen_ca_key_moves_no_member_on_to_its_next_key() {
+    assert!(keys_after_a_move(false).contains(&0), "the key in use has no chain");
 }
 
 #[test]
