@@ -1,7 +1,7 @@
 """STO-80: 600 gRPC clients each make 256 whole calls for up segments, and give no window for the replies.
 
-What waits for hosts and gRPC clients should be bounded by 64 MiB, with an alarm. But a reply that many calls share counts
-once, and the calls that hold it not at all. Control: each makes one call. With WINDOW=65535, the replies can leave.
+What waits for hosts and gRPC clients is bounded by 64 MiB. A reply that many calls share counts once,
+so the calls that hold it must count too. Control: each makes one call. With WINDOW=65535, the replies can leave.
 """
 
 import os
