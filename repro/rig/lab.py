@@ -75,6 +75,11 @@ links:
         links = [it for it in self.manifest["links"] if it["b"].startswith(member)]
         return drop_towards(*(it[end].split(":") for it in links for end in ("a_addr", "b_addr")))
 
+    def degrade(self, link: str, keys: str, hostile: bool = True) -> None:
+        """Plays the lab's event with these `keys`. A `hostile` link spares keepalives and control traffic."""
+        event = f'{{do: degrade, link: "{link}", hostile: {json.dumps(hostile)}, {keys}}}'
+        run(TESSA, "lab", "fault", "--dir", self.dir, event)
+
     def recv(self, *options: object, member: str = BOB, **how: Unpack[Wiring]) -> Program:
         program = Program("recv", "--net", self.net(member), *options, **how)
         if "stdout" not in how:

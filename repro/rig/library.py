@@ -9,6 +9,7 @@ from typing import Self, Unpack
 
 from .commands import Done, How, pki, tessa
 from .joining import Party
+from .lab import Network, avoiding
 from .process import Process
 from .setting import BIN, WORK
 from .timing import Later, wait
@@ -76,6 +77,35 @@ class Host(Process):
             numbers.append(self.submit(to, timeout))
             time.sleep(gap)
         return self.outcomes(numbers)
+
+
+class LabHost:
+    """A host in a member of the lab. `said` has the words of each line that it has printed since it opened."""
+
+    def __init__(self, network: Network, member: str, port: int, *shunned: str | None) -> None:
+        """It has an endpoint for each of the `shunned` networks, which that one's policy avoids."""
+        address, pipe = f"{network.ip(member)}:{port}", subprocess.PIPE
+        self.address, self.said = f"{member},{address}/0", list[list[str]]()
+        command = [str(BIN / "line_client"), "host", network.net(member), address]
+        self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+        policies = [f"policy {number} {avoiding(it).strip()}" for number, it in enumerate(shunned) if it]
+        opening = "open " + " ".join(map(str, range(len(shunned))))
+        print(opening, *policies, sep=";", file=self.process.stdin, flush=True)
+        assert self.process.stdout
+        self.process.stdout.readline()
+        Later(self._read, self.process.stdout)
+
+    def _read(self, lines: Iterable[str]) -> None:
+        for line in lines:
+            self.said.append(line.split())
+
+    def pay(self, to: "LabHost", number: int, size: int, endpoint: int = 0, flush: bool = True) -> None:
+        """Without `flush`, it is submitted with the next payment."""
+        print(f"send {endpoint} {to.address} {number} {size} 5000", file=self.process.stdin, flush=flush)
+
+    def ends(self, since: float = 0) -> list[list[str]]:
+        """The outcomes of the payments that were submitted after that wall time."""
+        return [it for it in self.said if it[1] == "end" and float(it[3]) > since]
 
 
 class Flow:

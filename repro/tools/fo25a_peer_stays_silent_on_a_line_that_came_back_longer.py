@@ -10,21 +10,7 @@ import json
 import time
 from collections import Counter
 
-from harness import (
-    ALICE,
-    CONTROL,
-    SOUTH,
-    TESSA,
-    Network,
-    Program,
-    avoiding,
-    background,
-    fault,
-    held,
-    run,
-    unsure,
-    write,
-)
+from harness import ALICE, CONTROL, SOUTH, Network, Program, avoiding, background, fault, held, unsure, write
 
 RATE, WATCH_S, EXCUSED_S = 10, 30, 20
 network = Network()
@@ -46,16 +32,12 @@ def pay_for(seconds):
         time.sleep(1 / RATE)
 
 
-def degrade(keys):
-    run(TESSA, "lab", "fault", "--dir", network.dir, f'{{do: degrade, link: "{ALICE}#1", hostile: true, {keys}}}')
-
-
 pay_for(2)
 if {it[1] for it in replies} != {"acknowledged"}:
     unsure(f"the first payments got {replies}")
-degrade("loss: 1")
+network.degrade(f"{ALICE}#1", "loss: 1")
 pay_for(3)
-degrade(f"delay_ms: {400 if CONTROL else 650}")
+network.degrade(f"{ALICE}#1", f"delay_ms: {400 if CONTROL else 650}")
 healed = time.monotonic()
 pay_for(WATCH_S)
 fresh = network.send(receiver.address, write("payment.xml", "pay 100"), "--policy", policy, "--timeout", "10")

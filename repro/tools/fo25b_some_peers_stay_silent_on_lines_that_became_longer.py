@@ -10,7 +10,7 @@ import json
 import time
 from collections import Counter
 
-from harness import ALICE, CONTROL, TESSA, Network, Program, background, fault, held, run, unsure
+from harness import ALICE, CONTROL, Network, Program, background, fault, held, unsure
 
 RECEIVERS, WATCH_S, EXCUSED_S = 16, 35, 25
 network = Network()
@@ -35,8 +35,7 @@ pay_for(2)
 if {it[2] for it in replies} != {"acknowledged"}:
     unsure(f"the first payments got {replies}")
 for link in 1, 2:
-    event = f'{{do: degrade, link: "{ALICE}#{link}", hostile: true, delay_ms: {400 if CONTROL else 650}}}'
-    run(TESSA, "lab", "fault", "--dir", network.dir, event)
+    network.degrade(f"{ALICE}#{link}", f"delay_ms: {400 if CONTROL else 650}")
 changed = time.monotonic()
 pay_for(WATCH_S)
 time.sleep(5.5)

@@ -5,63 +5,34 @@ then 150 ms longer each way. A step "that comes with a silence" is not taken for
 be refused as busy (F8). But this one is, and the window never grows again. In the control the step comes with no loss.
 """
 
-import subprocess
 import time
-from pathlib import Path
 
-from harness import (
-    ALICE,
-    BOB,
-    CONTROL,
-    SOUTH,
-    TESSA,
-    Network,
-    avoiding,
-    background,
-    fault,
-    held,
-    run,
-    sleep_until,
-    unsure,
-)
+from harness import ALICE, BOB, CONTROL, SOUTH, LabHost, Network, background, fault, held, sleep_until, unsure
 
 RATE, WATCH_S, EXCUSED_S = 200, 30, 20
 network = Network()
-
-
-def host(member, port):
-    command = [Path(TESSA).with_name("line_client"), "host", network.net(member), f"{network.ip(member)}:{port}"]
-    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    print(f"open 0;policy 0 {avoiding(SOUTH).strip()}", file=process.stdin, flush=True)
-    process.stdout.readline()
-    lines = []
-    background(lambda: [lines.append(it.split()) for it in process.stdout])
-    return process, lines
 
 
 def pay():
     began = time.monotonic()
     for number in range(1, RATE * (4 + WATCH_S)):
         sleep_until(began + number / RATE)
-        for sender, _ in senders:
-            print(f"send 0 {BOB},{network.ip(BOB)}:31000/0 {number} 2000 5000", file=sender.stdin, flush=True)
+        for sender in senders:
+            sender.pay(receiver, number, 2000)
 
 
-def degrade(keys):
-    run(TESSA, "lab", "fault", "--dir", network.dir, f'{{do: degrade, link: "{ALICE}#1", hostile: true, {keys}}}')
-
-
-senders, receiver = [host(ALICE, 31001 + it) for it in range(3)], host(BOB, 31000)
+senders = [LabHost(network, ALICE, 31001 + it, SOUTH) for it in range(3)]
+receiver = LabHost(network, BOB, 31000, SOUTH)
 paying = background(pay)
 time.sleep(3)
 if not CONTROL:
-    degrade("loss: 1, for_s: 0.5")
+    network.degrade(f"{ALICE}#1", "loss: 1, for_s: 0.5")
     time.sleep(0.5)
-degrade("delay_ms: 150")
+network.degrade(f"{ALICE}#1", "delay_ms: 150")
 rerouted = time.time()
 paying.join()
 time.sleep(2)
-ends = [[it for it in said if it[1] == "end" and float(it[3]) > rerouted + EXCUSED_S] for _, said in senders]
+ends = [it.ends(rerouted + EXCUSED_S) for it in senders]
 if min(map(len, ends)) < RATE * (WATCH_S - EXCUSED_S) / 2:
     unsure("too few payments ended")
 refused = [round(100 * sum(it[5] == "Busy" for it in lines) / len(lines)) for lines in ends]

@@ -6,64 +6,30 @@ towards NORTH drops all messages. A cached path avoids both faults, so no paymen
 In the control the first line keeps its length.
 """
 
-import subprocess
 import time
-from pathlib import Path
 
-from harness import (
-    ALICE,
-    BOB,
-    CONTROL,
-    NORTH,
-    SOUTH,
-    TESSA,
-    Network,
-    avoiding,
-    background,
-    fault,
-    held,
-    run,
-    sleep_until,
-    unsure,
-)
+from harness import ALICE, BOB, CONTROL, NORTH, SOUTH, LabHost, Network, background, fault, held, sleep_until, unsure
 
 RATE, SECONDS, OTHERS = 25, 10, range(31001, 31021)
 network = Network()
 
 
-def host(member, port):
-    command = [Path(TESSA).with_name("line_client"), "host", network.net(member), f"{network.ip(member)}:{port}"]
-    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    print(f"open 0 1;policy 1 {avoiding(NORTH).strip()}", file=process.stdin, flush=True)
-    process.stdout.readline()
-    lines = []
-    background(lambda: [lines.append(it.split()) for it in process.stdout])
-    return process, lines
-
-
 def pay(sender, first):
     began = time.monotonic()
     for number in range(first, first + RATE * SECONDS):
-        print(f"send 0 {BOB},{network.ip(BOB)}:31000/0 {number} 200 5000", file=sender.stdin)
+        sender.pay(receiver, number, 200, flush=False)
         for place, port in enumerate(OTHERS):
             sleep_until(began + (number - first + place / len(OTHERS)) / RATE)
-            print(
-                f"send 1 {SOUTH},{network.ip(SOUTH)}:{port}/0 {port * 10_000 + number} 200 5000",
-                file=sender.stdin,
-                flush=True,
-            )
+            sender.pay(others[place], port * 10_000 + number, 200, endpoint=1)
 
 
-def degrade(link, keys):
-    run(TESSA, "lab", "fault", "--dir", network.dir, f'{{do: degrade, link: "{link}", hostile: true, {keys}}}')
-
-
-receivers = [host(SOUTH, port) for port in OTHERS]
-senders, (receiver, heard) = [host(ALICE, 31000 + it) for it in range(3)], host(BOB, 31000)
-paying = [background(pay, sender, 1 + 1000 * place) for place, (sender, _) in enumerate(senders)]
+others = [LabHost(network, SOUTH, port, None, NORTH) for port in OTHERS]
+senders = [LabHost(network, ALICE, 31000 + it, None, NORTH) for it in range(3)]
+receiver = LabHost(network, BOB, 31000, None, NORTH)
+paying = [background(pay, sender, 1 + 1000 * place) for place, sender in enumerate(senders)]
 time.sleep(4)
 if not CONTROL:
-    degrade(f"{ALICE}#2", "delay_ms: 400")
+    network.degrade(f"{ALICE}#2", "delay_ms: 400")
 time.sleep(1.4)
 failed = time.time()
 ip, port = network.router(BOB, "A").split(":")
@@ -71,9 +37,8 @@ network.drop(f"ip saddr {ip} udp sport {port} udp dport 31000")
 for it in paying:
     it.join()
 time.sleep(3)
-said = [line for _, lines in senders for line in lines]
-sent = {it[2]: float(it[3]) for it in said if it[1] == "end" and int(it[2]) < 10_000 and float(it[3]) > failed}
-got = {it[2]: float(it[0]) for it in heard if it[1] == "got"}
+sent = {it[2]: float(it[3]) for sender in senders for it in sender.ends(failed) if int(it[2]) < 10_000}
+got = {it[2]: float(it[0]) for it in receiver.said if it[1] == "got"}
 if len(sent) < RATE:
     unsure(f"only {len(sent)} payments ended")
 slowest = max(got.get(number, float("inf")) - at for number, at in sent.items())

@@ -5,34 +5,24 @@ path of 45 ms must be knocked for, and end as not sent (endpoint.md). In the con
 """
 
 import signal
-import subprocess
 import time
 from collections import Counter
 
-from harness import ALICE, BIN, BOB, CONTROL, TESSA, Network, background, fault, held, run, wait_for
+from harness import ALICE, BOB, CONTROL, LabHost, Network, background, fault, held, wait_for
 
 network = Network()
 for link in 1, 2:
-    run(TESSA, "lab", "fault", "--dir", network.dir, f'{{do: degrade, link: "{ALICE}#{link}", delay_ms: 20}}')
-
-
-def host(member, port):
-    command = [BIN / "line_client", "host", network.net(member), f"{network.ip(member)}:{port}"]
-    process, lines = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True), []
-    print("open 0", file=process.stdin, flush=True)
-    process.stdout.readline()
-    background(lambda: [lines.append(it.split()) for it in process.stdout])
-    return process, lines
+    network.degrade(f"{ALICE}#{link}", "delay_ms: 20", hostile=False)
 
 
 def last_outcome(port):
-    (sender, said), (receiver, _) = host(ALICE, port), host(BOB, port)
+    sender, receiver = LabHost(network, ALICE, port, None), LabHost(network, BOB, port, None)
 
     def pay(number):
-        print(f"send 0 {BOB},{network.ip(BOB)}:{port}/0 {number} 200 5000", file=sender.stdin, flush=True)
+        sender.pay(receiver, number, 200)
 
     def outcome(number):
-        return wait_for(lambda: [it[4] for it in said if it[1:3] == ["end", str(number)]], 10, "an outcome")[0]
+        return wait_for(lambda: [it[4] for it in sender.said if it[1:3] == ["end", str(number)]], 10, "an outcome")[0]
 
     pay(0)
     outcome(0)
@@ -40,11 +30,11 @@ def last_outcome(port):
         pay(number)
         time.sleep(0.01)
     if not CONTROL:
-        sender.send_signal(signal.SIGSTOP)
+        sender.process.send_signal(signal.SIGSTOP)
     time.sleep(0.3)
-    receiver.kill()
+    receiver.process.kill()
     time.sleep(1.2)
-    sender.send_signal(signal.SIGCONT)
+    sender.process.send_signal(signal.SIGCONT)
     time.sleep(5)
     pay(1000)
     return outcome(1000)
