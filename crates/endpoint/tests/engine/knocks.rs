@@ -48,8 +48,7 @@ fn a_quiet_flow_on_a_long_path_has_its_second_whenever_the_cut_comes() {
 }
 
 /// Sends a message on long ways, after a planned stop whose goodbyes were lost.
-fn outcome_after_lost_goodbyes(each: u64, is_reported: bool) -> Outcome {
-    let mut world = quiet_on_long_ways(each);
+fn outcome_after_lost_goodbyes(mut world: World, is_reported: bool) -> Outcome {
     world.link(2).faults = [Fault::CUT; 2];
     let now = world.now;
     world.host(ALICE).set_link(BOB, 2, is_reported, now);
@@ -63,13 +62,16 @@ fn outcome_after_lost_goodbyes(each: u64, is_reported: bool) -> Outcome {
 
 #[test]
 fn a_quiet_flow_on_a_long_path_knocks_once_that_has_been_reported_down() {
-    assert!(matches!(outcome_after_lost_goodbyes(70, true), Outcome::NotSent(_)));
+    assert!(matches!(
+        outcome_after_lost_goodbyes(quiet_on_long_ways(70), true),
+        Outcome::NotSent(_)
+    ));
 }
 
 /// A round trip of 480 ms leaves the message no time for that, so the knock goes with the report.
 #[test]
 fn a_quiet_flow_on_a_very_long_path_knocks_once_that_has_been_reported_down() {
-    let outcome = outcome_after_lost_goodbyes(120, true);
+    let outcome = outcome_after_lost_goodbyes(quiet_on_long_ways(120), true);
     assert!(matches!(outcome, Outcome::NotSent(_)), "it is in doubt: {outcome:?}");
 }
 
@@ -93,15 +95,7 @@ fn outcome_after_a_new_policy(each: u64) -> Outcome {
     let (policy, now) = (Policy::parse("acl: ['- 9', '+']").unwrap(), world.now);
     world.host(ALICE).set_policy(0, policy, now);
     world.run(SECOND);
-    world.link(2).faults = [Fault::CUT; 2];
-    let now = world.now;
-    world.host(ALICE).set_link(BOB, 2, true, now);
-    world.host(BOB).close_endpoint(0, now);
-    world.run(5 * SECOND);
-    world.stop(BOB);
-    let message = world.send(ALICE, BOB, 256);
-    world.run(6 * SECOND);
-    outcome(&world, message)
+    outcome_after_lost_goodbyes(world, true)
 }
 
 /// MSG-28.
@@ -122,7 +116,7 @@ fn a_quiet_flow_on_a_very_long_path_knocks_after_a_new_policy() {
 #[should_panic(expected = "it is in doubt")]
 fn a_planned_stop_behind_a_long_and_hostile_path_leaves_nothing_unknown() {
     assert!(
-        matches!(outcome_after_lost_goodbyes(70, false), Outcome::NotSent(_)),
+        matches!(outcome_after_lost_goodbyes(quiet_on_long_ways(70), false), Outcome::NotSent(_)),
         "it is in doubt"
     );
 }
