@@ -123,7 +123,14 @@ impl RouteState {
 
         let is_first = !std::mem::replace(&mut self.settled, next.is_none());
         let why = self.paths.is_empty().then(|| self.why_none(gaps, rejected, forbidden));
-        let why = why.filter(|_| next.is_none());
+        let why = why.filter(|_| next.is_none()).map(|why| match why {
+            NoPaths::Policy(why)
+                if host.sees_a_way(&reading.stock, (self.dst, &self.policy), now) =>
+            {
+                NoPaths::NotKept(why)
+            }
+            why => why,
+        });
         let is_watched = self.failures == 0 || self.refusal == Refusal::Doubted;
         self.refusal = match &why {
             Some(why) if why.is_transient() => Refusal::None,
@@ -157,7 +164,8 @@ impl RouteState {
         } else if is_owed || need == Need::NoPath {
             // A server that sends what does not verify would send it again at once.
             self.shortfalls = if rejected { self.shortfalls.saturating_add(1) } else { 0 };
-            let can_wait = need > Need::NoPath || matches!(self.why, Some(NoPaths::Policy(_)));
+            let can_wait = need > Need::NoPath
+                || matches!(self.why, Some(NoPaths::Policy(_) | NoPaths::NotKept(_)));
             let gap = backoff(
                 PARK_GAPS[usize::from(self.doubted.0 > 0).max(2 * usize::from(can_wait))],
                 4,

@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use tessa_clock::{Budget, Now, Wall};
 use tessa_path::set::{Breadth, SetKind, SetName, Work};
-use tessa_path::{LinkStates, Path, Policy, Query, Segment, Verified, combine};
+use tessa_path::{LinkStates, Path, Policy, Query, Segment, Verified, combine, links_allow_a_way};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
@@ -103,13 +103,31 @@ impl Host {
     /// Up to `limit` paths to `dst` over links that are up and not among `avoid`.
     pub fn combine(
         &mut self,
-        Stock([ups, cores, downs]): &Stock,
-        (dst, policy): (IsdAs, &Policy),
+        stock: &Stock,
+        wanted: (IsdAs, &Policy),
         avoid: &[(IsdAs, IfId)],
         limit: usize,
         now: Now,
     ) -> Vec<Path> {
-        let paths = combine(&Query {
+        let paths = self.query(stock, wanted, avoid, now, |it| combine(&Query { limit, ..*it }));
+        self.work.spend(1 + paths.len() / PATHS_PER_CHECK, now.mono);
+        paths
+    }
+
+    /// Whether the segments' links make a way that the policy allows, be it a path or not.
+    pub fn sees_a_way(&self, stock: &Stock, wanted: (IsdAs, &Policy), now: Now) -> bool {
+        self.query(stock, wanted, &[], now, links_allow_a_way)
+    }
+
+    fn query<T>(
+        &self,
+        Stock([ups, cores, downs]): &Stock,
+        (dst, policy): (IsdAs, &Policy),
+        avoid: &[(IsdAs, IfId)],
+        now: Now,
+        answer: impl FnOnce(&Query<'_>) -> T,
+    ) -> T {
+        answer(&Query {
             src: self.me,
             dst,
             ups,
@@ -123,10 +141,8 @@ impl Host {
             },
             router_of: &|id| self.routers.get(&id).copied().unwrap_or(0),
             now: now.wall,
-            limit,
-        });
-        self.work.spend(1 + paths.len() / PATHS_PER_CHECK, now.mono);
-        paths
+            limit: 1,
+        })
     }
 }
 

@@ -66,6 +66,12 @@ pub enum NoPaths {
     /// The same, but links or keys have just changed, and a path that it allows may yet come.
     #[error("for now the policy forbids all paths that are left, but a detour may still come: {0}")]
     PolicyForNow(Rejection),
+    /// The policy allows no path, but it does allow a way over links that are up. Members keep only
+    /// their best segments, and none that they keep at present goes that way.
+    #[error(
+        "the policy allows a way, but none over the segments that members keep at present; allow more networks: {0}"
+    )]
+    NotKept(Rejection),
     /// No path follows from an answer that may lack segments.
     #[error(
         "no path to {0} is known yet, but the path servers may lack some; check the ISD-AS, or try again"
@@ -90,7 +96,7 @@ pub enum NoPaths {
 impl NoPaths {
     /// Whether the servers gave all that they have, and only beaconing could still add to it.
     pub fn awaits_detour(&self) -> bool {
-        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_))
+        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_) | NoPaths::NotKept(_))
     }
 
     /// Whether the next try may well end differently, so that a sender should wait for it.

@@ -12,7 +12,7 @@ use crate::policy::Direction;
 use crate::segment::{Hop, PeerHop};
 use crate::{Segment, Verified};
 
-type End = (IsdAs, IfId);
+pub(super) type End = (IsdAs, IfId);
 
 /// Pieces and crossings that use only links that are up and that the access list allows.
 pub(super) struct Graph<'a> {
@@ -58,7 +58,7 @@ pub(super) enum By<'a> {
 
 /// Whether packets follow a segment from its origin, or towards it.
 #[derive(Clone, Copy, PartialEq)]
-enum Travel {
+pub(super) enum Travel {
     Up,
     Down,
 }
@@ -224,17 +224,17 @@ impl<'a> Piece<'a> {
     }
 }
 
-fn is_current(query: &Query<'_>, segment: &Segment) -> bool {
+pub(super) fn is_current(query: &Query<'_>, segment: &Segment) -> bool {
     segment.servable(query.now) && !segment.is_beacon()
 }
 
 /// The link between two entries: the end that packets leave by, then the end that they enter by.
-fn ends([above, below]: &[Hop; 2], travel: Travel) -> [End; 2] {
+pub(super) fn ends([above, below]: &[Hop; 2], travel: Travel) -> [End; 2] {
     let (above, below) = ((above.isd_as, above.egress), (below.isd_as, below.ingress));
     if travel == Travel::Down { [above, below] } else { [below, above] }
 }
 
-fn is_usable(query: &Query<'_>, [from, to]: [End; 2]) -> bool {
+pub(super) fn is_usable(query: &Query<'_>, [from, to]: [End; 2]) -> bool {
     [(from, Direction::Out), (to, Direction::In)].into_iter().all(|((isd_as, id), direction)| {
         !(query.is_down)(isd_as, id) && query.policy.denial(isd_as, id, direction).is_none()
     })

@@ -17,7 +17,7 @@ use tessa_wire::{IfId, IsdAs};
 use self::acl::Acl;
 pub(crate) use self::acl::Direction;
 use self::file::File;
-use self::sequence::Sequence;
+use self::sequence::{Sequence, States};
 pub use self::trap::YamlTrap;
 use crate::PathHop;
 
@@ -222,6 +222,11 @@ impl Policy {
     /// The access list entry that forbids crossing this interface in this direction.
     pub(crate) fn denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
         self.acl.as_ref().filter(|_| id != 0)?.denial(isd_as, id, direction)
+    }
+
+    /// How far the start of a path has come in the sequence, unless no further hop can match.
+    pub(crate) fn progress(&self, hops: &[PathHop]) -> Option<States> {
+        Some(self.sequence.as_ref().map_or(1, |it| it.follow(hops).0)).filter(|&it| it != 0)
     }
 
     /// The part of [`Policy::check`] that needs the whole path.

@@ -12,7 +12,7 @@ use super::predicate::Predicate;
 use crate::PathHop;
 
 /// One bit per predicate.
-type States = u128;
+pub(crate) type States = u128;
 
 const MAX_DEPTH: usize = 32;
 
@@ -38,6 +38,11 @@ impl Sequence {
     }
 
     pub fn matches(&self, hops: &[PathHop]) -> bool {
+        self.follow(hops).1
+    }
+
+    /// The predicates that may come after these hops, and whether they are a whole match.
+    pub fn follow(&self, hops: &[PathHop]) -> (States, bool) {
         let (mut expected, mut accepted) = (self.whole.first, self.whole.optional);
         for hop in hops {
             let candidates = std::mem::take(&mut expected);
@@ -49,7 +54,7 @@ impl Sequence {
                 }
             }
         }
-        accepted
+        (expected, accepted)
     }
 }
 

@@ -93,8 +93,36 @@ fn no_refusal_is_final_while_a_beacon_is_on_a_long_way() {
     assert!(script.paths("1-13", route) > 0);
 }
 
+/// STO-79. Eight links lead into the middle core and eight out. That makes 64 ways, of which a core keeps 50.
+#[test]
+fn no_refusal_is_final_while_the_links_of_kept_segments_show_a_way() {
+    let cores @ [first, middle, last] = ["1-1", "1-2", "1-3"];
+    let links = (1..=8)
+        .flat_map(|id| [(first, id, middle, id, "CORE"), (middle, id + 8, last, id, "CORE")]);
+    let mut script = Script::small(&cores, &Vec::from_iter(links));
+    script.run_ms(65_000);
+    let want = |script: &mut Script, ids: [IfId; 2]| {
+        let [one, other] = ids.map(|id| format!("+ {middle}#{id}"));
+        let policy = Policy::new(&[one, other, format!("- {middle}"), "+".into()], None).unwrap();
+        let (directory, now) = script.world.directory(script.host(first));
+        directory.want(ia(last), &policy, now)
+    };
+    let mut not_kept = 0;
+    for ids in (1..=8).flat_map(|into| (9..=16).map(move |out| [into, out])) {
+        let route = want(&mut script, ids);
+        let told = script.refusals_in(Duration::from_secs(1)).remove(&route);
+        if script.paths(first, route) == 0 {
+            assert!(matches!(told, Some(NoPaths::NotKept(_))), "{ids:?}: {told:?}");
+            not_kept += 1;
+        }
+    }
+    assert_eq!(not_kept, 64 - 50);
+    let no_way_out = want(&mut script, [1, 2]);
+    script.assert_policy_refuses(no_way_out);
+}
+
 /// Three stages of five cores lie between the ends, and each is linked to all of the next. That makes
-/// 125 ways, of which a core keeps 50. Each policy allows just one.
+/// 125 ways, of which a core keeps 50. Each policy allows just one, over a link that is on none of those.
 #[test]
 #[should_panic = "Policy(Denied"]
 fn sto_79_no_refusal_is_final_while_the_policy_allows_a_way_that_no_core_keeps() {
