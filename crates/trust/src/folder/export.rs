@@ -1,5 +1,6 @@
 //! Writes, from the folder that has all of a member's secrets, one with only those of a role.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,7 +11,7 @@ use tessa_config::{NetDir, read_text};
 use tessa_disk::FileId;
 
 use super::{CA, CA_KEY, Folder, FolderError, MEMBER, VOTING, at, label, read_certificate};
-use super::{HOST_KEY, REGISTER, read_key, to_pem};
+use super::{CERTS, HOST_KEY, REGISTER, read_key, read_trc, to_pem};
 use crate::{Authority, BACKDATE, Certificate, Credentials, Kind, PublicKey, TrustStore, Validity};
 
 /// How long a CA works without its root: as long as a TRC lasts by default, so that one ceremony
@@ -63,6 +64,9 @@ impl Folder {
         if let Some(ca) = &authority {
             self.check_ca_key(ca, out)?;
         }
+        if roles.replica {
+            self.check_resets(out, trust)?;
+        }
         let mut surplus = self.surplus_secrets(out, &wanted)?;
         if !roles.replica && !out.root.join(HOST_KEY).exists() {
             surplus.extend(out.list(MEMBER, "pem")?);
@@ -96,6 +100,23 @@ impl Folder {
         surplus.iter().rev().try_for_each(|path| at(path, tessa_disk::remove(path)))?;
         let of_host = out.root.join(HOST_KEY).exists().then(|| HOST_KEY.to_owned());
         Ok(wanted.into_keys().chain(of_host).collect())
+    }
+
+    /// Refuses if the TRCs of `trust`, which is this folder's, would undo a trust reset in `out`, as
+    /// when this folder is from a backup. Only an admission may take a domain back to an earlier base.
+    pub fn check_resets(&self, out: &Folder, trust: &TrustStore) -> Result<(), FolderError> {
+        let saved = out.list(CERTS, "trc")?.into_iter();
+        let saved = saved.filter_map(|path| Some((read_trc(&path).ok()?.id(), path)));
+        let later = saved.filter(|(id, _)| {
+            let own = trust.trcs(id.isd).last();
+            !trust.is_settled(id.isd) && own.is_some_and(|own| own.id().base < id.base)
+        });
+        let Some((_, path)) = later.min_by_key(|(id, _)| (Reverse(id.base), id.serial)) else {
+            return Ok(());
+        };
+        let from = self.root.display();
+        let advice = "if that is from a backup, install this there with `tessa pki trc publish --reset`, or else move it away";
+        at(&path, Err(format!("is from a trust reset that {from} knows nothing of; {advice}")))
     }
 
     /// Refuses if `out` has a certified CA key that `ca` is no successor to, as when this folder is

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use tessa_config::{NetDir, Secret};
 use tessa_trust::folder::{Folder, FolderError, Roles};
-use tessa_trust::{Authority, PrivateKey, TrustStore};
+use tessa_trust::{Authority, Draft, Identity, Kind, PrivateKey, Trc, TrustStore};
 
 use crate::{CORES, NOW, founded};
 
@@ -119,4 +119,24 @@ fn a_cas_key_gives_way_to_its_successor_but_not_to_one_from_a_backup() {
 
     fs::copy(out.ca_key_path(), own.ca_key_path()).unwrap();
     folders.export(CA).unwrap();
+}
+
+/// OP-49.
+#[test]
+fn a_folder_from_before_a_trust_reset_is_not_exported_over_one_from_after() {
+    let mut folders = Folders::new();
+    folders.export(CA).unwrap();
+    let kinds = [Kind::Sensitive, Kind::Regular, Kind::Root];
+    let signers = kinds.map(|kind| Identity::standard(kind, CORES[0], NOW).unwrap());
+    let certificates = signers.iter().map(|it| it.cert.clone()).collect();
+    let draft = Draft { certificates, cores: CORES.into(), ..Draft::default() };
+    let unsigned = Trc::unsigned(&draft.base(2, NOW).unwrap().encode().unwrap()).unwrap();
+    let base = unsigned.signed_as_needed(None, &signers, NOW).unwrap();
+    let path = Folder::scratch(&folders.out).save_trc(&base).unwrap();
+
+    let refusal = folders.export(Roles { ca: false, ..CA }).unwrap_err().to_string();
+    assert!(refusal.contains("B2-S2.trc") && path.exists(), "{refusal}");
+    folders.trust.pin(base, NOW).unwrap();
+    folders.export(Roles { ca: false, ..CA }).unwrap();
+    assert!(path.exists());
 }

@@ -86,6 +86,7 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     let time = Validity { from: now, until: now + args.lifetime };
     let (folder, grants) = (host_folder(&args.out)?, own.grant(&key, args.ip, time)?);
 
+    args.net.folder().check_resets(&folder, &trust)?;
     args.net.folder().save_granted(&key, args.ip)?;
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
     let signer = own.signer(&trust, now);

@@ -1,0 +1,8 @@
+# OP-49: A restore from before a trust reset undid the reset, and the bans since
+
+- **Found by** an independent model tester. 0.2 does the same.
+- **Showed as** three replicas that trusted the abandoned base again and had lost a confirmed ban, after a restore by the runbook in which every command exited 0.
+- **Cause.** `export` and `host grant` took their own folder's TRCs for the last word, and renamed a later base in the machine's folder to `*.replaced`. At a start the folder goes before the store.
+- **Fix.** Both refuse before they write anything, and name the TRC to install. An admission can still take another domain back to an earlier base.
+- **Cost.** That step. They can spare only what they see, so the runbook's copy of a surviving machine's folder is needed here too.
+- **Test.** `a_folder_from_before_a_trust_reset_is_not_exported_over_one_from_after`, which failed without the fix.
