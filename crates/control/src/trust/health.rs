@@ -39,7 +39,7 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
         && (newest.validity().from > chain.validity().from || cx.trust.rests_on_revoked(chain))
     {
         snapshot.alarm(format!(
-            "a CA has certified key {} of {me}, which {node} lacks; see `tessa pki export --next`",
+            "a CA has certified key {} of {me}, which {node} lacks; see `tessa pki export`",
             newest.key().digest()
         ));
     }
