@@ -52,7 +52,7 @@ struct Copy {
     /// The links that it leaves out.
     dead: Vec<End>,
     segment: Option<Segment>,
-    /// When it would first have been asked for had there been no breaks, and when the last of those ended.
+    /// Since when no other segment has been left, had there been no breaks, and when the last of those ended.
     first: Mono,
     since: Mono,
     /// When it was last found missing.
@@ -82,6 +82,10 @@ impl Trimmer {
             }
         }
         let (now, is_partial) = (cx.now.mono, !missing.is_empty());
+        for key in missing.iter().filter(|_| !segments.is_empty()) {
+            // Down segments that meet it are being served, so its last wait has yet to begin.
+            self.copies.entry(*key).and_modify(|copy| copy.first = now);
+        }
         let is_awaited = missing.iter().filter_map(|key| self.copies.get(key)).any(|copy| {
             now < copy.since + PATIENCE || segments.is_empty() && now < copy.first + TAKEOVER
         });

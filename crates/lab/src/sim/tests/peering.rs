@@ -1,5 +1,6 @@
 //! A stock client's segments make no path over a dead peering link.
 
+use tessa_clock::Now;
 use tessa_control::Trimmed;
 use tessa_path::set::SetKind;
 use tessa_path::{Segment, Verifier};
@@ -144,6 +145,26 @@ fn answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link() {
     }
     let apart = script.world.elapsed() - given;
     assert!(apart >= Duration::from_secs(4), "the halves were given {apart:?} apart");
+}
+
+/// STO-82.
+#[test]
+fn the_last_segment_waits_although_it_was_long_left_out_beside_a_clean_one() {
+    let mut script = peered();
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(4_000);
+    script.each_replica("1-2", Fault::Pause);
+    let node = script.replica("1-4", 1);
+    (0..100).for_each(|_| assert!(listing(&trimmed(&mut script, node).segments).is_empty()));
+    assert_eq!(downs_at(&mut script, "1-4").segments.len(), 1);
+    let (mut left, now) = (stored(&script, node), script.world.now(node));
+    left.retain(|it| it.first() == ia("1-1"));
+    let mut is_served_in = |ms| {
+        let now = Now { mono: now.mono + Duration::from_millis(ms), ..now };
+        script.world.replica_mut(node).unwrap().trim(SetKind::Up, &left, now).is_some()
+    };
+    let served = [0, 1_000, 2_000, 3_000, 3_900, 4_000].map(&mut is_served_in);
+    assert_eq!(served, [false, false, false, false, false, true]);
 }
 
 #[test]
