@@ -4,7 +4,7 @@
 - **Showed as** hosts with no spare for minutes after a repair, if the link had been down during new keys, or its member banned. One paused router then stalled
   6 to 8 of 8 hosts whose replica was dead. And as routes that stayed at 15 paths after the repair of a link that they had never had (STO-77).
 - **Cause.** A link's return concerned only the routes whose last answer had been reduced by a dead link. With no segment over it, nothing is.
-- **Fix.** A route remembers the links that it has lost. If one returns that none of its paths crosses, it asks after about 5 s, and again within 30 s if that was too soon.
+- **Fix.** A route remembers the links that it has lost. If one returns that none of its paths crosses, it asks after about 5 s, and [again](fo-45-repaired-link-forgotten.md) if that was too soon.
   A route that is short of paths asks within 30 s of any repair, and every route after a ban's lifting.
 - **Cost.** Those lookups. The repair of a link whose paths are still held costs none.
 - **Tests.** `directory/tests/repairs.rs`.

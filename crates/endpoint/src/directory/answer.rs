@@ -32,8 +32,8 @@ pub(super) const FEW_PATHS: usize = 8;
 const PARK_GAPS: [Duration; 3] = [Duration::from_millis(100), Duration::from_millis(300), SECOND];
 
 /// The longest pauses between lookups: of a route that lacks something, and of one that does not.
-const LONGEST_RETRY: Duration = Duration::from_secs(300);
-const LONGEST_REST: Duration = Duration::from_secs(3_600);
+pub(super) const LONGEST_RETRY: Duration = Duration::from_secs(300);
+pub(super) const LONGEST_REST: Duration = Duration::from_secs(3_600);
 
 /// What the sets of a route's lookup say.
 struct Reading {
@@ -216,12 +216,10 @@ impl RouteState {
                 step
             };
             self.plan = Plan { due: now.mono + pause, need, step, max_age, park: false };
-            if std::mem::take(&mut self.has_missed_link)
-                && (self.reduced || is_short || self.lacks_a_repaired_link(host))
-            {
+            if std::mem::take(&mut self.has_missed_link) && (self.reduced || is_short) {
                 self.look_again_later(host, now);
             }
-            self.lost.retain(|&(isd_as, id)| host.link_states.is_down(isd_as, id));
+            self.look_for_lost_links(host, now);
         }
     }
 

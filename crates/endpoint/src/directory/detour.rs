@@ -13,7 +13,7 @@ use tessa_path::set::{Breadth, MAX_AVOIDED, Need, SetKind};
 use tessa_path::{Path, Risk};
 use tessa_wire::{IfId, IsdAs};
 
-use super::answer::FEW_PATHS;
+use super::answer::{FEW_PATHS, LONGEST_REST, LONGEST_RETRY};
 use super::fetch::{Fetch, Names, Owner};
 use super::held::Sets;
 use super::host::{Host, Stock};
@@ -161,8 +161,8 @@ impl RouteState {
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
         self.is_cut = true;
         for end in self.paths.iter().flat_map(Path::links).flat_map(|link| link.0) {
-            if host.link_states.is_down(end.0, end.1) && !self.lost.contains(&end) {
-                self.lost.push(end);
+            if host.link_states.is_down(end.0, end.1) {
+                self.lost.insert(end, None);
             }
         }
         match self.need(host, now.wall) {
@@ -220,9 +220,23 @@ impl RouteState {
     }
 
     /// Whether a link that it has lost is up, and on none of its paths.
-    pub fn lacks_a_repaired_link(&self, host: &Host) -> bool {
-        let is_held = |end| self.paths.iter().flat_map(Path::links).any(|it| it.0.contains(end));
-        self.lost.iter().any(|end| !host.link_states.is_down(end.0, end.1) && !is_held(end))
+    fn lacks_a_repaired_link(&self, host: &Host) -> bool {
+        let is_up = |end: &(IsdAs, IfId)| !host.link_states.is_down(end.0, end.1);
+        self.lost.keys().any(|end| is_up(end) && !crosses(&self.paths, end))
+    }
+
+    /// After an answer, it goes on looking for the repaired links that it lacks, ever less often.
+    /// Another fault may keep their segments away for a long time.
+    pub fn look_for_lost_links(&mut self, host: &mut Host, now: Now) {
+        self.lost.retain(|end, lacked_since| {
+            let is_down = host.link_states.is_down(end.0, end.1);
+            *lacked_since = lacked_since.or(Some(now.mono)).filter(|_| !is_down);
+            lacked_since.is_none_or(|it| now.mono < it + LONGEST_REST && !crosses(&self.paths, end))
+        });
+        if let Some(&since) = self.lost.values().flatten().max() {
+            let pause = ((now.mono - since) / 2).clamp(RESTORE_AFTER, LONGEST_RETRY);
+            self.look_again_in(pause, host, now);
+        }
     }
 
     pub fn look_again_later(&mut self, host: &mut Host, now: Now) {
@@ -325,4 +339,8 @@ impl Detour {
 /// All `suspects`, then the likelier half, and so on down to the likeliest one.
 fn likeliest<T>(suspects: &[T]) -> impl Iterator<Item = &[T]> {
     std::iter::successors(Some(suspects), |some| (some.len() > 1).then(|| &some[..some.len() / 2]))
+}
+
+fn crosses(paths: &[Path], end: &(IsdAs, IfId)) -> bool {
+    paths.iter().flat_map(Path::links).any(|it| it.0.contains(end))
 }

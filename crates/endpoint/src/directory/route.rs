@@ -3,6 +3,7 @@
 //! Whatever takes paths away (a cut, new keys, a ban, time), the route judges what is left, and is
 //! looked up with the [`Need`] that follows. What comes of the answer is in [`super::answer`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -99,8 +100,9 @@ pub(super) struct RouteState {
     pub reduced: bool,
     /// A link came up during a lookup, so the answers may be from before that.
     pub has_missed_link: bool,
-    /// The interfaces of its paths that have gone down. It may outlive every segment over them.
-    pub lost: Vec<(IsdAs, IfId)>,
+    /// The interfaces of its paths that have gone down, and since when answers have lacked each that
+    /// is up again. It may outlive every segment over them.
+    pub lost: BTreeMap<(IsdAs, IfId), Option<Mono>>,
     /// It has lost paths to a link, or to a loss of trust, since it last lacked nothing.
     pub is_cut: bool,
     pub is_rekeyed: bool,
@@ -140,7 +142,7 @@ impl RouteState {
             failed_since: None,
             reduced: false,
             has_missed_link: false,
-            lost: Vec::new(),
+            lost: BTreeMap::new(),
             is_cut: false,
             is_rekeyed: false,
             doubted: (0, Wall::NEVER),

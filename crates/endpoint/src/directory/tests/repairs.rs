@@ -35,10 +35,10 @@ impl Bench {
     }
 }
 
-/// FO-41.
+/// FO-41, FO-45.
 #[test]
 fn a_link_that_was_down_during_new_keys_is_looked_for_after_its_repair() {
-    for (beacon_after, used_after) in [(2, 6), (9, 30)] {
+    for (beacon_after, used_after) in [(2, 6), (9, 30), (40, 35), (600, 450)] {
         let mut bench = Bench::new(7);
         let route = bench.want();
         bench.run(SECOND * 20);
