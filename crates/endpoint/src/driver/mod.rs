@@ -102,8 +102,8 @@ pub struct Driver {
     /// When this round of work began, and what it has moved.
     round: (Mono, Batch),
     advanced: Mono,
-    /// When the last flush or turn ended.
-    tended: Mono,
+    /// When the application began to read its events, unless it has turned or been given `None` since.
+    reading_since: Option<Mono>,
     shed_at: Mono,
 }
 
@@ -155,7 +155,7 @@ impl Driver {
             poller: Poller::default(),
             round: (now.mono, Batch::default()),
             advanced: now.mono,
-            tended: now.mono,
+            reading_since: None,
             shed_at: now.mono + SHED_EVERY,
         })
     }
@@ -216,7 +216,7 @@ impl Driver {
         self.engine.connect(from, to, timeout, self.clock.now());
     }
 
-    /// See [`Engine::submit`]. The packets leave by the start of the next turn.
+    /// See [`Engine::submit`]. The packets leave at the start of the next turn.
     pub fn submit(&mut self, submission: Submission) {
         self.submit_at(submission, self.clock.now());
     }
@@ -303,20 +303,24 @@ impl Driver {
         self.waker.clone()
     }
 
-    /// The next thing for the application to know.
+    /// The next thing for the application to know, or `None` if it is time for a [`turn`](Self::turn).
     ///
-    /// If the application is slow over its events, this also [flushes](Self::flush), so that its answers
-    /// and the deliveries that it will not reach in time do not wait for the next turn.
+    /// Only a turn reads packets, so one is also due after 20 ms over events. It does not sleep while more
+    /// of them wait. A host with no endpoint left gives all its events at once.
     pub fn next_event(&mut self) -> Option<Event> {
-        if self.engine.has_events() && self.clock.mono() - self.tended >= SWEEP_GAP {
-            self.flush();
+        let now = self.clock.mono();
+        let since = self.reading_since.take().unwrap_or(now);
+        if now - since >= SWEEP_GAP && self.engine.has_endpoints() {
+            return None;
         }
         let event = self.engine.next_event_by(|| self.clock.mono());
-        event.or_else(|| self.next_lookup().map(Event::Directory))
+        let event = event.or_else(|| self.next_lookup().map(Event::Directory))?;
+        self.reading_since = Some(since);
+        Some(event)
     }
 
-    /// The same, but judges deliveries as of `now`, which saves reading the clock for each of a
-    /// batch. Whoever hands one over later must look at its limit again.
+    /// The same, but never breaks off for a turn, and judges deliveries as of `now`, which saves reading
+    /// the clock for each of a batch. Whoever hands one over later must look at its limit again.
     pub fn next_event_at(&mut self, now: Mono) -> Option<Event> {
         self.engine.next_event(now).or_else(|| self.next_lookup().map(Event::Directory))
     }
@@ -325,6 +329,7 @@ impl Driver {
     ///
     /// A busy host lets work gather for a few milliseconds, and so may return that much late.
     pub fn turn(&mut self, until: Mono) -> io::Result<()> {
+        self.reading_since = None;
         self.flush();
         let (began, batch) = self.round;
         let has_events = self.engine.has_events() || !self.lookups.is_empty();
@@ -376,7 +381,6 @@ impl Driver {
             self.advanced = now.mono;
             self.engine.advance(now);
         }
-        self.tended = now.mono;
         Ok(())
     }
 
@@ -388,7 +392,6 @@ impl Driver {
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
         socket.flush();
-        self.tended = now.mono;
         if now.mono >= self.shed_at {
             self.shed_at = now.mono + SHED_EVERY;
             socket.shed();

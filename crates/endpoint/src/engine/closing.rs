@@ -71,6 +71,10 @@ impl Engine {
         self.sender.cx.endpoints.contains_key(&number)
     }
 
+    pub(crate) fn has_endpoints(&self) -> bool {
+        !self.sender.cx.endpoints.is_empty()
+    }
+
     pub(super) fn advance_closing(&mut self, now: Now) {
         let mut closed = Vec::new();
         for (&number, closing) in self.closing.iter_mut().filter(|(_, it)| it.next <= now.mono) {

@@ -26,7 +26,7 @@ fn a_host_that_stalls_through_new_keys_sends_nothing_on_its_old_paths() {
     sleep(Duration::from_secs(10));
     driver.submit(Submission::new(from, to, "second"));
     driver.flush();
-    let mut events = std::iter::from_fn(|| driver.next_event());
+    let mut events = std::iter::from_fn(|| driver.next_event_at(clock.mono()));
     assert!(!events.any(|it| matches!(it, Event::Transmitted { .. })));
 }
 
@@ -120,4 +120,74 @@ fn an_application_that_works_through_its_events_between_two_turns_leaves_nothing
     let paid = outcomes.iter().filter(|it| **it == Outcome::Acknowledged).count();
     let unknown = outcomes.iter().filter(|it| matches!(it, Outcome::Unknown(_))).count();
     assert!(paid == booked && paid > 10 && unknown == 0, "{paid} of {booked}, {unknown} unknown");
+}
+
+/// FO-46. A session has room for two of these files, so the others are refused at first.
+#[test]
+fn an_application_that_submits_refused_messages_again_comes_to_its_next_turn() {
+    let lab = Lab::up(SMALL);
+    let bob = lab.receiver(BOB);
+    for (count, len, work) in [(5, 12_000_000, 25), (1000, 60_000, 2)] {
+        let mut driver = Driver::open(lab.net(ALICE), Default::default()).unwrap();
+        let from = driver.add_endpoint(Default::default()).unwrap().endpoint;
+        let file = Submission::new(from, bob.address.parse().unwrap(), vec![0; len]);
+        (0..count).for_each(|_| driver.submit(file.clone()));
+        driver.turn(driver.clock().mono()).unwrap();
+        let mut refused = 0;
+        while let Some(event) = driver.next_event() {
+            if matches!(event, Event::Settled(it) if it.outcome == Outcome::NotSent(NotSent::Busy))
+            {
+                refused += 1;
+                assert!(refused <= count, "the events of {count} messages never end");
+                sleep(Duration::from_millis(work));
+                driver.submit(file.clone());
+            }
+        }
+        assert!(refused > 0);
+    }
+}
+
+/// Such an application may save all that it has acknowledged just before each turn.
+#[test]
+fn no_acknowledgement_leaves_while_a_slow_application_reads_its_events() {
+    let lab = Lab::up(SMALL);
+    let [mut alice, mut bob] =
+        [ALICE, BOB].map(|it| Driver::open(lab.net(it), Default::default()).unwrap());
+    let from = alice.add_endpoint(Default::default()).unwrap().endpoint;
+    let to = bob.add_endpoint(Default::default()).unwrap();
+    let soon = |driver: &Driver| driver.clock().mono() + Duration::from_millis(10);
+    (0..10).for_each(|_| alice.submit(Submission::new(from, to, "pay")));
+    let mut taken = 0;
+    while taken == 0 {
+        alice.turn(soon(&alice)).unwrap();
+        bob.turn(soon(&bob)).unwrap();
+        while let Some(event) = bob.next_event() {
+            if let Event::Delivered(delivery) = event {
+                bob.acknowledge(delivery.token);
+                taken += 1;
+                sleep(Duration::from_millis(30));
+            }
+        }
+    }
+    drop(bob);
+    let outcome = loop {
+        match alice.next_event() {
+            Some(Event::Settled(settled)) => break settled.outcome,
+            Some(_) => {}
+            None => alice.turn(soon(&alice)).unwrap(),
+        }
+    };
+    assert_ne!(outcome, Outcome::Acknowledged);
+}
+
+#[test]
+fn a_slow_application_gets_all_its_last_outcomes_without_a_turn() {
+    let lab = Lab::up(SMALL);
+    let mut driver = Driver::open(lab.net(ALICE), Default::default()).unwrap();
+    let own = driver.add_endpoint(Default::default()).unwrap();
+    (0..5).for_each(|_| driver.submit(Submission::new(own.endpoint, own, "pay")));
+    driver.remove_endpoint(own.endpoint);
+    let events = std::iter::from_fn(|| driver.next_event());
+    let slowly = events.inspect(|_| sleep(Duration::from_millis(30)));
+    assert_eq!(slowly.filter(|it| matches!(it, Event::Settled(_))).count(), 5);
 }
