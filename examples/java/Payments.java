@@ -42,7 +42,8 @@ import org.xml.sax.SAXException;
  * <p>GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's
  * name, less its extension, is the payment's reference. The receiver books each reference once, so
  * the payer may send a payment again whatever became of it. A payment is a pacs.008 or a pacs.009,
- * and its answer a pacs.002. All else is refused.
+ * and its answer a pacs.002. All else is refused. The payer keeps what it sends in
+ * $HOME/.payments-sent, and sends no other payment to that member under the same reference.
  */
 public final class Payments {
   private static final String USAGE =
@@ -121,11 +122,11 @@ public final class Payments {
     }
   }
 
-  /** Two members may use one reference, so only the document tells. */
-  private static boolean isPayment(byte[] body) {
+  /** Only a payment has any. Two members may use one reference, so only the document tells. */
+  private static int transactions(byte[] body) {
     return document(body, "008", "009")
-        .filter(root -> root.getElementsByTagNameNS("*", "CdtTrfTxInf").getLength() > 0)
-        .isPresent();
+        .map(root -> root.getElementsByTagNameNS("*", "CdtTrfTxInf").getLength())
+        .orElse(0);
   }
 
   /** What the elements of these names say, in a payment or an answer. */
@@ -241,7 +242,7 @@ public final class Payments {
   private static int book(Path entry, Message payment) throws IOException {
     // A repeat needs no room on the disk.
     if (Files.exists(entry)) {
-      System.err.println(entry.getFileName() + " is booked already");
+      System.err.println(entry + " exists already");
     } else if (!save(entry, payment)) {
       return 408;
     }
@@ -257,7 +258,7 @@ public final class Payments {
     listen(
         address,
         payment -> {
-          if (!isPayment(payment.body())) {
+          if (transactions(payment.body()) == 0) {
             return 422;
           }
           String reference = payment.reference();
@@ -282,14 +283,23 @@ public final class Payments {
       if (earlier != null || !REFERENCE.matcher(reference).matches()) {
         fail("each file needs a name of its own, of up to 35 letters, digits and hyphens");
       }
-      if (!isPayment(body)) {
-        fail(reference + ": not a well-formed pacs.008 or pacs.009; nothing was sent");
+      // Of several, one answer might settle only some.
+      if (transactions(body) != 1) {
+        String why = "not a well-formed pacs.008 or pacs.009 of one transaction";
+        fail(reference + ": " + why + "; nothing was sent");
       }
+    }
+    try {
+      for (var entry : payments.entrySet()) {
+        reserve(to, entry.getKey(), entry.getValue().body());
+      }
+    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException error) {
+      fail("cannot record a payment to " + to + ": " + error + "; nothing was sent");
     }
     listen(
         address,
         answer -> {
-          // This program keeps no ledger, so it must not acknowledge a payment.
+          // This program books nothing that it receives, so it must not acknowledge a payment.
           if (document(answer.body(), "002").isEmpty()) {
             return 422;
           }
@@ -312,6 +322,18 @@ public final class Payments {
     }
     if (!rejected.isEmpty()) {
       fail("rejected: " + String.join(" ", rejected));
+    }
+  }
+
+  /** An answer may bear only the reference, so no two payments may share one, even in two runs. */
+  private static void reserve(String to, String reference, byte[] body) throws IOException {
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    Path sent = Path.of(home, ".payments-sent").toAbsolutePath();
+    List<Long> member = memberNumbers(to);
+    Path entry = sent.resolve(member.get(0) + "-" + member.get(1) + " " + reference);
+    createFolder(sent);
+    if (book(entry, new Message(to, reference, Instant.MAX, body)) != 204) {
+      fail(reference + ": another payment has this reference, in " + entry + "; nothing was sent");
     }
   }
 

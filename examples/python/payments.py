@@ -6,7 +6,8 @@
 GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's name, less
 its extension, is the payment's reference. The receiver books each reference once, so the payer may
 send a payment again whatever became of it. A payment is a pacs.008 or a pacs.009, and its answer a
-pacs.002. All else is refused.
+pacs.002. All else is refused. The payer keeps what it sends in $HOME/.payments-sent, and sends no
+other payment to that member under the same reference.
 """
 
 import json
@@ -24,7 +25,7 @@ from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from queue import Empty, Queue
-from typing import NoReturn
+from typing import NoReturn, TextIO
 from urllib.parse import urlencode
 from xml.etree.ElementTree import Element, ParseError, TreeBuilder, XMLParser, fromstring
 
@@ -35,7 +36,6 @@ ANSWER = (
     "<TxInfAndSts><OrgnlEndToEndId>{}</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
     "</FIToFIPmtStsRpt></Document>"
 )
-STDOUT = 1
 GIVE_UP_S = 60
 TIMEOUT = timedelta(seconds=5)
 # No message is handed over later than this after its deadline.
@@ -64,10 +64,10 @@ def document(body: bytes, *numbers: str) -> Element | None:
     return root if root.tag.startswith(tuple(f"{{{PACS}{it}." for it in numbers)) else None
 
 
-def is_payment(body: bytes) -> bool:
-    """Two members may use one reference, so only the document tells."""
+def transactions(body: bytes) -> int:
+    """Only a payment has any. Two members may use one reference, so only the document tells."""
     root = document(body, "008", "009")
-    return root is not None and root.find(".//{*}CdtTrfTxInf") is not None
+    return 0 if root is None else len(root.findall(".//{*}CdtTrfTxInf"))
 
 
 def texts(body: bytes, *names: str) -> set[str]:
@@ -93,10 +93,12 @@ class Server(ThreadingHTTPServer):
     request_queue_size = 1024
 
 
-def log(line: str, descriptor: int = 2) -> None:
+def log(line: str, stream: TextIO | None = sys.stderr) -> None:
     """A log that cannot be written must stop no payment. `print` would fail again at the exit."""
-    with suppress(OSError):
-        os.write(descriptor, f"{line}\n".encode())
+    # One that was closed at the start has left its descriptor to a connection or a ledger's entry.
+    if stream is not None:
+        with suppress(OSError):
+            os.write(stream.fileno(), f"{line}\n".encode())
 
 
 def fail(why: str) -> NoReturn:
@@ -166,6 +168,11 @@ def sync(folder: Path) -> None:
         os.close(descriptor)
 
 
+def create_folder(folder: Path) -> None:
+    folder.mkdir(exist_ok=True)
+    sync(folder.parent)
+
+
 def save(entry: Path, payment: Message) -> bool:
     """Makes the entry whole, unless another thread has. Returns whether that was in time."""
     with tempfile.NamedTemporaryFile(dir=entry.parent, prefix=".") as draft:
@@ -185,7 +192,7 @@ def book(entry: Path, payment: Message) -> int:
     """Saves a payment durably, unless it has been saved before. Returns a status."""
     # A repeat needs no room on the disk.
     if entry.exists():
-        log(f"{entry.name} is booked already")
+        log(f"{entry} exists already")
     elif not save(entry, payment):
         return 408
     if entry.read_bytes() != payment.body:
@@ -196,7 +203,7 @@ def book(entry: Path, payment: Message) -> int:
 
 def receive(gateway: str, address: str, ledger: Path) -> None:
     def take(payment: Message) -> int:
-        if not is_payment(payment.body):
+        if not transactions(payment.body):
             return 422
         status = book(ledger / f"{member(payment.sender)} {payment.reference}", payment)
         if status != 204:
@@ -206,11 +213,19 @@ def receive(gateway: str, address: str, ledger: Path) -> None:
         threading.Thread(target=send, args=reply).start()
         return 204
 
-    ledger.mkdir(exist_ok=True)
-    sync(ledger.parent)
+    create_folder(ledger)
     server = listen(address, take)
-    log("ready", STDOUT)
+    log("ready", sys.stdout)
     server.serve_forever()
+
+
+def reserve(to: str, reference: str, body: bytes) -> None:
+    """An answer may bear only the reference, so no two payments may share one, even in two runs."""
+    sent, (isd, asn) = Path.home() / ".payments-sent", member_numbers(to)
+    entry, never = sent / f"{isd}-{asn} {reference}", datetime.max.replace(tzinfo=UTC)
+    create_folder(sent)
+    if book(entry, Message(to, reference, never, body)) != 204:
+        fail(f"{reference}: another payment has this reference, in {entry}; nothing was sent")
 
 
 def settle(gateway: str, to: str, reference: str, body: bytes, answers: Queue[bytes]) -> bytes:
@@ -234,11 +249,18 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
         fail("each file needs a name of its own, of up to 35 letters, digits and hyphens")
     payments = {file.stem: file.read_bytes() for file in files}
     for reference, body in payments.items():
-        if not is_payment(body):
-            fail(f"{reference}: not a well-formed pacs.008 or pacs.009; nothing was sent")
+        # Of several, one answer might settle only some.
+        if transactions(body) != 1:
+            why = "not a well-formed pacs.008 or pacs.009 of one transaction"
+            fail(f"{reference}: {why}; nothing was sent")
+    try:
+        for reference, body in payments.items():
+            reserve(to, reference, body)
+    except (OSError, ValueError) as error:
+        fail(f"cannot record a payment to {to}: {error}; nothing was sent")
 
     def take(answer: Message) -> int:
-        # This program keeps no ledger, so it must not acknowledge a payment.
+        # This program books nothing that it receives, so it must not acknowledge a payment.
         if document(answer.body, "002") is None:
             return 422
         if member_numbers(answer.sender) != member_numbers(to) or answer.reference not in answers:
@@ -251,7 +273,7 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
     rejected = []
     for reference, body in payments.items():
         answer = settle(gateway, to, reference, body, answers[reference])
-        log(f"{reference}: {answer.decode(errors='replace')}", STDOUT)
+        log(f"{reference}: {answer.decode(errors='replace')}", sys.stdout)
         if has_status(answer, "RJCT"):
             rejected.append(reference)
     if rejected:

@@ -5,7 +5,10 @@
 - **Cause.** An answer was matched by its reference alone, and that of a stopped run can come after the next run's acknowledgement.
 - **Fix.** An answer whose `OrgnlMsgId` is not the payment's `MsgId` is passed over. The same tester's lead is fixed with it: any status but `RJCT`, such as `PDNG`, counted as settled.
   Now only `ACSC`, `ACCC` and `RJCT` end the wait.
-- **Left.** An answer that names no message, or a correction that keeps its `MsgId`: nothing then tells the two answers apart. No wait for a second answer is long enough.
-  The payer would need a ledger of what it has sent, to refuse the reference, and that was not built.
-- **Cost.** A payment that stays pending is sent again every 5 s, and ends with exit 1 after 60 s.
-- **Test.** `…_takes_only_what_it_books_or_waits_for`, whose new step failed without the fix. `repro/run GW-48` is expected to fail.
+  Nothing tells two answers apart if they name no message, or if the correction keeps its `MsgId`. So the payer records each payment in `$HOME/.payments-sent`
+  before it sends any, as the receiver books it, and refuses another under the same member and reference.
+- **Not taken.** A key for each content would have the receiver book the correction as a second payment. Demanding `OrgnlMsgId` would pass over the answers of 0.2's receivers.
+- **Left.** A run that lacks the earlier one's record, as under another account. No wait for a second answer is long enough.
+- **Cost.** A payment that stays pending is sent again every 5 s, and ends with exit 1 after 60 s. A payer that cannot write its record sends nothing.
+  A reference is used up even if its payment never left, and the folder only grows.
+- **Test.** `…_takes_only_what_it_books_or_waits_for`, whose new steps failed without the fixes. `repro/run GW-48` removes the record, and is expected to fail.

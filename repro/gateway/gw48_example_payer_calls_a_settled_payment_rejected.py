@@ -1,10 +1,12 @@
 """A payer calls a settled payment rejected: it takes an earlier run's RJCT for the answer to the corrected payment.
 
 The receiving bank acknowledges each payment, and answers it by its content: RJCT for the amount 0.00, else ACSC.
-The first run is stopped before its answer comes (after 4 s), the file is corrected, and the payer is run again.
+The first run is stopped before its answer comes (after 4 s), the file is corrected, and the payer is run again without its
+record of what it has sent, as under another account.
 Control: the first run waits for its answer.
 """
 
+import shutil
 import time
 
 from harness import BIN, CONTROL, PORTS, WORK, Application, Gateway, Later, example, main, need, wait_for
@@ -34,6 +36,7 @@ def fault_of(language):
     if not CONTROL:
         first.terminate()
     first.wait()
+    shutil.rmtree(WORK / ".payments-sent", ignore_errors=True)
     file.write_bytes(PAYMENT)
     second = example(*command)
     code, said = second.wait(), second.stdout.read()

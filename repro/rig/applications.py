@@ -1,5 +1,6 @@
 """What a gateway delivers to: an application that records it, or one of the examples."""
 
+import os
 import select
 import socket
 import subprocess
@@ -81,9 +82,8 @@ def example(language: str, *arguments: object) -> "subprocess.Popen[str]":
         "python": [sys.executable, str(folder / "python" / "payments.py")],
         "java": ["java", "-XX:+UseSerialGC", "-XX:-UsePerfData", str(folder / "java" / "Payments.java")],
     }
-    started.launch(
-        *program[language], *arguments, stdout=subprocess.PIPE, stderr=WORK / f"{language}-{next(PORTS)}.log"
-    )
+    log, env = WORK / f"{language}-{next(PORTS)}.log", os.environ | {"HOME": str(WORK)}
+    started.launch(*program[language], *arguments, stdout=subprocess.PIPE, stderr=log, env=env)
     if arguments[0] == "receive" and (printed := started.process.stdout):
         need(select.select([printed], [], [], 60)[0] and printed.readline(), f"the {language} receiver did not start")
     return started.process

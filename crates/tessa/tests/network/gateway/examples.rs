@@ -37,6 +37,13 @@ impl Language {
         command
     }
 
+    fn pay(&self, lab: &Lab, gateway: &Gateway, listen: &str) -> Command {
+        let (mut command, home) = (self.command("pay", gateway, listen), lab.scratch("home"));
+        fs::create_dir_all(&home).unwrap();
+        command.env("HOME", home);
+        command
+    }
+
     fn is_installed(&self) -> bool {
         Command::new(self.0).args(self.2).output().is_ok_and(|output| output.status.success())
     }
@@ -77,8 +84,7 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
     let references: Vec<_> = (1..=PAYMENTS).map(|n| format!("payment-{n:04}")).collect();
     let body = |reference: &str| sample.replace("payment-0001", reference);
     let files = references.iter().map(|it| lab.file(&format!("{it}.xml"), body(it)));
-    let mut pay =
-        payer.command("pay", &alice, &paying).arg(&bob.0.address).args(files).background();
+    let mut pay = payer.pay(&lab, &alice, &paying).arg(&bob.0.address).args(files).background();
     for (done, reference) in references.iter().enumerate() {
         let line = pay.line();
         assert!(line.starts_with(reference) && line.contains(&format!(">{reference}<")), "{line}");
@@ -145,15 +151,19 @@ fn takes_only_its_own(language: &Language, ip: &str) {
 
     let (paying, receiving) = (format!("{ip}:8001"), format!("{ip}:8002"));
     let pay = |to: &str, files: &[_]| {
-        let mut command = language.command("pay", &alice, &paying);
+        let mut command = language.pay(&lab, &alice, &paying);
         command.arg(to).args(files);
         command
     };
     let said = pay(&bob.address, &[file.clone(), lab.file("cut.xml", &payment[..500])]).fails(1);
     assert!(said.contains("cut: not a well-formed") && bobs.requests().is_empty(), "{said}");
+    let two = payment.replace("</CdtTrfTxInf>", "</CdtTrfTxInf><CdtTrfTxInf/>");
+    let said = pay(&bob.address, &[lab.file("two.xml", two)]).fails(1);
+    assert!(said.contains("of one transaction") && bobs.requests().is_empty(), "{said}");
 
     let files = [file, lab.file("payment-0002.xml", &payment)];
     let full = || fs::File::create("/dev/full").unwrap();
+    let mut second_run = pay(&bob.address, &files[1..]);
     let mut pay =
         pay(&bob.address.replace(BOB, "02-FF00:0000:0211"), &files).stderr(full()).background();
     eventually(60, "it pays", || !bobs.requests().is_empty());
@@ -175,6 +185,16 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     assert!(pay.line().starts_with("payment-0001: <?xml version='1.0'?>"));
     let (status, rest) = pay.finish();
     assert!(status.code() == Some(1) && rest.contains("RJCT"), "{status}: {rest}");
+
+    // A late answer to that run could pass for a correction's. The same payment may be sent again.
+    let tries = bobs.requests().len();
+    fs::write(&files[1], payment.replace(">100.00<", ">900.00<")).unwrap();
+    let said = second_run.fails(1);
+    assert!(said.contains("another payment has") && bobs.requests().len() == tries, "{said}");
+    fs::write(&files[1], &payment).unwrap();
+    let again = second_run.background();
+    eventually(60, "it repeats the payment", || bobs.requests().len() > tries);
+    drop(again);
 
     let ledger = lab.scratch("ledger");
     let mut receive = language.command("receive", &alice, &receiving).arg(&ledger).background();
@@ -205,14 +225,17 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     assert_eq!(turns.map(|(body, by)| deliver(&receiving, body, by)), [422, 408, 204, 204, 409]);
     assert_eq!(fs::read_to_string(ledger.join(format!("{BOB} payment-0001"))).unwrap(), payment);
 
-    // No file can grow, as on a full disk.
+    // No file can grow, as on a full disk. Or the log's descriptor is free for a connection to take.
     drop(receive);
-    let (plain, mut limited) =
-        (language.command("receive", &alice, &receiving), Command::new("sh"));
-    limited
-        .args(["-c", r#"ulimit -f 0; exec "$@" > /dev/full"#, "sh", language.0])
-        .args(plain.get_args());
-    let _receive = limited.arg(&ledger).stderr(full()).background();
-    eventually(60, "it listens", || TcpStream::connect(&receiving).is_ok());
-    assert_eq!([&payment, &other].map(|body| deliver(&receiving, body, future)), [204, 409]);
+    for start in [r#"ulimit -f 0; exec "$@" > /dev/full"#, r#"exec "$@" >&- 2>&-"#] {
+        let (plain, mut shell) =
+            (language.command("receive", &alice, &receiving), Command::new("sh"));
+        shell.args(["-c", start, "sh", language.0]).args(plain.get_args());
+        let _receive = shell.arg(&ledger).stderr(full()).background();
+        eventually(60, "it listens", || TcpStream::connect(&receiving).is_ok());
+        for _ in 0..20 {
+            let statuses = [&payment, &other].map(|body| deliver(&receiving, body, future));
+            assert_eq!(statuses, [204, 409]);
+        }
+    }
 }
