@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use nix::errno::Errno;
 use nix::libc;
+use nix::net::if_::if_nameindex;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use socket2::{SockRef, Socket, Type};
 
@@ -16,6 +17,7 @@ pub(crate) const CLOSED: u8 = 7;
 const LISTENING: u8 = 10;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const INET_DIAG_INFO: u8 = 2;
+const INET_DIAG_SHUTDOWN: u8 = 8;
 /// The length of an nlmsghdr and an inet_diag_msg, which attributes follow.
 const DIAGNOSIS_BYTES: usize = 88;
 
@@ -74,12 +76,28 @@ pub(crate) fn unread_by_peer(socket: &impl AsFd) -> io::Result<u32> {
     number_at(&peer(socket)?, IDIAG_RQUEUE_AT)
 }
 
-/// How many bytes the socket at the other end has been given and has not sent. Fails as [`peer`] does.
-pub(crate) fn unsent_by_peer(socket: &impl AsFd) -> io::Result<u32> {
-    let (reply, mut at) = (peer(socket)?, DIAGNOSIS_BYTES);
+/// If the socket at the other end has bytes that it has not sent, the most that can be yet to come of
+/// all that it has been given. Fails as [`peer`] does.
+pub(crate) fn held_back_by_peer(socket: &impl AsFd) -> io::Result<Option<u32>> {
+    const IDIAG_WQUEUE_AT: usize = 76;
+    let reply = peer(socket)?;
+    let info = attribute(&reply, INET_DIAG_INFO)?;
+    let unsent = number_at(info, offset_of!(libc::tcp_info, tcpi_notsent_bytes))?;
+    Ok((unsent > 0).then_some(number_at(&reply, IDIAG_WQUEUE_AT)?))
+}
+
+/// Whether the socket at the other end is shut down both ways. Fails as [`peer`] does.
+pub(crate) fn is_shut_down_by_peer(socket: &impl AsFd) -> io::Result<bool> {
+    const BOTH_WAYS: u8 = 3;
+    Ok(attribute(&peer(socket)?, INET_DIAG_SHUTDOWN)?.first() == Some(&BOTH_WAYS))
+}
+
+/// The diagnosis from that attribute's value on.
+fn attribute(reply: &[u8], kind: u8) -> io::Result<&[u8]> {
+    let mut at = DIAGNOSIS_BYTES;
     while let Some(&[a, b, c, d]) = reply.get(at..at + 4) {
-        if u16::from_ne_bytes([c, d]) == u16::from(INET_DIAG_INFO) {
-            return number_at(&reply, at + 4 + offset_of!(libc::tcp_info, tcpi_notsent_bytes));
+        if u16::from_ne_bytes([c, d]) == u16::from(kind) {
+            return Ok(&reply[at + 4..]);
         }
         at += usize::from(u16::from_ne_bytes([a, b])).max(4).next_multiple_of(4);
     }
@@ -96,20 +114,29 @@ fn peer(socket: &impl AsFd) -> io::Result<Vec<u8>> {
     let socket = SockRef::from(socket);
     let ends = socket.peer_addr()?.as_socket().zip(socket.local_addr()?.as_socket());
     let (theirs, ours) = ends.ok_or(io::ErrorKind::InvalidInput)?;
-    let reply = diagnose(theirs, ours, u32::MAX, 0)?.filter(|reply| reply[17] != LISTENING);
-    reply.ok_or(io::ErrorKind::NotFound.into())
+    let on = |device| {
+        let reply = diagnose(theirs, ours, device, u32::MAX, 0);
+        reply.map(|reply| reply.filter(|it| it[17] != LISTENING)).transpose()
+    };
+    let mut reply = on(0);
+    // One that is bound to a device is found only there.
+    if reply.is_none() && (theirs.ip() == ours.ip() || theirs.ip().to_canonical().is_loopback()) {
+        reply = if_nameindex()?.iter().find_map(|device| on(device.index()));
+    }
+    reply.unwrap_or(Err(io::ErrorKind::NotFound.into()))
 }
 
 /// Whether a SYN to this port has been answered, and the handshake is not over.
 pub(crate) fn has_handshakes(listener: SocketAddr) -> io::Result<bool> {
     let anybody = SocketAddr::new(listener.ip(), 0);
-    Ok(diagnose(listener, anybody, 1 << SYN_RECEIVED, libc::NLM_F_DUMP)?.is_some())
+    Ok(diagnose(listener, anybody, 0, 1 << SYN_RECEIVED, libc::NLM_F_DUMP)?.is_some())
 }
 
 /// The socket with these ends, or in a dump the first with these ports and one of the `states`.
 fn diagnose(
     local: SocketAddr,
     remote: SocketAddr,
+    device: u32,
     states: u32,
     flags: libc::c_int,
 ) -> io::Result<Option<Vec<u8>>> {
@@ -118,7 +145,7 @@ fn diagnose(
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
         IpAddr::V6(ip) => ip.octets(),
     };
-    // An nlmsghdr, and an inet_diag_req_v2 for any interface and cookie.
+    // An nlmsghdr, and an inet_diag_req_v2 for any cookie.
     let request = [
         &72u32.to_ne_bytes()[..],
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -130,7 +157,7 @@ fn diagnose(
         &remote.port().to_be_bytes(),
         &padded(local.ip()),
         &padded(remote.ip()),
-        &[0; 4],
+        &device.to_ne_bytes(),
         &[0xff; 8],
     ];
     let (kind, protocol) = (Type::DGRAM.nonblocking(), libc::NETLINK_SOCK_DIAG.into());
@@ -157,6 +184,15 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn a_local_peer_is_found_though_it_is_bound_to_a_device() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let theirs = Socket::new(socket2::Domain::IPV4, Type::STREAM, None).unwrap();
+        theirs.bind_device(Some(b"lo")).unwrap();
+        theirs.connect(&listener.local_addr().unwrap().into()).unwrap();
+        assert_eq!(unread_by_peer(&listener.accept().unwrap().0).unwrap(), 0);
+    }
 
     #[test]
     fn each_byte_that_a_local_peer_reads_is_seen() {

@@ -101,7 +101,7 @@ pub(super) struct Dated {
 /// Dates the bytes in a socket that is never empty, such as that of a client which pipelines.
 #[derive(Default)]
 struct Sightings {
-    /// How many bytes had come at each look since it was empty, and when that was.
+    /// How many bytes had come, or were held back, at each look since it was empty, and when that was.
     counts: VecDeque<(u64, Deadline)>,
     /// When its window may last have been shut, while the client's kernel may still hold bytes back.
     crowded_at: Option<Deadline>,
@@ -123,9 +123,14 @@ impl Sightings {
         };
         self.crowded_at = is_crowded.then_some(now).or(self.crowded_at).filter(may_hold_back);
         if self.crowded_at.is_none() {
-            self.counts.pop_back_if(|(count, _)| *count == received);
-            self.counts.push_back((received, now));
+            self.note(received, now);
         }
+    }
+
+    /// No byte past the first `count` had been written to the client's kernel by `now`.
+    fn note(&mut self, count: u64, now: Deadline) {
+        while self.counts.pop_back_if(|(earlier, _)| *earlier >= count).is_some() {}
+        self.counts.push_back((count, now));
     }
 
     /// The earliest time for the byte at `offset`, if one is known. Offsets never go back.
@@ -180,20 +185,23 @@ impl Dated {
         }
     }
 
+    pub fn bytes_read(&self) -> u64 {
+        self.bytes_read
+    }
+
     /// Returns a date for the bytes from `offset` on, and notes how many have come.
     fn look(&mut self, offset: u64) -> io::Result<Deadline> {
         let now = Moment::now();
         // A kernel that paces can take any time over what it has held back. This machine's can be asked.
-        let is_held_back = self.sightings.crowded_at.is_some()
-            && !tcp::is_crowded(&self.socket)?
-            && tcp::unsent_by_peer(&self.socket).is_ok_and(|it| it > 0);
+        let may_hold_back = self.sightings.crowded_at.is_some() && !tcp::is_crowded(&self.socket)?;
+        let held_back = may_hold_back.then(|| tcp::held_back_by_peer(&self.socket).ok()?).flatten();
         let info = tcp::info(&self.socket)?;
         let newest = self.empty.then(now.awake, info.tcpi_last_data_recv).at.max(self.empty.at);
         let is_alone = info.tcpi_data_segs_in.wrapping_sub(self.segments) <= 1;
         let is_close = is_alone || newest - self.empty.at <= TOLERANCE;
         let earliest = self.sightings.before(offset).unwrap_or(self.empty.at);
-        if is_held_back {
-            // Older bytes are yet to come, so this look says nothing of their age.
+        if let Some(to_come) = held_back {
+            self.sightings.note(info.tcpi_bytes_received + u64::from(to_come), now.at);
         } else if info.tcpi_bytes_received == self.bytes_read {
             self.segments = info.tcpi_data_segs_in;
             self.was_empty(now);
@@ -289,8 +297,8 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn what_a_local_kernel_held_back_stays_old_however_slowly_it_comes() {
+    /// A client that has filled both kernels a while ago, and is now paced. Also how much it wrote, and when.
+    async fn held_back() -> (std::net::TcpStream, Arrival, Dated, usize, Deadline) {
         let listener = tokio::net::TcpSocket::new_v4().unwrap();
         listener.set_recv_buffer_size(64 << 10).unwrap();
         listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -299,11 +307,32 @@ mod tests {
         let (arrival, mut socket) = Arrival::of(listener.accept().await.unwrap().0, Moment::now());
         socket2::SockRef::from(&client).set_send_buffer_size(200 << 10).unwrap();
         client.set_nonblocking(true).unwrap();
-        let mut left: usize = std::iter::from_fn(|| client.write(&[0; 4096]).ok()).sum();
+        let left: usize = std::iter::from_fn(|| client.write(&[0; 4096]).ok()).sum();
         let written = Deadline::now();
         tokio::time::sleep(2 * TOLERANCE).await;
         socket.look(0).unwrap();
         tcp::pace(&client, 200_000);
+        (client, arrival, socket, left, written)
+    }
+
+    #[tokio::test]
+    async fn what_a_local_client_writes_behind_its_backlog_is_not_as_old() {
+        let (mut client, arrival, mut socket, mut left, written) = held_back().await;
+        let (mut later, mut chunk) = (0, [0; 16 << 10]);
+        // It writes as much as is read, so its kernel always has bytes unsent.
+        while later < 200 << 10 {
+            let len = socket.read(&mut chunk).await.unwrap();
+            assert!(left == 0 || arrival.time() <= written + TOLERANCE, "{left} bytes are left");
+            later += len.saturating_sub(left);
+            left = left.saturating_sub(len);
+            let _ = client.write(&chunk[..len]);
+        }
+        assert!(arrival.time() >= written + 2 * TOLERANCE);
+    }
+
+    #[tokio::test]
+    async fn what_a_local_kernel_held_back_stays_old_however_slowly_it_comes() {
+        let (mut client, arrival, mut socket, mut left, written) = held_back().await;
         while left > 0 {
             left -= socket.read(&mut [0; 16 << 10]).await.unwrap();
             assert!(arrival.time() <= written + TOLERANCE, "{left} bytes are left");
@@ -312,6 +341,16 @@ mod tests {
         client.write_all(b"next").unwrap();
         socket.read_exact(&mut [0; 4]).await.unwrap();
         assert!(arrival.time() + TOLERANCE >= next);
+    }
+
+    #[test]
+    fn a_stream_is_in_doubt_for_16_round_trips_and_250_ms_after_its_socket_was_crowded() {
+        let (mut sightings, start) = (Sightings::default(), Deadline::now());
+        let is_dated = |&ms: &u64| {
+            sightings.add(ms, [start + Duration::from_millis(ms); 2], ms == 0, TURN);
+            sightings.before(ms).is_some()
+        };
+        assert_eq!((0..5000).find(is_dated), Some(16 * 30 + 250 + 1));
     }
 
     #[test]

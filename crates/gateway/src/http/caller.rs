@@ -52,12 +52,14 @@ struct Line {
     is_replying: bool,
     /// Whether the next reply's first byte has been written.
     is_ahead: bool,
+    /// How many bytes had come before the last pause in which the client's end did not follow them.
+    cleared: u64,
 }
 
 impl Caller {
     pub fn new(socket: Dated, opened: Deadline) -> Caller {
-        let (written, writes, is_replying, is_ahead) = Default::default();
-        let line = Line { socket, opened, written, writes, is_replying, is_ahead };
+        let (written, writes, is_replying, is_ahead, cleared) = Default::default();
+        let line = Line { socket, opened, written, writes, is_replying, is_ahead, cleared };
         Caller(Arc::new(Mutex::new(line)))
     }
 
@@ -74,7 +76,12 @@ impl Caller {
     /// waits until `deadline`, after which nothing is sent.
     pub async fn has_left(&self, deadline: Deadline) -> io::Result<bool> {
         let Some(round_trip) = self.line().doubt()? else { return Ok(false) };
+        if let Some(has_left) = self.line().has_left_if_shut()? {
+            return Ok(has_left);
+        }
         let pause = 2 * round_trip + TURNAROUND;
+        let received = tcp::info(&self.line().socket)?.tcpi_bytes_received;
+        let paused = Deadline::after(pause);
         sleep(pause.min(deadline.left() / 4)).await;
         if !self.line().ask_if_it_may_have_ended()? {
             return Ok(false);
@@ -82,8 +89,12 @@ impl Caller {
         loop {
             let (is_open, info, unanswered) = {
                 let socket = &self.line().socket;
-                (is_open(socket, pause)?, tcp::info(socket)?, tcp::unacknowledged(socket)?)
+                let is_open = paused.has_passed() && is_open(socket)?;
+                (is_open, tcp::info(socket)?, tcp::unacknowledged(socket)?)
             };
+            if is_open {
+                self.line().cleared = received;
+            }
             // A kernel that has offered more room than it has drops replies, and shuts its window.
             let cannot_answer = is_full(&info, unanswered) || (is_open && info.tcpi_snd_wnd == 0);
             let has_left = info.tcpi_state == tcp::CLOSED;
@@ -132,11 +143,23 @@ impl Line {
         if now - self.opened < FRESH && self.written == 0 && info.tcpi_total_retrans == 0 {
             return Ok(None);
         }
-        if info.tcpi_state != tcp::CLOSED && is_full(&info, unanswered) {
-            return Ok(None);
-        }
         SockRef::from(&self.socket).set_tcp_quickack(true)?;
         Ok(Some(Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into())))
+    }
+
+    /// No byte can ask a client whose window is shut. It has not closed, but it may have shut down,
+    /// which only this machine's kernel tells from a half-close.
+    fn has_left_if_shut(&self) -> io::Result<Option<bool>> {
+        let (unanswered, info) = (tcp::unacknowledged(&self.socket)?, tcp::info(&self.socket)?);
+        let is_full = is_full(&info, unanswered);
+        if info.tcpi_state == tcp::CLOSED || !(is_full || info.tcpi_snd_wnd == 0) {
+            return Ok(None);
+        }
+        if tcp::is_shut_down_by_peer(&self.socket).unwrap_or(false) {
+            return Ok(Some(true));
+        }
+        let is_cleared = self.socket.bytes_read() <= self.cleared && !tcp::has_ended(&self.socket)?;
+        Ok((is_full || is_cleared).then_some(false))
     }
 
     /// Returns whether the client's end has come, or more input, behind which it would wait. If so,
@@ -165,15 +188,15 @@ impl Line {
 }
 
 /// Whether replies wait only for room at the client. It then has some unread, so its close would be a
-/// reset, which also ends its requests.
+/// reset, which also ends its requests. Where a segment fits, they wait for this kernel's pace.
 fn is_full(info: &nix::libc::tcp_info, unanswered: usize) -> bool {
-    info.tcpi_unacked == 0 && (info.tcpi_snd_wnd as usize) < unanswered
+    let segment = unanswered.min(info.tcpi_snd_mss as usize);
+    info.tcpi_unacked == 0 && (info.tcpi_snd_wnd as usize) < segment
 }
 
-/// Whether the client's end has not come, though nothing has been in its way for a `pause`.
-fn is_open(socket: &Dated, pause: Duration) -> io::Result<bool> {
-    let quiet = Duration::from_millis(tcp::info(socket)?.tcpi_last_data_recv.into());
-    Ok(quiet >= pause && !tcp::is_crowded(socket)? && !tcp::has_ended(socket)?)
+/// Whether the client's end has not come, though it would find room.
+fn is_open(socket: &Dated) -> io::Result<bool> {
+    Ok(!tcp::is_crowded(socket)? && !tcp::has_ended(socket)?)
 }
 
 impl AsyncRead for Caller {
@@ -276,6 +299,32 @@ mod tests {
         assert!(!has_left(&caller).await);
     }
 
+    #[tokio::test]
+    async fn replies_that_wait_only_for_their_pace_do_not_show_that_the_client_is_there() {
+        let (mut client, mut caller) = held_up().await;
+        tcp::pace(&caller.line().socket, 100_000);
+        while timeout(RECHECK, caller.write(&[0; 1 << 20])).await.is_ok() {}
+        sleep(FRESH).await;
+        // With nothing unread, its close is no reset.
+        client.set_nonblocking(true).unwrap();
+        while client.read(&mut [0; 1 << 16]).is_ok() {}
+        drop(client);
+        while !tcp::has_ended(&caller.line().socket).unwrap() {
+            sleep(RECHECK).await;
+        }
+        assert!(has_left(&caller).await);
+    }
+
+    #[tokio::test]
+    async fn behind_a_full_window_a_local_shutdown_is_told_from_a_half_close() {
+        for how in [Shutdown::Both, Shutdown::Write] {
+            let (client, mut caller) = held_up().await;
+            while timeout(2 * FRESH, caller.write(&[0; 1 << 20])).await.is_ok() {}
+            client.shutdown(how).unwrap();
+            assert_eq!(has_left(&caller).await, how == Shutdown::Both);
+        }
+    }
+
     /// The client has sent another request, and its kernel has dropped a reply.
     async fn out_of_room() -> (std::net::TcpStream, Caller) {
         let (mut client, mut caller) = held_up().await;
@@ -310,6 +359,29 @@ mod tests {
             sleep(RECHECK).await;
         }
         assert!(has_left(&caller).await);
+    }
+
+    #[tokio::test]
+    async fn a_client_that_drops_replies_is_served_though_it_never_stops_writing() {
+        let (mut client, caller) = out_of_room().await;
+        client.set_nodelay(true).unwrap();
+        let writing = async {
+            loop {
+                client.write_all(b"P").unwrap();
+                sleep(RECHECK).await;
+            }
+        };
+        let serving = async {
+            // A pause for each would take 10 s.
+            for _ in 0..1000 {
+                assert!(!has_left(&caller).await);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = writing => {}
+            served = timeout(10 * FRESH, serving) => served.unwrap(),
+        }
     }
 
     #[tokio::test]
