@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
-use hyper::header::{ALLOW, CONNECTION, CONTENT_TYPE, EXPECT, HeaderValue, WWW_AUTHENTICATE};
+use hyper::header::{
+    ALLOW, CONNECTION, CONTENT_TYPE, EXPECT, HeaderValue, USER_AGENT, WWW_AUTHENTICATE,
+};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, Response, StatusCode};
 use tessa_clock::Deadline;
@@ -26,6 +28,9 @@ use crate::meter::Outcome;
 
 /// A reason may quote a request's head, of which the audit file keeps no more than this.
 const MAX_REASON_CHARS: usize = 255;
+/// How the `User-Agent` starts of clients that POST again in silence if a kept connection dies, though
+/// not if a new one does.
+const REPEATERS: [&str; 2] = ["curl/", "Go-http-client/"];
 
 type Reply = Response<Full<Bytes>>;
 
@@ -80,10 +85,15 @@ pub(super) async fn answer(
             refuse(gateway, refusal)
         }
     };
-    if gateway.server.is_stopping.load(Relaxed) {
+    if gateway.server.is_stopping.load(Relaxed) || is_from_repeater(&head) {
         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(reply)
+}
+
+fn is_from_repeater(head: &Parts) -> bool {
+    let agent = head.headers.get(USER_AGENT).map_or(&[][..], HeaderValue::as_bytes);
+    REPEATERS.iter().any(|name| agent.starts_with(name.as_bytes()))
 }
 
 async fn route(

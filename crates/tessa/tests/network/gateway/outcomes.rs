@@ -1,5 +1,7 @@
 //! No outcome is ever wrong, whatever stalls or stops.
 
+use std::io::{BufReader, Write};
+use std::net::TcpStream;
 use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -7,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use nix::sys::signal::Signal;
 
 use super::{bob, fixed_socket};
-use crate::harness::http::{Application, Gateway};
+use crate::harness::http::{Application, Gateway, Http};
 use crate::harness::{ALICE, BOB, Lab, SMALL, eventually, own_address};
 
 #[test]
@@ -195,5 +197,24 @@ fn outcomes_stay_true_across_a_cut_and_restarts_of_the_receiver() {
         let is_true = matches!((status, times), (200, 1) | (503, 0) | (504, 0 | 1));
         assert!(is_true, "{status} for a message that was delivered {times} times");
         assert!(status != 504 || ended > crashed, "unknown without a crash");
+    }
+}
+
+#[test]
+fn no_connection_is_kept_on_which_its_client_would_post_again_in_silence() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let post = format!("POST /v1/messages?{to}");
+    for (agent, connection) in [
+        ("curl/7.88.1", Some("close")),
+        ("Go-http-client/1.1", Some("close")),
+        ("Java-http-client/17.0.15", None),
+    ] {
+        for request in [&post, "POST /v1/messages", "GET /health"] {
+            let mut socket = TcpStream::connect(alice.listen).unwrap();
+            write!(socket, "{request} HTTP/1.1\r\nUser-Agent: {agent}\r\n\r\n").unwrap();
+            let reply = Http::read(&mut BufReader::new(socket)).unwrap();
+            assert_eq!(reply.headers.get("connection").map(String::as_str), connection, "{agent}");
+        }
     }
 }
