@@ -1,7 +1,7 @@
 """One machine holds 10,000 connections that have each asked one question, and connects again when one is closed.
 
-S12: the largest holder loses its own, and others get in. But the replica goes through all 8,192 seats to choose each
-loser, so it lets in only a few hundred a second. A new host waits behind those that were closed, and gives up.
+S12: the largest holder loses its own, and others get in. A new host waits behind the 1,800 that were closed, and
+gives up after 2 s. So a replica that has a quarter of a core must let in 1,000 a second.
 The control holds 8,000, and itself closes and opens again 1,000 a second.
 """
 
@@ -60,6 +60,11 @@ def processor_seconds():
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
+def connections_made():
+    names, counts = (it.split() for it in replica.run("cat /proc/net/snmp").splitlines() if it.startswith("Tcp"))
+    return int(counts[names.index("PassiveOpens")])
+
+
 a, b, greedy = with_a_greedy_machine()
 address, replica = b.receive(), a.replicas[0]
 if not os.fork():
@@ -71,4 +76,9 @@ share = (processor_seconds() - used) / (time.monotonic() - began)
 say(f"the replica used {share:.0%} of a core; its port: {' '.join(replica.run('ss -Hltn sport = 30252').split())}")
 if set(outcomes) != {"acknowledged"}:
     fault(f"hosts that started beside the greedy one: {outcomes}")
-held("hosts that started beside the greedy one paid")
+made, used = connections_made(), processor_seconds()
+time.sleep(4)
+made, used = connections_made() - made, processor_seconds() - used
+if not CONTROL and made < 4_000 * used:
+    fault(f"the replica let in {made} connections in {used:.2f} s of processor time")
+held(f"hosts that started beside the greedy one paid; {made} connections took the replica {used:.2f} s")

@@ -19,4 +19,4 @@ pub use host_link::HostLink;
 #[cfg(feature = "replicas")]
 pub use mesh::{Mesh, MeshCounters, MeshEvent};
 pub use peer::{CallerId, ControlPath, Peer, Routes};
-pub use share::gives_way;
+pub use share::{gives_way, gives_way_among};

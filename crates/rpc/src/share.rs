@@ -11,10 +11,18 @@ use std::cmp::Reverse;
 pub fn gives_way<'a, Step: Ord + 'a, Seat: Ord + Copy>(
     seats: impl IntoIterator<Item = (&'a [Step], Seat)>,
 ) -> Option<Seat> {
-    let mut seats: Vec<_> = seats.into_iter().collect();
-    seats.sort_by_key(|&(holder, _)| holder);
-    let least = |branch: &[(&[Step], Seat)]| branch.iter().map(|&(_, seat)| seat).min();
-    let mut branch = &seats[..];
+    gives_way_among(seats.into_iter().map(|(holder, seat)| (holder, 1, seat)))
+}
+
+/// The same for whoever knows how many seats each holder has, and which is its least.
+pub fn gives_way_among<'a, Step: Ord + 'a, Seat: Ord + Copy>(
+    holders: impl IntoIterator<Item = (&'a [Step], usize, Seat)>,
+) -> Option<Seat> {
+    let mut holders: Vec<_> = holders.into_iter().collect();
+    holders.sort_by_key(|&(holder, ..)| holder);
+    let size = |branch: &[(&[Step], usize, Seat)]| branch.iter().map(|it| it.1).sum::<usize>();
+    let least = |branch: &[(&[Step], usize, Seat)]| branch.iter().map(|it| it.2).min();
+    let mut branch = &holders[..];
     loop {
         let (first, last) = (branch.first()?.0, branch.last()?.0);
         if first == last {
@@ -22,7 +30,7 @@ pub fn gives_way<'a, Step: Ord + 'a, Seat: Ord + Copy>(
         }
         let fork = first.iter().zip(last).take_while(|(a, b)| a == b).count();
         let branches = branch.chunk_by(|a, b| a.0.get(fork) == b.0.get(fork));
-        branch = branches.max_by_key(|it| (it.len(), Reverse(least(it))))?;
+        branch = branches.max_by_key(|it| (size(it), Reverse(least(it))))?;
     }
 }
 

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessa_rpc::gives_way;
+use tessa_rpc::gives_way_among;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -34,14 +34,17 @@ pub(super) struct Seats {
 
 struct Pool {
     limit: usize,
-    taken: RefCell<BTreeMap<Place, Rc<Occupant>>>,
+    count: Cell<usize>,
+    /// By address, so that making room takes no longer for one that has many.
+    taken: RefCell<BTreeMap<Address, BTreeMap<u64, Rc<Occupant>>>>,
 }
 
-/// A connection's address, and then its number: the order that [`gives_way`] is quickest with.
-type Place = ([u8; 16], u64);
+type Address = [u8; 16];
+
+/// A connection's address, and the tick at which it was last heard.
+type Place = (Address, u64);
 
 struct Occupant {
-    heard: Cell<u64>,
     backlog: Arc<Backlog>,
     displaced: (Notify, Cell<Displaced>),
 }
@@ -58,7 +61,7 @@ pub(super) enum Displaced {
 /// One connection's place, until it is dropped.
 pub(super) struct Seat<'a> {
     seats: &'a Seats,
-    place: Place,
+    place: Cell<Place>,
     occupant: Rc<Occupant>,
 }
 
@@ -69,6 +72,7 @@ impl Seats {
         let affordable = files.saturating_sub(SPARE_FILES).min(wanted);
         let pool = |limit: usize| Pool {
             limit: (limit * affordable / wanted).max(1),
+            count: Cell::new(0),
             taken: RefCell::default(),
         };
         Seats {
@@ -86,12 +90,11 @@ impl Seats {
         };
         let number = self.tick();
         let occupant = Rc::new(Occupant {
-            heard: Cell::new(number),
             backlog: Backlog::within(&self.backlogs),
             displaced: Default::default(),
         });
         self.silent.seat((octets, number), occupant.clone());
-        Seat { seats: self, place: (octets, number), occupant }
+        Seat { seats: self, place: Cell::new((octets, number)), occupant }
     }
 
     /// Keeps the clients' backlogs within their common bound. It never returns.
@@ -105,7 +108,8 @@ impl Seats {
 
     fn shed(&self, now: Instant) {
         let pools = [&self.silent, &self.clients].map(|pool| pool.taken.borrow());
-        let (taken, mut excess) = (pools.iter().flat_map(|it| it.values()), self.backlogs.excess());
+        let taken = pools.iter().flat_map(|it| it.values()).flat_map(BTreeMap::values);
+        let mut excess = self.backlogs.excess();
         let behind = taken.filter_map(|it| Some((it.backlog.behind()?, it)));
         let mut behind = Vec::from_iter(behind);
         behind.sort_by_key(|&((_, since), _)| since);
@@ -124,20 +128,33 @@ impl Seats {
 }
 
 impl Pool {
-    fn seat(&self, place: Place, occupant: Rc<Occupant>) {
-        let mut taken = self.taken.borrow_mut();
-        taken.insert(place, occupant);
-        if taken.len() > self.limit {
-            let seats = taken.iter().map(|(place, it)| (&place.0[..], (it.heard.get(), place)));
-            let loser = gives_way(seats).map(|(_, &place)| place);
-            if let Some(loser) = loser.and_then(|place| taken.remove(&place)) {
-                loser.displace(Displaced::TooMany);
-            }
+    fn seat(&self, (address, heard): Place, occupant: Rc<Occupant>) {
+        self.taken.borrow_mut().entry(address).or_default().insert(heard, occupant);
+        self.count.update(|it| it + 1);
+        if self.count.get() > self.limit
+            && let Some(loser) = self.loser().and_then(|place| self.leave(place))
+        {
+            loser.displace(Displaced::TooMany);
         }
     }
 
-    fn leave(&self, place: Place) -> Option<Rc<Occupant>> {
-        self.taken.borrow_mut().remove(&place)
+    fn loser(&self) -> Option<Place> {
+        let taken = self.taken.borrow();
+        let holders = taken.iter().filter_map(|(address, seats)| {
+            Some((&address[..], seats.len(), (*seats.keys().next()?, address)))
+        });
+        gives_way_among(holders).map(|(heard, &address)| (address, heard))
+    }
+
+    fn leave(&self, (address, heard): Place) -> Option<Rc<Occupant>> {
+        let mut taken = self.taken.borrow_mut();
+        let seats = taken.get_mut(&address)?;
+        let occupant = seats.remove(&heard)?;
+        if seats.is_empty() {
+            taken.remove(&address);
+        }
+        self.count.update(|it| it - 1);
+        Some(occupant)
     }
 }
 
@@ -156,16 +173,17 @@ impl Seat<'_> {
 
     /// A whole request has arrived.
     pub fn heard(&self) {
-        self.occupant.heard.set(self.seats.tick());
-        if let Some(occupant) = self.seats.silent.leave(self.place) {
-            self.seats.clients.seat(self.place, occupant);
+        let (Seats { silent, clients, .. }, place) = (self.seats, self.place.get());
+        if let Some(occupant) = clients.leave(place).or_else(|| silent.leave(place)) {
+            self.place.set((place.0, self.seats.tick()));
+            clients.seat(self.place.get(), occupant);
         }
     }
 
     /// The connection needs no seat any more.
     pub fn leave(&self) {
-        self.seats.silent.leave(self.place);
-        self.seats.clients.leave(self.place);
+        self.seats.silent.leave(self.place.get());
+        self.seats.clients.leave(self.place.get());
     }
 
     /// Returns once the connection has to make room.
@@ -186,6 +204,25 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+
+    #[tokio::test]
+    async fn the_address_with_most_seats_loses_its_quietest() {
+        let seats = Seats::new(SPARE_FILES + 5);
+        let join = |host| {
+            let seat = seats.take(IpAddr::from([10, 0, 0, host]));
+            seat.heard();
+            seat
+        };
+        let mut clients = Vec::from([1, 2, 2, 2].map(join));
+        clients[1].heard();
+        clients.push(join(3));
+        for (place, client) in clients.iter().enumerate() {
+            let is_displaced = timeout(Duration::ZERO, client.displaced()).await.is_ok();
+            assert_eq!(is_displaced, place == 2, "{place}");
+        }
+        clients.clear();
+        assert!(seats.clients.count.get() == 0 && seats.clients.taken.borrow().is_empty());
+    }
 
     #[tokio::test]
     async fn only_as_many_as_must_go_for_their_backlogs_and_none_that_has_just_fallen_behind() {
