@@ -1,0 +1,61 @@
+"""TR-49: A restore undoes a host's revocation, if the member's key was changed while the member was down.
+
+O9, T8; runbooks.md: "A backup undoes no ban, revocation or withdrawal, since every other replica holds them."
+The bank revokes a host, and then loses its machines and its own folder. The house revokes the key that was on those machines,
+as one does for lost machines. The bank is restored. Control: the house revokes that key only after the restore.
+"""
+
+import shutil
+import time
+
+from harness import CONTROL, Network, need, pki, run, tell, verdict, within
+
+
+def main() -> None:
+    net = Network()
+    house = net.add("house", "7-ff00:0:1", core=True)
+    bank, shop = net.add("bank", "7-ff00:0:10"), net.add("shop", "7-ff00:0:11")
+    net.link(house, "child", bank)
+    net.link(house, "child", shop)
+    net.found(house)
+    net.start()
+    teller, stolen, till = bank.host("teller"), bank.host("stolen"), shop.host("till").recv()
+    stolen.must_pay(till)
+    shutil.copytree("stolen", "loot")
+    pki("pull --net bank")
+    shutil.copytree("bank", "backup")
+    stolen.revoke()
+    stolen.must_not_pay(till)
+    need(within(8, lambda: stolen.digest in shop.status()["revoked_keys"]), "the shop has no revocation")
+
+    key = pki("digests --net bank-1").stdout.split()[0]
+    bank.stop()
+    for folder in "bank", "bank-1", "bank-router":
+        shutil.rmtree(folder)
+    if not CONTROL:
+        tell(f"revoke {bank.isd_as} {key} --net house")
+    time.sleep(2)
+
+    shutil.copytree("backup", "bank")
+    bank.export()
+    bank.start()
+    need(within(30, lambda: pki("pull --net bank", check=False).returncode == 0), "pull fails")
+    need(within(30, lambda: bank.reload() or bank.reaches(shop)), "the runbook's loop does not end")
+    tell("pull --net bank")
+    bank.reload()
+    if CONTROL:
+        bank.reload("--next")
+        tell(f"revoke {bank.isd_as} {key} --net house")
+    # Others keep the revoked key's chain for a minute.
+    time.sleep(65)
+    teller.must_pay(till)
+    shutil.rmtree("stolen")
+    shutil.copytree("loot", "stolen")
+    verdict(
+        stolen.pays(till, 10),
+        f"the revoked host pays again, and the bank says {bank.page('/health')}",
+        f"the revoked host cannot pay: {stolen.said}",
+    )
+
+
+run(main)
