@@ -21,6 +21,10 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
     let node = format!("{me}/{}", replica.map_or("", |replica| &replica.name));
     let untrusted = cx.trust.verify_chain(chain, now).err();
     snapshot.status("certificate_trusted", untrusted.is_none());
+    // No CA issues under a TRC before its start.
+    let mut starts = cx.trust.trcs(me.isd()).iter().map(|trc| trc.payload().validity.from);
+    let awaits_trc = starts.any(|from| now < from && from <= until);
+    let renew_by = if awaits_trc { chain.validity().until } else { until };
     if cx.trust.is_banned(me) {
         snapshot.alarm(format!("{me} is banned, until a CA of its domain lifts the ban"));
     } else if let Some(error) = untrusted {
@@ -28,7 +32,7 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
             "{node} has no trusted certificate: {error}. If none arrives once its links are up, \
              it must enrol again with `tessa pki request`"
         ));
-    } else if until - now < notice(chain.validity()) {
+    } else if renew_by - now < notice(chain.validity()) {
         snapshot.alarm(format!(
             "the certificate of {node} expires at {until}, and no CA has renewed it"
         ));

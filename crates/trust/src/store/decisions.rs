@@ -122,7 +122,11 @@ impl TrustStore {
 
     /// One of those that a process will refuse if it starts with no more than the present TRCs.
     pub fn unprovable(&self, isd: Isd, now: Wall) -> Option<&Decision> {
-        let is_provable = |it| root_of(it, self.trcs(isd)).is_some() && self.is_attested(it, now);
+        let coming = || self.trcs(isd).iter().filter(|trc| now < trc.payload().validity.from);
+        let is_provable = |it| {
+            root_of(it, coming()).is_some()
+                || root_of(it, self.trcs(isd)).is_some() && self.is_attested(it, now)
+        };
         self.by_replaced_roots(isd, now).find(|decision| !is_provable(decision))
     }
 
