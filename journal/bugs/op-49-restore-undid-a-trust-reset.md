@@ -4,5 +4,7 @@
 - **Showed as** three replicas that trusted the abandoned base again and had lost a confirmed ban, after a restore by the runbook in which every command exited 0.
 - **Cause.** `export` and `host grant` took their own folder's TRCs for the last word, and renamed a later base in the machine's folder to `*.replaced`. At a start the folder goes before the store.
 - **Fix.** Both refuse before they write anything, and name the TRC to install. An admission can still take another domain back to an earlier base.
-- **Cost.** That step. They can spare only what they see, so the runbook's copy of a surviving machine's folder is needed here too.
+- **Cost.** That step.
+- **Left.** With no surviving machine's folder nothing refuses. The replicas trust the old base and lack later bans until the operator installs the new one, and raise an alarm about a conflicting TRC.
+  No fix is possible there: a new base is signed by nobody whom the old one names, so it cannot be taken on a neighbour's word.
 - **Test.** `a_folder_from_before_a_trust_reset_is_not_exported_over_one_from_after`, which failed without the fix.
