@@ -1,4 +1,4 @@
-# OP-49: A restore from before a trust reset undid the reset, and the bans since
+# OP-49: A restore from before a trust reset undid the reset, and the bans since (partly fixed)
 
 - **Found by** an independent model tester. 0.2 does the same.
 - **Showed as** three replicas that trusted the abandoned base again and had lost a confirmed ban, after a restore by the runbook in which every command exited 0.
@@ -7,4 +7,4 @@
 - **Cost.** That step.
 - **Left.** With no surviving machine's folder nothing refuses. The replicas trust the old base and lack later bans until the operator installs the new one, and raise an alarm about a conflicting TRC.
   No fix is possible there: a new base is signed by nobody whom the old one names, so it cannot be taken on a neighbour's word.
-- **Test.** `a_folder_from_before_a_trust_reset_is_not_exported_over_one_from_after`, which failed without the fix.
+- **Test.** `a_folder_from_before_a_trust_reset_is_not_exported_over_one_from_after`, which failed without the fix. `repro/trust/op49` shows what is left, and is expected to fail.

@@ -10,4 +10,4 @@
 - **Left** at the time: If the CA or the member has no running replica in those 3 s, or the verifier is on an earlier release, the host pays until the revocation arrives.
   The same goes for a certificate that ended with no ban.
 - **Cost.** That member's honest hosts wait those 3 s too.
-- **Test.** `no_grant_counts_just_after_a_lift_if_the_member_had_no_chain_until_then`, and `repro/run TR-38`.
+- **Test.** `no_grant_counts_just_after_a_banned_members_chain_has_come_back`.

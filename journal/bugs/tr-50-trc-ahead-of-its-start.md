@@ -4,5 +4,5 @@
 - **Showed as** two false alarms at every member until the start: a ban that "rests on a replaced root", and a certificate that "no CA has renewed". Payments went on.
 - **Causes.** `publish` signs decisions again with the coming root, which the present TRC lacks just as it lacks a replaced one. And the coming TRC cuts each certificate's trust short, though no CA can issue under it yet.
 - **Fix.** A coming root proves a decision. While a TRC is to start within a certificate's trust, the alarm goes by the certificate's own end.
-- **Cost.** None.
+- **Cost.** A CA that was not given its export for the new root shows only at the start, which with no grace is too late. The old alarm came either way, and so told nothing.
 - **Test.** `repro/trust/tr50`, which failed without the fix.

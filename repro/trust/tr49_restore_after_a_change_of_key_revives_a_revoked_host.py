@@ -8,17 +8,12 @@ as one does for lost machines. The bank is restored. Control: the house revokes 
 import shutil
 import time
 
-from harness import CONTROL, Network, need, pki, run, tell, verdict, within
+from clearing import house_bank_and_shop
+from harness import CONTROL, need, pki, run, tell, verdict, within
 
 
 def main() -> None:
-    net = Network()
-    house = net.add("house", "7-ff00:0:1", core=True)
-    bank, shop = net.add("bank", "7-ff00:0:10"), net.add("shop", "7-ff00:0:11")
-    net.link(house, "child", bank)
-    net.link(house, "child", shop)
-    net.found(house)
-    net.start()
+    house, bank, shop, _ = house_bank_and_shop()
     teller, stolen, till = bank.host("teller"), bank.host("stolen"), shop.host("till").recv()
     stolen.must_pay(till)
     shutil.copytree("stolen", "loot")

@@ -5,20 +5,15 @@ T13, O4; joining.md: "give a long ceremony `--starts`". The domain has one ban. 
 
 import time
 
-from harness import CONTROL, Network, ceremony, need, note, pki, run, tell, verdict, within
+from clearing import house_bank_and_shop
+from harness import CONTROL, ceremony, need, note, pki, run, tell, verdict, within
 
 
 def main() -> None:
-    net = Network()
-    house = net.add("house", "7-ff00:0:1", core=True)
-    bank, shop = net.add("bank", "7-ff00:0:10"), net.add("shop", "7-ff00:0:11")
-    net.link(house, "child", bank)
-    net.link(house, "child", shop)
-    trc = net.found(house)
-    net.start()
+    house, bank, shop, trc = house_bank_and_shop()
     need(within(30, lambda: bank.reaches(shop)), "no paths")
     pki("ban 7-ff00:0:99 --force --net house")
-    need(within(10, lambda: all(it.page("/health").strip() == "ok" for it in net.members)), "an alarm before")
+    need(within(10, lambda: all(it.page("/health").strip() == "ok" for it in (house, bank, shop))), "an alarm before")
 
     pki(f"cert {house.isd_as} root --net house --out root.crt")
     house.reload()
@@ -32,7 +27,7 @@ def main() -> None:
     shop.start(1)
     time.sleep(6)
     note(f"a replica that has just started knows these bans: {shop.status()['banned']}")
-    ill = {it.name: said for it in net.members if (said := it.page("/health").strip()) != "ok"}
+    ill = {it.name: said for it in (house, bank, shop) if (said := it.page("/health").strip()) != "ok"}
     verdict(ill, f"{len(ill)} of 3 members are unhealthy; the bank says: {ill.get('bank')}", "all say ok")
 
 

@@ -88,12 +88,27 @@ fn a_dead_peering_link_leaves_the_up_segments_below_it_and_returns_under_a_newer
     }
 }
 
-#[test]
-fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
+/// The peering link of 1-2 is dead, and then its replicas are paused.
+fn with_its_signer_away() -> Script {
     let mut script = peered();
     script.world.begin(Fault::Cut(script.slot("1-2", 5)));
     script.run_ms(4_000);
-    script.world.replicas_of(ia("1-2")).for_each(|node| script.world.begin(Fault::Pause(node)));
+    script.each_replica("1-2", Fault::Pause);
+    script
+}
+
+/// A known cost of STO-55's fix: a replica cannot tell a sibling that is taking over from a signer that is gone.
+#[test]
+#[should_panic(expected = "an answer in time")]
+fn the_last_segment_is_served_within_a_second_while_its_signer_is_away() {
+    let mut script = with_its_signer_away();
+    let node = script.replica("1-3", 1);
+    trimmed(&mut script, node);
+}
+
+#[test]
+fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
+    let mut script = with_its_signer_away();
     let [spared, last] = ["1-4", "1-3"].map(|member| script.replica(member, 1));
     let spared = trimmed(&mut script, spared);
     assert!(
@@ -150,10 +165,7 @@ fn answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link() {
 /// STO-82.
 #[test]
 fn the_last_segment_waits_although_it_was_long_left_out_beside_a_clean_one() {
-    let mut script = peered();
-    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
-    script.run_ms(4_000);
-    script.each_replica("1-2", Fault::Pause);
+    let mut script = with_its_signer_away();
     let node = script.replica("1-4", 1);
     (0..100).for_each(|_| assert!(listing(&trimmed(&mut script, node).segments).is_empty()));
     assert_eq!(downs_at(&mut script, "1-4").segments.len(), 1);

@@ -1,0 +1,39 @@
+"""OP-49: The bank loses its machines and its own folder, and is restored from a backup that is from before a trust reset.
+
+O9: restoring undoes no ban. Its replica trusts the abandoned base again, and so not the ban that the new root has signed.
+Control: the backup is from after the reset, and still from before the ban.
+"""
+
+import shutil
+
+from clearing import house_bank_and_shop
+from harness import CONTROL, ceremony, need, pki, run, tell, verdict, within
+
+
+def main() -> None:
+    house, bank, shop, _ = house_bank_and_shop()
+    need(within(30, lambda: bank.reaches(shop)), "no paths")
+    shutil.copytree("bank", "before")
+    pki(f"cert {house.isd_as} sensitive regular root --net house --out new.crt")
+    base = ceremony("B2", [house], f"new.crt --cores {house.isd_as} --base 2")
+    for member in house, bank, shop:
+        pki(f"trc publish {base} --reset --net {member.name}")
+        member.reload()
+    need(within(30, lambda: bank.has_trc("ISD7-B2-S2") and bank.reaches(shop)), "the reset did not work")
+    pki("pull --net bank")
+    shutil.copytree("bank", "after")
+    tell(f"ban {shop.isd_as} --net house")
+    need(within(8, lambda: bank.status()["banned"]), "the ban did not arrive")
+
+    bank.stop()
+    for folder in "bank", "bank-1", "bank-router":
+        shutil.rmtree(folder)
+    shutil.copytree("after" if CONTROL else "before", "bank")
+    bank.export()
+    bank.start()
+    need(within(30, lambda: pki("pull --net bank", check=False).returncode == 0), "pull fails")
+    is_kept = within(15, lambda: bank.status()["banned"])
+    verdict(not is_kept, f"the bank lacks the ban, and says: {bank.page('/health').strip()}", "the ban is kept")
+
+
+run(main)
