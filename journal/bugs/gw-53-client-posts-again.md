@@ -16,6 +16,5 @@
   on which sending again after `unknown` rests.
 - **Fix.** Every reply to a `User-Agent` of curl or Go has `Connection: close`. Closing for all would take keep-alive and pipelining from clients that are safe.
 - **Cost.** A handshake for each of their payments. 16 Go senders made about 2,200 a second, against 3,900, in one run on a busy machine.
-- **Left.** Those libraries under another name or none, `HttpURLConnection`, and proxies. By reading, Go also counts as kept a connection that it made for a request
-  which was cancelled meanwhile.
+- **Left.** Those libraries under another name or none, `HttpURLConnection`, and proxies. See also [GW-61](gw-61-go-repeats-on-a-spare-connection.md).
 - **Test.** `no_connection_is_kept_on_which_its_client_would_post_again_in_silence`. `repro/run GW-53` is expected to fail; its control is curl under its own name, which 0.2 paid twice.

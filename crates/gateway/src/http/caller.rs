@@ -105,6 +105,11 @@ impl Caller {
         }
     }
 
+    /// Writes the first byte of the next reply, unless one has begun.
+    pub fn begin_reply(&self) {
+        self.line().begin_reply();
+    }
+
     /// Ends the connection once the client has its replies. A close on unread requests would be a reset,
     /// which discards them (RFC 9112, section 9.6).
     pub async fn see_off(mut self) -> io::Result<()> {
@@ -166,12 +171,18 @@ impl Line {
     /// the client has data to acknowledge or refuse.
     fn ask_if_it_may_have_ended(&mut self) -> io::Result<bool> {
         let may_have_ended = tcp::is_readable(&self.socket)?;
-        if may_have_ended && !self.is_replying {
+        if may_have_ended {
+            self.begin_reply();
+        }
+        Ok(may_have_ended)
+    }
+
+    fn begin_reply(&mut self) {
+        if !self.is_replying && !self.is_ahead {
             let at = Deadline::now();
             self.is_ahead =
                 SockRef::from(&self.socket).send(EARLY).map(|len| self.wrote(at, len)).is_ok();
         }
-        Ok(may_have_ended)
     }
 
     /// Whether a client that is there has yet to acknowledge more than our end.

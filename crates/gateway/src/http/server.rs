@@ -145,6 +145,10 @@ async fn post(
         let refusal = Refusal::new(StatusCode::SERVICE_UNAVAILABLE, why);
         return Err(Refusal { body: Some(order.body), ..refusal });
     }
+    // Go may count a connection as kept that has carried nothing, but repeats no request whose reply has begun.
+    if is_from_repeater(head) {
+        caller.begin_reply();
+    }
     let sending = async move {
         let under_way = under_way;
         send(&under_way.0, order).await

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::Signal;
 
-use super::{bob, fixed_socket};
+use super::{bob, fixed_socket, holding};
 use crate::harness::http::{Application, Gateway, Http};
 use crate::harness::{ALICE, BOB, Lab, SMALL, eventually, own_address};
 
@@ -217,4 +217,19 @@ fn no_connection_is_kept_on_which_its_client_would_post_again_in_silence() {
             assert_eq!(reply.headers.get("connection").map(String::as_str), connection, "{agent}");
         }
     }
+}
+
+#[test]
+fn a_client_that_would_post_again_has_a_byte_of_its_reply_while_the_message_is_under_way() {
+    let (lab, (application, hold)) = (Lab::up(SMALL), holding());
+    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let (held, mut socket) = (hold.write().unwrap(), TcpStream::connect(alice.listen).unwrap());
+    let headers = "User-Agent: Go-http-client/1.1\r\nContent-Length: 4";
+    write!(socket, "POST /v1/messages?{to}&timeout=60 HTTP/1.1\r\n{headers}\r\n\r\nhold").unwrap();
+    eventually(30, "it is delivered", || !application.requests().is_empty());
+    socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    assert_eq!(socket.peek(&mut [0; 2]).unwrap(), 1);
+    drop(held);
+    socket.set_read_timeout(None).unwrap();
+    assert_eq!(Http::read(&mut BufReader::new(socket)).unwrap().first_line, "HTTP/1.1 200 OK");
 }
