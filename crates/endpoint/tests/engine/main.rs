@@ -16,6 +16,7 @@ mod overload;
 mod policy;
 mod protected;
 mod restraint;
+mod routers;
 mod search;
 mod seeded;
 mod silence;

@@ -76,3 +76,24 @@ fn a_protected_flow_soon_has_two_separate_paths_again_after_a_blip() {
         assert_eq!(send(&mut world, 5 * SECOND), 0, "with a notice: {is_noticed}");
     }
 }
+
+/// FO-48. The two fast ways share link 1, and the third is 140 ms slower.
+#[test]
+fn a_protected_copy_takes_the_path_that_shares_least_although_it_is_slower() {
+    let beside = IsdAs::new(4, 1);
+    let mut world = warmed(&[
+        (ALICE, NEAR, 35),
+        (NEAR, BOB, 2),
+        (NEAR, beside, 2),
+        (beside, BOB, 2),
+        (ALICE, FAR, 175),
+        (FAR, BOB, 2),
+    ]);
+    for tick in 0..100 {
+        world.link(1).faults = [if tick < 50 { Fault::default() } else { Fault::CUT }; 2];
+        world.send_as(ALICE, BOB, 100, |it| it.protected = true);
+        world.run(ms(50));
+    }
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(178));
+}

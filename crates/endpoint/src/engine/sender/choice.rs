@@ -225,6 +225,14 @@ impl Choice {
         cover
     }
 
+    /// The sound path that shares least with `base`. A protected message has one copy, and no cover.
+    pub fn twin(&self, base: usize, ranking: &[Ranked], cx: &Context) -> Option<Ranked> {
+        let route = &cx.routes.all[self.route];
+        let is_fit = |it: &Ranked| it.is_sound() && !it.is_noticed && !it.is_convicted;
+        let others = ranking.iter().copied().filter(|it| it.place != base && is_fit(it));
+        others.min_by_key(|it| (route.shared(base, it.place), it.cost.to_bits()))
+    }
+
     /// When the order will change with time alone, at the latest.
     pub fn changes_at(&self, cx: &Context) -> Mono {
         let since = self

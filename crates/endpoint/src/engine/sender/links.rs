@@ -1,4 +1,4 @@
-//! The links, local routers and transit networks that a host's paths cross, and what it knows of each.
+//! The links, routers and transit networks that a host's paths cross, and what it knows of each.
 //!
 //! All peers share this. It only orders their candidates: nothing here decides when to resend.
 
@@ -35,6 +35,8 @@ pub(super) enum Name {
     Link([End; 2]),
     Router(SocketAddr),
     Network(IsdAs),
+    /// A router of another network, by the tag that its entries give it.
+    FarRouter(IsdAs, u16),
 }
 
 /// What it takes to withdraw a loss: the chance that the packet had had of passing.
@@ -70,9 +72,9 @@ impl Part {
                 .is_some_and(|at| self.refuted_at.is_none_or(|it| at - it > 2 * PROMISE))
     }
 
-    /// Whether packets that cross it can clear it. A network stands for all its routers.
+    /// Whether packets that cross it can clear it. The other parts only keep copies apart.
     pub fn is_link(&self) -> bool {
-        !matches!(self.name, Name::Network(_))
+        matches!(self.name, Name::Link(_) | Name::Router(_))
     }
 
     fn avoid(&mut self, now: Mono) {

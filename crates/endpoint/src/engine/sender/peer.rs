@@ -161,7 +161,14 @@ impl Peer {
         {
             let mut open = ranking.clone();
             open.retain(|it| !it.is_barred || self.ladder.is_late && it.is_acquitted);
-            for spare in self.choice.cover(best.place, self.ladder.width(), &open, cx) {
+            let mut cover = self.choice.cover(best.place, self.ladder.width(), &open, cx);
+            if self.is_protected
+                && let Some(twin) = self.choice.twin(best.place, &open, cx)
+            {
+                cover.retain(|it| it.place != twin.place);
+                cover.insert(0, twin);
+            }
+            for spare in cover {
                 let spare = self.choice.state(&spare, cx);
                 self.choice.spares.push(spare);
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use slotmap::{SlotMap, new_key_type};
 use smallvec::SmallVec;
 use tessa_clock::{Mono, Wall};
-use tessa_path::{Path, Policy};
+use tessa_path::{Path, Policy, Risk};
 use tessa_wire::{IfId, IsdAs};
 
 use super::PeerKey;
@@ -94,7 +94,8 @@ pub(super) struct Candidate {
     /// The networks on it. Each delays a packet about as much, whether by a host or a router.
     pub nodes: u8,
     index: u32,
-    /// Where its parts are: first the router and the links, so many, and then the transit networks.
+    /// Where its parts are: first the router and the links, so many, and then the transit networks
+    /// and the far routers.
     parts: Range<u32>,
     links: u8,
 }
@@ -176,6 +177,7 @@ impl Routes {
     pub fn replace(&mut self, key: RouteKey, paths: Arc<[Path]>, known: &mut Links, now: Mono) {
         let route = &mut self.all[key];
         (route.candidates, route.parts) = (Vec::with_capacity(paths.len()), Vec::new());
+        let bottlenecks = bottlenecks(&paths);
         for (index, path) in (0..).zip(paths.iter()) {
             let router = path.raw().first_egress().map(|egress| self.routers.get(&egress));
             if router == Some(None) || route.policy.check(path.hops()).is_err() || !has_room(path) {
@@ -192,6 +194,15 @@ impl Routes {
             let links = (route.parts.len() - first) as u8;
             let transit = hops.iter().filter(|hop| hop.ingress != 0 && hop.egress != 0);
             route.parts.extend(transit.map(|hop| known.id(Name::Network(hop.isd_as), now)));
+            for risk in path.risks() {
+                if let Risk::Router(isd_as, tag) = risk
+                    && bottlenecks.contains(&isd_as)
+                {
+                    let id = known.id(Name::FarRouter(isd_as, tag), now);
+                    let is_new = !route.parts[first..].contains(&id);
+                    route.parts.extend(is_new.then_some(id));
+                }
+            }
             route.candidates.push(Candidate {
                 expiry: path.expiry(),
                 announced: path.latency() * 2,
@@ -253,17 +264,29 @@ impl Route {
         &self.parts(place)[..self.candidates[place].links.into()]
     }
 
-    /// Those, and the networks that it crosses. Paths do not say which links share a router or a
-    /// machine, but two through one network may.
+    /// Those, and the networks that it crosses. A network stands for all its routers, which may share a
+    /// machine. Where no path avoids one, its routers count too.
     pub fn parts(&self, place: usize) -> &[PartId] {
         let range = &self.candidates[place].parts;
         &self.parts[range.start as usize..range.end as usize]
     }
 
-    /// Those of them that some other candidate does without.
+    /// How many parts two candidates have in common.
+    pub fn shared(&self, one: usize, other: usize) -> usize {
+        self.parts(one).iter().filter(|id| self.parts(other).contains(id)).count()
+    }
+
+    /// A candidate's parts that some other candidate does without.
     pub fn avoidable(&self, place: usize) -> impl Iterator<Item = PartId> + Clone {
         self.parts(place).iter().copied().filter(|id| !self.unavoidable.contains(id))
     }
+}
+
+/// The networks past the sender's that all `paths` visit, the receiver's included.
+fn bottlenecks(paths: &[Path]) -> SmallVec<[IsdAs; 4]> {
+    let visits = |path: &Path, isd_as| path.hops().iter().any(|hop| hop.isd_as == isd_as);
+    let first = paths.first().into_iter().flat_map(|path| path.hops().iter().skip(1));
+    first.map(|hop| hop.isd_as).filter(|&it| paths.iter().all(|path| visits(path, it))).collect()
 }
 
 /// Whether the path leaves room for the longest addresses and a receipt.

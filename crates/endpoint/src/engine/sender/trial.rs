@@ -165,9 +165,7 @@ impl Peer {
             return None;
         }
         let route = &cx.routes.all[self.choice.route];
-        let shared = |place| {
-            route.parts(place).iter().filter(|id| route.parts(own.place).contains(id)).count()
-        };
+        let shared = |place| route.shared(own.place, place);
         let at_present =
             self.choice.spares.first().and_then(|&key| cx.paths[key].place).map(shared);
         let is_wanted = |it: &&Ranked| {
