@@ -310,10 +310,9 @@ impl Driver {
     pub fn next_event(&mut self) -> Option<Event> {
         let now = self.clock.mono();
         let since = self.reading_since.take().unwrap_or(now);
-        if now - since >= SWEEP_GAP && self.engine.has_endpoints() {
-            return None;
-        }
-        let event = self.engine.next_event_by(|| self.clock.mono());
+        let must_turn = now - since >= SWEEP_GAP && self.engine.has_endpoints();
+        // Lookups come last, and a turn may bring other events for ever. So they never wait for one.
+        let event = if must_turn { None } else { self.engine.next_event_by(|| self.clock.mono()) };
         let event = event.or_else(|| self.next_lookup().map(Event::Directory))?;
         self.reading_since = Some(since);
         Some(event)

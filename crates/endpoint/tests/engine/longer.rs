@@ -51,6 +51,22 @@ fn a_line_that_grows_after_a_passing_delay_holds_up_no_payment() {
     }
 }
 
+/// FO-50.
+#[test]
+fn a_batch_leaves_at_once_on_an_empty_line_that_has_grown() {
+    for (delay, count) in [(300, 2000), (400, 4000), (600, 4000)] {
+        let mut world = warmed(&[(ALICE, NEAR, 1), (NEAR, BOB, 1)]);
+        stream(&mut world, 200, ms(100), 3 * SECOND);
+        world.link(1).faults = [Fault { delay: ms(delay), ..Fault::default() }; 2];
+        stream(&mut world, 200, ms(100), 12 * SECOND);
+        let first = world.messages.len();
+        (0..count).for_each(|_| _ = world.send(ALICE, BOB, 2000));
+        world.run(6 * SECOND);
+        let worst = worst_delay(&world.messages[first..]);
+        assert!(worst < ms(2 * delay), "{worst:?} on a line of {delay} ms");
+    }
+}
+
 /// A known fault (FO-39). To try whether such a delay is a queue makes real ones overflow.
 #[test]
 #[should_panic(expected = "is still held back")]

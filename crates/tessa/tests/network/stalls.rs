@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use tessa_endpoint::{Address, Driver, Event, NotSent, Outcome, Submission};
+use tessa_endpoint::{Address, Driver, Event, NotSent, Outcome, Submission, directory};
 
 use crate::harness::{ALICE, BOB, Lab, SMALL};
 
@@ -190,4 +190,28 @@ fn a_slow_application_gets_all_its_last_outcomes_without_a_turn() {
     let events = std::iter::from_fn(|| driver.next_event());
     let slowly = events.inspect(|_| sleep(Duration::from_millis(30)));
     assert_eq!(slowly.filter(|it| matches!(it, Event::Settled(_))).count(), 5);
+}
+
+/// FO-51. Each message is refused at once, since it names no endpoint of this host.
+#[test]
+fn an_application_whose_events_never_run_out_gets_the_results_of_its_lookups() {
+    let lab = Lab::up(SMALL);
+    let mut driver = Driver::open(lab.net(ALICE), Default::default()).unwrap();
+    let own = driver.add_endpoint(Default::default()).unwrap();
+    let refused = Submission::new(own.endpoint + 1, own, "pay");
+    (0..5).for_each(|_| driver.submit(refused.clone()));
+    let (now, dst) = (driver.clock().now(), BOB.parse().unwrap());
+    driver.directory().lookup(directory::Lookup { dst, ..Default::default() }, now);
+    loop {
+        assert!(driver.clock().mono() - now.mono < Duration::from_secs(20), "no result came");
+        match driver.next_event() {
+            Some(Event::Directory(directory::Event::Lookup(_))) => break,
+            Some(Event::Settled(_)) => {
+                sleep(Duration::from_millis(25));
+                driver.submit(refused.clone());
+            }
+            Some(_) => {}
+            None => driver.turn(driver.clock().mono() + Duration::from_millis(100)).unwrap(),
+        }
+    }
 }

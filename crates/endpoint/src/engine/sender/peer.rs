@@ -175,8 +175,10 @@ impl Peer {
             self.choice.spares.truncate(if self.is_unsteady(cx) { 1 } else { usize::MAX });
         }
         let (measured, rtt) = (&cx.paths[path].rtt, cx.paths[path].rtt.smoothed(&cx.rtt));
-        // A step that is believed may still be a queue, so the window has to grow into it.
-        self.rate.start(rtt, measured.queued(rtt) + measured.lengthened(), now);
+        // After congestion, a step that is believed may still be its queue, so the window has to grow into it.
+        let is_doubted = self.rate.window.was_congested(now);
+        let doubted = if is_doubted { measured.lengthened() } else { Duration::ZERO };
+        self.rate.start(rtt, measured.queued(rtt) + doubted, now);
         let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
         // The host's evidence changes all the time, and tells no peer. Nor does the end of an overload.
         let review_at = if best.is_barred && !self.is_overloaded(cx) {

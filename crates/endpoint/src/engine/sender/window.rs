@@ -90,6 +90,11 @@ impl Window {
         self.spell.is_some_and(|(_, last)| now - last < PROMISE + self.standing)
     }
 
+    /// Whether congestion has held the sender back as recently as an overflow is remembered.
+    pub fn was_congested(&self, now: Mono) -> bool {
+        self.spell.is_some_and(|(_, last)| now - last < self.careful)
+    }
+
     /// Whether the line is probably full, so that bursts would do harm.
     pub fn is_tight(&self, now: Mono) -> bool {
         self.is_losing(now) || self.is_congested(now)
