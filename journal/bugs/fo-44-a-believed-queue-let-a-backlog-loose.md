@@ -7,4 +7,5 @@
 - **Fix.** Believed steps count as a queue where a window is reopened. It has to grow into them.
 - **Result.** With real processes, 15 to 52 of 105,600 were unknown, where up to 8,272 had been. In the simulator, 11 such overloads leave 1 unknown after their first 15 s, where they left 4,989.
 - **Cost.** After a line has grown, a burst needs some round trips more. In the simulator, payments took up to 0.28 s longer. In one real run, batches of 250 had 294 refused at a second growth.
+  For large batches it was far worse, which is [FO-50](fo-50-a-batch-on-a-line-that-had-grown.md).
 - **Test.** `a_queue_that_passes_for_a_longer_line_lets_no_backlog_loose`.
