@@ -4,7 +4,7 @@
 - **Showed as** about 540 unknown and 1,450 refused of 4,000 payments, 12 s after the line had grown by 600 ms under a light flow.
 - **Cause.** A believed step counted as a queue for good, so the window was never reopened. A light flow does not grow it either.
 - **Fix.** The step counts as a queue only for 8 s after congestion has held that window back. FO-44's senders are held back again and again.
-- **Result.** All 4,000 are paid in 0.7 s. FO-44's run still leaves under 20 of 105,600 unknown. In the simulator, 36 overloads leave 524 unknown after their first 15 s:
+- **Result.** All 4,000 are paid in 0.7 s. FO-44's run still leaves only 12 to 43 of 105,600 unknown. In the simulator, 36 overloads leave 524 unknown after their first 15 s:
   484 with FO-44's fix alone, and 7,527 with neither.
 - **Left.** A batch within those 8 s still starts slowly.
 - **Test.** `a_batch_leaves_at_once_on_an_empty_line_that_has_grown`.

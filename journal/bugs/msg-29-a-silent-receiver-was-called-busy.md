@@ -8,3 +8,4 @@
 - **Open.** After a pause, the receiver's late answers passed for a long round trip, which [FO-42](fo-42-a-receivers-pause-passed-for-the-round-trip.md) mends. A quiet flow's message with less than an RTO and 250 ms left is still refused,
   which 0.2, with no knock, delivered. No fix was tried for that: one loss would leave such a message unknown. `a_message_leaves_if_a_paused_receiver_answers_with_many_round_trips_left` is expected to fail.
 - **Changed test.** `a_message_that_has_waited_does_not_leave_when_no_answer_can_come_in_time` expected "busy" after a wait for a welcome, and now expects this reason.
+  An independent reader found that weaker, since a handshake that never ends gives it too. So the outcome must now come before the deadline.

@@ -55,8 +55,10 @@ fn a_message_that_has_waited_does_not_leave_when_no_answer_can_come_in_time() {
     let tag = net.send(ALICE, BOB, 256, SECOND);
     net.run(ms(985));
     net.release(ALICE);
-    net.run(SECOND);
+    // Before its deadline, at which a handshake that never ends would give the same reason.
+    net.run(ms(14));
     assert_eq!(net.outcome(tag), Outcome::NotSent(NotSent::NoAnswer));
+    net.run(SECOND);
     assert!(net.host(BOB).received.is_empty());
 }
 
