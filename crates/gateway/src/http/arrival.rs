@@ -36,6 +36,8 @@ const TICK: Duration = Duration::from_millis(10);
 /// In so many round trips and a [`TOLERANCE`], which covers a delayed acknowledgement, a kernel that
 /// starts slowly sends more than a socket holds.
 const ROUNDS_TO_FILL: u32 = 16;
+/// Each time that so many more bytes have been read, the client's kernel is asked if it holds any back.
+const ASK_EVERY_BYTES: u64 = 16 << 10;
 
 thread_local! {
     /// The thread has since asked for its sockets' events, and run the tasks that they woke.
@@ -103,7 +105,8 @@ pub(super) struct Dated {
 struct Sightings {
     /// How many bytes had come, or were held back, at each look since it was empty, and when that was.
     counts: VecDeque<(u64, Deadline)>,
-    /// When its window may last have been shut, while the client's kernel may still hold bytes back.
+    /// When its window may last have been shut, or the client's kernel was found to hold bytes back, while
+    /// it may still do so.
     crowded_at: Option<Deadline>,
 }
 
@@ -193,7 +196,9 @@ impl Dated {
     fn look(&mut self, offset: u64) -> io::Result<Deadline> {
         let now = Moment::now();
         // A kernel that paces can take any time over what it has held back. This machine's can be asked.
-        let may_hold_back = self.sightings.crowded_at.is_some() && !tcp::is_crowded(&self.socket)?;
+        let is_due = offset / ASK_EVERY_BYTES != self.bytes_read / ASK_EVERY_BYTES;
+        let may_hold_back =
+            (is_due || self.sightings.crowded_at.is_some()) && !tcp::is_crowded(&self.socket)?;
         let held_back = may_hold_back.then(|| tcp::held_back_by_peer(&self.socket).ok()?).flatten();
         let info = tcp::info(&self.socket)?;
         let newest = self.empty.then(now.awake, info.tcpi_last_data_recv).at.max(self.empty.at);
@@ -201,6 +206,7 @@ impl Dated {
         let is_close = is_alone || newest - self.empty.at <= TOLERANCE;
         let earliest = self.sightings.before(offset).unwrap_or(self.empty.at);
         if let Some(to_come) = held_back {
+            self.sightings.crowded_at.get_or_insert(now.at);
             self.sightings.note(info.tcpi_bytes_received + u64::from(to_come), now.at);
         } else if info.tcpi_bytes_received == self.bytes_read {
             self.segments = info.tcpi_data_segs_in;
@@ -313,6 +319,24 @@ mod tests {
         socket.look(0).unwrap();
         tcp::pace(&client, 200_000);
         (client, arrival, socket, left, written)
+    }
+
+    #[tokio::test]
+    async fn what_a_local_kernel_paces_stays_old_though_it_never_crowds_the_socket() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = tokio::net::TcpSocket::new_v4().unwrap();
+        socket2::SockRef::from(&client).set_tcp_mss(1400).unwrap();
+        client.set_send_buffer_size(200 << 10).unwrap();
+        tcp::pace(&client, 100_000);
+        let client = client.connect(listener.local_addr().unwrap()).await.unwrap();
+        let (arrival, mut socket) = Arrival::of(listener.accept().await.unwrap().0, Moment::now());
+        client.writable().await.unwrap();
+        let mut left = client.try_write(&[0; 200 << 10]).unwrap();
+        let written = Deadline::now();
+        while left > 0 {
+            left -= socket.read(&mut [0; 16 << 10]).await.unwrap();
+            assert!(arrival.time() <= written + 4 * TOLERANCE, "{left} bytes are left");
+        }
     }
 
     #[tokio::test]
