@@ -160,11 +160,7 @@ impl RouteState {
     /// and at once only if the servers may have one, or it is left without a path.
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
         self.is_cut = true;
-        for end in self.paths.iter().flat_map(Path::links).flat_map(|link| link.0) {
-            if host.link_states.is_down(end.0, end.1) {
-                self.lost.insert(end, None);
-            }
-        }
+        self.note_lost_links(host);
         match self.need(host, now.wall) {
             Need::Refresh => return,
             Need::TooFew => return self.look_again_later(host, now),
@@ -219,18 +215,22 @@ impl RouteState {
         true
     }
 
+    /// Remembers the links of its paths that are out, since those paths may soon be gone.
+    pub fn note_lost_links(&mut self, host: &Host) {
+        let ends = self.paths.iter().flat_map(Path::links).flat_map(|link| link.0);
+        self.lost.extend(ends.filter(|end| is_out(host, end)).map(|end| (end, None)));
+    }
+
     /// Whether a link that it has lost is up, and on none of its paths.
     fn lacks_a_repaired_link(&self, host: &Host) -> bool {
-        let is_up = |end: &(IsdAs, IfId)| !host.link_states.is_down(end.0, end.1);
-        self.lost.keys().any(|end| is_up(end) && !crosses(&self.paths, end))
+        self.lost.keys().any(|end| !is_out(host, end) && !crosses(&self.paths, end))
     }
 
     /// After an answer, it goes on looking for the repaired links that it lacks, ever less often.
     /// Another fault may keep their segments away for a long time.
     pub fn look_for_lost_links(&mut self, host: &mut Host, now: Now) {
         self.lost.retain(|end, lacked_since| {
-            let is_down = host.link_states.is_down(end.0, end.1);
-            *lacked_since = lacked_since.or(Some(now.mono)).filter(|_| !is_down);
+            *lacked_since = lacked_since.or(Some(now.mono)).filter(|_| !is_out(host, end));
             lacked_since.is_none_or(|it| now.mono < it + LONGEST_REST && !crosses(&self.paths, end))
         });
         if let Some(&since) = self.lost.values().flatten().max() {
@@ -339,6 +339,13 @@ impl Detour {
 /// All `suspects`, then the likelier half, and so on down to the likeliest one.
 fn likeliest<T>(suspects: &[T]) -> impl Iterator<Item = &[T]> {
     std::iter::successors(Some(suspects), |some| (some.len() > 1).then(|| &some[..some.len() / 2]))
+}
+
+/// Whether the interface is down, or its member shut out by a decision that can be undone.
+fn is_out(host: &Host, &(member, id): &(IsdAs, IfId)) -> bool {
+    host.link_states.is_down(member, id)
+        || host.trust.is_banned(member)
+        || host.trust.is_withdrawn(member.isd())
 }
 
 fn crosses(paths: &[Path], end: &(IsdAs, IfId)) -> bool {

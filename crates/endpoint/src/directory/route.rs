@@ -100,7 +100,7 @@ pub(super) struct RouteState {
     pub reduced: bool,
     /// A link came up during a lookup, so the answers may be from before that.
     pub has_missed_link: bool,
-    /// The interfaces of its paths that have gone down, and since when answers have lacked each that
+    /// The interfaces of its paths that have gone down or been banned, and since when answers have lacked each that
     /// is up again. It may outlive every segment over them.
     pub lost: BTreeMap<(IsdAs, IfId), Option<Mono>>,
     /// It has lost paths to a link, or to a loss of trust, since it last lacked nothing.
@@ -248,7 +248,9 @@ impl RouteState {
         ends.retain(|&(_, end)| now.wall < end);
         self.doubted = next_review(ends.iter().map(|it| it.1));
         if ends.len() < self.paths.len() {
-            self.paths = ends.into_iter().map(|(path, _)| path.clone()).collect();
+            let left = ends.into_iter().map(|(path, _)| path.clone()).collect();
+            self.note_lost_links(host);
+            self.paths = left;
             if self.paths.is_empty() {
                 self.why = Some(match (self.failures, self.is_rekeyed || has_expired) {
                     (1.., _) => NoPaths::NoReply,

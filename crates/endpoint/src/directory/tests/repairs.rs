@@ -82,9 +82,14 @@ fn the_repair_of_a_link_whose_paths_are_still_held_costs_no_lookup() {
     assert!(bench.is_crossed(route, link()) && bench.lookups() == lookups);
 }
 
-/// FO-41.
+/// FO-41, FO-52.
 #[test]
 fn a_member_is_looked_for_after_its_ban_is_lifted() {
+    assert_it_is_used_after_its_ban(0, 31);
+    assert_it_is_used_after_its_ban(40, 35);
+}
+
+fn assert_it_is_used_after_its_ban(beacon_after: u32, used_after: u32) {
     let mut bench = Bench::new(12);
     let route = bench.want();
     bench.run(SECOND * 20);
@@ -96,9 +101,10 @@ fn a_member_is_looked_for_after_its_ban_is_lifted() {
     bench.run(SECOND * 120);
     assert!(bench.directory.paths(route).len() >= 20 && !is_used(&bench));
     bench.decide(member, true);
+    bench.run(SECOND * beacon_after);
     bench.beacon();
-    bench.run(SECOND * 31);
-    assert!(is_used(&bench));
+    bench.run(SECOND * used_after);
+    assert!(is_used(&bench), "with a beacon after {beacon_after} s");
 }
 
 /// A known fault.
