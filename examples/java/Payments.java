@@ -29,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -290,9 +291,7 @@ public final class Payments {
       }
     }
     try {
-      for (var entry : payments.entrySet()) {
-        reserve(to, entry.getKey(), entry.getValue().body());
-      }
+      reserve(to, payments);
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException error) {
       fail("cannot record a payment to " + to + ": " + error + "; nothing was sent");
     }
@@ -326,14 +325,25 @@ public final class Payments {
   }
 
   /** An answer may bear only the reference, so no two payments may share one, even in two runs. */
-  private static void reserve(String to, String reference, byte[] body) throws IOException {
+  private static void reserve(String to, Map<String, Payment> payments) throws IOException {
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
     Path sent = Path.of(home, ".payments-sent").toAbsolutePath();
     List<Long> member = memberNumbers(to);
-    Path entry = sent.resolve(member.get(0) + "-" + member.get(1) + " " + reference);
+    String prefix = member.get(0) + "-" + member.get(1) + " ";
     createFolder(sent);
-    if (book(entry, new Message(to, reference, Instant.MAX, body)) != 204) {
-      fail(reference + ": another payment has this reference, in " + entry + "; nothing was sent");
+    // Known references come first, so that a run which is refused uses up no new one.
+    Map<Boolean, List<String>> byKnown =
+        payments.keySet().stream()
+            .collect(Collectors.partitioningBy(it -> Files.exists(sent.resolve(prefix + it))));
+    for (boolean isKnown : List.of(true, false)) {
+      for (String reference : byKnown.get(isKnown)) {
+        Path entry = sent.resolve(prefix + reference);
+        byte[] body = payments.get(reference).body();
+        if (book(entry, new Message(to, reference, Instant.MAX, body)) != 204) {
+          String why = "another payment has this reference, in " + entry;
+          fail(reference + ": " + why + "; nothing was sent");
+        }
+      }
     }
   }
 

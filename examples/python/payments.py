@@ -219,13 +219,16 @@ def receive(gateway: str, address: str, ledger: Path) -> None:
     server.serve_forever()
 
 
-def reserve(to: str, reference: str, body: bytes) -> None:
+def reserve(to: str, payments: dict[str, bytes]) -> None:
     """An answer may bear only the reference, so no two payments may share one, even in two runs."""
     sent, (isd, asn) = Path.home() / ".payments-sent", member_numbers(to)
-    entry, never = sent / f"{isd}-{asn} {reference}", datetime.max.replace(tzinfo=UTC)
+    entries = {reference: sent / f"{isd}-{asn} {reference}" for reference in payments}
+    never = datetime.max.replace(tzinfo=UTC)
     create_folder(sent)
-    if book(entry, Message(to, reference, never, body)) != 204:
-        fail(f"{reference}: another payment has this reference, in {entry}; nothing was sent")
+    # Known references come first, so that a run which is refused uses up no new one.
+    for reference, entry in sorted(entries.items(), key=lambda it: not it[1].exists()):
+        if book(entry, Message(to, reference, never, payments[reference])) != 204:
+            fail(f"{reference}: another payment has this reference, in {entry}; nothing was sent")
 
 
 def settle(gateway: str, to: str, reference: str, body: bytes, answers: Queue[bytes]) -> bytes:
@@ -254,8 +257,7 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
             why = "not a well-formed pacs.008 or pacs.009 of one transaction"
             fail(f"{reference}: {why}; nothing was sent")
     try:
-        for reference, body in payments.items():
-            reserve(to, reference, body)
+        reserve(to, payments)
     except (OSError, ValueError) as error:
         fail(f"cannot record a payment to {to}: {error}; nothing was sent")
 

@@ -6,7 +6,7 @@
 - **Fix.** An answer whose `OrgnlMsgId` is not the payment's `MsgId` is passed over. The same tester's lead is fixed with it: any status but `RJCT`, such as `PDNG`, counted as settled.
   Now only `ACSC`, `ACCC` and `RJCT` end the wait.
   Nothing tells two answers apart if they name no message, or if the correction keeps its `MsgId`. So the payer records each payment in `$HOME/.payments-sent`
-  before it sends any, as the receiver books it, and refuses another under the same member and reference.
+  before it sends any, as the receiver books it, and refuses another under the same member and reference. At first a refused run used up its other references, as a tester saw; known ones are now compared first.
 - **Not taken.** A key for each content would have the receiver book the correction as a second payment. Demanding `OrgnlMsgId` would pass over the answers of 0.2's receivers.
 - **Left.** A run that lacks the earlier one's record, as under another account. No wait for a second answer is long enough.
 - **Cost.** A payment that stays pending is sent again every 5 s, and ends with exit 1 after 60 s. A payer that cannot write its record sends nothing.

@@ -163,7 +163,7 @@ fn takes_only_its_own(language: &Language, ip: &str) {
 
     let files = [file, lab.file("payment-0002.xml", &payment)];
     let full = || fs::File::create("/dev/full").unwrap();
-    let mut second_run = pay(&bob.address, &files[1..]);
+    let mut second_run = pay(&bob.address, &[lab.file("new.xml", &payment), files[1].clone()]);
     let mut pay =
         pay(&bob.address.replace(BOB, "02-FF00:0000:0211"), &files).stderr(full()).background();
     eventually(60, "it pays", || !bobs.requests().is_empty());
@@ -192,8 +192,10 @@ fn takes_only_its_own(language: &Language, ip: &str) {
     let said = second_run.fails(1);
     assert!(said.contains("another payment has") && bobs.requests().len() == tries, "{said}");
     fs::write(&files[1], &payment).unwrap();
+    // The run that was refused has used up no reference.
+    lab.file("new.xml", payment.replace(">100.00<", ">900.00<"));
     let again = second_run.background();
-    eventually(60, "it repeats the payment", || bobs.requests().len() > tries);
+    eventually(60, "it pays, with the repeat among its files", || bobs.requests().len() > tries);
     drop(again);
 
     let ledger = lab.scratch("ledger");
