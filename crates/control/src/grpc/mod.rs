@@ -9,14 +9,16 @@ mod segments;
 mod tables;
 mod unsent;
 
+use std::future::poll_fn;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::server::Connection;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
 use self::call::{Call, Code, Status};
 use self::tables::Tables;
@@ -30,24 +32,29 @@ const MAX_CALLS: u32 = 256;
 /// How long a client may take over its handshake, or over sending one request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a client has to close a connection that we have ended.
+const LINGER: Duration = Duration::from_secs(1);
+
 /// Serves one HTTP/2 connection until it ends, and calls `heard` for each request.
 pub(crate) async fn serve(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
     from: IpAddr,
     handle: Handle,
     backlog: Arc<Backlog>,
     heard: impl Fn(),
 ) {
     let (lookups, queue) = mpsc::channel(MAX_CALLS as usize);
-    let Some(connection) = greet(stream).await else { return };
+    let Some(connection) = greet(&mut stream).await else { return };
     let on_call = |call| {
         heard();
         tokio::spawn(route(call, lookups.clone(), handle.clone()));
     };
     tokio::select! {
         () = accept(connection, backlog.clone(), on_call) => {}
-        () = segments::serve(queue, from, &handle, backlog) => {}
+        () = segments::serve(queue, from, &handle, backlog) => return,
     }
+    // To close with bytes unread would reset the connection, and destroy the last replies.
+    let _ = timeout(LINGER, copy(&mut stream, &mut sink())).await;
 }
 
 async fn greet<S: AsyncRead + AsyncWrite + Unpin>(stream: S) -> Option<Connection<S, Bytes>> {
@@ -55,7 +62,7 @@ async fn greet<S: AsyncRead + AsyncWrite + Unpin>(stream: S) -> Option<Connectio
         .max_concurrent_streams(MAX_CALLS)
         .max_header_list_size(call::MAX_HEADER_BYTES as u32)
         .handshake(stream);
-    tokio::time::timeout(REQUEST_TIMEOUT, handshake).await.ok()?.ok()
+    timeout(REQUEST_TIMEOUT, handshake).await.ok()?.ok()
 }
 
 async fn accept(
@@ -71,9 +78,22 @@ async fn accept(
                 on_call(Call::new(request, responder, unsent.clone()));
                 tables.make_room_for(unsent.open_calls());
             }
-            // Its open calls are still answered.
-            () = tables.are_wanted_back() => connection.graceful_shutdown(),
+            () = tables.are_wanted_back() => break,
         }
+    }
+    // The GOAWAY waits until no call is open. After it, h2 takes the frames of a call that has
+    // crossed it for an error, which would end them all.
+    while let Some(Ok((request, responder))) = poll_fn(|cx| {
+        let accepted = connection.poll_accept(cx);
+        if accepted.is_ready() || connection.has_streams() {
+            return accepted;
+        }
+        connection.abrupt_shutdown(h2::Reason::NO_ERROR);
+        connection.poll_accept(cx)
+    })
+    .await
+    {
+        Call::new(request, responder, unsent.clone()).fail(&segments::busy(segments::RETRY_MS));
     }
 }
 
@@ -148,14 +168,14 @@ mod tests {
         let total = Arc::default();
         let modest = Client::new(&total, 8, 300).await;
         let busy = Client::new(&total, MAX_CALLS, 300).await;
-        let deaf = Client::new(&total, MAX_CALLS, 0).await;
+        let mut deaf = Client::new(&total, MAX_CALLS, 0).await;
         let behind = |client: &Client| client.backlog.behind().map(|it| it.0 >> 10);
         sleep(Duration::from_secs(1)).await;
         assert!(!busy.server.is_finished());
         assert_eq!([&modest, &busy, &deaf].map(behind), [None, None, Some(0)]);
 
         let _others = Backlog::within(&total).charge((64 << 20) - (256 << 10));
-        let left = tokio::time::timeout(Duration::from_secs(20), busy.server).await;
+        let left = timeout(Duration::from_secs(20), busy.server).await;
         assert!(left.is_ok(), "its calls do not count");
         for mut reply in busy.replies {
             assert_eq!(reply.data().await.unwrap().unwrap(), REPLY);
@@ -163,6 +183,12 @@ mod tests {
         sleep(Duration::from_secs(1)).await;
         // One that cannot finish its calls is now closed like any other that is behind.
         assert_eq!([&modest, &deaf].map(behind), [None, Some(496)]);
+        // STO-83: it gets no GOAWAY while they are open.
+        drop(deaf.replies.pop());
+        let mut calls = deaf.calls.ready().await.unwrap();
+        let head = Request::post("http://replica/").body(()).unwrap();
+        let late = calls.send_request(head, true).unwrap().0.await.unwrap();
+        assert_eq!(late.headers()["grpc-status"], "8");
         assert!(modest.calls.ready().await.is_ok() && !modest.server.is_finished());
     }
 }

@@ -33,8 +33,8 @@ const KEPT_FOR: Duration = Duration::from_secs(5);
 
 static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
-/// The retry time for a call that needs a TRC or a signature which may be on its way.
-const RETRY_MS: u32 = 300;
+/// The retry time for a call that needs a TRC or a signature which may be on its way, or a new connection.
+pub(super) const RETRY_MS: u32 = 300;
 
 /// How long the list of cores is used before it is read from the TRCs again.
 const CORES_LIFE: Duration = Duration::from_secs(1);
@@ -294,7 +294,7 @@ impl Drop for Lookups {
     }
 }
 
-fn busy(retry_ms: u32) -> Status {
+pub(super) fn busy(retry_ms: u32) -> Status {
     Status { retry_ms: Some(retry_ms), ..Status::new(Code::ResourceExhausted, "busy") }
 }
 

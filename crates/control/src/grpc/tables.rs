@@ -1,7 +1,7 @@
 //! Counts what HTTP/2 keeps for a connection's calls towards the bound on all clients' backlogs.
 //!
 //! Its tables keep their greatest size for as long as the connection lasts. So a client gives that
-//! memory back by connecting anew, and is behind only once it has been asked to.
+//! memory back by connecting anew, and is behind only once it is due to.
 
 use std::sync::Arc;
 use std::time::Duration;
