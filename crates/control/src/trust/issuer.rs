@@ -259,6 +259,18 @@ impl Issuer {
         if let Some(failure) = obstacle.as_ref().or(self.failure.as_ref()) {
             snapshot.alarm(format!("the CA cannot issue: {failure}"));
         }
+        for trc in trust.trcs(isd) {
+            let from = trc.payload().validity.from;
+            if now < from
+                && trc
+                    .payload()
+                    .of_kind(Kind::Root)
+                    .any(|root| root.isd_as() == Some(self.authority.isd_as))
+                && let Err(error) = self.authority.check_can_issue(trc, from)
+            {
+                snapshot.alarm(format!("from {from} the CA cannot issue: {error}"));
+            }
+        }
         for (member, entry) in &self.authority.register {
             if let Some(newer) = self.outdated_by(*member, trust) {
                 snapshot.alarm(format!(

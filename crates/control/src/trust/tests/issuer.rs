@@ -72,6 +72,23 @@ fn a_ca_that_cannot_issue_says_so_before_anything_is_due() {
     assert!(says(&trust, "root"));
 }
 
+/// TR-50.
+#[test]
+fn a_ca_that_is_not_ready_for_a_coming_root_says_so_before_its_start() {
+    let (mut domain, mut trust) = founded();
+    let unready = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+    domain.roll_over(Duration::ZERO, false, START + 3600 * SECOND).unwrap();
+    trust.learn(Material::Trc(domain.trc().clone()), START).unwrap();
+    let mut ready = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+    ready.root_keys.extend(unready.root_keys.clone());
+    let alarms = [unready, ready].map(|ca| {
+        let mut snapshot = Snapshot::default();
+        Issuer::new(ca).report(&trust, START, &mut snapshot);
+        snapshot.alarms().iter().filter(|it| it.contains("cannot issue")).count()
+    });
+    assert_eq!(alarms, [1, 0]);
+}
+
 #[test]
 fn a_ca_moves_on_from_a_revoked_key_at_once() {
     let (domain, mut trust) = founded();
