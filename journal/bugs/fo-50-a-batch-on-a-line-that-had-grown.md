@@ -6,5 +6,5 @@
 - **Fix.** The step counts as a queue only for 8 s after congestion has held that window back. FO-44's senders are held back again and again.
 - **Result.** All 4,000 are paid in 0.7 s. FO-44's run still leaves only 12 to 43 of 105,600 unknown. In the simulator, 36 overloads leave 524 unknown after their first 15 s:
   484 with FO-44's fix alone, and 7,527 with neither.
-- **Left.** A batch within those 8 s still starts slowly.
+- **Left.** A batch within that time still starts slowly. [FO-54](fo-54-a-pause-ended-the-doubt.md) made it 64 s.
 - **Test.** `a_batch_leaves_at_once_on_an_empty_line_that_has_grown`.

@@ -79,8 +79,8 @@ fn a_line_that_grows_as_a_queue_would_is_believed_in_the_end() {
     }
 }
 
-/// For a minute, `count` senders together offer `line` so many payments a second, of `len` bytes.
-fn overfill(line: Line, count: u64, (rate, len): (usize, usize)) -> (World, Vec<IsdAs>) {
+/// So many senders, whose sessions with Bob were open before they came to share `line`.
+fn behind(line: Line, count: u64) -> (World, Vec<IsdAs>) {
     let senders = Vec::from_iter((10..10 + count).map(|asn| IsdAs::new(4, asn)));
     let mut links = vec![(ALICE, BOB, 5)];
     links.extend(senders.iter().map(|&it| (it, ALICE, 1)));
@@ -91,6 +91,12 @@ fn overfill(line: Line, count: u64, (rate, len): (usize, usize)) -> (World, Vec<
     }
     world.run(SECOND);
     world.link(1).line = Some(line);
+    (world, senders)
+}
+
+/// For a minute, `count` senders together offer `line` so many payments a second, of `len` bytes.
+fn overfill(line: Line, count: u64, (rate, len): (usize, usize)) -> (World, Vec<IsdAs>) {
+    let (mut world, senders) = behind(line, count);
     for turn in 0..60 * rate {
         world.send(senders[turn % senders.len()], BOB, len);
         world.run(SECOND / rate as u32);
@@ -130,4 +136,20 @@ fn a_queue_that_holds_steady_is_not_taken_for_a_longer_line() {
         assert!(all > 50 * 46 * mbit as usize * 9 / 10 && 2 * least * senders.len() > all);
         assert!(unknown == 0 && on_the_line < SECOND);
     }
+}
+
+/// FO-54. Each sender pays a batch every 14 s, and meets the others' queue after its pause.
+#[test]
+fn a_pause_between_batches_lets_none_loose_on_a_queue() {
+    let (mut world, senders) = behind(Line { mbit: 2, queue: ms(2500) }, 4);
+    for _ in 0..6 {
+        for (&from, pause) in senders.iter().zip([1500, 3000, 4500, 5000]) {
+            (0..1400).for_each(|_| _ = world.send(from, BOB, 2000));
+            world.run(ms(pause));
+        }
+    }
+    world.run(6 * SECOND);
+    let later = 5 * 4 * 1400;
+    let unknown = unknown_from(&world, world.messages.len() - later);
+    assert!(unknown < later / 100, "{unknown} of {later} are unknown");
 }

@@ -97,3 +97,19 @@ fn a_protected_copy_takes_the_path_that_shares_least_although_it_is_slower() {
     world.run(SECOND);
     assert_all_delivered(&world, ms(178));
 }
+
+/// FO-53.
+#[test]
+fn a_quiet_protected_flow_has_two_paths_again_after_a_hostile_link() {
+    for gap in [1, 4, 8] {
+        let ways = [(NEAR, 50), (FAR, 54), (IsdAs::new(4, 1), 58)];
+        let mut world = warmed(&ways.map(|(via, far)| [(ALICE, via, 1), (via, BOB, far)]).concat());
+        for tick in 0..10 {
+            world.link(2).faults = [if tick < 3 { Fault::default() } else { Fault::CUT }; 2];
+            let message = world.send_as(ALICE, BOB, 200, |it| it.protected = true);
+            world.run(gap * SECOND);
+            let paths = world.messages[message].packets.len();
+            assert_eq!(paths, 2, "payment {tick} of one in {gap} s");
+        }
+    }
+}

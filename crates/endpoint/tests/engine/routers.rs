@@ -8,13 +8,13 @@ use super::*;
 const WAYS: u16 = 12;
 const HUB: IsdAs = IsdAs::new(1, 3);
 
-/// The longest delay of a flow whose ways all enter `far` by one router, which falls silent. Only the slowest,
-/// of 232 ms, has another.
-fn worst_delay_as_a_router_dies(far: IsdAs, protected: bool) -> Duration {
+/// The longest delay of a flow whose ways all enter `far` by one router, which falls silent. They take
+/// about `each` ms. Only the slowest, of 42 ms more, has another.
+fn worst_delay_as_a_router_dies(far: IsdAs, each: u64, protected: bool) -> Duration {
     let mut links = Vec::new();
     for way in 1..=WAYS {
         let via = IsdAs::new(1, 10 + u64::from(way));
-        let (delay, router) = if way < WAYS { (190 + u64::from(way), 1) } else { (231, 2) };
+        let (delay, router) = if way < WAYS { (each + u64::from(way), 1) } else { (each + 41, 2) };
         links.extend([(ALICE, via, 1, 0), (via, far, delay, router)]);
     }
     links.extend((far != BOB).then_some((far, BOB, 0, 0)));
@@ -44,7 +44,7 @@ fn worst_delay_as_a_router_dies(far: IsdAs, protected: bool) -> Duration {
 #[test]
 fn a_cover_avoids_a_router_of_the_receiver_or_of_its_only_provider() {
     for far in [BOB, HUB] {
-        let worst = worst_delay_as_a_router_dies(far, false);
+        let worst = worst_delay_as_a_router_dies(far, 190, false);
         assert!(worst <= ms(3 * 232 + 200), "{worst:?} by {far}");
     }
 }
@@ -52,6 +52,14 @@ fn a_cover_avoids_a_router_of_the_receiver_or_of_its_only_provider() {
 #[test]
 fn a_protected_copy_does_so_too() {
     for far in [BOB, HUB] {
-        assert_eq!(worst_delay_as_a_router_dies(far, true), ms(232), "by {far}");
+        assert_eq!(worst_delay_as_a_router_dies(far, 190, true), ms(232), "by {far}");
     }
+}
+
+/// A known fault. Such a router is never blamed, so what follows the cover's four packets may take it again.
+#[test]
+#[should_panic(expected = "past the first row")]
+fn a_busy_flow_leaves_a_router_of_the_receiver_after_one_timeout() {
+    let worst = worst_delay_as_a_router_dies(BOB, 90, false);
+    assert!(worst <= ms(3 * 132 + 45), "{worst:?} is past the first row of promise 4");
 }

@@ -228,7 +228,16 @@ impl Choice {
     /// The sound path that shares least with `base`. A protected message has one copy, and no cover.
     pub fn twin(&self, base: usize, ranking: &[Ranked], cx: &Context) -> Option<Ranked> {
         let route = &cx.routes.all[self.route];
-        let is_fit = |it: &Ranked| it.is_sound() && !it.is_noticed && !it.is_convicted;
+        // An unheard path is barred for a dead router's other links. One that is apart from all trouble has none.
+        let is_apart = |place| {
+            let mut lossy = self.losses.all.iter().map(|loss| cx.paths[loss.path].place);
+            let is_far = |other| route.shared(place, other) == route.unavoidable.len();
+            self.reports(cx).next().is_none() && lossy.all(|other| other.is_some_and(is_far))
+        };
+        let is_fit = |it: &Ranked| {
+            let is_barred = it.is_barred && !is_apart(it.place);
+            Ranked { is_barred, ..*it }.is_sound() && !it.is_noticed && !it.is_convicted
+        };
         let others = ranking.iter().copied().filter(|it| it.place != base && is_fit(it));
         others.min_by_key(|it| (route.shared(base, it.place), it.cost.to_bits()))
     }

@@ -163,7 +163,7 @@ impl Peer {
             open.retain(|it| !it.is_barred || self.ladder.is_late && it.is_acquitted);
             let mut cover = self.choice.cover(best.place, self.ladder.width(), &open, cx);
             if self.is_protected
-                && let Some(twin) = self.choice.twin(best.place, &open, cx)
+                && let Some(twin) = self.choice.twin(best.place, &ranking, cx)
             {
                 cover.retain(|it| it.place != twin.place);
                 cover.insert(0, twin);

@@ -13,6 +13,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::PROMISE;
+use super::losses::FORGOTTEN;
 
 /// The least window: a few packets, which one receipt can answer.
 pub(super) const LEAST: usize = 8 << 10;
@@ -90,9 +91,9 @@ impl Window {
         self.spell.is_some_and(|(_, last)| now - last < PROMISE + self.standing)
     }
 
-    /// Whether congestion has held the sender back as recently as an overflow is remembered.
+    /// Whether congestion has held the sender back as recently as a loss is remembered. That spans the pauses between batches.
     pub fn was_congested(&self, now: Mono) -> bool {
-        self.spell.is_some_and(|(_, last)| now - last < self.careful)
+        self.spell.is_some_and(|(_, last)| now - last < FORGOTTEN)
     }
 
     /// Whether the line is probably full, so that bursts would do harm.
