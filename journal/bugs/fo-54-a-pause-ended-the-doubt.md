@@ -14,5 +14,6 @@
 | **For 64 s after congestion** | 343 |
 | Always, which is FO-50 | 374 |
 
-- **Left,** by reading. Batches that are over a minute apart still reopen the window on such a queue. On a line that has really grown, a batch within a minute of congestion starts slowly, as in FO-50.
-- **Test.** `a_pause_between_batches_lets_none_loose_on_a_queue`, in which 5,193 were unknown.
+- **Open.** Batches that are over a minute apart still reopen the window on such a queue. On a line that has really grown, a batch within a minute of congestion starts slowly, as in FO-50.
+- **Test.** `a_pause_between_batches_lets_none_loose_on_a_queue`, in which 5,193 were unknown. Expected to fail:
+  `a_pause_of_over_a_minute_lets_no_batch_loose_on_a_queue` (4,233 unknown) and `a_batch_leaves_at_once_on_a_line_that_has_grown_since_it_was_full` (4 s).

@@ -51,20 +51,35 @@ fn a_line_that_grows_after_a_passing_delay_holds_up_no_payment() {
     }
 }
 
+/// An empty line grows by `delay` ms under a light flow, which pays a batch 12 s later.
+fn assert_a_batch_leaves_at_once(mut world: World, delay: u64, count: usize) {
+    stream(&mut world, 200, ms(100), 3 * SECOND);
+    world.link(1).faults = [Fault { delay: ms(delay), ..Fault::default() }; 2];
+    stream(&mut world, 200, ms(100), 12 * SECOND);
+    let first = world.messages.len();
+    (0..count).for_each(|_| _ = world.send(ALICE, BOB, 2000));
+    world.run(6 * SECOND);
+    let worst = worst_delay(&world.messages[first..]);
+    assert!(worst < ms(2 * delay), "{worst:?} on a line of {delay} ms");
+}
+
 /// FO-50.
 #[test]
 fn a_batch_leaves_at_once_on_an_empty_line_that_has_grown() {
     for (delay, count) in [(300, 2000), (400, 4000), (600, 4000)] {
-        let mut world = warmed(&[(ALICE, NEAR, 1), (NEAR, BOB, 1)]);
-        stream(&mut world, 200, ms(100), 3 * SECOND);
-        world.link(1).faults = [Fault { delay: ms(delay), ..Fault::default() }; 2];
-        stream(&mut world, 200, ms(100), 12 * SECOND);
-        let first = world.messages.len();
-        (0..count).for_each(|_| _ = world.send(ALICE, BOB, 2000));
-        world.run(6 * SECOND);
-        let worst = worst_delay(&world.messages[first..]);
-        assert!(worst < ms(2 * delay), "{worst:?} on a line of {delay} ms");
+        assert_a_batch_leaves_at_once(warmed(&[(ALICE, NEAR, 1), (NEAR, BOB, 1)]), delay, count);
     }
+}
+
+/// A known fault (FO-50). For a minute the step is doubted.
+#[test]
+#[should_panic(expected = "on a line of")]
+fn a_batch_leaves_at_once_on_a_line_that_has_grown_since_it_was_full() {
+    let mut world = warmed(&[(ALICE, NEAR, 1), (NEAR, BOB, 1)]);
+    world.link(1).line = Some(Line { mbit: 2, queue: SECOND });
+    stream(&mut world, 2000, ms(2), 3 * SECOND);
+    world.link(1).line = None;
+    assert_a_batch_leaves_at_once(world, 300, 2000);
 }
 
 /// A known fault (FO-39). To try whether such a delay is a queue makes real ones overflow.
@@ -138,18 +153,31 @@ fn a_queue_that_holds_steady_is_not_taken_for_a_longer_line() {
     }
 }
 
-/// FO-54. Each sender pays a batch every 14 s, and meets the others' queue after its pause.
-#[test]
-fn a_pause_between_batches_lets_none_loose_on_a_queue() {
+/// Four senders each pay six batches, and all pause for so many seconds more after each round.
+fn assert_batches_meet_a_queue_safely(pause: u32) {
     let (mut world, senders) = behind(Line { mbit: 2, queue: ms(2500) }, 4);
     for _ in 0..6 {
-        for (&from, pause) in senders.iter().zip([1500, 3000, 4500, 5000]) {
+        for (&from, gap) in senders.iter().zip([1500, 3000, 4500, 5000]) {
             (0..1400).for_each(|_| _ = world.send(from, BOB, 2000));
-            world.run(ms(pause));
+            world.run(ms(gap));
         }
+        world.run(pause * SECOND);
     }
     world.run(6 * SECOND);
     let later = 5 * 4 * 1400;
     let unknown = unknown_from(&world, world.messages.len() - later);
     assert!(unknown < later / 100, "{unknown} of {later} are unknown");
+}
+
+/// FO-54.
+#[test]
+fn a_pause_between_batches_lets_none_loose_on_a_queue() {
+    assert_batches_meet_a_queue_safely(0);
+}
+
+/// A known fault (FO-54). The congestion is forgotten by then.
+#[test]
+#[should_panic(expected = "are unknown")]
+fn a_pause_of_over_a_minute_lets_no_batch_loose_on_a_queue() {
+    assert_batches_meet_a_queue_safely(60);
 }
