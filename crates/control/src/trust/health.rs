@@ -15,16 +15,16 @@ pub const NOTICE: Duration = Duration::from_secs(30 * 86_400);
 pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
     let (now, me, chain) = (cx.now.wall, cx.me, cx.signer.chain());
     let until = cx.trust.trusted_until(chain).max(now).min(chain.validity().until);
+    // No CA issues under a TRC before its start.
+    let mut starts = cx.trust.trcs(me.isd()).iter().map(|trc| trc.payload().validity.from);
+    let awaits_trc = starts.any(|from| now < from && from <= until);
+    let until = if awaits_trc { chain.validity().until } else { until };
     snapshot.status("certificate_until", until.to_string());
     snapshot.gauge("tessa_certificate_seconds_left", &[], (until - now).as_secs_f64());
     let replica = cx.member.topology.replicas.get(usize::from(cx.index));
     let node = format!("{me}/{}", replica.map_or("", |replica| &replica.name));
     let untrusted = cx.trust.verify_chain(chain, now).err();
     snapshot.status("certificate_trusted", untrusted.is_none());
-    // No CA issues under a TRC before its start.
-    let mut starts = cx.trust.trcs(me.isd()).iter().map(|trc| trc.payload().validity.from);
-    let awaits_trc = starts.any(|from| now < from && from <= until);
-    let renew_by = if awaits_trc { chain.validity().until } else { until };
     if cx.trust.is_banned(me) {
         snapshot.alarm(format!("{me} is banned, until a CA of its domain lifts the ban"));
     } else if let Some(error) = untrusted {
@@ -32,7 +32,7 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
             "{node} has no trusted certificate: {error}. If none arrives once its links are up, \
              it must enrol again with `tessa pki request`"
         ));
-    } else if renew_by - now < notice(chain.validity()) {
+    } else if until - now < notice(chain.validity()) {
         snapshot.alarm(format!(
             "the certificate of {node} expires at {until}, and no CA has renewed it"
         ));

@@ -327,3 +327,18 @@ fn slips_that_would_leave_the_network_as_it_was_are_refused() {
         "no TRC",
     );
 }
+
+#[test]
+fn a_replacement_of_keys_that_has_failed_can_be_repeated_without_losing_the_forwarding_key() {
+    let desk = Desk::founded();
+    let key = |name: &str| desk.0.path().join("m/keys").join(name);
+    let in_use = fs::read(key("master0.key")).unwrap();
+    fs::remove_file(key("internal.key"))
+        .and_then(|()| fs::create_dir(key("internal.key")))
+        .unwrap();
+    desk.refuses("keys --replace forwarding,internal --net m", "internal.key");
+    fs::remove_dir(key("internal.key")).and_then(|()| fs::write(key("internal.key"), "")).unwrap();
+    desk.all("keys --replace forwarding,internal --net m");
+    assert_eq!(fs::read(key("master1.key")).unwrap(), in_use);
+    assert_ne!(fs::read(key("master0.key")).unwrap(), in_use);
+}

@@ -53,10 +53,11 @@ pub fn keys(args: KeysArgs) -> Result<()> {
     for _ in folder.member_keys()?.len()..=args.next.into() {
         made.push(folder.add_member_key(&PrivateKey::generate())?);
     }
+    // The forwarding key comes last: to repeat a run that had replaced it would drop the one in use.
     let secrets = [
-        (dir.master0_path(), replaces(Replace::Forwarding)),
-        (dir.master1_path(), false),
         (dir.internal_key_path(), replaces(Replace::Internal)),
+        (dir.master1_path(), false),
+        (dir.master0_path(), replaces(Replace::Forwarding)),
     ];
     for (path, is_replaced) in secrets {
         if is_replaced || !path.try_exists()? {
