@@ -12,6 +12,7 @@ use tessa_wire::IsdAs;
 
 use super::admission::{RETRY_WITHIN, Request};
 use super::conditions::{Conditions, DETOURS_WITHIN};
+use super::deadlines::DEADLINE;
 use super::part::Part;
 use super::sources::{self, Source};
 use super::upstream::Upstreams;
@@ -36,7 +37,7 @@ const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 /// from its start, for sets that do not claim to be whole.
 pub(super) const JUST_READ: Duration = Duration::from_millis(300);
 
-/// This long after its first try, a request is answered with the parts that there are, marked partial.
+/// This long after it came, a request is answered with the parts that there are, marked partial.
 pub(super) const PARTIAL_AFTER: Duration = Duration::from_millis(700);
 
 /// How long a set is held back when one of its links has just lost its fresh report.
@@ -360,8 +361,9 @@ impl Entry {
                 if upstreams.verifying.contains(&(request.name, source)) {
                     return None;
                 }
+                // A source may take `PARTIAL_AFTER` itself, so only past its deadline is it overdue.
                 let asked = request.first_try.zip(part.asked_since).map(|(a, b)| a.max(b));
-                let overdue = overdue || asked.is_some_and(|at| cx.now.mono - at >= PARTIAL_AFTER);
+                let overdue = overdue || asked.is_some_and(|at| cx.now.mono - at >= DEADLINE);
                 let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);
                 if !(part.unreachable || can_do_without && hopeless || part.unconfirmed && overdue)
                 {
