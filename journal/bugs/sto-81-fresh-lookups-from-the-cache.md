@@ -8,3 +8,5 @@
 - **Not chosen.** Slack in the retry's age, which would let a fresh lookup take what was read before it.
 - **Cost.** On a starved machine, fresh questions can be replied to late, as before the wider margin.
 - **Test.** `repro/store/sto81`. A test in the simulator passed without the fix, and was dropped.
+- **The script failed by chance** in 3 runs of 16: the first lookup, which also fetches reports, was answered in part after its whole 0.7 s. That is as documented, so the script
+  now accepts it, for that one lookup. It then held 12 runs of 12, and failed 4 of 4 with the fix taken out. Why that lookup takes so long in some runs was not traced.
