@@ -7,7 +7,8 @@
   but its own: a transit network stands for its routers, which is no help where every path has that network.
 - **Fix.** The protected copy takes the sound path that shares least. The routers of the receiver's network, and of any other that all paths cross, count as parts, by their entries' tags.
 - **Result.** With real processes, protected messages take their spare's time, and the others 0.78 to 0.82 s on those round trips.
-- **Cost.** A protected copy can take a far slower path, and a protected peer's cover has up to one path more. Peers get other favourites among equally fast paths.
+- **Cost.** A protected copy can take a far slower path. A failed link then delays the message more than a faster spare that shares a router would: 493 ms against 157 in one run.
+  A protected peer's cover has up to one path more. Peers get other favourites among equally fast paths.
 - **Left.** Such a router keeps copies apart, but is never blamed. So the best other path may cross it too, and what follows a cover's four packets takes a timeout more:
   580 ms at 10 payments a second and round trips of 210 ms, against 345 ms at 4 a second. To blame it would change the evidence on paths that no seeded trial has, and was not tried.
   Entries do not name the routers of a peering link. On a loaded machine, one run had the copy off its best spare for 2.5 s; that was not traced.

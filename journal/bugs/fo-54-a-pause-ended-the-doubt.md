@@ -1,6 +1,6 @@
-# FO-54: A pause between batches let a backlog loose on a queue again
+# FO-54, FO-55: A pause between batches let a backlog loose on a queue again
 
-- **Found by** an independent model tester of [FO-50](fo-50-a-batch-on-a-line-that-had-grown.md)'s fix, which had brought FO-44 back for such senders.
+- **Found by** two independent model testers of [FO-50](fo-50-a-batch-on-a-line-that-had-grown.md)'s fix, which had brought FO-44 back for such senders.
 - **Showed as** 911 to 5,827 unknown of 28,000. Four hosts each paid 1,400 payments every 14 s over 2 Mbit/s, behind a queue of 2.5 s.
 - **Cause.** A believed step was doubted for only 8 s after congestion, which a pause outlasts.
 - **Fix.** Congestion is remembered as long as a loss, for 64 s. That is a longer memory and no better rule: three rules by evidence failed.
@@ -14,6 +14,9 @@
 | **For 64 s after congestion** | 343 |
 | Always, which is FO-50 | 374 |
 
-- **Open.** Batches that are over a minute apart still reopen the window on such a queue. On a line that has really grown, a batch within a minute of congestion starts slowly, as in FO-50.
+- **Open.** Batches that are over a minute apart still reopen the window on such a queue. On a line that has really grown, a batch within a minute of congestion starts slowly, as in FO-50:
+  3,392 of 4,000 were refused and 231 unknown, where the code before FO-44's fix paid all.
+  A host's first batch is not guarded either. Of four hosts' first 7,200 payments, 3,400 to 4,800 ended unknown. FO-55's script held in seven runs of eight, and the other left 1,674,
+  likely of one first batch. To doubt every new step would bring FO-50 back for a quiet host.
 - **Test.** `a_pause_between_batches_lets_none_loose_on_a_queue`, in which 5,193 were unknown. Expected to fail:
   `a_pause_of_over_a_minute_lets_no_batch_loose_on_a_queue` (4,233 unknown) and `a_batch_leaves_at_once_on_a_line_that_has_grown_since_it_was_full` (4 s).

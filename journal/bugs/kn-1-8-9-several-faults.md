@@ -51,6 +51,34 @@ That is not a proof that no sender could do better. These were **tried and faile
 | Copy every resend that is short of time | Not run; 30 with other rules |
 | After a cut, weigh an answer against the estimate | 17. It mended `Crowd` seed 3000227, but three flows in 20,000 `Routers` runs went back to a dead link |
 
+## Fresh seeds on the final sender
+
+Seeds from 7,000,000 had never been run. At 5b1f4775, `cargo run --release -p tessa-endpoint --example trials -- 7000000 20000 KIND` gives the first two rows. The same seeds break at 3433570d, which the other rows and the traces are from.
+
+| Kind | Seeds | Broke the second | Besides |
+| --- | --- | --- | --- |
+| `Tangle` | 20,000 | 10: one message took 1.25 s, and nine flows used a hostile link 1.1 to 4.4 s after a loss | |
+| `Routers` | 20,000 | 0; the longest delay is 865 ms | 7013179 misses the simulator's bound by 2 ms |
+| `Noise` | 2,000 | 30 | |
+| `Crowd` | 2,000 | 0 | |
+
+**For none of the ten could we show that no sender could have known.** The counts are what the sender had seen, since the first fault, when it broke the second.
+
+| Seed | The path that it took | A sound path | Could it have known? |
+| --- | --- | --- | --- |
+| 7000299 | Had lost 3 of 9 | Had answered 8 of 8 | Yes |
+| 7012168 | 6 of 41 | 39 of 39 | Yes |
+| 7014516 | 3 of 12 | 27 of 27 | Yes |
+| 7001803 | Its link had lost 19 of the host's 22 | 14 of 14 | Yes |
+| 7001682 | 3 of 20 | 1 of 1. Its own estimate gave it no loss, but it had not answered in this search | Yes |
+| 7009813 | Its link had lost 42 of the host's 55 | 2 of 2. Likewise, with an estimate of 3% against 61% | Yes |
+| 7004865 | None of 3, but its link 15 of the host's 44 | 2 of 2 | Perhaps |
+| 7005737 | 4 of 24 | 2 of 2, over a second before | Perhaps |
+| 7004290 | 3 of 4 | Never probed. Its links had lost much on other paths | Only by a probe, for which it had a second |
+| 7013710, the late one | A stray loss moved it to an untried path that was dead. Both resends crossed a link that spoils 22% | Had answered by the second resend, as had the one taken | Not which of the two, but it could have sent on both |
+
+In the first four, the estimate blames a sound path's links for what hostile ones lost, since it weighs each link alone. No fix was tried.
+
 ## A link that delays many flows
 
 Of 6,000 `Crowd` runs from 4,000,000, 18 broke, 12 of them with a late message. Now none does.

@@ -29,7 +29,7 @@ fn broken(trouble: Trouble, seeds: std::ops::Range<u64>) -> Vec<String> {
     })
 }
 
-/// Several lossy links on long paths are outside the bound, and break about one run in 320.
+/// Several lossy links on long paths are outside the bound, and break about one run in 2,000.
 #[test]
 fn up_to_three_hostile_links_among_busy_routers_keep_the_promises() {
     let trials: Vec<_> = (0..24).map(|seed| trial_of(Trouble::Tangle, seed).unwrap()).collect();
@@ -67,7 +67,7 @@ fn no_flow_returns_to_one_of_several_hostile_links() {
     }
 }
 
-/// A known fault, of one seed in 80.
+/// A known fault, of one seed in 70.
 #[test]
 #[should_panic(expected = "among lossy links")]
 fn a_hostile_link_is_left_in_time_while_all_links_lose_a_little() {
