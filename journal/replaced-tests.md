@@ -96,6 +96,17 @@ An independent model reader, who wrote none of them, read these.
 | `no_path.rs` became `stuck_beacons.rs` | Was weaker twice: the outward route's first 5 s went unwatched, and a link came up 5 s after its core's pause instead of at once. **Restored** beside the new forms, and both pass |
 | `peering.rs`, 1 s became 5 s | **Weaker,** by STO-55's 4 s of busy. The strict form is back as `the_last_segment_is_served_within_a_second…`, and is expected to fail |
 
+### Since 3433570d
+
+| Change | Read by | Verdict |
+| --- | --- | --- |
+| The script of STO-81 excused a first lookup that took 0.7 s | An independent model tester | Was **weaker**: it inferred the partial mark from the time. The old judgement is back. It fails about one run in five and is listed as expected to, so CI no longer guards that fix |
+| The script of GW-48 removes the payer's record before the second run | A developer other than its author | It shows what is left of the bug, and is still expected to fail. Its earlier form holds, as does its control. The examples' test now asserts that a corrected payment is refused and not sent, in both languages |
+| `a_message_that_has_waited_does_not_leave…` asks for the outcome after 14 ms, not 1 s | The same, and an independent model tester | Stricter. It still waits a second before it asks that nothing has arrived |
+| `a_host_that_stalls_through_new_keys…` uses `next_event_at` | The same two | As strict: the assertion stands, and an early `None` cannot pass it |
+| The tests of TR-46 | Their author only | The one that passed is an expected failure again, since its fix [is undone](bugs/tr-47-ca-went-back-to-retired-keys.md). Its cases with a grace period and with a chain that has run out are gone. TR-47 and TR-48 have new ones |
+| The script of STO-58 | Its author only | Stricter: it also judges processor time |
+
 ### What the documents promise less than in 0.2
 
 | Page | Then | Now |

@@ -1,4 +1,4 @@
-# STO-81: Short pauses had fresh lookups answered from the cache
+# STO-81: Short pauses had fresh lookups answered from the cache (partly fixed)
 
 - **Found by** an independent model tester, in the fix of [STO-65 and STO-67](sto-65-67-busy-too-soon.md).
 - **Showed as** `tessa paths --fresh` lacking a saved path, often at once, while every source was sound. It took replicas that paused for 80 ms once a second.
@@ -8,5 +8,5 @@
 - **Not chosen.** Slack in the retry's age, which would let a fresh lookup take what was read before it.
 - **Cost.** On a starved machine, fresh questions can be replied to late, as before the wider margin.
 - **Test.** `repro/store/sto81`. A test in the simulator passed without the fix, and was dropped.
-- **The script failed by chance** in 3 runs of 16: the first lookup, which also fetches reports, was answered in part after its whole 0.7 s. That is as documented, so the script
-  now accepts it, for that one lookup. It then held 12 runs of 12, and failed 4 of 4 with the fix taken out. Why that lookup takes so long in some runs was not traced.
+- **Left.** The script fails in 3 runs of 16, on its first lookup, and is listed as expected to. After idling that takes 0.62 s even with no pause: two round trips, by reading one for reports and one for segments.
+  One pause of 80 ms then takes it past 0.7 s, and the replica answers in part from its cache. `tessa paths` does not show that mark. Without the fix, 4 to 16 of the 32 lookups fail, most at once.

@@ -36,9 +36,6 @@ for member in others:
         time.sleep(0.3)
     say(f"{member.name}: {[(len(it.paths), round(it.seconds, 2), it.error) for it in found[-4:]]}")
 old = [it for it in found if len(it.paths) == 1]
-# The first must also fetch reports from afar. If that takes the whole 0.7 s, an answer in part is due.
-if old and old[0] is found[0] and found[0].seconds >= 0.7:
-    say(f"the first was answered in part after {old.pop(0).seconds:.2f} s")
 at_once = sum(it.seconds < 0.25 for it in found)
 (fault if old else held)(
     f"{len(old)} of {len(found)} fresh lookups lack a saved segment; {at_once} took under a round trip"
