@@ -5,16 +5,23 @@ import json
 import re
 from contextlib import closing, suppress
 from typing import Any
+from uuid import uuid4
 
 # As `ip:port`, or as sockets take it.
 Address = str | tuple[str, int]
+
+
+def new_key() -> dict[str, str]:
+    """The header that makes a POST to a gateway a payment of its own."""
+    return {"Idempotency-Key": uuid4().hex}
 
 
 def fetch(address: Address, path: str, body: str | None = None, timeout: float = 2) -> tuple[int, str]:
     """The status and text of a GET, or with a body of a POST."""
     host = address if isinstance(address, str) else "%s:%d" % address
     with closing(http.client.HTTPConnection(host, timeout=timeout)) as connection:
-        connection.request("GET" if body is None else "POST", "/" + path.removeprefix("/"), body)
+        method, headers = ("GET", {}) if body is None else ("POST", new_key())
+        connection.request(method, "/" + path.removeprefix("/"), body, headers)
         response = connection.getresponse()
         return response.status, response.read().decode().strip()
 

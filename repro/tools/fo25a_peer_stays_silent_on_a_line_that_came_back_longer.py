@@ -10,7 +10,7 @@ import json
 import time
 from collections import Counter
 
-from harness import ALICE, CONTROL, SOUTH, Network, Program, avoiding, background, fault, held, unsure, write
+from harness import ALICE, CONTROL, SOUTH, Network, Program, avoiding, background, fault, held, new_key, unsure, write
 
 RATE, WATCH_S, EXCUSED_S = 10, 30, 20
 network = Network()
@@ -21,7 +21,7 @@ replies = []
 
 def pay():
     began, connection = time.monotonic(), http.client.HTTPConnection("127.0.0.1", 8001)
-    connection.request("POST", f"/v1/messages?to={receiver.address}", b"pay 100")
+    connection.request("POST", f"/v1/messages?to={receiver.address}", b"pay 100", new_key())
     reply = json.load(connection.getresponse())
     replies.append((began, reply["outcome"], reply["reason"]))
 

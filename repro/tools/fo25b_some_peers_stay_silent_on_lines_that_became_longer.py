@@ -10,7 +10,7 @@ import json
 import time
 from collections import Counter
 
-from harness import ALICE, CONTROL, Network, Program, background, fault, held, unsure
+from harness import ALICE, CONTROL, Network, Program, background, fault, held, new_key, unsure
 
 RECEIVERS, WATCH_S, EXCUSED_S = 16, 35, 25
 network = Network()
@@ -21,7 +21,7 @@ replies = []
 
 def pay(to):
     began, connection = time.monotonic(), http.client.HTTPConnection("127.0.0.1", 8001)
-    connection.request("POST", f"/v1/messages?to={to}", b"pay 100")
+    connection.request("POST", f"/v1/messages?to={to}", b"pay 100", new_key())
     replies.append((began, to, json.load(connection.getresponse())["outcome"]))
 
 

@@ -13,7 +13,7 @@ import re
 import time
 from collections import Counter
 
-from harness import ALICE, BOB, CONTROL, Network, Program, background, fault, held, run, unsure, wait_for
+from harness import ALICE, BOB, CONTROL, Network, Program, background, fault, held, new_key, run, unsure, wait_for
 
 PORTS, EXCUSED_S, WATCH_S = range(31000, 31010 if CONTROL else 31030), 10, 20
 network = Network()
@@ -26,7 +26,7 @@ def receiver(port):
 
 def pay(port):
     began, connection = time.monotonic(), http.client.HTTPConnection("127.0.0.1", 8001)
-    connection.request("POST", f"/v1/messages?to={BOB},{network.ip(BOB)}:{port}/0", b"pay 100")
+    connection.request("POST", f"/v1/messages?to={BOB},{network.ip(BOB)}:{port}/0", b"pay 100", new_key())
     replies.append((began, port, json.load(connection.getresponse())["outcome"], time.monotonic()))
 
 

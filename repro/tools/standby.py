@@ -3,7 +3,7 @@
 import http.client
 import time
 
-from harness import ALICE, CONTROL, WORK, Network, Program, background, fault, held, unsure, wait_for
+from harness import ALICE, CONTROL, WORK, Network, Program, background, fault, held, new_key, unsure, wait_for
 
 FLOATING = "10.9.0.7"
 
@@ -20,7 +20,7 @@ def pay_across_a_takeover(machines, device, move_address):
 
     def pay(body):
         connection = http.client.HTTPConnection("127.0.0.1", 8001)
-        connection.request("POST", f"/v1/messages?to={active.address}&timeout=10", body)
+        connection.request("POST", f"/v1/messages?to={active.address}&timeout=10", body, new_key())
         statuses.append(connection.getresponse().status)
 
     def copies(name):
