@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tessa_clock::Now;
-use tessa_endpoint::{Engine, MAX_LABEL, MAX_MESSAGE, Path, Request};
+use tessa_endpoint::{Engine, MAX_LABEL, MAX_MESSAGE, Path, Reply, Request};
 use tessa_fuzz::*;
 use tessa_trust::TrustStore;
 

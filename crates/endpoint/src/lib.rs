@@ -45,8 +45,9 @@ pub use host::{
     SendError, SendOptions, Terms, Unsettled,
 };
 pub use message::{
-    Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE, Networks, NotSent,
-    Outcome, Refusal, Settled, SharedPath, Submission, Token, Unknown, Witness,
+    Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE, MAX_REPLY, Networks,
+    NotSent, Outcome, Refusal, Reply, ReplyTooLong, Settled, SharedPath, Submission, Token,
+    Unknown, Witness,
 };
 pub use packet::{Kind, Prefix};
 pub use spread::spread;

@@ -19,6 +19,8 @@ use crate::{Address, EndpointId};
 pub const MAX_MESSAGE: usize = 16 << 20;
 /// The longest label: 1 KiB.
 pub const MAX_LABEL: usize = 1 << 10;
+/// The longest reply to a call: 512 bytes, which fit one packet beside its receipt.
+pub const MAX_REPLY: usize = 512;
 /// No message is handed over later than this after its sender's deadline.
 pub const MAX_LATENESS: Duration = Duration::from_secs(2);
 /// How far past its deadline a message may be handed over, so that a receipt that was held up does
@@ -40,6 +42,8 @@ pub struct EndpointOptions {
     pub policy: Policy,
     /// The members that may send to it, with 0 as a wildcard. Empty admits every member.
     pub allow: Vec<IsdAs>,
+    /// Whether its application answers calls. If not, it never gets one.
+    pub answers_calls: bool,
 }
 
 /// A message to send.
@@ -62,10 +66,13 @@ pub struct Submission {
     pub reserve: Duration,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
     pub protected: bool,
+    /// Whether it is a call: only an endpoint that answers calls gets it, and its acknowledgement
+    /// carries a [`Reply`].
+    pub is_call: bool,
 }
 
 impl Submission {
-    /// One with no label, a tag of 0, the default timeout and no protection.
+    /// A plain message with no label, a tag of 0, the default timeout and no protection.
     pub fn new(from: EndpointId, to: Address, body: impl Into<Bytes>) -> Submission {
         let (body, label, timeout) = (body.into(), Bytes::new(), crate::DEFAULT_TIMEOUT);
         Submission {
@@ -77,7 +84,38 @@ impl Submission {
             timeout,
             reserve: Duration::ZERO,
             protected: false,
+            is_call: false,
         }
+    }
+}
+
+/// What the acknowledgement of a call carries. Cheap to clone.
+///
+/// It returns on the path that the call came by, so the caller's policy binds it, and the
+/// answerer's does not.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reply(Bytes);
+
+/// A reply is longer than [`MAX_REPLY`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the reply has {0} bytes, and the limit is {MAX_REPLY}")]
+pub struct ReplyTooLong(pub usize);
+
+impl Reply {
+    /// A copy of at most [`MAX_REPLY`] bytes.
+    pub fn new(bytes: &[u8]) -> Result<Reply, ReplyTooLong> {
+        match bytes.len() {
+            ..=MAX_REPLY => Ok(Reply(Bytes::copy_from_slice(bytes))),
+            len => Err(ReplyTooLong(len)),
+        }
+    }
+}
+
+impl Deref for Reply {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
     }
 }
 
@@ -126,6 +164,8 @@ pub struct Delivery {
     pub limit: Mono,
     /// The networks of the paths that it came by, both ends included, as its sender states them.
     pub networks: Networks,
+    /// Whether its sender waits for a [`Reply`].
+    pub is_call: bool,
     /// What to acknowledge once the application has the message.
     pub token: Token,
 }
@@ -163,6 +203,8 @@ pub struct Settled {
     pub to: Address,
     /// What became of the message.
     pub outcome: Outcome,
+    /// The reply to a call that was acknowledged. Otherwise it is empty.
+    pub reply: Reply,
     /// When its timeout ran out, or would have.
     pub deadline: Mono,
     /// Whether any part was sent more than once.
@@ -217,6 +259,9 @@ pub enum NotSent {
     /// The peer declined the handshake or the message.
     #[error("the peer declined: {0}")]
     Declined(Refusal),
+    /// It is a call, and the peer has stated that it answers none.
+    #[error("the peer answers no calls")]
+    NoCalls,
     /// The peer's key does not check out.
     #[error("the peer is not who the address names: {0}")]
     Unverified(String),
@@ -226,6 +271,13 @@ pub enum NotSent {
     /// More is waiting than the network or the peer takes. Slow down and try again.
     #[error("too much is waiting to be sent")]
     Busy,
+}
+
+impl NotSent {
+    /// Whether the receiving application saw it, and declined. Otherwise none has had it.
+    pub fn was_seen(&self) -> bool {
+        *self == NotSent::Declined(Refusal::ByApplication)
+    }
 }
 
 /// Why a peer declines. Only its application's refusal is authenticated: the others explain a
@@ -281,7 +333,8 @@ pub enum Unknown {
     /// The session ended first.
     #[error("the session ended first, as when the receiver restarts")]
     SessionEnded,
-    /// The receiving application took it, and let it go without an answer.
+    /// The receiving application took it, and let it go without an answer. Or its reply to a call
+    /// was lost, and its host has had no room to keep it.
     #[error("the receiving application took it and gave no answer")]
     Dropped,
 }

@@ -5,8 +5,13 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 
+use crate::Reply;
+
 /// The protocol's version, in the upper half of each packet's first byte.
 pub(crate) const VERSION: u8 = 2;
+
+/// Every SCION network carries packets of this size.
+pub(crate) const SAFE_MTU: u16 = 1232;
 
 /// What a packet is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +114,8 @@ pub(crate) enum Frame<'a> {
 /// Part of a message. An empty one asks what has become of the message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Chunk<'a> {
+    /// Whether the message is a call. Releases that answer none cannot read such a chunk.
+    pub is_call: bool,
     /// The message's number within the session.
     pub message: u32,
     /// The sender has finished with all messages below this number.
@@ -147,13 +154,22 @@ impl<'a> Frame<'a> {
         match head.get_u8() {
             0 if head.get_u8() == 1 => Some(Frame::Farewell),
             0 => Some(Frame::Probe { padding: rest.len() }),
-            1 => {
+            kind @ (1 | 2) => {
                 let [message, floor, total, offset, expires_ms] = [(); 5].map(|()| head.get_u32());
                 let label = head.get_u16();
                 let (networks, bytes) = rest.split_at_checked(usize::from(head.get_u8()) * 8)?;
                 let networks = networks.as_chunks().0;
-                let chunk =
-                    Chunk { message, floor, total, label, offset, expires_ms, networks, bytes };
+                let chunk = Chunk {
+                    is_call: kind == 2,
+                    message,
+                    floor,
+                    total,
+                    label,
+                    offset,
+                    expires_ms,
+                    networks,
+                    bytes,
+                };
                 chunk.is_sound().then_some(Frame::Chunk(chunk))
             }
             _ => None,
@@ -168,7 +184,7 @@ impl<'a> Frame<'a> {
                 out.put_bytes(0, Self::OVERHEAD - 2);
             }
             Frame::Chunk(it) => {
-                let mut head = [1; Self::OVERHEAD];
+                let mut head = [1 + u8::from(it.is_call); Self::OVERHEAD];
                 let mut fields = &mut head[1..];
                 for field in [it.message, it.floor, it.total, it.offset, it.expires_ms] {
                     fields.put_u32(field);
@@ -222,6 +238,7 @@ pub(crate) struct Note {
 impl Note {
     /// The most in one packet, which then fits the smallest MTU behind the longest path.
     pub const PER_PACKET: usize = 40;
+    pub const LEN: usize = 7;
 
     /// The note on a run of messages, or on as many of them as one can name.
     pub fn on((verdict, run): (Verdict, Range<u32>)) -> Note {
@@ -238,8 +255,33 @@ impl Note {
     }
 }
 
+/// The reply to one call, as a receipt carries it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Answer {
+    pub call: u32,
+    pub reply: Reply,
+}
+
+impl Answer {
+    /// The bytes that it takes.
+    pub fn size(&self) -> usize {
+        6 + self.reply.len()
+    }
+
+    fn parse(bytes: &mut &[u8]) -> Option<Answer> {
+        let (call, len) = (bytes.try_get_u32().ok()?, bytes.try_get_u16().ok()?);
+        Some(Answer { call, reply: Reply::new(bytes.split_off(..usize::from(len))?).ok()? })
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        out.put_u32(self.call);
+        out.put_u16(self.reply.len() as u16);
+        out.put_slice(&self.reply);
+    }
+}
+
 /// The contents of a receipt packet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Receipt<'a> {
     /// The receiver would rather have new messages in a new session.
     pub renew: bool,
@@ -249,31 +291,43 @@ pub(crate) struct Receipt<'a> {
     pub held: Duration,
     /// The application has every message from the sender's floor up to this one.
     pub below: u32,
-    pub notes: &'a [[u8; 7]],
+    /// Only a sender that has made calls gets any.
+    pub answers: Vec<Answer>,
+    pub notes: &'a [[u8; Note::LEN]],
 }
 
 impl<'a> Receipt<'a> {
     const HEAD: usize = 13;
+    /// The bytes of one with answers, besides those and its notes.
+    pub const OVERHEAD: usize = Self::HEAD + 1;
 
     pub fn parse(plain: &'a [u8]) -> Option<Receipt<'a>> {
-        let (mut head, notes) = plain.split_at_checked(Self::HEAD)?;
+        let (mut head, mut rest) = plain.split_at_checked(Self::HEAD)?;
+        let flags = head.get_u8();
+        let count = if flags & 2 == 2 { rest.try_get_u8().ok()? } else { 0 };
         Some(Receipt {
-            renew: head.get_u8() & 1 == 1,
+            renew: flags & 1 == 1,
             clock_ms: head.get_u32(),
             held: Duration::from_micros(head.get_u32().into()),
             below: head.get_u32(),
-            notes: notes.as_chunks().0,
+            answers: (0..count).map(|_| Answer::parse(&mut rest)).collect::<Option<_>>()?,
+            notes: rest.as_chunks().0,
         })
     }
 
     /// Writes it. More notes may follow.
     pub fn write(&self, out: &mut Vec<u8>) {
-        let mut head = [self.renew.into(); Self::HEAD];
+        let has_answers = !self.answers.is_empty();
+        let mut head = [u8::from(self.renew) | u8::from(has_answers) << 1; Self::HEAD];
         let mut fields = &mut head[1..];
         fields.put_u32(self.clock_ms);
         fields.put_u32(self.held.as_micros().try_into().unwrap_or(u32::MAX));
         fields.put_u32(self.below);
         out.extend_from_slice(&head);
+        if has_answers {
+            out.put_u8(self.answers.len().try_into().expect("no more fit a packet"));
+            self.answers.iter().for_each(|answer| answer.write(out));
+        }
         out.extend_from_slice(self.notes.as_flattened());
     }
 
@@ -296,7 +350,7 @@ mod tests {
     proptest! {
         #[test]
         fn any_bytes_are_refused_or_written_back_the_same(
-            first in prop_oneof![0..2u8, 0x10..0x30u8],
+            first in prop_oneof![0..4u8, 0x10..0x30u8],
             rest in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 0..64),
         ) {
             let bytes = [&[first][..], &rest].concat();
@@ -315,17 +369,24 @@ mod tests {
         }
 
         #[test]
-        fn receipts_round_trip(renew: bool, words: [u32; 4], count: u16) {
+        fn receipts_round_trip(
+            renew: bool,
+            words: [u32; 4],
+            count: u16,
+            answers in prop::collection::vec(any::<(u32, Vec<u8>)>(), 0..4),
+        ) {
+            let answer = |(call, bytes): (_, Vec<u8>)| Answer { call, reply: Reply::new(&bytes).unwrap() };
+            let answers = answers.into_iter().map(answer).collect();
             let [clock_ms, held_us, below, first] = words;
             let held = Duration::from_micros(held_us.into());
-            let receipt = Receipt { renew, clock_ms, held, below, notes: &[] };
+            let receipt = Receipt { renew, clock_ms, held, below, answers, notes: &[] };
             let notes = Verdict::ALL.map(|verdict| Note { verdict, first, count });
             let mut bytes = Vec::new();
             receipt.write(&mut bytes);
             notes.iter().for_each(|note| note.write(&mut bytes));
             let read = Receipt::parse(&bytes).unwrap();
-            prop_assert_eq!(Receipt { notes: &[], ..read }, receipt);
             prop_assert_eq!(read.notes().collect::<Vec<_>>(), notes);
+            prop_assert_eq!(Receipt { notes: &[], ..read }, receipt);
         }
     }
 }

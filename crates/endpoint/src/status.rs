@@ -16,6 +16,8 @@ pub struct Status {
     pub sessions_out: usize,
     /// Bytes of received messages that are unfinished, or wait for their application's answer.
     pub inbox_bytes: usize,
+    /// What the replies count for that it keeps, in case their callers ask again.
+    pub reply_bytes: usize,
     /// The networks that it sends to. One appears once for each policy in use.
     pub routes: Vec<RouteStatus>,
     /// The links that its messages keep off.

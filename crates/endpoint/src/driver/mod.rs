@@ -25,8 +25,8 @@ use crate::directory::{self, Client, RouteId};
 use crate::engine::Recalled;
 use crate::message::SWEEP_GAP;
 use crate::{
-    Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Request, RouteKey, Stats,
-    Status, Submission, Token, Witness,
+    Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Reply, Request, RouteKey,
+    Stats, Status, Submission, Token, Witness,
 };
 
 /// How long `connect` tries.
@@ -240,6 +240,11 @@ impl Driver {
     /// See [`Engine::acknowledge`].
     pub fn acknowledge(&mut self, token: Token) {
         self.engine.acknowledge(token);
+    }
+
+    /// See [`Engine::reply`].
+    pub fn reply(&mut self, token: Token, reply: Reply) {
+        self.engine.reply(token, reply);
     }
 
     /// See [`Engine::decline`].

@@ -38,17 +38,18 @@ const HELLOS_BEFORE_DOUBT: u8 = 2;
 pub(super) struct Content {
     bytes: Bytes,
     label: u16,
+    pub is_call: bool,
 }
 
 impl Content {
-    pub fn new(label: &[u8], body: Bytes) -> Result<Content, NotSent> {
+    pub fn new(label: &[u8], body: Bytes, is_call: bool) -> Result<Content, NotSent> {
         if body.len() > MAX_MESSAGE {
             return Err(NotSent::TooLarge(body.len()));
         } else if label.len() > MAX_LABEL {
             return Err(NotSent::LabelTooLarge(label.len()));
         }
         let bytes = if label.is_empty() { body } else { [label, &body].concat().into() };
-        Ok(Content { bytes, label: label.len() as u16 })
+        Ok(Content { bytes, label: label.len() as u16, is_call })
     }
 }
 
@@ -121,6 +122,7 @@ impl Greeting {
             keys: welcome.keys,
             incarnation: welcome.incarnation,
             machine: welcome.machine,
+            answers_calls: welcome.answers_calls,
             authority: welcome.authority,
             opened: now.mono,
             unbroken_for: welcome.memory.unbroken_for,
@@ -142,6 +144,7 @@ pub(super) struct Channel {
     pub incarnation: u64,
     /// Differs between machines, if the peer tells it.
     pub machine: Option<u32>,
+    answers_calls: bool,
     authority: Arc<Authority>,
     pub opened: Mono,
     /// For how long the peer had forgotten nothing, when its session clock showed 0.
@@ -174,6 +177,11 @@ impl Channel {
         tessa_underlay::prefetch(&*self.authority);
     }
 
+    /// Whether its peer takes such a message. A call is for an endpoint that has said it answers them.
+    pub fn takes(&self, content: &Content) -> bool {
+        self.answers_calls || !content.is_call
+    }
+
     /// The bytes of a message that fit a packet of `size` on `path`.
     pub fn room(out: &Outbox, way: Way<'_>, path: &Path, size: u16) -> usize {
         padding(out, way, size).saturating_sub(networks_len(path))
@@ -190,6 +198,7 @@ impl Channel {
         number: u32,
         Part { message, floor, content, range, deadline }: Part<'_>,
     ) -> u16 {
+        assert!(self.takes(content), "a call leaves only for a peer that answers calls");
         let mut networks = SmallVec::<[_; 16]>::new();
         if !self.told.knows(way, number) {
             let hops = path.hops().iter().take(Chunk::MAX_NETWORKS);
@@ -201,6 +210,7 @@ impl Channel {
             false => (range.end, self.clock.least_at(deadline + GRACE)),
         };
         let chunk = Chunk {
+            is_call: content.is_call,
             message,
             floor,
             total: content.len() as u32,

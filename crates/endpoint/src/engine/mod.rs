@@ -30,7 +30,8 @@ use crate::directory::NoPaths;
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
 use crate::session::{Authorities, HostKey, Identity};
 use crate::{
-    Address, EndpointId, EndpointOptions, Event, Refusal, Stats, Status, Submission, Token, Witness,
+    Address, EndpointId, EndpointOptions, Event, Refusal, Reply, Stats, Status, Submission, Token,
+    Witness,
 };
 
 /// The most that a session's unsettled small messages count for, and its large ones. Past it, senders
@@ -148,8 +149,8 @@ impl Engine {
             return Err(NumberTaken(number));
         }
         let address = Address { isd_as: self.isd_as, host: self.host, endpoint: number };
-        let identity = Identity::new(Arc::clone(&self.key), self.machine);
-        let EndpointOptions { policy, allow, .. } = options;
+        let EndpointOptions { policy, allow, answers_calls, .. } = options;
+        let identity = Identity::new(Arc::clone(&self.key), self.machine, answers_calls);
         let opened = now.mono;
         endpoints.insert(number, Endpoint { identity, policy, allow, opened, is_receiving: true });
         Ok(address)
@@ -250,9 +251,15 @@ impl Engine {
 
     /// Tells a message's sender that the application has it.
     ///
-    /// Each delivery needs this, or one of the next three. Only the first answer counts.
+    /// Each delivery needs this, or one of the next four. Only the first answer counts.
     pub fn acknowledge(&mut self, token: Token) {
-        self.answer(token, Verdict::Acknowledged);
+        self.reply(token, Reply::default());
+    }
+
+    /// Acknowledges a call with a reply. The sender of a plain message gets only the acknowledgement.
+    pub fn reply(&mut self, token: Token, reply: Reply) {
+        let cx = &mut context(&mut self.sender, &mut self.authorities);
+        self.receiver.acknowledge(token, reply, cx);
     }
 
     /// Refuses a message on which nothing has acted. Its sender learns "not sent".
@@ -406,6 +413,7 @@ impl Engine {
             stats: self.stats(),
             sessions_in: self.receiver.session_count(),
             inbox_bytes: self.receiver.inbox_bytes(),
+            reply_bytes: self.receiver.reply_bytes(),
             ..self.sender.status(now.mono)
         }
     }

@@ -1,10 +1,10 @@
 //! The async interface: a [`Host`] and its [`Endpoint`]s.
 
 mod arrivals;
+mod endings;
 mod mailbox;
 mod outcome;
 mod received;
-mod replies;
 mod worker;
 
 use std::path::Path;
@@ -22,8 +22,8 @@ pub use self::outcome::{Acknowledged, Report, SendError, Unsettled};
 pub use self::received::{Message, Pending, Permit};
 use self::worker::{Command, Worker};
 use crate::{
-    Address, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError, Outcome, Stats,
-    Status, Submission, Unknown, Witness,
+    Address, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError, Outcome, Reply,
+    SharedPath, Stats, Status, Submission, Unknown, Witness,
 };
 
 /// How long [`Endpoint::send`] keeps trying.
@@ -199,19 +199,41 @@ impl Endpoint {
     /// Like [`send_with`](Self::send_with), but no pause can move its deadline, and every outcome
     /// comes with its paths.
     pub async fn send_by(&self, to: Address, body: impl Into<Bytes>, terms: Terms) -> Report {
-        let Terms { deadline, leave_by, protected, label, witness } = terms;
         let plain = Submission::new(self.address.endpoint, to, body);
+        let acknowledged = |paths: &[_], resent, _| Acknowledged { paths: paths.to_vec(), resent };
+        self.submit(plain, terms, acknowledged).await
+    }
+
+    /// Like [`send_by`](Self::send_by), but the acknowledgement carries the application's reply.
+    ///
+    /// Only an endpoint that [answers calls](EndpointOptions::answers_calls) gets it. For any other
+    /// it ends as [`NotSent::NoCalls`].
+    pub async fn call(&self, to: Address, body: impl Into<Bytes>, terms: Terms) -> Report<Reply> {
+        let call = Submission { is_call: true, ..Submission::new(self.address.endpoint, to, body) };
+        self.submit(call, terms, |_, _, reply| reply).await
+    }
+
+    /// If it is `acknowledged`, that gets its paths, whether it was resent, and its reply.
+    async fn submit<T>(
+        &self,
+        plain: Submission,
+        terms: Terms,
+        acknowledged: impl FnOnce(&[SharedPath], bool, Reply) -> T,
+    ) -> Report<T> {
+        let Terms { deadline, leave_by, protected, label, witness } = terms;
         let submission = Submission { label, reserve: deadline - leave_by, protected, ..plain };
         let (mut paths, mut resent, mut pause) = (Vec::new(), false, BUSY_PAUSE.0);
         // A message that has waited for room needs time for a failover, or it would end in doubt.
         let last_try = leave_by.min(deadline - (deadline.left() / 4).min(Duration::from_secs(1)));
-        let outcome = loop {
+        let (outcome, reply) = loop {
             if self.is_closed.load(Ordering::Relaxed) {
-                break Outcome::NotSent(NotSent::Closed);
+                break (Outcome::NotSent(NotSent::Closed), Reply::default());
             }
-            let (reply, answer) = replies::channel();
-            self.worker.tell(Command::Send(submission.clone(), deadline, witness.clone(), reply));
-            let Ok(settled) = answer.await else { break Outcome::Unknown(Unknown::SessionEnded) };
+            let (waiter, answer) = endings::channel();
+            self.worker.tell(Command::Send(submission.clone(), deadline, witness.clone(), waiter));
+            let Ok(settled) = answer.await else {
+                break (Outcome::Unknown(Unknown::SessionEnded), Reply::default());
+            };
             resent |= settled.resent || !paths.is_empty() && !settled.paths.is_empty();
             for path in settled.paths {
                 if !paths.contains(&path) {
@@ -219,12 +241,12 @@ impl Endpoint {
                 }
             }
             if settled.outcome != Outcome::NotSent(NotSent::Busy) || last_try.left() <= pause {
-                break settled.outcome;
+                break (settled.outcome, settled.reply);
             }
             tokio::time::sleep(pause).await;
             pause = (pause * 2).min(BUSY_PAUSE.1);
         };
-        Report::new(outcome, paths, resent, deadline)
+        Report::new(outcome, paths, deadline, |paths| acknowledged(paths, resent, reply))
     }
 
     /// Finds paths and opens a session ahead of need, unless one is open. It tries for `timeout`.

@@ -46,25 +46,25 @@ impl Unsettled {
     }
 }
 
-/// How a send ended, and where it went.
+/// How a send or a call ended, and where it went.
 #[derive(Clone, Debug)]
-pub struct Report {
+pub struct Report<T = Acknowledged> {
     /// Its outcome.
-    pub result: Result<Acknowledged, SendError>,
+    pub result: Result<T, SendError>,
     /// Every path that a part of it was sent on. One that is "not sent" may have crossed networks, and
     /// come back.
     pub paths: Vec<SharedPath>,
 }
 
-impl Report {
+impl<T> Report<T> {
     pub(super) fn new(
         outcome: Outcome,
         paths: Vec<SharedPath>,
-        resent: bool,
         deadline: Deadline,
-    ) -> Report {
+        acknowledged: impl FnOnce(&[SharedPath]) -> T,
+    ) -> Report<T> {
         let result = match outcome {
-            Outcome::Acknowledged => Ok(Acknowledged { paths: paths.clone(), resent }),
+            Outcome::Acknowledged => Ok(acknowledged(&paths)),
             Outcome::NotSent(why) => Err(SendError::NotSent(why)),
             Outcome::Unknown(why) => {
                 let safe_from = (deadline + MAX_LATENESS).wall_at_least();

@@ -8,7 +8,7 @@ use tessa_clock::Deadline;
 
 use super::worker::{Command, Worker};
 use crate::engine::Recalled;
-use crate::{Address, Delivery, Driver, Networks, Token};
+use crate::{Address, Delivery, Driver, Networks, Reply, Token};
 
 /// A received message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ pub struct Pending {
     /// The message.
     pub message: Message,
     permit: Permit,
+    is_call: bool,
     answer: Answer,
 }
 
@@ -59,6 +60,8 @@ impl Permit {
 /// Tells the host when it is dropped.
 struct Answer {
     token: Token,
+    /// Its acknowledgement, or else what to do.
+    reply: Option<Reply>,
     with: fn(&mut Driver, Token),
     taken: Deadline,
     worker: Arc<Worker>,
@@ -69,7 +72,7 @@ impl Pending {
     pub(super) fn new(delivery: Delivery, worker: &Arc<Worker>) -> Option<Pending> {
         let [hand_over_by, answer_by] =
             [delivery.limit, delivery.answer_by()].map(|at| worker.clock.deadline(at));
-        let Delivery { from, body, label, networks, token, .. } = delivery;
+        let Delivery { from, body, label, networks, is_call, token, .. } = delivery;
         let message = Message { from, body, label, limit: hand_over_by.instant(), networks };
         let permit = Permit { hand_over_by, answer_by, token, recalled: worker.recalled.clone() };
         if !permit.still_holds() {
@@ -77,8 +80,8 @@ impl Pending {
             return None;
         }
         let (taken, worker) = (Deadline::now(), Arc::clone(worker));
-        let answer = Answer { token, with: Driver::discard, taken, worker };
-        Some(Pending { message, permit, answer })
+        let answer = Answer { token, reply: None, with: Driver::discard, taken, worker };
+        Some(Pending { message, permit, is_call, answer })
     }
 
     /// Whether it may still be handed on. Ask after every wait, just before acting on it, and decline
@@ -92,9 +95,19 @@ impl Pending {
         &self.permit
     }
 
-    /// Tells the sender that the application has the message.
-    pub fn acknowledge(mut self) -> Message {
-        self.answer.with = Driver::acknowledge;
+    /// Whether its sender waits for a [`reply`](Self::reply).
+    pub fn is_call(&self) -> bool {
+        self.is_call
+    }
+
+    /// Tells the sender that the application has the message. A call gets an empty reply.
+    pub fn acknowledge(self) -> Message {
+        self.reply(Reply::default())
+    }
+
+    /// Acknowledges a call with a reply. The sender of a plain message gets only the acknowledgement.
+    pub fn reply(mut self, reply: Reply) -> Message {
+        self.answer.reply = Some(reply);
         self.message
     }
 
@@ -108,6 +121,9 @@ impl Pending {
 impl Drop for Answer {
     fn drop(&mut self) {
         self.worker.answer_time.observe(Deadline::now() - self.taken);
-        self.worker.tell(Command::Answer(self.token, self.with));
+        self.worker.tell(match self.reply.take() {
+            Some(reply) => Command::Acknowledge(self.token, reply),
+            None => Command::Answer(self.token, self.with),
+        });
     }
 }

@@ -16,13 +16,13 @@ use tessa_path::Policy;
 use tokio::sync::{oneshot, watch};
 
 use super::arrivals::{AnswerTime, Inbox};
+use super::endings::{Endings, Waiter};
 use super::mailbox::Mailbox;
-use super::replies::{Replies, Reply};
 use crate::engine::Recalled;
 use crate::message::SWEEP_GAP;
 use crate::{
-    Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Status, Submission,
-    Token, Witness,
+    Address, Driver, EndpointId, EndpointOptions, Event, NotSent, NumberTaken, Reply, Status,
+    Submission, Token, Witness,
 };
 
 /// How long receipts wait for the application, so that its acknowledgements can share their packet.
@@ -42,8 +42,9 @@ pub(super) enum Command {
     SetPolicy(EndpointId, watch::Receiver<()>, Policy, std::sync::mpsc::Sender<()>),
     Connect(EndpointId, Address, Duration, Connecting),
     /// With its deadline, which the wait in this queue must not move.
-    Send(Submission, Deadline, Option<Arc<dyn Witness>>, Reply),
+    Send(Submission, Deadline, Option<Arc<dyn Witness>>, Waiter),
     Answer(Token, fn(&mut Driver, Token)),
+    Acknowledge(Token, Reply),
     Status(oneshot::Sender<Status>),
     Stop,
 }
@@ -70,7 +71,7 @@ impl Worker {
             answer_time: Arc::clone(&answer_time),
             sweep_at: Mono::NEVER,
             sends: SlotMap::new(),
-            replies: Replies::default(),
+            endings: Endings::default(),
             connecting: BTreeMap::new(),
             closing: BTreeSet::new(),
         };
@@ -110,8 +111,8 @@ struct State {
     answer_time: Arc<AnswerTime>,
     /// When some delivery may have waited too long.
     sweep_at: Mono,
-    sends: SlotMap<DefaultKey, (EndpointId, Reply)>,
-    replies: Replies,
+    sends: SlotMap<DefaultKey, (EndpointId, Waiter)>,
+    endings: Endings,
     /// The calls that wait, in the order of their deadlines. Each gets one event.
     connecting: BTreeMap<(EndpointId, Address), VecDeque<(Mono, Connecting)>>,
     closing: BTreeSet<EndpointId>,
@@ -154,7 +155,7 @@ impl State {
         while let Some(event) = self.driver.next_event_at(now) {
             self.publish(event);
         }
-        self.replies.flush();
+        self.endings.flush();
         for number in self.filled.drain(..) {
             let Some(inbox) = self.inboxes.get_mut(&number) else { continue };
             let unsent = inbox.flush(now, &mut self.sweep_at);
@@ -200,8 +201,9 @@ impl State {
             },
             Event::Settled(settled) => {
                 self.driver.set_witness(settled.tag, None);
-                if let Some((_, reply)) = self.sends.remove(KeyData::from_ffi(settled.tag).into()) {
-                    self.replies.push(reply, settled);
+                if let Some((_, waiter)) = self.sends.remove(KeyData::from_ffi(settled.tag).into())
+                {
+                    self.endings.push(waiter, settled);
                 }
             }
             Event::Connected { from, to, result } => {
@@ -252,13 +254,14 @@ impl State {
                 calls.insert(calls.partition_point(|it| it.0 <= until), (until, reply));
                 self.driver.connect_within(from, to, timeout);
             }
-            Command::Send(submission, deadline, witness, reply) => {
-                let tag = self.sends.insert((submission.from, reply)).data().as_ffi();
+            Command::Send(submission, deadline, witness, waiter) => {
+                let tag = self.sends.insert((submission.from, waiter)).data().as_ffi();
                 self.driver.set_witness(tag, witness);
                 let timeout = self.driver.clock().mono_at(deadline) - now.mono;
                 self.driver.submit_at(Submission { tag, timeout, ..submission }, now);
             }
             Command::Answer(token, with) => with(&mut self.driver, token),
+            Command::Acknowledge(token, reply) => self.driver.reply(token, reply),
             Command::Status(reply) => drop(reply.send(self.driver.status())),
             Command::Stop => return ControlFlow::Break(()),
         }

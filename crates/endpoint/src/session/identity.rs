@@ -53,13 +53,14 @@ pub(crate) struct Identity {
     pub(super) incarnation: u64,
     /// Whether the incarnation's upper half names the host's machine.
     pub(super) is_placed: bool,
+    pub answers_calls: bool,
 }
 
 impl Identity {
-    pub fn new(host: Arc<HostKey>, machine: Option<u32>) -> Identity {
+    pub fn new(host: Arc<HostKey>, machine: Option<u32>, answers_calls: bool) -> Identity {
         let [upper, lower] = [random(), random()].map(u32::from_be_bytes);
         let incarnation = u64::from(machine.unwrap_or(upper)) << 32 | u64::from(lower);
-        Identity { host, incarnation, is_placed: machine.is_some() }
+        Identity { host, incarnation, is_placed: machine.is_some(), answers_calls }
     }
 
     pub(super) fn private_key(&self) -> &[u8] {

@@ -78,6 +78,7 @@ pub(crate) struct Welcome {
     pub incarnation: u64,
     /// Differs between machines, if the peer tells it.
     pub machine: Option<u32>,
+    pub answers_calls: bool,
     pub memory: Memory,
 }
 
@@ -124,7 +125,7 @@ impl Opening {
         let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
         let incarnation = head.get_u64();
         let machine = (flags & 2 == 2).then_some((incarnation >> 32) as u32);
-        Ok(Welcome { keys, authority, incarnation, machine, memory })
+        Ok(Welcome { keys, authority, incarnation, machine, answers_calls: flags & 4 == 4, memory })
     }
 }
 
@@ -162,7 +163,9 @@ impl<'a> Hello<'a> {
         let len = state.read_message(message, &mut credential)?;
         let authority =
             authorities.admit(peer_of(&state, peer)?, &credential[..len], trust, now)?;
-        let flags = u8::from(memory.knows_replaced) | u8::from(own.is_placed) << 1;
+        let flags = u8::from(memory.knows_replaced)
+            | u8::from(own.is_placed) << 1
+            | u8::from(own.answers_calls) << 2;
         let (mut payload, mut welcome) = (vec![flags], Vec::new());
         payload.put_u32(millis(memory.unbroken_for));
         payload.put_u64(own.incarnation);

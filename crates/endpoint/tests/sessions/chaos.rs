@@ -26,6 +26,8 @@ struct Chaos {
     endpoints: u16,
     /// How Bob's application stops taking messages.
     stall: Application,
+    /// Whether every message with an even tag is a call. Most of Bob's lives then answer calls.
+    has_calls: bool,
 }
 
 impl Chaos {
@@ -35,6 +37,7 @@ impl Chaos {
         body[..8].copy_from_slice(&(self.net.sent + 1).to_be_bytes());
         let (protected, plain) = (self.random.u8(..8) == 0, Submission::new(0, address(BOB), body));
         let mut submission = Submission { timeout, protected, ..plain };
+        submission.is_call = self.has_calls && (self.net.sent + 1).is_multiple_of(2);
         if self.endpoints > 1 {
             [submission.from, submission.to.endpoint] =
                 [(); 2].map(|()| self.random.u16(..self.endpoints));
@@ -62,6 +65,7 @@ impl Chaos {
                 })
             }
             3 | 4 => {
+                self.net.answers_calls = self.has_calls && self.random.u8(..4) > 0;
                 self.net.start(BOB);
                 self.open_others(BOB);
                 self.unanswered.clear();
@@ -90,10 +94,13 @@ impl Chaos {
                 self.travelling.entry(now + ONE_WAY + ms(held)).or_default().push(packet.clone());
             }
         }
+        let answers_calls = net.answers_calls;
         let bob = net.host(BOB);
         for (at, delivery) in bob.received.drain(..) {
             let tag = u64::from_be_bytes(*delivery.body.first_chunk().unwrap());
             let (deadline, fate) = self.messages.get_mut(&tag).unwrap();
+            assert_eq!(delivery.is_call, self.has_calls && tag.is_multiple_of(2));
+            assert!(answers_calls || !delivery.is_call, "message {tag} is a call");
             fate.taken += 1;
             assert!(fate.taken == 1 && at <= *deadline + MAX_LATENESS, "message {tag}: {fate:?}");
             self.unanswered.push((tag, delivery));
@@ -108,17 +115,33 @@ impl Chaos {
                 2 => (Engine::discard, 0, 0),
                 _ => (Engine::acknowledge, 0, 1),
             };
-            answer(&mut bob.engine, delivery.token);
+            if delivery.is_call && acknowledged == 1 {
+                bob.engine.reply(delivery.token, reply_for(tag));
+            } else {
+                answer(&mut bob.engine, delivery.token);
+            }
             (fate.taken, fate.acknowledged) =
                 (fate.taken + taken, fate.acknowledged + acknowledged);
         }
     }
 }
 
-fn play(seed: u64, endpoints: u16, stall: Application) {
-    let (net, random) = (Net::new(&[ALICE, BOB]), Rng::with_seed(seed));
+fn play(seed: u64, endpoints: u16, stall: Application, has_calls: bool) {
+    let (mut net, random) = (Net::new(&[ALICE]), Rng::with_seed(seed));
+    net.answers_calls = has_calls;
+    net.start(BOB);
     let (trouble, travelling, messages, unanswered) = Default::default();
-    let mut it = Chaos { net, random, trouble, travelling, messages, unanswered, endpoints, stall };
+    let mut it = Chaos {
+        net,
+        random,
+        trouble,
+        travelling,
+        messages,
+        unanswered,
+        endpoints,
+        stall,
+        has_calls,
+    };
     [ALICE, BOB].into_iter().for_each(|member| it.open_others(member));
     let gap = [3, 30, 300][it.random.usize(..3)];
     for _ in 0..10_000 {
@@ -135,7 +158,10 @@ fn play(seed: u64, endpoints: u16, stall: Application) {
     (0..9000).for_each(|_| it.step());
     for (&tag, &(deadline, fate)) in &it.messages {
         let is_true = match it.net.outcome(tag) {
-            Outcome::Acknowledged => fate.acknowledged == 1,
+            Outcome::Acknowledged => {
+                let reply = (has_calls && tag.is_multiple_of(2)).then(|| reply_for(tag));
+                fate.acknowledged == 1 && it.net.settled[&tag].1.reply == reply.unwrap_or_default()
+            }
             Outcome::NotSent(_) => fate.taken == 0,
             Outcome::Unknown(_) => true,
         };
@@ -144,7 +170,7 @@ fn play(seed: u64, endpoints: u16, stall: Application) {
     }
     // The pair is left fit for use, and nothing stays in the inbox.
     let (now, net) = (it.net.now, &mut it.net);
-    let options = tessa_endpoint::EndpointOptions { number: Some(0), ..Default::default() };
+    let options = EndpointOptions { number: Some(0), ..Default::default() };
     _ = net.host(BOB).engine.add_endpoint(options, now);
     net.host(BOB).application = Application::Acknowledges;
     net.run(ms(50));
@@ -157,12 +183,12 @@ fn play(seed: u64, endpoints: u16, stall: Application) {
 }
 
 /// `TESSA_SEEDS=FIRST..END` plays others.
-fn play_seeds(endpoints: u16) {
+fn play_seeds(endpoints: u16, has_calls: bool) {
     let seeds = std::env::var("TESSA_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         for stall in STALLS {
-            let played = std::panic::catch_unwind(|| play(seed, endpoints, stall));
+            let played = std::panic::catch_unwind(|| play(seed, endpoints, stall, has_calls));
             assert!(played.is_ok(), "seed {seed}, {stall:?}");
         }
     }
@@ -170,11 +196,16 @@ fn play_seeds(endpoints: u16) {
 
 #[test]
 fn every_outcome_is_true() {
-    play_seeds(1);
+    play_seeds(1, false);
+}
+
+#[test]
+fn every_outcome_and_reply_is_true_among_calls() {
+    play_seeds(1, true);
 }
 
 /// One session's welcome speaks for others, and many sessions are quiet.
 #[test]
 fn every_outcome_is_true_among_many_sessions() {
-    play_seeds(4);
+    play_seeds(4, false);
 }

@@ -2,6 +2,7 @@
 //! its authority, and no member crowded out. Engines exchange packets directly, in virtual time.
 
 mod authority;
+mod calls;
 mod chaos;
 mod crowded;
 mod lateness;
@@ -15,8 +16,8 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::{
-    Address, Delivery, Engine, Event, IsdAs, NotSent, Outcome, Path, Request, Settled, Submission,
-    Unknown,
+    Address, Delivery, EndpointOptions, Engine, Event, IsdAs, NotSent, Outcome, Path, Reply,
+    Request, Settled, Submission, Unknown,
 };
 use tessa_path::PathHop;
 use tessa_trust::{Domain, Signer, TrustStore};
@@ -46,6 +47,8 @@ struct Net {
     travelling: VecDeque<(Mono, Vec<u8>)>,
     settled: BTreeMap<u64, (Mono, Settled)>,
     sent: u64,
+    /// Whether the hosts that start from now on answer calls.
+    answers_calls: bool,
 }
 
 struct Host {
@@ -79,7 +82,16 @@ impl Net {
             (Domain::with_members(&[ALICE], &others, START.wall), TrustStore::new());
         domain.add_to(&mut trust, START.wall).unwrap();
         let (hosts, travelling, settled) = Default::default();
-        let mut net = Net { now: START, domain, trust, hosts, travelling, settled, sent: 0 };
+        let mut net = Net {
+            now: START,
+            domain,
+            trust,
+            hosts,
+            travelling,
+            settled,
+            sent: 0,
+            answers_calls: false,
+        };
         running.iter().for_each(|&member| net.start(member));
         net
     }
@@ -105,10 +117,14 @@ impl Net {
         let (member, mut engine) = (signer.isd_as(), Engine::new(HOST, signer, 1));
         machine.into_iter().for_each(|it| engine.set_machine(it));
         engine.set_routers([(1, HOST)]);
-        engine.add_endpoint(Default::default(), self.now).unwrap();
+        engine.add_endpoint(self.options(), self.now).unwrap();
         let (skew, application) = (Duration::ZERO, Application::Acknowledges);
         self.hosts
             .insert(member, Host { engine, skew, application, received: Vec::new(), held: None });
+    }
+
+    fn options(&self) -> EndpointOptions {
+        EndpointOptions { answers_calls: self.answers_calls, ..Default::default() }
     }
 
     fn host(&mut self, member: IsdAs) -> &mut Host {
@@ -196,6 +212,13 @@ impl Net {
             });
         }
     }
+}
+
+/// Any 513 calls in a row get every length.
+fn reply_for(tag: u64) -> Reply {
+    let mut bytes = vec![0; tag as usize % (tessa_endpoint::MAX_REPLY + 1)];
+    fastrand::Rng::with_seed(tag).fill(&mut bytes);
+    Reply::new(&bytes).unwrap()
 }
 
 fn address(member: IsdAs) -> Address {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tessa_endpoint::{
     Address, Deadline, Endpoint, EndpointOptions, Host, HostError, HostOptions, NotSent, Refusal,
-    SendError, SendOptions, Terms, Unknown,
+    Reply, SendError, SendOptions, Terms, Unknown,
 };
 use tokio::time::{sleep, timeout};
 
@@ -164,4 +164,25 @@ async fn each_connect_tries_for_its_own_timeout() {
         };
         assert_eq!(result, Ok(()));
     }
+}
+
+#[tokio::test]
+async fn a_call_gets_its_reply_and_never_reaches_an_endpoint_that_answers_none() {
+    let lab = Lab::up(PAIR);
+    let (alice, plain) = pair(&lab).await;
+    let options = EndpointOptions { answers_calls: true, ..Default::default() };
+    let bob = Host::open(lab.net("1-2")).unwrap().endpoint(options).await.unwrap();
+    let call = |to| alice.call(to, "ask", Terms::by(Deadline::after(20 * SECOND)));
+    let answer = async {
+        let pending = bob.recv_pending().await.unwrap();
+        assert!(pending.is_call());
+        pending.reply(Reply::new(b"booked").unwrap())
+    };
+    let (report, message) = tokio::join!(call(bob.address()), answer);
+    assert_eq!((&report.result.unwrap()[..], &message.body[..]), (&b"booked"[..], &b"ask"[..]));
+
+    let report = call(plain.address()).await;
+    assert_eq!((report.result, report.paths), (Err(SendError::NotSent(NotSent::NoCalls)), vec![]));
+    let (sent, message) = tokio::join!(alice.send(plain.address(), "pay"), plain.recv());
+    assert!(sent.is_ok() && message.unwrap().body == "pay");
 }

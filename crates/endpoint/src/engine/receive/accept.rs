@@ -207,7 +207,7 @@ impl Receiver {
         if let Some(session) = self.sessions.get_mut(&id) {
             session.is_closed = true;
             if !session.is_over {
-                session.note_goodbye();
+                session.note_goodbye(self.kept.of(id));
                 session.answer(id, cx.out, cx.now.mono);
             }
         }
@@ -215,6 +215,7 @@ impl Receiver {
 
     fn forget(&mut self, id: u64, cx: &mut Context) {
         self.drop_assemblies(id, u32::MAX);
+        self.kept.release(id, u32::MAX);
         if let Some(session) = self.sessions.remove(&id).filter(|it| it.welcome.is_none()) {
             let count = self.proven.get_mut(&session.from.isd_as).expect("it was counted");
             *count -= 1;

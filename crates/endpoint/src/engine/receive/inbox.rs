@@ -64,6 +64,11 @@ impl Inbox {
         }
     }
 
+    /// Whether a message is acknowledged, unless its sender has finished with it.
+    pub fn may_be_acknowledged(&self, message: u32) -> bool {
+        message < self.floor || self.acknowledged.contains(message)
+    }
+
     /// Must precede a message's delivery, or its return.
     pub fn see(&mut self, message: u32) {
         assert_eq!(self.state(message), State::Awaited, "a message gets through once");

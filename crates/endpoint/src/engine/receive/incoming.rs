@@ -11,14 +11,14 @@ use tessa_wire::{IsdAs, PathType, RawPath};
 use super::Arrival;
 use super::inbox::Inbox;
 use crate::engine::outbox::{Outbox, Way};
-use crate::packet::{Chunk, Kind, Note, Prefix, Receipt, Verdict};
-use crate::session::{Authority, Keys, millis};
-use crate::{Address, EndpointId, Networks};
+use crate::packet::{Answer, Chunk, Kind, Note, Prefix, Receipt, SAFE_MTU, Verdict};
+use crate::session::{Authority, Keys, TAG_LEN, millis};
+use crate::{Address, EndpointId, Networks, Reply};
 
 /// The paths whose networks a session remembers. A sender leaves them out on one path only, and its
 /// packets there are seldom overtaken by more than a cover's worth of others.
 const KNOWN_PATHS: usize = 8;
-/// The most verdicts in a goodbye. A sender that misses one asks.
+/// The most verdicts in a goodbye, and the most replies. A sender that misses one asks.
 const GOODBYE_NOTES: usize = 4 * Note::PER_PACKET;
 
 /// A path's bytes. Those of three segments and nine hop fields need no pointer.
@@ -33,6 +33,8 @@ pub(super) struct Incoming {
     /// The answer to its hello, until the sender has proved its key.
     pub welcome: Option<Box<[u8]>>,
     pub inbox: Inbox,
+    /// It has taken a call, so replies may be kept for it.
+    pub has_calls: bool,
     /// It takes no more messages, and only answers for those that it has taken.
     pub is_closed: bool,
     /// Its sender has said farewell, or its endpoint has gone, so it is owed no more goodbyes.
@@ -53,6 +55,7 @@ pub(super) struct Incoming {
     pub networks: Networks,
     earlier: Vec<(Box<[u8]>, Networks)>,
     notes: SmallVec<[Note; 2]>,
+    answers: Vec<Answer>,
     receipts_sent: u32,
 }
 
@@ -72,6 +75,7 @@ impl Incoming {
             authority,
             welcome: Some(welcome.into()),
             inbox: Inbox::default(),
+            has_calls: false,
             is_closed: false,
             is_over: false,
             linger,
@@ -84,6 +88,7 @@ impl Incoming {
             networks: Networks::new(),
             earlier: Vec::new(),
             notes: SmallVec::new(),
+            answers: Vec::new(),
             receipts_sent: 0,
         }
     }
@@ -124,7 +129,11 @@ impl Incoming {
     }
 
     pub fn owes_receipt(&self) -> bool {
-        !self.notes.is_empty()
+        !self.notes.is_empty() || !self.answers.is_empty()
+    }
+
+    pub fn note_reply(&mut self, call: u32, reply: Reply) {
+        self.answers.push(Answer { call, reply });
     }
 
     pub fn note(&mut self, verdict: Verdict, number: u32) {
@@ -138,8 +147,9 @@ impl Incoming {
     }
 
     /// Notes all that it knows, so that its sender needs no further answer from this host.
-    pub fn note_goodbye(&mut self) {
+    pub fn note_goodbye(&mut self, replies: impl DoubleEndedIterator<Item = (u32, Reply)>) {
         assert!(self.is_closed, "only a closed session returns what it has not seen");
+        replies.rev().take(GOODBYE_NOTES).for_each(|(call, reply)| self.note_reply(call, reply));
         self.notes.extend(self.inbox.verdicts().map(Note::on).take(GOODBYE_NOTES));
         self.notes.push(Note { verdict: Verdict::Closed, first: self.inbox.next(), count: 0 });
     }
@@ -155,9 +165,9 @@ impl Incoming {
         back.expect("it was reversed when it came")
     }
 
-    /// Sends the notes that have gathered.
+    /// Sends the replies and notes that have gathered.
     pub fn answer(&mut self, id: u64, out: &mut Outbox, now: Mono) {
-        if self.notes.is_empty() {
+        if !self.owes_receipt() {
             return;
         }
         if std::mem::take(&mut self.is_asked) {
@@ -165,7 +175,23 @@ impl Incoming {
             self.notes.extend(self.inbox.ended().map(Note::on).take(room));
         }
         let way = Way { dst: self.from.socket(), path: &self.way_back(), next_hop: self.via };
-        for notes in self.notes.chunks(Note::PER_PACKET) {
+        let (mut notes, mut answers) =
+            (&self.notes[..], std::mem::take(&mut self.answers).into_iter().peekable());
+        while !notes.is_empty() || answers.peek().is_some() {
+            let (mut taken, mut most_notes) = (Vec::new(), Note::PER_PACKET);
+            if answers.peek().is_some() {
+                let mut size = out.overhead(way) + Prefix::LEN + Receipt::OVERHEAD + TAG_LEN;
+                let fits = |size| size <= usize::from(SAFE_MTU);
+                while let Some(it) =
+                    answers.next_if(|it| taken.is_empty() || fits(size + it.size()))
+                {
+                    size += it.size();
+                    taken.push(it);
+                }
+                most_notes = most_notes.min(usize::from(SAFE_MTU).saturating_sub(size) / Note::LEN);
+            }
+            let (these, later) = notes.split_at(most_notes.min(notes.len()));
+            notes = later;
             // Numbers are nonces: a session that has used them all falls silent.
             let Some(number) = self.receipts_sent.checked_add(1) else { break };
             self.receipts_sent = number;
@@ -174,12 +200,13 @@ impl Incoming {
                 clock_ms: millis(now - self.born),
                 held: now - self.heard,
                 below: self.inbox.floor(),
+                answers: taken,
                 notes: &[],
             };
             let prefix = Prefix { kind: Kind::Receipt, session: id, number };
             out.send(way, prefix, Some(&self.keys.sealing), |out| {
                 receipt.write(out);
-                notes.iter().for_each(|note| note.write(out));
+                these.iter().for_each(|note| note.write(out));
             });
         }
         self.notes.clear();

@@ -5,6 +5,7 @@ mod accept;
 mod assembly;
 mod inbox;
 mod incoming;
+mod kept;
 mod recalled;
 mod room;
 mod shares;
@@ -23,6 +24,7 @@ use tessa_wire::{IsdAs, Packet, ScionAddr};
 use self::assembly::{Assemblies, Assembly, Name};
 use self::inbox::State;
 use self::incoming::Incoming;
+use self::kept::Kept;
 pub(crate) use self::recalled::Recalled;
 use self::room::{Claim, Rooms};
 use self::shares::Shares;
@@ -31,7 +33,7 @@ use super::outbox::Outbox;
 use crate::message::SWEEP_GAP;
 use crate::packet::{Chunk, Frame, Prefix, Verdict};
 use crate::session::Authorities;
-use crate::{Delivery, EndpointId, Event, Refusal, Token};
+use crate::{Delivery, EndpointId, Event, Refusal, Reply, Token};
 
 /// The two bits of the traffic class with which a router marks congestion (RFC 3168).
 const CONGESTION_MARK: u8 = 0b11;
@@ -54,6 +56,7 @@ pub(super) struct Receiver {
     searched: (IsdAs, Mono),
     /// Deliveries that wait for their application's answer.
     handed: SlotMap<Token, Handed>,
+    kept: Kept,
     /// When it last looked for those that the application has not taken.
     looked_at: Mono,
     /// Those whose senders have lost trust since, for an application that queues deliveries.
@@ -74,6 +77,7 @@ struct Handed {
     name: Name,
     claim: Claim,
     kept_until: Mono,
+    is_call: bool,
 }
 
 /// A received packet of the message protocol.
@@ -107,6 +111,7 @@ impl Receiver {
             assemblies: Assemblies::new(),
             searched: Default::default(),
             handed: SlotMap::default(),
+            kept: Kept::default(),
             looked_at: Mono(0),
             recalled: Recalled::default(),
             to_answer: Vec::new(),
@@ -126,6 +131,10 @@ impl Receiver {
 
     pub fn inbox_bytes(&self) -> usize {
         self.rooms.total()
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.kept.bytes()
     }
 
     pub fn session_count(&self) -> usize {
@@ -172,6 +181,7 @@ impl Receiver {
         let arrived = if is_marked { Verdict::Marked } else { Verdict::Arrived };
         if frame == Frame::Farewell {
             session.is_over = true;
+            self.kept.release(id, u32::MAX);
             return Some(());
         }
         let Frame::Chunk(chunk) = frame else {
@@ -190,6 +200,9 @@ impl Receiver {
     fn take(&mut self, id: u64, chunk: &Chunk<'_>, cx: &mut Context) -> Option<bool> {
         let (name, now) = ((id, chunk.message), cx.now.mono);
         let mut session = self.sessions.get_mut(&id)?;
+        if session.has_calls {
+            self.kept.release(id, chunk.floor);
+        }
         // A floor that has passed messages that were acknowledged has passed no unfinished one.
         if chunk.floor > session.inbox.floor() {
             session.inbox.raise_floor(chunk.floor);
@@ -203,7 +216,9 @@ impl Receiver {
             if chunk.bytes.is_empty() {
                 session.is_asked = true;
             }
-            if let State::Ended(verdict) = state {
+            if chunk.is_call && session.inbox.may_be_acknowledged(chunk.message) {
+                self.repeat_reply(name);
+            } else if let State::Ended(verdict) = state {
                 self.note(id, verdict, chunk.message);
             }
             return Some(true);
@@ -219,7 +234,11 @@ impl Receiver {
             self.give_back(name, cx);
             return Some(true);
         }
-        let (to, from) = (session.to, session.from);
+        let (to, from, is_call) = (session.to, session.from, chunk.is_call);
+        if is_call && !cx.endpoints.get(&to)?.identity.answers_calls {
+            return None;
+        }
+        session.has_calls |= is_call;
         let claim = Claim { endpoint: to, member: from.isd_as, len: chunk.total };
         let is_begun = self.assemblies.contains_key(&name);
         if !is_begun && !self.claim(claim) && !self.make_room(claim, cx) {
@@ -245,8 +264,8 @@ impl Receiver {
         assert_eq!(body.len(), claim.len as usize, "a message is whole, and holds what it claimed");
         session.inbox.see(chunk.message);
         let label = if chunk.label > 0 { body.split_to(chunk.label.into()) } else { Bytes::new() };
-        let token = self.handed.insert(Handed { name, claim, kept_until: now });
-        let delivery = Delivery { to, from, body, label, limit, networks, token };
+        let token = self.handed.insert(Handed { name, claim, kept_until: now, is_call });
+        let delivery = Delivery { to, from, body, label, limit, networks, is_call, token };
         self.handed[token].kept_until = delivery.kept_until(now);
         self.awaited = (self.awaited.0 + 1, self.awaited.1.min(now + self.hold));
         cx.out.stats.delivered += 1;
@@ -310,6 +329,26 @@ impl Receiver {
         late.into_iter().for_each(|token| self.settle(token, Verdict::Returned, cx));
     }
 
+    /// Takes the application's acknowledgement. That of a call goes back with its `reply`, which is kept.
+    pub fn acknowledge(&mut self, token: Token, reply: Reply, cx: &mut Context) {
+        if let Some(&Handed { name, claim, is_call: true, .. }) = self.handed.get(token)
+            && self.sessions.get(&name.0).is_some_and(|it| name.1 >= it.inbox.floor())
+        {
+            self.kept.insert(name, claim.member, reply);
+            self.repeat_reply(name);
+        }
+        self.settle(token, Verdict::Acknowledged, cx);
+    }
+
+    /// Sends the reply to a call that has been acknowledged, or says that there is none to be had.
+    fn repeat_reply(&mut self, name @ (id, call): Name) {
+        match (self.kept.get(name).cloned(), self.owing(id)) {
+            (Some(reply), Some(session)) => session.note_reply(call, reply),
+            (None, Some(session)) => session.note(Verdict::Dropped, call),
+            (_, None) => {}
+        }
+    }
+
     /// Takes the application's answer to a delivery. Only the first one counts.
     pub fn settle(&mut self, token: Token, verdict: Verdict, cx: &mut Context) {
         if let Some(Handed { name, claim, .. }) = self.handed.remove(token) {
@@ -328,11 +367,18 @@ impl Receiver {
     }
 
     fn note(&mut self, id: u64, verdict: Verdict, number: u32) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
+        if let Some(session) = self.owing(id) {
+            session.note(verdict, number);
+        }
+    }
+
+    /// A session, listed for the next receipts.
+    fn owing(&mut self, id: u64) -> Option<&mut Incoming> {
+        let session = self.sessions.get_mut(&id)?;
         if !session.owes_receipt() {
             self.to_answer.push(id);
         }
-        session.note(verdict, number);
+        Some(session)
     }
 
     /// Sends the receipts that have gathered.

@@ -1,6 +1,6 @@
 //! What a sender knows of a message, and so what it may tell its application.
 
-use crate::{NotSent, Outcome, Refusal, Unknown};
+use crate::{NotSent, Outcome, Refusal, Reply, Unknown};
 
 /// How far a message has got under its present number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +18,7 @@ pub(super) enum Fate {
 #[derive(Clone, Debug)]
 pub(super) enum End {
     /// The answers of the receiving application.
-    Acknowledged,
+    Acknowledged(Reply),
     Declined,
     Dropped,
     /// The sender's own decision, with its reason for a message that cannot have arrived, and for one
@@ -27,14 +27,15 @@ pub(super) enum End {
 }
 
 impl Fate {
-    /// The outcome of every message that has joined a session.
-    pub fn outcome(self, end: End) -> Outcome {
-        match end {
-            End::Acknowledged => Outcome::Acknowledged,
+    /// The outcome of every message that has joined a session, and its reply.
+    pub fn outcome(self, end: End) -> (Outcome, Reply) {
+        let outcome = match end {
+            End::Acknowledged(reply) => return (Outcome::Acknowledged, reply),
             End::Declined => Outcome::NotSent(NotSent::Declined(Refusal::ByApplication)),
             End::Dropped => Outcome::Unknown(Unknown::Dropped),
             End::GivenUp(_, why) if self == Fate::InDoubt => Outcome::Unknown(why),
             End::GivenUp(why, _) => Outcome::NotSent(why),
-        }
+        };
+        (outcome, Reply::default())
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct Message {
     pub arrived: Ranges,
     /// Once all of it has arrived: when to ask for the acknowledgement.
     pub ask_at: Mono,
+    /// It is a call that has been acknowledged, and whose reply is missing.
+    pub lacks_reply: bool,
     /// The peer had no room for it, so it waits until then.
     pub hold_until: Mono,
     pub resent: bool,
@@ -66,6 +68,7 @@ impl Message {
             first_sent: Mono::NEVER,
             arrived: Ranges::default(),
             ask_at: Mono::NEVER,
+            lacks_reply: false,
             hold_until: Mono(0),
             resent: false,
             paths: SmallVec::new(),

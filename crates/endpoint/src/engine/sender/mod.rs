@@ -214,12 +214,12 @@ impl Sender {
     }
 
     fn start_message(&mut self, submission: Submission, deadline: Mono) {
-        let Submission { from, to, body, label, tag, reserve, protected, .. } = submission;
+        let Submission { from, to, body, label, tag, reserve, protected, is_call, .. } = submission;
         let admit = |content: Content| match deadline > self.cx.now.mono {
             true => Ok((self.admit(from, to, Some(content.len()))?, content)),
             false => Err(NotSent::Late),
         };
-        match Content::new(&label, body).and_then(admit) {
+        match Content::new(&label, body, is_call).and_then(admit) {
             Ok((key, content)) => {
                 let mut message =
                     Message::new(content, tag, [self.cx.now.mono, deadline], protected);
@@ -227,8 +227,9 @@ impl Sender {
                 self.add(key, message);
             }
             Err(why) => {
-                let (outcome, paths) = (Outcome::NotSent(why), Default::default());
-                let settled = Settled { tag, from, to, outcome, deadline, resent: false, paths };
+                let (outcome, (reply, paths)) = (Outcome::NotSent(why), Default::default());
+                let settled =
+                    Settled { tag, from, to, outcome, reply, deadline, resent: false, paths };
                 self.cx.out.events.push_back(Event::Settled(settled));
             }
         }

@@ -11,7 +11,8 @@ use super::ladder::RETRY;
 use super::peer::Peer;
 use super::session::{GRAIN, Stage};
 use super::{Context, MessageKey, Sender, SessionKey};
-use crate::packet::{Note, Prefix, Verdict};
+use crate::Reply;
+use crate::packet::{Answer, Note, Prefix, Verdict};
 
 impl Sender {
     /// Takes a receipt packet. `None` means that it is not genuine.
@@ -39,15 +40,26 @@ impl Sender {
                     completed |= peer.on_packets(key, note, receipt.held, cx);
                     continue;
                 }
-                Verdict::Acknowledged => End::Acknowledged,
+                Verdict::Acknowledged => {
+                    for message in cx.named_by(key, note) {
+                        peer.held -= cx.on_acknowledged(message);
+                    }
+                    continue;
+                }
                 Verdict::Declined => End::Declined,
                 Verdict::Dropped => End::Dropped,
                 Verdict::Returned | Verdict::Closed => continue,
             };
             for message in cx.named_by(key, note) {
-                if cx.messages[message].is_in_doubt() {
-                    peer.held -= cx.settle(message, end.clone());
-                }
+                peer.held -= cx.conclude(message, end.clone());
+            }
+        }
+        for Answer { call, reply } in receipt.answers {
+            if let Some((_, message)) =
+                cx.sessions[key].messages.first_in(call..call.saturating_add(1))
+                && cx.messages[message].content.is_call
+            {
+                peer.held -= cx.conclude(message, End::Acknowledged(reply));
             }
         }
         if receipt.renew {
@@ -55,11 +67,12 @@ impl Sender {
         }
         let returned = self.take_back(returned);
         let (cx, peer) = (&mut self.cx, &mut self.peers[peer_key]);
-        while let Some((number, message)) = cx.sessions[key].messages.first()
-            && number < receipt.below
+        let mut next = 0;
+        while let Some((number, message)) = cx.sessions[key].messages.first_in(next..receipt.below)
             && cx.messages[message].is_in_doubt()
         {
-            peer.held -= cx.settle(message, End::Acknowledged);
+            peer.held -= cx.on_acknowledged(message);
+            next = number + 1;
         }
         if completed && !cx.sessions[key].messages.is_empty() {
             cx.wake_by(key, now + RETRY);
@@ -80,6 +93,27 @@ impl Sender {
 }
 
 impl Context {
+    /// Takes the application's answer, if the message has left whole. Returns the charge that ends.
+    #[must_use]
+    fn conclude(&mut self, key: MessageKey, end: End) -> usize {
+        if self.messages[key].is_in_doubt() { self.settle(key, end) } else { 0 }
+    }
+
+    /// The same for a bare acknowledgement. That ends no call, but shows that its reply has been lost,
+    /// unless it is just behind.
+    #[must_use]
+    fn on_acknowledged(&mut self, key: MessageKey) -> usize {
+        let message = &mut self.messages[key];
+        if !message.content.is_call {
+            return self.conclude(key, End::Acknowledged(Reply::default()));
+        } else if message.is_in_doubt() && !std::mem::replace(&mut message.lacks_reply, true) {
+            let (session, at) = (message.session, self.now.mono + GRAIN);
+            message.ask_at = at;
+            self.wake_by(session, at);
+        }
+        0
+    }
+
     /// The unsettled messages that a note is about.
     fn named_by(&self, key: SessionKey, note: Note) -> SmallVec<[MessageKey; 8]> {
         let end = if note.verdict == Verdict::Closed { u32::MAX } else { note.numbers().end };

@@ -19,8 +19,7 @@ use super::rtt::PathRtt;
 use crate::SharedPath;
 use crate::directory::NoPaths;
 
-/// Every SCION network carries packets of this size.
-pub(super) const SAFE_MTU: u16 = 1232;
+pub(super) use crate::packet::SAFE_MTU;
 
 /// A route is kept this long after its last session, since one that ends early, as at a change of
 /// keys, is soon followed by another, which must not need a path server.

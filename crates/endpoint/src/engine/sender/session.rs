@@ -17,6 +17,7 @@ use crate::engine::channel::Channel;
 use crate::{Address, EndpointId, Event, NotSent, Refusal, Settled, Unknown};
 
 /// So many overdue acknowledgements are asked for at a time. An answer covers many others too.
+/// It repeats no other reply, so each that is known to be missing is asked for besides.
 const ASKS_AT_ONCE: usize = 16;
 /// A session's deadlines are looked at no more often than this, and a message that found no room
 /// waits as long.
@@ -162,10 +163,10 @@ impl Context {
     /// Ends a message. Returns its charge, which the caller takes off the peer.
     #[must_use]
     pub(super) fn settle(&mut self, key: MessageKey, end: End) -> usize {
-        let outcome = self.messages[key].fate().outcome(end);
+        let (outcome, reply) = self.messages[key].fate().outcome(end);
         let Message { session, content, tag, deadline, resent, paths, .. } = self.take(key);
         let Session { from, to, .. } = self.sessions[session];
-        let settled = Settled { tag, from, to, outcome, deadline, resent, paths };
+        let settled = Settled { tag, from, to, outcome, reply, deadline, resent, paths };
         self.out.events.push_back(Event::Settled(settled));
         charge(content.len())
     }
@@ -280,10 +281,13 @@ impl Sender {
         if is_over && session.messages.is_empty() && session.predecessors.is_empty() {
             return false;
         }
-        let (peer, mut overdue) = (&mut self.peers[session.peer], Vec::new());
+        let (peer, mut overdue, mut missing) = (&mut self.peers[session.peer], vec![], vec![]);
         for &key in session.messages.values() {
             let message = &cx.messages[key];
-            overdue.extend((message.ask_at <= now).then_some((message.ask_at, key)));
+            if message.ask_at <= now {
+                if message.lacks_reply { &mut missing } else { &mut overdue }
+                    .push((message.ask_at, key));
+            }
             let hold = Some(message.hold_until).filter(|&it| it > now).unwrap_or(Mono::NEVER);
             next = next.min(message.due(answered)).min(message.ask_at).min(hold);
         }
@@ -292,7 +296,7 @@ impl Sender {
             if overdue.len() > ASKS_AT_ONCE {
                 overdue.select_nth_unstable(ASKS_AT_ONCE);
             }
-            for &(_, key) in overdue.iter().take(ASKS_AT_ONCE) {
+            for &(_, key) in overdue.iter().take(ASKS_AT_ONCE).chain(&missing) {
                 cx.messages[key].ask_at = now + RETRY;
                 session.parked.push(Piece::ask(key));
             }

@@ -210,6 +210,13 @@ impl Peer {
                 return None;
             }
             piece = self.knock_or(piece, [rtt, rto], cx)?;
+            // This comes after the knock, which finds a successor that may answer calls.
+            let content = &cx.messages[piece.message].content;
+            if !piece.is_knock && !cx.sessions[key].channel()?.takes(content) {
+                let end = End::GivenUp(NotSent::NoCalls, Unknown::TimedOut);
+                self.held -= cx.settle(piece.message, end);
+                return None;
+            }
         }
         if is_protected && !std::mem::replace(&mut self.is_protected, true) {
             self.plan_at = now;

@@ -9,38 +9,38 @@ use tokio::sync::oneshot;
 use crate::Settled;
 
 /// The way back to one send.
-pub(super) struct Reply {
+pub(super) struct Waiter {
     sender: oneshot::Sender<Settled>,
     /// Known only for a send in a task. A runtime that somebody merely blocks on may run none.
     runtime: Option<(runtime::Id, Handle)>,
 }
 
-pub(super) fn channel() -> (Reply, oneshot::Receiver<Settled>) {
+pub(super) fn channel() -> (Waiter, oneshot::Receiver<Settled>) {
     let (sender, receiver) = oneshot::channel();
     let handle = tokio::task::try_id().and_then(|_| Handle::try_current().ok());
-    (Reply { sender, runtime: handle.map(|handle| (handle.id(), handle)) }, receiver)
+    (Waiter { sender, runtime: handle.map(|handle| (handle.id(), handle)) }, receiver)
 }
 
 /// What has gathered, by runtime.
 #[derive(Default)]
-pub(super) struct Replies(Vec<(Option<runtime::Id>, Batch)>);
+pub(super) struct Endings(Vec<(Option<runtime::Id>, Batch)>);
 
 /// Answers when it is dropped, so also if its runtime has shut down.
 #[derive(Default)]
-struct Batch(Vec<(Reply, Settled)>);
+struct Batch(Vec<(Waiter, Settled)>);
 
-impl Replies {
-    pub fn push(&mut self, reply: Reply, settled: Settled) {
-        let id = reply.runtime.as_ref().map(|(id, _)| *id);
+impl Endings {
+    pub fn push(&mut self, waiter: Waiter, settled: Settled) {
+        let id = waiter.runtime.as_ref().map(|(id, _)| *id);
         match self.0.iter_mut().find(|(of, _)| *of == id) {
-            Some((_, batch)) => batch.0.push((reply, settled)),
-            None => self.0.push((id, Batch(vec![(reply, settled)]))),
+            Some((_, batch)) => batch.0.push((waiter, settled)),
+            None => self.0.push((id, Batch(vec![(waiter, settled)]))),
         }
     }
 
     pub fn flush(&mut self) {
         for (_, batch) in self.0.drain(..) {
-            if let [(Reply { runtime: Some((_, handle)), .. }, _), _, ..] = &batch.0[..] {
+            if let [(Waiter { runtime: Some((_, handle)), .. }, _), _, ..] = &batch.0[..] {
                 handle.clone().spawn(async move { drop(batch) });
             }
         }
@@ -49,9 +49,9 @@ impl Replies {
 
 impl Drop for Batch {
     fn drop(&mut self) {
-        for (reply, settled) in self.0.drain(..) {
+        for (waiter, settled) in self.0.drain(..) {
             // The caller may have stopped waiting.
-            let _ = reply.sender.send(settled);
+            let _ = waiter.sender.send(settled);
         }
     }
 }
@@ -63,12 +63,21 @@ mod tests {
     use super::*;
     use crate::Outcome;
 
-    fn flush(replies: [Reply; 3]) {
-        let (mut gathered, to) = (Replies::default(), "1-1,10.0.0.1:1/0".parse().unwrap());
-        for (tag, reply) in (0..).zip(replies) {
+    fn flush(waiters: [Waiter; 3]) {
+        let (mut gathered, to) = (Endings::default(), "1-1,10.0.0.1:1/0".parse().unwrap());
+        for (tag, waiter) in (0..).zip(waiters) {
             let (outcome, deadline, paths) = (Outcome::Acknowledged, Mono(0), Default::default());
-            let settled = Settled { tag, from: 0, to, outcome, deadline, resent: false, paths };
-            gathered.push(reply, settled);
+            let settled = Settled {
+                tag,
+                from: 0,
+                to,
+                outcome,
+                reply: Default::default(),
+                deadline,
+                resent: false,
+                paths,
+            };
+            gathered.push(waiter, settled);
         }
         gathered.flush();
     }
