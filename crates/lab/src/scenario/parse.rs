@@ -92,7 +92,9 @@ pub(super) fn scenario(
     let Scenario { topology, seed, segment_lifetime_s, load, .. } = Scenario::idle(topology);
     let duration_s = source.within("duration_s", &file.duration_s, 0.1, MAX_SECONDS)?;
     let lifetime = source.optional("segment_lifetime_s", &file.segment_lifetime_s, 10, 86_400)?;
-    let policies = file.policies.iter().flatten().map(|raw| policy(source, raw, &topology));
+    let policies = file.policies.unwrap_or_default();
+    let policies =
+        (0..policies.len()).map(|at| policy(source, &policies[at], &policies[..at], &topology));
     let events = file.events.iter().flatten();
     let events = events.map(|raw| raw.check(source, &topology, Some(duration_s)));
     Ok(Scenario {
@@ -194,13 +196,29 @@ fn flow(source: Source, raw: &RawFlow, topology: &Topology) -> Result<FlowSpec, 
     })
 }
 
-fn policy(source: Source, raw: &RawPolicy, topology: &Topology) -> Result<PolicyRule, InputError> {
+fn policy(
+    source: Source,
+    raw: &RawPolicy,
+    earlier: &[RawPolicy],
+    topology: &Topology,
+) -> Result<PolicyRule, InputError> {
     if raw.networks.value.is_empty() {
         return Err(source.at(&raw.networks, "`networks` is empty; \"0-0\" stands for all"));
     }
     for pattern in &raw.networks.value {
         if !topology.networks.iter().any(|network| pattern.value.matches(network.isd_as)) {
             network(source, pattern, topology)?;
+        }
+        let is_taken = |name| {
+            earlier.iter().flat_map(|it| &it.networks.value).any(|it| it.value.matches(name))
+        };
+        let names = topology.networks.iter().map(|network| network.isd_as);
+        if names.filter(|&name| pattern.value.matches(name)).all(is_taken) {
+            let problem = format!(
+                "this policy would never apply to {}, since only the first that matches does; move it first",
+                pattern.value
+            );
+            return Err(source.at(pattern, problem));
         }
     }
     if raw.acl.as_ref().is_none_or(|acl| acl.value.is_empty()) && raw.sequence.is_none() {
@@ -289,6 +307,14 @@ mod tests {
             ("policies: [{networks: [1-0], acl: }]", "has no rule"),
             ("policies: [{networks: [7-0], acl: ['+']}]", "7-0 matches no"),
             ("policies: [{networks: [1-0], acl: ['- 2']}]", "no default"),
+            (
+                "policies: [{networks: [1-0], acl: ['+']}, {networks: [2-0, 1-ff00:1:2], acl: ['-']}]",
+                "would never apply to 1-ff00:1:2",
+            ),
+            (
+                "policies: [&p {networks: [1-0], acl: ['-']}, {<<: *p, networks: [2-0], acl: ['+']}]",
+                "would replace",
+            ),
             ("events: [{at_s: 1, do: cutt, link: any}]", "mean `cut`?"),
             ("events: [{at_s: 11, do: cut, link: any}]", "from 0 to 10"),
             ("events: [{do: cut, link: any}]", "needs `at_s`"),

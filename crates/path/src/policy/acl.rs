@@ -1,19 +1,28 @@
 //! The access list: for each interface on a path, the first entry that matches decides.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use serde::Deserialize;
 use tessa_wire::{IfId, IsdAs};
 
 use super::PolicyError;
-use super::predicate::Predicate;
+use super::predicate::{Predicate, Scope, scope};
 
 const MAX_ENTRIES: usize = 4096;
+/// So many entries are read through as fast as eight scopes are looked up.
+const FEW_ENTRIES: usize = 32;
 
 /// Entries of which the last, and only the last, matches everything. No denial is in vain.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "Vec<Entry>")]
-pub(super) struct Acl(Vec<Entry>);
+pub(super) struct Acl {
+    entries: Vec<Entry>,
+    /// For each direction, the place of the first entry with each scope.
+    by_scope: [BTreeMap<Scope, usize>; 2],
+    /// The same for each network, among the entries that allow any of it or deny all of it.
+    by_network: BTreeMap<Scope, usize>,
+}
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "String")]
@@ -33,29 +42,53 @@ pub(crate) enum Direction {
 const DIRECTIONS: [Direction; 2] = [Direction::In, Direction::Out];
 
 impl Acl {
+    fn indexed(entries: Vec<Entry>) -> Acl {
+        let (mut by_scope, mut by_network) = ([BTreeMap::new(), BTreeMap::new()], BTreeMap::new());
+        for (place, Entry { allows, predicate, .. }) in entries.iter().enumerate().rev() {
+            for way in DIRECTIONS {
+                by_scope[way as usize].insert(predicate.scope(way), place);
+            }
+            if *allows || !predicate.names_interface() {
+                by_network.insert(scope(predicate.network, 0), place);
+            }
+        }
+        Acl { entries, by_scope, by_network }
+    }
+
     pub fn denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
-        let first = self.0.iter().find(|e| e.predicate.matches_interface(isd_as, id, direction))?;
-        (!first.allows).then_some(&first.text)
+        if self.entries.len() > FEW_ENTRIES {
+            return self.first(&self.by_scope[direction as usize], scope(isd_as, id)).denial();
+        }
+        let mut entries = self.entries.iter();
+        entries.find(|it| it.predicate.matches_interface(isd_as, id, direction))?.denial()
     }
 
     /// The entry that denies all of a network's interfaces, unless an earlier one allows some.
     pub fn denial_of_network(&self, isd_as: IsdAs) -> Option<&str> {
-        let mut matching = self.0.iter().filter(|entry| entry.predicate.network.matches(isd_as));
-        let first = matching.find(|entry| entry.allows || !entry.predicate.names_interface())?;
-        (!first.allows).then_some(&first.text)
+        self.first(&self.by_network, scope(isd_as, 0)).denial()
     }
 
-    /// Whether this surely denies all that `other` does.
-    pub fn is_as_strict_as(&self, other: &Acl) -> bool {
-        denials(&other.0).all(|(earlier, denial)| {
-            DIRECTIONS.into_iter().all(|way| {
-                let is_end =
-                    |it: &&Entry| !it.allows && it.predicate.covers(&denial.predicate, way);
-                let before = self.0.iter().take_while(|it| !is_end(it));
-                before
-                    .filter(|it| it.allows && it.predicate.meets(&denial.predicate, way))
-                    .all(|exception| exception.covered_by(earlier, way).is_some())
-            })
+    /// The first entry in `index` that matches all of `scope`.
+    fn first(&self, index: &BTreeMap<Scope, usize>, scope: Scope) -> &Entry {
+        let wider = (0..8).map(|any| [0, 1, 2].map(|at| scope[at] * (any >> at & 1)));
+        let place = wider.filter_map(|it| index.get(&it)).min();
+        &self.entries[*place.expect("the default matches everything")]
+    }
+
+    /// A denial of `inherited`, and the permission of this list that lets some of it through.
+    ///
+    /// If two entries decide some interface, they also decide the one in their overlap that no
+    /// narrower entry names. So only the overlaps need to be tried.
+    pub fn lifts<'a>(&'a self, inherited: &'a Acl) -> Option<[&'a str; 2]> {
+        let permissions = Vec::from_iter(self.entries.iter().filter(|it| it.allows));
+        let mut pairs = denials(&inherited.entries)
+            .flat_map(|(_, denial)| permissions.iter().map(move |it| (denial, it)))
+            .flat_map(|(denial, permission)| DIRECTIONS.map(|way| (denial, permission, way)));
+        pairs.find_map(|(denial, permission, way)| {
+            let overlap = denial.predicate.overlap(&permission.predicate, way)?;
+            let decides = |acl: &'a Acl| acl.first(&acl.by_scope[way as usize], overlap);
+            let now = Some(decides(self)).filter(|it| it.allows)?;
+            Some([decides(inherited).denial()?, &now.text])
         })
     }
 }
@@ -67,6 +100,10 @@ fn denials(entries: &[Entry]) -> impl Iterator<Item = (&[Entry], &Entry)> {
 }
 
 impl Entry {
+    fn denial(&self) -> Option<&str> {
+        (!self.allows).then_some(&self.text)
+    }
+
     /// The first of `entries` that matches all that this one does.
     fn covered_by<'a>(&self, entries: &'a [Entry], direction: Direction) -> Option<&'a Entry> {
         entries.iter().find(|entry| entry.predicate.covers(&self.predicate, direction))
@@ -104,7 +141,7 @@ impl TryFrom<Vec<Entry>> for Acl {
                 return Err(PolicyError::Shadowed { denial, permission });
             }
         }
-        Ok(Acl(entries))
+        Ok(Acl::indexed(entries))
     }
 }
 

@@ -1,6 +1,5 @@
 //! A policy file: one policy, or SCION's named policies, of which one may extend others.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -10,6 +9,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
 use super::acl::Acl;
+use super::inclusion::{TooIntricate, excess};
 use super::sequence::Sequence;
 use super::{Policy, PolicyError};
 
@@ -126,56 +126,74 @@ impl File {
             acls.extend(acl);
             sequences.extend(sequence);
         }
-        let acl = match &rules.acl {
-            Some(rule) => Some(Written { by: name, rule }),
-            None => self.inherit(name, "acl", acls, |a, b| a.is_as_strict_as(b))?,
-        };
-        let sequence = match &rules.sequence {
-            Some(rule) => Some(Written { by: name, rule }),
-            None => self.inherit(name, "sequence", sequences, Arc::eq)?,
-        };
+        let acl = inherit(name, rules.acl.as_ref(), acls)?;
+        let sequence = inherit(name, rules.sequence.as_ref(), sequences)?;
         if acl.is_none() && sequence.is_none() {
             return Err(PolicyError::EmptyNamed(name.to_owned()));
         }
         Ok(known.entry(name).or_insert(Resolved { acl, sequence }).clone())
     }
 
-    /// The last of the rules `offered`. It must forbid all that the others do, unless it was written
-    /// to replace them.
-    fn inherit<'a, T: Clone>(
-        &self,
-        name: &str,
-        key: &'static str,
-        mut offered: Vec<Written<'a, T>>,
-        is_as_strict: impl Fn(&T, &T) -> bool,
-    ) -> Result<Option<Written<'a, T>>, PolicyError> {
-        let Some(kept) = offered.pop() else { return Ok(None) };
-        let replaced = LazyCell::new(|| self.lineage(kept.by));
-        match offered
-            .iter()
-            .find(|it| !replaced.contains(it.by) && !is_as_strict(kept.rule, it.rule))
-        {
-            Some(dropped) => {
-                let [name, dropped, kept] = [name, dropped.by, kept.by].map(str::to_owned);
-                Err(PolicyError::Rivals { name, key, dropped, kept })
-            }
-            None => Ok(Some(kept.clone())),
-        }
-    }
-
-    /// A policy that has been resolved, and all that it extends, however indirectly.
-    fn lineage<'a>(&'a self, name: &'a str) -> BTreeSet<&'a str> {
-        let (mut found, mut next) = (BTreeSet::new(), vec![name]);
-        while let Some(name) = next.pop() {
-            if found.insert(name) {
-                next.extend(self.named[name].extends.iter().map(String::as_str));
-            }
-        }
-        found
-    }
-
     fn names(&self) -> Vec<String> {
         self.named.keys().cloned().collect()
+    }
+}
+
+/// The policy's `own` rule, or else the last of those `offered` by the policies that it extends. That
+/// one must forbid all that the others do.
+fn inherit<'a, T: Rule>(
+    name: &'a str,
+    own: Option<&'a Arc<T>>,
+    mut offered: Vec<Written<'a, Arc<T>>>,
+) -> Result<Option<Written<'a, Arc<T>>>, PolicyError> {
+    let kept = own.map(|rule| Written { by: name, rule }).or_else(|| offered.pop());
+    let Some(kept) = kept else { return Ok(None) };
+    let mut compared = BTreeSet::from([kept.by]);
+    for dropped in offered.iter().filter(|it| compared.insert(it.by)) {
+        let Some(loss) = kept.rule.loss(dropped.rule, dropped.by) else { continue };
+        let [name, dropped, kept] = [name, dropped.by, kept.by].map(str::to_owned);
+        return Err(match own {
+            Some(_) => PolicyError::Lifts { name, key: T::KEY, dropped, loss },
+            None => PolicyError::Rivals { name, key: T::KEY, dropped, kept, loss },
+        });
+    }
+    Ok(Some(kept))
+}
+
+/// What a policy may have one of.
+trait Rule {
+    const KEY: &str;
+
+    /// What this allows and `other`, the rule of the policy `by`, forbids. It ends with the cure.
+    fn loss(&self, other: &Self, by: &str) -> Option<String>;
+}
+
+impl Rule for Acl {
+    const KEY: &str = "acl";
+
+    fn loss(&self, other: &Acl, by: &str) -> Option<String> {
+        let [denial, permission] = self.lifts(other)?;
+        Some(format!(
+            "{permission:?} would lift {denial:?} of {by:?}; write one acl that has the denials of both"
+        ))
+    }
+}
+
+impl Rule for Sequence {
+    const KEY: &str = "sequence";
+
+    fn loss(&self, other: &Sequence, by: &str) -> Option<String> {
+        Some(match excess(self, other).transpose()? {
+            Ok(hops) => format!(
+                "the hops {:?} would be allowed, which {:?} of {by:?} forbids; write one sequence \
+                 that is as narrow as both",
+                Vec::from_iter(hops.iter().map(ToString::to_string)).join(" "),
+                other.text(),
+            ),
+            Err(TooIntricate) => format!(
+                "the two are too intricate to compare; simplify them, or do not extend {by:?}"
+            ),
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod acl;
 mod file;
+mod inclusion;
 mod predicate;
 mod sequence;
 #[cfg(test)]
@@ -92,10 +93,21 @@ pub enum PolicyError {
     /// Policies extend each other without end.
     #[error("the policy {0:?} extends itself, or lies more than 32 deep")]
     Circle(String),
+    /// A policy's own rule would lift what one that it extends forbids.
+    #[error("the {key} of the policy {name:?} replaces that of {dropped:?}, and {loss}")]
+    Lifts {
+        /// The policy that extends the other.
+        name: String,
+        /// `acl` or `sequence`.
+        key: &'static str,
+        /// The policy whose rule would not apply.
+        dropped: String,
+        /// What would be allowed, and how to avoid that.
+        loss: String,
+    },
     /// A policy extends two that both have a rule, and the later would lift what the earlier forbids.
     #[error(
-        "the policy {name:?} gets its {key} from both {dropped:?} and {kept:?}, and only one can apply; \
-         give it its own, or extend only one"
+        "the policy {name:?} gets its {key} from both {dropped:?} and {kept:?}, and only one can apply: {loss}"
     )]
     Rivals {
         /// The policy that extends both.
@@ -106,6 +118,8 @@ pub enum PolicyError {
         dropped: String,
         /// The policy whose rule would.
         kept: String,
+        /// What would be allowed, and how to avoid that.
+        loss: String,
     },
     /// The text, the access list or the sequence is over its limit.
     #[error("{what} is over the limit of {limit}")]

@@ -43,19 +43,43 @@ impl Sequence {
 
     /// The predicates that may come after these hops, and whether they are a whole match.
     pub fn follow(&self, hops: &[PathHop]) -> (States, bool) {
-        let (mut expected, mut accepted) = (self.whole.first, self.whole.optional);
-        for hop in hops {
-            let candidates = std::mem::take(&mut expected);
-            accepted = false;
-            for (index, (predicate, followers)) in self.states.iter().enumerate() {
-                if candidates >> index & 1 == 1 && predicate.matches_hop(hop) {
-                    expected |= followers;
-                    accepted |= self.whole.last >> index & 1 == 1;
-                }
-            }
-        }
-        (expected, accepted)
+        let start = (self.start(), self.whole.optional);
+        hops.iter().fold(start, |(expected, _), hop| self.after(self.among(expected, hop)))
     }
+
+    /// The predicates that may come first.
+    pub fn start(&self) -> States {
+        self.whole.first
+    }
+
+    /// Those that match `hop`, wherever they stand.
+    pub fn matching(&self, hop: &PathHop) -> States {
+        self.among(States::MAX >> (States::BITS as usize - self.states.len()), hop)
+    }
+
+    fn among(&self, candidates: States, hop: &PathHop) -> States {
+        let matching = each(candidates).filter(|&at| self.states[at].0.matches_hop(hop));
+        matching.fold(0, |states, at| states | 1 << at)
+    }
+
+    /// What may follow a hop that has `matched` these predicates, and whether the path may end there.
+    pub fn after(&self, matched: States) -> (States, bool) {
+        let next = each(matched).fold(0, |next, at| next | self.states[at].1);
+        (next, matched & self.whole.last != 0)
+    }
+
+    pub fn predicates(&self) -> impl Iterator<Item = Predicate> {
+        self.states.iter().map(|(predicate, _)| *predicate)
+    }
+}
+
+/// The places of the predicates in a set.
+fn each(mut states: States) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = states.trailing_zeros() as usize;
+        states &= states.checked_sub(1)?;
+        Some(lowest)
+    })
 }
 
 impl FromStr for Sequence {

@@ -48,6 +48,19 @@ fn interfaces_match_by_direction() {
 }
 
 #[test]
+fn a_long_acl_decides_as_a_short_one() {
+    let entries = ["+ 1-2#4,5", "- 1-2", "- 0-3#7", "- 2", "+ 0-3", "+ 1", "-"];
+    let padding = (100..200).map(|isd| format!("- {isd}"));
+    let long = Vec::from_iter(padding.chain(entries.map(String::from)));
+    let (short, long) = (acl(&entries), Policy::new(&long, None).unwrap());
+    for n in 0..96u16 {
+        let (isd_as, id) = (IsdAs::new(1 + n % 3, (1 + n / 3 % 4).into()), 4 + n / 12 % 4);
+        let way = if n < 48 { Direction::In } else { Direction::Out };
+        assert_eq!(long.denial(isd_as, id, way), short.denial(isd_as, id, way), "{isd_as}#{id}");
+    }
+}
+
+#[test]
 fn ends_are_denied_only_when_no_interface_is_left() {
     let (src, dst) = ("1-1".parse().unwrap(), "2-1".parse().unwrap());
     assert!(acl(&["- 2", "+"]).check_ends(src, dst).is_err());
@@ -104,11 +117,11 @@ fn a_named_policy_takes_what_it_lacks_from_the_last_that_it_extends() {
     let list = "- main:\n    extends:\n    - one\n    - two\n    - three\n\n\
                 - one:\n    acl: ['- 1', '+']\n\
                 - two:\n    sequence: 0* 2\n\
-                - three:\n    extends: [one]\n    acl:\n    - '- 3'\n    - +\n";
-    let map = r#"{"main": {"extends": ["one", "two"], "acl": ["- 3", "+"]},
+                - three:\n    extends: [one]\n    acl:\n    - '- 1'\n    - '- 3'\n    - +\n";
+    let map = r#"{"main": {"extends": ["one", "two"], "acl": ["- 1", "- 3", "+"]},
                   "one": {"acl": ["- 1", "+"]}, "two": {"sequence": "0* 2"}}"#;
     for text in [list, map] {
-        assert_eq!(Policy::parse(text), Policy::new(&["- 3", "+"], Some("0* 2")));
+        assert_eq!(Policy::parse(text), Policy::new(&["- 1", "- 3", "+"], Some("0* 2")));
         assert_eq!(Policy::parse_named(text, Some("one")), Policy::new(&["- 1", "+"], None));
     }
     assert!(Policy::parse_named("acl: ['+']", Some("strict")).is_err());
@@ -259,6 +272,7 @@ fn extending_two_policies_does_not_drop_what_the_first_forbids() {
             &both("acl: ['- 2', '+']", "acl: ['+ 2-1#4', '- 2', '+']"),
             &both("sequence: 1*", "sequence: 0* 2"),
             &both("extends: [b], acl: ['- 2', '+']", "acl: ['+']"),
+            "a: {acl: ['- 2', '+']}\nb: {acl: ['- 3', '+']}\nc: {extends: [a]}\nd: {extends: [c, b]}",
         ],
     );
     // The first is SCION's own example.
@@ -267,12 +281,75 @@ fn extending_two_policies_does_not_drop_what_the_first_forbids() {
         ("acl: ['+']", "acl: ['- 3', '+']"),
         ("acl: ['+ 1-2', '- 1', '+']", "acl: ['+ 1-2', '- 1', '- 3', '+']"),
         ("sequence: 1*", "sequence: 1*"),
+        ("sequence: 1*", "sequence: 1 1-2 1"),
     ] {
         assert_eq!(
             Policy::parse(&both(a, b)).unwrap(),
             Policy::parse(&format!("{{{b}}}")).unwrap()
         );
     }
+}
+
+fn extending(base: &str, own: &str) -> String {
+    format!("base: {{{base}}}\nmiddle: {{extends: [base]}}\ndesk: {{extends: [middle], {own}}}")
+}
+
+#[test]
+fn a_policys_own_rule_lifts_no_inherited_denial() {
+    for (base, own, cause) in [
+        ("acl: ['- 2', '- 4', '+']", "acl: ['- 2', '- 3', '+']", "\"- 4\" of \"base\""),
+        ("acl: ['- 2', '+']", "acl: ['+ 2-1#4', '- 2', '+']", "\"+ 2-1#4\""),
+        ("acl: ['- 2-1#4', '+']", "acl: ['- 2-1#4,5', '+']", "\"- 2-1#4\" of \"base\""),
+        ("acl: ['+ 1', '-']", "acl: ['- 3', '+']", "\"-\" of \"base\""),
+        ("acl: ['- 2', '+']", "acl: ['+'], sequence: 1*", "\"- 2\" of \"base\""),
+        ("sequence: 1*", "sequence: 1* 2", "the hops \"2\""),
+        ("sequence: 1 1-2 1", "sequence: 1 1 1", "the hops \"1 1 1\""),
+        ("sequence: '0 1-2#3,4 0'", "sequence: '0 1-2#3 0'", "1-2#"),
+    ] {
+        assert_refused(cause, &[&extending(base, own)]);
+        assert_refused("replaces", &[&extending(base, own)]);
+        assert!(Policy::parse_named(&extending(base, own), Some("base")).is_err());
+    }
+}
+
+#[test]
+fn a_policys_own_rule_may_add_denials() {
+    for (base, own) in [
+        ("acl: ['- 2', '+']", "acl: ['- 3', '- 2', '+']"),
+        ("acl: ['- 2-7', '+']", "acl: ['- 2', '+']"),
+        ("acl: ['- 2', '+']", "acl: ['+ 1', '-']"),
+        ("acl: ['- 2-7', '+']", "acl: ['- 0-7', '+ 2', '-']"),
+        ("acl: ['+ 1-7', '- 1', '+']", "acl: ['+ 1-7', '- 1', '- 0-9', '+']"),
+        ("sequence: 0*", "sequence: 1+ 2+"),
+        ("sequence: 1+ 2+", "sequence: (1-1|1-2) 1? 2-5"),
+        ("sequence: '0 1-2#3 0'", "sequence: '0 1-2#3,4 0'"),
+    ] {
+        let alone = Policy::parse(&format!("{{{own}}}"));
+        assert_eq!(Policy::parse(&extending(base, own)), Ok(alone.unwrap()), "{base} and {own}");
+    }
+}
+
+#[test]
+fn sequences_that_take_too_long_to_compare_are_refused() {
+    let late = format!("0* 1 {}", "0 ".repeat(40));
+    let text = extending(&format!("sequence: {late}"), &format!("sequence: 2 {late}"));
+    assert_refused("too intricate", &[&text]);
+}
+
+#[test]
+fn a_merged_rule_is_not_replaced() {
+    assert_refused(
+        "would replace",
+        &[
+            "a: &a {acl: ['- 2', '+']}\nb: {<<: *a, acl: ['- 3', '+']}",
+            "a: &a {sequence: 1*}\nb: {sequence: 0*, <<: *a}",
+            "a: &a {sequence: 1*}\nb: &b {<<: *a}\nc: {<<: *b, sequence: 0*}",
+            "a: {acl: ['-']}\nb: {sequence: 0*}\nc: &c {extends: [a]}\nd: {<<: *c, extends: [b]}",
+            "a: &a {&k acl: ['-']}\nb: {<<: *a, *k : ['+']}",
+            "<<: {a: {acl: ['-']}}\na: {acl: ['+']}",
+        ],
+    );
+    assert_eq!(YamlTrap::refuse("a: &a {bytes: 1, acl: ['+']}\nb: {<<: *a, bytes: 2}"), Ok(()));
 }
 
 proptest! {
@@ -286,20 +363,39 @@ proptest! {
     }
 
     #[test]
-    fn an_acl_that_is_as_strict_denies_all_that_the_other_does(
+    fn an_acl_is_refused_exactly_if_it_lifts_a_denial(
         lists in prop::array::uniform2(prop::collection::vec("[+-] [0-2]-[0-2](#[0-2](,[0-2])?)?", 0..4)),
         defaults in prop::array::uniform2("[+-]"),
     ) {
-        let read = |i: usize| Policy::new(&[&lists[i][..], &defaults[i..=i]].concat(), None);
-        if let (Ok(a), Ok(b)) = (read(0), read(1))
-            && a.acl.as_ref().unwrap().is_as_strict_as(b.acl.as_ref().unwrap())
-        {
-            for n in 0..54u16 {
+        let entries = [0, 1].map(|i| [&lists[i][..], &defaults[i..=i]].concat());
+        if let [Ok(base), Ok(own)] = entries.each_ref().map(|it| Policy::new(it, None)) {
+            let lifts = (0..54u16).any(|n| {
                 let (isd_as, id) = (IsdAs::new(1 + n % 3, (1 + n / 3 % 3).into()), 1 + n / 9 % 3);
                 let way = if n < 27 { Direction::In } else { Direction::Out };
-                prop_assert!(a.denial(isd_as, id, way).is_some() || b.denial(isd_as, id, way).is_none());
-            }
+                own.denial(isd_as, id, way).is_none() && base.denial(isd_as, id, way).is_some()
+            });
+            let [base, own] = entries.map(|it| format!("acl: {it:?}"));
+            prop_assert_eq!(Policy::parse(&extending(&base, &own)).is_err(), lifts);
         }
+    }
+
+    /// Without repetition, no match has more hops than the sequence has predicates.
+    #[test]
+    fn a_sequence_is_refused_exactly_if_it_allows_more(
+        texts in prop::array::uniform2("((0|1|0-1|1-1|1-1#1|1-1#1,0|1\\|0-1)\\?? ){1,3}"),
+    ) {
+        let [base, own] = texts.each_ref().map(|it| sequence(it).unwrap());
+        let hop = |n: u16| PathHop {
+            isd_as: IsdAs::new(1 + n % 2, (1 + n / 2 % 2).into()),
+            ingress: 1 + n / 4 % 2,
+            egress: 1 + n / 8 % 2,
+        };
+        let lifts = (0..4096u16).any(|n| {
+            let hops = [hop(n), hop(n >> 4), hop(n >> 8)];
+            (1..=3).any(|len| own.check(&hops[..len]).is_ok() && base.check(&hops[..len]).is_err())
+        });
+        let [base, own] = texts.map(|it| format!("sequence: {it:?}"));
+        prop_assert_eq!(Policy::parse(&extending(&base, &own)).is_err(), lifts);
     }
 
     #[test]
