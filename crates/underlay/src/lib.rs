@@ -8,6 +8,7 @@
 mod agreement;
 pub mod bundle;
 mod crowding;
+mod gauge;
 mod host;
 mod join;
 mod line;
@@ -25,6 +26,7 @@ mod transmit;
 mod underlay;
 
 pub use agreement::{Agreement, Agreements, Bundling, overhead};
+pub use gauge::{Backlog, LineQueue};
 pub use host::HostSocket;
 pub use join::{Joiner, Packets, Train};
 pub use outbox::{Outbox, SocketPair};

@@ -1,7 +1,7 @@
 //! Addresses; packet, SCMP and BFD bytes; the hop MAC.
 //!
 //! [`Header`] writes packets and [`Packet`] reads them, in place. The formats are SCION's, byte
-//! for byte, apart from [`status`], which is Tessa's own.
+//! for byte, apart from [`notice`] and [`status`], which are Tessa's own.
 
 mod addr;
 pub mod bfd;
@@ -10,6 +10,7 @@ mod field;
 mod header;
 mod isd_as;
 mod mac;
+pub mod notice;
 mod packet;
 mod path;
 pub mod scmp;

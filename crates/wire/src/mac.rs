@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use aes::Aes128Enc;
 use aes::cipher::{BlockEncrypt, KeyInit};
 use aws_lc_rs::{digest, pbkdf2};
 
+use crate::notice::NoticeSigner;
 use crate::{HopField, IfId, InfoField};
 
 /// A hop's authenticator.
@@ -20,6 +22,7 @@ pub type HopMac = [u8; 6];
 pub struct HopKey {
     cipher: Aes128Enc,
     subkey: u128,
+    notices: Arc<NoticeSigner>,
 }
 
 impl HopKey {
@@ -35,7 +38,14 @@ impl HopKey {
     pub fn new(key: [u8; 16]) -> HopKey {
         let cipher = Aes128Enc::new(&key.into());
         let zero = encrypt(&cipher, 0);
-        HopKey { cipher, subkey: (zero << 1) ^ ((zero >> 127) * 0x87) }
+        let notices = Arc::new(NoticeSigner::derive(&key));
+        HopKey { cipher, subkey: (zero << 1) ^ ((zero >> 127) * 0x87), notices }
+    }
+
+    /// Signs the busy notices for packets whose hop this key made. Routers and replicas both have
+    /// the forwarding key already, and replace it together.
+    pub fn notices(&self) -> &NoticeSigner {
+        &self.notices
     }
 
     /// Tells keys apart, and reveals nothing of them.
