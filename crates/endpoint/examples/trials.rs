@@ -1,16 +1,26 @@
-//! Plays seeded failover runs in virtual time, and sums up each kind of trouble.
+//! Plays seeded failover runs in virtual time, and sums them up.
 //!
-//! `cargo run --release -p tessa-endpoint --example trials -- FIRST_SEED SEEDS [KIND]`
+//! `cargo run --release -p tessa-endpoint --example trials -- FIRST_SEED SEEDS [WORD]...`
 //!
-//! With one seed, it shows each step that the senders take.
+//! | Word | Meaning |
+//! | --- | --- |
+//! | `workloads`, `troubles` | All that run on real routers; all that run on receipts alone. By default both |
+//! | A name from either list | Only those that are named |
+//! | `older`, `stock` | The workloads' routers are those of release 0.3, or the reference's |
+//! | A number | The workloads' meshes are so many times as large |
+//! | `trace` | Shows each step that the senders take |
+//!
+//! With one seed, it tells the story of each workload's slowest message.
 
 #![allow(clippy::print_stdout)]
 
 use std::error::Error;
+use std::fmt::Debug;
 use std::ops::Range;
-use std::thread;
 
-use tessa_endpoint::sim::{Trial, Trouble, trial_of};
+use tessa_endpoint::sim::{
+    Figure, Figures, Make, Setting, Trial, Trouble, Workload, on_all_cores, trial_of,
+};
 
 /// So many of a kind's broken promises are shown.
 const SHOWN: usize = 8;
@@ -19,51 +29,90 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut args = std::env::args().skip(1);
     let first: u64 = args.next().ok_or("from which seed?")?.parse()?;
     let count: u64 = args.next().ok_or("how many seeds?")?.parse()?;
-    let only = args.next();
-    if count == 1 {
-        tracing_subscriber::fmt()
-            .without_time()
-            .with_target(false)
-            .with_max_level(tracing::Level::TRACE)
-            .init();
-    }
-    let is_wanted = |kind: &Trouble| only.as_ref().is_none_or(|only| *only == format!("{kind:?}"));
-    let mut any_broke = false;
-    for kind in Trouble::ALL.into_iter().filter(is_wanted) {
-        let runs = play(kind, first..first + count)?;
-        let mut delays: Vec<_> = runs.iter().flatten().map(|run| run.worst_delay).collect();
-        delays.sort_unstable();
-        let [median, p99, most] = [50, 99, 100].map(|share| {
-            delays.get(delays.len().saturating_sub(1) * share / 100).map_or(0, |it| it.as_millis())
-        });
-        let sum =
-            |count: fn(&Trial) -> usize| runs.iter().flatten().map(count).sum::<usize>() as f64;
-        let [resent, probes] =
-            [sum(|it| it.resent), sum(|it| it.probes)].map(|it| 100.0 * it / sum(|it| it.messages));
-        let broken = runs.len() - delays.len();
-        println!(
-            "{kind:?}: {broken} broke; worst delay {median} ms, p99 {p99}, at most {most}; \
-             {resent:.2} resends and {probes:.1} probes in 100 messages"
-        );
-        for why in runs.iter().filter_map(|run| run.as_ref().err()).take(SHOWN) {
-            println!("  {why}");
+    let (mut setting, mut workloads, mut troubles) = (Setting::default(), Vec::new(), Vec::new());
+    for word in args {
+        match word.as_str() {
+            "workloads" => workloads.extend(Workload::ALL),
+            "troubles" => troubles.extend(Trouble::ALL),
+            "older" => setting.routers = Make::Older,
+            "stock" => setting.routers = Make::Stock,
+            "trace" => tracing_subscriber::fmt()
+                .without_time()
+                .with_target(false)
+                .with_max_level(tracing::Level::TRACE)
+                .init(),
+            _ => match (named(&Workload::ALL, &word), named(&Trouble::ALL, &word)) {
+                (Some(workload), _) => workloads.push(workload),
+                (_, Some(trouble)) => troubles.push(trouble),
+                _ => setting.size = word.parse().map_err(|_| format!("{word} means nothing"))?,
+            },
         }
-        any_broke |= broken > 0;
     }
-    if any_broke { Err("a promise broke".into()) } else { Ok(()) }
+    if workloads.is_empty() && troubles.is_empty() {
+        (workloads, troubles) = (Workload::ALL.into(), Trouble::ALL.into());
+    }
+    let seeds = first..first + count;
+    let mut broken = show_workloads(&workloads, setting, seeds.clone());
+    broken += troubles.into_iter().map(|it| show_trouble(it, seeds.clone())).sum::<usize>();
+    if broken > 0 { Err("a promise broke".into()) } else { Ok(()) }
 }
 
-/// Plays the `seeds` on all cores.
-fn play(kind: Trouble, seeds: Range<u64>) -> Result<Vec<Result<Trial, String>>, Box<dyn Error>> {
-    let (cores, end) = (thread::available_parallelism()?.get(), seeds.end);
-    let share = move |first| {
-        (first..end).step_by(cores).map(|seed| trial_of(kind, seed)).collect::<Vec<_>>()
-    };
-    let threads: Vec<_> =
-        seeds.take(cores).map(|first| thread::spawn(move || share(first))).collect();
-    let mut runs = Vec::new();
-    for thread in threads {
-        runs.extend(thread.join().map_err(|_| "a run panicked")?);
+fn named<T: Copy + Debug>(all: &[T], word: &str) -> Option<T> {
+    all.iter().copied().find(|it| format!("{it:?}") == word)
+}
+
+/// Prints a row for each. Returns the number of runs with an untrue outcome.
+fn show_workloads(workloads: &[Workload], setting: Setting, seeds: Range<u64>) -> usize {
+    if workloads.is_empty() || seeds.is_empty() {
+        return 0;
     }
-    Ok(runs)
+    let jobs = workloads.iter().flat_map(|&it| seeds.clone().map(move |seed| (it, seed)));
+    let runs = on_all_cores(&Vec::from_iter(jobs), |&(it, seed)| it.play(setting, seed));
+    println!(
+        "The median and the worst of the seeds. The worst misses its target where a ! follows.\n"
+    );
+    let row = |name: &str, cells: [String; Figure::ALL.len()]| {
+        println!("| {name} | {} |", cells.join(" | "))
+    };
+    row("Workload", Figure::ALL.map(|it| format!("{it:?}")));
+    row("---", Figure::ALL.map(|_| "---".into()));
+    for (workload, runs) in workloads.iter().zip(runs.chunks(seeds.clone().count())) {
+        row(&format!("{workload:?}"), Figure::ALL.map(|it| cell(it, *workload, runs)));
+    }
+    if seeds.count() == 1 {
+        runs.iter().flatten().for_each(|run| println!("\n{}", run.slowest));
+    }
+    runs.iter().filter_map(|run| run.as_ref().err()).inspect(|why| println!("{why}")).count()
+}
+
+fn cell(figure: Figure, workload: Workload, runs: &[Result<Figures, String>]) -> String {
+    let mut values = Vec::from_iter(runs.iter().flatten().filter_map(|it| it.values.get(&figure)));
+    values.sort_by(|a, b| figure.is_worse(**a, **b).cmp(&figure.is_worse(**b, **a)));
+    let Some(worst) = values.last() else { return String::new() };
+    let mut misses = runs.iter().flatten().flat_map(|it| it.misses(&workload.targets()));
+    let mark = if misses.any(|it| it.0 == figure) { "!" } else { "" };
+    let digits = usize::from([Figure::Repeats, Figure::Probes].contains(&figure));
+    format!("{:.digits$}; {worst:.digits$}{mark}", values[values.len() / 2])
+}
+
+/// Prints a line. Returns the number of runs that broke a promise.
+fn show_trouble(kind: Trouble, seeds: Range<u64>) -> usize {
+    let runs = on_all_cores(&Vec::from_iter(seeds), |&seed| trial_of(kind, seed));
+    let mut delays: Vec<_> = runs.iter().flatten().map(|run| run.worst_delay).collect();
+    delays.sort_unstable();
+    let [median, p99, most] = [50, 99, 100].map(|share| {
+        delays.get(delays.len().saturating_sub(1) * share / 100).map_or(0, |it| it.as_millis())
+    });
+    let sum = |count: fn(&Trial) -> usize| runs.iter().flatten().map(count).sum::<usize>() as f64;
+    let [resent, probes] =
+        [sum(|it| it.resent), sum(|it| it.probes)].map(|it| 100.0 * it / sum(|it| it.messages));
+    let broken = runs.len() - delays.len();
+    println!(
+        "{kind:?}: {broken} broke; worst delay {median} ms, p99 {p99}, at most {most}; \
+         {resent:.2} resends and {probes:.1} probes in 100 messages"
+    );
+    for why in runs.iter().filter_map(|run| run.as_ref().err()).take(SHOWN) {
+        println!("  {why}");
+    }
+    broken
 }

@@ -1,16 +1,24 @@
 //! Real engines on a made-up network, in virtual time.
 //!
-//! No router here sends a notice and no path server a link state, so senders have only their
-//! receipts to go by. A seed fixes everything but the keys.
+//! In a [`World::new`], no router sends a notice and no path server a link state, so senders have only
+//! their receipts to go by. [`World::start_routers`] adds the real routers' cores, and a [`Workload`]
+//! plays one of the lab's scenarios on them. A seed fixes everything but the keys.
 
 mod bound;
 mod crowd;
-mod machine;
+mod host;
 mod network;
+mod node;
+mod parallel;
+mod paths;
+mod play;
+mod processor;
+mod router;
 mod tangle;
 mod trial;
+mod workload;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -20,14 +28,20 @@ use tessa_path::Policy;
 use tessa_trust::{Domain, TrustStore};
 use tessa_wire::{IfId, IsdAs};
 
-use self::machine::Machine;
-pub use self::machine::Pace;
+use self::host::Host;
 use self::network::Network;
 pub use self::network::{Fault, Line, Link};
+pub use self::node::Pace;
+use self::node::{Node, NodeId, Nodes};
+pub use self::parallel::on_all_cores;
+use self::processor::Machine;
+use self::processor::Processor;
+pub use self::router::Make;
+use self::router::Router;
 pub use self::trial::{Trial, Trouble, trial, trial_of};
-use crate::directory::NoPaths;
+pub use self::workload::{Figure, Figures, Setting, Workload};
 use crate::{
-    Address, EndpointOptions, Engine, Event, Request, RouteKey, Settled, SharedPath, Submission,
+    Address, EndpointOptions, Engine, Outcome, RouteKey, Settled, SharedPath, Stats, Submission,
     Token,
 };
 
@@ -35,7 +49,7 @@ const HOST: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(10, 
 const ROUTER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1)), 30042);
 const START: Now = Now { mono: Mono(1_000_000_000), wall: Wall::from_secs(1_800_000_000) };
 
-/// Networks with one host and one endpoint each, and the history of their messages.
+/// Networks with one host each, and the history of their messages.
 pub struct World {
     /// The virtual time.
     pub now: Now,
@@ -57,10 +71,25 @@ pub struct World {
     pub pleas: Vec<Mono>,
     network: Network,
     domains: BTreeMap<u16, Domain>,
-    hosts: BTreeMap<IsdAs, Machine>,
+    nodes: Nodes,
+    /// By node: its network, and what it runs.
+    programs: Vec<(IsdAs, Program)>,
+    /// The node at each address inside a network.
+    addresses: BTreeMap<(IsdAs, SocketAddr), NodeId>,
+    /// The link states on their way: when each reaches which host, and whether its end of a link is down.
+    link_states: BTreeSet<(Mono, NodeId, (IsdAs, IfId), bool)>,
+    /// What a host spends on a link state.
+    link_state_cost: Duration,
     /// The newest message with each [`fingerprint`].
     places: HashMap<Fingerprint, usize>,
     random: fastrand::Rng,
+}
+
+enum Program {
+    Host(Box<Host>),
+    Router(Box<Router>),
+    /// It reads and sends nothing: it has been killed, or is other work.
+    Nothing,
 }
 
 /// The history of one message.
@@ -78,6 +107,8 @@ pub struct Record {
     pub packets: Vec<(Mono, SharedPath)>,
     /// When some of it first went again.
     pub resent_at: Option<Mono>,
+    /// How many of its packets were resends or copies.
+    pub repeats: usize,
     body: Bytes,
 }
 
@@ -87,6 +118,18 @@ impl Record {
         match self.delivered[..] {
             [at] => Some(at - self.submitted),
             _ => None,
+        }
+    }
+
+    /// Checks that its send has ended, with an outcome that is true.
+    fn check_outcome(&self) -> Result<(), String> {
+        match (self.settled.as_ref().map(|it| &it.outcome), self.delivered.len()) {
+            (Some(Outcome::Acknowledged), 1)
+            | (Some(Outcome::NotSent(_)), 0)
+            | (Some(Outcome::Unknown(_)), 0 | 1) => Ok(()),
+            (outcome, times) => {
+                Err(format!("a message was delivered {times} times and ended {outcome:?}"))
+            }
         }
     }
 
@@ -100,8 +143,14 @@ impl Record {
 impl World {
     /// Joins networks by links, each given as its two ends and its delay in milliseconds.
     pub fn new(links: &[(IsdAs, IsdAs, u64)], seed: u64) -> World {
+        let links = links.iter().map(|&(a, b, ms)| Link::new([a, b], Duration::from_millis(ms)));
+        World::of(links.collect(), seed)
+    }
+
+    /// The same from whole links.
+    pub fn of(links: Vec<Link>, seed: u64) -> World {
         let mut members: BTreeMap<u16, Vec<IsdAs>> = BTreeMap::new();
-        for member in links.iter().flat_map(|&(a, b, _)| [a, b]) {
+        for member in links.iter().flat_map(|link| link.ends) {
             let domain = members.entry(member.isd()).or_default();
             if !domain.contains(&member) {
                 domain.push(member);
@@ -114,7 +163,6 @@ impl World {
             (isd, domain)
         });
         let domains = domains.collect();
-        let links = links.iter().map(|&(a, b, ms)| Link::new([a, b], Duration::from_millis(ms)));
         World {
             now: START,
             trust,
@@ -125,9 +173,13 @@ impl World {
             last_packets: BTreeMap::new(),
             routes: Vec::new(),
             pleas: Vec::new(),
-            network: Network::new(links.collect(), seed),
+            network: Network::new(links, seed),
             domains,
-            hosts: BTreeMap::new(),
+            nodes: Nodes::default(),
+            programs: Vec::new(),
+            addresses: BTreeMap::new(),
+            link_states: BTreeSet::new(),
+            link_state_cost: Duration::ZERO,
             places: HashMap::new(),
             random: fastrand::Rng::with_seed(!seed),
         }
@@ -148,36 +200,80 @@ impl World {
         let signer_of = |member: IsdAs| self.domains[&member.isd()].signer(member);
         let mut engine = Engine::new(HOST, signer_of(network), self.random.u64(..));
         engine.set_signer(signer_of(signer), self.now);
-        engine.set_routers((1..=self.network.links.len() as IfId).map(|id| (id, ROUTER)));
+        let number = |link: &Link| link.side_of(network).map_or(0, |side| link.routers[side]);
+        engine.set_routers((1..).zip(self.network.links.iter().map(number).map(router::address)));
         engine.add_endpoint(options, self.now).expect("a new host has no endpoints");
         engine.trace(true);
-        self.hosts.insert(network, Machine::new(engine));
+        self.launch(network, HOST, Program::Host(Host::new(engine).into()));
+    }
+
+    /// Starts the real routers of `network`, in place of any that run there. Once one network has them,
+    /// all need them.
+    pub fn start_routers(&mut self, network: IsdAs, make: Make) {
+        self.network.has_routers = true;
+        for router in Router::of(network, &self.network.links, make, self.now) {
+            self.launch(network, router.addr, Program::Router(router.into()));
+        }
+    }
+
+    fn launch(&mut self, network: IsdAs, addr: SocketAddr, program: Program) {
+        let (is_router, due) = (matches!(program, Program::Router(_)), self.now.mono);
+        let id = self.nodes.add(Node::new(is_router, due));
+        self.programs.push((network, program));
+        if let Some(earlier) = self.addresses.insert((network, addr), id) {
+            self.programs[earlier].1 = Program::Nothing;
+        }
     }
 
     /// Kills the host of `network`.
     pub fn stop(&mut self, network: IsdAs) {
-        self.hosts.remove(&network);
+        if let Some(id) = self.addresses.remove(&(network, HOST)) {
+            self.programs[id].1 = Program::Nothing;
+        }
     }
 
     /// Slows the host of `network` down.
     pub fn set_pace(&mut self, network: IsdAs, pace: Pace) {
-        self.machine(network).pace = pace;
+        let id = self.wake(network);
+        self.nodes.change(id, |node| node.pace = pace);
     }
 
     /// Has the host of `network` do nothing for `duration`.
     pub fn stall(&mut self, network: IsdAs, duration: Duration) {
-        self.machine(network).busy_until = self.now.mono + duration;
+        let (id, until) = (self.wake(network), self.now.mono + duration);
+        self.nodes.change(id, |node| node.stalled_until = until);
     }
 
-    fn machine(&mut self, network: IsdAs) -> &mut Machine {
-        let machine = self.hosts.get_mut(&network).expect("the host was started");
-        machine.due = Mono(0);
-        machine
+    /// Has `nodes` share a new machine.
+    fn add_machine(&mut self, machine: Machine, nodes: impl IntoIterator<Item = NodeId>) {
+        let processor = Some(self.nodes.processors.len());
+        self.nodes.processors.push(Processor::new(machine, self.now.mono));
+        nodes.into_iter().for_each(|id| self.nodes.change(id, |node| node.processor = processor));
+    }
+
+    /// Has the host of `network` play a round as soon as it can.
+    fn wake(&mut self, network: IsdAs) -> NodeId {
+        let id = *self.addresses.get(&(network, HOST)).expect("the host was started");
+        self.nodes.change(id, |node| node.due = node.due.min(self.now.mono));
+        id
+    }
+
+    fn running(&mut self, network: IsdAs) -> &mut Host {
+        let id = self.wake(network);
+        let Program::Host(host) = &mut self.programs[id].1 else { unreachable!("it is a host") };
+        host
     }
 
     /// The running host of `network`.
     pub fn host(&mut self, network: IsdAs) -> &mut Engine {
-        &mut self.machine(network).engine
+        &mut self.running(network).engine
+    }
+
+    /// The sum of one counter over all running hosts.
+    pub fn count(&self, counter: impl Fn(Stats) -> u64) -> u64 {
+        let of =
+            |it: &Program| if let Program::Host(it) = it { counter(it.engine.stats()) } else { 0 };
+        self.programs.iter().map(|it| of(&it.1)).sum()
     }
 
     /// The link with this number, counted from 1.
@@ -197,9 +293,11 @@ impl World {
 
     /// Hands a host a packet.
     pub fn inject(&mut self, network: IsdAs, packet: &[u8]) {
-        if let Some(host) = self.hosts.get_mut(&network) {
-            host.due = Mono(0);
+        if let Some(&id) = self.addresses.get(&(network, HOST))
+            && let Program::Host(host) = &mut self.programs[id].1
+        {
             host.engine.receive(ROUTER, packet, &self.trust, self.now);
+            self.wake(network);
         }
     }
 
@@ -218,100 +316,34 @@ impl World {
     ) -> usize {
         let mut body = vec![0; len];
         self.random.fill(&mut body);
-        let (body, tag, now) = (Bytes::from(body), self.messages.len(), self.now);
+        let mut submission = Submission::new(0, World::address(to), body);
+        amend(&mut submission);
+        self.submit(from, submission)
+    }
+
+    /// Submits a message whose first 16 bytes and length no other between its networks has.
+    fn submit(&mut self, from: IsdAs, mut submission: Submission) -> usize {
+        let (ends, place, now) = ([from, submission.to.isd_as], self.messages.len(), self.now);
         self.messages.push(Record {
-            ends: [from, to],
+            ends,
             submitted: now.mono,
             delivered: Vec::new(),
             settled: None,
             packets: Vec::new(),
             resent_at: None,
-            body: body.clone(),
+            repeats: 0,
+            body: submission.body.clone(),
         });
-        self.places.insert(fingerprint([from, to], &body), tag);
-        let mut submission = Submission::new(0, World::address(to), body);
-        amend(&mut submission);
-        self.host(from).submit(Submission { tag: tag as u64, ..submission }, now);
-        tag
-    }
-
-    /// Lets `duration` pass.
-    pub fn run(&mut self, duration: Duration) {
-        let end = self.now.mono + duration;
-        loop {
-            while let Some((network, packet)) = self.network.next_arrival(self.now.mono) {
-                if let Some(machine) = self.hosts.get_mut(&network) {
-                    machine.deliver(packet);
-                }
-            }
-            let mut hosts = std::mem::take(&mut self.hosts);
-            for (&network, machine) in &mut hosts {
-                if machine.next_round() <= self.now.mono {
-                    machine.begin_round(&self.trust, self.now);
-                    machine.due = self.serve(network, &mut machine.engine);
-                }
-            }
-            let due = hosts.values().map(Machine::next_round).min();
-            self.hosts = hosts;
-            if self.now.mono >= end {
-                return;
-            }
-            let next = due.unwrap_or(end).min(self.network.deadline()).min(end);
-            self.now = self.now + (next - self.now.mono);
+        self.places.insert(fingerprint(ends, &submission.body), place);
+        submission.tag = place as u64;
+        let id = self.wake(from);
+        if self.nodes.processor_of(id).is_some() {
+            let deadline = now.mono + submission.timeout;
+            self.running(from).submissions.push((submission, deadline));
+        } else {
+            self.host(from).submit(submission, now);
         }
-    }
-
-    /// Plays directory, application and socket to one host. Returns its next deadline.
-    fn serve(&mut self, network: IsdAs, host: &mut Engine) -> Mono {
-        let now = self.now;
-        while let Some(request) = host.next_request() {
-            self.pleas.extend(matches!(request, Request::More { .. }).then_some(now.mono));
-            let Request::Want { route, dst, policy } = request else { continue };
-            let found = match (policy.check_ends(network, dst), self.paths(network, dst, &policy)) {
-                (Err(rejection), _) => Err(NoPaths::Policy(rejection)),
-                (_, paths) if paths.is_empty() => Err(NoPaths::NoneExists(dst)),
-                (_, paths) => Ok(paths.into()),
-            };
-            self.routes.push((network, route));
-            host.set_paths(route, found, now);
-        }
-        self.take_events(network, host);
-        host.flush(now, |_, packet| {
-            packet.clone_into(self.last_packets.entry(network).or_default());
-            self.network.put(now.mono, network, packet.to_vec());
-        });
-        self.take_events(network, host);
-        host.deadline()
-    }
-
-    fn take_events(&mut self, network: IsdAs, host: &mut Engine) {
-        while let Some(event) = host.next_event(self.now.mono) {
-            match event {
-                Event::Delivered(delivery) => {
-                    let print = fingerprint([delivery.from.isd_as, network], &delivery.body);
-                    let record = self.places.get(&print).map(|&place| &mut self.messages[place]);
-                    match record.filter(|it| it.body == delivery.body) {
-                        Some(record) => record.delivered.push(self.now.mono),
-                        None => self.strays += 1,
-                    }
-                    if self.prompt {
-                        host.acknowledge(delivery.token);
-                    } else {
-                        self.unacknowledged.push((network, delivery.token));
-                    }
-                }
-                Event::Settled(settled) => {
-                    let record = &mut self.messages[settled.tag as usize];
-                    self.strays += usize::from(record.settled.replace(settled).is_some());
-                }
-                Event::Transmitted { tag, path, resend } => {
-                    let record = &mut self.messages[tag as usize];
-                    record.packets.push((self.now.mono, path));
-                    record.resent_at = record.resent_at.or(resend.then_some(self.now.mono));
-                }
-                Event::Connected { .. } | Event::Directory(_) => {}
-            }
-        }
+        place
     }
 }
 

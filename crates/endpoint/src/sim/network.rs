@@ -1,20 +1,17 @@
-//! Links that delay, lose and damage packets, and routers that do nothing but follow the path.
+//! Links that delay, lose and damage packets. Where no real routers run, a packet just follows its path.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Wall};
-use tessa_path::{Path, PathHop};
-use tessa_wire::{HopField, IfId, InfoField, IsdAs, Packet, RawPath, ScionPath};
+use tessa_clock::Mono;
+use tessa_wire::{IfId, IsdAs, Packet, ScionPath, protocol};
 
 use crate::Prefix;
 
-/// The most paths that a host is given, and the most networks on one.
-const MAX_PATHS: usize = 50;
-const MAX_HOPS: usize = 7;
-/// The MTU that every path announces.
-const MTU: u16 = 1472;
+/// What IPv4 and UDP add to a packet between real routers.
+const UNDERLAY_HEADERS: usize = 28;
 
 /// A link between two networks. Its number, counted from 1, is the interface at both ends.
 #[derive(Clone, Debug)]
@@ -25,6 +22,12 @@ pub struct Link {
     pub latency: Duration,
     /// What happens to packets that each end sends.
     pub faults: [Fault; 2],
+    /// Its faults spare keepalives and notices, so that it looks healthy.
+    pub is_hostile: bool,
+    /// The number of each end's router, within its network.
+    pub routers: [u8; 2],
+    /// The bytes of receipts that it has carried.
+    pub returned_bytes: u64,
     /// Packets put on it so far.
     pub packets: u64,
     /// The sessions whose senders have put any on it.
@@ -44,11 +47,15 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(ends: [IsdAs; 2], latency: Duration) -> Link {
+    /// A sound one, with no limit.
+    pub fn new(ends: [IsdAs; 2], latency: Duration) -> Link {
         Link {
             ends,
             latency,
             faults: Default::default(),
+            is_hostile: false,
+            routers: [0; 2],
+            returned_bytes: 0,
             packets: 0,
             sessions: BTreeSet::new(),
             capacity: None,
@@ -58,6 +65,11 @@ impl Link {
             free_at: Mono(0),
             bundles: Default::default(),
         }
+    }
+
+    /// Which of its ends is in `network`.
+    pub(super) fn side_of(&self, network: IsdAs) -> Option<usize> {
+        self.ends.iter().position(|&end| end == network)
     }
 }
 
@@ -104,13 +116,24 @@ impl Fault {
     }
 }
 
+/// How a packet reaches a network.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Door {
+    /// It is on its way, among no real routers.
+    Path,
+    Link(IfId),
+    /// From the first address inside the network to the second.
+    Inside(SocketAddr, SocketAddr),
+}
+
 /// When a packet reaches which network. The count keeps equal times in order.
-type Travelling = (Mono, u64, IsdAs, Vec<u8>);
+type Travelling = (Mono, u64, IsdAs, Door, Vec<u8>);
 
 pub(super) struct Network {
     pub links: Vec<Link>,
     /// The networks that no path passes through.
     pub stubs: BTreeSet<IsdAs>,
+    pub has_routers: bool,
     travelling: BinaryHeap<Reverse<Travelling>>,
     count: u64,
     random: fastrand::Rng,
@@ -119,63 +142,46 @@ pub(super) struct Network {
 impl Network {
     pub fn new(links: Vec<Link>, seed: u64) -> Network {
         let random = fastrand::Rng::with_seed(seed);
-        Network { links, stubs: BTreeSet::new(), travelling: BinaryHeap::new(), count: 0, random }
-    }
-
-    /// The fastest loop-free paths that `allowed` accepts.
-    pub fn paths(&self, src: IsdAs, dst: IsdAs, allowed: impl Fn(&[PathHop]) -> bool) -> Vec<Path> {
-        let mut found = Vec::new();
-        let mut open = vec![(vec![PathHop { isd_as: src, ingress: 0, egress: 0 }], Duration::ZERO)];
-        while let Some((hops, latency)) = open.pop() {
-            let at = hops[hops.len() - 1].isd_as;
-            if at == dst {
-                found.extend(allowed(&hops).then(|| path(&hops, latency)));
-                continue;
-            }
-            for (id, link) in (1..).zip(&self.links).filter(|(_, link)| link.ends.contains(&at)) {
-                let next = link.ends[usize::from(link.ends[0] == at)];
-                let is_open = next == dst || !self.stubs.contains(&next);
-                if is_open && hops.len() < MAX_HOPS && hops.iter().all(|hop| hop.isd_as != next) {
-                    let mut longer = hops.clone();
-                    longer[hops.len() - 1].egress = id;
-                    longer.push(PathHop { isd_as: next, ingress: id, egress: 0 });
-                    open.push((longer, latency + link.latency));
-                }
-            }
-        }
-        found.sort_by_key(Path::latency);
-        found.truncate(MAX_PATHS);
-        found
+        let (stubs, has_routers, travelling, count) = Default::default();
+        Network { links, stubs, has_routers, travelling, count, random }
     }
 
     /// A packet reaches network `at` at `when`.
-    pub fn put(&mut self, when: Mono, at: IsdAs, packet: Vec<u8>) {
+    pub fn put(&mut self, when: Mono, at: IsdAs, door: Door, packet: Vec<u8>) {
         self.count += 1;
-        self.travelling.push(Reverse((when, self.count, at, packet)));
+        self.travelling.push(Reverse((when, self.count, at, door, packet)));
     }
 
     pub fn deadline(&self) -> Mono {
         self.travelling.peek().map_or(Mono::NEVER, |next| next.0.0)
     }
 
-    /// Moves the packets that are due. Returns the next that is at the end of its path.
-    pub fn next_arrival(&mut self, now: Mono) -> Option<(IsdAs, Vec<u8>)> {
+    /// Moves the packets that are due. Returns the next that a host or a real router is to read.
+    pub fn next_arrival(&mut self, now: Mono) -> Option<(IsdAs, Door, Vec<u8>)> {
         while self.deadline() <= now {
-            let Reverse((_, _, at, mut packet)) = self.travelling.pop()?;
-            match advance(&mut packet) {
+            let Reverse((_, _, at, door, mut packet)) = self.travelling.pop()?;
+            match (door == Door::Path).then(|| advance(&mut packet)).flatten() {
                 Some(egress) => self.cross(at, egress, packet, now),
-                None => return Some((at, packet)),
+                None => return Some((at, door, packet)),
             }
         }
         None
     }
 
-    fn cross(&mut self, from: IsdAs, egress: IfId, mut packet: Vec<u8>, now: Mono) {
+    /// Puts a packet on a link. Those of one end must come in the order of their times.
+    pub fn cross(&mut self, from: IsdAs, egress: IfId, mut packet: Vec<u8>, now: Mono) {
         let link = &mut self.links[usize::from(egress) - 1];
         let side = usize::from(link.ends[1] == from);
-        let (fault, to) = (link.faults[side], link.ends[1 - side]);
+        let is_spared = link.is_hostile
+            && Packet::parse(&packet).is_ok_and(|it| it.next_header() != protocol::UDP);
+        let fault = if is_spared { Fault::default() } else { link.faults[side] };
+        let (to, prefix) = (link.ends[1 - side], prefix_of(&packet));
+        let (door, size) = match self.has_routers {
+            true => (Door::Link(egress), (packet.len() + UNDERLAY_HEADERS) as u64),
+            false => (Door::Path, packet.len() as u64),
+        };
         link.packets += 1;
-        link.sessions.extend(session_of(&packet));
+        link.sessions.extend(prefix.filter(|it| !it.kind.is_returning()).map(|it| it.session));
         let (each, longest_queue) = link.capacity.unwrap_or_default();
         if link.free_at - now > longest_queue {
             return;
@@ -187,10 +193,11 @@ impl Network {
             if *free_at - now > line.queue {
                 return;
             }
-            *free_at =
-                sent.max(*free_at) + Duration::from_nanos(packet.len() as u64 * 8000 / line.mbit);
+            *free_at = sent.max(*free_at) + Duration::from_nanos(size * 8000 / line.mbit);
             sent = *free_at;
         }
+        link.returned_bytes +=
+            if prefix.is_some_and(|it| it.kind.is_returning()) { size } else { 0 };
         let bundle = &mut link.bundles[side];
         if !link.wait.is_zero() && bundle.0 < sent {
             *bundle = (sent + link.wait.mul_f64(self.random.f64()), self.random.f64());
@@ -209,16 +216,14 @@ impl Network {
         }
         if self.random.f64() < fault.replay {
             let later = Duration::from_millis(self.random.u64(..2000));
-            self.put(when + later, to, packet.clone());
+            self.put(when + later, to, door, packet.clone());
         }
-        self.put(when, to, packet);
+        self.put(when, to, door, packet);
     }
 }
 
-/// The session of a packet whose path its sender chose.
-fn session_of(packet: &[u8]) -> Option<u64> {
-    let (prefix, _) = Prefix::parse(Packet::parse(packet).ok()?.udp().ok()?.payload)?;
-    (!prefix.kind.is_returning()).then_some(prefix.session)
+fn prefix_of(packet: &[u8]) -> Option<Prefix> {
+    Some(Prefix::parse(Packet::parse(packet).ok()?.udp().ok()?.payload)?.0)
 }
 
 /// Moves a packet's path on by one hop, and returns the interface to leave by.
@@ -227,14 +232,4 @@ fn advance(packet: &mut [u8]) -> Option<IfId> {
     let mut path = ScionPath::parse(packet.path_bytes_mut()).ok()?;
     let (_, egress) = path.hop().travelled(path.info().cons_dir);
     path.advance().ok().map(|()| egress)
-}
-
-fn path(hops: &[PathHop], latency: Duration) -> Path {
-    let fields: Vec<_> =
-        hops.iter().map(|it| HopField::new(63, it.ingress, it.egress, [0; 6])).collect();
-    let info = InfoField { cons_dir: true, ..InfoField::default() };
-    match RawPath::scion(&[(info, fields)]) {
-        Ok(raw) if hops.len() > 1 => Path::new(hops, raw, Wall::NEVER, MTU, latency),
-        _ => Path::local(hops[0].isd_as, MTU),
-    }
 }

@@ -70,7 +70,7 @@ impl Trial {
         worst_delay: Duration,
     ) -> Trial {
         let resent = world.messages.iter().filter(|it| it.resent_at.is_some()).count();
-        let probes = world.hosts.values().map(|it| it.engine.stats().probes as usize).sum();
+        let probes = world.count(|it| it.probes) as usize;
         Trial { faults, messages: world.messages.len(), resent, probes, worst_delay }
     }
 }
@@ -233,18 +233,9 @@ pub(super) fn judge(
     let mut worst = Duration::ZERO;
     for (place, message) in world.messages.iter().enumerate() {
         let outcome = message.settled.as_ref().map(|settled| &settled.outcome);
-        let is_truthful = match (outcome, message.delivered.len()) {
-            (Some(Outcome::Acknowledged), 1) => true,
-            (Some(Outcome::NotSent(_)), 0) | (Some(Outcome::Unknown(_)), 0 | 1) => {
-                !spared.contains(&message.ends)
-            }
-            _ => false,
-        };
-        if !is_truthful {
-            let times = message.delivered.len();
-            return Err(format!(
-                "message {place} was delivered {times} times and ended {outcome:?}"
-            ));
+        message.check_outcome()?;
+        if outcome != Some(&Outcome::Acknowledged) && spared.contains(&message.ends) {
+            return Err(format!("message {place} had a way, and ended {outcome:?}"));
         }
         let mut hops = message.packets.iter().flat_map(|(_, path)| path.hops());
         if hops.any(|hop| hop.isd_as == shunned) {

@@ -1,6 +1,6 @@
 //! Seeded runs of random networks and faults keep the promises.
 
-use tessa_endpoint::sim::{Trouble, trial, trial_of};
+use tessa_endpoint::sim::{Trouble, on_all_cores, trial, trial_of};
 
 #[test]
 fn seeded_meshes_keep_the_promises_and_replay_the_same() {
@@ -19,14 +19,8 @@ fn two_hostile_links_or_a_whole_machine_failing_at_once_keep_the_promises_too() 
 
 /// Plays the `seeds` on all cores, and returns what broke.
 fn broken(trouble: Trouble, seeds: std::ops::Range<u64>) -> Vec<String> {
-    let cores = std::thread::available_parallelism().unwrap().get();
-    let share =
-        |first| (first..seeds.end).step_by(cores).filter_map(|seed| trial_of(trouble, seed).err());
-    std::thread::scope(|scope| {
-        let play = |first| scope.spawn(move || share(first).collect::<Vec<_>>());
-        let threads: Vec<_> = seeds.clone().take(cores).map(play).collect();
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    })
+    let broken = on_all_cores(&Vec::from_iter(seeds), |&seed| trial_of(trouble, seed).err());
+    broken.into_iter().flatten().collect()
 }
 
 /// Several lossy links on long paths are outside the bound, and break about one run in 2,000.
