@@ -68,8 +68,7 @@ impl Credentials {
     pub fn add_to(&self, store: &mut TrustStore, now: Wall) -> Result<(), TrustError> {
         store.set_home(self.installed.isd_as().isd());
         store.serves_host = matches!(self.keys, Keys::Host(..));
-        let own = |key: &PrivateKey| (self.installed.isd_as(), key.public().clone());
-        store.own_keys = self.keys().iter().map(own).collect();
+        self.name_keys(store);
         let installed = store.install(&self.trcs, now);
         installed.and(store.add_saved(&self.chains, &self.decisions, now))
     }
@@ -87,45 +86,61 @@ impl Credentials {
         best.map_or_else(|| self.installed.clone(), |(_, signer)| signer)
     }
 
-    /// The revocation of a `host`'s key, by the key in use. While the member has no trusted chain to
-    /// say which that is, one by each key that is not revoked.
+    fn name_keys(&self, store: &mut TrustStore) {
+        let own = |key: &PrivateKey| (self.installed.isd_as(), key.public().clone());
+        store.own_keys = self.keys().iter().map(own).collect();
+    }
+
+    /// The revocation of a `host`'s key, signed by the member's keys. Those that it encloses follow
+    /// it, for replicas that know only one of the other keys.
     pub fn revoke_host(
         &self,
         host: &PublicKey,
         store: &TrustStore,
         now: Wall,
     ) -> Result<Vec<Decision>, FormatError> {
-        self.revoke_host_as_of(now, host, store, now)
+        let whole = self.sign_revocation((host, now), true, store, now)?;
+        let enclosed = self.keys().iter().filter_map(|key| whole.enclosed_by(key.public()));
+        Ok([whole.clone()].into_iter().chain(enclosed).collect())
     }
 
-    /// Signs the member's lasting revocations in that way, since others keep each only as long as its key.
+    /// Has the key in use sign the member's lasting revocations, which may be from before it was made.
     pub fn revoke_hosts_again(&self, store: &mut TrustStore, now: Wall) {
-        let lasting = store.lasting_revocations(self.installed.isd_as());
-        let again = lasting.filter_map(|it| match &it.subject {
-            Subject::Host(_, host) => self.revoke_host_as_of(it.decided_at, host, store, now).ok(),
-            _ => None,
+        self.name_keys(store);
+        let me = self.installed.isd_as();
+        let again = store.lasting_revocations(me).filter_map(|it| {
+            let Subject::Host(_, host) = &it.subject else { return None };
+            // What only the network says may be the word of the key's thief, and must end with that key.
+            let by_all = store.has_saved_revocation(me, host) || !store.is_certified(me, now);
+            self.sign_revocation((host, it.decided_at), by_all, store, now).ok()
         });
-        for revocation in Vec::from_iter(again.flatten()) {
+        for revocation in Vec::from_iter(again) {
             // It fails while every key is revoked, and is tried again with the next one.
             drop(store.add_decision(revocation, now));
         }
     }
 
-    fn revoke_host_as_of(
+    /// Signs with the key in use. `by_all`, the next keys follow it, and then the earlier ones.
+    fn sign_revocation(
         &self,
-        at: Wall,
-        host: &PublicKey,
+        (host, at): (&PublicKey, Wall),
+        by_all: bool,
         store: &TrustStore,
         now: Wall,
-    ) -> Result<Vec<Decision>, FormatError> {
+    ) -> Result<Decision, FormatError> {
         let (signer, me) = (self.signer(store, now), self.installed.isd_as());
-        let sound = self.keys().iter().filter(|key| !store.is_revoked(me.isd(), key.public()));
-        match store.trcs(me.isd()).last() {
-            Some(trc) if !store.is_certified(me, now) && sound.clone().count() > 0 => {
-                sound.map(|key| Decision::revoke_host_with(host, (me, key), trc.id(), at)).collect()
-            }
-            _ => Ok(vec![Decision::revoke_host(host, &signer, at)?]),
-        }
+        let in_use = self.keys().iter().position(|key| key.public() == signer.public());
+        let (earlier, later) = self.keys().split_at(in_use.unwrap_or(0));
+        let sound = later.iter().chain(earlier.iter().rev());
+        let sound = Vec::from_iter(sound.filter(|key| !store.is_revoked(me.isd(), key.public())));
+        let (Some((first, others)), Some(trc)) = (sound.split_first(), store.trcs(me.isd()).last())
+        else {
+            return Decision::revoke_host(host, &signer, at);
+        };
+        let id = first.public().id();
+        let id = if first.public() == signer.public() { signer.key_id() } else { &id };
+        let others = if by_all { others } else { &[] };
+        Decision::revoke_host_with((me, host), (first, id), others, trc.id(), at)
     }
 
     /// Lets `key` vouch for the endpoints at `ip`. There is a grant from each of the member's keys,

@@ -78,6 +78,15 @@ impl PublicKey {
         hex::encode(Hash::Sha256.of([&self.spki()[..]]))
     }
 
+    /// The hash that its private half signs with.
+    pub(crate) fn hash(&self) -> Hash {
+        match self.curve {
+            Curve::P256 => Hash::Sha256,
+            Curve::P384 => Hash::Sha384,
+            Curve::P521 => Hash::Sha512,
+        }
+    }
+
     /// Whether `signature` (DER) is this key's over the joined `parts`.
     pub fn verifies<'a>(
         &self,
@@ -173,11 +182,7 @@ impl PrivateKey {
 
     /// The hash that this key signs with.
     pub fn hash(&self) -> Hash {
-        match self.public.curve {
-            Curve::P256 => Hash::Sha256,
-            Curve::P384 => Hash::Sha384,
-            Curve::P521 => Hash::Sha512,
-        }
+        self.public.hash()
     }
 
     /// The DER signature over the joined `parts`.

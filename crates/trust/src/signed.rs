@@ -27,6 +27,7 @@ pub struct Signed {
     /// The message as received.
     pub message: SignedMessage,
     /// In what a host signs, its [`Grant`](crate::Grant). In a roster, the keys that it names.
+    /// In a host's revocation, the signatures of the member's other keys.
     pub(crate) metadata: Bytes,
     hash: Hash,
     associated_len: usize,
@@ -97,7 +98,21 @@ pub(crate) fn sign(
     associated: &[&[u8]],
     now: Wall,
 ) -> SignedMessage {
-    let algorithm = match key.hash() {
+    let header_and_body = header_and_body(key.hash(), key_name, metadata, body, associated, now);
+    let signature = key.sign(input(&header_and_body, associated)).into();
+    SignedMessage { header_and_body, signature }
+}
+
+/// What [`sign`] signs, but for the associated data itself.
+pub(crate) fn header_and_body(
+    hash: Hash,
+    key_name: &Bytes,
+    metadata: Option<Bytes>,
+    body: &[u8],
+    associated: &[&[u8]],
+    now: Wall,
+) -> Bytes {
+    let algorithm = match hash {
         Hash::Sha256 => SignatureAlgorithm::EcdsaWithSha256,
         Hash::Sha384 => SignatureAlgorithm::EcdsaWithSha384,
         Hash::Sha512 => SignatureAlgorithm::EcdsaWithSha512,
@@ -110,11 +125,9 @@ pub(crate) fn sign(
         metadata: metadata.unwrap_or_default(),
         associated_data_length: length(associated) as i32,
     };
-    let header_and_body =
-        HeaderAndBody { header: header.encode_to_vec().into(), body: Bytes::copy_from_slice(body) }
-            .encode_to_vec();
-    let signature = key.sign(input(&header_and_body, associated));
-    SignedMessage { header_and_body: header_and_body.into(), signature: signature.into() }
+    HeaderAndBody { header: header.encode_to_vec().into(), body: Bytes::copy_from_slice(body) }
+        .encode_to_vec()
+        .into()
 }
 
 fn input<'a>(message: &'a [u8], associated: &'a [&[u8]]) -> impl Iterator<Item = &'a [u8]> {

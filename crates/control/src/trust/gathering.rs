@@ -53,14 +53,15 @@ impl Gathering {
 }
 
 /// The TRC that was added after `generation`, unless something has come beside it that must not wait:
-/// another TRC, or a decision that is not an earlier one signed again under it.
+/// another TRC, or a decision that is not an earlier one signed again under it or by a member's new key.
 fn lone_rollover(cx: &Cx, generation: u64) -> Option<&Trc> {
     let news = || live(cx, generation).map(|(_, piece)| piece);
     let trc = news().find_map(|it| if let Material::Trc(trc) = it { Some(trc) } else { None })?;
     let belongs = |piece: &Material| match piece {
         Material::Trc(other) => other == trc,
         Material::Decision(it) => {
-            it.trc() == trc.id() && it.decided_at < trc.payload().validity.from
+            (it.trc() == trc.id() || !it.is_by_root())
+                && it.decided_at < trc.payload().validity.from
         }
         Material::Chain(_) | Material::Roster(_) => true,
     };

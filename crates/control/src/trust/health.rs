@@ -70,9 +70,9 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
 fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
     let revoked = cx.trust.since(0).filter_map(|(_, piece)| match piece {
         Material::Decision(Decision {
-            subject: Subject::Key(_, key) | Subject::Host(_, key),
+            subject: subject @ (Subject::Key(_, key) | Subject::Host(_, key)),
             ..
-        }) => Some(key.digest()),
+        }) => cx.trust.decision(piece.isd(), subject).map(|_| key.digest()),
         _ => None,
     });
     snapshot.status("revoked_keys", Vec::from_iter(revoked.collect::<BTreeSet<_>>()));

@@ -328,7 +328,7 @@ impl Folder {
     }
 
     /// Installs those of `decisions` that are news to the folder, and returns their files. A host's
-    /// revocation takes the place of one that another key has signed.
+    /// revocation takes the place of one that another key has signed, or no other key as well.
     pub fn merge<'a>(
         &self,
         decisions: impl IntoIterator<Item = &'a Decision>,
@@ -340,7 +340,7 @@ impl Folder {
                 // Of two that are the same but for the signature, the saved one may be damaged.
                 Ok(old) if old.signed_bytes() == decision.signed_bytes() => old != *decision,
                 Ok(old) if decision.is_by_root() => decision.overrides(&old),
-                Ok(old) => decision.key_id() != old.key_id(),
+                Ok(old) => decision.key_id() != old.key_id() || decision.adds_signers_to(&old),
                 Err(_) => true,
             };
             saved.extend(is_news.then(|| self.save_decision(decision)).transpose()?);

@@ -133,7 +133,7 @@ impl TrustStore {
         if self.domains.remove(&isd).is_some() {
             // If it is admitted again, its chains may well come back before these do.
             for (member, held) in self.members.extract_if(.., |member, _| member.isd() == isd) {
-                for revocation in held.revoked_hosts {
+                for revocation in held.revocations.into_heeded() {
                     if let Subject::Host(_, host) = &revocation.subject {
                         self.saved_hosts.insert((member, host.clone()), revocation);
                     }
@@ -214,6 +214,7 @@ impl TrustStore {
         self.follow_return(isd_as, was_certified, now);
         if is_back {
             self.repeat_revocations(isd_as, chain.key_id());
+            self.open_revocations(isd_as, now);
         }
         let chains = self.chains(isd_as);
         let others = Vec::from_iter(chains.iter().filter(|it| it.key_id() != chain.key_id()));
@@ -245,7 +246,9 @@ impl TrustStore {
             self.log.remove(replaced.id());
         }
         self.domains.entry(issuer.isd()).and_modify(|roots| roots.keep_ca(ca));
-        self.record(Material::Roster(roster));
+        self.record(Material::Roster(roster.clone()));
+        let named = BTreeSet::from_iter(roster.enrolled().iter().map(|&(member, _)| member));
+        named.into_iter().for_each(|member| self.open_revocations(member, now));
         Ok(true)
     }
 
@@ -292,9 +295,9 @@ impl TrustStore {
             let member = self.members.entry(chain.isd_as());
             member.and_modify(|member| member.chains.retain(|held| *held != chain));
         }
-        self.drop_replaced_revocations(now);
-        self.members.retain(|_, Member { chains, ban, revoked_hosts, .. }| {
-            !chains.is_empty() || ban.is_some() || !revoked_hosts.is_empty()
+        self.review_revocations(now);
+        self.members.retain(|_, Member { chains, ban, revocations, .. }| {
+            !chains.is_empty() || ban.is_some() || !revocations.is_empty()
         });
         let chains = self.members.values().flat_map(|member| &member.chains);
         let used: BTreeSet<_> = chains.map(|chain| chain.ca().raw().as_ptr()).collect();

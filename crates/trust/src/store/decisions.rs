@@ -19,8 +19,8 @@ const FURTHEST_AHEAD: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 impl TrustStore {
     /// Adds a decision that an active root signed, or that a trusted CA attests. It then stays until
-    /// it is overridden. Or a member's revocation of a host, which stays until the member has moved
-    /// on from the key that signed it.
+    /// it is overridden. Or a member's revocation of a host, which counts whenever a key that
+    /// has signed it does.
     pub fn add_decision(&mut self, decision: Decision, now: Wall) -> Result<bool, TrustError> {
         self.admit_decision(decision, false, now)
     }
@@ -55,7 +55,7 @@ impl TrustStore {
         now: Wall,
     ) -> Result<bool, TrustError> {
         if let Subject::Host(member, _) = decision.subject {
-            return self.revoke_host(member, decision, now);
+            return self.revoke_host(member, decision, restored, now);
         }
         if decision.decided_at - now > FURTHEST_AHEAD {
             return Err(FormatError::Rule("a decision is dated over a century ahead").into());

@@ -1,69 +1,149 @@
-//! Members' revocations of their hosts: which keys may sign them, and how long they are kept.
+//! Members' revocations of their hosts: which keys may sign them, and when they count.
 //!
-//! A member's grants count again as soon as it has a trusted chain again. So what it revokes while it
-//! has none must spread all the same, and be everywhere before that chain is. Replicas of earlier
-//! releases do not pass that on, so after a ban the grants also wait a moment.
+//! A grant counts whenever one of the keys that signed it does, and so must its revocation. So a
+//! revocation is kept while any of its signers may yet get a chain, and is opened when one does.
+//! What a member revokes while it has no chain must spread all the same, and be everywhere first.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_wire::IsdAs;
 
-use super::{Member, TrustStore};
+use super::{Revocations, TrustStore};
+use crate::decision::hint;
 use crate::{Chain, Decision, Material, PublicKey, Subject, TrustError};
 
-/// Past this, the new revocation is refused.
-const MAX_REVOKED_HOSTS_PER_KEY: usize = 1024;
 /// Past this, further members whose chains end are forgotten.
 const MAX_LAST_KEYS: usize = 16_384;
-/// From its new chain's arrival here, a member that was banned has this long to spread its revocations.
-const RETURN_TIME: Duration = Duration::from_secs(3);
-/// A chain that comes so soon after the ban or lift is part of catching up, and no return.
-const CATCHING_UP: Duration = Duration::from_secs(1);
+
+/// A key that may revoke hosts, and what its chain calls it if it has one.
+type Revoker<'a> = (&'a PublicKey, Option<&'a [u8]>);
+
+fn is_called((key, name): Revoker, key_id: &[u8]) -> bool {
+    name == Some(key_id) || key.id() == key_id
+}
 
 impl TrustStore {
+    /// Heeds a revocation, and those that it encloses, as far as their keys count. One that this
+    /// member has accepted before, and so is `restored`, may wait for its keys.
     pub(super) fn revoke_host(
         &mut self,
         member: IsdAs,
-        decision: Decision,
+        revocation: Decision,
+        restored: bool,
         now: Wall,
     ) -> Result<bool, TrustError> {
-        if self.holds(decision.id()) {
+        if !restored && self.revocations(member).is_some_and(|held| held.covers(&revocation)) {
             return Ok(false);
         }
-        let key = self.revoking_key(member, decision.key_id(), now);
-        decision.verify(key.ok_or_else(|| self.why_no_chain(member, decision.key_id()))?)?;
-        self.signatures_checked += 1;
-        let is_new = self.decision(member.isd(), &decision.subject).is_none();
-        let held = &mut self.member(member)?.revoked_hosts;
-        let by_same_key = held.iter().filter(|held| held.key_id() == decision.key_id());
-        if by_same_key.count() >= MAX_REVOKED_HOSTS_PER_KEY {
-            return Err(TrustError::Full("revoked hosts of one member's key"));
+        let before = self.generation;
+        let own = self.revoking_key(member, revocation.key_id(), now).cloned();
+        if let Some(key) = &own {
+            self.heed(member, revocation.clone(), key)?;
         }
-        held.push(decision.clone());
-        self.record(Material::Decision(decision));
-        // No segment is affected, so there is no warning.
-        self.losses += u64::from(is_new);
-        Ok(true)
+        for key in Vec::from_iter(self.revoking_keys(member, now).map(|(key, _)| key.clone())) {
+            // The sender has not been able to check these, and is not to blame.
+            revocation.enclosed_by(&key).map(|enclosed| self.heed(member, enclosed, &key));
+        }
+        let may_wait = restored
+            && self.domains.contains_key(&member.isd())
+            && !self.has_only_revoked_signers(member)(&revocation);
+        if own.is_none() && may_wait && !self.holds(revocation.id()) {
+            let displaced = self.member(member)?.revocations.set_aside(revocation.clone());
+            displaced.inspect(|it| self.log.remove(it.id()));
+            self.record(Material::Decision(revocation));
+        } else if own.is_none() && !may_wait && self.generation == before {
+            return Err(self.why_no_chain(member, revocation.key_id()));
+        }
+        Ok(self.generation != before)
     }
 
-    /// The member's key of this name, if it may revoke hosts. A ban does not take that right.
-    ///
-    /// While the member has no trusted chain, its own folder and its CAs' rosters name its keys.
-    /// Others also go by the chains that it had last.
-    pub fn revoking_key(&self, member: IsdAs, key_id: &[u8], now: Wall) -> Option<&PublicKey> {
-        let chains = self.chains(member).iter().filter(|chain| chain.key_id() == key_id);
-        if self.is_certified(member, now) {
-            return chains.clone().find(|it| self.standing(it, now).is_ok()).map(Chain::key);
+    fn heed(&mut self, member: IsdAs, it: Decision, key: &PublicKey) -> Result<(), TrustError> {
+        if self.revocations(member).is_some_and(|held| held.covers(&it)) {
+            return Ok(());
         }
+        self.signatures_checked += 1;
+        it.verify(key)?;
+        let is_new = self.decision(member.isd(), &it.subject).is_none();
+        self.member(member)?.revocations.heed(it.clone())?;
+        self.log.remove(it.id());
+        self.record(Material::Decision(it));
+        // No segment is affected, so there is no warning.
+        self.losses += u64::from(is_new);
+        Ok(())
+    }
+
+    /// Heeds what the keys that count now have signed among the revocations that are held.
+    pub(super) fn open_revocations(&mut self, member: IsdAs, now: Wall) {
+        let Some(held) = self.revocations(member) else { return };
+        let saved = self.saved_hosts.values().filter(|it| it.signed_by() == member);
+        let sources = Vec::from_iter(held.all().chain(saved));
+        let mut found = Vec::new();
+        for revoker @ (key, _) in self.revoking_keys(member, now).filter(|_| !sources.is_empty()) {
+            for &source in sources.iter().filter(|it| !held.is_refuted(it, key)) {
+                let by_key = match is_called(revoker, source.key_id()) {
+                    true => Some(source.clone()),
+                    false => source.enclosed_by(key),
+                };
+                let news = by_key.filter(|it| !held.covers(it));
+                found.extend(news.map(|it| (source.clone(), it, key.clone())));
+            }
+        }
+        for (source, revocation, key) in found {
+            if self.heed(member, revocation, &key).is_err() {
+                self.members.entry(member).and_modify(|it| it.revocations.refute(&source, &key));
+            }
+        }
+    }
+
+    /// Follows the members' changes of keys. What a key has signed lies dormant once its member has
+    /// chains of other keys only, and is dropped once all its signers are revoked.
+    pub(super) fn review_revocations(&mut self, now: Wall) {
+        let revoking = self.members.iter().filter(|(_, it)| !it.revocations.is_empty());
+        for member in Vec::from_iter(revoking.map(|(&member, _)| member)) {
+            self.open_revocations(member, now);
+            let (is_certified, is_dead) =
+                (self.is_certified(member, now), self.has_only_revoked_signers(member));
+            let Some(held) = self.members.get_mut(&member) else { continue };
+            let has_chain = |it: &Decision| {
+                held.chains.iter().any(|c| is_called((c.key(), Some(c.key_id())), it.key_id()))
+            };
+            let dropped = held.revocations.review(|it| is_certified && !has_chain(it), is_dead);
+            dropped.iter().for_each(|it| self.log.remove(it.id()));
+        }
+    }
+
+    fn has_only_revoked_signers(&self, member: IsdAs) -> impl Fn(&Decision) -> bool + use<> {
+        let revoked = self.domains.get(&member.isd()).into_iter().flat_map(|it| &it.revoked);
+        let own =
+            revoked.filter(|(_, it)| matches!(it.subject, Subject::Key(of, _) if of == member));
+        let hints = BTreeSet::from_iter(own.map(|(key, _)| hint(&key.id())));
+        move |revocation| revocation.signers().iter().all(|signer| hints.contains(signer))
+    }
+
+    /// The member's key of this name, if it may revoke hosts.
+    pub fn revoking_key(&self, member: IsdAs, key_id: &[u8], now: Wall) -> Option<&PublicKey> {
+        self.revoking_keys(member, now).find(|&it| is_called(it, key_id)).map(|(key, _)| key)
+    }
+
+    /// The keys of the member's trusted chains. A ban does not take their right to revoke hosts.
+    ///
+    /// While the member has no such chain, its own folder and its CAs' rosters name its keys.
+    /// Others also go by the chains that it had last.
+    fn revoking_keys(&self, member: IsdAs, now: Wall) -> impl Iterator<Item = Revoker<'_>> {
+        let is_certified = self.is_certified(member, now);
         let is_own = self.own_keys.iter().any(|(me, _)| *me == member);
-        let ended = chains.filter(|it| !is_own && !self.rests_on_revoked(it)).map(Chain::key);
+        let chains = self.chains(member).iter().filter(move |it| match is_certified {
+            true => self.standing(it, now).is_ok(),
+            false => !is_own && !self.rests_on_revoked(it),
+        });
         let last = self.last_keys.get(&member).filter(|_| !is_own).into_iter().flatten();
         let enrolled = self.rosters(member.isd(), now).flat_map(|roster| roster.enrolled());
-        let named = self.own_keys.iter().chain(enrolled).filter(|(it, _)| *it == member);
-        let known = named.map(|(_, key)| key).chain(last).filter(|key| key.id() == key_id);
-        known.chain(ended).find(|key| !self.is_revoked(member.isd(), key))
+        let named = self.own_keys.iter().chain(enrolled).filter(move |(it, _)| *it == member);
+        let known = (!is_certified).then(|| named.map(|(_, key)| key).chain(last));
+        let known =
+            known.into_iter().flatten().filter(move |it| !self.is_revoked(member.isd(), it));
+        chains.map(|it| (it.key(), Some(it.key_id()))).chain(known.map(|key| (key, None)))
     }
 
     /// Whether the member has a chain that is trusted, bans aside.
@@ -71,47 +151,10 @@ impl TrustStore {
         self.chains(member).iter().any(|chain| self.standing(chain, now).is_ok())
     }
 
-    /// Notes that the member's ban, its lift or a chain has come. It `was_certified` until now or not.
-    pub(super) fn follow_return(&mut self, member: IsdAs, was_certified: bool, now: Wall) {
-        let (is_certified, is_banned) = (self.is_certified(member, now), self.is_banned(member));
-        let Some(held) = self.members.get_mut(&member) else { return };
-        let was_away = held.away_since.is_some_and(|since| now - since > CATCHING_UP);
-        if was_away && is_certified && !was_certified {
-            held.returned_at = Some(now);
-            self.next_change = self.next_change.into_iter().chain([now + RETURN_TIME]).min();
-        }
-        held.away_since.take_if(|_| is_certified && !is_banned);
-    }
-
-    /// Whether none of the member's grants counts yet.
-    pub(crate) fn awaits_revocations(&self, member: IsdAs, now: Wall) -> bool {
-        let returned_at = self.members.get(&member).and_then(|it| it.returned_at);
-        returned_at.is_some_and(|at| (at..at + RETURN_TIME).contains(&now))
-    }
-
-    /// When each such wait ends.
-    pub(super) fn returns(&self) -> impl Iterator<Item = Wall> {
-        self.members.values().filter_map(|it| Some(it.returned_at? + RETURN_TIME))
-    }
-
     /// Remembers the key of a chain that is dropped, until its member gets another.
     pub(super) fn keep_last_key(&mut self, chain: &Chain) {
         if self.last_keys.len() < MAX_LAST_KEYS && !self.rests_on_revoked(chain) {
             self.last_keys.entry(chain.isd_as()).or_default().insert(chain.key().clone());
-        }
-    }
-
-    /// Drops what was signed by keys that members have moved on from. They have signed it again.
-    pub(super) fn drop_replaced_revocations(&mut self, now: Wall) {
-        let revoking = self.members.iter().filter(|(_, it)| !it.revoked_hosts.is_empty());
-        let certified =
-            revoking.map(|(&member, _)| member).filter(|&it| self.is_certified(it, now));
-        let certified = BTreeSet::from_iter(certified);
-        for (member, Member { chains, revoked_hosts, .. }) in &mut self.members {
-            let is_replaced = |it: &mut Decision| {
-                certified.contains(member) && chains.iter().all(|c| c.key_id() != it.key_id())
-            };
-            revoked_hosts.extract_if(.., is_replaced).for_each(|it| self.log.remove(it.id()));
         }
     }
 
@@ -124,25 +167,35 @@ impl TrustStore {
         }
     }
 
-    /// The member's revocations of its hosts. Several of its keys may have signed the same.
-    pub fn revoked_hosts(&self, member: IsdAs) -> &[Decision] {
-        self.members.get(&member).map_or(&[], |member| &member.revoked_hosts)
+    fn revocations(&self, member: IsdAs) -> Option<&Revocations> {
+        Some(&self.members.get(&member)?.revocations)
     }
 
-    /// Those of them that are to last, and those in the own folder: one for each host. What a revoked
-    /// key has signed may be its thief's doing.
+    /// The member's revocations of its hosts that are heeded. Several of its keys may have signed the same.
+    pub fn revoked_hosts(&self, member: IsdAs) -> &[Decision] {
+        self.revocations(member).map_or(&[], Revocations::heeded)
+    }
+
+    /// Those of them that are to last, and those in the own folder: for each host, the one with the
+    /// most signers. What a revoked key has signed may be its thief's doing.
     pub fn lasting_revocations(&self, member: IsdAs) -> impl Iterator<Item = &Decision> {
-        let is_sound = |it: &&Decision| !self.has_revoked(member, it.key_id());
+        let is_sound = |it: &Decision| !self.has_revoked(member, it.key_id());
         let saved =
             self.saved_hosts.values().filter(|it| it.signed_by() == member && self.counts(it));
-        // The last one wins: a saved copy is good until its key is revoked.
-        let held = self.revoked_hosts(member).iter();
-        let all = saved.clone().chain(held.chain(saved).filter(is_sound));
-        let by_host = all.filter_map(|it| match &it.subject {
+        let held = self.revoked_hosts(member).iter().filter(|it| is_sound(it));
+        let mut all = Vec::from_iter(held.chain(saved));
+        // The last one wins, so a saved copy stays unless another is better.
+        all.sort_by_cached_key(|it| (is_sound(it), it.signers().len()));
+        let by_host = all.into_iter().filter_map(|it| match &it.subject {
             Subject::Host(_, host) => Some((host, it)),
             _ => None,
         });
         BTreeMap::from_iter(by_host).into_values()
+    }
+
+    /// Whether the own folder has a revocation of this host.
+    pub(crate) fn has_saved_revocation(&self, member: IsdAs, host: &PublicKey) -> bool {
+        self.saved_hosts.contains_key(&(member, host.clone()))
     }
 
     pub(super) fn counts(&self, saved: &Decision) -> bool {

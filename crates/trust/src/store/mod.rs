@@ -4,6 +4,8 @@ mod admit;
 mod decisions;
 mod hosts;
 mod log;
+mod returns;
+mod revocations;
 mod roots;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +23,7 @@ use crate::{
     Trc, TrcId, TrustError, Validity,
 };
 use log::Log;
+use revocations::Revocations;
 use roots::Roots;
 
 /// Far enough ahead to see past a root's replacement that has no grace period.
@@ -62,7 +65,7 @@ pub struct TrustStore {
 struct Member {
     chains: Vec<Chain>,
     ban: Option<Decision>,
-    revoked_hosts: Vec<Decision>,
+    revocations: Revocations,
     /// When its ban or the lift came, unless it has had a trusted chain since the lift.
     away_since: Option<Wall>,
     /// When it got a chain again after that.

@@ -7,6 +7,7 @@ mod export;
 mod files;
 mod grants;
 mod parsing;
+mod revoked_hosts;
 mod rosters;
 mod samples;
 mod store;

@@ -44,9 +44,10 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     // A damaged file must not replace a machine's good one.
     let member = Member::load(&args.net.dir)?;
     member.dir.master0().and(member.dir.master1()).and(member.dir.internal_key())?;
-    roles.replica.then(|| Credentials::of(&member)).transpose()?;
+    let own = roles.replica.then(|| Credentials::of(&member)).transpose()?;
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
+    own.inspect(|own| own.revoke_hosts_again(&mut trust, now));
     let secrets = args.net.folder().export(roles, &Folder::new(&args.out), &trust, now)?;
     say!("{} has these secrets: {}", args.out.display(), secrets.join(", "));
     Ok(())

@@ -1,5 +1,7 @@
 //! What a domain or a member has decided about others: bans, revocations and admissions.
 
+mod host;
+
 use std::fmt;
 
 use bytes::Bytes;
@@ -9,10 +11,10 @@ use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_proto::tessa::trust::DecisionBody;
 use tessa_wire::{Isd, IsdAs};
 
+pub(crate) use self::host::hint;
 use crate::error::{FormatError, limit, require};
 use crate::{
-    Certificate, Hash, Identity, MaterialId, PrivateKey, PublicKey, Signed, Signer, Trc, TrcId,
-    TrustError, signed,
+    Certificate, Hash, Identity, MaterialId, PublicKey, Signed, Trc, TrcId, TrustError, signed,
 };
 
 const MAX_BYTES: usize = 512;
@@ -128,28 +130,6 @@ impl Decision {
         let (body, context) = (subject.body(lifted, decided_at), subject.context());
         let message = signed::sign(&root.key, &name, None, &body, &[context], decided_at);
         Decision::parse(&message.encode_to_vec())
-    }
-
-    /// Has a member revoke every grant to the `host`'s key.
-    pub fn revoke_host(host: &PublicKey, by: &Signer, at: Wall) -> Result<Decision, FormatError> {
-        let subject = Subject::Host(by.isd_as(), host.clone());
-        let message = by.sign(&subject.body(false, at), &[subject.context()], at);
-        Decision::parse(&message.encode_to_vec())
-    }
-
-    /// The same with a key that has no chain.
-    pub(crate) fn revoke_host_with(
-        host: &PublicKey,
-        (member, key): (IsdAs, &PrivateKey),
-        trc: TrcId,
-        at: Wall,
-    ) -> Result<Decision, FormatError> {
-        let subject = Subject::Host(member, host.clone());
-        let (name, body) =
-            (signed::name_key(member, &key.public().id(), trc), subject.body(false, at));
-        Decision::parse(
-            &signed::sign(key, &name, None, &body, &[subject.context()], at).encode_to_vec(),
-        )
     }
 
     /// Reads what [`Decision::encode`] wrote.

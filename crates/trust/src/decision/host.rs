@@ -1,0 +1,100 @@
+//! A member's revocation of a host, which each of the keys that sign grants has signed.
+//!
+//! Nobody else knows a member's next keys, so their signatures travel in the header of the one by the
+//! key in use. Whoever holds that can put together the next key's revocation once that key has a
+//! chain. That one in turn encloses the rest. `journal/lasting-revocations.md` has the other designs.
+
+use bytes::Bytes;
+use prost::Message;
+use tessa_clock::Wall;
+use tessa_proto::proto::crypto::v1::SignedMessage;
+use tessa_proto::tessa::trust::{Enclosed, Enclosure};
+use tessa_wire::IsdAs;
+
+use super::{Decision, Subject};
+use crate::{FormatError, PrivateKey, PublicKey, Signer, TrcId, signed};
+
+/// So many signatures by P-256 keys fit beside the first in the 512 bytes that release 0.3 relays.
+const MAX_ENCLOSED: usize = 3;
+
+/// The first bytes of a key's identifier. It spares a signature check with every other key.
+pub(crate) type Hint = u32;
+
+pub(crate) fn hint(key_id: &[u8]) -> Hint {
+    key_id.first_chunk().map_or(0, |&bytes| Hint::from_be_bytes(bytes))
+}
+
+impl Decision {
+    /// Has one key of a member revoke every grant to the `host`'s key.
+    pub fn revoke_host(host: &PublicKey, by: &Signer, at: Wall) -> Result<Decision, FormatError> {
+        let subject = Subject::Host(by.isd_as(), host.clone());
+        let message = by.sign(&subject.body(false, at), &[subject.context()], at);
+        Decision::parse(&message.encode_to_vec())
+    }
+
+    /// The same by the key that is called `key_id`, with the signatures of as many `others` as fit.
+    pub(crate) fn revoke_host_with(
+        (member, host): (IsdAs, &PublicKey),
+        (key, key_id): (&PrivateKey, &[u8]),
+        others: &[&PrivateKey],
+        trc: TrcId,
+        at: Wall,
+    ) -> Result<Decision, FormatError> {
+        let subject = Subject::Host(member, host.clone());
+        let body = subject.body(false, at);
+        let sign = |key: &PrivateKey, key_id: &[u8], rest: &[Enclosure]| {
+            let name = signed::name_key(member, key_id, trc);
+            signed::sign(key, &name, metadata(rest), &body, &[subject.context()], at)
+        };
+        let mut others = &others[..others.len().min(MAX_ENCLOSED)];
+        loop {
+            let mut enclosed = Vec::new();
+            for other in others.iter().rev() {
+                let id = other.public().id();
+                let signature = sign(other, &id, &enclosed).signature;
+                enclosed.insert(0, Enclosure { key: hint(&id), signature });
+            }
+            match (Decision::parse(&sign(key, key_id, &enclosed).encode_to_vec()), others) {
+                (Err(FormatError::TooLarge { .. }), [fewer @ .., _]) => others = fewer,
+                (signed, _) => return signed,
+            }
+        }
+    }
+
+    /// The keys that it claims to be signed by, its own first.
+    pub(crate) fn signers(&self) -> Vec<Hint> {
+        let enclosed = self.enclosures().into_iter().map(|it| it.key);
+        [hint(self.key_id())].into_iter().chain(enclosed).collect()
+    }
+
+    /// Whether it is to take the place of `other`, by the same key.
+    pub(crate) fn adds_signers_to(&self, other: &Decision) -> bool {
+        other.enclosures().is_empty() && !self.enclosures().is_empty()
+    }
+
+    /// The revocation by `key` that it claims to enclose. That signature is yet to be checked.
+    pub(crate) fn enclosed_by(&self, key: &PublicKey) -> Option<Decision> {
+        let (enclosed, id, outer) = (self.enclosures(), key.id(), &self.signed);
+        let at = enclosed.iter().position(|it| it.key == hint(&id))?;
+        let header_and_body = signed::header_and_body(
+            key.hash(),
+            &signed::name_key(outer.isd_as, &id, outer.trc),
+            metadata(&enclosed[at + 1..]),
+            &outer.body,
+            &[self.subject.context()],
+            outer.timestamp,
+        );
+        let message = SignedMessage { header_and_body, signature: enclosed[at].signature.clone() };
+        Decision::parse(&message.encode_to_vec()).ok()
+    }
+
+    fn enclosures(&self) -> Vec<Enclosure> {
+        let mut all = Enclosed::decode(self.signed.metadata.clone()).unwrap_or_default().signatures;
+        all.truncate(MAX_ENCLOSED);
+        all
+    }
+}
+
+fn metadata(enclosed: &[Enclosure]) -> Option<Bytes> {
+    Some(Enclosed { signatures: enclosed.to_vec() }.encode_to_vec().into())
+}

@@ -1,0 +1,165 @@
+//! A host's revocation, while its member's keys change.
+
+use std::time::Duration;
+
+use tessa_clock::Wall;
+use tessa_trust::{
+    Authority, Decision, Domain, Material, MemberPlan, PrivateKey, PublicKey, Subject, TrustStore,
+};
+
+use crate::{CORES, HOUR, LEAF, NOW, SECOND};
+
+/// A CA, and somebody who holds all that it and `LEAF` have said.
+struct Scene {
+    domain: Domain,
+    ca: Authority,
+    store: TrustStore,
+    host: PublicKey,
+    now: Wall,
+}
+
+impl Scene {
+    fn new(next_keys: usize) -> Scene {
+        let leaf = MemberPlan { next_keys, ..MemberPlan::new(LEAF, false) };
+        let domain = Domain::found(&[MemberPlan::new(CORES[0], true), leaf], NOW).unwrap();
+        let (ca, mut store) = (domain.authority(CORES[0]).unwrap().clone(), TrustStore::new());
+        domain.add_to(&mut store, NOW).unwrap();
+        Scene { domain, ca, store, host: PrivateKey::generate().public().clone(), now: NOW }
+    }
+
+    fn revoke_host(&mut self) -> Decision {
+        let own = self.domain.credentials(LEAF);
+        let revocation = own.revoke_host(&self.host, &self.store, self.now).unwrap().remove(0);
+        self.store.add_decision(revocation.clone(), self.now).unwrap();
+        revocation
+    }
+
+    fn revoke_key_in_use(&mut self) {
+        let key = self.ca.register.get_mut(&LEAF).unwrap().keys.remove(0);
+        let revocation =
+            self.ca.decide(&Subject::Key(LEAF, key), false, self.now, self.domain.trc());
+        self.store.add_decision(revocation.unwrap(), self.now).unwrap();
+    }
+
+    fn certify(&mut self) {
+        let chain = self.ca.issue(LEAF, self.domain.trc(), self.now).unwrap();
+        self.store.add_chain(chain, self.now).unwrap();
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.now += time;
+        self.store.tick(self.now);
+    }
+
+    /// A process that starts now: from the store's disk, or else with what that tells it.
+    fn start_another(&self, has_disk: bool) -> TrustStore {
+        let mut pieces = Vec::from_iter(self.store.since(0).map(|(_, piece)| piece.clone()));
+        pieces.sort_by_key(|piece| (piece.rank(), piece.id()));
+        let mut other = TrustStore::new();
+        other.add_trc(self.domain.trc().clone(), self.now).unwrap();
+        for piece in pieces {
+            let piece = Material::decode(&piece.encode()).unwrap();
+            let add = if has_disk { TrustStore::add } else { TrustStore::learn };
+            add(&mut other, piece, self.now).ok();
+        }
+        other
+    }
+
+    /// At the store, after its restart, and at a newcomer.
+    fn is_revoked(&self) -> [bool; 3] {
+        let host = Subject::Host(LEAF, self.host.clone());
+        [&self.store, &self.start_another(true), &self.start_another(false)]
+            .map(|it| it.decision(1, &host).is_some())
+    }
+}
+
+#[test]
+fn a_revocation_outlasts_each_granting_key_with_no_word_from_the_member() {
+    // The next key's chain may come at once, or after the last one's is dropped and the holder has restarted.
+    for gap in [Duration::ZERO, HOUR] {
+        let mut scene = Scene::new(3);
+        scene.revoke_host();
+        for change in 1..=3 {
+            scene.revoke_key_in_use();
+            scene.wait(gap);
+            if !gap.is_zero() {
+                scene.store = scene.start_another(true);
+            }
+            scene.certify();
+            assert_eq!(scene.is_revoked(), [true; 3], "{gap:?}, as key {change} comes");
+            scene.wait(HOUR);
+            assert_eq!(scene.is_revoked(), [true; 3], "{gap:?}, under key {change}");
+        }
+    }
+}
+
+#[test]
+fn a_revocation_counts_again_when_a_ca_goes_back_to_a_key_that_signed_it() {
+    let mut scene = Scene::new(2);
+    scene.revoke_host();
+    let backup = scene.ca.clone();
+    assert!(scene.ca.register.get_mut(&LEAF).unwrap().retire_key());
+    for ca in [scene.ca.clone(), backup] {
+        scene.wait(100 * HOUR);
+        scene.ca = ca;
+        scene.certify();
+        scene.wait(HOUR);
+        scene.store.on_clock_set();
+        scene.wait(SECOND);
+        assert_eq!(scene.is_revoked(), [true; 3]);
+    }
+}
+
+#[test]
+fn what_the_thief_of_one_key_revokes_ends_with_that_key_whatever_it_encloses() {
+    let mut scene = Scene::new(2);
+    let own = scene.domain.credentials(LEAF);
+    let whole = own.revoke_host(&scene.host, &scene.store, NOW).unwrap();
+    // It is the next key's signature that the thief cannot make.
+    let (mut forged, next) = (whole[0].encode().to_vec(), whole[1].encode());
+    let signature = &next[next.len() - 64..];
+    let at = forged.windows(64).position(|it| it == signature).unwrap();
+    forged[at + 63] ^= 1;
+    let mut message: tessa_proto::proto::crypto::v1::SignedMessage =
+        prost::Message::decode(&forged[..]).unwrap();
+    let signed = [&message.header_and_body[..], b"tessa host revocation 1"];
+    message.signature = own.keys()[0].sign(signed).into();
+    let forged = Decision::parse(&prost::Message::encode_to_vec(&message)).unwrap();
+    assert_eq!(scene.store.add_decision(forged, NOW), Ok(true));
+
+    scene.revoke_key_in_use();
+    scene.certify();
+    scene.wait(HOUR);
+    assert_eq!(scene.is_revoked(), [false; 3]);
+    let checked = scene.store.signatures_checked();
+    scene.store.on_clock_set();
+    scene.wait(SECOND);
+    assert_eq!(scene.store.signatures_checked(), checked, "a bad signature is checked once");
+}
+
+#[test]
+fn the_next_keys_sign_what_the_folder_has_from_one_key_and_nothing_that_only_the_network_has() {
+    for is_saved in [true, false] {
+        let mut scene = Scene::new(2);
+        let mut own = scene.domain.credentials(LEAF);
+        let by_one = Decision::revoke_host(&scene.host, &scene.domain.signer(LEAF), NOW).unwrap();
+        scene.store.add_decision(by_one.clone(), NOW).unwrap();
+        own.decisions.extend(is_saved.then_some(by_one));
+        own.add_to(&mut scene.store, NOW).unwrap();
+        own.revoke_hosts_again(&mut scene.store, NOW);
+        scene.store = scene.start_another(false);
+        scene.revoke_key_in_use();
+        scene.certify();
+        scene.wait(HOUR);
+        assert_eq!(scene.is_revoked(), [is_saved; 3]);
+    }
+}
+
+#[test]
+fn a_revocation_by_many_keys_has_the_id_and_a_size_that_release_0_3_takes() {
+    let mut scene = Scene::new(20);
+    let by_one = Decision::revoke_host(&scene.host, &scene.domain.signer(LEAF), NOW).unwrap();
+    let by_all = scene.revoke_host();
+    eprintln!("{} and {} bytes", by_one.encode().len(), by_all.encode().len());
+    assert!(by_all.id() == by_one.id() && by_all.encode().len() <= 512);
+}
