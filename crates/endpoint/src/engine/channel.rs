@@ -33,31 +33,34 @@ const NO_SESSION: u64 = 1;
 /// After so many unanswered hellos, the peer is asked whether it speaks version 1.
 const HELLOS_BEFORE_DOUBT: u8 = 2;
 
-/// A message's label and body, as one run of bytes.
+/// A message's label and body, which travel as one run of bytes. They are never joined: a message
+/// that waits for room is submitted many times.
 #[derive(Clone, Debug)]
 pub(super) struct Content {
-    bytes: Bytes,
-    label: u16,
+    label: Bytes,
+    body: Bytes,
     pub is_call: bool,
 }
 
 impl Content {
-    pub fn new(label: &[u8], body: Bytes, is_call: bool) -> Result<Content, NotSent> {
+    pub fn new(label: Bytes, body: Bytes, is_call: bool) -> Result<Content, NotSent> {
         if body.len() > MAX_MESSAGE {
             return Err(NotSent::TooLarge(body.len()));
         } else if label.len() > MAX_LABEL {
             return Err(NotSent::LabelTooLarge(label.len()));
         }
-        let bytes = if label.is_empty() { body } else { [label, &body].concat().into() };
-        Ok(Content { bytes, label: label.len() as u16, is_call })
+        Ok(Content { label, body, is_call })
     }
-}
 
-impl std::ops::Deref for Content {
-    type Target = [u8];
+    pub fn len(&self) -> usize {
+        self.label.len() + self.body.len()
+    }
 
-    fn deref(&self) -> &[u8] {
-        &self.bytes
+    /// What `range` of the run holds of the label, and of the body.
+    fn pieces(&self, range: Range<u32>) -> (&[u8], &[u8]) {
+        let (start, end, split) = (range.start as usize, range.end as usize, self.label.len());
+        let of_body = start.saturating_sub(split)..end.saturating_sub(split);
+        (&self.label[start.min(split)..end.min(split)], &self.body[of_body])
     }
 }
 
@@ -209,24 +212,25 @@ impl Channel {
             true => (range.start, 0),
             false => (range.end, self.clock.least_at(deadline + GRACE)),
         };
+        let (bytes, more) = content.pieces(range.start..end);
         let chunk = Chunk {
             is_call: content.is_call,
             message,
             floor,
             total: content.len() as u32,
-            label: content.label,
+            label: content.label.len() as u16,
             offset: range.start,
             expires_ms,
             networks: &networks,
-            bytes: &content[range.start as usize..end as usize],
+            bytes,
         };
-        self.send(out, way, number, Frame::Chunk(chunk))
+        self.send(out, way, number, Frame::Chunk(chunk), more)
     }
 
     /// Sends a probe of `size` bytes, or the smallest there is. Returns its size.
     pub fn send_probe(&mut self, out: &mut Outbox, way: Way<'_>, number: u32, size: u16) -> u16 {
         self.told.since = number.saturating_add(1);
-        self.send(out, way, number, Frame::Probe { padding: padding(out, way, size) })
+        self.send(out, way, number, Frame::Probe { padding: padding(out, way, size) }, &[])
     }
 
     /// Sends a probe as large as a chunk of `len` bytes on `path` can be. Returns its size.
@@ -239,15 +243,29 @@ impl Channel {
         len: u32,
     ) -> u16 {
         self.told.since = number.saturating_add(1);
-        self.send(out, way, number, Frame::Probe { padding: len as usize + networks_len(path) })
+        self.send(
+            out,
+            way,
+            number,
+            Frame::Probe { padding: len as usize + networks_len(path) },
+            &[],
+        )
     }
 
     /// Tells the peer that the session has ended. Returns the packet's size.
     pub fn send_farewell(&mut self, out: &mut Outbox, way: Way<'_>, number: u32) -> u16 {
-        self.send(out, way, number, Frame::Farewell)
+        self.send(out, way, number, Frame::Farewell, &[])
     }
 
-    fn send(&mut self, out: &mut Outbox, way: Way<'_>, number: u32, frame: Frame<'_>) -> u16 {
+    /// Seals a frame, whose bytes go on with `more`.
+    fn send(
+        &mut self,
+        out: &mut Outbox,
+        way: Way<'_>,
+        number: u32,
+        frame: Frame<'_>,
+        more: &[u8],
+    ) -> u16 {
         assert!(u64::from(number) >= self.next_number, "a nonce is used once");
         (self.next_number, self.packets) = (u64::from(number) + 1, self.packets.saturating_add(1));
         if self.packets >= RETIRE_PACKETS {
@@ -257,7 +275,10 @@ impl Channel {
             out.send_renewal(way, Kind::Renewal, self.id);
         }
         let prefix = Prefix { kind: Kind::Data, session: self.id, number };
-        out.send(way, prefix, Some(&self.keys.sealing), |out| frame.write(out))
+        out.send(way, prefix, Some(&self.keys.sealing), |out| {
+            frame.write(out);
+            out.extend_from_slice(more);
+        })
     }
 
     /// Opens a receipt packet, unless it is not genuine. `now` must not be before its arrival.

@@ -5,6 +5,7 @@ mod authority;
 mod calls;
 mod chaos;
 mod crowded;
+mod labels;
 mod lateness;
 mod restarts;
 mod sharing;

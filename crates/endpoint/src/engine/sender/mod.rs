@@ -219,7 +219,7 @@ impl Sender {
             true => Ok((self.admit(from, to, Some(content.len()))?, content)),
             false => Err(NotSent::Late),
         };
-        match Content::new(&label, body, is_call).and_then(admit) {
+        match Content::new(label, body, is_call).and_then(admit) {
             Ok((key, content)) => {
                 let mut message =
                     Message::new(content, tag, [self.cx.now.mono, deadline], protected);
