@@ -21,8 +21,9 @@ use crate::frame::{self, Decoder};
 /// Past this many bytes that QUIC has not taken yet, the connection is closed.
 const MAX_BACKLOG_BYTES: usize = 8 * frame::MAX_FRAME_BYTES;
 
-/// A round trip this long measures a stall of one end, and not the path.
-const STALL: Duration = Duration::from_secs(2);
+/// A round trip this long may measure a stall of one end, and not the path: if it is also so many
+/// times the estimate, which a queue that fills packet by packet does not reach.
+const STALL: (Duration, u32) = (Duration::from_secs(2), 4);
 
 pub struct Connection {
     pub quic: quinn_proto::Connection,
@@ -37,9 +38,14 @@ pub struct Connection {
     pub last_heard: Instant,
     /// When we first sent something that the far end has not reacted to.
     pub waiting_since: Option<Instant>,
-    /// Since when data has arrived that cannot be read, for want of some before it.
+    /// Since when packets have arrived on this route while the stream has had a gap.
     pub stuck_since: Option<Instant>,
-    stream_frames: u64,
+    /// Whether an authentic packet has come since the last read.
+    is_heard: bool,
+    /// How many bytes of the incoming stream have been read.
+    read_to: u64,
+    /// Since when QUIC has been without a round trip, because it was told to forget a stall.
+    measuring_since: Option<Instant>,
     /// How often the far end has changed its key.
     pub new_keys: u8,
     /// The longest recent wait that did end.
@@ -82,7 +88,9 @@ impl Connection {
             last_heard: now,
             waiting_since: None,
             stuck_since: None,
-            stream_frames: 0,
+            is_heard: false,
+            read_to: 0,
+            measuring_since: None,
             new_keys: 0,
             slowness: Slowness::default(),
             asked: 0,
@@ -114,7 +122,7 @@ impl Connection {
         self.forget_stall(rtt, now);
         let authentic = frames(&self.quic) != before;
         if authentic {
-            self.last_heard = now;
+            (self.last_heard, self.is_heard) = (now, true);
             if let Some(since) = self.waiting_since.take() {
                 self.slowness.note(now - since, now);
             }
@@ -123,16 +131,21 @@ impl Connection {
     }
 
     /// QUIC would pace and repeat packets as if a stall were the round trip, and take as long again
-    /// to learn better. `before` is its estimate before the last datagram.
+    /// to learn better. So a sudden long one is measured again, and the second measurement counts.
+    /// `before` is QUIC's estimate before the last datagram.
     fn forget_stall(&mut self, before: Duration, now: Instant) {
         let after = self.quic.rtt();
         // RFC 9002, 5.3: the first sample replaces the estimate, and later ones weigh an eighth.
         let sample =
             if before == INITIAL_RTT { after } else { (after * 8).saturating_sub(before * 7) };
-        if sample >= STALL {
+        let is_second = self.measuring_since.is_some_and(|since| since + sample <= now);
+        if sample >= STALL.0.max(before * STALL.1) && !is_second {
+            self.measuring_since.get_or_insert(now);
             self.quic.path_changed(now);
             // This sets the timers anew, and its answer shows what was lost.
             self.quic.ping();
+        } else if after != before {
+            self.measuring_since = None;
         }
     }
 
@@ -188,17 +201,21 @@ impl Connection {
 
     /// Hands `deliver` everything that has arrived whole.
     pub fn read(&mut self, mut deliver: impl FnMut(MeshEvent)) -> Result<(), Broken> {
-        let frames = self.quic.stats().frame_rx.stream;
-        if std::mem::replace(&mut self.stream_frames, frames) != frames {
-            self.stuck_since.get_or_insert(self.last_heard);
-        }
+        let is_heard = std::mem::take(&mut self.is_heard);
         self.incoming = self.incoming.or_else(|| self.quic.streams().accept(Dir::Uni));
         let Some(incoming) = self.incoming else { return Ok(()) };
         let mut stream = self.quic.recv_stream(incoming);
-        let mut chunks = stream.read(true).map_err(|_| Broken)?;
-        while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
+        // Only an unordered read tells a gap from a repeated frame. It gives the lowest offset first, and
+        // with a length of 0 it takes nothing, so what lies behind a gap stays under flow control.
+        let mut chunks = stream.read(false).map_err(|_| Broken)?;
+        while let Ok(Some(next)) = chunks.next(0) {
+            if next.offset != self.read_to {
+                self.stuck_since = self.stuck_since.or(is_heard.then_some(self.last_heard));
+                break;
+            }
+            let chunk = chunks.next(usize::MAX).ok().flatten().ok_or(Broken)?;
             self.decoder.push(&chunk.bytes);
-            self.stuck_since = None;
+            (self.read_to, self.stuck_since) = (self.read_to + chunk.bytes.len() as u64, None);
         }
         // The connection is polled for transmissions after every read.
         let _ = chunks.finalize();

@@ -143,16 +143,19 @@ impl Dial {
         }
     }
 
-    /// The best route among those with the least doubt on them.
+    /// The best route among those with the least doubt on them. Of those that have been stuck, that
+    /// is the one that was longest ago, so that a wrong mark keeps no connection on a bad route.
     pub fn choose(&mut self, peer: Peer, routes: &dyn Routes, now: Instant) -> Option<ControlPath> {
         self.doubts.retain(|_, (_, until)| now < *until);
         self.stuck.retain(|_, until| now < *until);
-        let doubt = |route: &ControlPath| -> (u32, usize) {
+        let doubt = |route: &ControlPath| -> (u32, Vec<Instant>) {
             let silences = route.links.iter().filter_map(|link| self.doubts.get(link));
-            let stuck = route.links.iter().filter(|link| self.stuck.contains_key(link));
-            (silences.map(|(count, _)| count).sum(), stuck.count())
+            let stuck = route.links.iter().filter_map(|link| self.stuck.get(link));
+            let mut newest_first: Vec<_> = stuck.copied().collect();
+            newest_first.sort_unstable_by(|a, b| b.cmp(a));
+            (silences.map(|(count, _)| count).sum(), newest_first)
         };
-        let clear = routes.routes(peer).find(|route| doubt(route) == (0, 0));
+        let clear = routes.routes(peer).find(|route| doubt(route) == (0, Vec::new()));
         let route = clear.or_else(|| routes.routes(peer).min_by_key(doubt));
         let links = route.as_ref().map(|route| route.links.clone()).unwrap_or_default();
         self.chosen = Some(Chosen { links, at: now, generation: routes.routes_generation() });

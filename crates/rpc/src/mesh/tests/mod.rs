@@ -1,5 +1,7 @@
 //! A dialler and another member's three replicas, joined in memory, in virtual time.
 
+mod slow;
+
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -60,6 +62,15 @@ struct World {
     /// Routes that drop large packets.
     narrowed: Vec<u16>,
     used: Vec<u16>,
+    /// Whether the dialler's packets are lost.
+    is_mute: bool,
+    /// What is added to each packet's way, and the packets that are on it.
+    delay: Duration,
+    line: Vec<(Instant, SocketAddr, Vec<u8>)>,
+    /// The time that a byte takes towards the dialler, when that line is free, and the bytes that it was given.
+    byte_time: Duration,
+    free_at: Instant,
+    bytes: usize,
 }
 
 impl World {
@@ -77,6 +88,12 @@ impl World {
             room: 0,
             narrowed: vec![],
             used: vec![],
+            is_mute: false,
+            delay: Duration::ZERO,
+            line: vec![],
+            byte_time: Duration::ZERO,
+            free_at: Instant::now(),
+            bytes: 0,
         };
         world.meshes = (0..4).map(|index| world.mesh(index)).collect();
         world.meshes[0].dial(PEER, world.now);
@@ -114,13 +131,22 @@ impl World {
                 self.events[index].extend(std::iter::from_fn(|| mesh.next_event()));
             }
             self.now += STEP;
+            let now = self.now;
             for (hop, packet) in packets {
+                let mut due = now;
+                if Packet::parse(&packet[..]).unwrap().udp().unwrap().dst.isd_as == NEAR {
+                    self.free_at = self.free_at.max(now) + self.byte_time * packet.len() as u32;
+                    (due, self.bytes) = (self.free_at, self.bytes + packet.len());
+                }
+                self.line.push((due + self.delay, hop, packet));
+            }
+            for (_, hop, packet) in self.line.extract_if(.., |it| it.0 <= now) {
                 assert!(packet.len() <= 1280);
                 self.used.push(hop.port());
                 let dst = Packet::parse(&packet[..]).unwrap().udp().unwrap().dst;
                 let to = if dst.isd_as == NEAR { 0 } else { usize::from(dst.port - 1) % 3 + 1 };
                 let is_too_large = self.narrowed.contains(&hop.port()) && packet.len() > 700;
-                if self.cut.contains(&hop.port()) || is_too_large {
+                if self.cut.contains(&hop.port()) || is_too_large || (self.is_mute && to != 0) {
                     continue;
                 }
                 if !self.paused.contains(&to) {
