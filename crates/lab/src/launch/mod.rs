@@ -1,13 +1,14 @@
 //! Bringing a lab up: routers first, then replicas, then waiting until beaconing has gone quiet.
 
+mod advance;
 mod progress;
 mod ready;
 
 use std::path::Path;
 
+pub(crate) use advance::{Advance, PATIENCE};
 use anyhow::{Context, Result, bail, ensure};
 pub use progress::Progress;
-pub(crate) use ready::PATIENCE;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 

@@ -7,13 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tessa_wire::{IsdAs, LinkTo};
 
-use super::{Lab, Progress};
+use super::{Advance, Lab, PATIENCE, Progress};
 use crate::layout::Role;
 use crate::measure::Meter;
 use crate::parallel;
 
-/// A start has failed once it has come no further for this long.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 /// Beaconing is over when no store has changed its size for this long, plus the slowest link's
 /// round trips. It is longer than the time for which a replica gathers changes before it forwards.
 const QUIET: Duration = Duration::from_millis(1500);
@@ -48,9 +46,10 @@ impl Lab {
                 tessa_ops::metric_sum(&text, "tessa_interfaces_up") >= ends[*index]
             })
         };
-        let (mut waiting, mut advanced) = (progress.waiting(), Instant::now());
+        let (mut waiting, all) = (progress.waiting(), routers.len());
+        let mut advance = Advance::from(Instant::now());
         while let Some(first) = routers.first() {
-            if advanced.elapsed() > PATIENCE {
+            if advance.stuck_for() > PATIENCE {
                 bail!(
                     "the lab did not start: a link of {} stays down",
                     self.layout.nodes[*first].name
@@ -59,10 +58,8 @@ impl Lab {
             sleep(Duration::from_millis(100));
             self.ensure_alive(&[Role::Router])?;
             let up = parallel::map(&routers, all_up);
-            if up.contains(&true) {
-                advanced = Instant::now();
-            }
             routers = routers.into_iter().zip(up).filter(|(_, up)| !up).map(|(r, _)| r).collect();
+            advance.read(all - routers.len(), Instant::now());
             waiting.update(format_args!("{} routers wait for a link", routers.len()));
         }
         Ok(())
@@ -84,7 +81,7 @@ impl Lab {
         let pause = Duration::from_millis((replicas.len() as u64 / 2).clamp(100, 500));
 
         let (mut waiting, mut changed, mut last) = (progress.waiting(), Instant::now(), (0, 0));
-        let mut most = (0, Instant::now());
+        let mut advance = Advance::from(Instant::now());
         loop {
             sleep(pause);
             self.ensure_alive(&[Role::Router, Role::Control])?;
@@ -93,9 +90,7 @@ impl Lab {
             if std::mem::replace(&mut last, (ready, stored)) != (ready, stored) {
                 changed = Instant::now();
             }
-            if stored > most.0 {
-                most = (stored, Instant::now());
-            }
+            advance.read(stored as usize, Instant::now());
             let empty = replicas.iter().map(|index| (index, &self.layout.nodes[*index]));
             let mut empty =
                 empty.filter(|(i, node)| linked.contains(&node.network) && meter.stored(**i) == 0);
@@ -116,7 +111,7 @@ impl Lab {
                     progress.say(format_args!("going on, although {problem}"));
                     return Ok(());
                 }
-                None if most.1.elapsed() > PATIENCE + quiet => {
+                None if advance.stuck_for() > PATIENCE + quiet => {
                     bail!("the lab did not start: {problem}")
                 }
                 _ => waiting.update(format_args!("{stored} segments stored; {problem}")),

@@ -1,14 +1,14 @@
 //! The report as one page that needs no script and no other file.
 
-use super::text::{PROMISES, verdict};
+use super::text::{PROMISES, held_text, verdict};
 use super::{Report, chart};
 
 impl Report {
     /// The page.
     pub fn html(&self) -> String {
         let (class, headline) = match self.promises_held {
-            true => ("held", "Every promise held"),
-            false => ("BROKEN", "A promise was broken"),
+            true => ("held", held_text(&self.messages.counts)),
+            false => ("BROKEN", "A promise was broken".to_owned()),
         };
         let summary = self.summary().into_iter();
         let summary: String =

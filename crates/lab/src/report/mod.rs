@@ -264,12 +264,12 @@ impl Report {
 }
 
 /// Holds the histories of all machines of one run against the promises.
-pub fn check_histories(paths: &[PathBuf]) -> Result<Promises> {
+pub fn check_histories(paths: &[PathBuf]) -> Result<Verdict> {
     let judge = |path: &PathBuf| Ok(judge_history(BufReader::new(File::open(path)?))?);
     let named = |path: &PathBuf| {
         Result::<_>::with_context(judge(path), || format!("cannot check {}", path.display()))
     };
-    Ok(Verdict::of(paths.iter().map(named).collect::<Result<Vec<_>>>()?).promises)
+    Ok(Verdict::of(paths.iter().map(named).collect::<Result<Vec<_>>>()?))
 }
 
 /// Microseconds as milliseconds, rounded up to a tenth.

@@ -99,3 +99,13 @@ fn text_stays_text_on_the_page() {
     let page = Report::merge(vec![part(0, 1), part(1, 1)]).unwrap().html();
     assert!(!page.contains("<script") && page.contains("&lt;script&gt;"));
 }
+
+#[test]
+fn a_verdict_that_every_promise_held_says_what_was_not_carried() {
+    let mut report = Report::merge(vec![part(0, 1), part(1, 1)]).unwrap();
+    (report.promises, report.promises_held) = (Promises::default(), true);
+    report.messages.counts = Counts { offered: 1000, refused: 360, ..Counts::default() };
+    for text in [report.to_string(), report.html()] {
+        assert!(text.contains("Every promise held, but of 1,000 messages 360 were refused and 0"));
+    }
+}

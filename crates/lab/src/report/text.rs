@@ -33,7 +33,7 @@ impl Display for Report {
             writeln!(f, "\n{story}")?;
         }
         self.remarks.iter().try_for_each(|remark| writeln!(f, "\nNote: {remark}."))?;
-        write!(f, "\n{}", promises_text(&self.promises))
+        write!(f, "\n{}", promises_text(&self.promises, &self.messages.counts))
     }
 }
 
@@ -181,14 +181,27 @@ impl Display for Story {
 }
 
 /// The verdict on each promise, and on all of them.
-pub fn promises_text(promises: &Promises) -> String {
+pub fn promises_text(promises: &Promises, messages: &Counts) -> String {
     let mut text = String::from("Promises\n");
     for ((_, tally), meaning) in promises.all().into_iter().zip(PROMISES) {
         let (verdict, checks) = verdict(tally);
         text += &format!("  {verdict:<9}{meaning:<50}{checks}\n");
         tally.examples.iter().for_each(|example| text += &format!("{:11}- {example}\n", ""));
     }
-    text + if promises.held() { "\nEvery promise held.\n" } else { "\nA PROMISE WAS BROKEN.\n" }
+    let held = format!("\n{}.\n", held_text(messages));
+    text + if promises.held() { &held } else { "\nA PROMISE WAS BROKEN.\n" }
+}
+
+/// A network keeps its promises by refusing everything too, so the verdict says what it did not carry.
+pub(super) fn held_text(messages: &Counts) -> String {
+    let Counts { offered, refused, unknown, .. } = *messages;
+    if refused + unknown == 0 {
+        return "Every promise held".to_owned();
+    }
+    let [offered, refused, unknown] = [offered, refused, unknown].map(grouped);
+    format!(
+        "Every promise held, but of {offered} messages {refused} were refused and {unknown} ended unknown"
+    )
 }
 
 /// A word for how a promise fared, and what that rests on.

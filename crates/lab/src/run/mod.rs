@@ -15,7 +15,7 @@ use tessa_clock::{Clock, Wall};
 use self::census::Census;
 use crate::events::{self, Senders};
 use crate::keeper::Keeper;
-use crate::launch::{Lab, PATIENCE, Progress};
+use crate::launch::{Advance, Lab, PATIENCE, Progress};
 use crate::layout::{self, Role, Underlay};
 use crate::load::{self, Load};
 use crate::measure::Meter;
@@ -186,7 +186,7 @@ impl Stage<'_> {
         } else {
             &[Role::Host]
         };
-        let (mut waiting, mut most) = (self.progress.waiting(), (0, Instant::now()));
+        let (mut waiting, mut advance) = (self.progress.waiting(), Advance::from(Instant::now()));
         let mut sampled = Instant::now();
         loop {
             sleep(Duration::from_millis(100));
@@ -197,9 +197,7 @@ impl Stage<'_> {
                     .say(format_args!("all {} flows have their paths and sessions", state.flows));
                 return Ok(None);
             }
-            if state.connected > most.0 {
-                most = (state.connected, Instant::now());
-            }
+            advance.read(state.connected as usize, Instant::now());
             if sampled.elapsed() > Duration::from_secs(2) {
                 self.meter.control()?;
                 sampled = Instant::now();
@@ -212,10 +210,10 @@ impl Stage<'_> {
                     let machine = &self.lab.layout.machines[self.lab.machine].name;
                     return Ok(Some(format!("{machine} was not ready at time 0: {problem}")));
                 }
-                None if most.1.elapsed() > PATIENCE && state.connected == state.flows => {
+                None if advance.stuck_for() > PATIENCE && state.connected == state.flows => {
                     return Ok(Some(format!("time 0 did not wait any longer: {problem}")));
                 }
-                None if most.1.elapsed() > PATIENCE => bail!("the lab did not start: {problem}"),
+                None if advance.stuck_for() > PATIENCE => bail!("the lab did not start: {problem}"),
                 _ => waiting.update(problem),
             }
         }

@@ -134,9 +134,9 @@ pub fn report(args: ReportArgs) -> Result<ExitCode> {
 }
 
 pub fn check(histories: &[PathBuf]) -> Result<ExitCode> {
-    let promises = report::check_histories(histories)?;
-    write!(tessa_ops::stdout(), "{}", report::promises_text(&promises))?;
-    Ok(if promises.held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let verdict = report::check_histories(histories)?;
+    write!(tessa_ops::stdout(), "{}", report::promises_text(&verdict.promises, &verdict.messages))?;
+    Ok(if verdict.promises.held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn conclude(parts: Vec<Part>, output: &Output) -> Result<ExitCode> {
