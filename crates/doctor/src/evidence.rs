@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tessa_clock::Clock;
-use tessa_config::Member;
+use tessa_config::{Member, Router};
 use tessa_ops::metric_sum;
 use tessa_wire::{IfId, IsdAs, LinkTo};
+
+use crate::traceroute::{self, Reply};
 
 /// How long a replica's machine has to accept a connection.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,6 +25,8 @@ pub(crate) struct Evidence {
     pub frozen: BTreeSet<String>,
     /// Replicas whose pages cannot be read from here, but that take hosts' connections.
     pub listening: BTreeSet<String>,
+    /// Routers whose pages cannot be read from here, but that answer a packet.
+    pub forwarding: BTreeMap<String, Reply>,
 }
 
 /// The keys of `/status` that matter here. Routers and replicas each fill in their own.
@@ -44,7 +48,7 @@ pub(crate) struct Status {
     /// The fingerprint of the key that a replica uses, or of those that a router accepts.
     pub forwarding_keys: Vec<u32>,
     pub links_down: Vec<IfId>,
-    pub links_answering_probes: Vec<IfId>,
+    links_answering_probes: Vec<IfId>,
     links_refusing_probes: Vec<IfId>,
     pub neighbours_links_down: BTreeMap<IsdAs, Vec<IfId>>,
     pub revoked_keys: Vec<String>,
@@ -81,8 +85,6 @@ pub(crate) struct Sibling {
     pub name: String,
     /// Routers list their siblings too, without this key.
     pub connected: Option<bool>,
-    /// That of a router's BFD session with the sibling.
-    pub state: Option<String>,
 }
 
 /// A replica's view of a neighbour, with what that neighbour says of the link.
@@ -121,23 +123,29 @@ impl Status {
 impl Evidence {
     /// Asks all processes at once, so that a frozen one costs one timeout.
     pub fn gather(member: &Member, clock: &Clock) -> Evidence {
-        let routers = member.topology.routers.iter().map(|it| (&it.name, it.internal_addr, false));
-        let replicas = member.topology.replicas.iter().map(|it| (&it.name, it.addr, true));
-        let examine = |(name, addr, is_replica): (&String, SocketAddr, bool)| {
+        let routers =
+            member.topology.routers.iter().map(|it| (&it.name, it.internal_addr, Some(it)));
+        let replicas = member.topology.replicas.iter().map(|it| (&it.name, it.addr, None));
+        let examine = |(name, addr, router): (&String, SocketAddr, Option<&Router>)| {
             let status = pages_of(member, name, addr.ip()).map(|pages| ask(pages, clock));
             // Two nodes may have been given one address for their pages.
             let is_another = |status: &Status| status.node_address.is_some_and(|it| it != addr);
             let status = status.filter(|status| !status.as_ref().is_ok_and(is_another));
-            let is_listening = is_replica
-                && !matches!(status, Some(Ok(_)))
+            let is_unread = !matches!(status, Some(Ok(_)));
+            let reply = router
+                .filter(|_| is_unread)
+                .and_then(|router| traceroute::ask(member, router, clock.now().wall));
+            let is_listening = router.is_none()
+                && is_unread
                 && TcpStream::connect_timeout(&addr, CONNECT_TIMEOUT).is_ok();
-            (name.clone(), status, is_listening)
+            (name.clone(), status, is_listening, reply)
         };
         let mut evidence = Evidence::default();
         thread::scope(|scope| {
             let asking: Vec<_> =
                 routers.chain(replicas).map(|it| scope.spawn(move || examine(it))).collect();
-            for (name, status, is_listening) in asking.into_iter().flat_map(|it| it.join()) {
+            for (name, status, is_listening, reply) in asking.into_iter().flat_map(|it| it.join()) {
+                evidence.forwarding.extend(reply.map(|reply| (name.clone(), reply)));
                 match status {
                     Some(Ok(status)) => evidence.nodes.extend([(name, status)]),
                     Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {
@@ -176,6 +184,14 @@ impl Evidence {
     /// Whether the link's router answers the replicas' probes with "interface down".
     pub fn refuses_probes(&self, id: IfId) -> bool {
         self.replicas().any(|status| status.links_refusing_probes.contains(&id))
+    }
+
+    /// Whether the replicas probe the links of this running router, and nothing comes back over `id`.
+    pub fn loses_probes(&self, router: &String, id: IfId) -> bool {
+        let probes = |it: &Status| it.silent_routers.iter().flatten().any(|it| it == router);
+        self.forwarding.get(router) == Some(&Reply::Runs)
+            && self.replicas().any(probes)
+            && !self.replicas().any(|status| status.links_answering_probes.contains(&id))
     }
 
     pub fn has_no_segments(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Names what is wrong with a member, from its folder and from what its processes report.
 //!
-//! It only reads: a folder of the member, the pages of each router and replica, and this machine's limits.
+//! It changes nothing. It reads a folder of the member, the pages of each router and replica, and this
+//! machine's limits, and sends a traceroute request to each router that has no pages.
 
 mod alarms;
 mod buffers;
@@ -9,6 +10,7 @@ mod folder;
 mod links;
 mod nodes;
 mod standing;
+mod traceroute;
 
 use std::fmt;
 use std::path::Path;

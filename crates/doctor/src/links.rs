@@ -14,9 +14,9 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
     let mut findings = Vec::new();
     for router in &member.topology.routers {
         let status = evidence.nodes.get(&router.name);
-        let is_missing = |it: &Finding| {
-            it.cause == Cause::MissingRouter
-                && it.detail.starts_with(&format!("{} at ", router.name))
+        let stops_router = |it: &Finding| {
+            [Cause::MissingRouter, Cause::OtherForwardingKey].contains(&it.cause)
+                && it.detail.starts_with(&format!("{} ", router.name))
         };
         for link in &router.interfaces {
             let name = name_of(link);
@@ -31,6 +31,9 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
                     "reload the router with SIGHUP, and see its log",
                 )),
                 None if evidence.refuses_probes(link.id) => Some(why_down(&name, link, None)),
+                None if evidence.loses_probes(&router.name, link.id) => {
+                    Some(why_down(&name, link, Some("no probe crosses it")))
+                }
                 _ => disagreement(&name, link, view, evidence),
             };
             if member.settings.drained.contains(&link.id) {
@@ -42,7 +45,7 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
                 ));
             } else if fault.is_some()
                 || found(earlier, &Cause::DISTRUSTED)
-                || earlier.iter().any(is_missing)
+                || earlier.iter().any(stops_router)
             {
                 findings.extend(fault);
             } else {

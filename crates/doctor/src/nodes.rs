@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use tessa_clock::MAX_SKEW;
-use tessa_config::{Member, Router};
+use tessa_config::Member;
 
 use crate::evidence::pages_of;
+use crate::traceroute::Reply;
 use crate::{Cause, Evidence, Finding};
 
 pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
@@ -25,15 +26,21 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
         // Not every replica asks the routers.
         let seen = views.map(|silent| !silent.contains(&router.name)).min();
         let node = (&*router.name, router.internal_addr);
-        findings.extend(match seen {
-            Some(false) if is_stock(router, evidence) => Some(Cause::Note.finding(
+        findings.extend(match (seen, evidence.forwarding.get(&router.name)) {
+            (Some(false), Some(Reply::RefusesKey)) => Some(Cause::OtherForwardingKey.finding(
+                format!("{} does not accept this folder's forwarding key", node.0),
+                "give it keys/master0.key of the member's folder, and restart it",
+            )),
+            (Some(false), Some(Reply::Runs)) => Some(Cause::Note.finding(
                 format!(
                     "{} forwards but answers no question, as a stock SCION router does",
                     node.0
                 ),
                 "if it is a Tessa router, give it the replicas' keys/internal.key",
             )),
-            _ => presence(member, evidence, node, seen, Cause::MissingRouter),
+            (_, reply) => {
+                presence(member, evidence, node, seen.or(reply.map(|_| true)), Cause::MissingRouter)
+            }
         });
     }
     for (name, status) in &evidence.nodes {
@@ -55,23 +62,6 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
 /// As in `5.0 s ahead of`.
 pub(crate) fn offset(lead_s: f64) -> String {
     format!("{:.1} s {}", lead_s.abs(), if lead_s > 0.0 { "ahead of" } else { "behind" })
-}
-
-/// Whether a router that tells nobody its state is at work: its siblings have BFD with it, or the
-/// replicas reach a neighbour through it, or it tells them that they cannot.
-fn is_stock(router: &Router, evidence: &Evidence) -> bool {
-    let views = evidence.nodes.values().flat_map(|status| &status.siblings);
-    let has_bfd = views
-        .filter(|view| view.name == router.name)
-        .map(|view| view.state.as_deref() == Some("up"))
-        .max();
-    let handles = |id| {
-        evidence.refuses_probes(id)
-            || evidence.replicas().any(|it| it.links_answering_probes.contains(&id))
-    };
-    !evidence.nodes.contains_key(&router.name)
-        && !evidence.frozen.contains(&router.name)
-        && has_bfd.unwrap_or_else(|| router.interfaces.iter().any(|link| handles(link.id)))
 }
 
 /// `seen` is whether the node shows other signs of life than its pages, if that can be told.

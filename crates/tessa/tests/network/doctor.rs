@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use tessa_config::Secret;
 
-use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, eventually, tessa};
+use crate::harness::{ALICE, BOB, Background, Lab, PAIR, Run, SMALL, eventually, tessa};
 use crate::trust::{lists, status};
 
 /// Waits until the doctor's findings for `folder` are `wanted`. Each is given as one line of its
@@ -124,19 +125,52 @@ fn a_drained_link_is_no_fault_at_either_end() {
     only_diagnoses(&lab.net("1-ff00:0:110"), "note", "interface 3 to 1-ff00:0:111 is down");
 }
 
+/// Starts a router that, like a stock one, has no pages and no internal key.
+fn stock_router(lab: &Lab, network: &str, router: &str, change: impl Fn(&Path)) -> Background {
+    let folder = lab.scratch("stock");
+    fs::create_dir_all(folder.join("keys")).unwrap();
+    for file in ["topology.json", "keys/master0.key"] {
+        fs::copy(lab.net(network).join(file), folder.join(file)).unwrap();
+    }
+    change(&folder);
+    tessa(&["router", router, "--net"]).arg(&folder).background()
+}
+
+#[test]
+fn a_stock_router_with_another_forwarding_key_is_named_for_that() {
+    let lab = Lab::up(PAIR);
+    lab.signal("1-2/router-1", Signal::SIGKILL);
+    diagnoses(&lab, "1-2", "missing_router", "router-1");
+    let _stock = stock_router(&lab, "1-2", "router-1", |folder| {
+        Secret::generate().write(&folder.join("keys/master0.key")).unwrap();
+    });
+    finds(&lab.net("1-2"), |lines| {
+        has(lines, "other_forwarding_key", "router-1") && !has(lines, "missing_router", "")
+    });
+}
+
+#[test]
+fn a_stock_router_without_bfd_is_not_missing_when_its_link_is_dead() {
+    let lab = Lab::up(PAIR);
+    lab.fault("{do: kill, nodes: ['1-*/router-1']}");
+    lab.edit("1-2", "topology.json", |json| {
+        json["border_routers"]["router-1"]["interfaces"]["1"]["bfd"] = json!({"disable": true});
+    });
+    diagnoses(&lab, "1-2", "missing_router", "router-1");
+    let _stock = stock_router(&lab, "1-2", "router-1", |_| {});
+    finds(&lab.net("1-2"), |lines| {
+        has(lines, "dead_link", "interface 1") && !has(lines, "missing_router", "")
+    });
+}
+
 #[test]
 fn a_router_that_forwards_and_answers_no_question_is_not_missing() {
     for (topology, network, router) in [(SMALL, ALICE, "router-A"), (PAIR, "1-2", "router-1")] {
         let lab = Lab::up(topology);
-        let (ours, folder) = (lab.net(network), lab.scratch("stock"));
+        let ours = lab.net(network);
         lab.signal(&format!("{network}/{router}"), Signal::SIGKILL);
         diagnoses(&lab, network, "missing_router", router);
-        // Like a stock one, it has no pages and no internal key.
-        fs::create_dir_all(folder.join("keys")).unwrap();
-        for file in ["topology.json", "keys/master0.key"] {
-            fs::copy(ours.join(file), folder.join(file)).unwrap();
-        }
-        let stock = tessa(&["router", router, "--net"]).arg(&folder).background();
+        let stock = stock_router(&lab, network, router, |_| {});
         only_diagnoses(&ours, "note", "stock SCION router");
         if topology == PAIR {
             for drained in [&[1][..], &[]] {
