@@ -8,10 +8,14 @@ use std::path::{Path, PathBuf};
 
 use nix::fcntl::{AT_FDCWD, AtFlags};
 use nix::unistd::linkat;
+use rustix::fs::{XattrFlags, fsetxattr, getxattr};
 use tessa_clock::Clock;
 use tessa_disk::Draft;
 use tessa_endpoint::Pending;
 use tessa_gateway::cutoff;
+
+/// The folder's extended attribute that holds the last name, for when that file has gone.
+const LAST_NAME: &str = "user.tessa.last";
 
 /// Each message is a file that appears whole, and replaces none.
 ///
@@ -37,8 +41,10 @@ impl Inbox {
         tessa_disk::create_folder(folder)?;
         let number = |name: &OsStr| name.to_str()?.parse::<i64>().ok()?.try_into().ok();
         let entries = fs::read_dir(folder)?.flatten();
-        let last = entries.filter_map(|entry| number(&entry.file_name())).max().unwrap_or(0);
-        let inbox = Inbox { folder: folder.to_owned(), last };
+        let last: u64 = entries.filter_map(|entry| number(&entry.file_name())).max().unwrap_or(0);
+        let mut noted = [0; 8];
+        let _ = getxattr(folder, LAST_NAME, &mut noted);
+        let inbox = Inbox { folder: folder.to_owned(), last: last.max(u64::from_be_bytes(noted)) };
         let draft = inbox.draft(b"")?;
         let trial = draft.path().with_extension("link");
         draft.link(&trial).and(fs::remove_file(&trial))?;
@@ -72,6 +78,8 @@ impl Inbox {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
                 linked => linked?,
             }
+            // Only the order of names rests on this, so no message fails for it.
+            let _ = fsetxattr(&folder, LAST_NAME, &self.last.to_be_bytes(), XattrFlags::empty());
             return Ok((self.folder.join(name), folder));
         }
         Err(io::Error::other("its time has run out, or its sender has lost trust"))

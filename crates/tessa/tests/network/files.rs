@@ -9,6 +9,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
+use rustix::fs::XattrFlags;
 
 use crate::harness::http::{Application, Gateway};
 use crate::harness::{Lab, PAIR, Run, eventually};
@@ -154,4 +155,14 @@ fn a_receiver_leaves_the_files_of_others_alone_and_names_its_own_after_them() {
     let mut names: Vec<_> = names.map(|name| name.into_string().unwrap()).collect();
     names.sort();
     assert_eq!(names, [&draft, year_2200, "7258118400000000001"]);
+
+    names.iter().for_each(|name| fs::remove_file(inbox.join(name)).unwrap());
+    let mut recv = lab.at("1-1", &["recv", "--count", "1", "--out", inbox.to_str().unwrap()]);
+    let mut recv = recv.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(recv.stdout.take().unwrap()));
+    let address = lines.next().unwrap().unwrap();
+    lab.at("1-2", &["send", &address]).arg(lab.file("payment", "pay")).succeeds();
+    assert!(recv.wait().unwrap().success());
+    let is_remembered = rustix::fs::setxattr(&inbox, "user.test", b"", XattrFlags::empty()).is_ok();
+    assert_eq!(inbox.join("7258118400000000002").exists(), is_remembered);
 }
